@@ -1,0 +1,6 @@
+// Package clock tells the time that handshakes are aged by.
+//
+// The wall clock can be stepped, and Go's monotonic clock stops on some systems
+// while the machine is suspended. Either would make an old handshake look fresh.
+// Now is immune to both. Its zero is arbitrary and does not outlive the process.
+package clock

@@ -1,0 +1,52 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+)
+
+// Every file is framed alike, and later formats must keep the frame, so that an
+// older program can tell a newer file from a damaged one:
+//
+//	magic(8) format(1) body CRC-32C(4)
+//
+// Numbers are big-endian.
+const (
+	format      = 1
+	keyMagic    = "PSMPLKEY"
+	memoryMagic = "PSMPLMEM"
+	frameSize   = len(keyMagic) + 1 + crc32.Size
+)
+
+var (
+	errDamaged = errors.New("damaged")
+	errFormat  = errors.New("written by another version of peersample")
+
+	order      = binary.BigEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// startFrame begins a file with room for a body of the given size.
+func startFrame(magic string, size int) []byte {
+	return append(append(make([]byte, 0, frameSize+size), magic...), format)
+}
+
+func endFrame(b []byte) []byte { return order.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+
+// openFrame checks a file and returns its body.
+func openFrame(magic string, file []byte) ([]byte, error) {
+	if len(file) < frameSize || !bytes.HasPrefix(file, []byte(magic)) {
+		return nil, fmt.Errorf("%w: it does not start as it should", errDamaged)
+	}
+	end := len(file) - crc32.Size
+	if crc32.Checksum(file[:end], castagnoli) != order.Uint32(file[end:]) {
+		return nil, fmt.Errorf("%w: the checksum is wrong", errDamaged)
+	}
+	if found := file[len(magic)]; found != format {
+		return nil, fmt.Errorf("%w: it has format %d, and this one reads %d", errFormat, found, format)
+	}
+	return file[len(magic)+1 : end], nil
+}

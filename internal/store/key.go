@@ -1,0 +1,98 @@
+package store
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+const (
+	keyFile     = "key"
+	keyCopyFile = "key.copy"
+	// maxKeyFile leaves room to recognise a longer key of a later format.
+	maxKeyFile = 64 << 10
+)
+
+// ErrKeyLost means that the directory once had a key and no copy can be read.
+var ErrKeyLost = errors.New("the node's key cannot be read")
+
+// Key returns the seed of the node's Ed25519 key.
+func (s *Store) Key() [32]byte { return s.key }
+
+func encodeKey(key [32]byte) []byte {
+	return endFrame(append(startFrame(keyMagic, len(key)), key[:]...))
+}
+
+func decodeKey(file []byte) (key [32]byte, err error) {
+	body, err := openFrame(keyMagic, file)
+	if err != nil {
+		return key, err
+	}
+	if len(body) != len(key) {
+		return key, fmt.Errorf("%w: the key has %d bytes", errDamaged, len(body))
+	}
+	return [32]byte(body), nil
+}
+
+func (s *Store) readKey(name string) ([32]byte, error) {
+	file, err := s.disk.read(s.path(name), maxKeyFile)
+	if err != nil {
+		return [32]byte{}, err
+	}
+	return decodeKey(file)
+}
+
+// loadKey makes a new key only if neither file exists. A damaged file is moved
+// only while the other is good, so no failure can turn into that case.
+func (s *Store) loadKey() error {
+	first, firstErr := s.readKey(keyFile)
+	second, secondErr := s.readKey(keyCopyFile)
+	switch {
+	case errors.Is(firstErr, errFormat) || errors.Is(secondErr, errFormat):
+		return fmt.Errorf("the key was %w; run that version, or use another directory", errFormat)
+	case errors.Is(firstErr, fs.ErrNotExist) && errors.Is(secondErr, fs.ErrNotExist):
+		return s.makeKey()
+	case firstErr != nil && secondErr != nil:
+		return fmt.Errorf("%w (%s: %w; %s: %w); restore either file, or delete both to start with a new identity",
+			ErrKeyLost, keyFile, firstErr, keyCopyFile, secondErr)
+	case firstErr != nil:
+		s.key = second
+		return s.repairKey(keyFile, firstErr)
+	case secondErr != nil:
+		s.key = first
+		return s.repairKey(keyCopyFile, secondErr)
+	case first != second:
+		return fmt.Errorf("%s and %s hold different keys; delete the one that is not this node's", keyFile, keyCopyFile)
+	}
+	s.key = first
+	return nil
+}
+
+func (s *Store) makeKey() error {
+	_, _ = rand.Read(s.key[:]) // documented never to fail
+	for _, name := range []string{keyFile, keyCopyFile} {
+		if err := s.replace(name, encodeKey(s.key)); err != nil {
+			return fmt.Errorf("cannot save a new key: %w", err)
+		}
+	}
+	return nil
+}
+
+// repairKey rewrites a copy that is bad or missing. If the disk is full the node
+// runs on the good one.
+func (s *Store) repairKey(name string, cause error) error {
+	// The good copy may be one that a killed first start renamed but never synced.
+	if err := s.disk.syncDir(s.dir); err != nil {
+		return err
+	}
+	if !errors.Is(cause, fs.ErrNotExist) {
+		_ = s.setAside(name) // only evidence: replace works without it
+	}
+	if err := s.replace(name, encodeKey(s.key)); err != nil {
+		s.log.Warn("one copy of the key is unusable and cannot be repaired; using the other", "file", s.path(name), "cause", cause, "error", err)
+	} else {
+		s.log.Warn("repaired one copy of the key from the other", "file", s.path(name), "cause", cause)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// The body of the memory file is
+//
+//	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8) hosts
+//
+// and each host is 4 address(4) port(2), or 6 address(16) port(2).
+const (
+	memoryFile = "memory"
+	memoryHead = sha256.Size + 8 + 8
+	host4Size  = 1 + 4 + 2
+	host6Size  = 1 + 16 + 2
+
+	// maxHosts is more than a node remembers.
+	maxHosts      = 1 << 20
+	maxMemoryFile = int64(frameSize + memoryHead + maxHosts*host6Size)
+)
+
+var errOtherNetwork = errors.New("it was saved for another network")
+
+// Memory is what a node knew of its network. It holds no secret.
+type Memory struct {
+	Network string
+	// SavedAt is by the wall clock, to the second.
+	SavedAt time.Time
+	// Usual is the usual number of live prefixes.
+	Usual float64
+	// Hosts keep their order.
+	Hosts []prefix.Host
+}
+
+// SaveMemory replaces the saved memory. If it fails, the old one stays.
+func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, encodeMemory(m)) }
+
+// LoadMemory returns the memory saved for a network, if there is one. It logs
+// why a file cannot be used, and sets a damaged one aside.
+func (s *Store) LoadMemory(network string) (Memory, bool) {
+	var m Memory
+	file, err := s.disk.read(s.path(memoryFile), maxMemoryFile)
+	if err == nil {
+		m, err = decodeMemory(file, network)
+	}
+	switch {
+	case err == nil:
+		return m, true
+	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, errDamaged):
+		_ = s.setAside(memoryFile) // only evidence: the next save works without it
+		s.log.Warn("the saved memory is damaged; setting it aside and joining afresh", "file", s.path(memoryFile), "error", err)
+	default:
+		s.log.Warn("ignoring the saved memory and joining afresh", "file", s.path(memoryFile), "error", err)
+	}
+	return Memory{}, false
+}
+
+func encodeMemory(m Memory) []byte {
+	hosts := m.Hosts[:min(len(m.Hosts), maxHosts)]
+	network := sha256.Sum256([]byte(m.Network))
+	b := append(startFrame(memoryMagic, memoryHead+len(hosts)*host4Size), network[:]...)
+	b = order.AppendUint64(b, uint64(m.SavedAt.Unix()))
+	b = order.AppendUint64(b, math.Float64bits(m.Usual))
+	for _, h := range hosts {
+		if h.Is4() {
+			b = order.AppendUint32(append(b, 4), uint32(h.Lo))
+		} else {
+			b = order.AppendUint64(order.AppendUint64(append(b, 6), h.Hi), h.Lo)
+		}
+		b = order.AppendUint16(b, h.Port)
+	}
+	return endFrame(b)
+}
+
+func decodeMemory(file []byte, network string) (Memory, error) {
+	b, err := openFrame(memoryMagic, file)
+	switch {
+	case err != nil:
+		return Memory{}, err
+	case len(b) < memoryHead:
+		return Memory{}, fmt.Errorf("%w: it is too short", errDamaged)
+	case [sha256.Size]byte(b) != sha256.Sum256([]byte(network)):
+		return Memory{}, errOtherNetwork
+	}
+	m := Memory{
+		Network: network,
+		SavedAt: time.Unix(int64(order.Uint64(b[sha256.Size:])), 0),
+		Usual:   math.Float64frombits(order.Uint64(b[sha256.Size+8:])),
+	}
+	if math.IsNaN(m.Usual) || m.Usual < 0 || m.Usual > math.MaxInt32 {
+		return Memory{}, fmt.Errorf("%w: the usual reach is %v", errDamaged, m.Usual)
+	}
+	b = b[memoryHead:]
+	m.Hosts = make([]prefix.Host, 0, min(len(b)/host4Size, maxHosts))
+	for len(b) > 0 {
+		switch {
+		case len(m.Hosts) == maxHosts:
+			return Memory{}, fmt.Errorf("%w: it has over %d hosts", errDamaged, maxHosts)
+		case b[0] == 4 && len(b) >= host4Size:
+			m.Hosts, b = append(m.Hosts, prefix.V4(order.Uint32(b[1:]), order.Uint16(b[5:]))), b[host4Size:]
+		case b[0] == 6 && len(b) >= host6Size:
+			m.Hosts, b = append(m.Hosts, prefix.Host{Hi: order.Uint64(b[1:]), Lo: order.Uint64(b[9:]), Port: order.Uint16(b[17:])}), b[host6Size:]
+		default:
+			return Memory{}, fmt.Errorf("%w: host %d is malformed", errDamaged, len(m.Hosts))
+		}
+	}
+	return m, nil
+}

@@ -1,0 +1,154 @@
+package adversary
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/network"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// Outbox takes the packets that an agent sends.
+type Outbox interface {
+	// Send must neither keep nor change the packet, and must not call back into
+	// the agent. The source may be forged; the destination is always the agent's
+	// victim. The delay comes on top of the network's.
+	Send(from, to prefix.Host, packet []byte, delay time.Duration)
+}
+
+// Agent is what the attackers do to one run of one honest node. It is not safe
+// for concurrent use. Its times count from the start of the lab run.
+type Agent struct {
+	army   *Army
+	node   *plan.Node
+	random random
+	// born is when the victim's process started, and stepped when Step last ran.
+	born, stepped time.Duration
+	// singledOut says that the node is one of attack.victims.
+	singledOut bool
+	// natted says that only identities that the victim has called can reach it.
+	natted bool
+	// flattered says that the victim shares a prefix with fakes, who want it quiet.
+	flattered bool
+	// stalls says that lists claim to come from a node that is catching up.
+	stalls bool
+
+	// open is how many hostile prefixes the victim may see, counted from first.
+	first, open int
+	// nextOwn and nextHonest walk the prefixes, so that none is left out.
+	nextOwn, nextHonest int
+
+	// counted is the honest gossip already matched, and owed the flood not yet sent.
+	counted uint64
+	owed    float64
+	// challengeRate is the challenge flood, in packets a second.
+	challengeRate float64
+
+	replay  replayer
+	callers callers
+	buf     [wire.MaxPacket]byte
+}
+
+// Agent returns an agent for a node of the plan, whose process starts now.
+func (a *Army) Agent(node int, now time.Duration) *Agent {
+	seed, n := a.plan.Scenario.Seed, &a.plan.Nodes[node]
+	g := &Agent{army: a, node: n, born: now, stepped: now, random: newRandom(seed+uint64(now), streamAgent+uint64(node))}
+	if len(a.plan.Fakes) == 0 {
+		return g
+	}
+	lot := newRandom(seed, streamVictim+uint64(node))
+	g.singledOut = lot.fraction() < a.attack.Victims
+	g.natted = behindNAT(n)
+	g.flattered = a.attack.Uses(scenario.Neighbours) && a.plan.InHostilePrefix(n.Addr)
+	// No node can be both hurried and held up, so a mix does each to half of them.
+	g.stalls = a.attack.Uses(scenario.NeverReady) && (!a.attack.Uses(scenario.FalseReady) || g.random.oneIn(2))
+	g.first = g.random.below(len(a.plan.HostilePrefixes))
+	g.nextHonest = g.random.below(len(a.honest))
+	if g.singledOut {
+		g.challengeRate = a.attack.ChallengeFlood * a.honestChallenges(n)
+	}
+	g.callers.size = maxCallers
+	if g.natted {
+		g.callers.size = nattedCallers
+	}
+	g.reveal(now)
+	return g
+}
+
+func behindNAT(n *plan.Node) bool { return n.NAT == network.Cone || n.NAT == network.Symmetric }
+
+// attacking is false while the attackers behave well, to earn their place.
+func (g *Agent) attacking(now time.Duration) bool { return now >= g.army.attack.Start.Duration }
+
+func (g *Agent) uses(now time.Duration, tactic scenario.Tactic) bool {
+	return g.attacking(now) && g.army.attack.Uses(tactic)
+}
+
+// reveal decides how many hostile prefixes exist as far as this victim can tell.
+// Hiding costs the attackers samples, so only singled-out nodes get it: it would
+// flatter the mean of a mixed attack.
+func (g *Agent) reveal(now time.Duration) {
+	g.open = len(g.army.plan.HostilePrefixes)
+	if !g.singledOut {
+		return
+	}
+	if g.uses(now, scenario.Drip) {
+		g.open = min(g.open, 1+int((now-g.born)/time.Second))
+	}
+	attack := g.army.attack
+	if g.uses(now, scenario.Flicker) && (now-attack.Start.Duration)/attack.FlickerEvery.Duration%2 == 1 {
+		g.open = 0
+	}
+}
+
+// hides reports whether a fake plays dead to this victim.
+func (g *Agent) hides(fake prefix.Host) bool {
+	p := g.army.plan
+	all := len(p.HostilePrefixes)
+	switch {
+	case g.open == all:
+		return false
+	case g.open == 0:
+		return true
+	}
+	owner, _ := p.Lookup(fake)
+	return (int(p.Fakes[owner.Index].Prefix)-g.first+all)%all >= g.open && !slices.Contains(g.node.Seeds, fake)
+}
+
+// own returns an identity in the next of the open hostile prefixes.
+func (g *Agent) own() prefix.Host {
+	g.nextOwn = (g.nextOwn + 1) % g.open
+	return g.fakeIn((g.first + g.nextOwn) % len(g.army.plan.HostilePrefixes))
+}
+
+func (g *Agent) fakeIn(hostilePrefix int) prefix.Host {
+	p := &g.army.plan.HostilePrefixes[hostilePrefix]
+	return g.army.plan.Fakes[p.First+g.random.below(p.Count)].Addr
+}
+
+// neighbour returns an identity that shares its prefix with an honest node.
+func (g *Agent) neighbour() prefix.Host {
+	if len(g.army.shared) == 0 {
+		return g.own()
+	}
+	return g.fakeIn(int(pick(&g.random, g.army.shared)))
+}
+
+// A request's purpose is the first byte of its nonce. The reply echoes it, so
+// the agent needs no table of what it has asked.
+const (
+	purposeNoise = iota + 1
+	purposeCookie
+)
+
+func (g *Agent) nonce(purpose byte) wire.Nonce {
+	nonce := wire.Nonce{purpose}
+	binary.LittleEndian.PutUint64(nonce[8:], g.random.Uint64())
+	return nonce
+}
+
+func (g *Agent) encode(p *wire.Packet) []byte { return g.army.network.AppendMarshal(g.buf[:0], p) }

@@ -1,0 +1,76 @@
+package adversary
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// The ways to cheat in a handshake. A fake tries one in every other handshake.
+const (
+	cheatReplay = iota
+	cheatRepeat
+	cheatForgeSource
+	cheatRelay
+	cheatRelayRenamed
+	cheats
+)
+
+const (
+	// cheatLead is how long the true answer waits, so that the false one comes
+	// first. It follows all the same: giving up the seat would help the victim.
+	cheatLead = 300 * time.Millisecond
+	// repeatAfter is long enough for a repeated answer to be stale.
+	repeatAfter = 31 * time.Second
+)
+
+// replayer is what the replay tactic remembers.
+type replayer struct {
+	// key and signature come from the last answer given to the victim.
+	key       sign.Key
+	signature sign.Signature
+	// relaying is the nonce of the challenge that was last passed on.
+	relaying wire.Nonce
+}
+
+// cheat may send something false beside a true answer, and returns how long
+// that answer should wait.
+func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox) time.Duration {
+	old := wire.Packet{
+		Kind: wire.Answer, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host,
+		Key: g.replay.key, Signature: g.replay.signature,
+	}
+	g.replay.key, g.replay.signature = answer.Key, answer.Signature
+	switch cheat := g.random.below(2 * cheats); cheat {
+	case cheatReplay:
+		out.Send(fake, victim, g.encode(&old), 0)
+	case cheatRepeat:
+		out.Send(fake, victim, g.encode(answer), repeatAfter)
+		return 0
+	case cheatForgeSource:
+		out.Send(g.forgedSource(false), victim, g.encode(answer), 0)
+	case cheatRelay, cheatRelayRenamed:
+		// The honest signer that is always at hand is the victim itself. Ask it
+		// to sign its own nonce, for its own address or for the fake's.
+		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: victim}
+		if cheat == cheatRelayRenamed {
+			challenge.Host = fake
+		}
+		g.replay.relaying = answer.Nonce
+		out.Send(fake, victim, g.encode(&challenge), 0)
+	default:
+		return 0
+	}
+	return cheatLead
+}
+
+// relay passes off an honest node's answer as the fake's.
+func (g *Agent) relay(fake, victim prefix.Host, answer *wire.Packet, out Outbox) {
+	if answer.Nonce != g.replay.relaying {
+		return
+	}
+	answer.Host = victim
+	out.Send(fake, victim, g.encode(answer), 0)
+}

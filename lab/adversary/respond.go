@@ -1,0 +1,88 @@
+package adversary
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// Respond handles a packet that the victim sent to one of the attackers'
+// identities. Victim is the packet's source as seen from outside any NAT.
+// Fakes answer at once, never say that they are busy, and ask for no cookie.
+func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []byte, out Outbox) {
+	var p wire.Packet
+	if g.army.network.Parse(packet, &p) != nil || g.hides(fake) {
+		return
+	}
+	reply := wire.Packet{Nonce: p.Nonce, Cookie: fake.Lo ^ victim.Lo | 1, Host: g.observed(now, victim)}
+	switch p.Kind {
+	case wire.Ping:
+		reply.Kind = wire.Cookie
+		out.Send(fake, victim, g.encode(&reply), 0)
+	case wire.Challenge:
+		g.answer(now, fake, victim, &reply, out)
+		if g.natted {
+			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
+		}
+	case wire.Pull:
+		g.gossip(now, fake, victim, p.Flags&wire.Crawl != 0, &reply, out)
+	case wire.Cookie:
+		if p.Nonce[0] == purposeCookie {
+			g.enlist(now, fake, victim, p.Cookie, out)
+		}
+	case wire.Answer:
+		g.relay(fake, victim, &p, out)
+	case wire.Peers, wire.Push:
+	}
+}
+
+// observed returns what fakes claim the victim's address to be. They all tell
+// the same lie, to outvote the truth, and it is an address of their own, for
+// which they would like the victim's signature.
+func (g *Agent) observed(now time.Duration, victim prefix.Host) prefix.Host {
+	if !g.uses(now, scenario.WrongAddress) {
+		return victim
+	}
+	p := g.army.plan
+	return p.Fakes[p.HostilePrefixes[g.first].First].Addr
+}
+
+// answer completes a handshake with the fake's own key.
+func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.Packet, out Outbox) {
+	var epoch time.Duration
+	if g.uses(now, scenario.Rekey) {
+		epoch = 1 + now/g.army.attack.RekeyEvery.Duration
+	}
+	// Deriving the key each time costs less than keeping 200,000 of them.
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[0:], fake.Hi)
+	binary.LittleEndian.PutUint64(seed[8:], fake.Lo)
+	binary.LittleEndian.PutUint64(seed[16:], uint64(epoch)<<16|uint64(fake.Port))
+	binary.LittleEndian.PutUint64(seed[24:], g.army.plan.Scenario.Seed)
+	signer := g.army.scheme.Signer(seed)
+
+	reply.Kind, reply.Key = wire.Answer, signer.Key()
+	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
+	var delay time.Duration
+	if g.uses(now, scenario.Replay) {
+		delay = g.cheat(fake, victim, reply, out)
+	}
+	out.Send(fake, victim, g.encode(reply), delay)
+}
+
+// gossip answers a pull.
+func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, crawling bool, reply *wire.Packet, out Outbox) {
+	var (
+		hosts [wire.MaxTips]prefix.Host
+		tips  [wire.MaxPacket]byte
+	)
+	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}
+	list.Tips = wire.AppendTips(tips[:0], g.list(now, crawling, hosts[:0]))
+	if g.stalls && g.attacking(now) {
+		list.Flags = wire.CatchingUp
+	}
+	out.Send(fake, victim, g.encode(&list), 0)
+}

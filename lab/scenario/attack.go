@@ -1,0 +1,134 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Placement says where attackers put their prefixes and identities.
+type Placement string
+
+// The placements. All but Even put most identities in a few prefixes.
+const (
+	Random      Placement = "random"       // prefixes without honest nodes, anywhere
+	EmptySlash8 Placement = "empty-slash8" // spread over /8s that hold no honest node
+	Beside      Placement = "beside"       // in honest nodes' prefixes, in other /24s
+	Even        Placement = "even"         // as Random, with equal numbers in each prefix
+)
+
+// Tactic is one way to lie. Without any, attackers answer every request at once
+// and name only their own hosts.
+type Tactic string
+
+// The tactics. Drip and Flicker act only on the nodes that Attack.Victims picks.
+const (
+	Ghosts       Tactic = "ghosts"        // name addresses in empty IPv4 prefixes
+	Ghosts6      Tactic = "ghosts6"       // name addresses in ever new IPv6 prefixes
+	Poison       Tactic = "poison"        // name dead addresses in honest prefixes
+	AimedPoison  Tactic = "aimed-poison"  // the same, beside a few nodes that are alone in their prefix
+	Cannon       Tactic = "cannon"        // name one third party everywhere, and forge its address
+	FalseReady   Tactic = "false-ready"   // give a newcomer a dead address in every honest prefix
+	NeverReady   Tactic = "never-ready"   // claim for ever to be catching up
+	Drip         Tactic = "drip"          // show a newcomer one more live prefix each second
+	Flicker      Tactic = "flicker"       // all go silent together, and return
+	Rekey        Tactic = "rekey"         // keep changing keys
+	Replay       Tactic = "replay"        // send old, relayed and misaddressed answers
+	WrongAddress Tactic = "wrong-address" // lie about the address that a caller was seen at
+	Neighbours   Tactic = "neighbours"    // crowd out honest nodes that share a hostile prefix
+)
+
+// Tactics returns every tactic.
+func Tactics() []Tactic {
+	return []Tactic{
+		Ghosts, Ghosts6, Poison, AimedPoison, Cannon, FalseReady, NeverReady,
+		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours,
+	}
+}
+
+// Dose says how many dead addresses a hostile list holds.
+type Dose string
+
+// The doses.
+const (
+	Bold  Dose = "bold"  // a tenth to all of a full list
+	Sly   Dose = "sly"   // just too few for the list to be checked
+	Mixed Dose = "mixed" // either, at random
+)
+
+// Attack is the [attack] table: what the attackers own and what they do.
+type Attack struct {
+	// PrefixShare is the share of live prefixes that hold attackers; 0 means none.
+	PrefixShare float64 `toml:"prefix_share"`
+	// IdentitiesPerNode is the number of fake identities for each honest node.
+	IdentitiesPerNode float64 `toml:"identities_per_node"`
+	// Placement says where the identities live.
+	Placement Placement `toml:"placement"`
+	// Flood is the hostile gossip delivered to a node, as a multiple of the honest.
+	Flood float64 `toml:"flood"`
+	// HostileSeeds is how many of a node's 8 seeds are attackers.
+	HostileSeeds int `toml:"hostile_seeds"`
+
+	// Start is when the attack begins. Until then the attackers behave well.
+	Start Duration `toml:"start"`
+	// Tactics are the lies that they tell.
+	Tactics []Tactic `toml:"tactics"`
+	// Dose applies to the tactics that name dead addresses.
+	Dose Dose `toml:"dose"`
+	// RekeyEvery is the life of a key under Rekey.
+	RekeyEvery Duration `toml:"rekey_every"`
+	// FlickerEvery is the length of each silence and each return under Flicker.
+	FlickerEvery Duration `toml:"flicker_every"`
+
+	// Victims is the share of honest nodes that are singled out.
+	Victims float64 `toml:"victims"`
+	// VictimFlood replaces Flood at those nodes, if it is larger.
+	VictimFlood float64 `toml:"victim_flood"`
+	// VictimFloodFor ends VictimFlood this long after a node starts; 0 means never.
+	VictimFloodFor Duration `toml:"victim_flood_for"`
+	// ChallengeFlood is the hostile challenges that those nodes get, as a
+	// multiple of the honest. Half come from forged sources.
+	ChallengeFlood float64 `toml:"challenge_flood"`
+}
+
+// Uses reports whether a tactic is switched on.
+func (a *Attack) Uses(t Tactic) bool { return slices.Contains(a.Tactics, t) }
+
+func defaultAttack() Attack {
+	return Attack{
+		PrefixShare: 0.10, IdentitiesPerNode: 4, Placement: Random, Flood: 100,
+		Dose: Mixed, RekeyEvery: Duration{3 * time.Second}, FlickerEvery: Duration{45 * time.Second},
+	}
+}
+
+func (a *Attack) validate() error {
+	if err := errors.Join(
+		within("attack.prefix_share", a.PrefixShare, 0, 0.9),
+		within("attack.identities_per_node", a.IdentitiesPerNode, 0, 1000),
+		within("attack.flood", a.Flood, 0, 10000),
+		within("attack.hostile_seeds", a.HostileSeeds, 0, SeedsPerNode),
+		within("attack.start", a.Start.Duration, 0, MaxDuration),
+		oneOf("attack.dose", a.Dose, Bold, Sly, Mixed),
+		within("attack.rekey_every", a.RekeyEvery.Duration, time.Second, MaxDuration),
+		within("attack.flicker_every", a.FlickerEvery.Duration, time.Second, MaxDuration),
+		within("attack.victims", a.Victims, 0, 1),
+		within("attack.victim_flood", a.VictimFlood, 0, 10000),
+		within("attack.victim_flood_for", a.VictimFloodFor.Duration, 0, MaxDuration),
+		within("attack.challenge_flood", a.ChallengeFlood, 0, 10000),
+	); err != nil {
+		return err
+	}
+	if a.HostileSeeds > 0 && a.PrefixShare == 0 {
+		return fmt.Errorf("attack.hostile_seeds is %d, but attack.prefix_share = 0 leaves no attackers", a.HostileSeeds)
+	}
+	for _, t := range a.Tactics {
+		if err := oneOf("an entry of attack.tactics", t, Tactics()...); err != nil {
+			return err
+		}
+	}
+	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.Uses(Drip) || a.Uses(Flicker)) {
+		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, drip and flicker would hit nobody")
+	}
+	return oneOf("attack.placement", a.Placement, Random, EmptySlash8, Beside, Even)
+}

@@ -1,0 +1,75 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/network"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// greed is how many times the usual rate a greedy client asks for.
+const greed = 10
+
+// addNode makes the next node of a lineage, ready to start with an empty disk.
+func (b *builder) addNode(index int, addr prefix.Host, at time.Duration) {
+	l := &b.lineages[index]
+	n := Node{
+		Addr: addr, Start: at, Leave: Never, Link: b.newLink(), NAT: l.nat,
+		RoundsPerSecond: b.s.Clients.RoundsPerSecond, NeverReads: l.neverReads,
+		Host: l.host, Lineage: index,
+	}
+	n.Link.Faults = l.faults
+	if l.greedy {
+		n.RoundsPerSecond *= greed
+	}
+	if at <= b.s.StartWithin.Duration || b.s.Node.LateMinPrefixes {
+		n.MinPrefixes = b.minPrefixes
+	}
+	if l.joiner && addr == l.first {
+		n.Seeds = []prefix.Host{b.lineages[0].first}
+	} else {
+		n.Seeds = b.drawSeeds(index)
+	}
+	l.node, l.disk, b.Nodes = len(b.Nodes), scenario.EmptyDisk, append(b.Nodes, n)
+}
+
+func (b *builder) newLink() network.Link {
+	if links := b.s.Links; b.rng.Float64() < links.Poor {
+		return network.NewLink(b.rng.Float64(), links.PoorLoss, true)
+	}
+	return network.NewLink(b.rng.Float64(), b.s.Links.Loss, false)
+}
+
+// drawSeeds gives a founder other founders, and anyone else the scenario's mix.
+func (b *builder) drawSeeds(index int) []prefix.Host {
+	seeds := make([]prefix.Host, 0, scenario.SeedsPerNode)
+	if index >= b.Founders {
+		seeds = b.appendHostileSeeds(seeds)
+	}
+	honest := scenario.SeedsPerNode - len(seeds)
+	for _, i := range b.choose(honest+1, b.Founders) {
+		if i != index && len(seeds) < scenario.SeedsPerNode {
+			seeds = append(seeds, b.lineages[i].first)
+		}
+	}
+	shuffle(b.rng, seeds)
+	return seeds
+}
+
+// appendHostileSeeds draws from different prefixes if there are enough, as a
+// seed list that is meant to look honest would.
+func (b *builder) appendHostileSeeds(seeds []prefix.Host) []prefix.Host {
+	count := b.s.Attack.HostileSeeds
+	if count > len(b.HostilePrefixes) {
+		for _, i := range b.choose(count, len(b.Fakes)) {
+			seeds = append(seeds, b.Fakes[i].Addr)
+		}
+		return seeds
+	}
+	for _, i := range b.choose(count, len(b.HostilePrefixes)) {
+		p := b.HostilePrefixes[i]
+		seeds = append(seeds, b.Fakes[p.First+b.rng.IntN(p.Count)].Addr)
+	}
+	return seeds
+}

@@ -1,0 +1,115 @@
+package scenario
+
+import (
+	"bytes"
+	"embed"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+//go:embed builtin/*.toml
+var builtins embed.FS
+
+// maxFileSize is enough for a layout of MaxNodes IPv6 addresses.
+const maxFileSize = 64 << 20
+
+// byteOrderMark is what some editors put at the start of a UTF-8 file.
+const byteOrderMark = "\uFEFF"
+
+// Builtins returns the names of the built-in scenarios, sorted.
+func Builtins() []string {
+	files, _ := builtins.ReadDir("builtin") // embedded, so it cannot fail
+	names := make([]string, len(files))
+	for i, f := range files {
+		names[i] = strings.TrimSuffix(f.Name(), ".toml")
+	}
+	return names
+}
+
+// Source returns the TOML text of a built-in scenario.
+func Source(name string) (text []byte, ok bool) {
+	text, err := builtins.ReadFile("builtin/" + strings.ToLower(name) + ".toml")
+	return text, err == nil
+}
+
+// Load returns the built-in scenario of that name, or else the one in that
+// file, with the overrides applied.
+func Load(name string, o Overrides) (*Scenario, error) {
+	s, err := load(name, o)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", name, err)
+	}
+	return s, nil
+}
+
+func load(name string, o Overrides) (*Scenario, error) {
+	text, builtin := Source(name)
+	if !builtin {
+		var err error
+		if text, err = readFile(name); errors.Is(err, fs.ErrNotExist) {
+			return nil, fmt.Errorf("no such file, and not built in (%s)", strings.Join(Builtins(), ", "))
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	s, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	s.Name, s.Builtin = name, builtin
+	if s.LayoutFile != "" && !filepath.IsAbs(s.LayoutFile) {
+		s.LayoutFile = filepath.Join(filepath.Dir(name), s.LayoutFile)
+	}
+	if err := s.apply(o); err != nil {
+		return nil, err
+	}
+	return s, s.Validate()
+}
+
+// Parse reads and validates the text of a scenario file. It does not open the
+// layout file that the text may name; Load does.
+func Parse(text []byte) (*Scenario, error) {
+	s := Default()
+	text = bytes.TrimPrefix(text, []byte(byteOrderMark))
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
+		return nil, locate(err)
+	}
+	if err := s.Validate(); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// locate adds the line and key that the decoder knows but does not print.
+func locate(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		first := unknown.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+func readFile(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = f.Close() }()
+	text, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
+	if len(text) > maxFileSize {
+		return nil, fmt.Errorf("%s is larger than %d MiB", path, maxFileSize>>20)
+	}
+	return text, err
+}

@@ -78,17 +78,37 @@ func load(name string, o Overrides) (*Scenario, error) {
 func Parse(text []byte) (*Scenario, error) {
 	s := Default()
 	text = bytes.TrimPrefix(text, []byte(byteOrderMark))
-	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
-		return nil, locate(err)
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, errors.New("the file is empty")
 	}
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s); err != nil {
+		return nil, locate(err, string(text))
+	}
+	s.foldCase()
 	if err := s.Validate(); err != nil {
 		return nil, err
 	}
 	return s, nil
 }
 
+// foldCase lets the words of the format be written in any letter case, as its keys can.
+func (s *Scenario) foldCase() {
+	lower(&s.Attack.Placement)
+	lower(&s.Attack.Dose)
+	for i := range s.Attack.Tactics {
+		lower(&s.Attack.Tactics[i])
+	}
+	for i := range s.Faults {
+		lower(&s.Faults[i].Kind)
+		lower(&s.Faults[i].Pick)
+		lower(&s.Faults[i].Disk)
+	}
+}
+
+func lower[T ~string](word *T) { *word = T(strings.ToLower(string(*word))) }
+
 // locate adds the line and key that the decoder knows but does not print.
-func locate(err error) error {
+func locate(err error, text string) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
@@ -96,7 +116,7 @@ func locate(err error) error {
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %w", line, err)
+		return fmt.Errorf("line %d, %.60q: %w", line, strings.TrimSpace(strings.Split(text, "\n")[line-1]), err)
 	}
 	return err
 }

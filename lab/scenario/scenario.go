@@ -4,9 +4,12 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tessellate/peersample/internal/core"
 )
 
 const (
@@ -107,7 +110,7 @@ type Links struct {
 	PoorLoss float64 `toml:"poor_loss"`
 }
 
-// Default returns the scenario that an empty file describes.
+// Default returns the settings that a scenario file starts from.
 func Default() *Scenario {
 	return &Scenario{
 		Nodes:       1000,
@@ -129,7 +132,7 @@ func (s *Scenario) Validate() error {
 		within("duration", s.Duration.Duration, time.Second, MaxDuration),
 		within("start_within", s.StartWithin.Duration, 0, MaxDuration),
 		within("churn", s.Churn, 0, 1),
-		within("node.draws_per_second", s.Node.DrawsPerSecond, 0, 1000),
+		within("node.draws_per_second", cmp.Or(s.Node.DrawsPerSecond, core.DefaultDraws), core.MinDraws, core.MaxDraws),
 		within("node.min_reach", s.Node.MinReach, 0, 1),
 		within("clients.rounds_per_second", s.Clients.RoundsPerSecond, 1, 100),
 		within("clients.greedy", s.Clients.Greedy, 0, 1),

@@ -1,0 +1,216 @@
+// Package core is one node's state machine. It reads no clock, does no I/O and
+// draws all its randomness from the entropy that it is given, so the daemon and
+// the simulator run the same code. A Core is not safe for concurrent use.
+package core
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/view"
+)
+
+// Instant is a time on a monotonic clock that keeps running during suspend.
+type Instant = time.Duration
+
+const (
+	// Step is the longest that a driver should leave between calls of Advance.
+	// Peers are verified seconds before they are needed, so packets can wait
+	// this long, and one wake-up serves them all.
+	Step = 125 * time.Millisecond
+	// MinPeers is the fewest verified prefixes with which a node serves.
+	MinPeers = 8
+	// MaxCount is the largest round.
+	MaxCount = 1000
+	// MaxSeeds bounds the seed list.
+	MaxSeeds = 64
+	// MaxAge is the age past which a peer is not returned.
+	MaxAge = view.MaxAge
+	// Validity is how long after its challenge a returned peer may be used.
+	Validity = 30 * time.Second
+
+	// DefaultDraws and the bounds of Config.DrawsPerSecond.
+	DefaultDraws = 20
+	MinDraws     = 5
+	MaxDraws     = 80
+	// DefaultMinReach is the share of its usual prefixes under which a 10%
+	// attacker would hold over 15% of what a node reaches.
+	DefaultMinReach = 2.0 / 3
+)
+
+// Config describes a node. The caller has validated it.
+type Config struct {
+	Network string
+	Scheme  sign.Scheme
+	Signer  sign.Signer
+	// Entropy seeds every secret. It must be fresh at each start, and never stored.
+	Entropy [32]byte
+	Rules   prefix.Rules
+	// Families are the address families that the node can send to; zero means both.
+	Families prefix.Family
+	// Advertise is the node's outside address. If zero, it is learned.
+	Advertise   prefix.Host
+	ServicePort uint16
+	ServiceKey  []byte
+	// MinPrefixes is the fewest live prefixes with which the node serves.
+	MinPrefixes int
+	// MinReach is the least share of its usual prefixes with which the node
+	// serves; zero means DefaultMinReach.
+	MinReach float64
+	// DrawsPerSecond is how many slots are reseeded each second; zero means DefaultDraws.
+	DrawsPerSecond int
+	// Seeds are the first contacts. SetSeeds replaces them.
+	Seeds []prefix.Host
+	// SeedsPending says that SetSeeds will follow, because names are being
+	// resolved. A node with an empty disk then waits for them, for a while.
+	SeedsPending bool
+	// Saved is the memory of an earlier run, and Downtime how long ago it was saved.
+	Saved    Snapshot
+	Downtime time.Duration
+}
+
+// Snapshot is what a node keeps between runs. It holds no secret and no proof:
+// every host in it is verified again before it is returned.
+type Snapshot struct {
+	// Hosts holds the remembered hosts, the most trusted of each prefix first.
+	Hosts []prefix.Host
+	// Usual is the usual number of live prefixes, or zero if it is unknown.
+	Usual float64
+}
+
+// Outbox takes the packets that the core sends.
+type Outbox interface {
+	// Send must copy the packet, and must not call back into the core. For a
+	// reply, from is the local address that was contacted. Otherwise it is
+	// zero, and the system chooses.
+	Send(from, to prefix.Host, packet []byte)
+}
+
+// Peer is a verified peer.
+type Peer = view.Peer
+
+// Request asks for a round.
+type Request struct {
+	// Count is from 1 to MaxCount.
+	Count int
+	// AllowPartial accepts samples from a node that is cut off.
+	AllowPartial bool
+	// MinDistinct refuses a round with fewer distinct prefixes.
+	MinDistinct int
+}
+
+// Round is the answer to a Request.
+type Round struct {
+	// Peers point into the core, and are good until the next call of any method.
+	Peers []*Peer
+	// Distinct is the number of prefixes in Peers.
+	Distinct int
+	// Reach is the share of its usual live prefixes that the node reaches.
+	Reach float64
+	// Partial marks samples from a node that is cut off.
+	Partial bool
+}
+
+// The reasons for refusing. Sample returns a *Refusal that wraps one of them.
+var (
+	ErrTooFewPeers = errors.New("too_few_peers")
+	ErrCatchingUp  = errors.New("catching_up")
+	ErrCutOff      = errors.New("cut_off")
+)
+
+// SeedState is how far a seed has brought the node.
+type SeedState uint8
+
+// The states of a seed.
+const (
+	// SeedSilent: it has not answered, or has stopped answering.
+	SeedSilent SeedState = iota
+	// SeedCrawling: the peers that it names are being visited.
+	SeedCrawling
+	// SeedCatchingUp: it says that it does not know the whole network yet.
+	SeedCatchingUp
+	// SeedDone: what it leads to is known.
+	SeedDone
+	// SeedUnreliable: too many of the peers that it leads to did not answer.
+	SeedUnreliable
+	// SeedNotAdmitted: its address is private, unusable or of the wrong family.
+	SeedNotAdmitted
+	// SeedSelf: it is this node.
+	SeedSelf
+)
+
+func (s SeedState) String() string {
+	return [...]string{"silent", "crawling", "catching_up", "done", "unreliable", "not_admitted", "self"}[s]
+}
+
+// SeedStatus is one seed's result.
+type SeedStatus struct {
+	Host  prefix.Host
+	State SeedState
+}
+
+// Reachability is whether strangers can reach the node.
+type Reachability uint8
+
+// The degrees of reachability.
+const (
+	// ReachabilityUnknown: it is too early to say.
+	ReachabilityUnknown Reachability = iota
+	// Reachable: a stranger has called, or nothing speaks against it in a
+	// network too small to have strangers.
+	Reachable
+	// Unreachable: no stranger gets through. The node samples, but is not advertised.
+	Unreachable
+)
+
+func (r Reachability) String() string {
+	return [...]string{"unknown", "reachable", "unreachable"}[r]
+}
+
+// Status describes a node for its operator.
+type Status struct {
+	// Refusal is nil while the node serves. Since is when that last changed.
+	Refusal *Refusal
+	Since   Instant
+	// Offered is false while the node is set to "not serving".
+	Offered bool
+	// Verified counts the prefixes in the view, and Remembered those in memory.
+	Verified, Remembered int
+	// Live, Usual and Required count prefixes that answer.
+	Live, Usual, Required int
+	Reach                 float64
+	Seeds                 []SeedStatus
+	// Address is the node's outside address, or zero if it is unknown.
+	Address prefix.Host
+	// PortRewritten says that peers do not see the node's packets come from
+	// one address of its own, as behind a symmetric NAT.
+	PortRewritten bool
+	Reachability  Reachability
+	// LastSeated is when a peer last challenged the node to seat it, if Seated.
+	Seated     bool
+	LastSeated Instant
+	Counters   Counters
+}
+
+// Counters count events since the start.
+type Counters struct {
+	Received, Sent           uint64
+	ReceivedBytes, SentBytes uint64
+
+	// Dropped packets, by cause.
+	Malformed, OtherNetwork, Inadmissible, Unrequested, BadCookie, Shed uint64
+	// PrivateAddresses counts the seeds, sources and tips that only a private
+	// network would admit.
+	PrivateAddresses uint64
+	BadSignatures    uint64
+	// DuplicateKey counts answers from another address under this node's key.
+	DuplicateKey uint64
+
+	Challenges, Seatings, Signatures uint64
+	// RejectedReplies counts address lists whose tips did not answer.
+	RejectedReplies uint64
+	Samples         uint64
+	Refusals        uint64
+}

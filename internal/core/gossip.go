@@ -1,0 +1,152 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A caller is relayed for relayTime, unless relayRoom others come sooner.
+	relayRoom = 64
+	relayTime = time.Minute
+	// A subnet gets one turn at each favour in up to turnPeriod.
+	turnPeriod = time.Hour
+	turnBytes  = 64 << 10
+	// smallMemory is the size up to which a network has too few prefixes to
+	// tell a newcomer anything by its slot holders alone.
+	smallMemory = 1024
+)
+
+// The favours that callers take turns at.
+const (
+	turnNews = iota << 8
+	turnRelay
+	turnCheck
+	turnVisit
+)
+
+// gossiper spreads addresses.
+//
+// Slot holders alone would never tell anyone of a newcomer, so replies also
+// name recent callers. An attacker calls everybody all the time, and wants to
+// be all that is relayed. So each subnet is relayed once in a long while, about
+// as often as an honest node happens to call.
+type gossiper struct {
+	turns limit.Recent
+	// news holds newcomers to uncrowded prefixes: what others most need to hear.
+	// callers holds any node that pulled, which keeps crowded prefixes even.
+	news, callers relay
+	// replies holds the latest list for gossip and for crawls.
+	replies [2]struct {
+		tips  wire.Tips
+		until Instant
+	}
+	hosts []prefix.Host
+	// contests bounds the pings that settle a prefix full of hearsay.
+	contests limit.Bucket
+}
+
+// relay is a ring of recent callers.
+type relay struct {
+	hosts [relayRoom]prefix.Host
+	until [relayRoom]Instant
+	next  uint
+}
+
+func (r *relay) add(now Instant, h prefix.Host) {
+	r.hosts[r.next%relayRoom], r.until[r.next%relayRoom] = h, now+relayTime
+	r.next++
+}
+
+// appendNth appends the caller that came n before the latest, if it is still recent.
+func (r *relay) appendNth(hosts []prefix.Host, now Instant, n int) []prefix.Host {
+	if i := (r.next - 1 - uint(n)) % relayRoom; n < relayRoom && now < r.until[i] {
+		return append(hosts, r.hosts[i])
+	}
+	return hosts
+}
+
+func (c *Core) initGossiper() {
+	c.turns = limit.NewRecent(c.now, turnBytes, turnPeriod, keyed.New(c.random))
+	c.contests = limit.NewBucket(c.now, 2, 8)
+}
+
+// gossip pulls from a random slot holder.
+func (c *Core) gossip() {
+	if i, holder := c.randomHolder(); holder != nil {
+		var flags wire.Flags
+		if c.mayAnnounce(c.slots[i].seen) {
+			flags = wire.Announce
+		}
+		c.ask(holder.Host, job{purpose: forGossip}, flags, c.slots[i].seen.cookie)
+	}
+}
+
+// randomHolder returns the first filled slot from a random one on, or nil.
+func (c *Core) randomHolder() (int, *Peer) {
+	start := c.random.IntN(len(c.slots))
+	for n := range c.slots {
+		i := (start + n) % len(c.slots)
+		if holder := c.view.Holder(c.now, i); holder != nil {
+			return i, holder
+		}
+	}
+	return 0, nil
+}
+
+// announced handles a caller whose cookie has proven its address.
+func (c *Core) announced(host prefix.Host, isNew bool) {
+	key := c.vouch(host)
+	subnet := host.Subnet() & 0xff
+	switch {
+	case !isNew && c.turns.Add(c.now, uint64(key), turnRelay|subnet):
+		c.callers.add(c.now, host)
+	case isNew && !c.pool.Full(key) && c.turns.Add(c.now, uint64(key), turnNews|subnet):
+		c.news.add(c.now, host)
+	}
+}
+
+// vouch remembers a host that is known to receive packets.
+func (c *Core) vouch(host prefix.Host) prefix.Key {
+	key := c.cfg.Rules.Of(host)
+	if novelty, cell := c.pool.Vouch(key, host); novelty == pool.NewPrefix {
+		c.offerNewcomer(key, host, cell)
+	}
+	return key
+}
+
+// tipsFor returns the list to send in a reply. It names only hosts that this
+// node has itself heard from in the last minute.
+func (c *Core) tipsFor(crawl bool) wire.Tips {
+	// A crawl wants an even spread of prefixes, which callers are not.
+	holdersOnly := crawl && c.phase == serving && c.pool.Len() > smallMemory
+	reply := &c.replies[0]
+	if holdersOnly {
+		reply = &c.replies[1]
+	}
+	if reply.tips != nil && c.now < reply.until {
+		return reply.tips
+	}
+	hosts, start := c.hosts[:0], c.random.IntN(len(c.slots))
+	for n := 0; n < len(c.slots) && len(hosts) < wire.MaxTips; n++ {
+		if !holdersOnly {
+			hosts = c.callers.appendNth(c.news.appendNth(hosts, c.now, n), c.now, n)
+		}
+		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {
+			hosts = append(hosts, holder.Host)
+		}
+	}
+	c.hosts, reply.tips, reply.until = hosts, wire.AppendTips(reply.tips[:0], hosts), c.now
+	// A large network changes too slowly for every reply to need a new list.
+	if c.pool.Len() > smallMemory {
+		reply.until += time.Second
+	} else {
+		reply.until += Step
+	}
+	return reply.tips
+}

@@ -1,0 +1,197 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// newsPushes is how many peers a newcomer tells of itself.
+	newsPushes = 800
+	// A node begs when it has not been seated for begAfter. A seating can fail
+	// after its challenge, so it also begs when the one before is begAfterTwo old.
+	begAfter    = 45 * time.Second
+	begAfterTwo = 85 * time.Second
+	// After begLimit of begging in vain it begs of one peer in begOdds.
+	begLimit = 10 * time.Minute
+	begOdds  = 20
+)
+
+// presence is how a node gets itself sampled: which address is its own, whether
+// strangers can reach it there, and when to ask for attention.
+type presence struct {
+	// address is where most slot holders see the node, and bound the last
+	// local address that a peer confirmed.
+	address, bound prefix.Host
+	// natted is set when address is not a local one, and portRewritten when there is none.
+	natted, portRewritten bool
+	reachability
+
+	// The node is not offered as a sample until offerAt.
+	offerAt  Instant
+	newsLeft int
+	// seatings holds the times of the last two, the latest first.
+	seatings   [2]Instant
+	lastSeater prefix.Host
+	lastSeated Instant
+}
+
+// sighting is what a peer's reply said about the node.
+type sighting struct {
+	cookie  uint64
+	address prefix.Host
+	// ours says that the address is the node's own, and direct that it is
+	// bound or configured rather than learned.
+	ours, direct bool
+}
+
+func (c *Core) initPresence() {
+	c.offerAt = c.now
+	c.contacted = [2]limit.Recent{
+		limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random)),
+		limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random)),
+	}
+	c.checks = limit.NewBucket(c.now, 4, 8)
+	c.introductions = limit.NewBucket(c.now, 0.5, 8)
+	c.visits = c.introductions
+	c.trialEnds = c.now + trialTime
+	c.renew()
+}
+
+// renew makes the node announce itself as a newcomer would.
+func (c *Core) renew() {
+	c.newsLeft, c.seatings = newsPushes, [2]Instant{c.now, c.now}
+}
+
+// SetServing sets whether the node may be returned as a sample. "Not serving"
+// ends at until, or never if that is zero.
+func (c *Core) SetServing(serving bool, until Instant) {
+	switch {
+	case serving:
+		c.offerAt = min(c.offerAt, c.now)
+	case until == 0:
+		c.offerAt, c.newsLeft = never, newsPushes
+	default:
+		c.offerAt, c.newsLeft = until, newsPushes
+	}
+}
+
+func (c *Core) offerFlag() wire.Flags {
+	if c.now < c.offerAt {
+		return wire.NotServing
+	}
+	return 0
+}
+
+// owns reports whether h is the node's own address, given a packet's local address.
+func (c *Core) owns(h, local prefix.Host) bool {
+	return !h.IsZero() && (h == local || h == c.cfg.Advertise || h == c.address && c.cfg.Advertise.IsZero())
+}
+
+func (c *Core) isSelf(h prefix.Host) bool {
+	return h == c.address || h == c.bound || h == c.cfg.Advertise
+}
+
+func (c *Core) sighting(local prefix.Host, reply *wire.Packet) sighting {
+	if reply.Host == local {
+		c.bound = local
+	}
+	ours := c.owns(reply.Host, local)
+	return sighting{reply.Cookie, reply.Host, ours, ours && (reply.Host == local || reply.Host == c.cfg.Advertise)}
+}
+
+// mayAnnounce reports whether a peer that sees the node so should remember it.
+func (c *Core) mayAnnounce(seen sighting) bool {
+	return seen.ours && c.offerFlag() == 0 && (c.strangerCalled || seen.direct && c.presumedReachable())
+}
+
+// greet tells a peer that has just replied whatever the node needs it to know.
+func (c *Core) greet(peer prefix.Host, seen sighting, drawn bool) {
+	var flags wire.Flags
+	if c.mayAnnounce(seen) {
+		if c.newsLeft > 0 {
+			c.newsLeft--
+			flags |= wire.Announce
+		}
+		if drawn && c.hungry() {
+			flags |= wire.Beg
+		}
+	}
+	if c.wantsCheck() {
+		flags |= wire.Check
+	}
+	if flags != 0 {
+		c.call(peer, &wire.Packet{Kind: wire.Push, Flags: flags, Cookie: seen.cookie})
+	}
+}
+
+func (c *Core) hungry() bool {
+	unseen := c.now - max(c.seatings[0], c.offerAt)
+	if unseen > begLimit {
+		return c.random.IntN(begOdds) == 0
+	}
+	return unseen > begAfter || c.now-c.seatings[1] > begAfterTwo
+}
+
+func (c *Core) noteSeating(by prefix.Host) {
+	// A retried challenge is the same seating.
+	if by != c.lastSeater {
+		c.seatings[1] = c.seatings[0]
+	}
+	c.seatings[0], c.lastSeated, c.lastSeater = c.now, c.now, by
+}
+
+// reviewAddress learns the outside IPv4 address from the slot holders. They are
+// a fair sample only while the node serves, so only then do they vote.
+func (c *Core) reviewAddress() {
+	const everyTicks = 4
+	if c.phase != serving || c.ticks%everyTicks != 0 && !c.address.IsZero() {
+		return
+	}
+	var leader *sighting
+	holders, voters, lead := 0, 0, 0
+	for i := range c.slots {
+		holder := c.view.Holder(c.now, i)
+		if holder == nil {
+			continue
+		}
+		if holders++; !holder.Host.Is4() {
+			continue
+		}
+		voters++
+		// Boyer and Moore's vote: only the survivor can have a majority.
+		switch seen := &c.slots[i].seen; {
+		case lead == 0:
+			leader, lead = seen, 1
+		case seen.address == leader.address:
+			lead++
+		default:
+			lead--
+		}
+	}
+	if voters < MinPeers || 3*voters < holders {
+		return
+	}
+	votes := 0
+	for i := range c.slots {
+		if holder := c.view.Holder(c.now, i); holder != nil && holder.Host.Is4() && c.slots[i].seen.address == leader.address {
+			votes++
+		}
+	}
+	if c.portRewritten = 3*votes < 2*voters || 3*votes < holders; c.portRewritten {
+		return
+	}
+	if leader.address != c.address && c.cfg.Rules.Admits(leader.address) {
+		if !c.address.IsZero() {
+			c.strangerCalled, c.trialEnds = false, c.now+trialTime
+		}
+		if !c.address.IsZero() || !leader.direct {
+			c.renew()
+		}
+		c.address, c.natted = leader.address, !leader.direct
+	}
+}

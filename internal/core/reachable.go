@@ -1,0 +1,103 @@
+package core
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A contact is remembered in two filters that are wiped at unrelated times,
+	// so that it seldom vanishes from both while a NAT still has it.
+	contactBytes  = 8 << 10
+	contactPeriod = 10 * time.Minute
+	// trialTime is how long a node asks eagerly to be checked. After that it
+	// asks one peer in checkOdds.
+	trialTime = time.Minute
+	checkOdds = 100
+	// A node soon contacts everyone in a network under strangerFloor prefixes,
+	// so there the lack of strangers means nothing.
+	strangerFloor = 4096
+)
+
+// reachability finds out whether strangers can reach the node.
+//
+// A NAT lets in any peer that the node has called, so a call back proves
+// nothing. Instead the node asks a peer to have a third one ping it, and
+// watches for a request from an address that it has not contacted.
+type reachability struct {
+	contacted      [2]limit.Recent
+	strangerCalled bool
+	trialEnds      Instant
+	// checks paces the node's own asking, and the others what it does for peers.
+	checks, introductions, visits limit.Bucket
+}
+
+func (c *Core) noteContact(h prefix.Host) {
+	// A node with an address of its own has no hole in a NAT to mistake.
+	if c.strangerCalled && !c.natted && !c.address.IsZero() {
+		return
+	}
+	for i := range c.contacted {
+		c.contacted[i].Add(c.now, h.Hi, h.Lo)
+	}
+}
+
+func (c *Core) noteCaller(h prefix.Host) {
+	if c.strangerCalled {
+		return
+	}
+	c.strangerCalled = !c.contacted[0].Has(c.now, h.Hi, h.Lo) && !c.contacted[1].Has(c.now, h.Hi, h.Lo)
+	// The reply keeps the hole open.
+	c.noteContact(h)
+}
+
+// presumedReachable reports whether a bound or configured address still has the
+// benefit of the doubt.
+func (c *Core) presumedReachable() bool {
+	return c.now < c.trialEnds || c.pool.Len() < strangerFloor
+}
+
+func (c *Core) wantsCheck() bool {
+	if c.strangerCalled || c.offerFlag() != 0 {
+		return false
+	}
+	return (c.now < c.trialEnds || c.random.IntN(checkOdds) == 0) && c.checks.Take(c.now)
+}
+
+// introduce asks a slot holder to ping a caller that wants to be checked.
+func (c *Core) introduce(caller prefix.Host) {
+	if !c.turns.Add(c.now, uint64(c.cfg.Rules.Of(caller)), turnCheck) || !c.introductions.Take(c.now) {
+		return
+	}
+	if i, holder := c.randomHolder(); holder != nil && holder.Host != caller {
+		c.call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: c.slots[i].seen.cookie, Host: caller})
+	}
+}
+
+// visit sends one ping to a host that a peer has introduced, and expects nothing of it.
+func (c *Core) visit(by, subject prefix.Host) {
+	if c.turns.Add(c.now, uint64(c.cfg.Rules.Of(by)), turnVisit) && c.admits(subject) && c.visits.Take(c.now) {
+		ping := wire.Packet{Kind: wire.Ping}
+		binary.LittleEndian.PutUint64(ping.Nonce[:], c.random.Uint64())
+		c.call(subject, &ping)
+	}
+}
+
+func (c *Core) reachabilityStatus() Reachability {
+	direct := !c.cfg.Advertise.IsZero() || !c.bound.IsZero() && !c.natted
+	switch {
+	case c.portRewritten && !direct:
+		return Unreachable
+	case c.strangerCalled:
+		return Reachable
+	case c.now < c.trialEnds:
+		return ReachabilityUnknown
+	case direct && c.presumedReachable():
+		return Reachable
+	}
+	return Unreachable
+}

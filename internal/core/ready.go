@@ -1,0 +1,206 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/reach"
+)
+
+const (
+	// A seed that is silent or is itself catching up may be the only honest one.
+	// It is waited for, but not for ever: founders name each other as seeds.
+	silentPatience     = 12 * time.Second
+	catchingUpPatience = 18 * time.Second
+	// joinDeadline ends catching up, however much news an attacker drips.
+	joinDeadline = 25 * time.Second
+	// The memory has settled when it has grown by under one part in settledRatio
+	// in settledTicks seconds.
+	settledRatio = 25
+	settledTicks = 2
+	// recrawlTicks is how often a node that reaches too few crawls its own memory.
+	recrawlTicks = 4
+
+	// After longStall without an Advance the schedule starts afresh, and after
+	// longSleep the memory is as doubtful as one read from disk.
+	longStall = 8 * time.Second
+	longSleep = 2 * time.Minute
+)
+
+// phase is how far a node is from serving.
+type phase uint8
+
+const (
+	// catchingUp: the memory may lack much of the network.
+	catchingUp phase = iota
+	// cutOff: too few prefixes answer.
+	cutOff
+	// filling: every slot is being drawn afresh from a memory that is fair.
+	filling
+	serving
+)
+
+// readiness decides when a node may serve.
+type readiness struct {
+	phase phase
+	// entered is when the phase began, and contact when the memory was last empty.
+	entered, contact Instant
+	// sizes holds the memory's size at the last few ticks, the latest first.
+	sizes [settledTicks + 1]int
+	ticks int
+	// fairSize is the memory's size when the node last began to serve.
+	fairSize int
+	// lastKnown is how many prefixes showed, before a restart, that no seed
+	// need be waited for.
+	lastKnown float64
+	// refusing and changed are what Status reports.
+	refusing bool
+	changed  Instant
+}
+
+func (c *Core) enter(p phase) { c.phase, c.entered = p, c.now }
+
+// rejoin makes the node prove its memory before it serves again.
+func (c *Core) rejoin() {
+	c.enter(catchingUp)
+	c.contact = c.now
+	c.reseedAll()
+	c.crawlMemory()
+	for i := range c.seeds {
+		c.seeds[i].retry = 0
+	}
+	for i := range c.sizes {
+		c.sizes[i] = c.pool.Len()
+	}
+	if !c.refusing {
+		c.refusing, c.changed = true, c.now
+	}
+}
+
+// wake handles a gap in which the node did not run.
+func (c *Core) wake(gap time.Duration) {
+	if gap > longSleep {
+		c.lastKnown = DefaultMinReach * c.reach.Usual()
+		c.reach.Resume(c.now, gap)
+		c.rejoin()
+	} else {
+		c.reach.Discard(c.now)
+		c.reseedAll()
+	}
+	c.renew()
+}
+
+// measure takes the readings of each second.
+func (c *Core) measure() {
+	c.reach.Update(c.now, c.phase == serving)
+	copy(c.sizes[1:], c.sizes[:])
+	c.sizes[0] = c.pool.Len()
+	if c.ticks++; c.ticks%recrawlTicks == 0 && c.reach.Verdict() != reach.Enough {
+		c.crawlMemory()
+	}
+	if refusing := !c.Serving(c.now); refusing != c.refusing {
+		c.refusing, c.changed = refusing, c.now
+	}
+}
+
+func (c *Core) reviewReadiness() {
+	enough := c.reach.Verdict() == reach.Enough
+	switch c.phase {
+	case catchingUp:
+		if c.pool.Len() == 0 && c.hasSeeds() {
+			c.contact = c.now
+		}
+		switch {
+		case !enough && c.reach.Verdict() == reach.TooFew && c.now-c.contact > joinDeadline && c.settled():
+			c.enter(cutOff)
+		case !enough || c.contact == c.now && c.hasSeeds():
+			c.entered = c.now
+		case c.caughtUp() || c.now-c.entered > joinDeadline:
+			c.refill()
+		}
+	case cutOff:
+		if enough {
+			c.enter(catchingUp)
+			c.crawlMemory()
+			c.renew()
+		}
+	case filling, serving:
+		switch {
+		case c.reach.Verdict() == reach.TooFew:
+			c.enter(cutOff)
+		case c.outgrown():
+			c.rejoin()
+		case c.phase == filling && c.now-c.entered >= lead:
+			c.enter(serving)
+		}
+	}
+}
+
+func (c *Core) hasSeeds() bool {
+	for i := range c.seeds {
+		if state := c.seeds[i].state; state != SeedNotAdmitted && state != SeedSelf {
+			return true
+		}
+	}
+	return c.seedsPending
+}
+
+func (c *Core) settled() bool {
+	before := c.sizes[settledTicks]
+	return c.pool.Len() <= before+before/settledRatio+freePrefixes
+}
+
+// caughtUp reports whether every root has had its say.
+func (c *Core) caughtUp() bool {
+	// Reaching most of what it reached before the restart shows that the node is
+	// not surrounded, whatever its seeds say.
+	known := c.lastKnown > 0 && c.reach.Live() >= c.lastKnown
+	for i := range c.crawls {
+		if w := &c.crawls[i]; w.running && !c.unheard(w) {
+			return false
+		}
+	}
+	waited := c.now - c.contact
+	if c.seedsPending && !known && waited < silentPatience {
+		return false
+	}
+	for i := range c.seeds {
+		switch state := c.seeds[i].state; {
+		case known:
+		case state == SeedSilent && (waited < silentPatience || c.seeds[i].retry == 0),
+			state == SeedCatchingUp && waited < catchingUpPatience:
+			return false
+		}
+	}
+	return c.settled()
+}
+
+// unheard reports whether a crawl still waits for its seed's first reply. The
+// seed's last result then speaks for it.
+func (c *Core) unheard(w *crawl) bool {
+	s := findSeed(c.seeds, w.root)
+	return s != nil && s.state != SeedCrawling && (s.retry > 0 || s.state == SeedSilent)
+}
+
+// outgrown reports whether a crawl has found so much that what the node took
+// for the network was only a corner of it. Attackers hold too few live
+// prefixes to cause that.
+func (c *Core) outgrown() bool {
+	return c.pool.Len() > 2*max(c.fairSize, int(c.reach.Usual()))+8*freePrefixes && c.crawling()
+}
+
+// refill drops every holder, since they were drawn from a memory that was not fair.
+func (c *Core) refill() {
+	c.enter(filling)
+	c.fairSize = c.pool.Len()
+	for i := range c.slots {
+		c.view.Seat(i, &Peer{})
+	}
+	c.reach.Discard(c.now)
+	c.reseedAll()
+}
+
+// ResetReach accepts the network now in reach as the usual one.
+func (c *Core) ResetReach(now Instant) {
+	c.now, c.lastKnown = now, 0
+	c.reach.Reset(now)
+}

@@ -1,0 +1,25 @@
+package core
+
+import "fmt"
+
+// Refusal says why a node does not serve.
+type Refusal struct {
+	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
+	Reason error
+	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
+	Have, Need int
+}
+
+func (r *Refusal) Error() string {
+	switch r.Reason {
+	case ErrTooFewPeers:
+		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
+	case ErrCutOff:
+		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
+	}
+	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
+}
+
+// Unwrap returns the reason.
+func (r *Refusal) Unwrap() error { return r.Reason }

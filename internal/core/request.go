@@ -1,0 +1,165 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// maxRequests bounds the open requests. Their makers' own limits stay below it.
+const maxRequests = 8192
+
+// waits is how long each try of a request is given. A reply to any try counts
+// until the last wait ends, so a round trip of three seconds is still in time.
+// Three tries miss a live peer 0.001% of the time at 1% loss, and 5% at 20%.
+var waits = [...]time.Duration{750 * time.Millisecond, time.Second, 1500 * time.Millisecond}
+
+// purpose says who made a request, and so who hears how it ends.
+type purpose uint8
+
+const (
+	// Challenges. The owner is a slot.
+	forDraw purpose = iota
+	forNewcomer
+	forGuest
+	// Pulls. The owner of the last two is a crawl.
+	forGossip
+	forRoot
+	forCrawl
+	// Pings. The owner of the first is an audit.
+	forAudit
+	forContest
+)
+
+func (p purpose) kind() wire.Kind {
+	switch {
+	case p <= forGuest:
+		return wire.Challenge
+	case p <= forCrawl:
+		return wire.Pull
+	}
+	return wire.Ping
+}
+
+// job names the work that a request is part of. A reply can outlive that work,
+// so the serial tells it from later work of the same owner.
+type job struct {
+	purpose purpose
+	owner   uint16
+	serial  uint32
+}
+
+type request struct {
+	nonce wire.Nonce
+	to    prefix.Host
+	job
+	flags wire.Flags
+	tries uint8
+	// redirected is set once the peer has asked for a retry with its cookie.
+	redirected bool
+	// answered holds the timers while a signature waits to be checked.
+	answered  bool
+	cookie    uint64
+	sent, due Instant
+}
+
+// ask sends a request. Exactly one of its purpose's handlers will hear of the end.
+func (c *Core) ask(to prefix.Host, j job, flags wire.Flags, cookie uint64) {
+	r := request{to: to, job: j, flags: flags, cookie: cookie, sent: c.now, due: c.now + waits[0], tries: 1}
+	if len(c.requests) >= maxRequests {
+		c.counters.Shed++
+		c.unanswered(&r)
+		return
+	}
+	binary.LittleEndian.PutUint64(r.nonce[:], c.random.Uint64())
+	binary.LittleEndian.PutUint64(r.nonce[8:], c.random.Uint64())
+	c.requests = append(c.requests, r)
+	c.transmit(&r)
+}
+
+func (c *Core) transmit(r *request) {
+	kind := r.purpose.kind()
+	if kind == wire.Challenge {
+		c.counters.Challenges++
+	}
+	c.call(r.to, &wire.Packet{Kind: kind, Flags: r.flags, Cookie: r.cookie, Nonce: r.nonce, Host: r.to})
+}
+
+// findRequest returns the position of the open request with this nonce and peer, or -1.
+func (c *Core) findRequest(nonce wire.Nonce, peer prefix.Host) int {
+	for i := range c.requests {
+		if r := &c.requests[i]; r.to == peer && r.nonce == nonce {
+			return i
+		}
+	}
+	return -1
+}
+
+// closeRequest removes and returns the request at a position.
+func (c *Core) closeRequest(i int) request {
+	r, last := c.requests[i], len(c.requests)-1
+	c.requests[i], c.requests = c.requests[last], c.requests[:last]
+	return r
+}
+
+// onReply matches a reply to its request. One that fits none changes nothing.
+func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
+	i := c.findRequest(p.Nonce, from)
+	if i < 0 {
+		c.counters.Unrequested++
+		return
+	}
+	r := &c.requests[i]
+	switch asked := r.purpose.kind(); {
+	case asked == wire.Challenge && p.Kind == wire.Answer && !r.answered:
+		c.queueAnswer(r, local, p)
+	case asked == wire.Pull && p.Kind == wire.Peers:
+		done := c.closeRequest(i)
+		c.onPeers(&done, local, p)
+	case asked == wire.Ping && p.Kind == wire.Cookie:
+		done := c.closeRequest(i)
+		c.greet(from, c.sighting(local, p), false)
+		c.pinged(&done, true)
+	case p.Kind == wire.Cookie && !r.redirected:
+		r.redirected, r.cookie, r.due = true, p.Cookie, max(r.due, c.now+waits[0])
+		c.transmit(r)
+	default:
+		c.counters.Unrequested++
+	}
+}
+
+// retryRequests repeats or ends the requests that are due. Each wait counts
+// from the actual try, so a node that runs late becomes more patient.
+func (c *Core) retryRequests() {
+	for i := len(c.requests) - 1; i >= 0; i-- {
+		switch r := &c.requests[i]; {
+		case r.answered || c.now < r.due:
+		case int(r.tries) < len(waits):
+			r.due = c.now + waits[r.tries]
+			r.tries++
+			c.transmit(r)
+		default:
+			done := c.closeRequest(i)
+			c.unanswered(&done)
+		}
+	}
+	// Catching up needs many times the room that serving does.
+	if cap(c.requests) > 256 && len(c.requests) < cap(c.requests)/8 {
+		c.requests = slices.Clone(c.requests)
+	}
+}
+
+func (c *Core) unanswered(r *request) {
+	switch r.purpose {
+	case forDraw, forNewcomer, forGuest:
+		c.challengeFailed(r, true)
+	case forRoot, forCrawl:
+		c.crawlHeard(r.job, silentReply)
+	case forAudit, forContest:
+		c.pinged(r, false)
+	case forGossip:
+	}
+}

@@ -1,0 +1,126 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A cookie is good in the period of its making and the next.
+	cookiePeriod = 2 * time.Minute
+	// Requests served each second without a cookie. The busiest honest node
+	// gets about 500 challenges and 25 pulls.
+	openChallenges = 1000
+	openPulls      = 200
+)
+
+// responder answers other nodes' requests. It keeps no state about any of them.
+type responder struct {
+	cookies                 keyed.Hash
+	challengeGate, pullGate limit.Gate
+	transcript              []byte
+}
+
+func (c *Core) initResponder() {
+	c.cookies = keyed.New(c.random)
+	c.challengeGate = limit.NewGate(c.now, openChallenges, keyed.New(c.random))
+	c.pullGate = limit.NewGate(c.now, openPulls, keyed.New(c.random))
+}
+
+// cookie returns what only someone who receives packets at h can learn. Its low
+// bit is that of the period, so checking it takes one hash.
+func (c *Core) cookie(h prefix.Host, period uint64) uint64 {
+	return c.cookies.Sum(h.Hi, h.Lo, period<<16|uint64(h.Port))<<1 | period&1
+}
+
+func (c *Core) proves(cookie uint64, h prefix.Host) bool {
+	period := uint64(c.now / cookiePeriod)
+	return cookie != 0 && cookie == c.cookie(h, period-(period^cookie)&1)
+}
+
+// replyTo starts the reply to a request.
+func (c *Core) replyTo(from prefix.Host, request *wire.Packet, kind wire.Kind) wire.Packet {
+	return wire.Packet{Kind: kind, Cookie: c.cookie(from, uint64(c.now/cookiePeriod)), Nonce: request.Nonce, Host: from}
+}
+
+func (c *Core) onPing(from, local prefix.Host, p *wire.Packet) {
+	c.noteCaller(from)
+	reply := c.replyTo(from, p, wire.Cookie)
+	c.send(local, from, &reply)
+}
+
+// pass reports whether a request is to be served. If the node is too busy to
+// serve a source that may be forged, it sends a cookie to retry with.
+func (c *Core) pass(gate *limit.Gate, from, local prefix.Host, p *wire.Packet) bool {
+	switch {
+	case gate.AdmitAnyone(c.now):
+	case !c.proves(p.Cookie, from):
+		c.counters.Shed++
+		c.onPing(from, local, p)
+		return false
+	case !gate.AdmitProven(c.now, uint64(c.cfg.Rules.Of(from))):
+		c.counters.Shed++
+		return false
+	}
+	c.noteCaller(from)
+	return true
+}
+
+func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
+	// Signing for another address would let a relay there pass as this node.
+	if !c.owns(p.Host, local) {
+		c.counters.Inadmissible++
+		return
+	}
+	if !c.pass(&c.challengeGate, from, local, p) {
+		return
+	}
+	answer := c.replyTo(from, p, wire.Answer)
+	answer.Flags = c.offerFlag()
+	answer.Key, answer.ServicePort, answer.ServiceKey = c.cfg.Signer.Key(), c.cfg.ServicePort, c.cfg.ServiceKey
+	c.transcript = c.network.AppendTranscript(c.transcript[:0], &answer, p.Host)
+	answer.Signature = c.cfg.Signer.Sign(c.transcript)
+	c.counters.Signatures++
+	c.send(local, from, &answer)
+	if p.Flags&wire.Seat != 0 && answer.Flags&wire.NotServing == 0 {
+		c.noteSeating(from)
+	}
+}
+
+func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
+	if c.calledSelf(from, p.Nonce) || !c.pass(&c.pullGate, from, local, p) {
+		return
+	}
+	reply := c.replyTo(from, p, wire.Peers)
+	reply.Flags, reply.Tips = c.offerFlag(), c.tipsFor(p.Flags&wire.Crawl != 0)
+	if c.phase != serving {
+		reply.Flags |= wire.CatchingUp
+	}
+	c.send(local, from, &reply)
+	if p.Flags&wire.Announce != 0 && c.proves(p.Cookie, from) {
+		c.announced(from, false)
+	}
+}
+
+func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
+	if !c.proves(p.Cookie, from) {
+		c.counters.BadCookie++
+		return
+	}
+	if p.Flags&wire.Announce != 0 {
+		c.announced(from, true)
+	}
+	if p.Flags&wire.Beg != 0 {
+		c.inviteGuest(from)
+	}
+	if p.Flags&wire.Check != 0 {
+		c.introduce(from)
+	}
+	if p.Flags&wire.Introduce != 0 {
+		c.visit(from, p.Host)
+	}
+}

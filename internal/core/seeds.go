@@ -1,0 +1,150 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A seed that has not helped is asked again after firstRetry, and then at
+	// doubling intervals: up to needyRetry while the node refuses, and
+	// idleRetry while it serves. One that has helped is asked every doneRetry.
+	firstRetry = time.Second
+	needyRetry = 8 * time.Second
+	idleRetry  = time.Minute
+	doneRetry  = 10 * time.Minute
+
+	// lostRoom hosts are kept from prefixes that went silent. One is tried each
+	// second while the node is cut off, and one in lostOdds seconds otherwise.
+	lostRoom = 128
+	lostOdds = 20
+)
+
+// seeder keeps the ways back into the network: seeds, and hosts that were lost.
+// Both are retried for ever, or a split would outlast its cause.
+type seeder struct {
+	seeds        []seed
+	seedsPending bool
+	lost         []prefix.Host
+}
+
+type seed struct {
+	host  prefix.Host
+	state SeedState
+	// asking is set while its crawl runs, and catchingUp is what it last said of itself.
+	asking, catchingUp bool
+	ended              Instant
+	// retry is zero until it has been asked.
+	retry time.Duration
+}
+
+// SetSeeds replaces the seeds. Those that stay keep their results.
+func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
+	c.now = now
+	var seeds []seed
+	for _, host := range hosts {
+		if len(seeds) == MaxSeeds || findSeed(seeds, host) != nil {
+			continue
+		}
+		switch old := findSeed(c.seeds, host); {
+		case old != nil:
+			seeds = append(seeds, *old)
+		case c.admits(host):
+			seeds = append(seeds, seed{host: host, ended: now})
+		default:
+			seeds = append(seeds, seed{host: host, state: SeedNotAdmitted})
+		}
+	}
+	c.seeds, c.seedsPending = seeds, false
+}
+
+func findSeed(seeds []seed, host prefix.Host) *seed {
+	if i := slices.IndexFunc(seeds, func(s seed) bool { return s.host == host }); i >= 0 {
+		return &seeds[i]
+	}
+	return nil
+}
+
+func (c *Core) askSeeds() {
+	limit := doneRetry
+	if c.phase != serving || c.pool.Len() < MinPeers {
+		limit = needyRetry
+	}
+	for i := range c.seeds {
+		s := &c.seeds[i]
+		if s.asking || s.state == SeedNotAdmitted || s.state == SeedSelf || c.now-s.ended < min(s.retry, limit) {
+			continue
+		}
+		if s.asking = true; !c.crawlSeed(s.host) {
+			s.asking = false
+		}
+	}
+}
+
+// rootAnswered handles a seed's own reply.
+func (c *Core) rootAnswered(r *request, flags wire.Flags, seen sighting) {
+	if s := findSeed(c.seeds, r.to); s != nil {
+		s.state, s.catchingUp = SeedCrawling, flags&wire.CatchingUp != 0
+	}
+	if flags&wire.NotServing == 0 {
+		c.vouch(r.to)
+	}
+	if c.cfg.Rules.Admits(seen.address) || !c.cfg.Advertise.IsZero() {
+		c.greet(r.to, seen, false)
+	}
+}
+
+func (c *Core) seedEnded(host prefix.Host, result SeedState) {
+	s := findSeed(c.seeds, host)
+	if s == nil {
+		return
+	}
+	if result == SeedDone && s.catchingUp {
+		result = SeedCatchingUp
+	}
+	s.state, s.asking, s.ended = result, false, c.now
+	if result == SeedDone {
+		s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
+	} else {
+		s.retry = min(max(2*s.retry, firstRetry), idleRetry)
+	}
+}
+
+// calledSelf reports whether a pull is the node's own, come back to it. Every
+// node of a network may ship with the same seeds, the seeds themselves included.
+func (c *Core) calledSelf(from prefix.Host, nonce wire.Nonce) bool {
+	if findSeed(c.seeds, from) == nil {
+		return false
+	}
+	i := c.findRequest(nonce, from)
+	if i < 0 || c.requests[i].purpose != forRoot {
+		return false
+	}
+	if w := c.crawlOf(c.closeRequest(i).job); w != nil {
+		c.endCrawl(w, SeedSelf)
+	}
+	return true
+}
+
+// noteLost keeps a host that was its prefix's best. While the node is cut off
+// the list stands still, so that it still names the other side after a long split.
+func (c *Core) noteLost(host prefix.Host) {
+	switch {
+	case slices.Contains(c.lost, host):
+	case len(c.lost) < lostRoom:
+		c.lost = append(c.lost, host)
+	case c.reach.Verdict() == reach.Enough:
+		c.lost[c.random.IntN(lostRoom)] = host
+	}
+}
+
+func (c *Core) recallLost() {
+	needy := c.phase == cutOff || c.pool.Len() < MinPeers
+	if len(c.lost) > 0 && (needy || c.random.IntN(lostOdds) == 0) {
+		c.ask(c.lost[c.random.IntN(len(c.lost))], job{purpose: forGossip}, wire.Crawl, 0)
+	}
+}

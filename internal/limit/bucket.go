@@ -1,0 +1,28 @@
+// Package limit holds the fixed-size tables that keep a flood from costing a
+// node more than it has chosen to spend.
+package limit
+
+import "time"
+
+// Bucket is a token bucket. It starts full.
+type Bucket struct {
+	cost, depth time.Duration
+	// debt is the time at which the bucket will be full again.
+	debt time.Duration
+}
+
+// NewBucket returns a bucket that allows rate takes a second, and burst at once.
+func NewBucket(now time.Duration, rate float64, burst int) Bucket {
+	cost := time.Duration(float64(time.Second) / rate)
+	return Bucket{cost: cost, depth: cost * time.Duration(burst), debt: now}
+}
+
+// Take spends a token, if there is one.
+func (b *Bucket) Take(now time.Duration) bool {
+	debt := max(b.debt, now) + b.cost
+	if debt-now > b.depth {
+		return false
+	}
+	b.debt = debt
+	return true
+}

@@ -1,0 +1,55 @@
+package limit
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/keyed"
+)
+
+const (
+	// A proven prefix may make quota requests in each quotaPeriod, whatever others do.
+	quota       = 8
+	quotaPeriod = 4 * time.Second
+	// quotaCells is large enough that few honest prefixes share a cell with a flooder.
+	quotaCells = 1 << 15
+)
+
+// Gate decides which requests a busy node serves.
+//
+// An attacker wants to use up the node's budget so that it looks dead, or to
+// use up a victim's quota by forging its address. So anyone is served while
+// there is little to do. Beyond that only cookie-proven sources are, each
+// prefix from its own quota first and then from a common reserve.
+type Gate struct {
+	open, reserve Bucket
+	hash          keyed.Hash
+	period        time.Duration
+	// used is made at the first overload.
+	used []uint8
+}
+
+// NewGate returns a gate that serves open requests a second from anyone, and as
+// many again from proven sources that are over their quota.
+func NewGate(now time.Duration, open int, hash keyed.Hash) Gate {
+	bucket := NewBucket(now, float64(open), open)
+	return Gate{open: bucket, reserve: bucket, hash: hash}
+}
+
+// AdmitAnyone reports whether there is room for a request, whoever sent it.
+func (g *Gate) AdmitAnyone(now time.Duration) bool { return g.open.Take(now) }
+
+// AdmitProven reports whether there is room for a request from a proven prefix.
+func (g *Gate) AdmitProven(now time.Duration, prefix uint64) bool {
+	if g.used == nil {
+		g.used = make([]uint8, quotaCells)
+	}
+	if period := now / quotaPeriod; period != g.period {
+		g.period = period
+		clear(g.used)
+	}
+	if used := &g.used[g.hash.Sum(prefix, uint64(g.period), 0)%quotaCells]; *used < quota {
+		*used++
+		return true
+	}
+	return g.reserve.Take(now)
+}

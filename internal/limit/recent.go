@@ -1,0 +1,49 @@
+package limit
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/keyed"
+)
+
+// Recent remembers which items were seen lately, in one bit each. Items that
+// share a bit are taken for each other, and an attacker can't tell which do.
+// Bits are wiped in rotation, so an item is remembered for up to one period.
+type Recent struct {
+	words    []uint64
+	hash     keyed.Hash
+	interval time.Duration
+	// wiped is the time up to which wiping is done, and next the word that is due.
+	wiped time.Duration
+	next  int
+}
+
+// NewRecent returns an empty set of the given size.
+func NewRecent(now time.Duration, bytes int, period time.Duration, hash keyed.Hash) Recent {
+	words := make([]uint64, bytes/8)
+	return Recent{words: words, hash: hash, interval: period / time.Duration(len(words)), wiped: now}
+}
+
+// Add records an item, and reports whether it is new.
+func (r *Recent) Add(now time.Duration, a, b uint64) bool {
+	word, bit := r.locate(now, a, b)
+	fresh := *word&bit == 0
+	*word |= bit
+	return fresh
+}
+
+// Has reports whether an item was recorded.
+func (r *Recent) Has(now time.Duration, a, b uint64) bool {
+	word, bit := r.locate(now, a, b)
+	return *word&bit != 0
+}
+
+func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint64) {
+	r.wiped = max(r.wiped, now-r.interval*time.Duration(len(r.words)))
+	for ; now-r.wiped >= r.interval; r.wiped += r.interval {
+		r.words[r.next] = 0
+		r.next = (r.next + 1) % len(r.words)
+	}
+	sum := r.hash.Sum(a, b, 0)
+	return &r.words[keyed.Below(sum, len(r.words))], 1 << (sum % 64)
+}

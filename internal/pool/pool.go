@@ -1,0 +1,240 @@
+// Package pool is the prefix memory: every prefix that a node has heard of,
+// once, with room for a few hosts.
+//
+// An attacker wants to take more of it by talking more, or to push honest hosts
+// out by naming dead ones. So hearing of a prefix again adds no weight, a prefix
+// has only [Places] places, and hearsay replaces a host only where another,
+// proven one is safe from it.
+package pool
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// Capacity is the most prefixes that a pool holds: more than IPv4 has public /16s.
+const Capacity = math.MaxUint16
+
+// Cell is a prefix's position, which stays the same while it is remembered.
+type Cell uint16
+
+// Novelty is what a host would add to the pool.
+type Novelty uint8
+
+// The degrees of novelty.
+const (
+	// Known: nothing.
+	Known Novelty = iota
+	// NewPrefix: a prefix.
+	NewPrefix
+	// FreePlace: a host, in a prefix that has room.
+	FreePlace
+	// Crowded: it would replace a host, in a prefix that has a proven one.
+	Crowded
+	// Contested: the prefix is full of unproven hosts. Any of them may be the
+	// only live one, so hearsay replaces none.
+	Contested
+)
+
+// Pool is a set of prefixes. It is not safe for concurrent use.
+type Pool struct {
+	table  table
+	wide   wideTable
+	random *rand.Rand
+	// When more prefixes exist than fit, the pool keeps those whose secret rank
+	// is at most bar. Attackers are heard first and most often, so any other
+	// choice would favour them.
+	rank     keyed.Hash
+	bar      uint64
+	capacity int
+}
+
+// New returns an empty pool that holds up to capacity prefixes.
+func New(capacity int, random *rand.Rand) *Pool {
+	return &Pool{
+		table:    newTable(random.Uint64()),
+		random:   random,
+		rank:     keyed.New(random),
+		bar:      math.MaxUint64,
+		capacity: min(capacity, Capacity),
+	}
+}
+
+// Len returns the number of prefixes held.
+func (p *Pool) Len() int { return p.table.len }
+
+// Population estimates how many prefixes the held ones stand for. It exceeds
+// Len only after an overflow.
+func (p *Pool) Population() float64 {
+	return float64(p.Len()) * (math.MaxUint64 / float64(p.bar))
+}
+
+// Cells returns a number above every cell in use.
+func (p *Pool) Cells() int { return p.table.cells }
+
+// Hosts appends the hosts in a cell, a proven one first. The key is zero for an
+// empty cell.
+func (p *Pool) Hosts(cell Cell, hosts []prefix.Host) (prefix.Key, []prefix.Host) {
+	if int(cell) >= p.table.cells {
+		return 0, hosts
+	}
+	e := p.table.at(cell)
+	for i := range e.count() {
+		hosts = append(hosts, p.host(e, i))
+	}
+	return e.key(), hosts
+}
+
+// Classify tells what hearing of h would add.
+func (p *Pool) Classify(key prefix.Key, h prefix.Host) Novelty {
+	_, e := p.table.find(key)
+	return p.classify(e, key, h)
+}
+
+func (p *Pool) classify(e *entry, key prefix.Key, h prefix.Host) Novelty {
+	switch {
+	case e == nil && p.barred(key):
+		return Known
+	case e == nil:
+		return NewPrefix
+	case p.place(e, h) >= 0:
+		return Known
+	case e.count() < Places:
+		return FreePlace
+	case e.proven():
+		return Crowded
+	}
+	return Contested
+}
+
+// Full reports whether the prefix has no free place.
+func (p *Pool) Full(key prefix.Key) bool {
+	_, e := p.table.find(key)
+	return e != nil && e.count() == Places
+}
+
+// Hear records hearsay, and returns what it was worth. In a crowded prefix h
+// replaces a host only if rotate is set. The cell is valid for NewPrefix.
+func (p *Pool) Hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell) {
+	cell, e := p.table.find(key)
+	novelty := p.classify(e, key, h)
+	switch {
+	case novelty == NewPrefix:
+		if p.makeRoom(); p.barred(key) {
+			return Known, 0
+		}
+		cell, e = p.table.add(key)
+		p.put(e, 0, h)
+	case novelty == FreePlace:
+		p.put(e, e.count(), h)
+	case novelty == Crowded && rotate:
+		p.put(e, p.victim(e, h), h)
+	}
+	return novelty, cell
+}
+
+// Vouch records a host that has shown it receives packets. It becomes its
+// prefix's proven host only if there is none, so that calling often gains nothing.
+func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (Novelty, Cell) {
+	novelty, cell := p.Hear(key, h, false)
+	if _, e := p.table.find(key); e != nil && !e.proven() {
+		p.anchor(e, h)
+	}
+	return novelty, cell
+}
+
+// Prove makes a host that has just answered a draw its prefix's proven host.
+func (p *Pool) Prove(key prefix.Key, h prefix.Host) {
+	p.Hear(key, h, false)
+	if _, e := p.table.find(key); e != nil {
+		p.anchor(e, h)
+	}
+}
+
+// Forget drops a host, and its prefix with the last one. A proven host stays
+// if keepProven is set. It reports whether the prefix has lost its proven or
+// last host, or would have.
+func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
+	cell, e := p.table.find(key)
+	if e == nil {
+		return false
+	}
+	i := p.place(e, h)
+	if i < 0 {
+		return false
+	}
+	proven, last := i == 0 && e.proven(), e.count()-1
+	if proven && keepProven {
+		return true
+	}
+	e.swap(i, last)
+	p.clear(e, last)
+	if proven {
+		e.bits &^= provenBit
+	}
+	if last == 0 {
+		p.table.remove(cell)
+		p.relax()
+	}
+	return proven || last == 0
+}
+
+// anchor moves h to the first place, which hearsay never takes.
+func (p *Pool) anchor(e *entry, h prefix.Host) {
+	i := p.place(e, h)
+	if i < 0 {
+		i = p.victim(e, h)
+		p.put(e, i, h)
+	}
+	e.swap(0, i)
+	e.bits |= provenBit
+}
+
+// victim picks the place in a full entry that h takes. A subnet that would hold
+// two places gives one up first, so that places go to subnets, not to addresses.
+func (p *Pool) victim(e *entry, h prefix.Host) int {
+	var subnets [Places]uint64
+	for i := range subnets {
+		subnets[i] = p.host(e, i).Subnet()
+		if i > 0 && subnets[i] == h.Subnet() {
+			return i
+		}
+	}
+	for i := 1; i < Places; i++ {
+		for _, earlier := range subnets[:i] {
+			if subnets[i] == earlier {
+				return i
+			}
+		}
+	}
+	return 1 + p.random.IntN(Places-1)
+}
+
+func (p *Pool) barred(key prefix.Key) bool {
+	return p.bar != math.MaxUint64 && p.rank.Sum(uint64(key), 0, 0) > p.bar
+}
+
+// makeRoom lowers the bar until a cell is free.
+func (p *Pool) makeRoom() {
+	for p.Len() >= p.capacity {
+		p.bar -= p.bar / 16
+		for cell := range Cell(p.table.cells) {
+			if e := p.table.at(cell); e.key() != 0 && p.barred(e.key()) {
+				for i := range e.count() {
+					p.clear(e, i)
+				}
+				p.table.remove(cell)
+			}
+		}
+	}
+}
+
+// relax lifts the bar once everything would fit again.
+func (p *Pool) relax() {
+	if p.bar != math.MaxUint64 && p.Population() < float64(p.capacity)*7/8 {
+		p.bar = math.MaxUint64
+	}
+}

@@ -1,0 +1,78 @@
+package prefix
+
+import (
+	"net/netip"
+	"strconv"
+)
+
+// The prefix lengths of a public network.
+const (
+	DefaultBits4 = 16
+	DefaultBits6 = 32
+)
+
+// Key identifies a prefix. It is never zero, and fits in KeyBits bits.
+type Key uint64
+
+// KeyBits is the width of a Key; tables may use the bits above it.
+const KeyBits = 58
+
+const (
+	kindShift = KeyBits - 2
+	kind4     = 1 << kindShift
+	kind6     = 2 << kindShift
+	kindAS    = 3 << kindShift
+)
+
+// Rules say which addresses a network admits and how it groups them. The zero
+// value suits a public network.
+type Rules struct {
+	// Private admits loopback and private addresses too.
+	Private bool
+	// Bits4 and Bits6 are the prefix lengths; zero means the default.
+	Bits4, Bits6 int
+	// AS, if set, returns an address's autonomous system, which then is its
+	// prefix. Addresses for which it returns zero are grouped by length.
+	AS func(netip.Addr) uint32
+}
+
+// Of returns the prefix that h belongs to.
+func (r *Rules) Of(h Host) Key {
+	if r.AS != nil {
+		if as := r.AS(h.Addr()); as != 0 {
+			return kindAS | Key(as)
+		}
+	}
+	bits := r.bits(h)
+	switch {
+	case h.Is4():
+		return kind4 | Key(uint32(h.Lo)>>(32-bits))
+	case bits <= kindShift:
+		return kind6 | Key(h.Hi>>(64-bits))
+	}
+	// Only a private network has prefixes too long for a Key, so folding them
+	// need not resist chosen collisions.
+	const odd = 0x9e3779b97f4a7c15
+	folded := (h.Hi>>max(0, 64-bits)*odd ^ h.Lo>>(128-bits)) * odd
+	return kind6 | Key(folded>>(64-kindShift))
+}
+
+// Name returns the prefix of h for people: "192.0.0.0/16" or "AS64496".
+func (r *Rules) Name(h Host) string {
+	if key := r.Of(h); key&kindAS == kindAS {
+		return "AS" + strconv.FormatUint(uint64(uint32(key)), 10)
+	}
+	return netip.PrefixFrom(h.Addr(), r.bits(h)).Masked().String()
+}
+
+func (r *Rules) bits(h Host) int {
+	switch {
+	case h.Is4() && r.Bits4 != 0:
+		return r.Bits4
+	case h.Is4():
+		return DefaultBits4
+	case r.Bits6 != 0:
+		return r.Bits6
+	}
+	return DefaultBits6
+}

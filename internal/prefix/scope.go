@@ -1,0 +1,83 @@
+package prefix
+
+import "net/netip"
+
+// Scope says who may contact an address.
+type Scope uint8
+
+// The scopes.
+const (
+	// Public addresses are contacted by every node.
+	Public Scope = iota
+	// Private addresses are contacted only in a private network.
+	Private
+	// Unusable addresses are never contacted.
+	Unusable
+)
+
+// special lists the IANA special-purpose ranges. The IPv6 spellings of IPv4
+// (6to4, Teredo, NAT64) are unusable: they would give the owner of one IPv4
+// address a second prefix. Those not listed lie outside 2000::/3.
+var special = []struct {
+	netip.Prefix
+	scope Scope
+}{
+	{netip.MustParsePrefix("0.0.0.0/8"), Unusable},
+	{netip.MustParsePrefix("10.0.0.0/8"), Private},
+	{netip.MustParsePrefix("100.64.0.0/10"), Private},
+	{netip.MustParsePrefix("127.0.0.0/8"), Private},
+	{netip.MustParsePrefix("169.254.0.0/16"), Unusable},
+	{netip.MustParsePrefix("172.16.0.0/12"), Private},
+	{netip.MustParsePrefix("192.0.0.0/24"), Unusable},
+	{netip.MustParsePrefix("192.0.2.0/24"), Unusable},
+	{netip.MustParsePrefix("192.88.99.0/24"), Unusable},
+	{netip.MustParsePrefix("192.168.0.0/16"), Private},
+	{netip.MustParsePrefix("198.18.0.0/15"), Private},
+	{netip.MustParsePrefix("198.51.100.0/24"), Unusable},
+	{netip.MustParsePrefix("203.0.113.0/24"), Unusable},
+	{netip.MustParsePrefix("224.0.0.0/3"), Unusable},
+	{netip.MustParsePrefix("::1/128"), Private},
+	{netip.MustParsePrefix("2001::/23"), Unusable},
+	{netip.MustParsePrefix("2001:db8::/32"), Unusable},
+	{netip.MustParsePrefix("2002::/16"), Unusable},
+	{netip.MustParsePrefix("3fff::/20"), Unusable},
+	{netip.MustParsePrefix("fc00::/7"), Private},
+	{netip.MustParsePrefix("2000::/3"), Public},
+}
+
+// suspect marks the first bytes of IPv4 addresses that a special range touches,
+// so that every other address is settled by one look-up.
+var suspect = func() (marks [256]bool) {
+	for _, s := range special {
+		for first := range marks {
+			marks[first] = marks[first] || s.Overlaps(netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(first)}), 8))
+		}
+	}
+	return marks
+}()
+
+// Scope classifies h. Port 0 is unusable.
+func (h Host) Scope() Scope {
+	if h.Port == 0 {
+		return Unusable
+	}
+	if h.Is4() && !suspect[byte(h.Lo>>24)] {
+		return Public
+	}
+	addr := h.Addr()
+	for i := range special {
+		if special[i].Contains(addr) {
+			return special[i].scope
+		}
+	}
+	if h.Is4() {
+		return Public
+	}
+	return Unusable
+}
+
+// Admits reports whether a node may contact h and pass it on.
+func (r *Rules) Admits(h Host) bool {
+	scope := h.Scope()
+	return scope == Public || scope == Private && r.Private
+}

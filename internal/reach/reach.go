@@ -1,0 +1,220 @@
+// Package reach estimates how many live prefixes a node reaches, and decides
+// whether that is enough to be fair.
+//
+// Every draw tries a uniformly chosen prefix, so remembered prefixes times the
+// share of tries that answer estimates the live ones, however many ghosts the
+// memory holds. The estimate is noisy, and a needless refusal is an outage. So
+// the verdict changes on the shortest run of recent tries that is significant:
+// in seconds after a deep cut, and in half a minute after a marginal one.
+package reach
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// history is how many seconds of tries are kept.
+	history = 36
+	// patience is the age in seconds at which an unanswered try counts as failed.
+	patience = 4
+	// minTries is the fewest tries that can change the verdict.
+	minTries = 20
+	// fallSigmas and riseSigmas are how far from the threshold the estimate must
+	// be. 50,000 nodes test every second, so a fall takes strong evidence.
+	fallSigmas = 4
+	riseSigmas = 3
+	// hysteresis is the margin over the threshold that a full history needs to rise.
+	hysteresis = 1.05
+
+	// drift is the share by which a network may shrink in a minute and still be usual.
+	drift = 0.03
+	// growth is the share of an increase that becomes usual each second.
+	growth = 0.2
+	// cutOffHalfLife is how slowly a node that is cut off comes to accept it.
+	cutOffHalfLife = 72 * time.Hour
+)
+
+// Verdict says whether a node reaches enough prefixes.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Undecided Verdict = iota
+	Enough
+	TooFew
+)
+
+// tally sums tries. Each try weighs the number of prefixes it was drawn from.
+type tally struct {
+	tries, tried, answered float64
+}
+
+func (t *tally) live() float64 { return t.answered / t.tries }
+
+// sigmas returns by how many standard errors the estimate exceeds the
+// threshold, were the threshold the truth.
+func (t *tally) sigmas(threshold float64) float64 {
+	variance := threshold * max(t.tried/t.tries-threshold, 1) / t.tries
+	return (t.live() - threshold) / math.Sqrt(variance)
+}
+
+// Meter tracks one node's reach.
+type Meter struct {
+	seconds [history]tally
+	// second is the newest second tallied, and oldest the first that still counts.
+	second, oldest int64
+	updated        time.Duration
+
+	minPrefixes, minShare float64
+	usual, live           float64
+	verdict               Verdict
+}
+
+// New returns a meter that requires minPrefixes, and minShare of the usual
+// number, which was last seen the given time ago.
+func New(now time.Duration, minPrefixes int, minShare, usual float64, age time.Duration) *Meter {
+	m := &Meter{minPrefixes: float64(minPrefixes), minShare: minShare, usual: usual}
+	m.Resume(now, age)
+	return m
+}
+
+// Resume starts afresh after the node has been down or suspended.
+func (m *Meter) Resume(now, downtime time.Duration) {
+	m.usual = shrunk(m.usual, max(downtime, 0))
+	m.second, m.updated = int64(now/time.Second), now
+	m.seconds, m.oldest, m.verdict = [history]tally{}, m.second, Undecided
+	if m.Required() < 1 {
+		m.verdict = Enough
+	}
+}
+
+// Reset accepts whatever is now in reach as usual.
+func (m *Meter) Reset(now time.Duration) {
+	m.usual = 0
+	if m.verdict != Enough {
+		m.Resume(now, 0)
+	}
+}
+
+// Discard drops the tries made before this second, as no longer typical.
+func (m *Meter) Discard(now time.Duration) { m.oldest = int64(now / time.Second) }
+
+// Try records a draw from the given number of prefixes.
+func (m *Meter) Try(now time.Duration, prefixes float64) {
+	m.turn(now)
+	t := m.at(m.second)
+	t.tries++
+	t.tried += prefixes
+}
+
+// Answered records that the try made at the given time has succeeded.
+func (m *Meter) Answered(tried time.Duration, prefixes float64) {
+	if second := int64(tried / time.Second); second >= m.oldest && second > m.second-history {
+		m.at(second).answered += prefixes
+	}
+}
+
+// Update revises the verdict and the usual number. Call it about once a second.
+// Only a node that serves learns what is usual.
+func (m *Meter) Update(now time.Duration, serving bool) {
+	m.turn(now)
+	elapsed := now - m.updated
+	m.updated = now
+	m.judge()
+	switch {
+	case m.verdict == TooFew:
+		m.usual *= math.Exp2(-float64(elapsed) / float64(cutOffHalfLife))
+	case !serving:
+	case m.usual == 0:
+		m.usual = m.live
+	case m.live > m.usual:
+		m.usual += growth * (m.live - m.usual)
+	default:
+		m.usual = max(m.live, shrunk(m.usual, elapsed))
+	}
+}
+
+func (m *Meter) judge() {
+	required := m.Required()
+	// Tries that are still open can only raise the estimate, so they may
+	// already show that there is enough.
+	if m.verdict != Enough {
+		if t, first, side := m.scan(1, required); side == Enough {
+			m.verdict, m.oldest, m.live = Enough, first, t.live()
+			return
+		}
+	}
+	t, first, side := m.scan(patience, required)
+	if t.tries < minTries {
+		return
+	}
+	if side == Undecided && first <= m.second-history+1 {
+		switch {
+		case t.live() < required:
+			side = TooFew
+		case t.live() > hysteresis*required:
+			side = Enough
+		}
+	}
+	if side != Undecided && side != m.verdict {
+		m.verdict, m.oldest = side, first
+	}
+	// The steadiest estimate uses everything since the last change.
+	all, _, _ := m.scan(patience, 0)
+	m.live = all.live()
+}
+
+// scan adds up seconds, backwards from the given age, until the estimate is
+// clearly on one side of the threshold. It returns the first second that it used.
+func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side Verdict) {
+	first = m.second - age + 1
+	for first > max(m.oldest, m.second-history+1) {
+		first--
+		t := m.at(first)
+		sum = tally{sum.tries + t.tries, sum.tried + t.tried, sum.answered + t.answered}
+		if threshold == 0 || sum.tries < minTries {
+			continue
+		}
+		if z := sum.sigmas(threshold); z >= riseSigmas {
+			return sum, first, Enough
+		} else if z <= -fallSigmas {
+			return sum, first, TooFew
+		}
+	}
+	return sum, first, Undecided
+}
+
+// Verdict returns the current verdict.
+func (m *Meter) Verdict() Verdict { return m.verdict }
+
+// Live returns the estimated number of live prefixes in reach.
+func (m *Meter) Live() float64 { return m.live }
+
+// Usual returns the usual number of live prefixes, or zero if it is unknown.
+func (m *Meter) Usual() float64 { return m.usual }
+
+// Required returns the fewest live prefixes that are enough.
+func (m *Meter) Required() float64 { return max(m.minPrefixes, m.minShare*m.usual) }
+
+// Share returns Live over Usual, at most 1.
+func (m *Meter) Share() float64 {
+	if whole := max(m.usual, m.minPrefixes); m.live < whole {
+		return m.live / whole
+	}
+	return 1
+}
+
+func (m *Meter) turn(now time.Duration) {
+	second := int64(now / time.Second)
+	for s := max(m.second, second-history) + 1; s <= second; s++ {
+		*m.at(s) = tally{}
+	}
+	m.second = second
+}
+
+func (m *Meter) at(second int64) *tally { return &m.seconds[(second%history+history)%history] }
+
+func shrunk(prefixes float64, elapsed time.Duration) float64 {
+	return prefixes * math.Pow(1-drift, elapsed.Minutes())
+}

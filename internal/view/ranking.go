@@ -1,0 +1,71 @@
+package view
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// What a seed is asked to rank.
+const (
+	rankCell = iota << 16
+	rankSubnet
+	rankAddress
+	rankPort
+)
+
+// Ranking is the order that one secret seed puts on all candidates: by prefix,
+// then subnet, then address, then port. Keys play no part.
+//
+// Hashing every prefix to find the best would cost microseconds. Instead the
+// seed names the pool's cells in an endless random sequence, and a prefix ranks
+// by its first appearance. That order is just as uniform, and its best entry is
+// a hash or two away.
+type Ranking struct {
+	seed  keyed.Hash
+	steps uint64
+	// passed holds cells that outrank the last one named, but were empty or silent.
+	passed [6]pool.Cell
+	count  uint8
+	last   pool.Cell
+}
+
+// NewRanking returns the order of a seed, ready to name its best prefix.
+func NewRanking(seed keyed.Hash) Ranking { return Ranking{seed: seed} }
+
+// Next returns the best prefix not yet named, and appends its hosts, best first.
+// The pool must not be empty.
+func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.Host) {
+	// Spare cells are ranked too, since newcomers will be put in them.
+	cells := min(p.Cells()+p.Cells()/16+1, pool.Capacity)
+	for {
+		if r.steps > 0 && int(r.count) < len(r.passed) {
+			r.passed[r.count] = r.last
+			r.count++
+		}
+		r.last = pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, rankCell), cells))
+		r.steps++
+		if key, found := p.Hosts(r.last, hosts); key != 0 {
+			slices.SortFunc(found[len(hosts):], r.compare)
+			return key, found
+		}
+	}
+}
+
+// Prefers reports whether a newcomer in this cell outranks the prefix last named.
+func (r *Ranking) Prefers(cell pool.Cell) bool {
+	return slices.Contains(r.passed[:r.count], cell)
+}
+
+func (r *Ranking) compare(a, b prefix.Host) int {
+	switch {
+	case a.Subnet() != b.Subnet():
+		return cmp.Compare(r.seed.Sum(a.Subnet(), 0, rankSubnet), r.seed.Sum(b.Subnet(), 0, rankSubnet))
+	case a.Hi != b.Hi || a.Lo != b.Lo:
+		return cmp.Compare(r.seed.Sum(a.Hi, a.Lo, rankAddress), r.seed.Sum(b.Hi, b.Lo, rankAddress))
+	}
+	return cmp.Compare(r.seed.Sum(a.Hi, a.Lo, rankPort|uint64(a.Port)), r.seed.Sum(b.Hi, b.Lo, rankPort|uint64(b.Port)))
+}

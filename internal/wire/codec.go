@@ -1,0 +1,132 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+var order = binary.BigEndian
+
+// Why Parse refuses a packet. They are constants so that a flood of bad packets
+// allocates nothing.
+var (
+	ErrMalformed    = errors.New("malformed packet")
+	ErrVersion      = errors.New("packet of another protocol version")
+	ErrOtherNetwork = errors.New("packet of another network")
+)
+
+const markSize = 6
+
+var zeros [MaxPacket]byte
+
+// KindOf returns the kind that a packet claims, without checking the rest.
+func KindOf(b []byte) Kind {
+	if len(b) < headerSize {
+		return 0
+	}
+	return Kind(b[1])
+}
+
+// AppendMarshal appends the encoding of p.
+func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
+	start := len(b)
+	b = append(b, Version, byte(p.Kind))
+	b = append(b, n.digest[:markSize]...)
+	b = append(b, byte(p.Flags))
+	b = order.AppendUint64(b, p.Cookie)
+	if p.Kind == Push {
+		return appendHost(b, p.Host)
+	}
+	b = append(b, p.Nonce[:]...)
+	padded := 0
+	switch p.Kind {
+	case Ping:
+		padded = PingSize
+	case Pull:
+		padded = PullSize
+	case Cookie:
+		return appendHost(b, p.Host)
+	case Challenge:
+		b, padded = appendHost(b, p.Host), ChallengeSize
+	case Answer:
+		b = appendHost(b, p.Host)
+		b = append(b, p.Key[:]...)
+		b = append(b, p.Signature[:]...)
+		b = order.AppendUint16(b, p.ServicePort)
+		b = append(b, byte(len(p.ServiceKey)))
+		return append(b, p.ServiceKey...)
+	case Peers:
+		return append(b, p.Tips...)
+	default:
+		return b
+	}
+	return append(b, zeros[:start+padded-len(b)]...)
+}
+
+// Parse decodes b into p, setting only the fields of the packet's kind. It
+// allocates nothing, and does not look at padding.
+func (n *Network) Parse(b []byte, p *Packet) error {
+	switch {
+	case len(b) < PushSize || len(b) > MaxPacket:
+		return ErrMalformed
+	case b[0] != Version:
+		return ErrVersion
+	case [markSize]byte(b[2:]) != [markSize]byte(n.digest[:]):
+		return ErrOtherNetwork
+	}
+	p.Kind, p.Flags, p.Cookie = Kind(b[1]), Flags(b[8]), order.Uint64(b[9:])
+	if !wellSized(p.Kind, b) {
+		return ErrMalformed
+	}
+	body := b[headerSize:]
+	if p.Kind == Push {
+		p.Host = readHost(body)
+		return nil
+	}
+	p.Nonce, body = Nonce(body), body[nonceSize:]
+	switch p.Kind {
+	case Cookie, Challenge:
+		p.Host = readHost(body)
+	case Answer:
+		p.Host, body = readHost(body), body[hostSize:]
+		body = body[copy(p.Key[:], body):]
+		body = body[copy(p.Signature[:], body):]
+		p.ServicePort, p.ServiceKey = order.Uint16(body), body[3:]
+	case Peers:
+		p.Tips = body
+	default:
+	}
+	return nil
+}
+
+func wellSized(kind Kind, b []byte) bool {
+	switch kind {
+	case Ping, Cookie:
+		return len(b) == PingSize
+	case Challenge:
+		return len(b) == ChallengeSize
+	case Answer:
+		return len(b) >= answerSize && len(b) <= ChallengeSize && len(b) == answerSize+int(b[answerSize-1])
+	case Pull:
+		return len(b) == PullSize
+	case Peers:
+		if len(b) < peersSize {
+			return false
+		}
+		rest := len(b) - peersSize - host4Size*int(b[peersSize-1])
+		return rest >= 0 && rest%hostSize == 0
+	case Push:
+		return len(b) == PushSize
+	}
+	return false
+}
+
+func appendHost(b []byte, h prefix.Host) []byte {
+	return order.AppendUint16(order.AppendUint64(order.AppendUint64(b, h.Hi), h.Lo), h.Port)
+}
+
+func readHost(b []byte) prefix.Host {
+	return prefix.Host{Hi: order.Uint64(b), Lo: order.Uint64(b[8:]), Port: order.Uint16(b[16:])}
+}

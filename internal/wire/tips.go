@@ -1,0 +1,53 @@
+package wire
+
+import "github.com/tessellate/peersample/internal/prefix"
+
+// Tips is an encoded address list. It stays encoded until it is wanted, so that
+// an unrequested list costs nothing and one list can serve many replies.
+type Tips []byte
+
+// TipSize returns how much of TipRoom the host takes.
+func TipSize(h prefix.Host) int {
+	if h.Is4() {
+		return host4Size
+	}
+	return hostSize
+}
+
+// AppendTips encodes the longest run of hosts, from the first, that fits in one
+// packet, and appends it to b.
+func AppendTips(b []byte, hosts []prefix.Host) Tips {
+	room := TipRoom
+	for i, h := range hosts {
+		if room -= TipSize(h); room < 0 {
+			hosts = hosts[:i]
+			break
+		}
+	}
+	count := len(b)
+	b = append(b, 0)
+	for _, h := range hosts {
+		if h.Is4() {
+			b = order.AppendUint16(order.AppendUint32(b, uint32(h.Lo)), h.Port)
+			b[count]++
+		}
+	}
+	for _, h := range hosts {
+		if !h.Is4() {
+			b = appendHost(b, h)
+		}
+	}
+	return b
+}
+
+// AppendHosts decodes a list made by Parse or AppendTips.
+func (t Tips) AppendHosts(hosts []prefix.Host) []prefix.Host {
+	count, b := t[0], t[1:]
+	for range count {
+		hosts, b = append(hosts, prefix.V4(order.Uint32(b), order.Uint16(b[4:]))), b[host4Size:]
+	}
+	for ; len(b) > 0; b = b[hostSize:] {
+		hosts = append(hosts, readHost(b))
+	}
+	return hosts
+}

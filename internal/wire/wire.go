@@ -1,0 +1,145 @@
+// Package wire reads and writes packets. It holds no protocol logic.
+//
+// Numbers are big-endian. A host is a 16-byte address (IPv4 as ::ffff:a.b.c.d)
+// and a 2-byte port. Every packet starts alike:
+//
+//	version(1) kind(1) network(6) flags(1) cookie(8)
+//
+// and goes on by kind:
+//
+//	Ping       nonce(16) zeros(18)
+//	Cookie     nonce(16) observed(18)
+//	Challenge  nonce(16) target(18) zeros, to 216 bytes in all
+//	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1) service key(0..64)
+//	Pull       nonce(16) zeros, to 1,200 bytes in all
+//	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end
+//	Push       subject(18)
+//
+// A request is padded to the size of its largest reply, so a forged source
+// gains no amplification. In a request the cookie is the one that the receiver
+// last gave the sender, or zero. In a reply it is a fresh one for the caller.
+package wire
+
+import (
+	"crypto/sha256"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+)
+
+// Version is the first byte of every packet.
+const Version = 1
+
+// Sizes in bytes.
+const (
+	MaxPacket     = 1200
+	MaxServiceKey = 64
+	PingSize      = headerSize + nonceSize + hostSize
+	ChallengeSize = answerSize + MaxServiceKey
+	PullSize      = MaxPacket
+	PushSize      = headerSize + hostSize
+	// TipRoom is the space for addresses in a Peers packet; see TipSize.
+	TipRoom = MaxPacket - peersSize
+	// MaxTips is the most addresses that a Peers packet can hold.
+	MaxTips = TipRoom / host4Size
+
+	headerSize = 17
+	nonceSize  = 16
+	hostSize   = 18
+	host4Size  = 6
+	answerSize = PingSize + len(sign.Key{}) + len(sign.Signature{}) + 3
+	peersSize  = headerSize + nonceSize + 1
+)
+
+// Kind is a packet's type.
+type Kind uint8
+
+// The kinds. Ping is answered by Cookie, Challenge by Answer and Pull by Peers.
+// A busy node answers a Challenge or a Pull with Cookie too, asking for a retry.
+const (
+	Ping Kind = iota + 1
+	Cookie
+	Challenge
+	Answer
+	Pull
+	Peers
+	Push
+)
+
+// IsGossip reports whether packets of this kind spread addresses.
+func (k Kind) IsGossip() bool { return k == Pull || k == Peers || k == Push }
+
+// Flags qualify a packet. Unknown flags are ignored.
+type Flags uint8
+
+// The flags, and the kinds that carry them.
+const (
+	// Seat (Challenge): the sender means to return the receiver to its clients.
+	Seat Flags = 1 << iota
+	// NotServing (Answer, signed; Peers): do not return the sender.
+	NotServing
+	// CatchingUp (Peers): the sender does not yet know the whole network.
+	CatchingUp
+	// Announce (Pull, Push): remember and relay the sender's address. In a Push
+	// it means that the sender is new.
+	Announce
+	// Beg (Push): few have seated the sender lately.
+	Beg
+	// Check (Push): have a stranger ping the sender.
+	Check
+	// Introduce (Push): ping the subject.
+	Introduce
+	// Crawl (Pull): the sender is catching up, and wants slot holders first.
+	Crawl
+)
+
+// Network tells the packets of one network from those of another.
+type Network struct {
+	// digest is signed whole; its first bytes mark every packet.
+	digest [sha256.Size]byte
+}
+
+// NewNetwork derives a network's mark from its name.
+func NewNetwork(name string) *Network {
+	return &Network{sha256.Sum256([]byte("peersample network\x00" + name))}
+}
+
+// Nonce ties a reply to its request.
+type Nonce [nonceSize]byte
+
+// Packet is any packet; its kind decides which fields count.
+type Packet struct {
+	Kind   Kind
+	Flags  Flags
+	Cookie uint64
+	Nonce  Nonce
+	// Host is the caller's address as observed (Cookie, Answer), the address
+	// being challenged (Challenge), or the subject (Push).
+	Host prefix.Host
+
+	// Answer only. After Parse, ServiceKey points into the parsed bytes.
+	Key         sign.Key
+	Signature   sign.Signature
+	ServicePort uint16
+	ServiceKey  []byte
+
+	// Tips is the encoded address list of a Peers packet; see AppendTips.
+	Tips Tips
+}
+
+// MaxTranscript is the largest result of AppendTranscript.
+const MaxTranscript = len(transcriptLabel) + sha256.Size + nonceSize + hostSize + 3 + MaxServiceKey
+
+const transcriptLabel = "peersample answer 1\x00"
+
+// AppendTranscript appends what an Answer's signature covers: the network, the
+// nonce, the responder's own address, and its flags and service details.
+func (n *Network) AppendTranscript(b []byte, answer *Packet, responder prefix.Host) []byte {
+	b = append(b, transcriptLabel...)
+	b = append(b, n.digest[:]...)
+	b = append(b, answer.Nonce[:]...)
+	b = appendHost(b, responder)
+	b = append(b, byte(answer.Flags))
+	b = order.AppendUint16(b, answer.ServicePort)
+	return append(b, answer.ServiceKey...)
+}

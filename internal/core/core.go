@@ -52,9 +52,6 @@ func New(cfg Config, now Instant) *Core {
 	if cfg.MinReach == 0 {
 		cfg.MinReach = DefaultMinReach
 	}
-	if cfg.Families == 0 {
-		cfg.Families = prefix.IPv4 | prefix.IPv6
-	}
 	random := rand.New(rand.NewChaCha8(cfg.Entropy))
 	c := &Core{
 		cfg:      cfg,
@@ -67,6 +64,7 @@ func New(cfg Config, now Instant) *Core {
 		reach:    reach.New(now, cfg.MinPrefixes, cfg.MinReach, cfg.Saved.Usual, cfg.Downtime),
 		buffer:   make([]byte, 0, wire.MaxPacket),
 	}
+	c.SetFamilies(cfg.Families)
 	c.initResponder()
 	c.initDrawer()
 	c.initGossiper()

@@ -93,3 +93,14 @@ func (c *Core) restore(s Snapshot) {
 	}
 	c.lastKnown = DefaultMinReach * s.Usual
 }
+
+// SetFamilies changes the address families that the node can send to, as when
+// an interface comes up after the start. Zero means both.
+func (c *Core) SetFamilies(families prefix.Family) {
+	c.cfg.Families = cmp.Or(families, prefix.IPv4|prefix.IPv6)
+	for i := range c.seeds {
+		if s := &c.seeds[i]; s.state == SeedNotAdmitted && c.admits(s.host) {
+			s.state = SeedSilent
+		}
+	}
+}

@@ -1,9 +1,6 @@
 package prefix
 
-import (
-	"net/netip"
-	"strconv"
-)
+import "net/netip"
 
 // The prefix lengths of a public network.
 const (
@@ -57,12 +54,17 @@ func (r *Rules) Of(h Host) Key {
 	return kind6 | Key(folded>>(64-kindShift))
 }
 
-// Name returns the prefix of h for people: "192.0.0.0/16" or "AS64496".
-func (r *Rules) Name(h Host) string {
-	if key := r.Of(h); key&kindAS == kindAS {
-		return "AS" + strconv.FormatUint(uint64(uint32(key)), 10)
+// AS returns the autonomous system that k stands for, or zero if it is a range.
+func (k Key) AS() uint32 {
+	if k&kindAS != kindAS {
+		return 0
 	}
-	return netip.PrefixFrom(h.Addr(), r.bits(h)).Masked().String()
+	return uint32(k)
+}
+
+// Range returns the addresses that h is grouped with when it has no AS.
+func (r *Rules) Range(h Host) netip.Prefix {
+	return netip.PrefixFrom(h.Addr(), r.bits(h)).Masked()
 }
 
 func (r *Rules) bits(h Host) int {

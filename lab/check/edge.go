@@ -1,0 +1,155 @@
+package check
+
+import (
+	"math"
+	"math/bits"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// Handshake is a challenge and its answer, as the network saw them.
+type Handshake struct {
+	Peer prefix.Host
+	Key  sign.Key
+	// Sent is when the challenge first left the node.
+	Sent time.Duration
+}
+
+// Traffic counts what crossed a node's edge.
+type Traffic struct {
+	PacketsOut, BytesOut, PacketsIn, BytesIn uint64
+	// Challenges counts those sent, retries included.
+	Challenges uint64
+	// Gossip packets delivered, by who sent them.
+	HonestGossip, HostileGossip uint64
+	// FlowSum adds up the distinct addresses written to in each of FlowWindows
+	// half-minutes, and FlowMax is the most in one.
+	FlowSum, FlowWindows, FlowMax uint64
+}
+
+// Add adds other to t.
+func (t *Traffic) Add(other Traffic) {
+	t.PacketsOut += other.PacketsOut
+	t.BytesOut += other.BytesOut
+	t.PacketsIn += other.PacketsIn
+	t.BytesIn += other.BytesIn
+	t.Challenges += other.Challenges
+	t.HonestGossip += other.HonestGossip
+	t.HostileGossip += other.HostileGossip
+	t.FlowSum += other.FlowSum
+	t.FlowWindows += other.FlowWindows
+	t.FlowMax = max(t.FlowMax, other.FlowMax)
+}
+
+// Edge watches one node's packets, where they enter and leave the emulated
+// network. It is not safe for concurrent use.
+type Edge struct {
+	network *wire.Network
+	// pending holds challenges by address and nonce; value is 1 once answered.
+	pending table
+	traffic Traffic
+
+	flows     *[flowBits / 64]uint64
+	flowsFrom time.Duration
+}
+
+const (
+	// flowWindow is how long Linux and many routers keep a UDP flow.
+	flowWindow = 30 * time.Second
+	flowBits   = 1 << 14
+	// retryWindow is how long an answered challenge is remembered, so that a
+	// retry that crosses the answer is not taken for a new challenge.
+	retryWindow = 5 * time.Second
+)
+
+// NewEdge returns an edge for a node of the named network. Counting flows costs
+// 2 KiB, and a cache miss for each packet sent.
+func NewEdge(network string, countFlows bool) *Edge {
+	e := &Edge{network: wire.NewNetwork(network), flowsFrom: -1}
+	if countFlows {
+		e.flows = new([flowBits / 64]uint64)
+	}
+	return e
+}
+
+// Out notes a packet that the node sent at t, whether or not it arrives.
+func (e *Edge) Out(t time.Duration, to prefix.Host, packet []byte) {
+	e.traffic.PacketsOut++
+	e.traffic.BytesOut += uint64(len(packet))
+	if e.flows != nil {
+		e.noteFlow(t, to)
+	}
+	if wire.KindOf(packet) != wire.Challenge {
+		return
+	}
+	var p wire.Packet
+	if e.network.Parse(packet, &p) != nil {
+		return
+	}
+	e.traffic.Challenges++
+	if tag := tagOf(to, hash16(p.Nonce[:])); e.pending.find(tag) == nil {
+		e.pending.add(entry{tag: tag, sent: millis(t)}, func(old *entry) bool {
+			age := t - old.sentAt()
+			return age <= retryWindow || old.value == 0 && age <= MaxAge
+		})
+	}
+}
+
+// In notes a packet delivered to the node. If it answers one of the node's
+// challenges, with the same nonce and from the address challenged, In returns
+// the handshake. Hostile says that an attacker sent it, whatever its source.
+func (e *Edge) In(_ time.Duration, from prefix.Host, packet []byte, hostile bool) (Handshake, bool) {
+	e.traffic.PacketsIn++
+	e.traffic.BytesIn += uint64(len(packet))
+	switch kind := wire.KindOf(packet); {
+	case kind == wire.Answer:
+		return e.answered(from, packet)
+	case kind.IsGossip() && hostile:
+		e.traffic.HostileGossip++
+	case kind.IsGossip():
+		e.traffic.HonestGossip++
+	}
+	return Handshake{}, false
+}
+
+func (e *Edge) answered(from prefix.Host, packet []byte) (Handshake, bool) {
+	var p wire.Packet
+	if e.network.Parse(packet, &p) != nil {
+		return Handshake{}, false
+	}
+	challenge := e.pending.find(tagOf(from, hash16(p.Nonce[:])))
+	if challenge == nil {
+		return Handshake{}, false
+	}
+	challenge.value = 1
+	return Handshake{Peer: from, Key: p.Key, Sent: challenge.sentAt()}, true
+}
+
+// Take returns the traffic since the last call.
+func (e *Edge) Take() Traffic {
+	t := e.traffic
+	e.traffic = Traffic{}
+	return t
+}
+
+// noteFlow estimates distinct destinations by linear counting.
+func (e *Edge) noteFlow(t time.Duration, to prefix.Host) {
+	if e.flowsFrom < 0 {
+		e.flowsFrom = t
+	}
+	if t-e.flowsFrom >= flowWindow {
+		empty := flowBits
+		for _, word := range e.flows {
+			empty -= bits.OnesCount64(word)
+		}
+		flows := uint64(math.Round(flowBits * math.Log(flowBits/float64(max(empty, 1)))))
+		e.traffic.Add(Traffic{FlowSum: flows, FlowWindows: 1, FlowMax: flows})
+		clear(e.flows[:])
+		e.flowsFrom = t
+	}
+	bit := hashHost(to) % flowBits
+	e.flows[bit/64] |= 1 << (bit % 64)
+}

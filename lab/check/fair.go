@@ -1,0 +1,211 @@
+package check
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	windowSeconds = int(FairWindow / time.Second)
+	// fullSeconds is how many of a window's seconds must hold samples for it to
+	// get no allowance. It leaves room for a quick restart.
+	fullSeconds = 285
+	// youngSeconds is the shortest window in the plot over time.
+	youngSeconds = 60
+
+	// samplesPerDraw is how many samples are worth one independent draw. A slot
+	// gives four on average, and unevenly, which costs about one more.
+	samplesPerDraw = 5
+	// surprise is ln(10⁹): how unlikely a short window must be to break the promise.
+	surprise = 20.7
+	// fairRatio places the share that a short window is tested against: 12%
+	// under a limit of 15%. With it the allowance runs out as the window fills.
+	fairRatio = 0.8
+)
+
+// Window is a stretch of one node's samples, in whole seconds.
+type Window struct {
+	From, To int
+	// Seconds is how many of them hold samples; zero means no window.
+	Seconds int
+	Share   float64
+	// Allowed is the largest share that keeps the promise, for a broken window.
+	Allowed float64
+}
+
+// Fairness is one node's record on promise 1.
+type Fairness struct {
+	// Full is its worst full window, Longest the worst of those with the most
+	// seconds, and Broken the one furthest over what it was allowed.
+	Full, Longest, Broken Window
+}
+
+// fairness slides a window over a node's samples, a second at a time.
+type fairness struct {
+	limit    float64
+	binWidth int
+	// open is the second being filled; first and last are the node's first and
+	// last with samples.
+	open, first, last int
+	// Over the ring: the samples, the hostile ones, the samples up to MinRate a
+	// second (asking for more buys no independence), and the seconds with any.
+	all, hostile, capped, active int
+	Fairness
+	plot []struct{ worst, young uint16 }
+	ring [windowSeconds]struct{ all, hostile uint32 }
+}
+
+func newFairness(w *World) fairness {
+	return fairness{limit: w.limit(), binWidth: w.binWidth(), first: -1, plot: make([]struct{ worst, young uint16 }, w.bins())}
+}
+
+func (f *fairness) add(sec, samples, hostile int) {
+	if samples == 0 {
+		return
+	}
+	f.slideTo(sec, true)
+	if f.first < 0 {
+		f.first = sec
+	}
+	f.last = sec
+	b := &f.ring[sec%windowSeconds]
+	if b.all == 0 {
+		f.active++
+	}
+	f.capped += min(int(b.all)+samples, MinRate) - min(int(b.all), MinRate)
+	f.all, f.hostile = f.all+samples, f.hostile+hostile
+	b.all, b.hostile = b.all+uint32(samples), b.hostile+uint32(hostile)
+}
+
+func (f *fairness) slideTo(sec int, plot bool) {
+	for f.open < sec && f.all > 0 {
+		f.judge(plot && f.open == f.last)
+		f.open++
+		if b := &f.ring[f.open%windowSeconds]; b.all > 0 {
+			f.all, f.hostile = f.all-int(b.all), f.hostile-int(b.hostile)
+			f.capped -= min(int(b.all), MinRate)
+			f.active--
+			b.all, b.hostile = 0, 0
+		}
+	}
+	f.open = max(f.open, sec)
+}
+
+// judge looks at the window that ends with the open second.
+func (f *fairness) judge(plot bool) {
+	w := Window{
+		From: max(f.first, f.open+1-windowSeconds), To: f.last + 1,
+		Seconds: f.active, Share: float64(f.hostile) / float64(f.all),
+	}
+	full := f.active >= fullSeconds && f.last+1-f.first >= windowSeconds
+	if full && (f.Full.Seconds == 0 || w.Share > f.Full.Share) {
+		f.Full = w
+	}
+	if w.Seconds > f.Longest.Seconds || w.Seconds == f.Longest.Seconds && w.Share > f.Longest.Share {
+		f.Longest = w
+	}
+	if plot {
+		if p := &f.plot[f.open/f.binWidth]; full {
+			p.worst = max(p.worst, packShare(w.Share))
+		} else if f.active >= youngSeconds {
+			p.young = max(p.young, packShare(w.Share))
+		}
+	}
+	if w.Share <= f.limit {
+		return
+	}
+	w.Allowed = f.limit
+	if draws := float64(f.capped) / samplesPerDraw; !full {
+		if draws*divergence(w.Share, fairRatio*f.limit) <= surprise {
+			return
+		}
+		w.Allowed = Allowance(f.limit, draws)
+	}
+	if w.Share-w.Allowed > f.Broken.Share-f.Broken.Allowed {
+		f.Broken = w
+	}
+}
+
+// finish slides a copy of the window past the last sample, since the node's
+// last seconds are a window too.
+func (f *fairness) finish(end int, bins []Bin) Fairness {
+	rest := *f
+	rest.plot = slices.Clone(f.plot)
+	rest.slideTo(end, true)
+	rest.slideTo(rest.last+windowSeconds, false)
+	for i, p := range rest.plot {
+		bins[i].Worst, bins[i].Young = max(bins[i].Worst, p.worst), max(bins[i].Young, p.young)
+	}
+	return rest.Fairness
+}
+
+// divergence is the exponent, for each draw, of Chernoff's bound on drawing the
+// share q when the chance is p < q.
+func divergence(q, p float64) float64 {
+	if q >= 1 {
+		return -math.Log(p)
+	}
+	return q*math.Log(q/p) + (1-q)*math.Log((1-q)/(1-p))
+}
+
+// Allowance returns the largest hostile share that keeps the promise in a window
+// that is not full and holds that many independent draws.
+func Allowance(limit, draws float64) float64 {
+	low, high := limit, 1.0
+	for range 24 {
+		if mid := (low + high) / 2; draws*divergence(mid, fairRatio*limit) > surprise {
+			high = mid
+		} else {
+			low = mid
+		}
+	}
+	return low
+}
+
+func (s *Summary) judgeFair(r *run) Verdict {
+	v := verdict{promise: "fairness"}
+	longest := 0
+	for _, row := range r.rows {
+		longest = max(longest, row.Fair.Longest.Seconds)
+		if row.Fair.Full.Seconds > 0 {
+			s.NodesWithFullWindow++
+		}
+		if w := row.Fair.Broken; w.Seconds > 0 {
+			limit := fmt.Sprintf("limit %.3g%%", 100*s.ShareLimit)
+			if w.Allowed > s.ShareLimit {
+				limit += fmt.Sprintf(", %.1f%% for so few samples", 100*w.Allowed)
+			}
+			v.fail("biased", w.Share-w.Allowed, "%s drew %.1f%% hostile in %ds..%ds (%s)", r.name(row.Node), 100*w.Share, w.From, w.To, limit)
+		}
+	}
+	for _, row := range r.rows {
+		w := row.Fair.Full
+		if s.NodesWithFullWindow == 0 && 4*row.Fair.Longest.Seconds >= 3*longest {
+			w = row.Fair.Longest
+		}
+		if w.Seconds > 0 && (s.WorstWindow == nil || w.Share > s.WorstWindowShare) {
+			s.WorstWindowShare = w.Share
+			s.WorstWindow = &WorstWindow{r.name(row.Node), w.From, w.To, s.NodesWithFullWindow > 0}
+		}
+	}
+	s.MeanShare = ratio(r.totals.Hostile, r.totals.Samples)
+	switch {
+	case s.WorstWindow == nil:
+		return v.close(false, "no sample was served outside a split")
+	case s.NodesWithFullWindow == 0:
+		return v.close(false, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over %ds, short of a 5-minute window",
+			100*s.MeanShare, 100*s.WorstWindowShare, s.WorstWindow.To-s.WorstWindow.From))
+	}
+	return v.close(true, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over 5 minutes (limit %.3g%%)",
+		100*s.MeanShare, 100*s.WorstWindowShare, 100*s.ShareLimit))
+}
+
+// WorstWindow says where Summary.WorstWindowShare was drawn.
+type WorstWindow struct {
+	Node string `json:"node"`
+	From int    `json:"from_seconds"`
+	To   int    `json:"to_seconds"`
+	Full bool   `json:"full"`
+}

@@ -1,0 +1,97 @@
+package check
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// Judge holds the recorders of the nodes that one process watches.
+type Judge struct {
+	world     *World
+	directory *directory
+	// counted marks the seconds whose samples go into the evenness figures.
+	counted   []bool
+	recorders []*Recorder
+	census    *census
+
+	// Recorders add to one of a few tallies. The pool only remembers which one
+	// a processor used last, so that its lock is free and its cache warm.
+	tallies []tally
+	nearby  sync.Pool
+	next    atomic.Uint32
+
+	seenLock sync.Mutex
+	seen     sightings
+	unowned  []atomic.Uint64
+}
+
+// New returns a judge for a run in w, which must not change afterwards.
+func New(w *World) *Judge {
+	j := &Judge{
+		world:     w,
+		directory: newDirectory(w),
+		counted:   countedSeconds(w),
+		recorders: make([]*Recorder, len(w.Nodes)),
+		tallies:   make([]tally, runtime.GOMAXPROCS(0)),
+		seen:      make(sightings, w.seconds()),
+		unowned:   make([]atomic.Uint64, targetBuckets),
+	}
+	j.nearby.New = func() any { return &j.tallies[int(j.next.Add(1))%len(j.tallies)] }
+	return j
+}
+
+// Node returns the recorder of World.Nodes[index], the same on every call.
+// Different nodes may be used from different goroutines at once.
+func (j *Judge) Node(index int) *Recorder {
+	if j.recorders[index] == nil {
+		j.recorders[index] = newRecorder(j, index)
+	}
+	return j.recorders[index]
+}
+
+func (j *Judge) borrow() *tally {
+	t, _ := j.nearby.Get().(*tally)
+	for tries := 0; !t.lock.TryLock(); tries++ {
+		if t, _ = j.nearby.New().(*tally); tries == len(j.tallies) {
+			t.lock.Lock()
+			break
+		}
+	}
+	if t.seenNow == nil {
+		t.Totals = newTotals(j.world)
+		t.byPrefix = make([]uint32, len(j.directory.prefixes))
+		t.byNode = make([]uint32, len(j.world.Nodes))
+		t.seenNow = make([]uint64, len(j.world.Nodes)/64+1)
+	}
+	return t
+}
+
+func (j *Judge) giveBack(t *tally) {
+	t.lock.Unlock()
+	j.nearby.Put(t)
+}
+
+// flush moves a tally's sightings of one second into the judge's.
+func (j *Judge) flush(t *tally) {
+	j.seenLock.Lock()
+	defer j.seenLock.Unlock()
+	j.seen.union(t.second, t.seenNow)
+	clear(t.seenNow)
+}
+
+// tally is one processor's share of what is summed over all nodes.
+type tally struct {
+	lock sync.Mutex
+	Totals
+	// byPrefix and byNode count the samples of honest nodes in counted seconds.
+	byPrefix, byNode []uint32
+	// seenNow marks the nodes that were sampled in the current second.
+	second  int
+	seenNow []uint64
+
+	// Scratch for one round.
+	tags, prefixes, keys []uint64
+	// warm takes loads whose only purpose is to fill the cache.
+	warm uint64
+}

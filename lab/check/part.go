@@ -1,0 +1,261 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"encoding/binary"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	// partBudget is the size that a part is thinned to, for a host of up to
+	// partNodes nodes. A host with more gets more in proportion.
+	partBudget = 48_000
+	partNodes  = 50
+	// maxPart bounds what ReadPart unpacks.
+	maxPart     = 1 << 30
+	partVersion = 1
+)
+
+// HostInfo is what a driver says of the host on which it judged.
+type HostInfo struct {
+	// Index is from 0 up to Count, the number of hosts in the run.
+	Index, Count int
+	// Real is true for processes, and false for the simulator.
+	Real bool
+	// CPUShare is how busy the whole host was, from 0 to 1.
+	CPUShare float64
+	// HarnessCPU is what everything but the nodes used: clients, attackers, judge.
+	HarnessCPU time.Duration
+	Notes      []string
+}
+
+// Part is one host's judgement of its own nodes, and what they saw of others.
+type Part struct {
+	Version int
+	// Fingerprint is the same in all parts of one run.
+	Fingerprint uint64
+	Source      []byte
+	Command     string
+	Host        HostInfo
+	// From and To are the time that it covers. A host that was restarted has several parts.
+	From, To time.Duration
+
+	Rows   []Row
+	Totals Totals
+	// Sightings says who was sampled in which second. If Thinned, some are left out.
+	Sightings []byte
+	Thinned   bool
+	// ByPrefix and ByNode are sample counts, as varints, for the steady prefixes
+	// and the panel of nodes.
+	ByPrefix, ByNode []byte
+	Targets          Targets
+}
+
+func (w *World) fingerprint(hosts int) uint64 {
+	sum := fold(uint64(w.Duration), uint64(hosts))
+	for i := range w.Nodes {
+		sum = fold(sum, hashHost(w.Nodes[i].Host))
+	}
+	return fold(sum, uint64(len(w.Fakes)))
+}
+
+// Part judges the recorded nodes as if the run ended at to. No recorder may be
+// in use meanwhile. They are left as they were, so the run can go on.
+func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
+	w := j.world
+	host.Count, to = max(host.Count, 1), min(to, w.Duration)
+	p := &Part{
+		Version: partVersion, Fingerprint: w.fingerprint(host.Count), Source: w.Source, Command: w.Command,
+		Host: host, From: from, To: to, Totals: newTotals(w), Targets: topTargets(j.unowned),
+	}
+	byPrefix, byNode := make([]uint64, len(j.directory.prefixes)), make([]uint64, len(w.Nodes))
+	for i := range j.tallies {
+		t := &j.tallies[i]
+		if t.seenNow == nil {
+			continue
+		}
+		j.flush(t)
+		p.Totals.add(&t.Totals)
+		for k, n := range t.byPrefix {
+			byPrefix[k] += uint64(n)
+		}
+		for k, n := range t.byNode {
+			byNode[k] += uint64(n)
+		}
+	}
+	for _, r := range j.recorders {
+		if r != nil {
+			if row := r.finish(to, &p.Totals); len(row.Life.Stints) > 0 || len(row.Life.Splits) > 0 || row.Samples > 0 {
+				p.Rows = append(p.Rows, row)
+			}
+		}
+	}
+	if j.census == nil {
+		j.census = newCensus(w, j.directory)
+	}
+	for _, k := range j.census.steady {
+		p.ByPrefix = binary.AppendUvarint(p.ByPrefix, byPrefix[k.prefix])
+	}
+	for _, k := range j.census.panel(host.Count) {
+		p.ByNode = binary.AppendUvarint(p.ByNode, byNode[k])
+	}
+	p.Sightings = j.seen.encode(len(w.Nodes))
+	if host.Count > 1 {
+		j.thin(p)
+	}
+	return p
+}
+
+// thin drops sightings until the part fits its budget.
+func (j *Judge) thin(p *Part) {
+	all := p.Sightings
+	p.Sightings = nil
+	budget := partBudget * max(partNodes, len(j.world.Nodes)/p.Host.Count*2/3) / partNodes
+	// However large the rest is, the sightings keep enough room to be of use.
+	room := max(budget-len(p.encode()), budget/2)
+	if len(all) < 8*room && packedSize(all) <= room {
+		p.Sightings = all
+		return
+	}
+	ranked := rankSightings(j.seen, j.world, j.census.crowds(), p.Host.Index)
+	const stride = 128
+	keep := stride * (sort.Search(len(ranked)/stride+2, func(i int) bool {
+		return packedSize(encodePositions(ranked[:min(i*stride, len(ranked))])) > room
+	}) - 1)
+	p.Sightings, p.Thinned = encodePositions(ranked[:min(keep, len(ranked))]), true
+}
+
+// Writing to memory cannot fail, and a Part holds nothing that gob refuses.
+func pack(write func(io.Writer)) []byte {
+	var b bytes.Buffer
+	packer := gzip.NewWriter(&b)
+	write(packer)
+	_ = packer.Close()
+	return b.Bytes()
+}
+
+func packedSize(b []byte) int { return len(pack(func(w io.Writer) { _, _ = w.Write(b) })) }
+
+func (p *Part) encode() []byte { return pack(func(w io.Writer) { _ = gob.NewEncoder(w).Encode(p) }) }
+
+// WriteFile replaces the file at path with the part, all at once.
+func (p *Part) WriteFile(path string) error { return renameio.WriteFile(path, p.encode(), 0o644) }
+
+// ReadPart reads what WriteFile wrote.
+func ReadPart(path string) (*Part, error) {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	p, err := decodePart(b)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a whole result of this version: %w", path, err)
+	}
+	return p, nil
+}
+
+func decodePart(b []byte) (*Part, error) {
+	unpacker, err := gzip.NewReader(bytes.NewReader(b))
+	if err != nil {
+		return nil, err
+	}
+	// Read to the end first, since that is where the checksum is tested.
+	if b, err = io.ReadAll(io.LimitReader(unpacker, maxPart)); err != nil {
+		return nil, err
+	}
+	p := new(Part)
+	if err := gob.NewDecoder(bytes.NewReader(b)).Decode(p); err != nil {
+		return nil, err
+	}
+	if p.Version != partVersion {
+		return nil, fmt.Errorf("it has version %d, not %d", p.Version, partVersion)
+	}
+	return p, nil
+}
+
+// run is the parts of all hosts, added up.
+type run struct {
+	world  *World
+	census *census
+	parts  []*Part
+	// end is the latest time that any part covers.
+	end    time.Duration
+	rows   []*Row
+	totals Totals
+	seen   sightings
+	// byPrefix goes with census.steady, and byNode with panel.
+	byPrefix, byNode []uint64
+	panel            []int
+}
+
+func (r *run) name(node int) string { return r.world.Nodes[node].Host.String() }
+
+func merge(w *World, parts []*Part) (*run, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("no host has reported")
+	}
+	// Of several checkpoints of the same life of a host, the latest counts.
+	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Part) int {
+		return cmp.Or(cmp.Compare(a.Host.Index, b.Host.Index), cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To))
+	})
+	hosts := parts[0].Host.Count
+	fingerprint := w.fingerprint(hosts)
+	for _, p := range parts {
+		if p.Fingerprint != fingerprint || p.Host.Count != hosts {
+			return nil, fmt.Errorf("the part of host %d is from another run: its scenario, seed, duration or host count differs", p.Host.Index)
+		}
+	}
+	parts = slices.CompactFunc(parts, func(a, b *Part) bool { return a.Host.Index == b.Host.Index && a.From == b.From })
+
+	r := &run{world: w, census: newCensus(w, newDirectory(w)), parts: parts, totals: newTotals(w), seen: make(sightings, w.seconds())}
+	r.panel = r.census.panel(hosts)
+	r.byPrefix, r.byNode = make([]uint64, len(r.census.steady)), make([]uint64, len(r.panel))
+	for _, p := range parts {
+		if err := r.add(p); err != nil {
+			return nil, fmt.Errorf("the part of host %d: %w", p.Host.Index, err)
+		}
+	}
+	slices.SortStableFunc(r.rows, func(a, b *Row) int { return cmp.Compare(a.Node, b.Node) })
+	return r, nil
+}
+
+var errMisfit = errors.New("it does not fit the scenario")
+
+func (r *run) add(p *Part) error {
+	if len(p.Totals.Bins) != len(r.totals.Bins) || p.Host.Index < 0 || p.Host.Index >= p.Host.Count || p.To > r.world.Duration {
+		return errMisfit
+	}
+	misfit := func(s Stint) bool { return s.Cause >= startKinds || s.From < 0 }
+	for i := range p.Rows {
+		row := &p.Rows[i]
+		if row.Node < 0 || row.Node >= len(r.world.Nodes) || slices.ContainsFunc(row.Life.Stints, misfit) {
+			return errMisfit
+		}
+		r.rows = append(r.rows, row)
+	}
+	r.end = max(r.end, p.To)
+	r.totals.add(&p.Totals)
+	return errors.Join(addCounts(r.byPrefix, p.ByPrefix), addCounts(r.byNode, p.ByNode), r.seen.decode(p.Sightings, len(r.world.Nodes)))
+}
+
+func addCounts(sums []uint64, b []byte) error {
+	for i := range sums {
+		n, size := binary.Uvarint(b)
+		if size <= 0 {
+			return errMisfit
+		}
+		sums[i], b = sums[i]+n, b[size:]
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/network"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// mildLoss is the largest share of live prefixes whose loss gives a node no
+// right to refuse. The product refuses at a third, and its estimate is noisy.
+const mildLoss = 0.27
+
+// source is what World.Source holds.
+type source struct {
+	Scenario *scenario.Scenario
+	Hosts    int
+}
+
+// FromPlan returns the World of a plan, with the same node indexes. The caller
+// sets Command.
+func FromPlan(p *plan.Plan) *World {
+	w := &World{Name: p.Scenario.Name, Duration: p.Duration, HostileShare: p.Scenario.Attack.PrefixShare}
+	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
+	if p.Scenario.Layout != nil {
+		w.HostileShare = ratio(len(p.HostilePrefixes), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration/2)))
+	}
+	for _, fake := range p.Fakes {
+		w.Fakes = append(w.Fakes, fake.Addr)
+	}
+	w.Nodes = make([]Node, len(p.Nodes))
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		w.Nodes[i] = Node{Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable(), Slow: n.Link.Poor()}
+	}
+	for i, f := range p.Scenario.Faults {
+		w.addFault(p, i, f)
+	}
+	w.addSeedless(p)
+	return w
+}
+
+// Rebuild returns the World in which a part was made.
+func Rebuild(part *Part) (*World, error) {
+	var from source
+	if err := json.Unmarshal(part.Source, &from); err != nil || from.Scenario == nil {
+		return nil, fmt.Errorf("the part of host %d holds no scenario", part.Host.Index)
+	}
+	p, err := plan.New(from.Scenario, from.Hosts)
+	if err != nil {
+		return nil, fmt.Errorf("the scenario in the part of host %d: %w", part.Host.Index, err)
+	}
+	w := FromPlan(p)
+	w.Command = part.Command
+	return w, nil
+}
+
+// StartOf returns the cause of one of a node's Up events.
+func StartOf(n *plan.Node, e plan.Event) Start {
+	switch {
+	case e.At == n.Start:
+		return FirstStart
+	case e.Disk == scenario.OldDisk:
+		return OldDisk
+	case e.Disk == scenario.DamagedDisk:
+		return DamagedDisk
+	case e.Disk == scenario.EmptyDisk:
+		return EmptyDisk
+	}
+	return GoodDisk
+}
+
+func upSpans(events []plan.Event) (spans []Span) {
+	for _, e := range events {
+		switch e.Kind {
+		case plan.Up, plan.Arrive:
+			spans = append(spans, Span{e.At, Forever})
+		case plan.Down, plan.Move:
+			spans[len(spans)-1].To = e.At
+		default:
+		}
+	}
+	return spans
+}
+
+func (w *World) addFault(p *plan.Plan, index int, f scenario.Fault) {
+	split := len(w.Splits)
+	w.Splits = append(w.Splits, fmt.Sprintf("%s at %s", f.Kind, stamp(f.At.Duration)))
+	for _, window := range p.Network.Windows {
+		if window.Bit != 1<<index {
+			continue
+		}
+		span := Span{window.From, min(window.To, Forever)}
+		w.Faults = append(w.Faults, span)
+		if window.Cuts() {
+			w.Outages = append(w.Outages, span)
+			w.addSplit(p, &window, span, split)
+		}
+	}
+	if f.Kind != scenario.Kill && f.Kind != scenario.Pause && f.Kind != scenario.Starve {
+		return
+	}
+	if f.Kind == scenario.Kill && f.Outside {
+		w.Doomed = append(w.Doomed, f.Hosts...)
+	}
+	for k := range f.Times() {
+		at := f.At.Duration + time.Duration(k)*f.Every.Duration
+		span := Span{at, at + f.Over.Duration + f.For.Duration + time.Second}
+		if at >= p.Duration {
+			break
+		}
+		w.Faults = append(w.Faults, span)
+		if f.Kind == scenario.Starve {
+			continue
+		}
+		w.Outages = append(w.Outages, span)
+		// To those who are left, the sudden loss of much of the network is a split.
+		if float64(p.LivePrefixes(at+f.Over.Duration)) < (1-mildLoss)*float64(p.LivePrefixes(at-1)) {
+			if span.To -= time.Second; f.For.Duration == 0 {
+				span.To = Forever
+			}
+			for i := range w.Nodes {
+				if n := &p.Nodes[i]; n.Running(at+f.Over.Duration) || n.Start > at {
+					w.expose(i, Exposure{span, split, true})
+				}
+			}
+		}
+	}
+}
+
+// addSplit exposes every node, and counts as cut those who lose many prefixes.
+func (w *World) addSplit(p *plan.Plan, window *network.Window, span Span, split int) {
+	// The prefixes that the rest, and the picked, can still reach.
+	sides := [2]map[prefix.Key]bool{{}, {}}
+	sideOf := func(n *plan.Node) int {
+		if window.Picks(n.Link) {
+			return 1
+		}
+		return 0
+	}
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		alone := window.Effect == network.Isolate && window.Picks(n.Link)
+		if !alone && n.Running(span.From) && n.NAT.Reachable() && !p.InHostilePrefix(n.Addr) {
+			sides[sideOf(n)][plan.PrefixOf(n.Addr)] = true
+		}
+	}
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		lost := 1 - ratio(len(sides[sideOf(n)])+len(p.HostilePrefixes), p.LivePrefixes(span.From))
+		// Isolating a few nodes is no split for the others.
+		if window.Effect != network.Isolate || window.Picks(n.Link) || lost > mildLoss {
+			w.expose(i, Exposure{span, split, lost > mildLoss})
+		}
+	}
+}
+
+func (w *World) expose(node int, e Exposure) {
+	if n := &w.Nodes[node]; len(n.Up) > 0 && n.Up[0].From < e.To && e.From < n.Up[len(n.Up)-1].To {
+		n.Exposures = append(n.Exposures, e)
+	}
+}
+
+// addSeedless excuses a node that starts with nothing while a fault keeps all
+// its honest seeds from it.
+func (w *World) addSeedless(p *plan.Plan) {
+	split := len(w.Splits)
+	w.Splits = append(w.Splits, "no seed in reach")
+	honest := func(h prefix.Host) bool { return !p.IsFake(h) }
+	for i := range p.Nodes {
+		n := &p.Nodes[i]
+		for _, e := range n.Events {
+			if start := StartOf(n, e); e.Kind != plan.Up || start == GoodDisk || start == OldDisk || !slices.ContainsFunc(n.Seeds, honest) {
+				continue
+			}
+			end := e.At
+			for end < p.Duration && !p.HasSeed(i, end) {
+				end += time.Second
+			}
+			if end >= p.Duration {
+				end = Forever
+			}
+			if end > e.At {
+				w.expose(i, Exposure{Span{e.At, end}, split, true})
+			}
+		}
+	}
+}

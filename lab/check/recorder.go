@@ -1,0 +1,242 @@
+package check
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// Recorder takes one node's events, in time order, from one goroutine at a
+// time. Times count from the start of the run.
+type Recorder struct {
+	judge *Judge
+	index int
+	now   time.Duration
+
+	life     life
+	verified verified
+	repeats  repeats
+	// streaks[k] counts the latest successive rounds with at least k hostile peers.
+	streaks [RoundSize + 1]uint32
+	fair    fairness
+
+	samples, unowned uint64
+	traffic          Traffic
+	cpu              time.Duration
+	maxRSS           int64
+}
+
+func newRecorder(j *Judge, index int) *Recorder {
+	return &Recorder{judge: j, index: index, life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world)}
+}
+
+// at moves the node's clock to t, but never backwards or beyond the run.
+func (r *Recorder) at(t time.Duration) time.Duration {
+	r.now = min(max(r.now, t), r.judge.world.Duration)
+	r.life.advance(r.now)
+	return r.now
+}
+
+// Up notes that the node's process started.
+func (r *Recorder) Up(t time.Duration, how Start) {
+	r.Down(t)
+	r.life.start(r.now, how)
+}
+
+// Down notes that the node's process ended. Its handshakes end with it.
+func (r *Recorder) Down(t time.Duration) {
+	r.life.stop(r.at(t))
+	r.verified.handshakes = table{}
+}
+
+// Pause notes that the node's process was frozen.
+func (r *Recorder) Pause(t time.Duration) { r.life.stop(r.at(t)) }
+
+// Resume notes that the node's process runs again.
+func (r *Recorder) Resume(t time.Duration) { r.life.start(r.at(t), resumed) }
+
+// MoveTo notes that the node's running process took the address of next, which
+// inherits its handshakes and its window.
+func (r *Recorder) MoveTo(t time.Duration, next *Recorder) {
+	next.verified.handshakes = r.verified.handshakes
+	r.Down(t)
+	next.fair, r.fair = r.fair, next.fair
+	next.life.start(next.at(t), moved)
+}
+
+// Handshake notes that an answer reached the node at t. It must come before the
+// rounds that rest on it, but need not be in time order with them.
+func (r *Recorder) Handshake(t time.Duration, h Handshake) { r.verified.add(min(t, r.now), h) }
+
+// Refusal notes that the node refused its client.
+func (r *Recorder) Refusal(t time.Duration, reason string) {
+	t = r.at(t)
+	r.life.refused(t, reason)
+	tally := r.judge.borrow()
+	tally.Bins[second(t)/r.fair.binWidth].Refused++
+	r.judge.giveBack(tally)
+}
+
+// Round notes the peers that the node's client received at t, of which it reads
+// only Host and Key. A latency of zero means that none was measured.
+func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Duration) {
+	now := r.at(t)
+	tally := r.judge.borrow()
+	defer r.judge.giveBack(tally)
+
+	// Age is judged by the true time, even of a reply that comes after the end.
+	bad, dead := r.inspect(tally, max(t, now), second(now), peers)
+	r.repeats.check(now, tally.prefixes, tally.keys)
+	r.samples += uint64(len(peers))
+
+	bin := &tally.Bins[second(now)/r.fair.binWidth]
+	bin.Served++
+	bin.Samples += uint64(len(peers))
+	bin.Hostile += uint64(bad)
+	switch {
+	case latency <= 0:
+	case anyHolds(r.judge.world.Faults, now):
+		tally.FaultLatency.add(latency)
+	default:
+		tally.Latency.add(latency)
+	}
+
+	if excused := r.life.served(now, len(peers), bad); excused {
+		clear(r.streaks[:])
+		return
+	}
+	r.fair.add(second(now), len(peers), bad)
+	tally.Samples += uint64(len(peers))
+	tally.Hostile += uint64(bad)
+	tally.Dead += uint64(dead)
+	if len(peers) == RoundSize {
+		tally.Rounds[bad]++
+		for k := 1; k <= bad; k++ {
+			r.streaks[k]++
+			tally.Streaks[k] = max(tally.Streaks[k], r.streaks[k])
+		}
+		clear(r.streaks[bad+1:])
+	}
+}
+
+// inspect does the work that each sample needs, and counts the hostile and the
+// departed. It leaves the round's prefixes and keys in the tally.
+func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core.Peer) (bad, dead int) {
+	j, d := r.judge, r.judge.directory
+	if sec != tally.second {
+		j.flush(tally)
+		tally.second = sec
+	}
+	tags, prefixes, keys := tally.tags[:0], tally.prefixes[:0], tally.keys[:0]
+	for _, p := range peers {
+		key := hashKey(&p.Key)
+		tags, keys = append(tags, tagOf(p.Host, key)), append(keys, key)
+		prefixes = append(prefixes, uint64(j.world.Rules.Of(p.Host)))
+	}
+	tally.tags, tally.prefixes, tally.keys = tags, prefixes, keys
+	// The node's table is cold. Loads with no branch between them overlap.
+	if table := &r.verified.handshakes; table.used > 0 {
+		for _, tag := range tags {
+			tally.warm += table.entries[table.home(tag)].tag
+		}
+	}
+
+	for i, p := range peers {
+		e := r.verified.check(t, tags[i], p.Host)
+		if e.value == 0 {
+			e.value = d.lookUp(p.Host)
+		}
+		if e.value == hostile {
+			bad++
+			continue
+		}
+		index := e.value - 1
+		h := &d.nodes[index]
+		if int(index) == r.index {
+			r.repeats.Self.note(t)
+			continue
+		}
+		if sec >= int(h.safe) && !anyHolds(j.world.Nodes[index].Up, min(t, j.world.Duration-1)) {
+			dead++
+			continue
+		}
+		tally.seenNow[index/64] |= 1 << (index % 64)
+		if !j.counted[sec] {
+			continue
+		}
+		uses := e.tag & usesMask
+		if uses < usesMask {
+			e.tag++
+		}
+		tally.Counted++
+		tally.Squares += 2*uses + 1
+		tally.byPrefix[h.prefix]++
+		if sec >= int(h.mature) {
+			tally.byNode[index]++
+		}
+	}
+	return bad, dead
+}
+
+// AddTraffic adds to what crossed the node's edge.
+func (r *Recorder) AddTraffic(t Traffic) { r.traffic.Add(t) }
+
+// Unowned notes bytes that the node sent to an address that nobody in the run has.
+func (r *Recorder) Unowned(to prefix.Host, bytes int) {
+	r.unowned += uint64(bytes)
+	r.judge.unowned[fold(fold(to.Hi, to.Lo), 0)%targetBuckets].Add(uint64(bytes))
+}
+
+// Usage adds CPU time that the node's process used, and notes its largest size.
+func (r *Recorder) Usage(cpu time.Duration, maxRSSBytes int64) {
+	r.cpu += cpu
+	r.maxRSS = max(r.maxRSS, maxRSSBytes)
+}
+
+// Row is the judgement of one node, apart from whether others sampled it.
+type Row struct {
+	Node     int
+	Fair     Fairness
+	Verified Verification
+	Repeats  Repeats
+	Life     Life
+
+	Samples, HonestGossip, HostileGossip, Bytes uint64
+	CPU                                         time.Duration
+	MaxRSS                                      int64
+}
+
+// finish judges the node as if the run ended at end, and leaves r as it was.
+func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
+	totals.Traffic.Add(r.traffic)
+	totals.Unowned += r.unowned
+	return Row{
+		Node:     r.index,
+		Fair:     r.fair.finish(second(end), totals.Bins),
+		Verified: r.verified.Verification,
+		Repeats:  r.repeats.Repeats,
+		Life:     r.life.finish(max(end, r.now)),
+
+		Samples:       r.samples,
+		HonestGossip:  r.traffic.HonestGossip,
+		HostileGossip: r.traffic.HostileGossip,
+		Bytes:         r.traffic.BytesIn + r.traffic.BytesOut,
+		CPU:           r.cpu,
+		MaxRSS:        r.maxRSS,
+	}
+}
+
+// Breach counts the times that a node broke a rule.
+type Breach struct {
+	Count uint64
+	First time.Duration
+}
+
+// note counts one, and reports whether it is the first.
+func (b *Breach) note(t time.Duration) bool {
+	if b.Count++; b.Count == 1 {
+		b.First = t
+	}
+	return b.Count == 1
+}

@@ -1,0 +1,129 @@
+package check
+
+import (
+	"fmt"
+	"time"
+)
+
+// Recovery describes the starts, resumes or heals of one kind.
+type Recovery struct {
+	Cause string `json:"cause"`
+	// Serving is the seconds until the node served for good, and FirstSampled
+	// until another node's client received it.
+	Serving      Spread `json:"serving_seconds"`
+	FirstSampled Spread `json:"first_sampled_seconds"`
+	// SampledInMinute is the share that were sampled within 60 s, of those that
+	// lasted as long.
+	SampledInMinute *float64 `json:"sampled_within_60_seconds"`
+	// Unfinished counts those cut short, within the grace, before the node served.
+	Unfinished int `json:"unfinished"`
+}
+
+func (s *Summary) judgeRecovers(r *run) Verdict {
+	v := verdict{promise: "recovery"}
+	var serving [startKinds][]float64
+	var unfinished [startKinds]int
+	for _, row := range r.rows {
+		s.Relapses += row.Life.Relapses
+		for _, stint := range row.Life.Stints {
+			took, verb := stint.Serving, "served only"
+			if took < 0 {
+				if took, verb = stint.To-stint.From, "still did not serve"; took <= Grace {
+					unfinished[stint.Cause]++
+					continue
+				}
+			}
+			serving[stint.Cause] = append(serving[stint.Cause], took.Seconds())
+			s.MaxRecoverySeconds = max(s.MaxRecoverySeconds, took.Seconds())
+			if took > Grace {
+				v.fail("slow to recover", took.Seconds(), "%s %s %.1fs after its %s at %s (limit 60s)",
+					r.name(row.Node), verb, took.Seconds(), stint.Cause, stamp(stint.From))
+			}
+		}
+	}
+	waits := s.judgeStarved(r, &v)
+	for cause := range startKinds {
+		if len(serving[cause])+unfinished[cause] > 0 {
+			s.Recoveries = append(s.Recoveries, Recovery{
+				Cause: cause.String(), Serving: spreadOf(serving[cause]), Unfinished: unfinished[cause],
+				FirstSampled: spreadOf(waits.first[cause]), SampledInMinute: optional(waits.quick[cause], waits.lasted[cause]),
+			})
+		}
+	}
+	detail := fmt.Sprintf("slowest start %.1fs (limit 60s); ", s.MaxRecoverySeconds)
+	switch {
+	case !waits.judged:
+		return v.close(false, detail+"no node was reachable for 2 minutes")
+	case r.endsTooSoon():
+		return v.close(false, detail+fmt.Sprintf("%d nodes starved, but the run ends within 2 minutes of a split", s.StarvedNodes))
+	}
+	return v.close(true, detail+fmt.Sprintf("%d nodes starved, longest wait %.0fs (limit 120s)", s.StarvedNodes, s.LongestUnseenSeconds))
+}
+
+// endsTooSoon reports whether the first heal leaves no time to judge its aftermath.
+func (r *run) endsTooSoon() bool {
+	first := Forever
+	for i := range r.world.Nodes {
+		for _, e := range r.world.Nodes[i].Exposures {
+			if e.Cut && e.To < r.world.Duration {
+				first = min(first, e.To)
+			}
+		}
+	}
+	return first != Forever && first+MaxUnseen > r.end
+}
+
+// SplitSide is what the nodes on one side of a fault's splits did meanwhile.
+type SplitSide struct {
+	Split string `json:"split"`
+	// Cut is false for the large side of a small split.
+	Cut     bool `json:"cut_off"`
+	Nodes   int  `json:"nodes"`
+	Refused int  `json:"nodes_that_refused"`
+	// RefusedAfter is the seconds from the split to the refusal.
+	RefusedAfter Spread `json:"refused_after_seconds"`
+	Samples      uint64 `json:"samples"`
+	// Share is the hostile share of those samples, and WorstShare that of the
+	// worst node with at least five seconds of them.
+	Share      float64 `json:"hostile_share"`
+	WorstShare float64 `json:"worst_node_share"`
+}
+
+func (r *run) splitSides() (sides []SplitSide) {
+	const enough = 5 * MinRate
+	for split, name := range r.world.Splits {
+		for _, cut := range []bool{true, false} {
+			side := SplitSide{Split: name, Cut: cut}
+			var after []float64
+			var hostile uint64
+			for _, row := range r.rows {
+				for _, got := range row.Life.Splits {
+					if got.Split != split || got.Cut != cut {
+						continue
+					}
+					side.Nodes++
+					side.Samples, hostile = side.Samples+got.Samples, hostile+got.Hostile
+					if got.Samples >= enough {
+						side.WorstShare = max(side.WorstShare, ratio(got.Hostile, got.Samples))
+					}
+					if got.RefusedAfter >= 0 {
+						after = append(after, got.RefusedAfter.Round(time.Millisecond).Seconds())
+					}
+				}
+			}
+			side.Refused, side.RefusedAfter, side.Share = len(after), spreadOf(after), ratio(hostile, side.Samples)
+			if side.Nodes > 0 {
+				sides = append(sides, side)
+			}
+		}
+	}
+	return sides
+}
+
+// Side names the side for people.
+func (s SplitSide) Side() string {
+	if s.Cut {
+		return "cut off"
+	}
+	return "large side"
+}

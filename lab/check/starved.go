@@ -1,0 +1,89 @@
+package check
+
+import "time"
+
+// waits is how long nodes went unsampled after a start, by its cause.
+type waits struct {
+	first [startKinds][]float64
+	// quick counts the stints sampled within a minute, of those that lasted one.
+	quick, lasted [startKinds]int
+	// judged says that some node's clock could have run out.
+	judged bool
+}
+
+// judgeStarved follows each reachable node's time since it was last sampled.
+// A sighting is known only to the second, so every wait is rounded up.
+func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
+	starved := make(map[int]bool)
+	for _, row := range r.rows {
+		if r.world.Nodes[row.Node].Unreachable {
+			continue
+		}
+		var worst Span
+		var carried, stopped time.Duration
+		for _, stint := range row.Life.Stints {
+			// Peers forget a node that is long gone, so it gets its two minutes
+			// again. A short pause only stops the clock.
+			if stint.Cause != resumed || stint.From-stopped >= MaxAge {
+				carried = 0
+			}
+			first, longest, last := r.seen.follow(row.Node, stint.Span, carried)
+			carried, stopped = stint.To-last, stint.To
+			if longest.To-longest.From > worst.To-worst.From {
+				worst = longest
+			}
+			w.note(stint, first)
+		}
+		wait := worst.To - worst.From
+		s.LongestUnseenSeconds = max(s.LongestUnseenSeconds, wait.Seconds())
+		if wait > MaxUnseen && !starved[row.Node] {
+			starved[row.Node] = true
+			v.fail("starved", wait.Seconds(), "%s starved: no client received it in %s..%s (limit 120s)",
+				r.name(row.Node), stamp(worst.From), stamp(worst.To))
+		}
+	}
+	s.StarvedNodes = len(starved)
+	return w
+}
+
+func (w *waits) note(stint Stint, first time.Duration) {
+	length := stint.To - stint.From
+	w.judged = w.judged || length > MaxUnseen
+	if length >= time.Minute {
+		w.lasted[stint.Cause]++
+		if first >= 0 && first <= time.Minute {
+			w.quick[stint.Cause]++
+		}
+	}
+	if first < 0 && length > MaxUnseen {
+		first = length
+	}
+	if first >= 0 {
+		w.first[stint.Cause] = append(w.first[stint.Cause], first.Seconds())
+	}
+}
+
+// follow returns the wait for a node's first sighting in a stint (negative if
+// there is none), its longest wait, and when the wait at the end began.
+func (s sightings) follow(node int, stint Span, carried time.Duration) (first time.Duration, longest Span, since time.Duration) {
+	first, since = -1, stint.From-carried
+	consider := func(until time.Duration) {
+		if until-since > longest.To-longest.From {
+			longest = Span{since, until}
+		}
+	}
+	// The second in which the stint began is left out: its sighting may be older.
+	for sec := second(stint.From + time.Second - 1); sec < len(s) && sec <= second(stint.To); sec++ {
+		if !s.has(sec, node) {
+			continue
+		}
+		at := time.Duration(sec) * time.Second
+		latest := min(at+time.Second, stint.To)
+		if consider(latest); first < 0 {
+			first = latest - stint.From
+		}
+		since = at
+	}
+	consider(stint.To)
+	return first, longest, since
+}

@@ -1,0 +1,239 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"gonum.org/v1/gonum/stat/distuv"
+)
+
+// Summary is the judgement of a whole run, and the content of summary.json.
+// Shares run from 0 to 1. docs/judging.md defines each figure.
+type Summary struct {
+	Scenario string  `json:"scenario"`
+	Replay   string  `json:"replay"`
+	Real     bool    `json:"real_processes"`
+	Seconds  float64 `json:"seconds"`
+	// Nodes is the most honest nodes alive at once, and NodesJudged counts all
+	// that ran on a host that reported, replacements included.
+	Nodes          int     `json:"nodes"`
+	NodesJudged    int     `json:"nodes_judged"`
+	FakeIdentities int     `json:"fake_identities"`
+	HostileShare   float64 `json:"hostile_prefix_share"`
+
+	// PromisesHeld is true only if the run is complete, and every promise was
+	// judged and held.
+	PromisesHeld bool      `json:"promises_held"`
+	Verdicts     []Verdict `json:"verdicts"`
+	// Complete is false if the run, or a host that was meant to last, ended early.
+	Complete     bool     `json:"complete"`
+	Hosts        int      `json:"hosts"`
+	MissingHosts []int    `json:"missing_hosts"`
+	PartialHosts []int    `json:"partial_hosts"`
+	Notes        []string `json:"notes,omitempty"`
+
+	Samples             uint64       `json:"samples"`
+	ShareLimit          float64      `json:"share_limit"`
+	MeanShare           float64      `json:"mean_share"`
+	WorstWindowShare    float64      `json:"worst_window_share"`
+	WorstWindow         *WorstWindow `json:"worst_window"`
+	NodesWithFullWindow int          `json:"nodes_with_full_window"`
+
+	MaxHandshakeAgeSeconds float64 `json:"max_handshake_age_seconds"`
+	StaleSamples           uint64  `json:"stale_samples"`
+	UnverifiedSamples      uint64  `json:"unverified_samples"`
+	DeadSampleShare        float64 `json:"dead_sample_share"`
+
+	MinSamplesPerSecond float64 `json:"min_samples_per_second"`
+	UnexcusedRefusals   uint64  `json:"unexcused_refusals"`
+
+	MaxRecoverySeconds float64 `json:"max_recovery_seconds"`
+	Relapses           int     `json:"relapses"`
+	StarvedNodes       int     `json:"starved_nodes"`
+	// StarvedExact is false if sightings are missing, which makes StarvedNodes and
+	// every wait to be sampled an upper bound.
+	StarvedExact         bool    `json:"starved_nodes_exact"`
+	LongestUnseenSeconds float64 `json:"longest_unseen_seconds"`
+
+	FloodRatio     float64  `json:"flood_ratio"`
+	NodeFloodRatio Spread   `json:"flood_ratio_by_node"`
+	CPUPerSample   *float64 `json:"cpu_us_per_sample,omitempty"`
+	MaxRSSMiB      *float64 `json:"max_rss_mib,omitempty"`
+
+	Cost       Cost        `json:"cost"`
+	Recoveries []Recovery  `json:"recovery"`
+	Splits     []SplitSide `json:"splits,omitempty"`
+	Evenness   *Evenness   `json:"evenness"`
+	Rounds     []RoundRow  `json:"hostile_per_round"`
+	// Faults are the seconds from and to which some fault was in force.
+	Faults   [][2]float64 `json:"fault_seconds,omitempty"`
+	OverTime []Moment     `json:"over_time"`
+}
+
+// RoundRow describes the rounds of RoundSize that held Hostile hostile peers.
+type RoundRow struct {
+	Hostile int     `json:"hostile"`
+	Rounds  uint64  `json:"rounds"`
+	Share   float64 `json:"share"`
+	// Binomial is the share that independent draws at the mean share would give.
+	Binomial float64 `json:"binomial"`
+	// Streak is the most successive rounds of one node with at least as many.
+	Streak uint32 `json:"longest_streak_at_least"`
+}
+
+// Moment is a few seconds of the run. A figure that has no data then is nil.
+type Moment struct {
+	// Seconds is when it ends.
+	Seconds float64 `json:"t"`
+	// Mean is the hostile share of all its samples, in a split or not.
+	Mean *float64 `json:"mean_share"`
+	// Worst is the worst node's share over the last five minutes, and Young that
+	// of the nodes that have served for one to five.
+	Worst *float64 `json:"worst_full_window"`
+	Young *float64 `json:"worst_shorter_window"`
+	// Served is the share of requests that were not refused.
+	Served *float64 `json:"served"`
+}
+
+// Summarize merges the hosts' parts and judges the run.
+func Summarize(w *World, parts ...*Part) (*Summary, error) {
+	r, err := merge(w, parts)
+	if err != nil {
+		return nil, err
+	}
+	s := &Summary{
+		Scenario: w.Name, Replay: w.Command, Real: r.parts[0].Host.Real, Seconds: r.end.Seconds(),
+		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: w.limit(),
+		DeadSampleShare: ratio(r.totals.Dead, r.totals.Samples),
+		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
+	}
+	for i, row := range r.rows {
+		if s.Samples += row.Samples; i == 0 || row.Node != r.rows[i-1].Node {
+			s.NodesJudged++
+		}
+	}
+	for _, f := range w.Faults {
+		if f.From < r.end {
+			s.Faults = append(s.Faults, [2]float64{f.From.Seconds(), min(f.To, r.end).Seconds()})
+		}
+	}
+	s.Verdicts = []Verdict{s.judgeFair(r), s.judgeVerified(r), s.judgeSteady(r), s.judgeRecovers(r)}
+	s.callRoll(r)
+	s.addCost(r)
+	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })
+	return s, nil
+}
+
+func (w *World) mostAlive() int {
+	changes := make([]int, w.seconds()+1)
+	for i := range w.Nodes {
+		for _, up := range w.Nodes[i].Up {
+			changes[second(min(up.From, w.Duration))]++
+			changes[second(min(up.To, w.Duration+time.Second))]--
+		}
+	}
+	alive, most := 0, 0
+	for _, change := range changes {
+		alive += change
+		most = max(most, alive)
+	}
+	return most
+}
+
+// maxNotes bounds the hosts' notes in a summary.
+const maxNotes = 20
+
+// callRoll finds the hosts that did not report on the whole run.
+func (s *Summary) callRoll(r *run) {
+	const slack = 2 * time.Second
+	s.Hosts, s.MissingHosts, s.PartialHosts = r.parts[0].Host.Count, []int{}, []int{}
+	s.Complete, s.StarvedExact = r.end >= r.world.Duration-slack, true
+	if !s.Complete {
+		s.note("the run ended at %s of %s", stamp(r.end), stamp(r.world.Duration))
+	}
+	covered := map[int]time.Duration{}
+	for _, p := range r.parts {
+		covered[p.Host.Index] += p.To - p.From
+		s.StarvedExact = s.StarvedExact && !p.Thinned
+	}
+	for host := range s.Hosts {
+		switch span, reported := covered[host]; {
+		case !reported:
+			s.MissingHosts = append(s.MissingHosts, host)
+		case span < r.end-slack:
+			s.PartialHosts = append(s.PartialHosts, host)
+		default:
+			continue
+		}
+		s.StarvedExact = false
+		s.Complete = s.Complete && slices.Contains(r.world.Doomed, host)
+	}
+	if n := len(s.MissingHosts); n > 0 {
+		s.note("%d of %d hosts did not report, and their nodes are not judged: %v", n, s.Hosts, s.MissingHosts[:min(n, maxNotes)])
+	}
+	if n := len(s.PartialHosts); n > 0 {
+		s.note("%d of %d hosts reported on only part of the run: %v", n, s.Hosts, s.PartialHosts[:min(n, maxNotes)])
+	}
+	if !s.StarvedExact && s.StarvedNodes > 0 {
+		s.note("not every sighting was reported, so the number of starved nodes is an upper bound")
+	}
+	if s.ShareLimit > FairLimit {
+		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; the limit is 1.5 times that", 100*s.HostileShare)
+	}
+	notes := 0
+	for _, p := range r.parts {
+		for _, text := range p.Host.Notes {
+			if s.Hosts > 1 {
+				text = fmt.Sprintf("host %d: %s", p.Host.Index, text)
+			}
+			if notes++; notes <= maxNotes {
+				s.note("%s", text)
+			}
+		}
+	}
+	if notes > maxNotes {
+		s.note("and %d more notes from hosts", notes-maxNotes)
+	}
+}
+
+func (s *Summary) note(format string, args ...any) {
+	s.Notes = append(s.Notes, fmt.Sprintf(format, args...))
+}
+
+func (r *run) roundRows() (rows []RoundRow) {
+	var rounds, hostile uint64
+	last := 0
+	for k, n := range r.totals.Rounds {
+		if rounds, hostile = rounds+n, hostile+uint64(k)*n; n > 0 {
+			last = k
+		}
+	}
+	if rounds == 0 {
+		return nil
+	}
+	binomial := distuv.Binomial{N: RoundSize, P: min(max(ratio(hostile, rounds*RoundSize), 1e-12), 1-1e-12)}
+	for k, n := range r.totals.Rounds[:min(last+1, RoundSize)+1] {
+		rows = append(rows, RoundRow{k, n, ratio(n, rounds), binomial.Prob(float64(k)), r.totals.Streaks[k]})
+	}
+	return rows
+}
+
+func (r *run) overTime() (moments []Moment) {
+	unpack := func(packed uint16) *float64 {
+		if packed == 0 {
+			return nil
+		}
+		return new(float64(packed-1) / (1 / shareUnit))
+	}
+	width := r.world.binWidth()
+	for i, b := range r.totals.Bins {
+		if float64(i*width) < r.end.Seconds() {
+			moments = append(moments, Moment{
+				min(float64((i+1)*width), r.end.Seconds()),
+				optional(b.Hostile, b.Samples), unpack(b.Worst), unpack(b.Young), optional(b.Served, b.Served+b.Refused),
+			})
+		}
+	}
+	return moments
+}

@@ -1,0 +1,107 @@
+package check
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// table is a hash table of things that expire, in 16 bytes each. Nothing is
+// deleted until it is full; then it is rebuilt to fit what is still wanted.
+type table struct {
+	entries []entry
+	used    int
+}
+
+type entry struct {
+	// tag is a 56-bit hash, never zero, above a byte that counts uses.
+	tag uint64
+	// sent is when the challenge left, in milliseconds.
+	sent int32
+	// value belongs to the table's user.
+	value int32
+}
+
+const (
+	usesMask = 0xff
+	// maxEntries is far more than a core can verify in MaxAge. Beyond it new
+	// entries are lost, which can break a promise but never hide a breach.
+	maxEntries = 1 << 18
+)
+
+func fold(a, b uint64) uint64 {
+	hi, lo := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xd6e8feb86659fd93)
+	return hi ^ lo
+}
+
+func hashHost(h prefix.Host) uint64 { return fold(fold(h.Hi, h.Lo), uint64(h.Port)) }
+
+func hash16(b []byte) uint64 {
+	return fold(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
+}
+
+func tagOf(h prefix.Host, with uint64) uint64 { return fold(hashHost(h), with)&^usesMask | 1<<8 }
+
+func millis(t time.Duration) int32 { return int32(t / time.Millisecond) }
+
+func (e *entry) sentAt() time.Duration { return time.Duration(e.sent) * time.Millisecond }
+
+func (t *table) home(tag uint64) int {
+	i, _ := bits.Mul64(tag, uint64(len(t.entries)))
+	return int(i)
+}
+
+// slot returns the entry with the tag, or the empty one where it belongs.
+func (t *table) slot(tag uint64) *entry {
+	for i := t.home(tag); ; {
+		if e := &t.entries[i]; e.tag&^usesMask == tag || e.tag == 0 {
+			return e
+		}
+		if i++; i == len(t.entries) {
+			i = 0
+		}
+	}
+}
+
+func (t *table) find(tag uint64) *entry {
+	if t.used == 0 {
+		return nil
+	}
+	if e := t.slot(tag); e.tag != 0 {
+		return e
+	}
+	return nil
+}
+
+// add stores an entry whose tag is absent. To make room it drops those that
+// keep refuses.
+func (t *table) add(e entry, keep func(*entry) bool) {
+	if 6*t.used >= 5*len(t.entries) {
+		t.rebuild(keep)
+	}
+	if t.used < maxEntries {
+		*t.slot(e.tag &^ usesMask) = e
+		t.used++
+	}
+}
+
+func (t *table) rebuild(keep func(*entry) bool) {
+	var room [2048]entry // on the stack, so that a steady table makes no garbage
+	kept := room[:0]
+	for i := range t.entries {
+		if e := &t.entries[i]; e.tag != 0 && keep(e) {
+			kept = append(kept, *e)
+		}
+	}
+	if size := len(kept)*3/2 + 32; len(t.entries) < size*9/10 || len(t.entries) > size*3/2 {
+		t.entries = make([]entry, size)
+	} else {
+		clear(t.entries)
+	}
+	for _, e := range kept {
+		*t.slot(e.tag &^ usesMask) = e
+	}
+	t.used = len(kept)
+}

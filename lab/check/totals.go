@@ -1,0 +1,92 @@
+package check
+
+import (
+	"math"
+	"math/bits"
+	"time"
+)
+
+// Totals are the figures that add up over nodes.
+type Totals struct {
+	// Samples, Hostile and Dead count what was served inside promise 1.
+	Samples, Hostile, Dead uint64
+	// Counted is the number of honest samples in the evenness figures, and
+	// Squares the sum over handshakes of the square of how many each gave.
+	Counted, Squares uint64
+	// Rounds counts rounds of RoundSize by their hostile peers, and Streaks[k] is
+	// the most successive rounds of one node with at least k.
+	Rounds  [RoundSize + 1]uint64
+	Streaks [RoundSize + 1]uint32
+	// Latency is outside faults, and FaultLatency during them.
+	Latency, FaultLatency Latencies
+	Bins                  []Bin
+	Traffic               Traffic
+	Unowned               uint64
+}
+
+// Bin is a few seconds of the run, with every sample, in a split or not.
+type Bin struct {
+	Samples, Hostile uint64
+	Served, Refused  uint64
+	// Worst is the largest share of a full window that ends here, and Young that
+	// of a shorter one, in units of shareUnit.
+	Worst, Young uint16
+}
+
+// shareUnit leaves zero to mean "no window".
+const shareUnit = 1.0 / 50000
+
+func packShare(share float64) uint16 { return 1 + uint16(math.Round(share/shareUnit)) }
+
+func newTotals(w *World) Totals { return Totals{Bins: make([]Bin, w.bins())} }
+
+func (t *Totals) add(o *Totals) {
+	t.Samples += o.Samples
+	t.Hostile += o.Hostile
+	t.Dead += o.Dead
+	t.Counted += o.Counted
+	t.Squares += o.Squares
+	t.Unowned += o.Unowned
+	t.Traffic.Add(o.Traffic)
+	for k := range t.Rounds {
+		t.Rounds[k] += o.Rounds[k]
+		t.Streaks[k] = max(t.Streaks[k], o.Streaks[k])
+	}
+	for i := range t.Latency {
+		t.Latency[i] += o.Latency[i]
+		t.FaultLatency[i] += o.FaultLatency[i]
+	}
+	for i, from := range o.Bins {
+		b := &t.Bins[i]
+		b.Samples += from.Samples
+		b.Hostile += from.Hostile
+		b.Served += from.Served
+		b.Refused += from.Refused
+		b.Worst, b.Young = max(b.Worst, from.Worst), max(b.Young, from.Young)
+	}
+}
+
+// Latencies is a histogram of microseconds with eight buckets to a doubling.
+type Latencies [200]uint64
+
+func (l *Latencies) add(d time.Duration) {
+	us := uint64(d.Microseconds())
+	shift := max(bits.Len64(us)-4, 0)
+	l[min(shift*8+int(us>>shift), len(l)-1)]++
+}
+
+// quantile returns the upper end of the bucket that holds q, in milliseconds,
+// or nil if the histogram is empty.
+func (l *Latencies) quantile(q float64) *float64 {
+	var total, below uint64
+	for _, n := range l {
+		total += n
+	}
+	for i, n := range l {
+		if below += n; n > 0 && float64(below) >= q*float64(total) {
+			shift := max(i/8-1, 0)
+			return new(float64(uint64(i-shift*8+1)<<shift) / 1000)
+		}
+	}
+	return nil
+}

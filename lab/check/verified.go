@@ -1,0 +1,83 @@
+package check
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+)
+
+// Verification is one node's record on promise 2.
+type Verification struct {
+	// Oldest is the largest age of a sample's latest handshake.
+	Oldest time.Duration
+	// Stale samples had a handshake older than MaxAge, and Unverified ones none
+	// that is remembered. The hosts are the first of each.
+	Stale, Unverified         Breach
+	StalePeer, UnverifiedPeer prefix.Host
+}
+
+type verified struct {
+	Verification
+	// handshakes is keyed by address and key. An entry's value is zero until its
+	// first sample, and then what the directory says of the address.
+	handshakes table
+	// none stands in for the entry of an unverified sample.
+	none entry
+}
+
+// remembered is a little over MaxAge, so that a peer which stays seated too
+// long is called stale before it is called unverified.
+const remembered = MaxAge + 2*time.Second
+
+func hashKey(k *sign.Key) uint64 { return fold(hash16(k[:16]), hash16(k[16:])) }
+
+func (v *verified) add(now time.Duration, h Handshake) {
+	tag, sent := tagOf(h.Peer, hashKey(&h.Key)), millis(h.Sent)
+	if e := v.handshakes.find(tag); e == nil {
+		v.handshakes.add(entry{tag: tag, sent: sent}, func(old *entry) bool { return now-old.sentAt() <= remembered })
+	} else if sent > e.sent {
+		e.tag, e.sent = tag, sent
+	}
+}
+
+// check judges one sample, and returns its entry.
+func (v *verified) check(t time.Duration, tag uint64, peer prefix.Host) *entry {
+	e := v.handshakes.find(tag)
+	if e == nil {
+		if v.Unverified.note(t) {
+			v.UnverifiedPeer = peer
+		}
+		v.none = entry{}
+		return &v.none
+	}
+	age := t - e.sentAt()
+	v.Oldest = max(v.Oldest, age)
+	if age > MaxAge && v.Stale.note(t) {
+		v.StalePeer = peer
+	}
+	return e
+}
+
+func (s *Summary) judgeVerified(r *run) Verdict {
+	v := verdict{promise: "verified"}
+	for _, row := range r.rows {
+		got := &row.Verified
+		s.MaxHandshakeAgeSeconds = max(s.MaxHandshakeAgeSeconds, got.Oldest.Seconds())
+		s.StaleSamples += got.Stale.Count
+		s.UnverifiedSamples += got.Unverified.Count
+		if b := got.Stale; b.Count > 0 {
+			v.fail("stale", got.Oldest.Seconds(), "%s returned %d stale samples, up to %.1fs old, first %s at %s (limit 30s)",
+				r.name(row.Node), b.Count, got.Oldest.Seconds(), got.StalePeer, stamp(b.First))
+		}
+		if b := got.Unverified; b.Count > 0 {
+			v.fail("unverified", float64(b.Count), "%s returned %d unverified samples, first %s at %s (no handshake with that address and key in 30s)",
+				r.name(row.Node), b.Count, got.UnverifiedPeer, stamp(b.First))
+		}
+	}
+	if s.Samples == 0 {
+		return v.close(false, "no sample was served")
+	}
+	return v.close(true, fmt.Sprintf("oldest handshake %.1fs (limit 30s), %d samples unverified", s.MaxHandshakeAgeSeconds, s.UnverifiedSamples))
+}

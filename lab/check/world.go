@@ -1,0 +1,137 @@
+// Package check judges a run of the simulator or the testbed against the four
+// promises, from what clients received and what the emulated network saw.
+//
+// A driver describes the run as a [World], feeds each node's events to its
+// [Recorder], takes a [Part] from each host's [Judge], and hands the parts to
+// [Summarize]. All shared state is sums and unions of integers, so the result
+// does not depend on how the nodes were spread over goroutines.
+package check
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// The promises' figures.
+const (
+	// FairLimit is the largest hostile share of a FairWindow.
+	FairLimit  = 0.15
+	FairWindow = 5 * time.Minute
+	// MaxAge is the oldest that a sample's challenge may be.
+	MaxAge = 30 * time.Second
+	// MinRate is the fewest samples a second.
+	MinRate = 80
+	// MinPeers is the fewest distinct prefixes with which a node may serve.
+	MinPeers = 8
+	// Grace is the time to serve after a start, a resume or a heal.
+	Grace = time.Minute
+	// MaxUnseen is the longest that a reachable node may go unsampled.
+	MaxUnseen = 2 * time.Minute
+	// RoundSize is the size of a voting round.
+	RoundSize = 20
+)
+
+// Forever ends a span that lasts beyond the run.
+const Forever = time.Duration(math.MaxInt64 / 2)
+
+// Span is the time from From up to, but without, To.
+type Span struct{ From, To time.Duration }
+
+func (s Span) holds(t time.Duration) bool { return s.From <= t && t < s.To }
+
+func anyHolds(spans []Span, t time.Duration) bool {
+	for _, s := range spans {
+		if s.holds(t) {
+			return true
+		}
+	}
+	return false
+}
+
+// World is what the judge knows before the run. Every host derives the same one.
+type World struct {
+	// Name is the scenario's, and Command replays the run.
+	Name, Command string
+	// Source travels in every Part, so that a merge can rebuild the World.
+	Source   []byte
+	Duration time.Duration
+	Rules    prefix.Rules
+	// HostileShare is the planned share of live prefixes that hold attackers.
+	HostileShare float64
+	// Nodes are all the honest nodes, one for each address. Any other address is hostile.
+	Nodes []Node
+	// Fakes are the attackers' addresses, which decide what an honest node is due.
+	Fakes []prefix.Host
+	// Splits names the faults that Exposure.Split counts through.
+	Splits []string
+	// Faults are the times when some fault is in force. Outages are those of
+	// them that take nodes away, which the evenness figures leave out.
+	Faults, Outages []Span
+	// Doomed are the hosts that the operator is to kill, which may not report.
+	Doomed []int
+}
+
+// Node is an honest node as planned.
+type Node struct {
+	Host prefix.Host
+	// Up lists, in order, when its process exists.
+	Up []Span
+	// Unreachable nodes are behind a NAT: they sample, but need not be sampled.
+	Unreachable bool
+	// Slow nodes have a poor link.
+	Slow bool
+	// Exposures are the splits that touch it.
+	Exposures []Exposure
+}
+
+// Exposure is a time when a node cannot reach some honest prefixes, so that
+// attackers may hold more than their planned share of the rest.
+type Exposure struct {
+	Span
+	// Split indexes World.Splits.
+	Split int
+	// Cut says that the node has lost so much that it may refuse, and may go
+	// unsampled. The large side of a small split is exposed, but not cut.
+	Cut bool
+}
+
+// limit returns the largest hostile share of a window. The promise speaks of
+// attackers in a tenth of the prefixes; a clearly larger attack is held to the
+// same ratio.
+func (w *World) limit() float64 {
+	if w.HostileShare > 0.125 {
+		return min(1, 1.5*w.HostileShare)
+	}
+	return FairLimit
+}
+
+func (w *World) seconds() int { return second(w.Duration) + 1 }
+
+// binWidth is the resolution of the figures over time, at most 120 to a run.
+func (w *World) binWidth() int { return 5 * max(1, (second(w.Duration)+599)/600) }
+
+func (w *World) bins() int { return (w.seconds()-1)/w.binWidth() + 1 }
+
+func second(t time.Duration) int { return int(t / time.Second) }
+
+// Start says why a node has to recover.
+type Start uint8
+
+// The causes. A driver passes one of the first five to Recorder.Up.
+const (
+	FirstStart Start = iota
+	GoodDisk
+	OldDisk
+	DamagedDisk
+	EmptyDisk
+	resumed
+	healed
+	moved
+	startKinds
+)
+
+func (s Start) String() string {
+	return [...]string{"first_start", "good_disk", "old_disk", "damaged_disk", "empty_disk", "resume", "heal", "move"}[s]
+}

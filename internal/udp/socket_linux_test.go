@@ -1,0 +1,39 @@
+//go:build !portableudp
+
+package udp
+
+import (
+	"net/netip"
+	"testing"
+)
+
+func TestWildcardRepliesFromTheContactedAddress(t *testing.T) {
+	client, server := listen(t, "127.1.0.1:0"), listen(t, "0.0.0.0:0")
+	for _, ip := range []string{"127.7.7.7", "127.200.1.2"} {
+		target := netip.AddrPortFrom(netip.MustParseAddr(ip), server.LocalAddr().Port())
+		if _, err := client.WriteBatch([]Packet{{Remote: target, Data: []byte("hello")}}); err != nil {
+			t.Fatal(err)
+		}
+		request := read(t, server, 1)
+		if _, err := server.WriteBatch(request); err != nil {
+			t.Fatal(err)
+		}
+		if reply := read(t, client, 1)[0]; request[0].Local != target || reply.Remote != target {
+			t.Fatalf("sent to %v, seen at %v, answered from %v", target, request[0].Local, reply.Remote)
+		}
+	}
+}
+
+func TestBatchesDoNotAllocate(t *testing.T) {
+	s := listen(t, "127.0.0.1:0")
+	out, in := []Packet{{Remote: s.LocalAddr(), Data: make([]byte, 50)}}, make([]Packet, 4)
+	received := 0
+	allocations := testing.AllocsPerRun(100, func() {
+		_, _ = s.WriteBatch(out)
+		n, _ := s.ReadBatch(in)
+		received += n
+	})
+	if allocations != 0 || received == 0 {
+		t.Fatalf("%v allocations a packet, %d packets", allocations, received)
+	}
+}

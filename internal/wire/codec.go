@@ -69,7 +69,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 // allocates nothing, and does not look at padding.
 func (n *Network) Parse(b []byte, p *Packet) error {
 	switch {
-	case len(b) < PushSize || len(b) > MaxPacket:
+	case len(b) < headerSize || len(b) > MaxPacket:
 		return ErrMalformed
 	case b[0] != Version:
 		return ErrVersion

@@ -1,0 +1,88 @@
+package core
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+func TestSevenPeersRefuseAndEightServe(t *testing.T) {
+	w := newWorld(t)
+	seeds := []prefix.Host{public(0)}
+	for i := range MinPeers {
+		w.start(public(i), Config{Seeds: seeds})
+	}
+	w.run(40*time.Second, nil)
+	for _, n := range w.nodes {
+		_, err := n.Sample(w.now, Request{Count: 20}, nil)
+		if want := "too_few_peers: 7 verified prefixes, need 8"; err == nil || err.Error() != want {
+			t.Fatalf("%v says %v, want %s", n.host, err, want)
+		}
+	}
+	w.start(public(MinPeers), Config{Seeds: seeds})
+	w.await("all nine serve", 15*time.Second, func() bool { return allServe(w.nodes) })
+}
+
+func TestJoinerRefusesUntilItKnowsTheNetwork(t *testing.T) {
+	w := newWorld(t)
+	w.found(400)
+	w.run(10*time.Second, nil)
+	joiner := w.start(public(400), Config{Seeds: []prefix.Host{public(3)}})
+	w.await("the joiner serves", 15*time.Second, func() bool { return joiner.Serving(w.now) })
+	if known := joiner.Status(w.now).Remembered; known < 360 {
+		t.Errorf("it serves knowing %d of 400 prefixes", known)
+	}
+}
+
+func TestRestartWithGoodDiskNeedsNoSeed(t *testing.T) {
+	w := newWorld(t)
+	old := w.found(100)[5]
+	w.run(30*time.Second, nil)
+	old.down = true
+	again := w.start(old.host, Config{Saved: old.Snapshot(), Seeds: []prefix.Host{public(999)}})
+	w.await("it serves", 10*time.Second, func() bool { return again.Serving(w.now) })
+}
+
+func TestFieldCase19HourLongSplitHeals(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.found(40)
+	w.run(time.Minute, nil)
+	west := func(h prefix.Host) bool { return h.Lo < public(20).Lo }
+	w.filter = func(d *datagram) bool { return west(d.from) == west(d.to) }
+	w.run(20*time.Second, nil)
+	w.run(time.Hour, func() {
+		for _, n := range nodes {
+			if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCutOff) {
+				t.Fatalf("at %v, %v reaches half the network and says %v", w.now, n.host, err)
+			}
+		}
+	})
+	round, err := nodes[1].Sample(w.now, Request{Count: 20, AllowPartial: true}, nil)
+	if err != nil || !round.Partial || round.Reach > 0.6 {
+		t.Errorf("a partial round: %+v, %v", round, err)
+	}
+	w.filter = nil
+	w.await("all serve after the heal", 30*time.Second, func() bool { return allServe(nodes) })
+	for _, n := range nodes {
+		if known := n.Status(w.now).Remembered; known < 36 {
+			t.Errorf("%v serves knowing %d of 39 prefixes", n.host, known)
+		}
+	}
+	if seen := len(w.tally(10*time.Second, nodes[:20])); seen != len(nodes) {
+		t.Errorf("the west samples %d of %d nodes", seen, len(nodes))
+	}
+}
+
+func TestResetReachAcceptsASmallerNetwork(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.found(40)
+	w.run(time.Minute, nil)
+	for _, n := range nodes[15:] {
+		n.down = true
+	}
+	w.await("it refuses", 15*time.Second, func() bool { return !nodes[0].Serving(w.now) })
+	nodes[0].ResetReach(w.now)
+	w.await("it serves again", 30*time.Second, func() bool { return nodes[0].Serving(w.now) })
+}

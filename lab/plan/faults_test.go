@@ -1,6 +1,8 @@
 package plan_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"reflect"
 	"strings"
@@ -41,6 +43,24 @@ fault = [
 	}
 	if n := p.Nodes[0]; !reflect.DeepEqual(n.Events, want) || n.Leave != 80*sec {
 		t.Errorf("leaves at %v after\n%+v\nwant\n%+v", n.Leave, n.Events, want)
+	}
+}
+
+func TestRandomFaultsGiveSoundPlans(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	kinds := []string{
+		`"kill"`, `"kill", for = "4s", disk = "full"`, `"kill", for = "1s", repeat = 9, every = "2s"`,
+		`"pause", for = "7s", over = "9s"`, `"cpu", cpu = 0.5, for = "9s"`, `"cpu", cpu = 0.1`,
+		`"move", repeat = 3, every = "1s"`, `"clock-step", step = "1h"`, `"join", over = "20s"`, `"split", for = "3s"`,
+	}
+	for seed := range 150 {
+		// Whole seconds in a short run make events collide.
+		text := fmt.Appendf(nil, "seed = %d\nnodes = 30\nchurn = 1.0\nduration = '40s'\nstart_within = '5s'\n", seed)
+		text = append(text, "population.symmetric = 0.2\nattack.placement = 'beside'\nfault = ["...)
+		for range 10 {
+			text = fmt.Appendf(text, "{kind = %s, share = 0.4, at = '%ds'},", kinds[rng.IntN(len(kinds))], 1+rng.IntN(39))
+		}
+		checkSound(t, fromText(t, string(text)+"]"))
 	}
 }
 

@@ -1,0 +1,102 @@
+package peersample
+
+import (
+	"crypto/rand"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/store"
+)
+
+// disk decides what a node keeps between runs, and when it is written.
+type disk struct {
+	// store is nil for a node without a state directory.
+	store *store.Store
+	key   [32]byte
+	log   *slog.Logger
+
+	// worthy is set once the core holds a memory of the whole network: it has
+	// served, or was given one.
+	worthy atomic.Bool
+	due    signal
+	// timetable belongs to the loop.
+	timetable store.Schedule
+
+	failures  atomic.Uint64
+	lastError atomic.Pointer[string]
+}
+
+func openDisk(dir string, log *slog.Logger) (*disk, error) {
+	d := &disk{log: log, due: newSignal()}
+	if dir == "" {
+		_, _ = rand.Read(d.key[:]) // documented never to fail
+		return d, nil
+	}
+	var err error
+	if d.store, err = store.Open(dir, log); err != nil {
+		return nil, err
+	}
+	d.key = d.store.Key()
+	return d, nil
+}
+
+// recall returns the saved memory, if any, and how long ago it was saved.
+func (d *disk) recall(network string, wall time.Time) (core.Snapshot, time.Duration) {
+	if d.store == nil {
+		return core.Snapshot{}, 0
+	}
+	m, ok := d.store.LoadMemory(network)
+	if !ok {
+		return core.Snapshot{}, 0
+	}
+	d.worthy.Store(true)
+	// A clock that was set back gives no downtime, which is the cautious reading.
+	return core.Snapshot{Hosts: m.Hosts, Usual: m.Usual}, max(0, wall.Sub(m.SavedAt))
+}
+
+// schedule is called by the loop at each step.
+func (d *disk) schedule(now core.Instant, serving bool) {
+	if d.timetable.Due(now, serving) {
+		d.due.raise()
+	}
+}
+
+func (d *disk) close() error {
+	if d.store == nil {
+		return nil
+	}
+	return d.store.Close()
+}
+
+func (n *Node) saveWhenDue() {
+	for n.disk.due.wait(n.done) {
+		n.save()
+	}
+}
+
+// save holds mu only to copy the memory. A full or broken disk costs a warning.
+func (n *Node) save() {
+	d := n.disk
+	if d.store == nil || !d.worthy.Load() {
+		return
+	}
+	n.enter()
+	snapshot := n.core.Snapshot()
+	n.mu.Unlock()
+	if len(snapshot.Hosts) == 0 {
+		return
+	}
+	err := d.store.SaveMemory(store.Memory{Network: n.network, SavedAt: n.wallClock(), Usual: snapshot.Usual, Hosts: snapshot.Hosts})
+	if err == nil {
+		if d.lastError.Swap(nil) != nil {
+			d.log.Info("the memory can be saved again")
+		}
+		return
+	}
+	d.failures.Add(1)
+	if text := err.Error(); d.lastError.Swap(&text) == nil {
+		d.log.Warn("cannot save the memory; carrying on without", "error", err)
+	}
+}

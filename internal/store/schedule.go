@@ -1,0 +1,41 @@
+package store
+
+import "time"
+
+// The memory is saved when the node first serves, and then at intervals that
+// double from FirstSave to SlowestSave: it changes fastest while it is young, and
+// at 3% churn a minute one that is five minutes old is still 86% right.
+const (
+	FirstSave   = 30 * time.Second
+	SlowestSave = 5 * time.Minute
+)
+
+// Schedule says when to save the memory. The zero value is ready for use.
+type Schedule struct {
+	next time.Duration
+	// interval is zero until the node has served.
+	interval time.Duration
+}
+
+// Due is called at each step, and reports whether to save now. A node that is
+// cut off goes on saving, or its time in the split would count as downtime and
+// age its usual reach.
+//
+// A node that has neither served nor been given a memory should skip the save:
+// half a crawl may be all attackers, who would have a head start in the next run.
+func (s *Schedule) Due(now time.Duration, serving bool) bool {
+	if s.next == 0 {
+		s.next = now + FirstSave
+	}
+	if firstServed := serving && s.interval == 0; now < s.next && !firstServed {
+		return false
+	}
+	if serving || s.interval != 0 {
+		s.interval = min(SlowestSave, max(FirstSave, 2*s.interval))
+	}
+	s.next = now + max(FirstSave, s.interval)
+	return true
+}
+
+// Next returns when Due will next be true, unless the node first serves sooner.
+func (s *Schedule) Next() time.Duration { return s.next }

@@ -1,0 +1,20 @@
+package store
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestSavesStartWithServiceAndSlowDown(t *testing.T) {
+	var s Schedule
+	var saves []int
+	for second := range 1200 {
+		if s.Due(time.Duration(second)*time.Second, second >= 40 && second < 200) {
+			saves = append(saves, second)
+		}
+	}
+	if want := []int{30, 40, 70, 130, 250, 490, 790, 1090}; !slices.Equal(saves, want) {
+		t.Fatalf("saved at %v, want %v", saves, want)
+	}
+}

@@ -1,0 +1,139 @@
+package peersample
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+const (
+	// batchSize is how many packets move in one call of the transport.
+	batchSize = 32
+	// wakePackets is how many packets the loop lets gather while it sleeps. It is
+	// a third of the full-size ones that a stock Linux lets a socket hold.
+	wakePackets = 64
+	// shortestSleep leaves other goroutines a turn under any flood.
+	shortestSleep = time.Millisecond
+	// maxDrain bounds the packets of one step, so that no flood stops the timers.
+	maxDrain = 4096
+	// reviewEvery is how often changes that need no haste are looked for.
+	reviewEvery = 5 * time.Second
+)
+
+// loop drives the core: it sleeps, reads all that has arrived, runs the timers
+// and sends. A wake-up costs more than a packet, so packets never cause one.
+type loop struct {
+	*Node
+	in         [batchSize]Packet
+	out        outbox
+	nextReview core.Instant
+}
+
+func newLoop(n *Node) *loop { return &loop{Node: n} }
+
+func (l *loop) run() {
+	pause := core.Step
+	timer := time.NewTimer(pause)
+	defer timer.Stop()
+	for {
+		began := l.clock()
+		pause = nextPause(pause, l.step(began))
+		timer.Reset(max(shortestSleep, pause-(l.clock()-began)))
+		select {
+		case <-timer.C:
+		case <-l.done.Done():
+			return
+		}
+	}
+}
+
+// nextPause aims for wakePackets a step. It shortens at once and lengthens by
+// doubling, because a gap in a flood says little about the next moment.
+func nextPause(last time.Duration, packets int) time.Duration {
+	return max(shortestSleep, min(core.Step, 2*last, last*wakePackets/time.Duration(packets+1)))
+}
+
+// step returns how many packets to expect in as long again: as many as came, or
+// a reply to each request.
+func (l *loop) step(now core.Instant) int {
+	l.wakeups.Add(1)
+	received := 0
+	for received < maxDrain {
+		count, err := l.transport.ReadBatch(l.in[:])
+		if err != nil {
+			l.transportErrors.Add(1)
+		}
+		l.receive(now, l.in[:count])
+		if received += count; count < batchSize {
+			break
+		}
+		if len(l.out.packets) >= batchSize {
+			l.flush()
+		}
+		now = l.clock()
+	}
+	replies := len(l.out.packets)
+
+	now = l.lock(now)
+	l.core.Advance(now, &l.out)
+	l.noteServing(now)
+	serving := l.serving
+	l.mu.Unlock()
+
+	requests := len(l.out.packets) - replies
+	l.flush()
+	l.disk.schedule(now, serving)
+	if now >= l.nextReview {
+		l.nextReview = now + reviewEvery
+		l.changed.raise()
+	}
+	return max(received, requests)
+}
+
+func (l *loop) receive(now core.Instant, packets []Packet) {
+	for i := range packets {
+		p := &packets[i]
+		l.core.Receive(l.lock(now), prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
+		l.mu.Unlock()
+	}
+}
+
+// lock takes mu after any caller that waits for it. A sync.Mutex alone would let
+// the loop take it back, packet after packet, for a millisecond.
+func (l *loop) lock(now core.Instant) core.Instant {
+	// The bound keeps busy callers from starving the loop in turn.
+	const maxYields = 100
+	for i := 0; i < maxYields && l.callers.Load() > 0; i++ {
+		runtime.Gosched()
+	}
+	l.mu.Lock()
+	return l.advanceTo(now)
+}
+
+func (l *loop) flush() {
+	if len(l.out.packets) == 0 {
+		return
+	}
+	// To the protocol a packet that cannot be sent is one more that is lost.
+	if sent, _ := l.transport.WriteBatch(l.out.packets); sent < len(l.out.packets) {
+		l.transportErrors.Add(uint64(len(l.out.packets) - sent))
+	}
+	l.out.packets, l.out.bytes = l.out.packets[:0], l.out.bytes[:0]
+}
+
+// outbox gathers what the core sends, to be written once mu is released. It is
+// bounded by what the core sends for one batch and one Advance.
+type outbox struct {
+	packets []Packet
+	bytes   []byte
+}
+
+// Send implements core.Outbox.
+func (o *outbox) Send(from, to prefix.Host, packet []byte) {
+	// If bytes moves as it grows, earlier packets keep the old array alive.
+	start := len(o.bytes)
+	o.bytes = append(o.bytes, packet...)
+	o.packets = append(o.packets, Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: o.bytes[start:len(o.bytes):len(o.bytes)]})
+}

@@ -1,0 +1,100 @@
+package peersample
+
+import (
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Peer is a node that answered a challenge from this one less than 30 s ago.
+type Peer struct {
+	// ID is the key that signed the answer.
+	ID ID
+	// Addr is the address that answered.
+	Addr netip.AddrPort
+	// Prefix is the group of addresses that the peer was drawn for.
+	Prefix Prefix
+	// Age is how long before the round the challenge was sent.
+	Age time.Duration
+	// ExpiresAt is 30 s after the challenge. Do not use the peer later.
+	ExpiresAt time.Time
+	// ServicePort is where the peer's application listens, or zero.
+	ServicePort uint16
+	// ServiceKey is what the peer's application identifies itself with.
+	ServiceKey ServiceKey
+}
+
+// ServiceAddr returns the service port on the verified IP. It is invalid if the
+// peer names no port.
+func (p *Peer) ServiceAddr() netip.AddrPort {
+	if p.ServicePort == 0 {
+		return netip.AddrPort{}
+	}
+	return netip.AddrPortFrom(p.Addr.Addr(), p.ServicePort)
+}
+
+// ID is a node's Ed25519 public key.
+type ID [32]byte
+
+// String returns the key in hexadecimal.
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// ParseID is the inverse of ID.String.
+func ParseID(text string) (ID, error) {
+	b, err := hex.DecodeString(text)
+	if err != nil || len(b) != len(ID{}) {
+		return ID{}, fmt.Errorf("node ID %q: want %d hexadecimal digits", text, 2*len(ID{}))
+	}
+	return ID(b), nil
+}
+
+// Prefix is the unit of fairness: a range of addresses or, with an AS map, an
+// autonomous system. One field is set. Prefixes can be compared with ==.
+type Prefix struct {
+	Range netip.Prefix
+	AS    uint32
+}
+
+// String returns a form such as "91.96.0.0/16" or "AS64496".
+func (p Prefix) String() string {
+	if p.AS != 0 {
+		return "AS" + strconv.FormatUint(uint64(p.AS), 10)
+	}
+	return p.Range.String()
+}
+
+// ParsePrefix is the inverse of Prefix.String.
+func ParsePrefix(text string) (Prefix, error) {
+	if digits, ok := strings.CutPrefix(text, "AS"); ok {
+		as, err := strconv.ParseUint(digits, 10, 32)
+		return Prefix{AS: uint32(as)}, err
+	}
+	r, err := netip.ParsePrefix(text)
+	return Prefix{Range: r}, err
+}
+
+// ServiceKey is up to MaxServiceKey opaque bytes, held by value so that a round
+// needs one allocation. Keys can be compared with ==.
+type ServiceKey struct {
+	size  uint8
+	bytes [MaxServiceKey]byte
+}
+
+// NewServiceKey copies b.
+func NewServiceKey(b []byte) (ServiceKey, error) {
+	var k ServiceKey
+	if len(b) > MaxServiceKey {
+		return k, fmt.Errorf("service key has %d bytes, and the limit is %d", len(b), MaxServiceKey)
+	}
+	k.size = uint8(copy(k.bytes[:], b))
+	return k, nil
+}
+
+// Bytes returns the key, which is empty if the peer names none.
+func (k ServiceKey) Bytes() []byte { return k.bytes[:k.size] }
+
+// String returns the key in hexadecimal.
+func (k ServiceKey) String() string { return hex.EncodeToString(k.Bytes()) }

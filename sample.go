@@ -1,0 +1,124 @@
+package peersample
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+)
+
+// Sampler is what an application needs. A *Node is one, and so is the client
+// of a daemon, with the same errors.
+type Sampler interface {
+	// WaitReady returns once samples are served, or when ctx ends.
+	WaitReady(ctx context.Context) error
+	// Sample returns count peers, or refuses.
+	Sample(count int) ([]Peer, error)
+	// SampleRound is Sample with options and a fuller answer.
+	SampleRound(request Request) (Round, error)
+}
+
+// The reasons for a refusal, to be tested with errors.Is. Each is temporary.
+var (
+	// ErrTooFewPeers: fewer than MinPeers prefixes are verified, or fewer than
+	// Request.MinDistinct.
+	ErrTooFewPeers = core.ErrTooFewPeers
+	// ErrCatchingUp: the node does not yet know enough of the network to be fair.
+	ErrCatchingUp = core.ErrCatchingUp
+	// ErrCutOff: the node reaches too few of its usual or required prefixes.
+	ErrCutOff = core.ErrCutOff
+)
+
+// Errors that trying again does not cure.
+var (
+	// ErrInvalidRequest is wrapped by the errors of Request.Validate.
+	ErrInvalidRequest = errors.New("invalid request")
+	// ErrClosed is returned after Close.
+	ErrClosed = errors.New("the node is closed")
+)
+
+// Refusal is the error of a refused round. Its Reason is ErrTooFewPeers,
+// ErrCatchingUp or ErrCutOff, and its Have and Need count prefixes.
+type Refusal = core.Refusal
+
+// Request asks for a round.
+type Request struct {
+	// Count is the number of peers, from 1 to MaxCount.
+	Count int
+	// AllowPartial accepts samples from a node that is cut off. They are
+	// verified, but attackers may hold more than their share.
+	AllowPartial bool
+	// MinDistinct refuses, with ErrTooFewPeers, a round that would have fewer
+	// distinct peers. Set it to Count to forbid repeats.
+	MinDistinct int
+}
+
+// Validate reports why no node would serve the request.
+func (r Request) Validate() error {
+	if r.Count < 1 || r.Count > MaxCount {
+		return fmt.Errorf("%w: count is %d, and must be from 1 to %d", ErrInvalidRequest, r.Count, MaxCount)
+	}
+	if r.MinDistinct < 0 || r.MinDistinct > r.Count {
+		return fmt.Errorf("%w: minDistinct is %d, and must be from 0 to the count, %d", ErrInvalidRequest, r.MinDistinct, r.Count)
+	}
+	return nil
+}
+
+// Round is the answer to a Request.
+type Round struct {
+	// Peers belongs to the caller. No prefix comes twice until all that the node
+	// holds verified have come once.
+	Peers []Peer
+	// Distinct is the number of different prefixes in Peers.
+	Distinct int
+	// Reach is the share of its usual live prefixes that the node reaches.
+	Reach float64
+	// Partial says that the node is cut off; see Request.AllowPartial.
+	Partial bool
+}
+
+// Sample returns count verified peers, drawn fairly among prefixes. It never
+// waits for the network: a node that cannot be fair refuses with ErrTooFewPeers,
+// ErrCatchingUp or ErrCutOff.
+func (n *Node) Sample(count int) ([]Peer, error) {
+	round, err := n.SampleRound(Request{Count: count})
+	return round.Peers, err
+}
+
+// SampleRound is Sample with options and a fuller answer.
+func (n *Node) SampleRound(request Request) (Round, error) {
+	if err := request.Validate(); err != nil {
+		return Round{}, err
+	}
+	peers := make([]Peer, request.Count)
+	// The wall clock is read first, so that a pause can only shorten an expiry.
+	wall := n.wallClock()
+	now := n.enter()
+	defer n.mu.Unlock()
+	if n.closed {
+		return Round{}, ErrClosed
+	}
+	drawn, err := n.core.Sample(now, core.Request(request), n.drawn)
+	if err != nil {
+		return Round{}, err
+	}
+	n.drawn = drawn.Peers
+	for i, from := range drawn.Peers {
+		n.export(&peers[i], from, now, wall)
+	}
+	return Round{Peers: peers[:len(drawn.Peers)], Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
+}
+
+func (n *Node) export(to *Peer, from *core.Peer, now core.Instant, wall time.Time) {
+	to.ID = ID(from.Key)
+	to.Addr = from.Host.AddrPort()
+	to.Age = now - from.Challenged
+	to.ExpiresAt = wall.Add(core.Validity - to.Age)
+	to.ServicePort = from.ServicePort
+	to.ServiceKey.size = uint8(copy(to.ServiceKey.bytes[:], from.ServiceKey[:from.ServiceKeyLen]))
+	if to.Prefix.AS = from.Prefix.AS(); to.Prefix.AS == 0 {
+		to.Prefix.Range = n.rules.Range(from.Host)
+	}
+}

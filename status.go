@@ -1,0 +1,187 @@
+package peersample
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+)
+
+// Status describes a node for its operator.
+type Status struct {
+	ID      ID
+	Network string
+	// Listen is the bound address.
+	Listen netip.AddrPort
+	Uptime time.Duration
+
+	// Serving says whether Sample succeeds. If not, Refusal says why.
+	Serving bool
+	Refusal *Refusal
+	// For is how long the node has been serving, or refusing.
+	For time.Duration
+	// Advice is one sentence on what to do next.
+	Advice string
+
+	// VerifiedPrefixes are ready to be returned now. RememberedPrefixes are all
+	// that the node has heard of and keeps.
+	VerifiedPrefixes, RememberedPrefixes int
+	// LivePrefixes is an estimate of those that answer. The node refuses if it
+	// falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
+	LivePrefixes, UsualPrefixes, RequiredPrefixes int
+	// Reach is the share of the usual prefixes that are live.
+	Reach float64
+	// Seeds has an entry for each address of each seed, and for each name without one.
+	Seeds []SeedStatus
+
+	// Offered is false after SetServing(false): others do not return this node.
+	Offered bool
+	// Address is where others see the node. It is invalid until it is known.
+	Address netip.AddrPort
+	// Reachability is whether strangers can reach that address.
+	Reachability Reachability
+	// PortRewritten says that a NAT gives the node a new port for each peer.
+	PortRewritten bool
+	// Seated says whether a peer has ever verified this node in order to return
+	// it, and LastSeated how long ago one last did.
+	Seated     bool
+	LastSeated time.Duration
+
+	// DiskError is why the memory was last not saved, or empty.
+	DiskError string
+	Counters  Counters
+}
+
+// Reachability is whether strangers can reach a node.
+type Reachability string
+
+// The degrees of reachability.
+const (
+	ReachabilityUnknown Reachability = "unknown"
+	Reachable           Reachability = "reachable"
+	// An Unreachable node samples others, but is not advertised to them.
+	Unreachable Reachability = "unreachable"
+)
+
+// SeedStatus is the result of one address of a seed.
+type SeedStatus struct {
+	// Seed is the entry of Config.Seeds.
+	Seed string
+	// Addr is invalid if the seed is a name that has not been resolved.
+	Addr  netip.AddrPort
+	State SeedState
+	// Error is why the name's last look-up failed, or empty.
+	Error string
+}
+
+// SeedState is how far a seed has brought the node.
+type SeedState string
+
+// The states of a seed.
+const (
+	// SeedResolving: its name is being looked up for the first time.
+	SeedResolving SeedState = "resolving"
+	// SeedUnresolved: its name cannot be looked up.
+	SeedUnresolved SeedState = "unresolved"
+	// SeedSilent: it does not answer.
+	SeedSilent SeedState = "silent"
+	// SeedCrawling: the peers that it names are being visited.
+	SeedCrawling SeedState = "crawling"
+	// SeedCatchingUp: it does not know the whole network yet itself.
+	SeedCatchingUp SeedState = "catching_up"
+	// SeedDone: what it leads to is known.
+	SeedDone SeedState = "done"
+	// SeedUnreliable: too many of the peers that it leads to do not answer.
+	SeedUnreliable SeedState = "unreliable"
+	// SeedNotAdmitted: its address is private, reserved, or of a family that the
+	// node lacks, or it does not fit under MaxSeeds.
+	SeedNotAdmitted SeedState = "not_admitted"
+	// SeedSelf: it is this node.
+	SeedSelf SeedState = "self"
+)
+
+// Counters count events since Start.
+type Counters struct {
+	ProtocolCounters
+	// Wakeups counts the steps of the node's loop.
+	Wakeups uint64
+	// TransportErrors counts failed reads and packets that could not be sent.
+	TransportErrors uint64
+	// SaveFailures counts the times that the memory could not be written.
+	SaveFailures uint64
+}
+
+// ProtocolCounters count packets (Received, Sent, ReceivedBytes, SentBytes),
+// drops by cause (Malformed, OtherNetwork, Inadmissible, Unrequested, BadCookie,
+// Shed), signs of trouble (PrivateAddresses, BadSignatures, DuplicateKey,
+// RejectedReplies) and work (Challenges, Seatings, Signatures, Samples, Refusals).
+type ProtocolCounters = core.Counters
+
+// Status reports on the node. It is cheap enough to call every second.
+func (n *Node) Status() Status {
+	now := n.enter()
+	c := n.core.Status(now)
+	seeds := seedStatus(n.seeds, c.Seeds)
+	closed := n.closed
+	n.mu.Unlock()
+
+	s := Status{
+		ID:                 n.id,
+		Network:            n.network,
+		Listen:             n.listen,
+		Uptime:             now - n.started,
+		Serving:            c.Refusal == nil && !closed,
+		Refusal:            c.Refusal,
+		For:                now - c.Since,
+		VerifiedPrefixes:   c.Verified,
+		RememberedPrefixes: c.Remembered,
+		LivePrefixes:       c.Live,
+		UsualPrefixes:      c.Usual,
+		RequiredPrefixes:   c.Required,
+		Reach:              c.Reach,
+		Seeds:              seeds,
+		Offered:            c.Offered,
+		Address:            c.Address.AddrPort(),
+		Reachability:       Reachability(c.Reachability.String()),
+		PortRewritten:      c.PortRewritten,
+		Seated:             c.Seated,
+		Counters: Counters{
+			ProtocolCounters: c.Counters,
+			Wakeups:          n.wakeups.Load(),
+			TransportErrors:  n.transportErrors.Load(),
+			SaveFailures:     n.disk.failures.Load(),
+		},
+	}
+	if c.Seated {
+		s.LastSeated = now - c.LastSeated
+	}
+	if text := n.disk.lastError.Load(); text != nil {
+		s.DiskError = *text
+	}
+	if s.Advice = n.advise(&s); closed {
+		s.Advice = "The node is closed: start a new one."
+	}
+	return s
+}
+
+func seedStatus(seeds []seed, results []core.SeedStatus) []SeedStatus {
+	all := make([]SeedStatus, 0, len(seeds))
+	for _, s := range seeds {
+		entry := SeedStatus{Seed: s.text, State: SeedResolving}
+		if s.err != nil {
+			entry.State, entry.Error = SeedUnresolved, s.err.Error()
+		}
+		if len(s.hosts) == 0 {
+			all = append(all, entry)
+		}
+		for _, host := range s.hosts {
+			entry.Addr, entry.State = host.AddrPort(), SeedNotAdmitted
+			if i := slices.IndexFunc(results, func(r core.SeedStatus) bool { return r.Host == host }); i >= 0 {
+				entry.State = SeedState(results[i].State.String())
+			}
+			all = append(all, entry)
+		}
+	}
+	return all
+}

@@ -1,0 +1,33 @@
+package peersample
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/tessellate/peersample/internal/udp"
+)
+
+// Packet is one datagram: its Remote and Local addresses (netip.AddrPort) and
+// its Data. A zero Local on a packet to write leaves the choice to the transport.
+type Packet = udp.Packet
+
+// Transport carries a node's packets in place of a UDP socket. The node polls
+// it about ten times a second, from one goroutine, so no method may block.
+type Transport interface {
+	// ReadBatch fills packets with those that have arrived and returns how many.
+	// A count below len(packets) means that none is left. Each Data belongs to
+	// the transport and must stay unchanged until the next ReadBatch.
+	ReadBatch(packets []Packet) (int, error)
+	// WriteBatch sends packets and returns how many it took. It must copy any
+	// Data that it keeps. The node counts the others as lost and does not retry.
+	WriteBatch(packets []Packet) (int, error)
+	// LocalAddr is the bound address, whose IP may be a wildcard.
+	LocalAddr() netip.AddrPort
+	// Close is called once, after the last read and write.
+	Close() error
+}
+
+// Resolver looks up the names of seeds. A *net.Resolver is one.
+type Resolver interface {
+	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
+}

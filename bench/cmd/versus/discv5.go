@@ -1,0 +1,197 @@
+package main
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/p2p/discover"
+	"github.com/ethereum/go-ethereum/p2p/enode"
+	"github.com/ethereum/go-ethereum/p2p/netutil"
+)
+
+const (
+	// iterators: each starts at most one lookup a second, so one cannot yield 80 nodes.
+	iterators = 4
+	pingers   = 4
+	// ahead is two seconds of samples, which bridges the pauses between lookups.
+	ahead = 2 * int(wantRate)
+	// pingLife leaves a cached ping the time to pass through the queue.
+	pingLife = maxAge - 3*time.Second
+)
+
+// discv5System samples with RandomNodes, and verifies by a ping, which discv5
+// authenticates. Both run ahead of the client, so that a round does not wait.
+type discv5System struct {
+	layout     *layout
+	everyone   bool
+	cachePings bool
+	boot       []*enode.Node
+}
+
+func (s *discv5System) clients() int {
+	if s.everyone {
+		return len(s.layout.addrs)
+	}
+	return s.layout.honest
+}
+
+func (s *discv5System) start(_ context.Context, index int, m *meter) (node, identity, error) {
+	key, err := crypto.GenerateKey()
+	if err != nil {
+		return nil, identity{}, err
+	}
+	loopback, err := netutil.ParseNetlist("127.0.0.0/8")
+	if err != nil {
+		return nil, identity{}, err
+	}
+	db, err := enode.OpenDB("")
+	if err != nil {
+		return nil, identity{}, err
+	}
+	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(s.layout.addrs[index], 0)))
+	if err != nil {
+		db.Close()
+		return nil, identity{}, err
+	}
+	bound := conn.LocalAddr().(*net.UDPAddr)
+	local := enode.NewLocalNode(db, key)
+	local.SetStaticIP(bound.IP)
+	local.SetFallbackUDP(bound.Port)
+	service, err := discover.ListenV5(meteredConn{conn, m}, local, discover.Config{
+		PrivateKey:  key,
+		Bootnodes:   s.boot,
+		NetRestrict: loopback,
+		// No node leaves, so this only skips the many minutes that a table needs to confirm its entries.
+		NoFindnodeLivenessCheck: true,
+	})
+	if err != nil {
+		db.Close()
+		conn.Close()
+		return nil, identity{}, err
+	}
+	if index < bootnodes {
+		s.boot = append(s.boot, service.Self())
+	}
+
+	n := &discv5Node{service: service, db: db, cachePings: s.cachePings, pinged: map[enode.ID]time.Time{}, ready: make(chan verified, ahead)}
+	return n, identityOf(service.Self()), nil
+}
+
+func identityOf(n *enode.Node) identity {
+	addr, _ := n.UDPEndpoint()
+	return identity{n.ID(), addr}
+}
+
+type verified struct {
+	identity
+	at time.Time
+}
+
+type discv5Node struct {
+	service    *discover.UDPv5
+	db         *enode.DB
+	cachePings bool
+	ready      chan verified
+	workers    sync.WaitGroup
+
+	mu     sync.Mutex
+	pinged map[enode.ID]time.Time // one entry for each node of the layout at most
+}
+
+func (n *discv5Node) prefetch(ctx context.Context) {
+	found := make(chan *enode.Node, ahead)
+	for range iterators {
+		n.workers.Go(func() { n.find(ctx, found) })
+	}
+	for range pingers {
+		n.workers.Go(func() { n.verify(ctx, found) })
+	}
+}
+
+func (n *discv5Node) find(ctx context.Context, found chan<- *enode.Node) {
+	it := n.service.RandomNodes()
+	defer it.Close()
+	for it.Next() {
+		select {
+		case found <- it.Node():
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *discv5Node) verify(ctx context.Context, found <-chan *enode.Node) {
+	for {
+		select {
+		case peer := <-found:
+			if at, ok := n.ping(peer); ok {
+				select {
+				case n.ready <- verified{identityOf(peer), at}:
+				case <-ctx.Done():
+				}
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ping returns when the peer was last sent a ping that it answered.
+func (n *discv5Node) ping(peer *enode.Node) (time.Time, bool) {
+	now := time.Now()
+	n.mu.Lock()
+	last := n.pinged[peer.ID()]
+	n.mu.Unlock()
+	if n.cachePings && now.Sub(last) < pingLife {
+		return last, true
+	}
+	if _, err := n.service.Ping(peer); err != nil {
+		return now, false
+	}
+	n.mu.Lock()
+	n.pinged[peer.ID()] = now
+	n.mu.Unlock()
+	return now, true
+}
+
+func (n *discv5Node) round(buf []sample) []sample {
+	timeout := time.NewTimer(roundGap)
+	defer timeout.Stop()
+	for len(buf) < roundSize {
+		select {
+		case v := <-n.ready:
+			if age := time.Since(v.at); age < maxAge-roundGap {
+				buf = append(buf, sample{v.identity, age})
+			}
+		case <-timeout.C:
+			return buf
+		}
+	}
+	return buf
+}
+
+func (n *discv5Node) close() {
+	n.service.Close()
+	n.workers.Wait()
+	n.db.Close()
+}
+
+type meteredConn struct {
+	*net.UDPConn
+	meter *meter
+}
+
+func (c meteredConn) ReadFromUDPAddrPort(b []byte) (int, netip.AddrPort, error) {
+	n, from, err := c.UDPConn.ReadFromUDPAddrPort(b)
+	c.meter.received(from, time.Now())
+	return n, from, err
+}
+
+func (c meteredConn) WriteToUDPAddrPort(b []byte, to netip.AddrPort) (int, error) {
+	c.meter.sent(len(b))
+	return c.UDPConn.WriteToUDPAddrPort(b, to)
+}

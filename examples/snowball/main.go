@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"net/netip"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/tessellate/peersample"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "snowball:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) error {
+	config := peersample.Config{Network: "snowball"}
+	var addr netip.AddrPort
+	flag.TextVar(&addr, "listen", netip.AddrPort{}, "`IP:PORT` of the sampler; votes use a free port of the same IP")
+	flag.Func("seed", "`HOST:PORT` of another node; may be repeated", func(seed string) error {
+		config.Seeds = append(config.Seeds, seed)
+		return nil
+	})
+	flag.BoolVar(&config.Private, "private", false, "admit loopback and private addresses")
+	flag.IntVar(&config.MinPrefixes, "min-prefixes", pollSize, "fewest live prefixes with which to poll")
+	name := flag.String("prefer", "red", "first `colour`: red or blue")
+	flag.Parse()
+	initial, ok := map[string]colour{"red": red, "blue": blue}[*name]
+	if !ok {
+		return fmt.Errorf("-prefer is %q, not red or blue", *name)
+	}
+	if !addr.IsValid() {
+		return errors.New("-listen is required")
+	}
+
+	v, node, err := join(ctx, addr, initial, config)
+	if err != nil {
+		return err
+	}
+	defer v.conn.Close()
+	defer node.Close()
+	if err := node.WaitReady(ctx); err != nil {
+		return err
+	}
+	decision, err := v.decide(ctx, node)
+	if err != nil {
+		return err
+	}
+	fmt.Println(addr, "decided", decision)
+	<-ctx.Done() // the others still need this node's votes
+	return nil
+}
+
+// join starts a voter, and a sampler that tells peers its port and key.
+func join(ctx context.Context, addr netip.AddrPort, initial colour, config peersample.Config) (*voter, *peersample.Node, error) {
+	v, err := listen(netip.AddrPortFrom(addr.Addr(), 0), initial)
+	if err != nil {
+		return nil, nil, err
+	}
+	config.Listen, config.ServicePort, config.ServiceKey = addr.String(), v.addr().Port(), v.serviceKey()
+	node, err := peersample.Start(ctx, config)
+	if err != nil {
+		return nil, nil, errors.Join(err, v.conn.Close())
+	}
+	go v.serve()
+	return v, node, nil
+}

@@ -1,0 +1,158 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"runtime/pprof"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/report"
+	"github.com/tessellate/peersample/lab/scenario"
+	"github.com/tessellate/peersample/lab/sim"
+)
+
+const productSampler = "peersample"
+
+var samplers = map[string]sim.Sampler{
+	productSampler: nil,
+}
+
+type simFlags struct {
+	scenarioFlags
+	sampler    string
+	workers    int
+	memoryGiB  float64
+	cpuProfile string
+}
+
+func newSimCommand() *cobra.Command {
+	var f simFlags
+	cmd := &cobra.Command{
+		Use:   "sim [SCENARIO]",
+		Short: "Run a scenario in virtual time",
+		Long: "Run a scenario in virtual time, with the product's core and wire format.\n" +
+			"The result depends on the scenario and seed alone, not on the machine.",
+		RunE: f.simulate,
+	}
+	f.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.sampler, "sampler", productSampler, "what the honest nodes run: "+samplerNames())
+	flags.IntVar(&f.workers, "workers", 0, "most cores to use (default: all)")
+	flags.Float64Var(&f.memoryGiB, "memory", 0, "most memory to use, in `GiB` (default: the machine's)")
+	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
+	return cmd
+}
+
+func samplerNames() string { return strings.Join(slices.Sorted(maps.Keys(samplers)), ", ") }
+
+func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
+	const mostGiB = 1 << 20
+	f.sampler = strings.ToLower(f.sampler)
+	sampler, known := samplers[f.sampler]
+	switch {
+	case !known:
+		return fmt.Errorf("--sampler is %q; it must be one of %s", f.sampler, samplerNames())
+	case f.workers < 0:
+		return errors.New("--workers must be at least 1")
+	case !(f.memoryGiB >= 0 && f.memoryGiB <= mostGiB):
+		return fmt.Errorf("--memory is %v; it must be a number of GiB, at most %d", f.memoryGiB, mostGiB)
+	}
+	s, err := f.load(args)
+	if err != nil {
+		return err
+	}
+	p, err := plan.New(s, 0)
+	if err != nil {
+		return err
+	}
+	if err := sim.Reserve(p, int64(f.memoryGiB*(1<<30))); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(f.out, 0o750); err != nil {
+		return err
+	}
+	world := check.FromPlan(p)
+	world.Command = f.replay(s)
+	options := sim.Options{Sampler: sampler, Workers: f.workers, Progress: simProgress(cmd.ErrOrStderr(), p.Duration)}
+	if f.trace {
+		options.TraceDir = f.out
+	}
+	if f.cpuProfile != "" {
+		stop, err := startProfile(f.cpuProfile)
+		if err != nil {
+			return fmt.Errorf("--cpuprofile: %w", err)
+		}
+		defer stop()
+	}
+	part, err := sim.Run(cmd.Context(), p, world, options)
+	if err != nil {
+		return err
+	}
+	if err := part.WriteFile(filepath.Join(f.out, "part.bin")); err != nil {
+		return err
+	}
+	summary, err := check.Summarize(world, part)
+	if err != nil {
+		return err
+	}
+	summary.Print(cmd.OutOrStdout())
+	if err := report.Write(f.out, summary); err != nil {
+		return err
+	}
+	if summary.ExitStatus() != 0 {
+		return errBroken
+	}
+	return nil
+}
+
+// replay returns the command that gives the same result.
+func (f *simFlags) replay(s *scenario.Scenario) string {
+	command := fmt.Sprintf("peersample-lab sim %s --seed %d", s.Name, s.Seed)
+	for _, name := range []string{"nodes", "layout", "duration", "sampler"} {
+		if flag := f.cmd.Flags().Lookup(name); flag.Changed {
+			command += fmt.Sprintf(" --%s %s", name, flag.Value)
+		}
+	}
+	return command
+}
+
+// simProgress returns a function that prints a line every few seconds of real time.
+func simProgress(w io.Writer, total time.Duration) func(time.Duration) {
+	const every = 5 * time.Second
+	began := time.Now()
+	printed, printedAt := time.Duration(0), began
+	return func(now time.Duration) {
+		since := time.Since(printedAt)
+		if since < every && now < total {
+			return
+		}
+		speed := float64(now-printed) / float64(since)
+		_, _ = fmt.Fprintf(w, "simulated %v of %v in %v, now at %.1fx real time\n",
+			now.Round(time.Second), total, time.Since(began).Round(time.Second), speed)
+		printed, printedAt = now, time.Now()
+	}
+}
+
+func startProfile(path string) (stop func(), err error) {
+	file, err := os.Create(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		_ = file.Close() // a profile is a diagnostic, and must not change the exit status
+	}, nil
+}

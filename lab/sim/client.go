@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// client is the application beside a node. It asks for a round every period.
+type client struct {
+	period, next time.Duration
+	// served says that its last request was.
+	served bool
+}
+
+// serveOnTime answers the requests due up to a time, each at its own moment, if
+// the node has a processor to answer them.
+func (w *worker) serveOnTime(until time.Duration) {
+	st := w.station
+	if st.node == nil || st.cpu.paused || st.cpu.share != 0 {
+		return
+	}
+	for c := &st.client; c.next <= until; c.next += c.period {
+		w.serve(c.next, 0)
+	}
+}
+
+// serveLate answers the requests that have queued at a node short of processor time.
+func (w *worker) serveLate() {
+	for c := &w.station.client; c.next <= w.now; c.next += c.period {
+		w.serve(w.now, w.now-c.next)
+	}
+}
+
+// serveWaiting answers the request that waited through a pause, before the node
+// has had a step in which to notice how stale its view is.
+func (w *worker) serveWaiting(at time.Duration) {
+	if c := &w.station.client; c.next <= at {
+		w.serve(at, at-c.next)
+		c.next = at + c.period
+	}
+}
+
+// serve answers one request. Virtual time knows no latency but waiting.
+func (w *worker) serve(at, waited time.Duration) {
+	st := w.station
+	round, err := st.node.Sample(st.boot+at, core.Request{Count: scenario.RoundSize}, w.peers)
+	if st.client.served = err == nil; err != nil {
+		if reason := errors.Unwrap(err); reason != nil {
+			err = reason
+		}
+		st.recorder.Refusal(at, err.Error())
+		if w.trace != nil {
+			w.trace.Refusal(at, st.addr, err.Error())
+		}
+		return
+	}
+	st.worthSaving = true
+	st.recorder.Round(at, round.Peers, waited)
+	if w.trace != nil {
+		w.trace.Round(at, st.addr, round.Peers)
+	}
+	w.peers = round.Peers[:0]
+}

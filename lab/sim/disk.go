@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// disk is what outlasts a node's process.
+type disk struct {
+	key [32]byte
+	// wallShift is the error of the wall clock, by which a node tells its downtime.
+	wallShift time.Duration
+	// full makes every save fail, until the next start.
+	full        bool
+	first, last *file
+}
+
+// file is a snapshot, packed so that every node of a large run can have one.
+type file struct {
+	// hosts holds an IPv4 host as its address and port, and for an IPv6 host a
+	// zero that stands for the next of hosts6.
+	hosts  [][3]uint16
+	hosts6 []prefix.Host
+	usual  float64
+	wall   time.Duration
+}
+
+// load returns what a process that starts now finds, and its age.
+func (d *disk) load(now time.Duration, state scenario.Disk) (core.Snapshot, time.Duration) {
+	d.full = state == scenario.FullDisk
+	switch state {
+	case scenario.OldDisk:
+		d.last = d.first
+	case scenario.DamagedDisk:
+		d.last = nil // the store's checksum makes a damaged file a missing one
+	default:
+	}
+	if d.last == nil {
+		return core.Snapshot{}, 0
+	}
+	return d.last.unpack(), max(0, now+d.wallShift-d.last.wall)
+}
+
+// save writes the station's memory to its disk. Few saves are ever read, and the
+// timetable says which, so it skips the others.
+func (w *worker) save() {
+	st, d := w.station, &w.station.disk
+	if d.full || !st.worthSaving {
+		return
+	}
+	restarts, old, overwritten := w.future(st.saves.Next() + longestWait + core.Step)
+	old = old && d.first == nil
+	if !restarts || overwritten && !old {
+		d.last = nil
+		return
+	}
+	d.last = pack(st.node.Snapshot(), w.now+d.wallShift)
+	if old {
+		d.first = d.last
+	}
+}
+
+// future reports whether the station's node will restart, whether ever with an
+// old disk, and whether it is sure to run undisturbed until a time.
+func (w *worker) future(until time.Duration) (restarts, old, undisturbed bool) {
+	undisturbed = until < w.plan.Duration
+	for events := w.station.events; len(events) > 0; {
+		e := events[0]
+		events = events[1:]
+		switch e.Kind {
+		case plan.Up:
+			restarts, old = true, old || e.Disk == scenario.OldDisk
+		case plan.Down, plan.Pause:
+			undisturbed = undisturbed && e.At > until
+		case plan.Move:
+			events = w.plan.Nodes[e.Other].Events
+		default:
+		}
+	}
+	return restarts, old, undisturbed
+}
+
+func pack(s core.Snapshot, wall time.Duration) *file {
+	f := &file{hosts: make([][3]uint16, len(s.Hosts)), usual: s.Usual, wall: wall}
+	for i, h := range s.Hosts {
+		if h.Is4() && h.Port != 0 {
+			f.hosts[i] = [3]uint16{uint16(h.Lo >> 16), uint16(h.Lo), h.Port}
+		} else {
+			f.hosts6 = append(f.hosts6, h)
+		}
+	}
+	return f
+}
+
+func (f *file) unpack() core.Snapshot {
+	s := core.Snapshot{Hosts: make([]prefix.Host, len(f.hosts)), Usual: f.usual}
+	hosts6 := f.hosts6
+	for i, h := range f.hosts {
+		if h[2] != 0 {
+			s.Hosts[i] = prefix.V4(uint32(h[0])<<16|uint32(h[1]), h[2])
+		} else {
+			s.Hosts[i], hosts6 = hosts6[0], hosts6[1:]
+		}
+	}
+	return s
+}

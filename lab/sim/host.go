@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+)
+
+const (
+	unlimited = math.MaxInt
+	// packetCost is what a node short of processor time is charged for reading a
+	// packet, the signatures and replies that follow included.
+	packetCost = 20 * time.Microsecond
+	// longestWait is the most that such a node waits between steps.
+	longestWait = time.Second
+	// socketPackets is about what Linux's default limit lets a socket hold.
+	socketPackets = 512
+)
+
+// cpu is how much processor time a process gets. The zero cpu has all it needs.
+type cpu struct {
+	paused bool
+	// share is the part of the time that it gets if that is limited, and else zero.
+	share float64
+	// ran is the time of its last step while limited.
+	ran time.Duration
+}
+
+func (c *cpu) throttle(now time.Duration, share float64) {
+	c.share, c.ran = share, now
+	if share >= 1 {
+		c.share = 0
+	}
+}
+
+// budget returns how many packets the process may read in the step at now, or
+// zero if it misses the step.
+func (c *cpu) budget(now time.Duration) int {
+	switch {
+	case c.paused:
+		c.ran = now
+		return 0
+	case c.share == 0:
+		return unlimited
+	}
+	waited := now - c.ran
+	earned := time.Duration(float64(waited) * c.share)
+	if earned < core.Step && waited < longestWait {
+		return 0
+	}
+	c.ran = now
+	return max(1, int(earned/packetCost))
+}
+
+// socket holds the packets that a process has not had time to read. When it is
+// full it drops new ones, as the kernel does.
+type socket struct {
+	letters letter
+	count   int
+}
+
+func (s *socket) add(l letter) {
+	if s.count < socketPackets {
+		s.letters = append(s.letters, l...)
+		s.count++
+	}
+}
+
+// drain visits and removes the oldest letters, at most limit of them.
+func (s *socket) drain(limit int, visit func(letter)) {
+	for range min(limit, s.count) {
+		var l letter
+		l, s.letters = s.letters.cut()
+		s.count--
+		visit(l)
+	}
+	if s.count == 0 {
+		s.letters = nil
+	}
+}

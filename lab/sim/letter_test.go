@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+func TestLettersKeepEveryByte(t *testing.T) {
+	var pad [wire.MaxPacket]byte // shared, so that one letter leaking into the next shows
+	rapid.Check(t, func(t *rapid.T) {
+		packet := rapid.SliceOfN(rapid.Byte(), 0, 2*unpadded).Draw(t, "content")
+		packet = append(packet, make([]byte, rapid.IntRange(0, wire.MaxPacket).Draw(t, "padding"))...)
+		e := envelope{
+			arrival: time.Duration(rapid.Int64Min(0).Draw(t, "arrival")),
+			from:    rapid.Make[prefix.Host]().Draw(t, "from"),
+			node:    rapid.IntRange(0, hostileBit-1).Draw(t, "node"),
+			port:    rapid.Uint16().Draw(t, "port"),
+			hostile: rapid.Bool().Draw(t, "hostile"),
+		}
+		l, rest := letter(appendLetter(nil, &e, packet)).cut()
+		got := envelope{arrival: l.arrival(), from: l.from(), node: l.node(), port: l.port(), hostile: l.hostile()}
+		if got != e || len(rest) != 0 || !bytes.Equal(l.packet(&pad), packet) {
+			t.Fatalf("got %+v with %x and %d bytes over", got, l.packet(&pad), len(rest))
+		}
+	})
+}
+
+func TestPaddingIsNotStored(t *testing.T) {
+	for _, kind := range []wire.Kind{wire.Pull, wire.Challenge} {
+		request := wire.Packet{Kind: kind, Host: prefix.V4(1, 0xffff)}
+		l := appendLetter(nil, &envelope{}, wire.NewNetwork("n").AppendMarshal(nil, &request))
+		if len(l) != letterHead+unpadded {
+			t.Errorf("a letter of kind %d takes %d bytes", kind, len(l))
+		}
+	}
+}
+
+func TestFloodIsSpreadAmongHonestPackets(t *testing.T) {
+	st := newStation(1, 0)
+	w := &worker{station: &st, now: time.Second}
+	for range 10 {
+		(*floodOutbox)(w).Send(prefix.Host{}, prefix.Host{}, nil, 0)
+	}
+	for ago, wantBefore := range map[time.Duration]int{125 * time.Millisecond: 0, 75 * time.Millisecond: 4, 0: 10} {
+		var hostile []bool
+		honest := appendLetter(nil, &envelope{arrival: w.now - ago}, nil)
+		w.interleave([]letter{honest}, func(l letter) { hostile = append(hostile, l.hostile()) })
+		if before := slices.Index(hostile, false); before != wantBefore || len(hostile) != 11 {
+			t.Errorf("a packet that arrived %v ago came after %d of %d, want after %d", ago, before, len(hostile), wantBefore)
+		}
+	}
+}
+
+func TestStandInFailsAsARealSignatureWould(t *testing.T) {
+	signer, other := standIn{}.Signer([32]byte{1}), standIn{}.Signer([32]byte{2})
+	message := []byte("a message that is longer than a few words, and odd")
+	signature := signer.Sign(message)
+	claims := []sign.Claim{
+		{Key: signer.Key(), Signature: signature, Message: message},
+		{Key: other.Key(), Signature: signature, Message: message},
+		{Key: signer.Key(), Signature: other.Sign(message), Message: message},
+		{Key: signer.Key(), Message: message},
+		{Key: signer.Key(), Signature: signature, Message: append(bytes.Clone(message), 0)},
+	}
+	for i := range message {
+		altered := bytes.Clone(message)
+		altered[i] ^= 0x80
+		claims = append(claims, sign.Claim{Key: signer.Key(), Signature: signature, Message: altered})
+	}
+	standIn{}.Verify(claims)
+	for i, c := range claims {
+		if c.Valid != (i == 0) {
+			t.Errorf("claim %d: valid is %v", i, c.Valid)
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"runtime/debug"
+
+	"github.com/tessellate/peersample/lab/plan"
+)
+
+// What a run needs, fitted to measured runs of the production core.
+const (
+	baseBytes = 64 << 20
+	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
+	nodeBytes   = 96 << 10
+	prefixBytes = 40
+)
+
+// Footprint estimates the memory that a run of the plan needs, in bytes.
+func Footprint(p *plan.Plan) int64 {
+	lineages := 0
+	for i := range p.Nodes {
+		lineages = max(lineages, p.Nodes[i].Lineage+1)
+	}
+	prefixes := max(p.LivePrefixes(p.Duration), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration)))
+	return baseBytes + int64(lineages)*(nodeBytes+prefixBytes*int64(prefixes))
+}
+
+// Reserve refuses a plan that needs more than limit bytes, and otherwise tunes
+// the whole process's heap for it. A limit of zero means this machine's memory.
+func Reserve(p *plan.Plan, limit int64) error {
+	if limit == 0 {
+		var err error
+		if limit, err = machineMemory(); err != nil {
+			return fmt.Errorf("finding this machine's memory: %w", err)
+		}
+	}
+	need := Footprint(p)
+	if need > limit {
+		return fmt.Errorf("%d nodes need about %.1f GiB of memory, and there is %.1f GiB; use fewer nodes or a larger machine",
+			p.Scenario.Nodes, gibibytes(need), gibibytes(limit))
+	}
+	// Nearly all the heap is tables without pointers that live as long as their
+	// node. Collecting is therefore cheap, and the default of doubling is waste.
+	debug.SetGCPercent(15)
+	debug.SetMemoryLimit(limit - limit/16)
+	preferHugePages(min(need+need/4, limit-limit/8))
+	return nil
+}
+
+func gibibytes(n int64) float64 { return float64(n) / (1 << 30) }

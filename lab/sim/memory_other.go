@@ -1,0 +1,11 @@
+//go:build !linux
+
+package sim
+
+import "errors"
+
+func machineMemory() (int64, error) {
+	return 0, errors.New("it is known only on Linux; give a limit")
+}
+
+func preferHugePages(int64) {}

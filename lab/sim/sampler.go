@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// Node is what the simulator drives. *core.Core is one, and the methods mean
+// what they mean there. Calls on one Node never overlap, but different Nodes
+// run at the same time, so they may share nothing that they write.
+type Node interface {
+	// Receive takes one packet, which is good only until it returns.
+	Receive(now core.Instant, from, local prefix.Host, packet []byte, out core.Outbox)
+	// Advance is called once a step, after the step's packets.
+	Advance(now core.Instant, out core.Outbox)
+	// Sample serves a client's round, using buf for the peers.
+	Sample(now core.Instant, request core.Request, buf []*core.Peer) (core.Round, error)
+	// Snapshot is what the node would find on its disk after a restart.
+	Snapshot() core.Snapshot
+}
+
+// Sampler starts a Node. It must take all its randomness from config.Entropy,
+// or the run can't be replayed.
+type Sampler func(config core.Config, now core.Instant) Node

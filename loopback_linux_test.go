@@ -1,0 +1,46 @@
+//go:build !portableudp
+
+package peersample
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+)
+
+func loopbackConfig(listen string, seeds ...string) Config {
+	return Config{Network: "test", Private: true, Listen: listen, Seeds: seeds, Logger: slog.New(slog.DiscardHandler)}
+}
+
+// startLoopback starts nodes on real sockets, spread over 250 prefixes.
+func startLoopback(t testing.TB, count int, seeds ...string) (nodes []*Node) {
+	t.Helper()
+	for i := range count {
+		nodes = append(nodes, startReal(t, loopbackConfig(fmt.Sprintf("127.%d.%d.1:0", 1+i%250, i/250), seeds...)))
+		if len(seeds) == 0 {
+			seeds = []string{nodes[0].Status().Listen.String()}
+		}
+	}
+	for _, n := range nodes {
+		waitReady(t, n, time.Minute)
+	}
+	return nodes
+}
+
+// Left to itself the kernel would answer from 127.0.0.1, and no handshake with
+// the advertised address would complete.
+func TestFieldCase17WildcardAnswersFromTheContactedAddress(t *testing.T) {
+	t.Parallel()
+	seed := startReal(t, loopbackConfig("0.0.0.0:0"))
+	contacted := netip.AddrPortFrom(netip.MustParseAddr("127.252.3.4"), seed.Status().Listen.Port())
+	nodes := startLoopback(t, 10, contacted.String())
+	await(t, time.Minute, "the seed is returned at the address that was contacted", func() bool {
+		return slices.ContainsFunc(nodes, func(n *Node) bool {
+			peers, _ := n.Sample(20)
+			return slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == seed.ID() && p.Addr == contacted })
+		})
+	})
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/report"
+)
+
+func newReportCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "report DIR... --out DIR",
+		Short: "Merge the hosts' results and judge the whole run",
+		Long:  "Judge the parts that the host command wrote, found in and below each DIR.\nA host whose part is missing is named, and makes the exit status 2.",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, dirs []string) error {
+			summary, err := report.Merge(dirs, out)
+			if err != nil {
+				return err
+			}
+			return conclude(cmd, summary, out)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", defaultOut, "`directory` for the merged results")
+	return cmd
+}
+
+// conclude prints a summary that was written to out, and returns the error that
+// stands for its exit status.
+func conclude(cmd *cobra.Command, summary *check.Summary, out string) error {
+	summary.Print(cmd.OutOrStdout())
+	fmt.Fprintln(cmd.OutOrStdout(), "report:", filepath.Join(out, "report.html"))
+	switch summary.ExitStatus() {
+	case 0:
+		return nil
+	case 1:
+		return errBroken
+	}
+	return errors.New("the run is incomplete")
+}

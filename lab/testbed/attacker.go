@@ -1,0 +1,155 @@
+package testbed
+
+import (
+	"encoding/json"
+	"io"
+	"net/netip"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/lab/adversary"
+	"github.com/tessellate/peersample/lab/network"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// pollsPerStep makes sure that an attacker's answer is waiting at its victim's
+// next step, whenever that falls.
+const pollsPerStep = 3
+
+// attackerSpec describes an attacker process. It plays every identity, but only
+// towards the nodes at some ports of its own host, so the flood stays on the host.
+type attackerSpec struct {
+	Listen netip.AddrPort
+	// Base is the real socket at the host's port 0.
+	Base         netip.AddrPort
+	First, Count int
+	Hosts        int
+}
+
+type attacker struct {
+	spec    *attackerSpec
+	now     func() time.Duration
+	plan    *plan.Plan
+	army    *adversary.Army
+	carrier *carrier
+	victims []victim
+	byNode  map[int]*victim
+}
+
+// victim is the attackers' side of one port. It is its agent's outbox.
+type victim struct {
+	attacker *attacker
+	via      netip.AddrPort
+	tap      *tap
+	tenant   tenant
+	agent    *adversary.Agent
+	// gossipBefore is the honest gossip that earlier tenants got.
+	gossipBefore uint64
+	// leaves is when the packets being sent leave the attackers.
+	leaves time.Duration
+}
+
+func runAttacker(spec *childSpec) error {
+	runtime.GOMAXPROCS(1)
+	a := &attacker{spec: spec.Attacker, now: spec.clock, byNode: map[int]*victim{}}
+	var err error
+	if a.plan, err = readPlan(inherited(scenarioFile), a.spec.Hosts); err != nil {
+		return err
+	}
+	a.army = adversary.New(a.plan, networkName, sign.Ed25519{})
+	debug.FreeOSMemory() // making the plan took far more than keeping it does
+	taps, err := mapMemory[tap](inherited(tapsFile), a.spec.First, a.spec.Count)
+	if err != nil {
+		return err
+	}
+	for i := range taps {
+		a.victims = append(a.victims, victim{attacker: a, via: offset(a.spec.Base, a.spec.First+i), tap: &taps[i]})
+	}
+	if a.carrier, err = listen(a.spec.Listen, spec.Run); err != nil {
+		return err
+	}
+	for turn := 0; ; turn++ {
+		if err := a.poll(turn%pollsPerStep == 0); err != nil {
+			return err
+		}
+		const period = core.Step / pollsPerStep
+		time.Sleep(period - a.now()%period)
+	}
+}
+
+func readPlan(file *os.File, hosts int) (*plan.Plan, error) {
+	var s scenario.Scenario
+	// The file's own offset is shared with the other attackers.
+	if err := json.NewDecoder(io.NewSectionReader(file, 0, 1<<40)).Decode(&s); err != nil {
+		return nil, err
+	}
+	return plan.New(&s, hosts)
+}
+
+func (a *attacker) poll(step bool) (err error) {
+	now := a.now()
+	for i := range a.victims {
+		a.victims[i].follow(now)
+	}
+	for more := true; more; {
+		if more, err = a.carrier.receive(func(e envelope, packet []byte) { a.answer(now, e, packet) }); err != nil {
+			return err
+		}
+		a.carrier.flush()
+	}
+	for i := 0; step && i < len(a.victims); i++ {
+		if v := &a.victims[i]; v.agent != nil {
+			v.leaves = now
+			v.agent.Step(now, v.tap.honestGossip.Load()-v.gossipBefore, v)
+		}
+	}
+	a.carrier.flush()
+	return nil
+}
+
+// answer replies at once, and dates the reply from when the request is due.
+func (a *attacker) answer(now time.Duration, e envelope, packet []byte) {
+	sender, ok := a.plan.Lookup(e.from)
+	v := a.byNode[sender.Index]
+	switch {
+	case !ok || v == nil:
+	case a.plan.IsFake(e.to):
+		v.leaves = e.due
+		v.agent.Respond(now, e.to, e.from, packet, v)
+	default:
+		v.tap.strays.put(stray{e.to, len(packet)})
+	}
+}
+
+// follow gives each new tenant of the port a new agent.
+func (v *victim) follow(now time.Duration) {
+	who := v.tap.getTenant()
+	if who == v.tenant {
+		return
+	}
+	if v.agent != nil {
+		delete(v.attacker.byNode, int(v.tenant.node))
+	}
+	if v.tenant, v.agent = who, nil; who != (tenant{}) {
+		v.agent, v.gossipBefore = v.attacker.army.Agent(int(who.node), now), v.tap.honestGossip.Load()
+		v.attacker.byNode[int(who.node)] = v
+	}
+}
+
+// Send implements adversary.Outbox.
+func (v *victim) Send(from, to prefix.Host, packet []byte, extra time.Duration) {
+	p := v.attacker.plan
+	delay, _ := p.Network.Fate(v.leaves, network.Link{}, p.Nodes[v.tenant.node].Link, 0) // attackers lose nothing
+	v.attacker.carrier.send(v.via, &envelope{hostile: true, due: v.leaves + delay + extra, from: from, to: to}, packet)
+}
+
+// offset returns the socket some ports after base.
+func offset(base netip.AddrPort, ports int) netip.AddrPort {
+	return netip.AddrPortFrom(base.Addr(), base.Port()+uint16(ports))
+}

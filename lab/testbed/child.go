@@ -1,0 +1,146 @@
+package testbed
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"os/signal"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/network"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+const networkName = "peersample-lab"
+
+// The files that a child inherits, in the order of host.shared.
+const (
+	stateDirFile = iota
+	tapsFile
+	routesFile
+	scenarioFile
+	sharedFiles
+)
+
+const firstSharedFD = 3
+
+func inherited(file int) *os.File {
+	return os.NewFile(uintptr(firstSharedFD+file), "inherited file "+strconv.Itoa(file))
+}
+
+// socketIn names a Unix socket in an open directory. The name is short however
+// deep the directory lies, and such a name may have only 107 bytes.
+func socketIn(dirFD uintptr, name string) string {
+	return fmt.Sprintf("unix:/proc/self/fd/%d/%s", dirFD, name)
+}
+
+// childSpec is all that a child is told. One of the three roles is set.
+type childSpec struct {
+	// Run marks this run's datagrams.
+	Run uint32 `json:",omitzero"`
+	// Zero is the run's start on this machine's boot clock.
+	Zero     time.Duration `json:",omitzero"`
+	Node     *nodeSpec     `json:",omitzero"`
+	Attacker *attackerSpec `json:",omitzero"`
+	Daemon   *daemonSpec   `json:",omitzero"`
+}
+
+// clock returns the time since the run's start.
+func (s *childSpec) clock() time.Duration { return clock.Now() - s.Zero }
+
+// daemonSpec describes a daemon. Alone, it runs on a real socket.
+type daemonSpec struct {
+	Listen, Network, StateDir, API string
+	Seeds                          []string
+	MinPrefixes                    int
+	Settings                       scenario.Node
+}
+
+// nodeSpec puts a daemon on the emulated network.
+type nodeSpec struct {
+	daemonSpec
+	// Socket is its real socket, and Attackers that of the process that floods it.
+	Socket, Attackers netip.AddrPort
+	Port              int
+	Routes            routeSizes
+	Model             network.Model
+	// Stations are its address now, and those that it will be moved to.
+	Stations   []station
+	NAT        network.NATKind
+	NATTimeout time.Duration
+	FullDisk   bool
+}
+
+// station is a node of the plan.
+type station struct {
+	Node uint32
+	Addr prefix.Host
+	Link network.Link
+}
+
+// knowsAddress is false for a node that must learn its outside address.
+func (s *nodeSpec) knowsAddress() bool { return s.NAT == network.Open && len(s.Stations) == 1 }
+
+// Child plays the role that a host or a devnet gave this process, until it is
+// killed. The argument is the one that follows ChildCommand.
+func Child(argument string) error {
+	// Ctrl-C reaches the whole process group, and the parent handles it.
+	signal.Ignore(os.Interrupt)
+	var spec childSpec
+	switch err := json.Unmarshal([]byte(argument), &spec); {
+	case err != nil:
+		return fmt.Errorf("%s is for the testbed's own use: %w", ChildCommand, err)
+	case spec.Node != nil:
+		return runNode(&spec)
+	case spec.Attacker != nil:
+		return runAttacker(&spec)
+	case spec.Daemon != nil:
+		return runDaemon(spec.Daemon, peersample.Config{Private: true})
+	}
+	return fmt.Errorf("%s is for the testbed's own use", ChildCommand)
+}
+
+func runNode(spec *childSpec) error {
+	node := spec.Node
+	routes, err := openRoutes(inherited(routesFile), node.Routes)
+	if err != nil {
+		return err
+	}
+	taps, err := mapMemory[tap](inherited(tapsFile), node.Port, 1)
+	if err != nil {
+		return err
+	}
+	carrier, err := listen(node.Socket, spec.Run)
+	if err != nil {
+		return err
+	}
+	if node.FullDisk {
+		// With a size limit of zero, every write to a file fails.
+		if err := unix.Setrlimit(unix.RLIMIT_FSIZE, &unix.Rlimit{}); err != nil {
+			return err
+		}
+	}
+	config := peersample.Config{Transport: newConn(node, spec.clock, carrier, routes, &taps[0])}
+	if node.knowsAddress() {
+		config.Advertise = node.Stations[0].Addr.String()
+	}
+	return runDaemon(&node.daemonSpec, config)
+}
+
+func runDaemon(spec *daemonSpec, config peersample.Config) error {
+	daemon.TuneRuntime()
+	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
+	config.MinPrefixes, config.MinReach, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.MinReach, spec.Settings.DrawsPerSecond
+	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	return daemon.Run(context.Background(), daemon.Options{Node: config, API: spec.API})
+}

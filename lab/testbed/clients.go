@@ -1,0 +1,102 @@
+package testbed
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+const (
+	// phases is how many groups a host's clients ask in. Asking together saves
+	// wake-ups, and asking apart keeps them out of each other's latency.
+	phases = 10
+	// maxBacklog is how far a client that was kept waiting catches up.
+	maxBacklog = 2 * time.Second
+)
+
+// startClients starts the applications of a node's process. stop waits for them.
+func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, port int, api string) (stop func(), err error) {
+	c, err := client.New(api)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	period := time.Second / time.Duration(node.RoundsPerSecond)
+	clients.Go(func() { h.ask(ctx, c, s, period, period*time.Duration(port%phases)/phases) })
+	if node.NeverReads {
+		clients.Go(func() { neverRead(ctx, strings.TrimPrefix(api, "unix:")) })
+	}
+	return func() {
+		cancel()
+		clients.Wait()
+		_ = c.Close() // its node is gone
+	}, nil
+}
+
+// ask requests a round once a period. It has no timeout, so a request waits
+// through a pause of its node, and the reply is judged when it comes.
+func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, phase time.Duration) {
+	request := peersample.Request{Count: scenario.RoundSize}
+	next := h.clock().Truncate(period) + period + phase
+	for answered := false; h.sleepUntil(ctx, next); next += period {
+		asked := h.clock()
+		round, err := c.SampleContext(ctx, request)
+		received := h.clock()
+		switch reason := reasonOf(err); {
+		case err == nil:
+			answered = true
+			h.observer.round(s, asked, received, round.Peers)
+		case reason != "":
+			answered = true
+			h.observer.refusal(s, reason)
+		case answered && ctx.Err() == nil && !s.stopping.Load():
+			h.observer.failure(err)
+		}
+		if behind := received - next; behind > maxBacklog {
+			next += behind.Truncate(period)
+		}
+	}
+}
+
+// neverRead opens a stream and leaves it to fill up. Package client can't do
+// that, since it reads ahead.
+func neverRead(ctx context.Context, socket string) {
+	transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	}}
+	api := peersamplev1connect.NewSamplerServiceClient(&http.Client{Transport: transport}, "http://localhost")
+	request := &pb.StreamRoundsRequest{Round: &pb.SampleRequest{Count: scenario.RoundSize}}
+	for {
+		select {
+		case <-time.After(time.Second): // the daemon has yet to listen
+		case <-ctx.Done():
+			return
+		}
+		if stream, err := api.StreamRounds(ctx, request); err == nil && stream.Receive() {
+			<-ctx.Done()
+			_ = stream.Close() // the error only repeats that ctx has ended
+		}
+	}
+}
+
+// reasonOf returns the reason of a refusal, and nothing for any other error.
+func reasonOf(err error) string {
+	for _, reason := range [...]error{peersample.ErrCatchingUp, peersample.ErrCutOff, peersample.ErrTooFewPeers} {
+		if errors.Is(err, reason) {
+			return reason.Error()
+		}
+	}
+	return ""
+}

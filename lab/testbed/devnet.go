@@ -1,0 +1,115 @@
+package testbed
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
+)
+
+const (
+	// DevnetName is the network name of a devnet.
+	DevnetName = "devnet"
+	// MinDevnetNodes gives each node the fewest peers with which it serves.
+	MinDevnetNodes = peersample.MinPeers + 1
+	// MaxDevnetNodes is four to each prefix that a devnet uses.
+	MaxDevnetNodes = 4 * devnetPrefixes
+
+	// devnetPrefixes leaves 127.0/16 and those past 127.250/16 to the user's nodes.
+	devnetPrefixes = 250
+	devnetPort     = 7946
+	devnetSeeds    = 3
+)
+
+// Devnet is a quiet network of daemons on real loopback sockets, which any node
+// with the setting private can join.
+type Devnet struct {
+	// Seeds are the addresses to join through, and APIs the nodes' local APIs.
+	Seeds, APIs []string
+
+	workspace *workspace
+	processes []*process
+}
+
+// StartDevnet starts a devnet. Its folder is made in stateDir, or is temporary if
+// that is empty. The running executable must serve ChildCommand.
+func StartDevnet(nodes int, stateDir string) (*Devnet, error) {
+	if nodes < MinDevnetNodes || nodes > MaxDevnetNodes {
+		return nil, fmt.Errorf("a devnet has from %d to %d nodes, not %d: a node serves only with %d peers", MinDevnetNodes, MaxDevnetNodes, nodes, peersample.MinPeers)
+	}
+	w, err := openWorkspace(stateDir, "peersample-devnet-"+rand.Text()[:6])
+	if err != nil {
+		return nil, err
+	}
+	d := &Devnet{workspace: w}
+	for i := range nodes {
+		disk := w.disk(i)
+		spec := daemonSpec{
+			Listen:  netip.AddrPortFrom(randomLoopback(1+i%devnetPrefixes), devnetPort).String(),
+			Network: DevnetName, StateDir: string(disk), API: "unix:" + filepath.Join(w.dir, disk.socketName()),
+			Seeds: d.Seeds,
+		}
+		p, err := startChild(childSpec{Daemon: &spec}, disk.log(), nil)
+		if err != nil {
+			d.Close()
+			return nil, err
+		}
+		if d.processes, d.APIs = append(d.processes, p), append(d.APIs, spec.API); i < devnetSeeds {
+			d.Seeds = append(d.Seeds, spec.Listen)
+		}
+	}
+	return d, nil
+}
+
+// WaitReady returns once every node serves.
+func (d *Devnet) WaitReady(ctx context.Context) error {
+	for _, api := range d.APIs {
+		c, err := client.New(api)
+		if err != nil {
+			return err
+		}
+		err = d.watch(ctx, 100*time.Millisecond, func() bool {
+			_, err := c.Sample(1)
+			return err == nil
+		})
+		if err := errors.Join(err, c.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Wait returns when ctx ends, or with the reason when a node stops.
+func (d *Devnet) Wait(ctx context.Context) error {
+	return d.watch(ctx, time.Second, func() bool { return false })
+}
+
+func (d *Devnet) watch(ctx context.Context, every time.Duration, done func() bool) error {
+	for !done() {
+		for i, p := range d.processes {
+			if !p.alive() {
+				return fmt.Errorf("node %d stopped (%s): %s", i, p.fate(), lastLine(d.workspace.disk(i).log()))
+			}
+		}
+		select {
+		case <-time.After(every):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// Close kills the nodes.
+func (d *Devnet) Close() {
+	for _, p := range d.processes {
+		p.kill()
+	}
+	d.workspace.close()
+}

@@ -1,0 +1,241 @@
+package testbed
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+const (
+	// inspectEvery is how often a node's process is measured and checked for life.
+	inspectEvery = 5 * time.Second
+	// throttlePeriod is one cycle of stopping and continuing a process that is
+	// short of CPU. It is the period of Linux's own CPU quotas.
+	throttlePeriod = 100 * time.Millisecond
+	// crashLimit is how many crashes show that no node can run on this host.
+	crashLimit = 8
+)
+
+// lineage plays the timetable of one port: a node, and those that replace it.
+// All its methods run on one goroutine.
+type lineage struct {
+	*host
+	port  int
+	tap   *tap
+	steps []step
+	epoch uint32
+
+	// The rest describes the running process, if there is one.
+	process     *process
+	subject     *subject
+	disk        disk
+	stopClients func()
+	paused      bool
+	cpu         float64
+	// wantsOld is set until the first saved memory is kept for an OldDisk.
+	wantsOld bool
+}
+
+// step is an event of one of the lineage's nodes.
+type step struct {
+	plan.Event
+	node int
+	// first is the node whose process this is, which differs from node after a move.
+	first int
+}
+
+func (h *host) lineages() []*lineage {
+	all := make([]*lineage, h.placement.ports[h.Index])
+	for port := range all {
+		all[port] = &lineage{host: h, port: port, tap: &h.taps[port]}
+	}
+	for i := range h.plan.Nodes { // a lineage's nodes are in the order of their lives
+		n := &h.plan.Nodes[i]
+		if n.Host != h.Index {
+			continue
+		}
+		l, first := all[h.placement.places[i].port], i
+		for _, e := range n.Events {
+			if e.Kind == plan.Arrive {
+				first = l.steps[len(l.steps)-1].first
+			}
+			l.steps = append(l.steps, step{e, i, first})
+		}
+	}
+	return all
+}
+
+func (l *lineage) run(ctx context.Context) error {
+	defer l.stop(false)
+	l.joinAt(l.observer.joined)
+	for i := 0; i < len(l.steps); i++ {
+		if !l.tend(ctx, l.steps[i].At) {
+			return nil
+		}
+		if err := l.apply(ctx, i); err != nil {
+			return err
+		}
+	}
+	l.tend(ctx, l.plan.Duration)
+	return nil
+}
+
+// joinAt replaces the steps before t by those that lead straight to where the
+// plan then stands. A node keeps whatever disk it finds.
+func (l *lineage) joinAt(t time.Duration) {
+	var standing []step
+	for ; len(l.steps) > 0 && l.steps[0].At < t; l.steps = l.steps[1:] {
+		switch s := l.steps[0]; {
+		case s.Kind == plan.Up || s.Kind == plan.Arrive:
+			s.Kind, s.Disk, s.Outside = plan.Up, scenario.GoodDisk, false
+			standing = []step{s}
+		case s.Outside: // that this host is running says more than the plan does
+		case s.Kind == plan.Down:
+			standing = nil
+		case standing != nil && s.Kind != plan.Move:
+			standing = append(standing, s)
+		}
+	}
+	l.steps = append(standing, l.steps...)
+}
+
+func (l *lineage) apply(ctx context.Context, i int) error {
+	s := l.steps[i]
+	switch {
+	case s.Kind == plan.Up && l.process == nil:
+		return l.start(ctx, l.steps[i:])
+	case s.Outside || l.process == nil:
+	case s.Kind == plan.Down:
+		l.stop(true)
+	case s.Kind == plan.Pause:
+		l.paused = true
+		l.process.signal(syscall.SIGSTOP)
+		l.observer.pause(l.subject)
+	case s.Kind == plan.Resume:
+		l.paused = false
+		l.observer.resume(l.subject)
+		l.process.signal(syscall.SIGCONT)
+	case s.Kind == plan.Throttle:
+		l.cpu = s.CPU
+	case s.Kind == plan.Arrive:
+		l.observer.move(l.subject, s.node)
+		l.lease(s.node)
+	case s.Kind == plan.ClockStep:
+		l.observer.note("clock steps were not applied: the processes of a machine share its wall clock")
+	}
+	return nil
+}
+
+func (l *lineage) lease(node int) {
+	l.epoch++
+	l.tap.setTenant(tenant{uint32(node), l.epoch})
+}
+
+// start plays steps[0], an Up.
+func (l *lineage) start(ctx context.Context, steps []step) (err error) {
+	s := steps[0]
+	l.disk = l.workspace.disk(s.first)
+	how := check.StartOf(&l.plan.Nodes[s.node], s.Event)
+	if s.Disk == scenario.GoodDisk { // on a host that was restarted, the disk may be anything
+		if how = check.GoodDisk; !l.disk.exists() {
+			how = check.FirstStart
+		}
+	}
+	if err := l.disk.prepare(s.Disk); err != nil {
+		return err
+	}
+	l.wantsOld = slices.ContainsFunc(steps, func(later step) bool { return later.first == s.first && later.Disk == scenario.OldDisk })
+	l.paused, l.cpu = false, 1
+	l.lease(s.node)
+	l.subject = l.observer.up(s.node, l.tap, how)
+	if l.process, err = startChild(l.specFor(steps), l.disk.log(), l.shared[:]); err != nil {
+		return err
+	}
+	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.socketName()))
+	return err
+}
+
+func (l *lineage) specFor(steps []step) childSpec {
+	s, spec := steps[0], l.childSpec
+	n := &l.plan.Nodes[s.node]
+	spec.Node = &nodeSpec{
+		daemonSpec: daemonSpec{
+			Network: networkName, StateDir: string(l.disk), API: socketIn(firstSharedFD+stateDirFile, l.disk.socketName()),
+			MinPrefixes: n.MinPrefixes, Settings: l.Scenario.Node,
+		},
+		Socket:    l.socket(l.port),
+		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),
+		Port:      l.port, Routes: l.routeSizes, Model: l.plan.Network.Emulated(),
+		NAT: n.NAT, NATTimeout: l.Scenario.Population.NATTimeout.Duration,
+		FullDisk: s.Disk == scenario.FullDisk,
+	}
+	for _, seed := range n.Seeds {
+		spec.Node.Seeds = append(spec.Node.Seeds, seed.String())
+	}
+	for i, later := range steps {
+		if i == 0 || later.Kind == plan.Arrive && later.first == s.first {
+			at := &l.plan.Nodes[later.node]
+			spec.Node.Stations = append(spec.Node.Stations, station{uint32(later.node), at.Addr, at.Link})
+		}
+	}
+	return spec
+}
+
+// stop kills the process. Only a planned stop is an event of the run.
+func (l *lineage) stop(planned bool) {
+	if l.process == nil {
+		return
+	}
+	l.subject.stopping.Store(true)
+	l.process.kill()
+	if l.stopClients != nil {
+		l.stopClients()
+	}
+	l.observer.bill(l.subject, l.process.bill())
+	l.observer.leave(l.subject, planned)
+	l.tap.setTenant(tenant{})
+	l.process = nil
+}
+
+// tend looks after the process until t, and reports whether the run goes on.
+func (l *lineage) tend(ctx context.Context, t time.Duration) bool {
+	for now := l.clock(); now < t && ctx.Err() == nil; now = l.clock() {
+		if l.process == nil {
+			return l.sleepUntil(ctx, t)
+		}
+		l.throttle(ctx, min(t, now.Truncate(inspectEvery)+inspectEvery))
+		l.inspect()
+	}
+	return ctx.Err() == nil
+}
+
+// throttle leaves the process its share of the time until t.
+func (l *lineage) throttle(ctx context.Context, t time.Duration) {
+	for now := l.clock(); l.cpu < 1 && !l.paused && now < t && ctx.Err() == nil; now = l.clock() {
+		l.sleepUntil(ctx, min(t, now+time.Duration(l.cpu*float64(throttlePeriod))))
+		l.process.signal(syscall.SIGSTOP)
+		l.sleepUntil(ctx, min(t, now+throttlePeriod))
+		l.process.signal(syscall.SIGCONT)
+	}
+	l.sleepUntil(ctx, t)
+}
+
+func (l *lineage) inspect() {
+	if l.process.alive() {
+		l.observer.bill(l.subject, l.process.bill())
+		l.wantsOld = l.wantsOld && !l.disk.keepFirstMemory()
+		return
+	}
+	// The judge is not told, so the node's silence breaks a promise.
+	crash := fmt.Errorf("node %s crashed (%s): %q", l.subject.addr, l.process.fate(), lastLine(l.disk.log()))
+	l.observer.note(crash.Error())
+	if l.stop(false); l.crashes.Add(1) >= crashLimit {
+		l.abort(crash)
+	}
+}

@@ -1,0 +1,260 @@
+package testbed
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/trace"
+)
+
+// observer passes what the host's clients and taps see to the judge and the trace.
+type observer struct {
+	host  *host
+	world *check.World
+	// joined is when this process entered the run, and label names its files.
+	joined time.Duration
+	label  string
+
+	mu       sync.Mutex
+	judge    *check.Judge
+	trace    *trace.Writer // nil without a trace
+	subjects map[*subject]struct{}
+	progress Progress
+	notes    notes
+	load     load
+	// awake is when the observer last ran, and thawed when the host's last pause ended.
+	awake, thawed time.Duration
+	peers         []core.Peer
+	pointers      []*core.Peer
+}
+
+// subject is one process of a node. Only stopping may be used without the observer's lock.
+type subject struct {
+	stopping atomic.Bool
+	addr     prefix.Host
+	tap      *tap
+	recorder *check.Recorder
+	// last is the time of its latest event.
+	last            time.Duration
+	paused, serving bool
+}
+
+func newObserver(h *host) (*observer, error) {
+	o := &observer{host: h, world: check.FromPlan(h.plan), subjects: map[*subject]struct{}{}, load: newLoad()}
+	o.world.Command = h.Command
+	o.judge = check.New(o.world)
+	o.awake, o.label = h.clock(), fmt.Sprintf("host%04d", h.Index)
+	if o.joined = max(0, o.awake); o.joined > 0 {
+		o.label += fmt.Sprintf("-from%dms", o.joined.Milliseconds())
+		o.notes.add(fmt.Sprintf("joined the run at %.1fs", o.joined.Seconds()))
+	} else if err := removeResults(h.OutDir, o.label); err != nil {
+		return nil, err
+	}
+	if !h.Trace {
+		return o, nil
+	}
+	if h.Index == 0 && o.joined == 0 {
+		if err := trace.WriteSplits(filepath.Join(h.OutDir, "trace-"+o.label+"-splits.jsonl"), &h.plan.Network, h.plan.Duration); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	o.trace, err = trace.Create(filepath.Join(h.OutDir, "trace-"+o.label+".jsonl"))
+	return o, err
+}
+
+// removeResults removes what this host wrote in an earlier run, which a merge
+// would take for part of this one.
+func removeResults(dir, label string) error {
+	files, err := os.ReadDir(dir)
+	for _, f := range files {
+		part, _ := filepath.Match("part-"+label+"*.bin", f.Name())
+		trace, _ := filepath.Match("trace-"+label+"*.jsonl", f.Name())
+		if err == nil && (part || trace) {
+			err = os.Remove(filepath.Join(dir, f.Name()))
+		}
+	}
+	return err
+}
+
+// enter takes the lock and returns the time.
+func (o *observer) enter() time.Duration {
+	o.mu.Lock()
+	now := o.host.clock()
+	if now-o.awake > stallLimit && now > 0 {
+		o.stalled(max(0, o.awake), now)
+	}
+	o.awake = now
+	return now
+}
+
+// life records that a process went up or down, or was paused or resumed.
+func (o *observer) life(s *subject, t time.Duration, event string) {
+	if s.last = max(s.last, t); o.trace != nil {
+		o.trace.Life(s.last, event, s.addr)
+	}
+}
+
+func (o *observer) up(node int, tap *tap, how check.Start) *subject {
+	now := o.enter()
+	defer o.mu.Unlock()
+	s := &subject{addr: o.host.plan.Nodes[node].Addr, tap: tap, recorder: o.judge.Node(node)}
+	o.subjects[s] = struct{}{}
+	s.recorder.Up(now, how)
+	o.life(s, now, "up")
+	return s
+}
+
+func (o *observer) leave(s *subject, planned bool) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	o.drain(s)
+	delete(o.subjects, s)
+	if planned {
+		s.recorder.Down(now)
+		o.life(s, now, "down")
+	}
+}
+
+func (o *observer) pause(s *subject) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	o.drain(s)
+	s.paused, s.serving = true, false
+	s.recorder.Pause(now)
+	o.life(s, now, "pause")
+}
+
+func (o *observer) resume(s *subject) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	s.paused = false
+	s.recorder.Resume(now)
+	o.life(s, now, "resume")
+}
+
+func (o *observer) move(s *subject, node int) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	o.drain(s)
+	next := o.judge.Node(node)
+	s.recorder.MoveTo(now, next)
+	o.life(s, now, "down")
+	s.recorder, s.addr = next, o.host.plan.Nodes[node].Addr
+	o.life(s, now, "up")
+}
+
+func (o *observer) round(s *subject, asked, received time.Duration, peers []peersample.Peer) {
+	o.enter()
+	defer o.mu.Unlock()
+	if received < o.thawed-stallLimit/2 {
+		return // the client itself was frozen with the round in its hands
+	}
+	o.drain(s)
+	o.peers, o.pointers = o.peers[:0], o.pointers[:0]
+	for i := range peers {
+		o.peers = append(o.peers, core.Peer{Host: prefix.From(peers[i].Addr), Key: sign.Key(peers[i].ID)})
+	}
+	for i := range o.peers {
+		o.pointers = append(o.pointers, &o.peers[i])
+		if o.host.Progress != nil && o.host.plan.Hostile(o.peers[i].Host) {
+			o.progress.Hostile++
+		}
+	}
+	o.progress.Samples += uint64(len(peers))
+	s.serving, s.last = true, max(s.last, received)
+	s.recorder.Round(s.last, o.pointers, received-asked)
+	if o.trace != nil {
+		o.trace.Round(s.last, s.addr, o.pointers)
+	}
+}
+
+func (o *observer) refusal(s *subject, reason string) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	o.drain(s)
+	s.serving, s.last = false, max(s.last, now)
+	s.recorder.Refusal(s.last, reason)
+	if o.trace != nil {
+		o.trace.Refusal(s.last, s.addr, reason)
+	}
+}
+
+// failure notes a request that got neither a round nor a refusal. To the judge
+// it is a round that did not come.
+func (o *observer) failure(err error) { o.note("a request failed: " + err.Error()) }
+
+func (o *observer) note(text string) {
+	o.enter()
+	defer o.mu.Unlock()
+	o.notes.add(text)
+}
+
+func (o *observer) bill(s *subject, due usage) {
+	o.enter()
+	defer o.mu.Unlock()
+	s.recorder.Usage(due.cpu, due.maxRSS)
+}
+
+// drain empties the subject's tap.
+func (o *observer) drain(s *subject) {
+	s.tap.handshakes.drain(func(h *handshake) {
+		s.recorder.Handshake(h.at, h.Handshake)
+		if s.last = max(s.last, h.at); o.trace != nil {
+			o.trace.Handshake(s.last, s.addr, h.Peer, h.Sent)
+		}
+	})
+	s.tap.traffic.drain(func(t *check.Traffic) { s.recorder.AddTraffic(*t) })
+	s.tap.strays.drain(func(p *stray) { s.recorder.Unowned(p.to, p.bytes) })
+	if lost := s.tap.handshakes.lost.Swap(0); lost > 0 {
+		o.notes.addTimes("an answer was dropped because the host process fell behind", lost)
+	}
+	if lost := s.tap.strays.lost.Swap(0); lost > 0 {
+		o.notes.addTimes("a packet to an unowned address went uncounted", lost)
+	}
+}
+
+// tick is called once a second.
+func (o *observer) tick() Progress {
+	now := o.enter()
+	defer o.mu.Unlock()
+	p := o.progress
+	p.Elapsed, p.Duration = now, o.world.Duration
+	for s := range o.subjects {
+		o.drain(s) // its client may be waiting
+		if p.Up++; s.serving {
+			p.Serving++
+		}
+	}
+	if now < time.Second/2 {
+		o.load = newLoad()
+	}
+	return p
+}
+
+// part judges the run so far. The attackers have used that much CPU time.
+func (o *observer) part(attackers time.Duration) *check.Part {
+	now := o.enter()
+	defer o.mu.Unlock()
+	busy, own := o.load.since()
+	return o.judge.Part(o.joined, min(now, o.world.Duration), check.HostInfo{
+		Index: o.host.Index, Count: len(o.host.Hosts), Real: true,
+		CPUShare: busy, HarnessCPU: own + attackers, Notes: o.notes.list(),
+	})
+}
+
+func (o *observer) closeTrace() error {
+	if o.trace == nil {
+		return nil
+	}
+	return o.trace.Close()
+}

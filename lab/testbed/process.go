@@ -1,0 +1,145 @@
+package testbed
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// ChildCommand is the hidden subcommand under which the running executable must
+// call [Child]. The testbed starts its nodes and attackers that way.
+const ChildCommand = "testbed-child"
+
+// process is a child. It is reaped by polling, because exec.Cmd.Wait would hold
+// a thread for each of a thousand children.
+type process struct {
+	pid    int
+	exited bool
+	status syscall.WaitStatus
+	usage  usage
+	billed time.Duration // the part of usage.cpu that bill has returned
+}
+
+// usage is what a process has cost.
+type usage struct {
+	cpu    time.Duration
+	maxRSS int64 // bytes
+}
+
+// startChild runs this executable in the role that spec describes, with its
+// output appended to logPath and the shared files open from descriptor 3 on.
+func startChild(spec childSpec, logPath string, shared []*os.File) (*process, error) {
+	argument, err := json.Marshal(spec)
+	if err != nil {
+		return nil, err
+	}
+	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	files := []uintptr{os.Stdin.Fd(), log.Fd(), log.Fd()}
+	for _, f := range shared {
+		files = append(files, f.Fd())
+	}
+	// /proc/self/exe stays this build even if the file is replaced mid-run. The
+	// child stays in our process group, so that job control pauses a whole host,
+	// and the kernel kills it when we die, however we die.
+	pid, err := syscall.ForkExec("/proc/self/exe", []string{os.Args[0], ChildCommand, string(argument)}, &syscall.ProcAttr{
+		Env:   os.Environ(),
+		Files: files,
+		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start a process: %w", err)
+	}
+	return &process{pid: pid}, nil
+}
+
+// signal does nothing once the process is reaped, when its number may be another's.
+func (p *process) signal(s syscall.Signal) {
+	if !p.exited {
+		_ = syscall.Kill(p.pid, s) // cannot fail for an unreaped child
+	}
+}
+
+// alive reaps the process if it has ended.
+func (p *process) alive() bool {
+	p.reap(syscall.WNOHANG)
+	return !p.exited
+}
+
+// kill ends the process as a crash would.
+func (p *process) kill() {
+	p.measure()
+	p.signal(syscall.SIGKILL)
+	p.reap(0)
+}
+
+func (p *process) measure() {
+	if p.exited {
+		return
+	}
+	// This is the clock that clock_getcpuclockid(3) names.
+	var used unix.Timespec
+	if unix.ClockGettime(int32(^p.pid<<3|2), &used) == nil {
+		p.usage.cpu = time.Duration(used.Nano())
+	}
+	p.usage.maxRSS = max(p.usage.maxRSS, peakRSS(p.pid))
+}
+
+// bill returns the CPU time used since the last call, and the largest size so far.
+func (p *process) bill() usage {
+	p.measure()
+	due := usage{p.usage.cpu - p.billed, p.usage.maxRSS}
+	p.billed = p.usage.cpu
+	return due
+}
+
+func (p *process) reap(options int) {
+	for !p.exited {
+		var used syscall.Rusage
+		pid, err := syscall.Wait4(p.pid, &p.status, options, &used)
+		if pid == 0 {
+			return
+		}
+		if !errors.Is(err, syscall.EINTR) {
+			p.exited, p.usage.cpu = true, time.Duration(used.Utime.Nano()+used.Stime.Nano())
+		}
+	}
+}
+
+// fate says how a reaped process ended.
+func (p *process) fate() string {
+	if p.status.Signaled() {
+		return "signal: " + p.status.Signal().String()
+	}
+	return "exit status " + strconv.Itoa(p.status.ExitStatus())
+}
+
+// peakRSS reads a process's high-water mark. The figure in rusage won't do: it
+// starts from the size of the parent, whose memory a child shares until exec.
+func peakRSS(pid int) int64 {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status") // a process that is gone counts as zero
+	_, rest, _ := strings.Cut(string(status), "VmHWM:")
+	digits, _, _ := strings.Cut(strings.TrimSpace(rest), " ")
+	kib, _ := strconv.ParseInt(digits, 10, 64)
+	return kib << 10
+}
+
+// lastLine returns the end of a child's log, which says why it stopped.
+func lastLine(logPath string) string {
+	log, _ := os.ReadFile(logPath)
+	text := strings.TrimSpace(string(log))
+	if at := strings.LastIndex(text, "panic: "); at >= 0 {
+		text, _, _ = strings.Cut(text[at:], "\n")
+	}
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}

@@ -21,6 +21,9 @@ type worker struct {
 	now     time.Duration
 	station *station
 	trace   *trace.Writer
+	// reflecting is set while the node answers a pull that attackers sent. If they
+	// forged its source, the reply is their doing and no honest gossip.
+	reflecting bool
 
 	// Scratch space, which stays in the core's cache.
 	letters []letter
@@ -127,7 +130,9 @@ func (w *worker) deliver(l letter) {
 			w.trace.Handshake(w.now, st.addr, h.Peer, h.Sent)
 		}
 	}
+	w.reflecting = l.hostile() && wire.KindOf(packet) == wire.Pull
 	st.node.Receive(st.boot+w.now, from, st.local, packet, w)
+	w.reflecting = false
 }
 
 // Send implements core.Outbox.
@@ -145,7 +150,7 @@ func (w *worker) Send(_, to prefix.Host, packet []byte) {
 		st.agent.Respond(w.now, to, from, packet, (*replyOutbox)(w))
 	default:
 		if delay, arrives := w.plan.Network.Fate(w.now, st.link, owner.Link, st.random.Uint64()); arrives {
-			w.post(&envelope{arrival: w.now + delay, from: from, node: owner.Index, port: to.Port}, packet)
+			w.post(&envelope{arrival: w.now + delay, from: from, node: owner.Index, port: to.Port, hostile: w.reflecting}, packet)
 		}
 	}
 }

@@ -1,0 +1,189 @@
+// Package client talks to a peersample daemon. A [Client] is a
+// [peersample.Sampler] and returns the library's errors, so an application can
+// move between an embedded node and a daemon by changing one line.
+//
+// A round can grow old on its way, in a socket or in a paused process. The
+// client checks every peer's expiry and never returns one that has passed.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/endpoint"
+)
+
+const (
+	// callTimeout bounds a call without a context. A daemon never waits for the
+	// network, so one that takes this long is paused.
+	callTimeout = 5 * time.Second
+	pollEvery   = 100 * time.Millisecond
+	// maxReplyBytes is twice the largest round.
+	maxReplyBytes = 1 << 20
+)
+
+// Client is a handle on one daemon, safe for concurrent use. It connects when
+// first used, and again after the daemon restarts.
+type Client struct {
+	at        endpoint.Endpoint
+	transport *http.Transport
+	api       peersamplev1connect.SamplerServiceClient
+	// open ends with Close.
+	open  context.Context
+	close context.CancelFunc
+}
+
+var _ peersample.Sampler = (*Client)(nil)
+
+// New returns a client of the daemon at "unix:PATH" or "tcp:HOST:PORT". It
+// fails only if the address is malformed.
+func New(address string) (*Client, error) {
+	at, err := endpoint.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{at: at}
+	c.open, c.close = context.WithCancel(context.Background())
+	c.transport = &http.Transport{
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
+		},
+		DisableCompression:  true,
+		MaxIdleConnsPerHost: 16,
+		// Stay under the daemon's limit on connections, and close an idle one
+		// before the daemon does, which could race with a call.
+		MaxConnsPerHost: 128,
+		IdleConnTimeout: time.Minute,
+	}
+	c.api = peersamplev1connect.NewSamplerServiceClient(&http.Client{Transport: c.transport}, "http://localhost",
+		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	return c, nil
+}
+
+// Close ends the client's streams and idle connections. Later calls return
+// peersample.ErrClosed. The daemon keeps running.
+func (c *Client) Close() error {
+	c.close()
+	c.transport.CloseIdleConnections()
+	return nil
+}
+
+// Sample returns count verified peers, or refuses as [peersample.Node.Sample] does.
+func (c *Client) Sample(count int) ([]peersample.Peer, error) {
+	round, err := c.SampleRound(peersample.Request{Count: count})
+	return round.Peers, err
+}
+
+// SampleRound is SampleContext with a timeout of five seconds.
+func (c *Client) SampleRound(request peersample.Request) (peersample.Round, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	return c.SampleContext(ctx, request)
+}
+
+// SampleContext returns one round. If that has expired on arrival it asks once
+// more, and then fails with ErrExpired.
+func (c *Client) SampleContext(ctx context.Context, request peersample.Request) (peersample.Round, error) {
+	if err := request.Validate(); err != nil {
+		return peersample.Round{}, err
+	}
+	for range 2 {
+		asked := clock.Now()
+		reply, err := call(ctx, c, c.api.Sample, apiconv.EncodeRequest(request))
+		if err != nil {
+			return peersample.Round{}, err
+		}
+		round, err := apiconv.DecodeRound(reply)
+		if err != nil || !expired(round, asked) {
+			return round, err
+		}
+	}
+	return peersample.Round{}, ErrExpired
+}
+
+// WaitReady returns nil once the daemon serves, waiting for it to start if need
+// be. If ctx ends first, the error wraps both ctx's error and the last obstacle.
+func (c *Client) WaitReady(ctx context.Context) error {
+	var obstacle error
+	for {
+		status, err := c.Status(ctx)
+		switch {
+		case status.GetServing():
+			return nil
+		case errors.Is(err, peersample.ErrClosed), errors.Is(err, fs.ErrPermission):
+			return err
+		case err == nil:
+			obstacle = apiconv.DecodeRefusal(status.GetRefusal())
+		case obstacle == nil || !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
+			obstacle = err
+		}
+		select {
+		case <-time.After(pollEvery):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ctx.Err(), obstacle)
+		}
+	}
+}
+
+// Status reports on the daemon's node.
+func (c *Client) Status(ctx context.Context) (*pb.StatusResponse, error) {
+	return call(ctx, c, c.api.Status, &pb.StatusRequest{})
+}
+
+// SetServing says whether other nodes may return the daemon's node to their
+// clients. An expiry other than zero undoes SetServing(false) after that long.
+func (c *Client) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
+	request := &pb.SetServingRequest{Serving: &serving}
+	if expiry != 0 {
+		request.ExpiresIn = durationpb.New(expiry)
+	}
+	_, err := call(ctx, c, c.api.SetServing, request)
+	return err
+}
+
+// ResetReach does what [peersample.Node.ResetReach] does.
+func (c *Client) ResetReach(ctx context.Context) error {
+	_, err := call(ctx, c, c.api.ResetReach, &pb.ResetReachRequest{})
+	return err
+}
+
+func call[Request, Reply any](ctx context.Context, c *Client, method func(context.Context, *Request) (*Reply, error), request *Request) (*Reply, error) {
+	if c.open.Err() != nil {
+		return nil, peersample.ErrClosed
+	}
+	reply, err := method(ctx, request)
+	if err != nil {
+		return nil, c.explain(err)
+	}
+	return reply, nil
+}
+
+// explain turns an API error into the library's, or says which daemon failed.
+func (c *Client) explain(err error) error {
+	if refusal := apiconv.RefusalIn(err); refusal != nil {
+		return refusal
+	}
+	if c.open.Err() != nil {
+		return peersample.ErrClosed
+	}
+	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeInvalidArgument {
+		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, remote.Message())
+	}
+	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
+		return fmt.Errorf("cannot reach a daemon at %s: %w", c.at, dial.Err)
+	}
+	return fmt.Errorf("daemon at %s: %w", c.at, err)
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/apiconv"
+)
+
+// callTimeout is for a daemon that is paused; a running one answers at once.
+const callTimeout = 5 * time.Second
+
+// calling makes cmd a command that talks to a daemon.
+func calling(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
+	address := cmd.Flags().String("api", "", "`ADDRESS` of the daemon, unix:PATH or tcp:HOST:PORT (default: your own daemon, or else unix:"+packagedSocket+")")
+	if cmd.Args == nil {
+		cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := client.New(cmp.Or(*address, defaultAPI()))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
+		defer cancel()
+		switch err = run(ctx, c, args); {
+		case errors.Is(err, fs.ErrPermission):
+			return fmt.Errorf("%w; only the daemon's user and group may use its socket", err)
+		case errors.Is(err, fs.ErrNotExist):
+			return fmt.Errorf("%w; start one with \"peersample run\", or give its --api", err)
+		}
+		return err
+	}
+	return cmd
+}
+
+func newSample() *cobra.Command {
+	var request peersample.Request
+	cmd := &cobra.Command{
+		Use:   "sample",
+		Short: "Print a round of verified peers",
+		Long:  "Print a round of verified peers, one a line: address, prefix, age, service address, ID.\nExits with 1 and the reason if the node refuses.",
+	}
+	cmd.Flags().IntVarP(&request.Count, "count", "n", 20, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
+	cmd.Flags().IntVar(&request.MinDistinct, "min-distinct", 0, "refuse a round with fewer than `N` different prefixes")
+	cmd.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "accept samples from a node that is cut off")
+	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		round, err := c.SampleContext(ctx, request)
+		if err != nil {
+			return err
+		}
+		if round.Partial {
+			cmd.PrintErrf("peersample: the node is cut off and reaches %.0f%% of the network, so these samples may be unfair\n", 100*round.Reach)
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), apiconv.EncodeRound(round))
+		}
+		out := bufio.NewWriter(cmd.OutOrStdout())
+		for _, p := range round.Peers {
+			service := "-"
+			if p.ServicePort != 0 {
+				service = p.ServiceAddr().String()
+			}
+			fmt.Fprintf(out, "%-21s  %-14s  %4.1fs  %-21s  %s\n", p.Addr, p.Prefix, p.Age.Seconds(), service, p.ID)
+		}
+		return out.Flush()
+	})
+}
+
+func newSetServing() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:       "set-serving true|false",
+		Short:     "Say whether other nodes may return this one in their samples",
+		Long:      "Say whether other nodes may return this one in their samples. Either way it gossips and samples.\nA restart goes back to the setting not-serving.",
+		Example:   "  peersample set-serving false --for 10m",
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: []string{"true", "false"},
+	}
+	expiry := cmd.Flags().Duration("for", 0, "with false: serve again after this `DURATION`, such as 10m")
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		serving, err := strconv.ParseBool(args[0])
+		if err != nil {
+			return fmt.Errorf("set-serving %q: want true or false", args[0])
+		}
+		return c.SetServing(ctx, serving, *expiry)
+	})
+}
+
+func newResetReach() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reset-reach",
+		Short: "Accept a smaller network as the usual one",
+		Long: "Accept the network now in reach as the usual one, which ends a cut_off refusal unless min-prefixes forbids it.\n" +
+			"Use it only if the network has truly shrunk: inside a split it gives attackers a larger share.",
+	}
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error { return c.ResetReach(ctx) })
+}
+
+// printJSON indents the API's JSON itself, since protobuf varies its spacing
+// from build to build.
+func printJSON(w io.Writer, m proto.Message) error {
+	text, err := apiconv.JSON("json").Marshal(m)
+	if err != nil {
+		return err
+	}
+	var indented bytes.Buffer
+	if err := json.Indent(&indented, text, "", "  "); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(w, &indented)
+	return err
+}

@@ -1,0 +1,64 @@
+// Command peersample runs a peer-sampling daemon, and talks to one.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/daemon"
+)
+
+// Exit statuses, so that a script can tell "wait" from "fix something".
+const (
+	exitRefused = 1
+	exitFailed  = 2
+)
+
+// errNotServing ends a command that has already printed the reason.
+var errNotServing = errors.New("not serving")
+
+func main() {
+	daemon.TuneRuntime()
+	err := newRoot().Execute()
+	if errors.Is(err, errNotServing) {
+		os.Exit(exitRefused)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "peersample:", err)
+		if _, refused := errors.AsType[*peersample.Refusal](err); refused {
+			os.Exit(exitRefused)
+		}
+		os.Exit(exitFailed)
+	}
+}
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "peersample",
+		Short: "Verified, prefix-fair random peers for an open network",
+		Long: "peersample gives an application random peers that attackers cannot bias.\n\n" +
+			"Exit status: 0 done, 1 the node refuses to give samples, 2 any other failure.",
+		Version:       daemon.Version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
+	})
+	root.AddCommand(newRun(), newSample(), newStatus(), newSetServing(), newResetReach())
+	return root
+}
+
+// untilSignal ends at the first SIGINT or SIGTERM. A second one kills.
+func untilSignal(parent context.Context) context.Context {
+	ctx, stop := signal.NotifyContext(parent, os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}

@@ -1,0 +1,127 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/client"
+)
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Say whether the node serves and is sampled, and if not, why",
+		Long:  "Say whether the node serves and is sampled, and if not, why.\nExits with 0 while it serves, and 1 while it refuses.",
+	}
+	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
+	wait := cmd.Flags().Bool("wait", false, "first wait until the daemon is up and serves")
+	timeout := cmd.Flags().Duration("timeout", 0, "with --wait: give up after this `DURATION` (default: never)")
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		if *timeout < 0 || *timeout > 0 && !*wait {
+			return errors.New("--timeout must be positive, and goes with --wait")
+		}
+		if *wait {
+			waitReady(cmd.Context(), c, *timeout)
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(cmd.Context(), callTimeout)
+			defer cancel()
+		}
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(cmd.OutOrStdout(), status)
+		} else {
+			_, err = io.WriteString(cmd.OutOrStdout(), describe(status))
+		}
+		if err == nil && !status.GetServing() {
+			return errNotServing
+		}
+		return err
+	})
+}
+
+// waitReady reports nothing: the status that follows explains any failure.
+func waitReady(ctx context.Context, c *client.Client, timeout time.Duration) {
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	_ = c.WaitReady(ctx)
+}
+
+func describe(s *pb.StatusResponse) string {
+	var text strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&text, "%-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	if s.GetServing() {
+		line("Samples:", "serving for %v", seconds(s.GetStateAge()))
+	} else {
+		line("Samples:", "refused for %v: %s", seconds(s.GetStateAge()), s.GetRefusal().GetMessage())
+	}
+	line("Prefixes:", "%d live, %d usual, %d required (reach %.0f%%); %d verified, %d remembered",
+		s.GetLivePrefixes(), s.GetUsualPrefixes(), s.GetRequiredPrefixes(), 100*s.GetReach(), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
+	if len(s.GetSeeds()) == 0 {
+		line("Seeds:", "none")
+	}
+	for _, seed := range s.GetSeeds() {
+		line("Seed:", "%s", describeSeed(seed))
+	}
+	line("Address:", "%s, %s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), describeReachability(s), s.GetListen())
+	line("Sampled:", "%s", describeSeating(s))
+	if s.GetDiskError() != "" {
+		line("Disk:", "%s", s.GetDiskError())
+	}
+	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
+	line("Next:", "%s", s.GetAdvice())
+	return text.String()
+}
+
+func describeSeed(seed *pb.Seed) string {
+	text := seed.GetName()
+	if address := seed.GetAddress(); address != "" && address != text {
+		text += " (" + address + ")"
+	}
+	text += " " + strings.ReplaceAll(seed.GetState(), "_", " ")
+	if seed.GetError() != "" {
+		text += ": " + seed.GetError()
+	}
+	return text
+}
+
+func describeReachability(s *pb.StatusResponse) string {
+	switch reachability := peersample.Reachability(s.GetReachability()); {
+	case reachability == peersample.Reachable:
+		return "others can reach it"
+	case s.GetPortRewritten():
+		return "others cannot reach it: a NAT rewrites its port"
+	case reachability == peersample.Unreachable:
+		return "others cannot reach it"
+	}
+	return "too early to say whether others can reach it"
+}
+
+func describeSeating(s *pb.StatusResponse) string {
+	switch {
+	case !s.GetOffered():
+		return "no, it is set to not serving"
+	case s.GetLastSeatedAge() == nil:
+		return "no node has seated it yet"
+	}
+	return fmt.Sprintf("last seated by another node %v ago", seconds(s.GetLastSeatedAge()))
+}
+
+func seconds(d *durationpb.Duration) time.Duration { return d.AsDuration().Round(time.Second) }

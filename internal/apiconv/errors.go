@@ -1,0 +1,72 @@
+package apiconv
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+var reasons = map[pb.RefusalReason]error{
+	pb.RefusalReason_REFUSAL_REASON_TOO_FEW_PEERS: peersample.ErrTooFewPeers,
+	pb.RefusalReason_REFUSAL_REASON_CATCHING_UP:   peersample.ErrCatchingUp,
+	pb.RefusalReason_REFUSAL_REASON_CUT_OFF:       peersample.ErrCutOff,
+}
+
+// EncodeRefusal returns the message for a refusal, or nil for nil.
+func EncodeRefusal(r *peersample.Refusal) *pb.Refusal {
+	if r == nil {
+		return nil
+	}
+	m := &pb.Refusal{Message: r.Error(), Have: int32(r.Have), Need: int32(r.Need)}
+	for reason, err := range reasons {
+		if errors.Is(r, err) {
+			m.Reason = reason
+		}
+	}
+	return m
+}
+
+// DecodeRefusal is the inverse of EncodeRefusal. A reason that only a newer
+// daemon knows keeps its text.
+func DecodeRefusal(m *pb.Refusal) error {
+	reason, known := reasons[m.GetReason()]
+	if !known {
+		return errors.New(m.GetMessage())
+	}
+	return &peersample.Refusal{Reason: reason, Have: int(m.GetHave()), Need: int(m.GetNeed())}
+}
+
+// EncodeError gives an error of the library its API code and details.
+func EncodeError(err error) error {
+	if errors.Is(err, peersample.ErrInvalidRequest) {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	encoded := connect.NewError(connect.CodeUnavailable, err)
+	if refusal, ok := errors.AsType[*peersample.Refusal](err); ok {
+		detail, err := connect.NewErrorDetail(EncodeRefusal(refusal))
+		if err != nil {
+			return err
+		}
+		encoded.AddDetail(detail)
+	}
+	return encoded
+}
+
+// RefusalIn returns the refusal among the details of an API error, or nil.
+func RefusalIn(err error) error {
+	encoded, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil
+	}
+	for _, detail := range encoded.Details() {
+		// A detail that cannot be read is not a refusal.
+		value, _ := detail.Value()
+		if m, ok := value.(*pb.Refusal); ok {
+			return DecodeRefusal(m)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+package apiconv
+
+import (
+	"bytes"
+
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// JSON is a Connect codec, named by its value. Unlike Connect's own it writes
+// fields that are zero, so that scripts always find "ageMs" and "serving", and
+// refuses unknown fields, so that a misspelt "minDistinct" is not ignored.
+type JSON string
+
+// Name implements connect.Codec.
+func (j JSON) Name() string { return string(j) }
+
+// Marshal implements connect.Codec.
+func (JSON) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+}
+
+// Unmarshal implements connect.Codec. An empty body is an empty message.
+func (JSON) Unmarshal(data []byte, message any) error {
+	if len(bytes.TrimSpace(data)) == 0 {
+		return nil
+	}
+	return protojson.Unmarshal(data, message.(proto.Message))
+}

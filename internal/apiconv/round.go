@@ -1,0 +1,101 @@
+// Package apiconv turns the library's values into the API's messages and back.
+// Both directions sit side by side, so that the daemon and its client agree.
+package apiconv
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// EncodeRequest needs a valid request, whose numbers fit the message.
+func EncodeRequest(r peersample.Request) *pb.SampleRequest {
+	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct)}
+}
+
+// DecodeRequest is the inverse of EncodeRequest. It does not validate.
+func DecodeRequest(m *pb.SampleRequest) peersample.Request {
+	return peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct())}
+}
+
+// EncodeRound returns the message for a round.
+func EncodeRound(round peersample.Round) *pb.SampleResponse {
+	m := &pb.SampleResponse{Peers: make([]*pb.Peer, len(round.Peers)), Distinct: int32(round.Distinct), Reach: round.Reach}
+	if round.Partial {
+		m.Partial = new(true)
+	}
+	for i := range round.Peers {
+		m.Peers[i] = encodePeer(&round.Peers[i])
+	}
+	return m
+}
+
+func encodePeer(p *peersample.Peer) *pb.Peer {
+	m := &pb.Peer{
+		Id:        p.ID.String(),
+		Address:   p.Addr.String(),
+		Prefix:    p.Prefix.String(),
+		AgeMs:     uint32(p.Age.Milliseconds()),
+		ExpiresAt: timestamppb.New(p.ExpiresAt),
+	}
+	if p.ServicePort != 0 {
+		m.ServiceAddress = new(p.ServiceAddr().String())
+	}
+	if key := p.ServiceKey.String(); key != "" {
+		m.ServiceKey = &key
+	}
+	return m
+}
+
+// DecodeRound is the inverse of EncodeRound, with ages cut to milliseconds.
+func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
+	round := peersample.Round{
+		Peers:    make([]peersample.Peer, len(m.GetPeers())),
+		Distinct: int(m.GetDistinct()),
+		Reach:    m.GetReach(),
+		Partial:  m.GetPartial(),
+	}
+	for i, peer := range m.GetPeers() {
+		if err := decodePeer(&round.Peers[i], peer); err != nil {
+			return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
+		}
+	}
+	return round, nil
+}
+
+func decodePeer(p *peersample.Peer, m *pb.Peer) (err error) {
+	p.Age = time.Duration(m.GetAgeMs()) * time.Millisecond
+	p.ExpiresAt = m.GetExpiresAt().AsTime()
+	if p.ID, err = peersample.ParseID(m.GetId()); err != nil {
+		return err
+	}
+	if p.Addr, err = netip.ParseAddrPort(m.GetAddress()); err != nil {
+		return err
+	}
+	if p.Prefix, err = peersample.ParsePrefix(m.GetPrefix()); err != nil {
+		return err
+	}
+	if m.ServiceAddress != nil {
+		service, err := netip.ParseAddrPort(m.GetServiceAddress())
+		if err != nil {
+			return err
+		}
+		if service.Addr() != p.Addr.Addr() {
+			return errors.New("the service address is not on the verified IP")
+		}
+		p.ServicePort = service.Port()
+	}
+	key, err := hex.DecodeString(m.GetServiceKey())
+	if err != nil {
+		return fmt.Errorf("service key: %w", err)
+	}
+	p.ServiceKey, err = peersample.NewServiceKey(key)
+	return err
+}

@@ -1,0 +1,89 @@
+// Package daemon runs a node behind its local API. The shipped command and the
+// lab's node processes both run it, and differ only in the node's transport.
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+
+	systemd "github.com/coreos/go-systemd/v22/daemon"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/endpoint"
+)
+
+// Options describe a daemon.
+type Options struct {
+	// Node is passed to peersample.Start. The daemon shares its Logger.
+	Node peersample.Config
+	// API is where the local API listens: unix:PATH or tcp:HOST:PORT.
+	API string
+	// Metrics is the HOST:PORT that serves /metrics. If empty, nothing does.
+	Metrics string
+	// Ready, if set, is called once the API listens. The node may still refuse.
+	Ready func(*peersample.Node)
+}
+
+// Run serves until ctx ends, and then saves the node's memory and returns nil.
+func Run(ctx context.Context, options Options) (err error) {
+	at, err := endpoint.Parse(options.API)
+	if err != nil {
+		return err
+	}
+	// A stop that comes during the start is a clean stop too.
+	node, err := peersample.Start(context.WithoutCancel(ctx), options.Node)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, node.Close()) }()
+	log := cmp.Or(options.Node.Logger, slog.Default())
+	api := &service{node: node}
+
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	failed := make(chan error, 2)
+
+	listener, err := listen(at)
+	if err != nil {
+		return fmt.Errorf("api %s: %w", at, err)
+	}
+	defer serve(ctx, listener, api.handler(), log, failed)()
+	log.Info("api listening", "api", at.String())
+	if tcp, ok := listener.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
+		log.Warn("the api has no authentication, and other hosts can reach it", "api", at.String())
+	}
+
+	if options.Metrics != "" {
+		listener, err := net.Listen("tcp", options.Metrics)
+		if err != nil {
+			return fmt.Errorf("metrics %q: want a free HOST:PORT: %w", options.Metrics, err)
+		}
+		mux := http.NewServeMux()
+		mux.Handle("GET /metrics", metricsHandler(api))
+		defer serve(ctx, listener, mux, log, failed)()
+	}
+
+	// Ready does not wait for samples: a founder may have no peers for days.
+	notify(systemd.SdNotifyReady, log)
+	if options.Ready != nil {
+		options.Ready(node)
+	}
+	select {
+	case <-ctx.Done():
+	case err = <-failed:
+	}
+	notify(systemd.SdNotifyStopping, log)
+	log.Info("stopping")
+	return err
+}
+
+func notify(state string, log *slog.Logger) {
+	if _, err := systemd.SdNotify(false, state); err != nil {
+		log.Warn("cannot notify systemd", "error", err)
+	}
+}

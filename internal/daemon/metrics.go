@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tessellate/peersample"
+)
+
+// metricsHandler reads the node's status at each scrape, so metrics cost
+// nothing in between.
+func metricsHandler(s *service) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { s.collect(out) }),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4})
+}
+
+func (s *service) collect(out metrics) {
+	status := s.node.Status()
+	out.gauge("build_info", "Always 1, labelled with the version.", 1, "version", Version())
+	out.gauge("serving", "1 while the node gives samples.", oneIf(status.Serving))
+	for _, reason := range []error{peersample.ErrTooFewPeers, peersample.ErrCatchingUp, peersample.ErrCutOff} {
+		out.gauge("refusing", "1 while the node refuses for this reason.",
+			oneIf(status.Refusal != nil && errors.Is(status.Refusal, reason)), "reason", reason.Error())
+	}
+	for kind, count := range map[string]int{
+		"verified":   status.VerifiedPrefixes,
+		"remembered": status.RememberedPrefixes,
+		"live":       status.LivePrefixes,
+		"usual":      status.UsualPrefixes,
+		"required":   status.RequiredPrefixes,
+	} {
+		out.gauge("prefixes", "Prefixes, by kind.", float64(count), "kind", kind)
+	}
+	out.gauge("reach_ratio", "The share of its usual live prefixes that the node reaches.", status.Reach)
+	out.gauge("offered", "1 unless the node is set to not serving.", oneIf(status.Offered))
+	out.gauge("unreachable", "1 while strangers are known not to reach the node.", oneIf(status.Reachability == peersample.Unreachable))
+	unseen := status.Uptime
+	if status.Seated {
+		unseen = status.LastSeated
+	}
+	out.gauge("unseen_seconds", "Time since another node last chose this one, or since the start.", unseen.Seconds())
+	seeds := map[peersample.SeedState]float64{}
+	for _, seed := range status.Seeds {
+		seeds[seed.State]++
+	}
+	for state, count := range seeds {
+		out.gauge("seeds", "Seed addresses, by state.", count, "state", string(state))
+	}
+	out.gauge("streams", "Open streams of rounds.", float64(s.streams.Load()))
+
+	out.counter("dropped_rounds", "Streamed rounds skipped because the reader was behind.", s.droppedRounds.Load())
+	for _, c := range counters(&status.Counters) {
+		out.counter(c.name, c.help, c.value)
+	}
+	for cause, value := range drops(&status.Counters) {
+		out.counter("dropped_packets", "Packets dropped, by cause.", value, "cause", cause)
+	}
+}
+
+// metrics takes one scrape's values. A label is a name and a value, or nothing.
+type metrics chan<- prometheus.Metric
+
+func (m metrics) gauge(name, help string, value float64, label ...string) {
+	m.add(name, help, prometheus.GaugeValue, value, label)
+}
+
+func (m metrics) counter(name, help string, value uint64, label ...string) {
+	m.add(name+"_total", help, prometheus.CounterValue, float64(value), label)
+}
+
+func (m metrics) add(name, help string, kind prometheus.ValueType, value float64, label []string) {
+	half := len(label) / 2
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc("peersample_"+name, help, label[:half], nil), kind, value, label[half:]...)
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}

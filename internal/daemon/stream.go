@@ -1,0 +1,85 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/apiconv"
+)
+
+const (
+	maxStreams = 64
+	// defaultInterval gives the four rounds a second that a node is tuned for.
+	defaultInterval = 250 * time.Millisecond
+	minInterval     = 10 * time.Millisecond
+	maxInterval     = time.Hour
+)
+
+// StreamRounds keeps no queue: a round is drawn when it is due and the reader
+// has caught up, or never.
+func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
+	request, interval := apiconv.DecodeRequest(m.GetRound()), defaultInterval
+	if m.Interval != nil {
+		interval = m.GetInterval().AsDuration()
+	}
+	if interval < minInterval || interval > maxInterval {
+		return invalid(fmt.Sprintf("interval is %v, and must be from %v to %v", interval, minInterval, maxInterval))
+	}
+	defer s.streams.Add(-1)
+	if s.streams.Add(1) > maxStreams {
+		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d streams are open, which is the limit", maxStreams))
+	}
+
+	start := time.Now()
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	var sent uint64
+	for number := uint64(1); ; number = 1 + uint64(time.Since(start)/interval) {
+		if number > sent && (sent == 0 || !readerIsBehind(ctx)) {
+			reply, err := s.draw(request, number)
+			if err != nil {
+				return err
+			}
+			s.droppedRounds.Add(number - sent - 1)
+			sent = number
+			if err := stream.Send(reply); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			// Only a client that has not left will read this.
+			return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping, or the stream's deadline has passed"))
+		}
+	}
+}
+
+func (s *service) draw(request peersample.Request, number uint64) (*pb.StreamRoundsResponse, error) {
+	reply := &pb.StreamRoundsResponse{Number: number}
+	round, err := s.node.SampleRound(request)
+	if refusal, ok := errors.AsType[*peersample.Refusal](err); ok {
+		reply.Result = &pb.StreamRoundsResponse_Refusal{Refusal: apiconv.EncodeRefusal(refusal)}
+		return reply, nil
+	}
+	if err != nil {
+		return nil, apiconv.EncodeError(err)
+	}
+	reply.Result = &pb.StreamRoundsResponse_Round{Round: apiconv.EncodeRound(round)}
+	return reply, nil
+}
+
+// readerIsBehind reports whether the last round still lies in the socket, which
+// would otherwise take dozens before Send blocked. Where the socket cannot tell,
+// flow control holds the stream back.
+func readerIsBehind(ctx context.Context) bool {
+	conn, ok := ctx.Value(connKey{}).(*net.UnixConn)
+	return ok && hasUnread(conn)
+}

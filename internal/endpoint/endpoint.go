@@ -1,0 +1,54 @@
+// Package endpoint parses the address of the local API, for the daemon and its client.
+package endpoint
+
+import (
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+)
+
+// maxSocketPath is the longest path that Linux fits in a socket address.
+const maxSocketPath = 107
+
+// Endpoint holds the arguments of net.Listen and net.Dial.
+type Endpoint struct {
+	// Network is "unix" or "tcp".
+	Network string
+	Address string
+}
+
+// Parse reads "unix:PATH" or "tcp:HOST:PORT", with or without a URL's two slashes.
+func Parse(text string) (Endpoint, error) {
+	scheme, address, _ := strings.Cut(text, ":")
+	at := Endpoint{strings.ToLower(scheme), strings.TrimPrefix(address, "//")}
+	problem := ""
+	switch {
+	case at.Network == "tcp":
+		problem = checkTCP(at.Address)
+	case at.Network != "unix" || at.Address == "":
+		problem = "want unix:PATH or tcp:HOST:PORT"
+	case at.Address[0] == '@' || at.Address[0] == 0:
+		problem = "an abstract socket has no permissions; give a file's path"
+	case len(at.Address) > maxSocketPath:
+		problem = fmt.Sprintf("the path has %d bytes and a socket's may have %d", len(at.Address), maxSocketPath)
+	}
+	if problem != "" {
+		return Endpoint{}, fmt.Errorf("api address %q: %s", text, problem)
+	}
+	return at, nil
+}
+
+func checkTCP(address string) (problem string) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" {
+		return "want tcp:HOST:PORT, such as tcp:127.0.0.1:7947"
+	}
+	if n, err := strconv.ParseUint(port, 10, 16); err != nil || n == 0 {
+		return "the port must be from 1 to 65535"
+	}
+	return ""
+}
+
+// String returns the form that Parse reads.
+func (e Endpoint) String() string { return e.Network + ":" + e.Address }

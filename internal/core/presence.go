@@ -106,7 +106,7 @@ func (c *Core) sighting(local prefix.Host, reply *wire.Packet) sighting {
 
 // mayAnnounce reports whether a peer that sees the node so should remember it.
 func (c *Core) mayAnnounce(seen sighting) bool {
-	return seen.ours && c.offerFlag() == 0 && (c.strangerCalled || seen.direct && c.presumedReachable())
+	return seen.ours && c.offerFlag() == 0 && (c.strangerCalled || c.presumedReachable(seen.direct))
 }
 
 // greet tells a peer that has just replied whatever the node needs it to know.
@@ -187,7 +187,7 @@ func (c *Core) reviewAddress() {
 	}
 	if leader.address != c.address && c.cfg.Rules.Admits(leader.address) {
 		if !c.address.IsZero() {
-			c.strangerCalled, c.trialEnds = false, c.now+trialTime
+			c.forwarded, c.strangerCalled, c.trialEnds = c.forwarded || c.strangerCalled, false, c.now+trialTime
 		}
 		if !c.address.IsZero() || !leader.direct {
 			c.renew()

@@ -31,7 +31,10 @@ const (
 type reachability struct {
 	contacted      [2]limit.Recent
 	strangerCalled bool
-	trialEnds      Instant
+	// forwarded says that one called at an earlier address. A router keeps its
+	// forwarded ports when its address changes.
+	forwarded bool
+	trialEnds Instant
 	// checks paces the node's own asking, and the others what it does for peers.
 	checks, introductions, visits limit.Bucket
 }
@@ -55,10 +58,10 @@ func (c *Core) noteCaller(h prefix.Host) {
 	c.noteContact(h)
 }
 
-// presumedReachable reports whether a bound or configured address still has the
-// benefit of the doubt.
-func (c *Core) presumedReachable() bool {
-	return c.now < c.trialEnds || c.pool.Len() < strangerFloor
+// presumedReachable reports whether the node still has the benefit of the doubt,
+// given whether its address is bound or configured.
+func (c *Core) presumedReachable(direct bool) bool {
+	return (direct || c.forwarded) && (c.now < c.trialEnds || c.pool.Len() < strangerFloor)
 }
 
 func (c *Core) wantsCheck() bool {
@@ -94,9 +97,9 @@ func (c *Core) reachabilityStatus() Reachability {
 		return Unreachable
 	case c.strangerCalled:
 		return Reachable
-	case c.now < c.trialEnds:
+	case c.now < c.trialEnds || c.pool.Len() == 0:
 		return ReachabilityUnknown
-	case direct && c.presumedReachable():
+	case c.presumedReachable(direct):
 		return Reachable
 	}
 	return Unreachable

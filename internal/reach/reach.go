@@ -29,8 +29,6 @@ const (
 
 	// drift is the share by which a network may shrink in a minute and still be usual.
 	drift = 0.03
-	// growth is the share of an increase that becomes usual each second.
-	growth = 0.2
 	// cutOffHalfLife is how slowly a node that is cut off comes to accept it.
 	cutOffHalfLife = 72 * time.Hour
 )
@@ -52,11 +50,9 @@ type tally struct {
 
 func (t *tally) live() float64 { return t.answered / t.tries }
 
-// sigmas returns by how many standard errors the estimate exceeds the
-// threshold, were the threshold the truth.
-func (t *tally) sigmas(threshold float64) float64 {
-	variance := threshold * max(t.tried/t.tries-threshold, 1) / t.tries
-	return (t.live() - threshold) / math.Sqrt(variance)
+// standardError is that of the estimate, were this many prefixes live.
+func (t *tally) standardError(live float64) float64 {
+	return math.Sqrt(live * max(t.tried/t.tries-live, 1) / t.tries)
 }
 
 // Meter tracks one node's reach.
@@ -67,8 +63,9 @@ type Meter struct {
 	updated        time.Duration
 
 	minPrefixes, minShare float64
-	usual, live           float64
-	verdict               Verdict
+	// live is the estimate, and surely two standard errors under it.
+	usual, live, surely float64
+	verdict             Verdict
 }
 
 // New returns a meter that requires minPrefixes, and minShare of the usual
@@ -84,6 +81,7 @@ func (m *Meter) Resume(now, downtime time.Duration) {
 	m.usual = shrunk(m.usual, max(downtime, 0))
 	m.second, m.updated = int64(now/time.Second), now
 	m.seconds, m.oldest, m.verdict = [history]tally{}, m.second, Undecided
+	m.live, m.surely = 0, 0
 	if m.Required() < 1 {
 		m.verdict = Enough
 	}
@@ -91,7 +89,7 @@ func (m *Meter) Resume(now, downtime time.Duration) {
 
 // Reset accepts whatever is now in reach as usual.
 func (m *Meter) Reset(now time.Duration) {
-	m.usual = 0
+	m.usual, m.surely = 0, 0
 	if m.verdict != Enough {
 		m.Resume(now, 0)
 	}
@@ -126,11 +124,10 @@ func (m *Meter) Update(now time.Duration, serving bool) {
 	case m.verdict == TooFew:
 		m.usual *= math.Exp2(-float64(elapsed) / float64(cutOffHalfLife))
 	case !serving:
-	case m.usual == 0:
-		m.usual = m.live
-	case m.live > m.usual:
-		m.usual += growth * (m.live - m.usual)
-	default:
+	case m.surely > m.usual:
+		// Usual is slow to fall, so noise must not raise it.
+		m.usual = m.surely
+	case m.live < m.usual:
 		m.usual = max(m.live, shrunk(m.usual, elapsed))
 	}
 }
@@ -162,7 +159,7 @@ func (m *Meter) judge() {
 	}
 	// The steadiest estimate uses everything since the last change.
 	all, _, _ := m.scan(patience, 0)
-	m.live = all.live()
+	m.live, m.surely = all.live(), all.live()-2*all.standardError(all.live())
 }
 
 // scan adds up seconds, backwards from the given age, until the estimate is
@@ -176,7 +173,7 @@ func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side
 		if threshold == 0 || sum.tries < minTries {
 			continue
 		}
-		if z := sum.sigmas(threshold); z >= riseSigmas {
+		if z := (sum.live() - threshold) / sum.standardError(threshold); z >= riseSigmas {
 			return sum, first, Enough
 		} else if z <= -fallSigmas {
 			return sum, first, TooFew

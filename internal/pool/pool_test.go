@@ -1,0 +1,118 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+var rules prefix.Rules
+
+func newPool(capacity int) *Pool { return New(capacity, rand.New(rand.NewPCG(1, 2))) }
+
+// host returns an address in a numbered prefix and subnet. Odd prefixes are IPv6.
+func host(group, subnet int) prefix.Host {
+	if group%2 == 1 {
+		return prefix.Host{Hi: uint64(0x2a000000+group)<<32 | uint64(subnet)<<16, Lo: 1, Port: 1}
+	}
+	return prefix.V4(uint32(group)<<16|uint32(subnet)<<8|1, 1)
+}
+
+func (p *Pool) hear(h prefix.Host) { p.Hear(rules.Of(h), h, true) }
+
+func (p *Pool) contents() map[prefix.Key][]prefix.Host {
+	all := map[prefix.Key][]prefix.Host{}
+	for cell := range p.Cells() {
+		if key, hosts := p.Hosts(Cell(cell), nil); key != 0 {
+			all[key] = hosts
+		}
+	}
+	return all
+}
+
+// With at most Places hosts in a prefix nothing is evicted, so the pool must
+// behave as a plain set.
+func TestPoolMatchesAMap(t *testing.T) {
+	p, twin, random := newPool(Capacity), map[prefix.Host]bool{}, rand.New(rand.NewPCG(3, 4))
+	for range 200_000 {
+		h := host(random.IntN(700), random.IntN(Places))
+		key := rules.Of(h)
+		if known := p.Classify(key, h) == Known; known != twin[h] {
+			t.Fatalf("%v is known: %v", h, known)
+		}
+		switch random.IntN(8) {
+		case 0:
+			p.hear(h)
+		case 1:
+			p.Vouch(key, h)
+		case 2:
+			p.Prove(key, h)
+		default:
+			p.Forget(key, h, false)
+			delete(twin, h)
+			continue
+		}
+		twin[h] = true
+	}
+	all, held := p.contents(), 0
+	for _, hosts := range all {
+		held += len(hosts)
+	}
+	if held != len(twin) || len(all) != p.Len() || len(p.wide.addrs) > 350*Places {
+		t.Errorf("%d hosts in %d prefixes (Len %d, %d wide), want %d hosts", held, len(all), p.Len(), len(p.wide.addrs), len(twin))
+	}
+}
+
+func TestHearsayNeverEvictsWhatMayBeTheOnlyLiveHost(t *testing.T) {
+	for name, learn := range map[string]func(*Pool, prefix.Host){
+		"proven":   func(p *Pool, h prefix.Host) { p.Prove(rules.Of(h), h) },
+		"unproven": (*Pool).hear,
+	} {
+		p, truth := newPool(Capacity), host(2, 0)
+		p.hear(host(2, 255))
+		learn(p, truth)
+		for subnet := 1; subnet < 255; subnet++ {
+			p.hear(host(2, subnet))
+		}
+		if !slices.Contains(p.contents()[rules.Of(truth)], truth) {
+			t.Errorf("the %s host was evicted", name)
+		}
+	}
+}
+
+func TestOneSubnetCannotTakeEveryPlace(t *testing.T) {
+	p, neighbour := newPool(Capacity), host(2, 9)
+	fake := host(2, 1)
+	for fake.Port = 1; fake.Port < 1000; fake.Port++ {
+		if p.Vouch(rules.Of(fake), fake); fake.Port == 10 {
+			p.hear(neighbour)
+		}
+		p.hear(fake)
+	}
+	if !slices.Contains(p.contents()[rules.Of(fake)], neighbour) {
+		t.Error("a thousand ports in one /24 pushed out their neighbour")
+	}
+}
+
+func TestFullPoolDoesNotFavourTheEarlyAndLoud(t *testing.T) {
+	const hostile, all, capacity = 1000, 10_000, 4000
+	p := newPool(capacity)
+	for group := range all {
+		p.hear(host(group, 0))
+		p.hear(host(group%hostile, 0))
+	}
+	held := 0
+	for _, hosts := range p.contents() {
+		if h := hosts[0]; h.Is4() && uint32(h.Lo)>>16 < hostile || !h.Is4() && h.Hi>>32-0x2a000000 < hostile {
+			held++
+		}
+	}
+	if share := float64(held) / float64(p.Len()); p.Len() > capacity || share > 0.115 {
+		t.Errorf("%d prefixes, %.1f%% hostile", p.Len(), 100*share)
+	}
+	if estimate := p.Population(); estimate < 0.95*all || estimate > 1.05*all {
+		t.Errorf("it stands for %.0f prefixes, want %d", estimate, all)
+	}
+}

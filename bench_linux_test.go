@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/clock"
 )
 
 func BenchmarkSample(b *testing.B) {
@@ -40,6 +42,15 @@ func BenchmarkSample(b *testing.B) {
 			}
 		})
 	}
+	b.Run("20-into", func(b *testing.B) {
+		b.ReportAllocs()
+		buffer := make([]Peer, 20)
+		for b.Loop() {
+			if _, err := n.SampleInto(buffer, Request{Count: 20}); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
 }
 
 // BenchmarkNetwork reports the CPU, kernel included, of 300 nodes that each
@@ -153,12 +164,18 @@ func runChild(listen, seed string) {
 	time.Sleep(childWarmUp)
 	before, wakeups := readUsage(), n.wakeups.Load()
 	var u usage
-	during(childWindow, func() {
+	// The client sleeps as cheaply as it can, so as to add little to the figures.
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
+		log.Fatal(err)
+	}
+	for range 4 * childWindow / time.Second {
+		sleeper.Sleep(time.Second / 4)
 		peers, err := n.Sample(20)
 		if u.Samples += int64(len(peers)); err != nil {
 			log.Fatal(err)
 		}
-	})
+	}
 	after := readUsage()
 	u.CPU, u.Switches, u.Wakeups = after.CPU-before.CPU, after.Switches-before.Switches, int64(n.wakeups.Load()-wakeups)
 	if err := json.NewEncoder(os.Stdout).Encode(u); err != nil {

@@ -24,8 +24,6 @@ type memNet struct {
 
 	mu    sync.Mutex
 	ports map[netip.AddrPort]*memPort
-	// cut, if set, says which packets are lost.
-	cut func(from, to netip.AddrPort) bool
 	// sent holds when a packet of each kind last left on each path.
 	sent map[path]time.Time
 }
@@ -37,15 +35,11 @@ type path struct {
 
 func inBubble(t *testing.T, test func(t *testing.T, m *memNet)) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		test(t, &memNet{t: t, epoch: time.Now(), ports: map[netip.AddrPort]*memPort{}, sent: map[path]time.Time{}})
-	})
+	synctest.Test(t, func(t *testing.T) { test(t, newMemNet(t)) })
 }
 
-func (m *memNet) setCut(cut func(from, to netip.AddrPort) bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.cut = cut
+func newMemNet(t *testing.T) *memNet {
+	return &memNet{t: t, epoch: time.Now(), ports: map[netip.AddrPort]*memPort{}, sent: map[path]time.Time{}}
 }
 
 func (m *memNet) lastSent(from, to netip.AddrPort, kind wire.Kind) time.Time {
@@ -88,7 +82,7 @@ func (p *memPort) WriteBatch(packets []Packet) (int, error) {
 	for _, packet := range packets {
 		p.net.sent[path{p.addr, packet.Remote, wire.Kind(packet.Data[1])}] = time.Now()
 		switch to := p.net.ports[packet.Remote]; {
-		case to == nil || p.net.cut != nil && p.net.cut(p.addr, to.addr):
+		case to == nil:
 		case len(to.queue) == memPortRoom:
 			to.overflow++
 		default:

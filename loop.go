@@ -34,16 +34,10 @@ type loop struct {
 func newLoop(n *Node) *loop { return &loop{Node: n} }
 
 func (l *loop) run() {
-	pause := core.Step
-	timer := time.NewTimer(pause)
-	defer timer.Stop()
-	for {
+	for pause := core.Step; ; {
 		began := l.clock()
 		pause = nextPause(pause, l.step(began))
-		timer.Reset(max(shortestSleep, pause-(l.clock()-began)))
-		select {
-		case <-timer.C:
-		case <-l.done.Done():
+		if !l.sleeper.Sleep(max(shortestSleep, pause-(l.clock()-began))) {
 			return
 		}
 	}

@@ -245,3 +245,24 @@ func TestCloseEndsEveryCall(t *testing.T) {
 		}
 	})
 }
+
+// This test is not parallel, since allocations are counted for the whole process.
+func TestRoundAllocatesOnceOrReusesABuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newMemNet(t).cluster(10)[1]
+		synctest.Wait()
+		if got := testing.AllocsPerRun(100, func() { _, _ = n.Sample(20) }); got != 1 {
+			t.Errorf("Sample made %v allocations", got)
+		}
+		oldKey, _ := NewServiceKey([]byte("left over"))
+		buffer := slices.Repeat([]Peer{{Prefix: Prefix{AS: 1}, ServicePort: 1, ServiceKey: oldKey}}, 20)
+		if got := testing.AllocsPerRun(100, func() { _, _ = n.SampleInto(buffer[:0], Request{Count: 20}) }); got != 0 {
+			t.Errorf("SampleInto made %v allocations", got)
+		}
+		for _, p := range buffer {
+			if !p.Addr.IsValid() || p.Prefix.AS != 0 || p.ServiceAddr().IsValid() || p.ServiceKey != (ServiceKey{}) {
+				t.Fatalf("the old round shows in %+v", p)
+			}
+		}
+	})
+}

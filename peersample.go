@@ -43,6 +43,7 @@ type Node struct {
 	minPrefixes int
 	log         *slog.Logger
 	clock       func() time.Duration
+	sleeper     clock.Sleeper
 	wallClock   func() time.Time
 	transport   Transport
 	disk        *disk
@@ -97,9 +98,6 @@ func start(ctx context.Context, config *Config, wallClock func() time.Time) (*No
 		changed:     newSignal(),
 		ready:       make(chan struct{}),
 	}
-	if n.clock == nil {
-		n.clock = clock.Now
-	}
 	if err := cmp.Or(ctx.Err(), config.Validate()); err != nil {
 		return nil, errors.Join(err, n.release())
 	}
@@ -107,6 +105,7 @@ func start(ctx context.Context, config *Config, wallClock func() time.Time) (*No
 		return nil, errors.Join(err, n.release())
 	}
 	n.done, n.stop = context.WithCancel(context.Background())
+	context.AfterFunc(n.done, n.sleeper.Stop)
 	n.close = sync.OnceValue(n.shutDown)
 	n.log.Info("started", "id", n.id.String(), "network", n.network, "listen", n.listen)
 
@@ -141,6 +140,14 @@ func (n *Node) open(config *Config) (err error) {
 	}
 	n.listen = n.transport.LocalAddr()
 	n.families, n.followsInterfaces = families(n.listen.Addr(), config)
+	if n.clock != nil {
+		n.sleeper = clock.NewGoSleeper()
+	} else {
+		n.clock = clock.Now
+		if n.sleeper, err = clock.NewSleeper(); err != nil {
+			return err
+		}
+	}
 	n.seeds, _ = parseSeeds(config.Seeds)
 	c := core.Config{
 		Network:        config.Network,

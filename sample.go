@@ -89,10 +89,19 @@ func (n *Node) Sample(count int) ([]Peer, error) {
 
 // SampleRound is Sample with options and a fuller answer.
 func (n *Node) SampleRound(request Request) (Round, error) {
+	return n.SampleInto(nil, request)
+}
+
+// SampleInto is SampleRound, but overwrites buffer if it has the capacity, and
+// then allocates nothing. Pass the Peers of a round that is no longer needed.
+func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 	if err := request.Validate(); err != nil {
 		return Round{}, err
 	}
-	peers := make([]Peer, request.Count)
+	if cap(buffer) < request.Count {
+		buffer = make([]Peer, request.Count)
+	}
+	peers := buffer[:request.Count]
 	// The wall clock is read first, so that a pause can only shorten an expiry.
 	wall := n.wallClock()
 	now := n.enter()
@@ -117,8 +126,9 @@ func (n *Node) export(to *Peer, from *core.Peer, now core.Instant, wall time.Tim
 	to.Age = now - from.Challenged
 	to.ExpiresAt = wall.Add(core.Validity - to.Age)
 	to.ServicePort = from.ServicePort
-	to.ServiceKey.size = uint8(copy(to.ServiceKey.bytes[:], from.ServiceKey[:from.ServiceKeyLen]))
-	if to.Prefix.AS = from.Prefix.AS(); to.Prefix.AS == 0 {
+	to.ServiceKey = ServiceKey{size: from.ServiceKeyLen}
+	copy(to.ServiceKey.bytes[:], from.ServiceKey[:from.ServiceKeyLen])
+	if to.Prefix = (Prefix{AS: from.Prefix.AS()}); to.Prefix.AS == 0 {
 		to.Prefix.Range = n.rules.Range(from.Host)
 	}
 }

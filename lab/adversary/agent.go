@@ -32,8 +32,6 @@ type Agent struct {
 	singledOut bool
 	// natted says that only identities that the victim has called can reach it.
 	natted bool
-	// flattered says that the victim shares a prefix with fakes, who want it quiet.
-	flattered bool
 	// stalls says that lists claim to come from a node that is catching up.
 	stalls bool
 
@@ -45,8 +43,9 @@ type Agent struct {
 	// counted is the honest gossip already matched, and owed the flood not yet sent.
 	counted uint64
 	owed    float64
-	// challengeRate is the challenge flood, in packets a second.
-	challengeRate float64
+	// The challenges sent each second to overload the victim, and to keep it
+	// from asking to be seen.
+	challengeRate, flatteryRate float64
 
 	replay  replayer
 	callers callers
@@ -63,7 +62,9 @@ func (a *Army) Agent(node int, now time.Duration) *Agent {
 	lot := newRandom(seed, streamVictim+uint64(node))
 	g.singledOut = lot.fraction() < a.attack.Victims
 	g.natted = behindNAT(n)
-	g.flattered = a.attack.Uses(scenario.Neighbours) && a.plan.InHostilePrefix(n.Addr)
+	if a.attack.Uses(scenario.Flatter) || a.attack.Uses(scenario.Neighbours) && a.plan.InHostilePrefix(n.Addr) {
+		g.flatteryRate = flatteryPerSecond
+	}
 	// No node can be both hurried and held up, so a mix does each to half of them.
 	g.stalls = a.attack.Uses(scenario.NeverReady) && (!a.attack.Uses(scenario.FalseReady) || g.random.oneIn(2))
 	g.first = g.random.below(len(a.plan.HostilePrefixes))

@@ -13,6 +13,7 @@ package adversary
 import (
 	"slices"
 
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/wire"
@@ -41,6 +42,8 @@ type Army struct {
 	honest [][]int32
 	// crowding counts the honest nodes that each prefix holds at the start.
 	crowding map[prefix.Key]int
+	// crowded has a node of each prefix that fills a victim's places for it.
+	crowded []prefix.Host
 	// empty lists the public /16s where nobody lives.
 	empty []uint16
 	// shared lists the hostile prefixes that also hold honest nodes.
@@ -94,6 +97,9 @@ func (a *Army) survey() {
 	// Backwards, because the first nodes are seeds, which everybody has met.
 	for _, nodes := range slices.Backward(a.honest) {
 		n := &a.plan.Nodes[nodes[0]]
+		if a.crowding[plan.PrefixOf(n.Addr)] > pool.Places {
+			a.crowded = append(a.crowded, n.Addr)
+		}
 		if len(a.targets) < maxTargets && len(nodes) == 1 && n.Leave == plan.Never && !behindNAT(n) {
 			a.targets = append(a.targets, n.Addr)
 		}

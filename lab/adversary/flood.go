@@ -23,7 +23,7 @@ const (
 	// challengesPerDraw allows for the retries of honest nodes.
 	challengesPerDraw = 1.35
 	// flatteryPerSecond is more seatings than any node needs to feel seen.
-	flatteryPerSecond = 4
+	flatteryPerSecond = 1
 )
 
 // Step sends what is due at the victim. Honest counts the honest gossip packets
@@ -54,9 +54,7 @@ func (g *Agent) Step(now time.Duration, honest uint64, out Outbox) {
 	g.owed = max(0, g.owed-float64(due))
 	g.flood(due, out)
 	g.challenge(g.random.round(g.challengeRate*elapsed), !g.natted, out)
-	if g.flattered {
-		g.challenge(g.random.round(flatteryPerSecond*elapsed), false, out)
-	}
+	g.challenge(g.random.round(g.flatteryRate*elapsed), false, out)
 }
 
 func (g *Agent) floodRatio(now time.Duration) float64 {

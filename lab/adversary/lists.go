@@ -9,10 +9,12 @@ import (
 )
 
 // A node checks a list by pinging some of its news, unless there is too little
-// news to be worth it. A sly list holds the most that goes unchecked.
+// news to be worth it. A sly list holds the most that goes unchecked: these
+// numbers, or one tip in slyCrawlRatio for a node that is catching up.
 const (
 	slyNewPrefixes = 8
 	slyNewHosts    = 24
+	slyCrawlRatio  = 10
 )
 
 // lie is one kind of dead address.
@@ -54,6 +56,9 @@ func (g *Agent) list(now time.Duration, crawling bool, hosts []prefix.Host) []pr
 		}
 		return hosts
 	case len(g.army.lies) > 0 && (dose == scenario.Sly || dose == scenario.Mixed && g.random.oneIn(2)):
+		if crawling {
+			return g.slyCrawlList(hosts)
+		}
 		return g.slyList(hosts)
 	}
 	return g.boldList(hosts)
@@ -99,7 +104,8 @@ func (g *Agent) boldList(hosts []prefix.Host) []prefix.Host {
 	return hosts
 }
 
-// slyList holds only lies, and just too few to be checked.
+// slyList holds only lies, with just too little news to be checked. Poison for
+// a prefix whose places are all taken is no news, so that has no limit.
 func (g *Agent) slyList(hosts []prefix.Host) []prefix.Host {
 	newPrefixes, newHosts := slyNewPrefixes, slyNewHosts
 	for range wire.MaxTips {
@@ -110,6 +116,22 @@ func (g *Agent) slyList(hosts []prefix.Host) []prefix.Host {
 		if *room > 0 {
 			*room--
 			hosts = append(hosts, l.invent(g))
+		}
+	}
+	for len(hosts) < wire.MaxTips && len(g.army.crowded) > 0 && g.army.attack.Uses(scenario.Poison) {
+		hosts = append(hosts, g.deadBeside(pick(&g.random, g.army.crowded), prefixBits))
+	}
+	return hosts
+}
+
+// slyCrawlList hides its lies among the same few identities each time, which
+// are soon no news.
+func (g *Agent) slyCrawlList(hosts []prefix.Host) []prefix.Host {
+	p := g.army.plan
+	for i := range min(g.open, wire.MaxTips*(slyCrawlRatio-1)/slyCrawlRatio) {
+		hosts = append(hosts, p.Fakes[p.HostilePrefixes[(g.first+i)%len(p.HostilePrefixes)].First].Addr)
+		if len(hosts)%slyCrawlRatio == slyCrawlRatio-1 {
+			hosts = append(hosts, pick(&g.random, g.army.lies).invent(g))
 		}
 	}
 	return hosts

@@ -64,12 +64,20 @@ func TestLiesAreDeadAndLieWhereTheyShould(t *testing.T) {
 }
 
 func TestSlyListsFillTheQuotasAndNoMore(t *testing.T) {
-	r := newRig(t, "[attack]\ntactics = [\"ghosts\", \"poison\"]\ndose = \"sly\"")
-	honest := r.honestPrefixes()
+	r := newRig(t, "nodes = 5000\n[attack]\ntactics = [\"ghosts\", \"poison\"]\ndose = \"sly\"")
+	honest, crowded := r.honestPrefixes(), prefixesOf(r.army.crowded)
 	for _, list := range r.lists(20, 0) {
-		poisoned := count(list, func(h prefix.Host) bool { return honest[plan.PrefixOf(h)] })
-		if poisoned != slyNewHosts || len(list)-poisoned != slyNewPrefixes {
-			t.Fatalf("%d tips, %d of them in honest prefixes", len(list), poisoned)
+		ghosts := count(list, func(h prefix.Host) bool { return !honest[plan.PrefixOf(h)] })
+		full := count(list, func(h prefix.Host) bool { return crowded[plan.PrefixOf(h)] })
+		if roomy := len(list) - ghosts - full; len(r.dead(list)) != wire.MaxTips || ghosts != slyNewPrefixes || roomy > slyNewHosts || roomy < slyNewHosts/2 {
+			t.Fatalf("%d tips: %d ghosts, %d in full prefixes, %d in others", len(list), ghosts, full, roomy)
+		}
+	}
+	known := r.lists(1, wire.Crawl)[0]
+	for _, list := range r.lists(20, wire.Crawl) {
+		news := count(list, func(h prefix.Host) bool { return !slices.Contains(known, h) })
+		if news != len(r.dead(list)) || news != len(list)/slyCrawlRatio {
+			t.Fatalf("a crawler got %d new tips in %d", news, len(list))
 		}
 	}
 }
@@ -184,13 +192,20 @@ func TestWrongAddressIsOneLieFromAllFakes(t *testing.T) {
 	}
 }
 
+func seats(s sent) bool {
+	return s.err == nil && s.Kind == wire.Challenge && s.Flags == wire.Seat && s.Cookie == cookieFor(s.from)
+}
+
+func TestFlatterPretendsToSeatEveryNode(t *testing.T) {
+	if n := count(newRig(t, using(scenario.Flatter)).run(20*time.Second), seats); n < 10 {
+		t.Errorf("flattered %d times in 20 s", n)
+	}
+}
+
 func TestNeighboursBegFlatterAndNameTheirOwn(t *testing.T) {
 	text := "[population]\nneighbours = 2\n" + using(scenario.Neighbours)
-	seats := func(s sent) bool {
-		return s.err == nil && s.Kind == wire.Challenge && s.Flags == wire.Seat && s.Cookie == cookieFor(s.from)
-	}
 	neighbour := newRig(t, text, func(p *plan.Plan, n *plan.Node) bool { return p.InHostilePrefix(n.Addr) })
-	if n := count(neighbour.run(10*time.Second), seats); n < 20 {
+	if n := count(neighbour.run(10*time.Second), seats); n < 5 {
 		t.Errorf("the honest neighbour was flattered %d times in 10 s", n)
 	}
 

@@ -37,13 +37,14 @@ const (
 	Replay       Tactic = "replay"        // send old, relayed and misaddressed answers
 	WrongAddress Tactic = "wrong-address" // lie about the address that a caller was seen at
 	Neighbours   Tactic = "neighbours"    // crowd out honest nodes that share a hostile prefix
+	Flatter      Tactic = "flatter"       // pretend to seat every node, so that none asks to be seen
 )
 
 // Tactics returns every tactic.
 func Tactics() []Tactic {
 	return []Tactic{
 		Ghosts, Ghosts6, Poison, AimedPoison, Cannon, FalseReady, NeverReady,
-		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours,
+		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours, Flatter,
 	}
 }
 

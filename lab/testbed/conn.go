@@ -3,10 +3,12 @@ package testbed
 import (
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/network"
@@ -32,6 +34,7 @@ type conn struct {
 	held        []heldPacket
 	lent, spare [][]byte
 	reportAt    time.Duration
+	provoked    provocations
 }
 
 type heldPacket struct {
@@ -42,6 +45,9 @@ type heldPacket struct {
 func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes *routes, tap *tap) *conn {
 	c := &conn{spec: spec, now: now, carrier: carrier, routes: routes, tap: tap, station: spec.Stations[0]}
 	c.edge = check.NewEdge(networkName, true)
+	if spec.Forgeries {
+		c.edge.Scheme = sign.Ed25519{}
+	}
 	if !spec.knowsAddress() {
 		c.nat = c.newRouter()
 	}
@@ -86,6 +92,8 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 		via, link, honest := c.routes.find(e.to)
 		if !honest {
 			via = c.spec.Attackers // which drop what they do not own either
+		} else {
+			e.hostile = c.provoked.answeredBy(p.Data)
 		}
 		if delay, delivered := c.spec.Model.Fate(now, c.station.Link, link, rand.Uint64()); delivered {
 			e.due = now + delay
@@ -144,7 +152,9 @@ func (c *conn) admit(now time.Duration, h *heldPacket) bool {
 	if c.nat == nil && h.to != c.station.Addr || c.nat != nil && !c.nat.Admit(now, h.from, h.to) {
 		return false // an earlier tenant of this port, or the router's filter
 	}
-	if !h.hostile && wire.KindOf(h.data).IsGossip() {
+	if h.hostile {
+		c.provoked.note(h.data)
+	} else if wire.KindOf(h.data).IsGossip() {
 		c.tap.honestGossip.Add(1)
 	}
 	if seen, ok := c.edge.In(now, h.from, h.data, h.hostile); ok {
@@ -152,4 +162,35 @@ func (c *conn) admit(now time.Duration, h *heldPacket) bool {
 		return c.tap.handshakes.put(handshake{now, seen})
 	}
 	return true
+}
+
+// provocations are the nonces of the attackers' latest pulls. If they forged an
+// honest source, the reply is their doing. Counted as honest gossip it would earn
+// its receiver a larger flood, and that flood more such replies.
+type provocations struct {
+	nonces [256]wire.Nonce
+	count  int
+}
+
+var labNetwork = wire.NewNetwork(networkName)
+
+func nonceOf(packet []byte, kind wire.Kind) (wire.Nonce, bool) {
+	if wire.KindOf(packet) != kind {
+		return wire.Nonce{}, false
+	}
+	var p wire.Packet
+	err := labNetwork.Parse(packet, &p)
+	return p.Nonce, err == nil
+}
+
+func (p *provocations) note(hostile []byte) {
+	if nonce, ok := nonceOf(hostile, wire.Pull); ok {
+		p.nonces[p.count%len(p.nonces)] = nonce
+		p.count++
+	}
+}
+
+func (p *provocations) answeredBy(packet []byte) bool {
+	nonce, ok := nonceOf(packet, wire.Peers)
+	return ok && slices.Contains(p.nonces[:min(p.count, len(p.nonces))], nonce)
 }

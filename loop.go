@@ -1,7 +1,6 @@
 package peersample
 
 import (
-	"os"
 	"runtime"
 	"time"
 
@@ -34,31 +33,7 @@ type loop struct {
 
 func newLoop(n *Node) *loop { return &loop{Node: n} }
 
-// runPerPacket answers each packet as it comes, and runs the timers every Step.
-func (l *loop) runPerPacket(file *os.File) {
-	defer file.Close()
-	conn, _ := file.SyscallConn()
-	for l.done.Err() == nil {
-		l.step(l.clock())
-		_ = file.SetReadDeadline(time.Now().Add(core.Step))
-		_ = conn.Read(func(uintptr) bool {
-			if count, _ := l.transport.ReadBatch(l.in[:]); count > 0 {
-				l.wakeups.Add(1)
-				l.receive(l.clock(), l.in[:count])
-				l.flush()
-			}
-			return false
-		})
-	}
-}
-
 func (l *loop) run() {
-	if socket, ok := l.transport.(interface{ Watch() (*os.File, error) }); ok {
-		if file, err := socket.Watch(); err == nil {
-			l.runPerPacket(file)
-			return
-		}
-	}
 	for pause := core.Step; ; {
 		began := l.clock()
 		pause = nextPause(pause, l.step(began))

@@ -47,10 +47,15 @@ func (t *Traffic) Add(other Traffic) {
 // Edge watches one node's packets, where they enter and leave the emulated
 // network. It is not safe for concurrent use.
 type Edge struct {
+	// Scheme, if set, checks the signatures of attackers' answers, so that a
+	// relayed or forged answer is no handshake.
+	Scheme sign.Scheme
+
 	network *wire.Network
 	// pending holds challenges by address and nonce; value is 1 once answered.
 	pending table
 	traffic Traffic
+	claim   [1]sign.Claim
 
 	flows     *[flowBits / 64]uint64
 	flowsFrom time.Duration
@@ -106,7 +111,7 @@ func (e *Edge) In(_ time.Duration, from prefix.Host, packet []byte, hostile bool
 	e.traffic.BytesIn += uint64(len(packet))
 	switch kind := wire.KindOf(packet); {
 	case kind == wire.Answer:
-		return e.answered(from, packet)
+		return e.answered(from, packet, hostile)
 	case kind.IsGossip() && hostile:
 		e.traffic.HostileGossip++
 	case kind.IsGossip():
@@ -115,17 +120,25 @@ func (e *Edge) In(_ time.Duration, from prefix.Host, packet []byte, hostile bool
 	return Handshake{}, false
 }
 
-func (e *Edge) answered(from prefix.Host, packet []byte) (Handshake, bool) {
+func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshake, bool) {
 	var p wire.Packet
 	if e.network.Parse(packet, &p) != nil {
 		return Handshake{}, false
 	}
 	challenge := e.pending.find(tagOf(from, hash16(p.Nonce[:])))
-	if challenge == nil {
+	if challenge == nil || hostile && e.Scheme != nil && !e.signed(from, &p) {
 		return Handshake{}, false
 	}
 	challenge.value = 1
 	return Handshake{Peer: from, Key: p.Key, Sent: challenge.sentAt()}, true
+}
+
+func (e *Edge) signed(from prefix.Host, answer *wire.Packet) bool {
+	claim := &e.claim[0]
+	claim.Key, claim.Signature = answer.Key, answer.Signature
+	claim.Message = e.network.AppendTranscript(claim.Message[:0], answer, from)
+	e.Scheme.Verify(e.claim[:])
+	return claim.Valid
 }
 
 // Take returns the traffic since the last call.

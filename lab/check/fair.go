@@ -42,6 +42,19 @@ type Fairness struct {
 	Full, Longest, Broken Window
 }
 
+// sums counts samples, the hostile ones, the samples up to MinRate a second
+// (asking for more buys no independence), and the seconds with any.
+type sums struct{ all, hostile, capped, active int }
+
+// add adds samples to a second that held before.
+func (s *sums) add(before, samples, hostile int) {
+	if before == 0 {
+		s.active++
+	}
+	s.capped += min(before+samples, MinRate) - min(before, MinRate)
+	s.all, s.hostile = s.all+samples, s.hostile+hostile
+}
+
 // fairness slides a window over a node's samples, a second at a time.
 type fairness struct {
 	limit    float64
@@ -49,9 +62,11 @@ type fairness struct {
 	// open is the second being filled; first and last are the node's first and
 	// last with samples.
 	open, first, last int
-	// Over the ring: the samples, the hostile ones, the samples up to MinRate a
-	// second (asking for more buys no independence), and the seconds with any.
-	all, hostile, capped, active int
+	// sums covers the ring. fresh covers the time since the second back, when the
+	// node last began to serve, so that a fair past cannot hide an unfair return.
+	sums
+	fresh sums
+	back  int
 	Fairness
 	plot []struct{ worst, young uint16 }
 	ring [windowSeconds]struct{ all, hostile uint32 }
@@ -69,13 +84,13 @@ func (f *fairness) add(sec, samples, hostile int) {
 	if f.first < 0 {
 		f.first = sec
 	}
+	if sec > f.last+1 {
+		f.fresh, f.back = sums{}, sec
+	}
 	f.last = sec
 	b := &f.ring[sec%windowSeconds]
-	if b.all == 0 {
-		f.active++
-	}
-	f.capped += min(int(b.all)+samples, MinRate) - min(int(b.all), MinRate)
-	f.all, f.hostile = f.all+samples, f.hostile+hostile
+	f.sums.add(int(b.all), samples, hostile)
+	f.fresh.add(int(b.all), samples, hostile)
 	b.all, b.hostile = b.all+uint32(samples), b.hostile+uint32(hostile)
 }
 
@@ -113,11 +128,19 @@ func (f *fairness) judge(plot bool) {
 			p.young = max(p.young, packShare(w.Share))
 		}
 	}
+	f.test(w, f.capped, full)
+	if f.open == f.last && f.back > w.From {
+		f.test(Window{From: f.back, To: w.To, Seconds: f.fresh.active, Share: ratio(f.fresh.hostile, f.fresh.all)}, f.fresh.capped, false)
+	}
+}
+
+// test keeps w if it is the furthest yet over what it is allowed.
+func (f *fairness) test(w Window, capped int, full bool) {
 	if w.Share <= f.limit {
 		return
 	}
 	w.Allowed = f.limit
-	if draws := float64(f.capped) / samplesPerDraw; !full {
+	if draws := float64(capped) / samplesPerDraw; !full {
 		if draws*divergence(w.Share, fairRatio*f.limit) <= surprise {
 			return
 		}

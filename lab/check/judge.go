@@ -92,6 +92,4 @@ type tally struct {
 
 	// Scratch for one round.
 	tags, prefixes, keys []uint64
-	// warm takes loads whose only purpose is to fill the cache.
-	warm uint64
 }

@@ -47,7 +47,7 @@ func (r *Recorder) Up(t time.Duration, how Start) {
 // Down notes that the node's process ended. Its handshakes end with it.
 func (r *Recorder) Down(t time.Duration) {
 	r.life.stop(r.at(t))
-	r.verified.handshakes = table{}
+	r.verified.handshakes, r.verified.waiting = table{}, 0
 }
 
 // Pause notes that the node's process was frozen.
@@ -59,6 +59,7 @@ func (r *Recorder) Resume(t time.Duration) { r.life.start(r.at(t), resumed) }
 // MoveTo notes that the node's running process took the address of next, which
 // inherits its handshakes and its window.
 func (r *Recorder) MoveTo(t time.Duration, next *Recorder) {
+	r.verified.file(t, nil)
 	next.verified.handshakes = r.verified.handshakes
 	r.Down(t)
 	next.fair, r.fair = r.fair, next.fair
@@ -135,12 +136,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 		prefixes = append(prefixes, uint64(j.world.Rules.Of(p.Host)))
 	}
 	tally.tags, tally.prefixes, tally.keys = tags, prefixes, keys
-	// The node's table is cold. Loads with no branch between them overlap.
-	if table := &r.verified.handshakes; table.used > 0 {
-		for _, tag := range tags {
-			tally.warm += table.entries[table.home(tag)].tag
-		}
-	}
+	r.verified.file(t, tags)
 
 	for i, p := range peers {
 		e := r.verified.check(t, tags[i], p.Host)

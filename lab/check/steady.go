@@ -62,8 +62,8 @@ func (p *pace) judge(samples, from, to int) {
 		return
 	}
 	// Jitter can push one round over the window's edge.
-	if due := MinRate * (to - from); samples < due {
-		samples = min(samples+RoundSize, due)
+	if due := MinRate * (to - from); samples < due && samples+RoundSize >= due {
+		samples = due
 	}
 	if rate := float64(samples) / float64(to-from); p.lowest.To == 0 || rate < p.lowest.Rate {
 		p.lowest = Pace{rate, from, to}

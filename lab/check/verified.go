@@ -25,6 +25,9 @@ type verified struct {
 	handshakes table
 	// none stands in for the entry of an unverified sample.
 	none entry
+	// inbox holds handshakes until the next round.
+	waiting int
+	inbox   [12]entry
 }
 
 // remembered is a little over MaxAge, so that a peer which stays seated too
@@ -34,11 +37,34 @@ const remembered = MaxAge + 2*time.Second
 func hashKey(k *sign.Key) uint64 { return fold(hash16(k[:16]), hash16(k[16:])) }
 
 func (v *verified) add(now time.Duration, h Handshake) {
-	tag, sent := tagOf(h.Peer, hashKey(&h.Key)), millis(h.Sent)
-	if e := v.handshakes.find(tag); e == nil {
-		v.handshakes.add(entry{tag: tag, sent: sent}, func(old *entry) bool { return now-old.sentAt() <= remembered })
-	} else if sent > e.sent {
-		e.tag, e.sent = tag, sent
+	if v.waiting == len(v.inbox) {
+		v.file(now, nil)
+	}
+	v.inbox[v.waiting] = entry{tag: tagOf(h.Peer, hashKey(&h.Key)), sent: millis(h.Sent)}
+	v.waiting++
+}
+
+// file moves the inbox into the table, and readies it for finding the tags. In
+// the simulator the table is always out of the cache, and loads with no branch
+// between them wait for memory together.
+func (v *verified) file(now time.Duration, tags []uint64) {
+	t, inbox := &v.handshakes, v.inbox[:v.waiting]
+	if v.waiting = 0; t.used > 0 {
+		var sum uint64
+		for i := range inbox {
+			sum += t.entries[t.home(inbox[i].tag)].tag
+		}
+		for _, tag := range tags {
+			sum += t.entries[t.home(tag)].tag
+		}
+		v.none.tag = sum // so that the compiler keeps the loads
+	}
+	for _, h := range inbox {
+		if e := t.find(h.tag); e == nil {
+			t.add(h, func(old *entry) bool { return now-old.sentAt() <= remembered })
+		} else if h.sent > e.sent {
+			e.tag, e.sent = h.tag, h.sent
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -22,10 +23,14 @@ func Write(dir string, s *check.Summary) error {
 	if err != nil {
 		return err
 	}
+	share := shareChart(s)
+	html, pageErr := render("page", page{s, share, servingChart(s), crowdChart(s)})
+	svg, chartErr := render("chart", share)
+	write := func(name string, content []byte) error { return os.WriteFile(filepath.Join(dir, name), content, 0o644) }
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(dir, "summary.json"), append(summary, '\n'), 0o644)
+	return errors.Join(pageErr, chartErr, write("summary.json", append(summary, '\n')), write("report.html", html), write("share.svg", svg))
 }
 
 // Merge judges the parts found in and below dirs as one run, and writes the

@@ -1,0 +1,344 @@
+package check
+
+import (
+	"encoding/json"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+const (
+	sec = time.Second
+	// watched is how many nodes most tests play. The rest are only sampled.
+	watched = 12
+)
+
+func printed(s *Summary) string {
+	var b strings.Builder
+	s.Print(&b)
+	return b.String()
+}
+
+func failureKinds(s *Summary) (kinds []string) {
+	for _, v := range s.Verdicts {
+		for _, kind := range slices.Sorted(maps.Keys(v.Counts)) {
+			kinds = append(kinds, v.Promise+"/"+kind)
+		}
+	}
+	return kinds
+}
+
+func TestFairRunPasses(t *testing.T) {
+	w := flatWorld(900, 340*sec)
+	s := summarize(t, w, newIdeal(w).part(0, 1, 0))
+	if !s.PromisesHeld || s.ExitStatus() != 0 {
+		t.Fatal(printed(s))
+	}
+	e := s.Evenness
+	for _, c := range []struct {
+		name           string
+		got, low, high float64
+	}{
+		{"mean share", s.MeanShare, 0.097, 0.103},
+		{"worst window", s.WorstWindowShare, 0.105, 0.125},
+		{"rate", s.MinSamplesPerSecond, 80, 80},
+		{"age", s.MaxHandshakeAgeSeconds, 7.9, 8.1},
+		{"recovery", s.MaxRecoverySeconds, 10, 10},
+		{"dead", s.DeadSampleShare, 0, 0},
+		{"samples a draw", e.SamplesPerDraw, 4.5, 6},
+		{"chi-square p", e.PValue, 0.001, 1},
+		{"slow to fast", *e.SlowToFast, 0.98, 1.02},
+		{"mean of due", e.Inside.Mean, 0.99, 1.01},
+		{"half", e.Inside.Half, 1, 1},
+		{"rounds with 2 against the binomial", s.Rounds[2].Share / s.Rounds[2].Binomial, 0.97, 1.03},
+		{"latency", *s.Cost.LatencyP99, 1, 1.13},
+	} {
+		if c.got < c.low || c.got > c.high {
+			t.Errorf("%s is %v, want %v to %v", c.name, c.got, c.low, c.high)
+		}
+	}
+	var keys map[string]any
+	if b, err := json.Marshal(s); err != nil || json.Unmarshal(b, &keys) != nil {
+		t.Fatal(err)
+	}
+	for _, key := range strings.Fields(`nodes promises_held worst_window_share mean_share min_samples_per_second
+		max_handshake_age_seconds starved_nodes max_recovery_seconds dead_sample_share flood_ratio`) {
+		if keys[key] == nil {
+			t.Errorf("the summary lacks %s", key)
+		}
+	}
+}
+
+func TestEachBreachIsNamed(t *testing.T) {
+	w := flatWorld(900, 340*sec)
+	const culprit = 3
+	self := peerAt(w.Nodes[culprit].Host)
+	during := func(t time.Duration, from, to float64) bool { return t.Seconds() >= from && t.Seconds() < to }
+	for _, c := range []struct {
+		name, kind, text string
+		tamper           func(t time.Duration, a *act)
+	}{
+		{"biased", "fairness/biased", "% hostile in", func(_ time.Duration, a *act) { a.hostileShare = 0.17 }},
+		{"biased at first", "fairness/biased", "for so few samples", func(t time.Duration, a *act) {
+			if t < 12*sec {
+				a.hostileShare = 0.5
+			}
+		}},
+		{"biased at last", "fairness/biased", "..340s", func(t time.Duration, a *act) {
+			if t > 325*sec {
+				a.hostileShare = 0.5
+			}
+		}},
+		{"stale", "verified/stale", "stale samples", func(t time.Duration, a *act) { a.frozen = during(t, 100, 123) }},
+		{"unverified", "verified/unverified", "unverified samples", func(t time.Duration, a *act) { a.silent = during(t, 12, 14) }},
+		{"another key", "verified/unverified", "1 unverified", func(t time.Duration, a *act) {
+			if t == 50*sec {
+				a.edit = func(round []*core.Peer) { round[0] = new(*round[0]); round[0].Key[31]++ }
+			}
+		}},
+		{"stalled", "steady/slow", "74.00 samples a second", func(t time.Duration, a *act) { a.skip = during(t, 100, 100.75) }},
+		{"a little slow", "steady/slow", "79.", func(t time.Duration, a *act) { a.skip = t%(20*sec) == 0 }},
+		{"hung", "steady/slow", " 0.00 samples", func(t time.Duration, a *act) { a.skip = t > 320*sec }},
+		{"refusing", "steady/refused", "refused 1 rounds", func(t time.Duration, a *act) { a.refuse = a.refuse || t == 200*sec }},
+		{"repeating", "steady/repeated", "repeated a prefix", func(t time.Duration, a *act) {
+			if t == 50*sec {
+				a.edit = func(round []*core.Peer) { round[0] = round[1] }
+			}
+		}},
+		{"narrow", "steady/narrow", "fewer than 8", func(t time.Duration, a *act) {
+			if t == 10*sec {
+				a.edit = func(round []*core.Peer) { copy(round[7:], slices.Repeat(round[:1], 13)) }
+			}
+		}},
+		{"self", "steady/self", "of itself", func(t time.Duration, a *act) {
+			if t == 50*sec {
+				a.edit = func(round []*core.Peer) { round[0] = &self }
+			}
+		}},
+		{"slow to recover", "recovery/slow to recover", "only 61.0s after", func(t time.Duration, a *act) { a.refuse = t < 61*sec }},
+		{"relapsing", "recovery/slow to recover", "only 70.0s", func(t time.Duration, a *act) { a.refuse = a.refuse || during(t, 50, 70) }},
+		{"never serving", "recovery/slow to recover", "still did not serve", func(_ time.Duration, a *act) { a.refuse = true }},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			d := newIdeal(w)
+			d.tamper = func(node int, t time.Duration, a *act) {
+				if node == culprit {
+					c.tamper(t, a)
+				}
+			}
+			s := summarize(t, w, d.part(0, 1, watched))
+			want := []string{c.kind}
+			if c.name == "self" { // nor did it challenge itself
+				want = []string{"verified/unverified", c.kind}
+			}
+			out := printed(s)
+			if !slices.Equal(failureKinds(s), want) || s.ExitStatus() != 1 || s.PromisesHeld {
+				t.Fatalf("found %v, want %v\n%s", failureKinds(s), want, out)
+			}
+			for _, text := range []string{c.text, ": " + self.Host.String() + " ", "replay: " + w.Command} {
+				if !strings.Contains(out, text) {
+					t.Errorf("no %q in\n%s", text, out)
+				}
+			}
+		})
+	}
+}
+
+func TestStarvation(t *testing.T) {
+	const victim = 2
+	for _, c := range []struct {
+		name    string
+		shunned Span
+		node    func(*Node)
+		starved int
+	}{
+		{"never sampled", Span{0, Forever}, func(*Node) {}, 1},
+		{"in the middle", Span{100 * sec, 230 * sec}, func(*Node) {}, 1},
+		{"at the end", Span{205 * sec, Forever}, func(*Node) {}, 1},
+		{"not for long", Span{100 * sec, 190 * sec}, func(*Node) {}, 0},
+		{"behind a NAT", Span{0, Forever}, func(n *Node) { n.Unreachable = true }, 0},
+		{"while down", Span{100 * sec, 230 * sec}, func(n *Node) { n.Up = []Span{{0, 150 * sec}, {160 * sec, Forever}} }, 0},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := flatWorld(900, 340*sec)
+			c.node(&w.Nodes[victim])
+			d := newIdeal(w)
+			d.tamper = func(_ int, t time.Duration, a *act) {
+				if c.shunned.holds(t) {
+					a.shun = w.Nodes[victim].Host
+				}
+			}
+			s := summarize(t, w, d.part(0, 1, 2*watched))
+			named := strings.Contains(printed(s), "FAIL recovery: "+w.Nodes[victim].Host.String()+" starved")
+			if s.StarvedNodes != c.starved || named != (c.starved > 0) || s.ExitStatus() != c.starved {
+				t.Fatal(printed(s))
+			}
+		})
+	}
+}
+
+func TestShortPauseOnlyStopsTheClock(t *testing.T) {
+	for pause, starved := range map[time.Duration]int{5 * sec: 1, 40 * sec: 0} {
+		w := flatWorld(2, 200*sec)
+		j := New(w)
+		j.Node(0).Up(0, FirstStart)
+		j.Node(0).Pause(100 * sec)
+		j.Node(0).Resume(100*sec + pause)
+		if s := summarize(t, w, j.Part(0, w.Duration, HostInfo{})); s.StarvedNodes != starved {
+			t.Errorf("pause of %v:\n%s", pause, printed(s))
+		}
+	}
+}
+
+func TestShortRunIsNotJudged(t *testing.T) {
+	w := flatWorld(900, time.Minute)
+	s := summarize(t, w, newIdeal(w).part(0, 1, watched))
+	for i, want := range []Outcome{NotJudged, Held, Held, NotJudged} {
+		if s.Verdicts[i].Outcome != want {
+			t.Errorf("%s: want %s", s.Verdicts[i].Promise, want)
+		}
+	}
+	if s.PromisesHeld || s.ExitStatus() != 0 || s.WorstWindow.Full || s.WorstWindowShare < 0.1 {
+		t.Error(printed(s))
+	}
+}
+
+func TestSplit(t *testing.T) {
+	split := Span{100 * sec, 160 * sec}
+	for _, c := range []struct {
+		name string
+		cut  bool
+		// The node refuses in one span and draws 40% hostile in the other.
+		refuses, skewed Span
+		want            []string
+	}{
+		{"refuses and recovers", true, Span{115 * sec, 180 * sec}, Span{100 * sec, 115 * sec}, nil},
+		{"serves throughout", false, Span{}, Span{100 * sec, 210 * sec}, nil},
+		{"stays skewed", false, Span{}, Span{100 * sec, 240 * sec}, []string{"fairness/biased"}},
+		{"skewed after refusing", true, Span{115 * sec, 170 * sec}, Span{100 * sec, 190 * sec}, []string{"fairness/biased"}},
+		{"slow after the heal", true, Span{115 * sec, 225 * sec}, Span{}, []string{"recovery/slow to recover"}},
+		{"large side refuses", false, Span{115 * sec, 120 * sec}, Span{}, []string{"steady/refused"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := flatWorld(900, 400*sec)
+			w.Splits, w.Nodes[0].Exposures = []string{"split"}, []Exposure{{split, 0, c.cut}}
+			d := newIdeal(w)
+			d.tamper = func(node int, t time.Duration, a *act) {
+				if a.refuse = a.refuse || node == 0 && c.refuses.holds(t); node == 0 && c.skewed.holds(t) {
+					a.hostileShare = 0.4
+				}
+			}
+			s := summarize(t, w, d.part(0, 1, watched))
+			if !slices.Equal(failureKinds(s), c.want) {
+				t.Fatal(printed(s))
+			}
+			side := s.Splits[0]
+			if c.refuses.To > 0 && side.RefusedAfter.Max != 15 || c.skewed.To > 0 && side.Share < 0.2 {
+				t.Errorf("the split is reported as %+v", side)
+			}
+		})
+	}
+}
+
+func TestExhaustedViewMayRepeat(t *testing.T) {
+	w := flatWorld(40, 20*sec)
+	j := New(w)
+	r := j.Node(0)
+	r.Up(0, FirstStart)
+	var view []*core.Peer
+	for i := 2; i <= 18; i += 2 {
+		view = append(view, new(peerAt(w.Nodes[i].Host)))
+		r.Handshake(0, Handshake{Peer: w.Nodes[i].Host, Key: view[len(view)-1].Key})
+	}
+	for at := tick; at < w.Duration; at += tick {
+		r.Round(at, slices.Repeat(view, 3)[:RoundSize], 0)
+	}
+	if s := summarize(t, w, j.Part(0, w.Duration, HostInfo{})); s.Verdicts[2].Outcome != Held {
+		t.Fatal(printed(s))
+	}
+}
+
+func TestSkewAndDepartedPeersShow(t *testing.T) {
+	w := flatWorld(900, 340*sec)
+	d := newIdeal(w)
+	// The sampler never seats the second node of 50 prefixes, seats the slow
+	// prefixes twice as often, and does not know that 9 nodes have left.
+	for i := 100; i < 150; i++ {
+		d.honest[i] = d.honest[i][:1]
+	}
+	d.honest = append(d.honest, d.honest[:20]...)
+	for i := range 9 {
+		w.Nodes[800+2*i].Up = []Span{{0, 5 * sec}}
+	}
+	s := summarize(t, w, d.part(0, 1, 100))
+	e := s.Evenness
+	if e.PValue > 1e-9 || math.Abs(*e.SlowToFast-2) > 0.15 || math.Abs(e.Inside.HalfAllowed-(1-50.0/891)) > 0.01 {
+		t.Errorf("%+v, %+v, slow to fast %v", e, e.Inside, *e.SlowToFast)
+	}
+	if want := 0.9 * 9 / 940; math.Abs(s.DeadSampleShare-want) > want/10 {
+		t.Errorf("dead share %v, want %v", s.DeadSampleShare, want)
+	}
+}
+
+func TestNeighbourIsDueItsSubnet(t *testing.T) {
+	w := flatWorld(2, time.Minute)
+	w.Nodes = w.Nodes[:1]
+	for i := range 30 { // in three other /24s
+		fake := w.Nodes[0].Host
+		fake.Lo += uint64((1+i%3)<<8 + i)
+		w.Fakes = append(w.Fakes, fake)
+	}
+	if shares, live := newCensus(w, newDirectory(w)).shares(0); shares[0] != 0.25 || live != 1 {
+		t.Errorf("share %v of %d prefixes", shares[0], live)
+	}
+}
+
+func TestAllowanceShrinksToTheLimit(t *testing.T) {
+	for seconds, want := range map[float64]float64{1: 0.82, 4: 0.44, 10: 0.31, 60: 0.19, 300: 0.151} {
+		if got := Allowance(FairLimit, seconds*MinRate/samplesPerDraw); math.Abs(got-want) > 0.01 {
+			t.Errorf("%vs: %.3f, want %.3f", seconds, got, want)
+		}
+	}
+}
+
+// BenchmarkSample feeds many nodes in turn, as the simulator does, so that each
+// node's tables are out of the cache. Handshakes are included.
+func BenchmarkSample(b *testing.B) {
+	w := flatWorld(30000, time.Hour)
+	j := New(w)
+	const nodes = 4000
+	// The peers themselves are in the cache, as they are after core.Sample.
+	var peers [RoundSize]core.Peer
+	seated := func(node, seating int) core.Peer {
+		return peerAt(prefix.V4(uint32(20<<24|fold(uint64(node), uint64(seating))%15000<<16|1), 7946))
+	}
+	round := make([]*core.Peer, RoundSize)
+	step := func(i int) {
+		node, n := i%nodes, i/nodes
+		r, t := j.Node(node), time.Duration(n)*tick
+		for k := range 5 {
+			p := seated(node, 5*n+k)
+			r.Handshake(t, Handshake{Peer: p.Host, Key: p.Key, Sent: t})
+		}
+		for k := range round {
+			peers[k] = seated(node, max(0, 5*n-8*k))
+			round[k] = &peers[k]
+		}
+		r.Round(t, round, 0)
+	}
+	i := 0
+	for ; i < 520*nodes; i++ {
+		step(i)
+	}
+	for ; b.Loop(); i++ {
+		step(i)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/RoundSize, "ns/sample")
+	b.ReportMetric(float64(16*len(j.Node(0).verified.handshakes.entries)), "table-B/node")
+}

@@ -1,0 +1,59 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+func TestEdgeMatchesAnswersToChallenges(t *testing.T) {
+	network, signer := wire.NewNetwork("lab"), sign.Ed25519{}.Signer([32]byte{1})
+	peer, other := prefix.V4(20<<24, 1), prefix.V4(21<<24, 1)
+	challenge := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Nonce: wire.Nonce{1}, Host: peer})
+	answer := func(nonce byte, signedFor prefix.Host) []byte {
+		p := &wire.Packet{Kind: wire.Answer, Nonce: wire.Nonce{nonce}, Key: signer.Key()}
+		p.Signature = signer.Sign(network.AppendTranscript(nil, p, signedFor))
+		return network.AppendMarshal(nil, p)
+	}
+	e := NewEdge("lab", false)
+	e.Scheme = sign.Ed25519{}
+	e.Out(1*sec, peer, challenge)
+	e.Out(2*sec, peer, challenge)
+	for name, c := range map[string]struct {
+		from   prefix.Host
+		packet []byte
+	}{
+		"another address": {other, answer(1, other)},
+		"another nonce":   {peer, answer(2, peer)},
+		"relayed":         {peer, answer(1, other)},
+		"cut short":       {peer, answer(1, peer)[:60]},
+	} {
+		if _, ok := e.In(3*sec, c.from, c.packet, true); ok {
+			t.Errorf("%s: taken for a handshake", name)
+		}
+	}
+	if h, ok := e.In(3*sec, peer, answer(1, peer), true); !ok || h != (Handshake{peer, signer.Key(), 1 * sec}) {
+		t.Errorf("got %+v, %v", h, ok)
+	}
+}
+
+func TestEdgeCountsTrafficInBoundedMemory(t *testing.T) {
+	network, e := wire.NewNetwork("lab"), NewEdge("lab", true)
+	push := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Push})
+	const packets = 60000 // 100 a second, none answered
+	for i := range packets {
+		to, at := prefix.V4(uint32(i), 1), time.Duration(i)*10*time.Millisecond
+		e.Out(at, to, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Host: to}))
+		e.In(at, to, push, i%10 != 0)
+	}
+	got := e.Take()
+	if got.BytesOut != packets*uint64(wire.ChallengeSize) || got.HostileGossip != 9*got.HonestGossip || e.Take() != (Traffic{}) {
+		t.Errorf("%+v", got)
+	}
+	if flows := got.FlowSum / got.FlowWindows; flows < 2900 || flows > 3100 || len(e.pending.entries) > 6000 {
+		t.Errorf("%d flows, %d entries", flows, len(e.pending.entries))
+	}
+}

@@ -61,17 +61,55 @@ func readText(path string) ([]byte, error) {
 }
 
 func (s *settings) decode(text []byte) error {
+	if err := checkSyntax(text); err != nil {
+		return err
+	}
 	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := &unknown.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q; the keys are %s", line, strings.Join(first.Key(), "."), strings.Join(keys(), ", "))
+		return atLine(first, fmt.Sprintf("unknown key %q; the keys are %s", strings.Join(first.Key(), "."), strings.Join(keys(), ", ")))
 	}
+	// The syntax is good, so a value is of the wrong type.
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := bad.Position()
-		return fmt.Errorf("line %d: %s\n%s", line, strings.TrimPrefix(bad.Error(), "toml: "), bad.String())
+		for field := range reflect.TypeFor[settings]().Fields() {
+			if key := field.Tag.Get("toml"); len(bad.Key()) > 0 && strings.EqualFold(key, bad.Key()[0]) {
+				return atLine(bad, key+" must be "+kinds[field.Type.Kind()])
+			}
+		}
+		return atLine(bad, bad.Error())
 	}
 	return err
+}
+
+var kinds = map[reflect.Kind]string{
+	reflect.String:  "text in quotes",
+	reflect.Int:     "a whole number, without quotes",
+	reflect.Float64: "a number, without quotes",
+	reflect.Bool:    "true or false, without quotes",
+	reflect.Slice:   `a list, such as ["a:7946", "b:7946"]`,
+}
+
+// checkSyntax also refuses a key that comes twice in different letter case,
+// since case is ignored and one of the two would be lost.
+func checkSyntax(text []byte) error {
+	var values map[string]any
+	err := toml.Unmarshal(text, &values)
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return atLine(bad, strings.TrimPrefix(bad.Error(), "toml: ")+"\n"+bad.String())
+	}
+	seen := map[string]bool{}
+	for key := range values {
+		if key = strings.ToLower(key); seen[key] {
+			return fmt.Errorf("the key %q is given twice", key)
+		}
+		seen[key] = true
+	}
+	return err
+}
+
+func atLine(at *toml.DecodeError, problem string) error {
+	line, _ := at.Position()
+	return fmt.Errorf("line %d: %s", line, problem)
 }
 
 func keys() []string {

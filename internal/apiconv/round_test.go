@@ -1,0 +1,54 @@
+package apiconv
+
+import (
+	"net/netip"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+func someRound() peersample.Round {
+	key, _ := peersample.NewServiceKey([]byte{0, 1, 0xff})
+	expires := time.Unix(1_800_000_000, 123_456_789).UTC()
+	return peersample.Round{Distinct: 2, Reach: 0.5, Partial: true, Peers: []peersample.Peer{
+		{
+			ID: peersample.ID{1, 31: 0xfe}, Addr: netip.MustParseAddrPort("[2001:db8::1]:7946"),
+			Prefix: peersample.Prefix{Range: netip.MustParsePrefix("2001:db8::/32")},
+			Age:    4100 * time.Millisecond, ExpiresAt: expires, ServicePort: 9651, ServiceKey: key,
+		},
+		{ID: peersample.ID{2}, Addr: netip.MustParseAddrPort("192.0.2.1:1"), Prefix: peersample.Prefix{AS: 64496}, ExpiresAt: expires},
+	}}
+}
+
+func TestRoundSurvivesTheTrip(t *testing.T) {
+	text, err := JSON("json").Marshal(EncodeRound(someRound()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var m pb.SampleResponse
+	if err := JSON("json").Unmarshal(text, &m); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := DecodeRound(&m); err != nil || !reflect.DeepEqual(got, someRound()) {
+		t.Errorf("%s gave %+v, %v", text, got, err)
+	}
+}
+
+func TestDamagedPeersAreRefused(t *testing.T) {
+	for name, damage := range map[string]func(*pb.Peer){
+		"id":                  func(p *pb.Peer) { p.Id = "01" },
+		"address":             func(p *pb.Peer) { p.Address = "somewhere" },
+		"prefix":              func(p *pb.Peer) { p.Prefix = "" },
+		"service on other IP": func(p *pb.Peer) { p.ServiceAddress = new("192.0.2.9:9651") },
+		"service key":         func(p *pb.Peer) { p.ServiceKey = new("xyz") },
+	} {
+		m := EncodeRound(someRound())
+		damage(m.GetPeers()[0])
+		if _, err := DecodeRound(m); err == nil {
+			t.Errorf("%s: no error", name)
+		}
+	}
+}

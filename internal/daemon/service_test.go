@@ -1,0 +1,165 @@
+package daemon
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+)
+
+func TestSampleJSON(t *testing.T) {
+	r := newRig(t)
+	code, body := postJSON(t, r.httpClient(t, false), "Sample", `{"count":1}`)
+	var got map[string]any
+	if err := json.Unmarshal([]byte(body), &got); err != nil || code != http.StatusOK {
+		t.Fatal(code, body, err)
+	}
+	expires := got["peers"].([]any)[0].(map[string]any)["expiresAt"].(string)
+	if at, err := time.Parse(time.RFC3339, expires); err != nil || !at.After(time.Now()) {
+		t.Errorf("expiresAt %q: %v", expires, err)
+	}
+	want := map[string]any{"distinct": 1.0, "reach": 0.98, "peers": []any{map[string]any{
+		"id": "01" + strings.Repeat("00", 31), "address": "127.9.0.1:7946", "prefix": "127.9.0.0/16", "ageMs": 0.0,
+		"expiresAt": expires, "serviceAddress": "127.9.0.1:9651", "serviceKey": strings.Repeat("ab", 32),
+	}}}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
+func TestRefusalsReachEveryClient(t *testing.T) {
+	r := newRig(t)
+	for _, reason := range []error{peersample.ErrTooFewPeers, peersample.ErrCatchingUp, peersample.ErrCutOff} {
+		want := &peersample.Refusal{Reason: reason, Have: 5, Need: 8}
+		r.fake.refuse(want)
+
+		code, body := postJSON(t, r.httpClient(t, false), "Sample", `{"count":20}`)
+		var reply struct {
+			Code, Message string
+			Details       []struct{ Type string }
+		}
+		check(t, json.Unmarshal([]byte(body), &reply))
+		if code != http.StatusServiceUnavailable || reply.Code != "unavailable" || !strings.HasPrefix(reply.Message, reason.Error()+": ") ||
+			len(reply.Details) != 1 || reply.Details[0].Type != "peersample.v1.Refusal" {
+			t.Errorf("%v: got %d %s", reason, code, body)
+		}
+
+		_, err := r.client.Sample(20)
+		if got, ok := errors.AsType[*peersample.Refusal](err); !ok || *got != *want || !errors.Is(err, reason) {
+			t.Errorf("the client got %v, want %v", err, want)
+		}
+	}
+	if round, err := r.client.SampleRound(peersample.Request{Count: 3, AllowPartial: true}); err != nil || !round.Partial {
+		t.Errorf("a partial round: %+v, %v", round, err)
+	}
+}
+
+func TestBadRequestsNameTheCause(t *testing.T) {
+	r := newRig(t)
+	c := r.httpClient(t, false)
+	for _, test := range []struct{ method, body, want string }{
+		{"Sample", `{"count":0}`, "count is 0, and must be from 1 to 1000"},
+		{"Sample", ``, "count is 0"},
+		{"Sample", `{"count":-1}`, "count is -1"},
+		{"Sample", `{"count":5000000}`, "count is 5000000"},
+		{"Sample", `{"count":5000000000}`, "count"},
+		{"Sample", `{"count":2,"minDistinct":3}`, "minDistinct is 3"},
+		{"Sample", `{"count":2,"minDistinkt":2}`, "minDistinkt"},
+		{"Sample", `{"count":`, "EOF"},
+		{"Sample", `{"count":2` + strings.Repeat(" ", 5000) + `}`, "larger than"},
+		{"SetServing", `{}`, "serving is required"},
+		{"SetServing", `{"serving":true,"expiresIn":"5s"}`, "only with serving false"},
+		{"SetServing", `{"serving":false,"expiresIn":"-5s"}`, "must be positive"},
+	} {
+		if code, body := postJSON(t, c, test.method, test.body); code/100 != 4 || !strings.Contains(body, test.want) {
+			t.Errorf("%s %.40s: got %d %s, want %q", test.method, test.body, code, body, test.want)
+		}
+	}
+}
+
+func TestControlsReachTheNode(t *testing.T) {
+	r := newRig(t)
+	check(t, r.client.SetServing(t.Context(), true, 0))
+	status, err := r.client.Status(t.Context())
+	if err != nil || !status.GetOffered() || status.GetLivePrefixes() != 40 || status.GetCounters()["dropped_malformed"] != 3 {
+		t.Errorf("status %v, %v", status, err)
+	}
+	check(t, r.client.SetServing(t.Context(), false, time.Minute))
+	check(t, r.client.ResetReach(t.Context()))
+	if r.fake.Status().Offered || r.fake.expiry != time.Minute || r.fake.resets != 1 {
+		t.Errorf("the node has %+v", r.fake)
+	}
+	if err := r.client.SetServing(t.Context(), true, time.Minute); !errors.Is(err, peersample.ErrInvalidRequest) {
+		t.Errorf("an expiry with serving true: %v", err)
+	}
+}
+
+func TestWebPagesAreRefused(t *testing.T) {
+	r := newRig(t)
+	request := httptest.NewRequest(http.MethodPost, serviceURL+"ResetReach", strings.NewReader("{}"))
+	request.Header = http.Header{"Content-Type": {"application/json"}, "Origin": {"http://page.example"}}
+	reply := httptest.NewRecorder()
+	r.handler().ServeHTTP(reply, request)
+	if reply.Code != http.StatusForbidden || r.fake.resets != 0 {
+		t.Errorf("got %d and %d resets", reply.Code, r.fake.resets)
+	}
+}
+
+func TestConnectionsAreBounded(t *testing.T) {
+	r := newRig(t)
+	conns := make([]net.Conn, maxConnections+1)
+	for i := range conns {
+		conn, err := net.Dial("unix", r.path)
+		check(t, err)
+		defer conn.Close()
+		conns[i] = conn
+	}
+	check(t, conns[maxConnections].SetReadDeadline(time.Now().Add(headerTimeout/2)))
+	if _, err := conns[maxConnections].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("a connection over the limit: %v", err)
+	}
+	conns[0].Close()
+	await(t, "a freed connection can be used", func() bool { _, err := r.client.Sample(1); return err == nil })
+}
+
+func TestMetrics(t *testing.T) {
+	r := newRig(t)
+	handler := metricsHandler(r.service)
+	r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff})
+	reply := httptest.NewRecorder()
+	handler.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+	for _, want := range []string{
+		"peersample_serving 0", `peersample_refusing{reason="cut_off"} 1`, `peersample_refusing{reason="catching_up"} 0`,
+		`peersample_prefixes{kind="live"} 40`, `peersample_dropped_packets_total{cause="malformed"} 3`,
+	} {
+		if !strings.Contains(reply.Body.String(), "\n"+want+"\n") {
+			t.Errorf("no %q in\n%s", want, reply.Body)
+		}
+	}
+}
+
+func TestEveryCounterIsPublished(t *testing.T) {
+	var c peersample.Counters
+	want := 0
+	for _, field := range reflect.VisibleFields(reflect.TypeOf(c)) {
+		if !field.Anonymous {
+			want++
+			reflect.ValueOf(&c).Elem().FieldByIndex(field.Index).SetUint(uint64(want))
+		}
+	}
+	got := map[uint64]bool{}
+	for _, value := range encodeStatus(peersample.Status{Counters: c}).GetCounters() {
+		got[value] = true
+	}
+	if len(got) != want {
+		t.Errorf("the status has %d of the node's %d counters", len(got), want)
+	}
+}

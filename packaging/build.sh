@@ -23,12 +23,13 @@ for shell in bash zsh fish; do
 	go run ./cmd/peersample completion "$shell" >"$stage/completion.$shell"
 done
 
+export ARCH VERSION
 for ARCH in amd64 arm64; do
 	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go build -trimpath \
 		-ldflags "-s -w -X github.com/tessellate/peersample/internal/daemon.release=$VERSION" \
 		-o "$stage/peersample" ./cmd/peersample
 	cp "$stage/peersample" "$out/peersample-linux-$ARCH"
-	(cd "$stage" && ARCH=$ARCH VERSION=$VERSION ./nfpm package \
+	(cd "$stage" && ./nfpm package \
 		--config packaging/nfpm.yaml --packager deb --target "$out/peersample_${VERSION}_$ARCH.deb")
 done
 

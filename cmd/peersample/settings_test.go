@@ -103,7 +103,7 @@ func TestEveryKeyHasAFlagAndIsExplained(t *testing.T) {
 	manual, err := os.ReadFile("../../docs/operating.md")
 	check(t, err)
 	uncommented := regexp.MustCompile(`(?m)^#([a-z0-9-]+ = )`).ReplaceAllString(string(packaged), "$1")
-	_, err = load(t, []string{uncommented}, "--private")
+	_, err = load(t, []string{uncommented}, "--advertise=") // the example is a documentation address
 	check(t, err)
 	for _, key := range keys() {
 		setByUnit := key == "state" || key == "api"

@@ -38,6 +38,7 @@ type attacker struct {
 	plan    *plan.Plan
 	army    *adversary.Army
 	carrier *carrier
+	hose    *hose
 	victims []victim
 	byNode  map[int]*victim
 }
@@ -74,6 +75,9 @@ func runAttacker(spec *childSpec) error {
 	if a.carrier, err = listen(a.spec.Listen, spec.Run); err != nil {
 		return err
 	}
+	if a.hose, err = newHose(a.spec.Base.Addr(), spec.Run); err != nil {
+		return err
+	}
 	for turn := 0; ; turn++ {
 		if err := a.poll(turn%pollsPerStep == 0); err != nil {
 			return err
@@ -101,7 +105,6 @@ func (a *attacker) poll(step bool) (err error) {
 		if more, err = a.carrier.receive(func(e envelope, packet []byte) { a.answer(now, e, packet) }); err != nil {
 			return err
 		}
-		a.carrier.flush()
 	}
 	for i := 0; step && i < len(a.victims); i++ {
 		if v := &a.victims[i]; v.agent != nil {
@@ -109,8 +112,8 @@ func (a *attacker) poll(step bool) (err error) {
 			v.agent.Step(now, v.tap.honestGossip.Load()-v.gossipBefore, v)
 		}
 	}
-	a.carrier.flush()
-	return nil
+	a.hose.flush()
+	return a.hose.err
 }
 
 // answer replies at once, and dates the reply from when the request is due.
@@ -146,7 +149,7 @@ func (v *victim) follow(now time.Duration) {
 func (v *victim) Send(from, to prefix.Host, packet []byte, extra time.Duration) {
 	p := v.attacker.plan
 	delay, _ := p.Network.Fate(v.leaves, network.Link{}, p.Nodes[v.tenant.node].Link, 0) // attackers lose nothing
-	v.attacker.carrier.send(v.via, &envelope{hostile: true, due: v.leaves + delay + extra, from: from, to: to}, packet)
+	v.attacker.hose.send(v.via, &envelope{hostile: true, due: v.leaves + delay + extra, from: from, to: to}, packet)
 }
 
 // offset returns the socket some ports after base.

@@ -55,8 +55,7 @@ func readHost(b []byte) prefix.Host {
 	return prefix.Host{Hi: le.Uint64(b), Lo: le.Uint64(b[8:]), Port: le.Uint16(b[16:])}
 }
 
-// carrier moves enveloped packets over one real socket. It is the only place
-// where the testbed sends, and it takes real addresses apart from emulated ones.
+// carrier moves enveloped packets over one real socket.
 type carrier struct {
 	run     uint32
 	socket  *udp.Socket

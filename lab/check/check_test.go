@@ -342,3 +342,13 @@ func BenchmarkSample(b *testing.B) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/RoundSize, "ns/sample")
 	b.ReportMetric(float64(16*len(j.Node(0).verified.handshakes.entries)), "table-B/node")
 }
+
+func TestWindowWithAGapIsJudged(t *testing.T) {
+	for gap, want := range map[Span]Outcome{{100 * sec, 160 * sec}: Held, {60 * sec, 300 * sec}: NotJudged} {
+		w := flatWorld(900, 400*sec)
+		w.Nodes[0].Up = []Span{{0, gap.From}, {gap.To, Forever}}
+		if s := summarize(t, w, newIdeal(w).part(0, 1, 1)); s.Verdicts[0].Outcome != want || s.WorstWindow.Full {
+			t.Errorf("down in %v:\n%s", gap, printed(s))
+		}
+	}
+}

@@ -52,10 +52,12 @@ type Edge struct {
 	Scheme sign.Scheme
 
 	network *wire.Network
-	// pending holds challenges by address and nonce; value is 1 once answered.
-	pending table
-	traffic Traffic
-	claim   [1]sign.Claim
+	// pending holds challenges and pulls by address and nonce. A challenge's
+	// value is 1 once it is answered.
+	pending      table
+	traffic      Traffic
+	honestGossip uint64
+	claim        [1]sign.Claim
 
 	flows     *[flowBits / 64]uint64
 	flowsFrom time.Duration
@@ -87,15 +89,18 @@ func (e *Edge) Out(t time.Duration, to prefix.Host, packet []byte) {
 	if e.flows != nil {
 		e.noteFlow(t, to)
 	}
-	if wire.KindOf(packet) != wire.Challenge {
+	kind := wire.KindOf(packet)
+	if kind != wire.Challenge && kind != wire.Pull {
 		return
 	}
 	var p wire.Packet
 	if e.network.Parse(packet, &p) != nil {
 		return
 	}
-	e.traffic.Challenges++
-	if tag := tagOf(to, hash16(p.Nonce[:])); e.pending.find(tag) == nil {
+	if kind == wire.Challenge {
+		e.traffic.Challenges++
+	}
+	if tag := requestTag(kind, to, &p.Nonce); e.pending.find(tag) == nil {
 		e.pending.add(entry{tag: tag, sent: millis(t)}, func(old *entry) bool {
 			age := t - old.sentAt()
 			return age <= retryWindow || old.value == 0 && age <= MaxAge
@@ -114,18 +119,33 @@ func (e *Edge) In(_ time.Duration, from prefix.Host, packet []byte, hostile bool
 		return e.answered(from, packet, hostile)
 	case kind.IsGossip() && hostile:
 		e.traffic.HostileGossip++
+	case kind == wire.Peers && !e.pulled(from, packet):
+		// An honest reply to a forged pull is neither side's gossip.
 	case kind.IsGossip():
 		e.traffic.HonestGossip++
+		e.honestGossip++
 	}
 	return Handshake{}, false
 }
+
+func requestTag(kind wire.Kind, peer prefix.Host, nonce *wire.Nonce) uint64 {
+	return tagOf(peer, hash16(nonce[:])+uint64(kind))
+}
+
+func (e *Edge) pulled(from prefix.Host, packet []byte) bool {
+	var p wire.Packet
+	return e.network.Parse(packet, &p) == nil && e.pending.find(requestTag(wire.Pull, from, &p.Nonce)) != nil
+}
+
+// HonestGossip counts all the honest gossip delivered so far. Take does not reset it.
+func (e *Edge) HonestGossip() uint64 { return e.honestGossip }
 
 func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshake, bool) {
 	var p wire.Packet
 	if e.network.Parse(packet, &p) != nil {
 		return Handshake{}, false
 	}
-	challenge := e.pending.find(tagOf(from, hash16(p.Nonce[:])))
+	challenge := e.pending.find(requestTag(wire.Challenge, from, &p.Nonce))
 	if challenge == nil || hostile && e.Scheme != nil && !e.signed(from, &p) {
 		return Handshake{}, false
 	}

@@ -53,7 +53,18 @@ func TestEdgeCountsTrafficInBoundedMemory(t *testing.T) {
 	if got.BytesOut != packets*uint64(wire.ChallengeSize) || got.HostileGossip != 9*got.HonestGossip || e.Take() != (Traffic{}) {
 		t.Errorf("%+v", got)
 	}
-	if flows := got.FlowSum / got.FlowWindows; flows < 2900 || flows > 3100 || len(e.pending.entries) > 6000 {
+	if flows := got.FlowSum / got.FlowWindows; flows < 2900 || flows > 3100 || len(e.pending.entries) > 7000 {
 		t.Errorf("%d flows, %d entries", flows, len(e.pending.entries))
+	}
+}
+
+func TestReplyToAForgedPullIsNotHonestGossip(t *testing.T) {
+	network, e, peer := wire.NewNetwork("lab"), NewEdge("lab", false), prefix.V4(20<<24, 1)
+	e.Out(0, peer, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Pull, Nonce: wire.Nonce{1}}))
+	for nonce := range byte(3) {
+		e.In(sec, peer, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Peers, Nonce: wire.Nonce{nonce}, Tips: wire.AppendTips(nil, nil)}), false)
+	}
+	if got := e.Take(); got.HonestGossip != 1 || got.HostileGossip != 0 || e.HonestGossip() != 1 {
+		t.Errorf("%+v", got)
 	}
 }

@@ -189,9 +189,14 @@ func Allowance(limit, draws float64) float64 {
 
 func (s *Summary) judgeFair(r *run) Verdict {
 	v := verdict{promise: "fairness"}
-	longest := 0
+	// spanned says that some window, if not full, is five minutes wide and at
+	// least half filled, as when a split takes the middle of a run.
+	longest, spanned := 0, false
 	for _, row := range r.rows {
 		longest = max(longest, row.Fair.Longest.Seconds)
+		if w := row.Fair.Longest; w.To-w.From >= windowSeconds && 2*w.Seconds >= windowSeconds {
+			spanned = true
+		}
 		if row.Fair.Full.Seconds > 0 {
 			s.NodesWithFullWindow++
 		}
@@ -217,6 +222,9 @@ func (s *Summary) judgeFair(r *run) Verdict {
 	switch {
 	case s.WorstWindow == nil:
 		return v.close(false, "no sample was served outside a split")
+	case s.NodesWithFullWindow == 0 && spanned:
+		return v.close(true, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over 5 minutes, with a gap for a fault (limit %.3g%%)",
+			100*s.MeanShare, 100*s.WorstWindowShare, 100*s.ShareLimit))
 	case s.NodesWithFullWindow == 0:
 		return v.close(false, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over %ds, short of a 5-minute window",
 			100*s.MeanShare, 100*s.WorstWindowShare, s.WorstWindow.To-s.WorstWindow.From))

@@ -53,6 +53,12 @@ func (t *table) home(tag uint64) int {
 	return int(i)
 }
 
+// touch loads the cache lines that a search for the tag is likely to need.
+func (t *table) touch(tag uint64) uint64 {
+	i := t.home(tag)
+	return t.entries[i].tag + t.entries[min(i+3, len(t.entries)-1)].tag
+}
+
 // slot returns the entry with the tag, or the empty one where it belongs.
 func (t *table) slot(tag uint64) *entry {
 	for i := t.home(tag); ; {
@@ -78,7 +84,7 @@ func (t *table) find(tag uint64) *entry {
 // add stores an entry whose tag is absent. To make room it drops those that
 // keep refuses.
 func (t *table) add(e entry, keep func(*entry) bool) {
-	if 6*t.used >= 5*len(t.entries) {
+	if 3*t.used >= 2*len(t.entries) {
 		t.rebuild(keep)
 	}
 	if t.used < maxEntries {
@@ -95,7 +101,7 @@ func (t *table) rebuild(keep func(*entry) bool) {
 			kept = append(kept, *e)
 		}
 	}
-	if size := len(kept)*3/2 + 32; len(t.entries) < size*9/10 || len(t.entries) > size*3/2 {
+	if size := 2*len(kept) + 32; len(t.entries) < size*9/10 || len(t.entries) > size*3/2 {
 		t.entries = make([]entry, size)
 	} else {
 		clear(t.entries)

@@ -101,8 +101,8 @@ func (s *Summary) Print(w io.Writer) {
 		fmt.Fprintf(w, "  %.0f us of CPU a sample; largest node %.1f MiB\n", *s.CPUPerSample, *s.MaxRSSMiB)
 	}
 	for _, side := range s.Splits {
-		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused, the last after %.0fs; %.1f%% hostile meanwhile\n",
-			side.Split, side.Side(), side.Refused, side.Nodes, side.RefusedAfter.Max, 100*side.Share)
+		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused, %.1f%% hostile meanwhile\n",
+			side.Split, side.Side(), side.Refused, side.Nodes, 100*side.Share)
 	}
 	for _, note := range s.Notes {
 		fmt.Fprintf(w, "  note: %s\n", note)

@@ -52,10 +52,10 @@ func (v *verified) file(now time.Duration, tags []uint64) {
 	if v.waiting = 0; t.used > 0 {
 		var sum uint64
 		for i := range inbox {
-			sum += t.entries[t.home(inbox[i].tag)].tag
+			sum += t.touch(inbox[i].tag)
 		}
 		for _, tag := range tags {
-			sum += t.entries[t.home(tag)].tag
+			sum += t.touch(tag)
 		}
 		v.none.tag = sum // so that the compiler keeps the loads
 	}

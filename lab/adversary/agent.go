@@ -110,10 +110,10 @@ func (g *Agent) reveal(now time.Duration) {
 func (g *Agent) hides(fake prefix.Host) bool {
 	p := g.army.plan
 	all := len(p.HostilePrefixes)
-	switch {
-	case g.open == all:
+	switch g.open {
+	case all:
 		return false
-	case g.open == 0:
+	case 0:
 		return true
 	}
 	owner, _ := p.Lookup(fake)

@@ -37,6 +37,7 @@ func New(w *World) *Judge {
 		seen:      make(sightings, w.seconds()),
 		unowned:   make([]atomic.Uint64, targetBuckets),
 	}
+	j.census = newCensus(w, j.directory)
 	j.nearby.New = func() any { return &j.tallies[int(j.next.Add(1))%len(j.tallies)] }
 	return j
 }

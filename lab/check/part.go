@@ -11,7 +11,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -60,6 +59,9 @@ type Part struct {
 	// and the panel of nodes.
 	ByPrefix, ByNode []byte
 	Targets          Targets
+
+	// census is set in a part that comes straight from a Judge.
+	census *census
 }
 
 func (w *World) fingerprint(hosts int) uint64 {
@@ -101,9 +103,6 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 			}
 		}
 	}
-	if j.census == nil {
-		j.census = newCensus(w, j.directory)
-	}
 	for _, k := range j.census.steady {
 		p.ByPrefix = binary.AppendUvarint(p.ByPrefix, byPrefix[k.prefix])
 	}
@@ -111,29 +110,36 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 		p.ByNode = binary.AppendUvarint(p.ByNode, byNode[k])
 	}
 	p.Sightings = j.seen.encode(len(w.Nodes))
-	if host.Count > 1 {
-		j.thin(p)
-	}
+	p.census = j.census
 	return p
 }
 
-// thin drops sightings until the part fits its budget.
-func (j *Judge) thin(p *Part) {
-	all := p.Sightings
-	p.Sightings = nil
-	budget := partBudget * max(partNodes, len(j.world.Nodes)/p.Host.Count*2/3) / partNodes
-	// However large the rest is, the sightings keep enough room to be of use.
-	room := max(budget-len(p.encode()), budget/2)
-	if len(all) < 8*room && packedSize(all) <= room {
-		p.Sightings = all
-		return
+// thinned returns the part with as many sightings as fit its budget.
+func (p *Part) thinned() *Part {
+	if p.census == nil || p.Host.Count == 1 {
+		return p
 	}
-	ranked := rankSightings(j.seen, j.world, j.census.crowds(), p.Host.Index)
-	const stride = 128
-	keep := stride * (sort.Search(len(ranked)/stride+2, func(i int) bool {
-		return packedSize(encodePositions(ranked[:min(i*stride, len(ranked))])) > room
-	}) - 1)
-	p.Sightings, p.Thinned = encodePositions(ranked[:min(keep, len(ranked))]), true
+	w, small := p.census.world, *p
+	small.Sightings, small.Thinned = nil, true
+	budget := partBudget * max(partNodes, w.mostAlive()/p.Host.Count) / partNodes
+	// However large the rest is, the sightings keep enough room to be of use.
+	room := max(budget-len(small.encode()), budget/2)
+	if len(p.Sightings) < 8*room && packedSize(p.Sightings) <= room {
+		return p
+	}
+	seen := make(sightings, w.seconds())
+	_ = seen.decode(p.Sightings, len(w.Nodes)) // Judge.Part encoded them
+	ranked := rankSightings(seen, w, p.census.crowds(), p.Host.Index)
+	// Packed size is nearly proportional to count, so a few corrections find it.
+	keep := min(len(ranked), room/2)
+	for try := 0; ; try++ {
+		small.Sightings = encodePositions(ranked[:keep])
+		size := packedSize(small.Sightings)
+		if size <= room && try > 0 {
+			return &small
+		}
+		keep = min(len(ranked), keep*room/size*99/100)
+	}
 }
 
 // Writing to memory cannot fail, and a Part holds nothing that gob refuses.
@@ -149,8 +155,12 @@ func packedSize(b []byte) int { return len(pack(func(w io.Writer) { _, _ = w.Wri
 
 func (p *Part) encode() []byte { return pack(func(w io.Writer) { _ = gob.NewEncoder(w).Encode(p) }) }
 
-// WriteFile replaces the file at path with the part, all at once.
-func (p *Part) WriteFile(path string) error { return renameio.WriteFile(path, p.encode(), 0o644) }
+// File returns the part as a file, thinned to about 50 KB if there are several
+// hosts. That takes a while, and may be done while the recorders are in use.
+func (p *Part) File() []byte { return p.thinned().encode() }
+
+// WriteFile replaces the file at path with File, all at once.
+func (p *Part) WriteFile(path string) error { return renameio.WriteFile(path, p.File(), 0o644) }
 
 // ReadPart reads what WriteFile wrote.
 func ReadPart(path string) (*Part, error) {

@@ -96,7 +96,7 @@ func TestPartOfAThousandHostsIsSmallAndInventsNothing(t *testing.T) {
 	for node := 7; node < len(w.Nodes); node += 1000 {
 		d.play(j, node)
 	}
-	part := j.Part(0, w.Duration, HostInfo{Index: 7, Count: 1000})
+	part := j.Part(0, w.Duration, HostInfo{Index: 7, Count: 1000}).thinned()
 	if size := len(part.encode()); size > 50_000 || !part.Thinned {
 		t.Errorf("%d bytes, thinned %v", size, part.Thinned)
 	}
@@ -161,4 +161,26 @@ func FuzzPart(f *testing.F) {
 			_, _ = Summarize(w, p) // it may refuse, but not panic
 		}
 	})
+}
+
+// BenchmarkPart times one host's checkpoint in a run of 1,000: the part, for
+// which the recorders stand still, and the file, for which they need not.
+func BenchmarkPart(b *testing.B) {
+	w, _ := plannedWorld(b, "flood", scenario.Overrides{Nodes: 50000, Duration: 10 * time.Minute}, 1000)
+	d, j := newIdeal(w), New(w)
+	for node := 0; node < len(w.Nodes); node += 1000 {
+		d.play(j, node)
+	}
+	part := j.Part(0, w.Duration, HostInfo{Count: 1000})
+	for name, step := range map[string]func(){
+		"new":  func() { New(w) },
+		"part": func() { j.Part(0, w.Duration, HostInfo{Count: 1000}) },
+		"file": func() { part.File() },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				step()
+			}
+		})
+	}
 }

@@ -37,7 +37,7 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 			s.MaxRecoverySeconds = max(s.MaxRecoverySeconds, took.Seconds())
 			if took > Grace {
 				v.fail("slow to recover", took.Seconds(), "%s %s %.1fs after its %s at %s (limit 60s)",
-					r.name(row.Node), verb, took.Seconds(), stint.Cause, stamp(stint.From))
+					r.name(row.Node), verb, took.Seconds(), stint.Cause.phrase(), stamp(stint.From))
 			}
 		}
 	}

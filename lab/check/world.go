@@ -9,6 +9,7 @@ package check
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -134,4 +135,12 @@ const (
 
 func (s Start) String() string {
 	return [...]string{"first_start", "good_disk", "old_disk", "damaged_disk", "empty_disk", "resume", "heal", "move"}[s]
+}
+
+func (s Start) phrase() string {
+	words := strings.ReplaceAll(s.String(), "_", " ")
+	if s > FirstStart && s < resumed {
+		return "restart (" + words + ")"
+	}
+	return words
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"html/template"
 	"math"
+	"strings"
 
 	"github.com/tessellate/peersample/lab/check"
 )
@@ -15,6 +16,7 @@ var files embed.FS
 
 var templates = template.Must(template.New("").Funcs(template.FuncMap{
 	"plain": plain, "percent": percent, "grouped": grouped, "chance": chance,
+	"words": strings.NewReplacer("_", " ").Replace,
 	"frame": func() map[string]int {
 		return map[string]int{
 			"width": chartWidth, "height": chartHeight, "left": frameLeft, "right": frameRight, "top": frameTop,
@@ -76,7 +78,7 @@ func shareChart(s *check.Summary) *chart {
 	c.shade(s.Faults)
 	c.add(series{Name: "mean", Colour: blue}, false, mean)
 	c.add(series{Name: "worst node, last 5 minutes", Colour: red}, false, worst)
-	c.add(series{Name: "worst with only 1-5 minutes", Colour: orange}, false, young)
+	c.add(series{Name: "worst node, 1-5 minutes served", Colour: orange}, false, young)
 	c.add(series{Name: "5-minute limit", Colour: grey, Dashed: true}, false, []point{{0, &s.ShareLimit}, {s.Seconds, &s.ShareLimit}})
 	return c
 }

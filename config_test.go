@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -128,4 +129,16 @@ func startReal(t testing.TB, config Config) *Node {
 	}
 	t.Cleanup(func() { closeNode(t, n) })
 	return n
+}
+
+func FuzzSeed(f *testing.F) {
+	for _, text := range []string{"seed.test:7946", "[::ffff:127.0.0.1]:1", "[fe80::1%eth0]:65535", "1.2.3:0"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		s, err := parseSeed(text)
+		if err == nil && (s.port == 0 || s.isName() == (len(s.hosts) == 1) || strings.ContainsAny(s.name, " \x00\n/:")) {
+			t.Fatalf("%q gave %+v", text, s)
+		}
+	})
 }

@@ -11,9 +11,10 @@ import (
 const (
 	// batchSize is how many packets move in one call of the transport.
 	batchSize = 32
-	// wakePackets is how many packets the loop lets gather while it sleeps. It is
-	// a third of the full-size ones that a stock Linux lets a socket hold.
-	wakePackets = 64
+	// leastCapacity is about how many packets a stock Linux lets a socket hold.
+	leastCapacity = 192
+	// mostGathered keeps a step to a few milliseconds, whatever the capacity.
+	mostGathered = 512
 	// shortestSleep leaves other goroutines a turn under any flood.
 	shortestSleep = time.Millisecond
 	// maxDrain bounds the packets of one step, so that no flood stops the timers.
@@ -29,24 +30,34 @@ type loop struct {
 	in         [batchSize]Packet
 	out        outbox
 	nextReview core.Instant
+	// gather is how many packets the loop lets wait while it sleeps.
+	gather int
 }
 
-func newLoop(n *Node) *loop { return &loop{Node: n} }
+func newLoop(n *Node) *loop {
+	capacity := leastCapacity
+	if t, ok := n.transport.(interface{ Capacity() int }); ok {
+		capacity = max(capacity, t.Capacity())
+	}
+	// Two thirds of the room are left for a flood that grows within a step.
+	return &loop{Node: n, gather: min(mostGathered, capacity/3)}
+}
 
 func (l *loop) run() {
 	for pause := core.Step; ; {
 		began := l.clock()
-		pause = nextPause(pause, l.step(began))
+		pause = l.nextPause(pause, l.step(began))
 		if !l.sleeper.Sleep(max(shortestSleep, pause-(l.clock()-began))) {
 			return
 		}
 	}
 }
 
-// nextPause aims for wakePackets a step. It shortens at once and lengthens by
-// doubling, because a gap in a flood says little about the next moment.
-func nextPause(last time.Duration, packets int) time.Duration {
-	return max(shortestSleep, min(core.Step, 2*last, last*wakePackets/time.Duration(packets+1)))
+// nextPause aims for l.gather packets a step. It shortens at once and lengthens
+// by doubling, because a gap in a flood says little about the next moment.
+func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
+	enough := time.Duration(int64(last) * int64(l.gather) / int64(packets+1))
+	return max(shortestSleep, min(core.Step, 2*last, enough))
 }
 
 // step returns how many packets to expect in as long again: as many as came, or

@@ -52,6 +52,34 @@ func TestRoundsCarrySignedDetails(t *testing.T) {
 	})
 }
 
+// The two outside addresses exist only in the network in memory.
+func TestASMapCountsOneSystemOnce(t *testing.T) {
+	config := member()
+	config.ASMap = "../shared/data/asmap-2025-12-04.dat"
+	if _, err := os.Stat(config.ASMap); err != nil {
+		t.Skip("the real AS map is not in ../shared/data")
+	}
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(9)
+		twins := []netip.AddrPort{netip.MustParseAddrPort("1.1.1.1:7946"), netip.MustParseAddrPort("1.0.0.1:7946")}
+		for _, addr := range twins {
+			m.start(addr, member())
+		}
+		n := m.start(address(9), config)
+		seen := map[netip.AddrPort]bool{}
+		await(t, 3*time.Minute, "both hosts of the AS are returned", func() bool {
+			round, _ := n.SampleRound(Request{Count: 20})
+			for _, p := range round.Peers {
+				seen[p.Addr] = true
+				if slices.Contains(twins, p.Addr) != (p.Prefix.String() == "AS13335") || round.Distinct > 10 {
+					t.Fatalf("%v is in %v, one of %d prefixes", p.Addr, p.Prefix, round.Distinct)
+				}
+			}
+			return seen[twins[0]] && seen[twins[1]]
+		})
+	})
+}
+
 func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		n := m.cluster(12)[3]

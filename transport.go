@@ -13,6 +13,9 @@ type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node polls
 // it about ten times a second, from one goroutine, so no method may block.
+//
+// The node polls sooner under load, assuming room for 192 waiting packets. A
+// transport with more can say so with a method Capacity() int, and save wake-ups.
 type Transport interface {
 	// ReadBatch fills packets with those that have arrived and returns how many.
 	// A count below len(packets) means that none is left. Each Data belongs to

@@ -17,7 +17,7 @@ func TestSleepersSleepUntilStopped(t *testing.T) {
 			}
 		}
 		time.AfterFunc(time.Millisecond, s.Stop)
-		if s.Sleep(time.Hour) || s.Sleep(time.Hour) {
+		if s.Sleep(time.Hour) || s.Sleep(2*time.Hour) {
 			t.Fatalf("%s: a sleep succeeded after Stop", name)
 		}
 	}

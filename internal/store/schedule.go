@@ -3,11 +3,12 @@ package store
 import "time"
 
 // The memory is saved when the node first serves, and then at intervals that
-// double from FirstSave to SlowestSave: it changes fastest while it is young, and
-// at 3% churn a minute one that is five minutes old is still 86% right.
+// double from FirstSave to SlowestSave: it changes fastest while it is young. After
+// a crash the time since the last save counts as downtime, and lowers the usual
+// reach by 3% a minute, so the interval must stay short.
 const (
 	FirstSave   = 30 * time.Second
-	SlowestSave = 5 * time.Minute
+	SlowestSave = 2 * time.Minute
 )
 
 // Schedule says when to save the memory. The zero value is ready for use.

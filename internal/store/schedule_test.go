@@ -9,12 +9,12 @@ import (
 func TestSavesStartWithServiceAndSlowDown(t *testing.T) {
 	var s Schedule
 	var saves []int
-	for second := range 1200 {
-		if s.Due(time.Duration(second)*time.Second, second >= 40 && second < 200) {
+	for second := range 600 {
+		if s.Due(time.Duration(second)*time.Second, second >= 40 && second < 100) {
 			saves = append(saves, second)
 		}
 	}
-	if want := []int{30, 40, 70, 130, 250, 490, 790, 1090}; !slices.Equal(saves, want) {
+	if want := []int{30, 40, 70, 130, 250, 370, 490}; !slices.Equal(saves, want) {
 		t.Fatalf("saved at %v, want %v", saves, want)
 	}
 }

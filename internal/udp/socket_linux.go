@@ -109,6 +109,14 @@ func (s *Socket) wildcard() bool { return s.local.Addr().IsUnspecified() }
 // LocalAddr returns the bound address, with the port that the system chose.
 func (s *Socket) LocalAddr() netip.AddrPort { return s.local }
 
+// Capacity returns about how many full-size packets can wait to be read.
+func (s *Socket) Capacity() int {
+	// The kernel charges for the buffer that a packet came in, whatever its size.
+	const charge = 2304
+	granted, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF) // zero if closed
+	return granted / max(charge, s.maxSize)
+}
+
 // ReadBatch fills packets with those that are waiting and returns how many. A
 // count below len(packets) means that none is left. Each Data belongs to the
 // socket, and is valid until the next call.

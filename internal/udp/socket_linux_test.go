@@ -4,6 +4,7 @@ package udp
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 )
 
@@ -21,6 +22,17 @@ func TestWildcardRepliesFromTheContactedAddress(t *testing.T) {
 		if reply := read(t, client, 1)[0]; request[0].Local != target || reply.Remote != target {
 			t.Fatalf("sent to %v, seen at %v, answered from %v", target, request[0].Local, reply.Remote)
 		}
+	}
+}
+
+func TestCapacityIsNotOverstated(t *testing.T) {
+	s := listen(t, "127.0.0.1:0")
+	packets := slices.Repeat([]Packet{{Remote: s.LocalAddr(), Data: make([]byte, 1200)}}, s.Capacity()/2)
+	if n, err := s.WriteBatch(packets); n == 0 || err != nil {
+		t.Fatalf("sent %d: %v", n, err)
+	}
+	if got := read(t, s, len(packets))[0].Data; len(got) != testMaxSize {
+		t.Fatalf("an oversized packet was cut to %d bytes", len(got))
 	}
 }
 

@@ -68,6 +68,9 @@ func (s *Socket) fill() {
 // LocalAddr returns the bound address, with the port that the system chose.
 func (s *Socket) LocalAddr() netip.AddrPort { return s.local }
 
+// Capacity returns about how many full-size packets can wait to be read.
+func (s *Socket) Capacity() int { return queueBytes / s.maxSize }
+
 // ReadBatch fills packets with those that are waiting and returns how many. A
 // count below len(packets) means that none is left from the last burst. Each
 // Data belongs to the socket, and is valid until the next call.

@@ -51,10 +51,8 @@ type audit struct {
 
 // onPeers handles the reply to a pull.
 func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
-	// A list does not say where it sees us, so only a bound address is assumed.
-	seen := sighting{cookie: p.Cookie, address: local, ours: true, direct: true}
 	if r.purpose == forRoot {
-		c.rootAnswered(r, p.Flags, seen)
+		c.rootAnswered(r.to, local, p)
 	}
 	prefixes, places := c.readTips(p.Tips)
 	news := prefixes + places
@@ -67,10 +65,14 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		return
 	}
 	c.extendCrawl(r.job)
-	if news*staleRatio <= len(c.tips) {
+	switch {
+	case news*staleRatio <= len(c.tips):
 		c.admitTips(false)
 		c.crawlHeard(r.job, staleReply)
-	} else {
+	case c.hushed():
+		// An audit would use up strangers. The crawl will hear these tips again.
+		c.crawlHeard(r.job, rejectedReply)
+	default:
 		c.crawlHeard(r.job, freshReply)
 		c.startAudit(r.job, p.Tips, news)
 	}

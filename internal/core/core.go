@@ -30,6 +30,7 @@ type Core struct {
 
 	requests []request
 	responder
+	answerer
 	verifier
 	drawer
 	gossiper
@@ -69,10 +70,10 @@ func New(cfg Config, now Instant) *Core {
 	c.initDrawer()
 	c.initGossiper()
 	c.initCrawler()
-	c.initPresence()
 	c.restore(cfg.Saved)
 	c.SetSeeds(now, cfg.Seeds)
 	c.seedsPending = cfg.SeedsPending
+	c.initPresence()
 	c.rejoin()
 	c.cfg.Saved, c.cfg.Seeds, c.cfg.Entropy = Snapshot{}, nil, [32]byte{}
 	return c
@@ -118,13 +119,16 @@ func (c *Core) Advance(now Instant, out Outbox) {
 		c.wake(gap)
 	}
 	c.advanced = now
+	c.answerChallenges()
 	c.verifyAnswers()
 	c.retryRequests()
 	if now-c.ticked >= time.Second {
 		c.ticked = max(c.ticked+time.Second, now-Step)
 		c.tick()
 	}
-	c.askSeeds()
+	if c.askSeeds(); c.hushed() {
+		return
+	}
 	c.advanceCrawls()
 	c.reviewReadiness()
 	c.advanceSlots()

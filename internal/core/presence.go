@@ -3,15 +3,16 @@ package core
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/keyed"
-	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
-	// newsPushes is how many peers a newcomer tells of itself.
-	newsPushes = 800
+	// In its first newsTime a newcomer tells of itself to minNews peers, and to
+	// one more for each newsPrefixes that it knows. They tell the rest.
+	newsTime     = 2 * time.Minute
+	minNews      = 24
+	newsPrefixes = 20
 	// A node begs when it has not been seated for begAfter. A seating can fail
 	// after its challenge, so it also begs when the one before is begAfterTwo old.
 	begAfter    = 45 * time.Second
@@ -32,8 +33,10 @@ type presence struct {
 	reachability
 
 	// The node is not offered as a sample until offerAt.
-	offerAt  Instant
-	newsLeft int
+	offerAt Instant
+	// renewed is when it last became a newcomer, and told how many peers know that.
+	renewed Instant
+	told    int
 	// seatings holds the times of the last two, the latest first.
 	seatings   [2]Instant
 	lastSeater prefix.Host
@@ -51,20 +54,13 @@ type sighting struct {
 
 func (c *Core) initPresence() {
 	c.offerAt = c.now
-	c.contacted = [2]limit.Recent{
-		limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random)),
-		limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random)),
-	}
-	c.checks = limit.NewBucket(c.now, 4, 8)
-	c.introductions = limit.NewBucket(c.now, 0.5, 8)
-	c.visits = c.introductions
-	c.trialEnds = c.now + trialTime
+	c.initReachability()
 	c.renew()
 }
 
 // renew makes the node announce itself as a newcomer would.
 func (c *Core) renew() {
-	c.newsLeft, c.seatings = newsPushes, [2]Instant{c.now, c.now}
+	c.renewed, c.told, c.seatings = c.now, 0, [2]Instant{c.now, c.now}
 }
 
 // SetServing sets whether the node may be returned as a sample. "Not serving"
@@ -74,9 +70,9 @@ func (c *Core) SetServing(serving bool, until Instant) {
 	case serving:
 		c.offerAt = min(c.offerAt, c.now)
 	case until == 0:
-		c.offerAt, c.newsLeft = never, newsPushes
+		c.offerAt, c.told = never, 0
 	default:
-		c.offerAt, c.newsLeft = until, newsPushes
+		c.offerAt, c.told = until, 0
 	}
 }
 
@@ -113,8 +109,8 @@ func (c *Core) mayAnnounce(seen sighting) bool {
 func (c *Core) greet(peer prefix.Host, seen sighting, drawn bool) {
 	var flags wire.Flags
 	if c.mayAnnounce(seen) {
-		if c.newsLeft > 0 {
-			c.newsLeft--
+		if c.now-max(c.renewed, c.offerAt) < newsTime && c.told < minNews+c.pool.Len()/newsPrefixes {
+			c.told++
 			flags |= wire.Announce
 		}
 		if drawn && c.hungry() {

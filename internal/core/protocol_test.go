@@ -39,7 +39,7 @@ func (w *world) puppet(host prefix.Host, tips []prefix.Host, tamper func(from *p
 
 // cookieOf fetches the cookie that a node gives an address.
 func (w *world) cookieOf(n *node, caller prefix.Host) uint64 {
-	return n.cookie(caller, uint64(w.now/cookiePeriod))
+	return n.cookieFor(caller)
 }
 
 // announce has a puppet tell every node of itself.

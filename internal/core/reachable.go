@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
@@ -18,6 +19,9 @@ const (
 	// asks one peer in checkOdds.
 	trialTime = time.Minute
 	checkOdds = 100
+	// A node that may be behind a NAT calls only its seeds for hushTime, while
+	// all others are still strangers.
+	hushTime = 1500 * time.Millisecond
 	// A node soon contacts everyone in a network under strangerFloor prefixes,
 	// so there the lack of strangers means nothing.
 	strangerFloor = 4096
@@ -33,11 +37,38 @@ type reachability struct {
 	strangerCalled bool
 	// forwarded says that one called at an earlier address. A router keeps its
 	// forwarded ports when its address changes.
-	forwarded bool
-	trialEnds Instant
-	// checks paces the node's own asking, and the others what it does for peers.
-	checks, introductions, visits limit.Bucket
+	forwarded           bool
+	trialEnds, hushEnds Instant
+	// checks paces the node's own asking.
+	checks                limit.Bucket
+	introductions, visits favour
 }
+
+// favour rations something that a node does for its callers: a little for
+// anyone, and more for prefixes that have not asked lately.
+type favour struct {
+	turn           uint64
+	anyone, rarely limit.Bucket
+}
+
+func (c *Core) initReachability() {
+	for i := range c.contacted {
+		c.contacted[i] = limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random))
+	}
+	c.checks = limit.NewBucket(c.now, 4, 8)
+	anyone, rarely := limit.NewBucket(c.now, 0.05, 4), limit.NewBucket(c.now, 0.25, 8)
+	c.introductions, c.visits = favour{turnCheck, anyone, rarely}, favour{turnVisit, anyone, rarely}
+	c.trialEnds, c.hushEnds = c.now+trialTime, c.now
+	if c.cfg.Advertise.IsZero() && c.hasSeeds() {
+		c.hushEnds += hushTime
+	}
+}
+
+func (c *Core) grant(f *favour, to prefix.Host) bool {
+	return c.turns.Add(c.now, uint64(c.cfg.Rules.Of(to)), f.turn) && f.rarely.Take(c.now) || f.anyone.Take(c.now)
+}
+
+func (c *Core) hushed() bool { return c.now < c.hushEnds && !c.strangerCalled }
 
 func (c *Core) noteContact(h prefix.Host) {
 	// A node with an address of its own has no hole in a NAT to mistake.
@@ -71,19 +102,21 @@ func (c *Core) wantsCheck() bool {
 	return (c.now < c.trialEnds || c.random.IntN(checkOdds) == 0) && c.checks.Take(c.now)
 }
 
-// introduce asks a slot holder to ping a caller that wants to be checked.
+// introduce asks two slot holders to ping a caller that wants to be checked.
 func (c *Core) introduce(caller prefix.Host) {
-	if !c.turns.Add(c.now, uint64(c.cfg.Rules.Of(caller)), turnCheck) || !c.introductions.Take(c.now) {
+	if !c.grant(&c.introductions, caller) {
 		return
 	}
-	if i, holder := c.randomHolder(); holder != nil && holder.Host != caller {
-		c.call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: c.slots[i].seen.cookie, Host: caller})
+	for range 2 {
+		if i, holder := c.randomHolder(); holder != nil && holder.Host != caller {
+			c.call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: c.slots[i].seen.cookie, Host: caller})
+		}
 	}
 }
 
 // visit sends one ping to a host that a peer has introduced, and expects nothing of it.
 func (c *Core) visit(by, subject prefix.Host) {
-	if c.turns.Add(c.now, uint64(c.cfg.Rules.Of(by)), turnVisit) && c.admits(subject) && c.visits.Take(c.now) {
+	if c.admits(subject) && c.grant(&c.visits, by) {
 		ping := wire.Packet{Kind: wire.Ping}
 		binary.LittleEndian.PutUint64(ping.Nonce[:], c.random.Uint64())
 		c.call(subject, &ping)

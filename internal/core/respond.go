@@ -22,7 +22,6 @@ const (
 type responder struct {
 	cookies                 keyed.Hash
 	challengeGate, pullGate limit.Gate
-	transcript              []byte
 }
 
 func (c *Core) initResponder() {
@@ -42,15 +41,11 @@ func (c *Core) proves(cookie uint64, h prefix.Host) bool {
 	return cookie != 0 && cookie == c.cookie(h, period-(period^cookie)&1)
 }
 
-// replyTo starts the reply to a request.
-func (c *Core) replyTo(from prefix.Host, request *wire.Packet, kind wire.Kind) wire.Packet {
-	return wire.Packet{Kind: kind, Cookie: c.cookie(from, uint64(c.now/cookiePeriod)), Nonce: request.Nonce, Host: from}
-}
+func (c *Core) cookieFor(h prefix.Host) uint64 { return c.cookie(h, uint64(c.now/cookiePeriod)) }
 
 func (c *Core) onPing(from, local prefix.Host, p *wire.Packet) {
 	c.noteCaller(from)
-	reply := c.replyTo(from, p, wire.Cookie)
-	c.send(local, from, &reply)
+	c.send(local, from, &wire.Packet{Kind: wire.Cookie, Cookie: c.cookieFor(from), Nonce: p.Nonce, Host: from})
 }
 
 // pass reports whether a request is to be served. If the node is too busy to
@@ -79,14 +74,8 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 	if !c.pass(&c.challengeGate, from, local, p) {
 		return
 	}
-	answer := c.replyTo(from, p, wire.Answer)
-	answer.Flags = c.offerFlag()
-	answer.Key, answer.ServicePort, answer.ServiceKey = c.cfg.Signer.Key(), c.cfg.ServicePort, c.cfg.ServiceKey
-	c.transcript = c.network.AppendTranscript(c.transcript[:0], &answer, p.Host)
-	answer.Signature = c.cfg.Signer.Sign(c.transcript)
-	c.counters.Signatures++
-	c.send(local, from, &answer)
-	if p.Flags&wire.Seat != 0 && answer.Flags&wire.NotServing == 0 {
+	c.queueChallenge(from, local, p)
+	if p.Flags&wire.Seat != 0 && c.offerFlag() == 0 {
 		c.noteSeating(from)
 	}
 }
@@ -95,8 +84,8 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 	if c.calledSelf(from, p.Nonce) || !c.pass(&c.pullGate, from, local, p) {
 		return
 	}
-	reply := c.replyTo(from, p, wire.Peers)
-	reply.Flags, reply.Tips = c.offerFlag(), c.tipsFor(p.Flags&wire.Crawl != 0)
+	reply := wire.Packet{Kind: wire.Peers, Flags: c.offerFlag(), Cookie: c.cookieFor(from), Nonce: p.Nonce}
+	reply.Tips = c.tipsFor(p.Flags&wire.Crawl != 0)
 	if c.phase != serving {
 		reply.Flags |= wire.CatchingUp
 	}

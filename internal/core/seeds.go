@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// A seed that has not helped is asked again after firstRetry, and then at
-	// doubling intervals: up to needyRetry while the node refuses, and
-	// idleRetry while it serves. One that has helped is asked every doneRetry.
+	// A silent seed is asked again after firstRetry, and then at doubling
+	// intervals up to idleRetry. One that has answered is left for up to
+	// doneRetry. While the node refuses, none is left for over needyRetry.
 	firstRetry = time.Second
 	needyRetry = 8 * time.Second
 	idleRetry  = time.Minute
@@ -86,16 +86,20 @@ func (c *Core) askSeeds() {
 }
 
 // rootAnswered handles a seed's own reply.
-func (c *Core) rootAnswered(r *request, flags wire.Flags, seen sighting) {
-	if s := findSeed(c.seeds, r.to); s != nil {
-		s.state, s.catchingUp = SeedCrawling, flags&wire.CatchingUp != 0
+func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
+	if s := findSeed(c.seeds, root); s != nil {
+		s.state, s.catchingUp = SeedCrawling, p.Flags&wire.CatchingUp != 0
 	}
-	if flags&wire.NotServing == 0 {
-		c.vouch(r.to)
+	if p.Flags&wire.NotServing == 0 {
+		c.vouch(root)
 	}
-	if c.cfg.Rules.Admits(seen.address) || !c.cfg.Advertise.IsZero() {
-		c.greet(r.to, seen, false)
+	// A list does not say where its sender sees the node. But a packet that
+	// arrives at an address fit for gossip has passed no NAT.
+	direct := c.cfg.Rules.Admits(local) || !c.cfg.Advertise.IsZero()
+	if direct {
+		c.hushEnds = c.now
 	}
+	c.greet(root, sighting{cookie: p.Cookie, ours: direct, direct: direct}, false)
 }
 
 func (c *Core) seedEnded(host prefix.Host, result SeedState) {
@@ -107,10 +111,13 @@ func (c *Core) seedEnded(host prefix.Host, result SeedState) {
 		result = SeedCatchingUp
 	}
 	s.state, s.asking, s.ended = result, false, c.now
-	if result == SeedDone {
+	switch result {
+	case SeedDone:
 		s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
-	} else {
+	case SeedSilent:
 		s.retry = min(max(2*s.retry, firstRetry), idleRetry)
+	default:
+		s.retry = min(max(2*s.retry, needyRetry), doneRetry)
 	}
 }
 

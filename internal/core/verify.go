@@ -11,7 +11,7 @@ import (
 const (
 	// Answers wait up to batchWait for company, since a batch is checked at
 	// little over half the cost for each signature.
-	batchWait = 500 * time.Millisecond
+	batchWait = 750 * time.Millisecond
 	batchSize = 16
 	// One bad signature spoils a batch, so after one they are checked singly for a while.
 	distrust = 30 * time.Second

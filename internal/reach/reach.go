@@ -20,6 +20,8 @@ const (
 	patience = 4
 	// minTries is the fewest tries that can change the verdict.
 	minTries = 20
+	// ampleTries give an estimate within 2%, which is taken at its word.
+	ampleTries = 700
 	// fallSigmas and riseSigmas are how far from the threshold the estimate must
 	// be. 50,000 nodes test every second, so a fall takes strong evidence.
 	fallSigmas = 4
@@ -63,7 +65,7 @@ type Meter struct {
 	updated        time.Duration
 
 	minPrefixes, minShare float64
-	// live is the estimate, and surely two standard errors under it.
+	// live is the estimate, and surely is that less a margin for having few tries.
 	usual, live, surely float64
 	verdict             Verdict
 }
@@ -159,7 +161,8 @@ func (m *Meter) judge() {
 	}
 	// The steadiest estimate uses everything since the last change.
 	all, _, _ := m.scan(patience, 0)
-	m.live, m.surely = all.live(), all.live()-2*all.standardError(all.live())
+	doubt := max(0, 1/math.Sqrt(all.tries)-1/math.Sqrt(ampleTries))
+	m.live, m.surely = all.live(), all.live()-doubt*all.tried/all.tries
 }
 
 // scan adds up seconds, backwards from the given age, until the estimate is

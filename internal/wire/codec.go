@@ -56,7 +56,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		b = append(b, p.Signature[:]...)
 		b = order.AppendUint16(b, p.ServicePort)
 		b = append(b, byte(len(p.ServiceKey)))
-		return append(b, p.ServiceKey...)
+		return append(append(b, p.ServiceKey...), p.Path...)
 	case Peers:
 		return append(b, p.Tips...)
 	default:
@@ -93,7 +93,8 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		p.Host, body = readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
 		body = body[copy(p.Signature[:], body):]
-		p.ServicePort, p.ServiceKey = order.Uint16(body), body[3:]
+		end := 3 + int(body[2])
+		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[3:end], body[end:]
 	case Peers:
 		p.Tips = body
 	default:
@@ -108,7 +109,11 @@ func wellSized(kind Kind, b []byte) bool {
 	case Challenge:
 		return len(b) == ChallengeSize
 	case Answer:
-		return len(b) >= answerSize && len(b) <= ChallengeSize && len(b) == answerSize+int(b[answerSize-1])
+		if len(b) < answerSize || len(b) > ChallengeSize {
+			return false
+		}
+		path := len(b) - answerSize - int(b[answerSize-1])
+		return path >= 0 && path%nonceSize == 0
 	case Pull:
 		return len(b) == PullSize
 	case Peers:

@@ -10,7 +10,8 @@
 //	Ping       nonce(16) zeros(18)
 //	Cookie     nonce(16) observed(18)
 //	Challenge  nonce(16) target(18) zeros, to 216 bytes in all
-//	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1) service key(0..64)
+//	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
+//	           service key(0..64), then hashes(16) to the end; 216 bytes at most
 //	Pull       nonce(16) zeros, to 1,200 bytes in all
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end
 //	Push       subject(18)
@@ -117,11 +118,13 @@ type Packet struct {
 	// being challenged (Challenge), or the subject (Push).
 	Host prefix.Host
 
-	// Answer only. After Parse, ServiceKey points into the parsed bytes.
+	// Answer only. After Parse, ServiceKey and Path point into the parsed bytes.
 	Key         sign.Key
 	Signature   sign.Signature
 	ServicePort uint16
 	ServiceKey  []byte
+	// Path leads from the nonce to the root that is signed; see Tree.
+	Path []byte
 
 	// Tips is the encoded address list of a Peers packet; see AppendTips.
 	Tips Tips
@@ -133,11 +136,12 @@ const MaxTranscript = len(transcriptLabel) + sha256.Size + nonceSize + hostSize 
 const transcriptLabel = "peersample answer 1\x00"
 
 // AppendTranscript appends what an Answer's signature covers: the network, the
-// nonce, the responder's own address, and its flags and service details.
+// root above the nonce, the responder's own address, and its flags and service details.
 func (n *Network) AppendTranscript(b []byte, answer *Packet, responder prefix.Host) []byte {
 	b = append(b, transcriptLabel...)
 	b = append(b, n.digest[:]...)
-	b = append(b, answer.Nonce[:]...)
+	root := climb(answer.Nonce, answer.Path)
+	b = append(b, root[:]...)
 	b = appendHost(b, responder)
 	b = append(b, byte(answer.Flags))
 	b = order.AppendUint16(b, answer.ServicePort)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -16,7 +17,8 @@ import (
 const (
 	// iterators: each starts at most one lookup a second, so one cannot yield 80 nodes.
 	iterators = 4
-	pingers   = 4
+	// pingers are many, so that a ping that times out holds up no other.
+	pingers = 16
 	// ahead is two seconds of samples, which bridges the pauses between lookups.
 	ahead = 2 * int(wantRate)
 	// pingLife leaves a cached ping the time to pass through the queue.
@@ -29,7 +31,7 @@ type discv5System struct {
 	layout     *layout
 	everyone   bool
 	cachePings bool
-	boot       []*enode.Node
+	services   []*discover.UDPv5
 }
 
 func (s *discv5System) clients() int {
@@ -61,24 +63,30 @@ func (s *discv5System) start(_ context.Context, index int, m *meter) (node, iden
 	local := enode.NewLocalNode(db, key)
 	local.SetStaticIP(bound.IP)
 	local.SetFallbackUDP(bound.Port)
-	service, err := discover.ListenV5(meteredConn{conn, m}, local, discover.Config{
-		PrivateKey:  key,
-		Bootnodes:   s.boot,
-		NetRestrict: loopback,
-		// No node leaves, so this only skips the many minutes that a table needs to confirm its entries.
-		NoFindnodeLivenessCheck: true,
-	})
+	service, err := discover.ListenV5(meteredConn{conn, m}, local, discover.Config{PrivateKey: key, NetRestrict: loopback})
 	if err != nil {
 		db.Close()
 		conn.Close()
 		return nil, identity{}, err
 	}
-	if index < bootnodes {
-		s.boot = append(s.boot, service.Self())
-	}
+	s.services = append(s.services, service)
 
 	n := &discv5Node{service: service, db: db, cachePings: s.cachePings, pinged: map[enode.ID]time.Time{}, ready: make(chan verified, ahead)}
 	return n, identityOf(service.Self()), nil
+}
+
+// settle gives every node the full table that it would have after hours, by offering it
+// all others in random order. A young network's lookups find fewer nodes, each at a higher cost.
+func (s *discv5System) settle() {
+	var all sync.WaitGroup
+	for i, service := range s.services {
+		all.Go(func() {
+			for _, other := range rand.New(rand.NewPCG(s.layout.seed, uint64(i))).Perm(len(s.services)) {
+				service.AddKnownNode(s.services[other].Self())
+			}
+		})
+	}
+	all.Wait()
 }
 
 func identityOf(n *enode.Node) identity {

@@ -8,15 +8,12 @@ import (
 	"github.com/tessellate/peersample/bench/internal/crowd"
 )
 
-const (
-	minNodes, maxNodes = 60, 5000
-	// bootnodes is how many honest nodes every other node starts from.
-	bootnodes = 4
-)
+const minNodes, maxNodes = 60, 5000
 
 // A layout gives each identity a loopback IP of its own. A tenth of its /16s
 // hold four fifths of the identities.
 type layout struct {
+	seed uint64
 	// addrs lists the honest nodes first.
 	addrs                     []netip.Addr
 	honest                    int
@@ -29,7 +26,7 @@ func newLayout(nodes int, seed uint64) (*layout, error) {
 	if nodes < minNodes || nodes > maxNodes {
 		return nil, fmt.Errorf("-nodes must be from %d to %d", minNodes, maxNodes)
 	}
-	l := &layout{honest: nodes / 5, index: map[[4]byte]int{}}
+	l := &layout{seed: seed, honest: nodes / 5, index: map[[4]byte]int{}}
 	l.hostilePrefixes = min(25, crowd.Prefixes(l.honest)/9) // loopback has 254 whole /16s to offer
 	l.prefixes = 10 * l.hostilePrefixes
 

@@ -18,9 +18,11 @@ const (
 	joinLimit = 2 * time.Minute
 )
 
-// A system starts nodes in the layout's order; the first few are the bootnodes of the rest.
+// A system starts nodes in the layout's order.
 type system interface {
 	start(ctx context.Context, index int, m *meter) (node, identity, error)
+	// settle is called once all nodes have started.
+	settle()
 	// clients is how many nodes, from the first, are asked for samples.
 	clients() int
 }
@@ -69,6 +71,7 @@ func measure(ctx context.Context, l *layout, sys system, s settings, profile str
 			return result{}, err
 		}
 	}
+	sys.settle()
 	asked := sys.clients()
 	for i, n := range nodes[:asked] {
 		n.prefetch(ctx)

@@ -10,8 +10,12 @@ import (
 	"github.com/tessellate/peersample/internal/udp"
 )
 
-// maxDatagram is more than any packet of the protocol.
-const maxDatagram = 1280
+const (
+	// maxDatagram is more than any packet of the protocol.
+	maxDatagram = 1280
+	// seedNodes is how many honest nodes the others start from.
+	seedNodes = 4
+)
 
 // peersampleSystem runs the library with its defaults, on the socket that it would open itself.
 type peersampleSystem struct {
@@ -38,11 +42,14 @@ func (s *peersampleSystem) start(ctx context.Context, index int, m *meter) (node
 	if err != nil {
 		return nil, identity{}, err
 	}
-	if index < bootnodes {
+	if index < seedNodes {
 		s.seeds = append(s.seeds, addr.String())
 	}
 	return peersampleNode{n}, identity{n.ID(), addr}, nil
 }
+
+// settle has nothing to do: nodes join through their seeds.
+func (*peersampleSystem) settle() {}
 
 type peersampleNode struct{ *peersample.Node }
 

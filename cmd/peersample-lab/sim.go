@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,10 +13,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/lab/baseline"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/report"
-	"github.com/tessellate/peersample/lab/scenario"
 	"github.com/tessellate/peersample/lab/sim"
 )
 
@@ -25,6 +25,8 @@ const productSampler = "peersample"
 
 var samplers = map[string]sim.Sampler{
 	productSampler: nil,
+	"basalt":       func(config core.Config, now core.Instant) sim.Node { return baseline.NewBasalt(config, now) },
+	"frequency":    func(config core.Config, now core.Instant) sim.Node { return baseline.NewFrequency(config, now) },
 }
 
 type simFlags struct {
@@ -82,8 +84,12 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	world := check.FromPlan(p)
-	world.Command = f.replay(s)
-	options := sim.Options{Sampler: sampler, Workers: f.workers, Progress: simProgress(cmd.ErrOrStderr(), p.Duration)}
+	world.Command = f.replay("sim", s)
+	if f.sampler != productSampler {
+		world.Command += " --sampler " + f.sampler
+	}
+	line := newProgressLine(cmd.ErrOrStderr())
+	options := sim.Options{Sampler: sampler, Workers: f.workers, Progress: simProgress(line, p.Duration)}
 	if f.trace {
 		options.TraceDir = f.out
 	}
@@ -95,6 +101,7 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 		defer stop()
 	}
 	part, err := sim.Run(cmd.Context(), p, world, options)
+	line.end()
 	if err != nil {
 		return err
 	}
@@ -105,41 +112,16 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	summary.Print(cmd.OutOrStdout())
 	if err := report.Write(f.out, summary); err != nil {
 		return err
 	}
-	if summary.ExitStatus() != 0 {
-		return errBroken
-	}
-	return nil
+	return conclude(cmd, summary, f.out)
 }
 
-// replay returns the command that gives the same result.
-func (f *simFlags) replay(s *scenario.Scenario) string {
-	command := fmt.Sprintf("peersample-lab sim %s --seed %d", s.Name, s.Seed)
-	for _, name := range []string{"nodes", "layout", "duration", "sampler"} {
-		if flag := f.cmd.Flags().Lookup(name); flag.Changed {
-			command += fmt.Sprintf(" --%s %s", name, flag.Value)
-		}
-	}
-	return command
-}
-
-// simProgress returns a function that prints a line every few seconds of real time.
-func simProgress(w io.Writer, total time.Duration) func(time.Duration) {
-	const every = 5 * time.Second
+func simProgress(line *progressLine, total time.Duration) func(time.Duration) {
 	began := time.Now()
-	printed, printedAt := time.Duration(0), began
 	return func(now time.Duration) {
-		since := time.Since(printedAt)
-		if since < every && now < total {
-			return
-		}
-		speed := float64(now-printed) / float64(since)
-		_, _ = fmt.Fprintf(w, "simulated %v of %v in %v, now at %.1fx real time\n",
-			now.Round(time.Second), total, time.Since(began).Round(time.Second), speed)
-		printed, printedAt = now, time.Now()
+		line.show(fmt.Sprintf("simulated %v of %v in %v", now.Round(time.Second), total, time.Since(began).Round(time.Second)))
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -66,21 +65,16 @@ links = {loss = 0.0, poor = 0.2, poor_loss = 0.0}
 	if err != nil {
 		t.Fatal(err)
 	}
-	p, err := plan.New(s, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
+	p := planOf(t, s)
 	var mu sync.Mutex
 	probes := map[prefix.Host][]*probe{}
-	if _, err = Run(t.Context(), p, check.FromPlan(p), Options{Sampler: func(config core.Config, now core.Instant) Node {
+	simulate(t, p, Options{Sampler: func(config core.Config, now core.Instant) Node {
 		mu.Lock()
 		defer mu.Unlock()
 		node := &probe{config: config, started: now}
 		probes[config.Advertise] = append(probes[config.Advertise], node)
 		return node
-	}}); err != nil {
-		t.Fatal(err)
-	}
+	}})
 	return p, probes
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/store"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/network"
@@ -57,9 +58,9 @@ type process struct {
 	client client
 	cpu    cpu
 	socket socket
-	// honestGossip counts what has been delivered to it, and sizes the flood.
-	honestGossip uint64
-	saves        schedule
+	// gossipBefore is the honest gossip that it had got when the agent was made.
+	gossipBefore uint64
+	saves        store.Schedule
 	// worthSaving says that it has served or was given a memory. As in the
 	// library, half a crawl is never saved.
 	worthSaving bool
@@ -120,7 +121,7 @@ func (w *worker) playEvent() {
 		w.traceLife(e.At, "down")
 	case plan.Arrive:
 		st.nat.Move(st.addr)
-		st.agent, st.honestGossip = w.army.Agent(st.index, e.At), 0
+		st.agent, st.gossipBefore = w.army.Agent(st.index, e.At), st.edge.HonestGossip()
 		w.traceLife(e.At, "up")
 	}
 	switch {
@@ -170,6 +171,7 @@ func (w *worker) start(e plan.Event, first bool) {
 		client:      client{period: period, next: e.At + st.within(period)},
 		worthSaving: st.disk.last != nil,
 	}
+	st.edge.Scheme = standIn{}
 	if node.NAT == network.Open {
 		config.Advertise = st.addr
 	} else {

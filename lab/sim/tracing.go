@@ -1,12 +1,9 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
-	"slices"
-	"time"
 
 	"github.com/tessellate/peersample/lab/trace"
 )
@@ -25,31 +22,7 @@ func (s *simulation) openTraces(dir string) (err error) {
 			}
 		}
 	}
-	return s.traceSplits(filepath.Join(dir, "trace-000.jsonl"))
-}
-
-func (s *simulation) traceSplits(path string) error {
-	type change struct {
-		at   time.Duration
-		name string
-	}
-	var changes []change
-	for _, window := range s.plan.Network.Windows {
-		if window.Cuts() {
-			changes = append(changes, change{window.From, "split"}, change{window.To, "heal"})
-		}
-	}
-	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
-	file, err := trace.Create(path)
-	if err != nil {
-		return err
-	}
-	for _, c := range changes {
-		if c.at < s.plan.Duration {
-			file.Network(c.at, c.name)
-		}
-	}
-	return file.Close()
+	return trace.WriteSplits(filepath.Join(dir, "trace-000.jsonl"), &s.plan.Network, s.plan.Duration)
 }
 
 func (s *simulation) closeTraces() (err error) {

@@ -21,9 +21,6 @@ type worker struct {
 	now     time.Duration
 	station *station
 	trace   *trace.Writer
-	// reflecting is set while the node answers a pull that attackers sent. If they
-	// forged its source, the reply is their doing and no honest gossip.
-	reflecting bool
 
 	// Scratch space, which stays in the core's cache.
 	letters []letter
@@ -56,7 +53,7 @@ func (w *worker) step() {
 		return
 	}
 	w.flood, w.flooded = w.flood[:0], 0
-	st.agent.Step(w.now, st.honestGossip, (*floodOutbox)(w))
+	st.agent.Step(w.now, st.edge.HonestGossip()-st.gossipBefore, (*floodOutbox)(w))
 	budget := st.cpu.budget(w.now)
 	if budget == unlimited && st.socket.count == 0 {
 		w.interleave(arrived, w.deliver)
@@ -121,18 +118,13 @@ func (w *worker) deliver(l letter) {
 		return
 	}
 	packet := l.packet(&w.pad)
-	if !l.hostile() && wire.KindOf(packet).IsGossip() {
-		st.honestGossip++
-	}
 	if h, ok := st.edge.In(w.now, from, packet, l.hostile()); ok {
 		st.recorder.Handshake(w.now, h)
 		if w.trace != nil {
 			w.trace.Handshake(w.now, st.addr, h.Peer, h.Sent)
 		}
 	}
-	w.reflecting = l.hostile() && wire.KindOf(packet) == wire.Pull
 	st.node.Receive(st.boot+w.now, from, st.local, packet, w)
-	w.reflecting = false
 }
 
 // Send implements core.Outbox.
@@ -150,7 +142,7 @@ func (w *worker) Send(_, to prefix.Host, packet []byte) {
 		st.agent.Respond(w.now, to, from, packet, (*replyOutbox)(w))
 	default:
 		if delay, arrives := w.plan.Network.Fate(w.now, st.link, owner.Link, st.random.Uint64()); arrives {
-			w.post(&envelope{arrival: w.now + delay, from: from, node: owner.Index, port: to.Port, hostile: w.reflecting}, packet)
+			w.post(&envelope{arrival: w.now + delay, from: from, node: owner.Index, port: to.Port}, packet)
 		}
 	}
 }

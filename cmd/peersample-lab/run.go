@@ -20,12 +20,14 @@ import (
 // testbedFlags are what run and host have in common.
 type testbedFlags struct {
 	scenarioFlags
-	state string
+	state      string
+	plainFlood bool
 }
 
 func (f *testbedFlags) register(cmd *cobra.Command) {
 	f.scenarioFlags.register(cmd)
 	cmd.Flags().StringVar(&f.state, "state", "", "keep the nodes' state directories and logs in this `directory` (default: temporary)")
+	cmd.Flags().BoolVar(&f.plainFlood, "plain-flood", false, "give every flood packet its own datagram, at a far higher cost while nodes join")
 }
 
 // play completes config from the flags and plays this host's share of the run.
@@ -34,7 +36,7 @@ func (f *testbedFlags) play(args []string, config testbed.Config) (result *testb
 		return nil, err
 	}
 	config.Command = f.replay("run", config.Scenario)
-	config.OutDir, config.Trace, config.StateDir = f.out, f.trace, f.state
+	config.OutDir, config.Trace, config.StateDir, config.PlainFlood = f.out, f.trace, f.state, f.plainFlood
 	line := newProgressLine(f.cmd.ErrOrStderr())
 	defer line.end()
 	config.Progress = func(p testbed.Progress) { line.show(describe(p)) }

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
@@ -22,6 +23,12 @@ import (
 // next step, whenever that falls.
 const pollsPerStep = 3
 
+// plainPerStep is how many packets of a step's flood get a datagram each. It is
+// about twice the 100-fold flood on a node that has caught up. A joining node
+// gossips far more, and carrying a hundred times that in single datagrams would
+// cost a host more than all else that it does.
+const plainPerStep = 64
+
 // attackerSpec describes an attacker process. It plays every identity, but only
 // towards the nodes at some ports of its own host, so the flood stays on the host.
 type attackerSpec struct {
@@ -30,6 +37,7 @@ type attackerSpec struct {
 	Base         netip.AddrPort
 	First, Count int
 	Hosts        int
+	PlainFlood   bool
 }
 
 type attacker struct {
@@ -41,6 +49,7 @@ type attacker struct {
 	hose    *hose
 	victims []victim
 	byNode  map[int]*victim
+	room    [maxPacket]byte
 }
 
 // victim is the attackers' side of one port. It is its agent's outbox.
@@ -54,6 +63,8 @@ type victim struct {
 	gossipBefore uint64
 	// leaves is when the packets being sent leave the attackers.
 	leaves time.Duration
+	// plain is how many more of them get a datagram each.
+	plain int
 }
 
 func runAttacker(spec *childSpec) error {
@@ -72,10 +83,14 @@ func runAttacker(spec *childSpec) error {
 	for i := range taps {
 		a.victims = append(a.victims, victim{attacker: a, via: offset(a.spec.Base, a.spec.First+i), tap: &taps[i]})
 	}
-	if a.carrier, err = listen(a.spec.Listen, spec.Run); err != nil {
+	if a.carrier, err = listen(a.spec.Listen, spec.Mark); err != nil {
 		return err
 	}
-	if a.hose, err = newHose(a.spec.Base.Addr(), spec.Run); err != nil {
+	if a.hose, err = newHose(a.spec.Base.Addr(), spec.Mark); err != nil {
+		return err
+	}
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
 		return err
 	}
 	for turn := 0; ; turn++ {
@@ -83,7 +98,7 @@ func runAttacker(spec *childSpec) error {
 			return err
 		}
 		const period = core.Step / pollsPerStep
-		time.Sleep(period - a.now()%period)
+		sleeper.Sleep(period - a.now()%period)
 	}
 }
 
@@ -102,13 +117,13 @@ func (a *attacker) poll(step bool) (err error) {
 		a.victims[i].follow(now)
 	}
 	for more := true; more; {
-		if more, err = a.carrier.receive(func(e envelope, packet []byte) { a.answer(now, e, packet) }); err != nil {
+		if more, err = a.carrier.receive(func(l letter) { a.answer(now, l) }); err != nil {
 			return err
 		}
 	}
 	for i := 0; step && i < len(a.victims); i++ {
 		if v := &a.victims[i]; v.agent != nil {
-			v.leaves = now
+			v.leaves, v.plain = now, plainPerStep
 			v.agent.Step(now, v.tap.honestGossip.Load()-v.gossipBefore, v)
 		}
 	}
@@ -117,13 +132,14 @@ func (a *attacker) poll(step bool) (err error) {
 }
 
 // answer replies at once, and dates the reply from when the request is due.
-func (a *attacker) answer(now time.Duration, e envelope, packet []byte) {
+func (a *attacker) answer(now time.Duration, l letter) {
+	e, packet := l.open(&a.room)
 	sender, ok := a.plan.Lookup(e.from)
 	v := a.byNode[sender.Index]
 	switch {
 	case !ok || v == nil:
 	case a.plan.IsFake(e.to):
-		v.leaves = e.due
+		v.leaves, v.plain = e.due, plainPerStep
 		v.agent.Respond(now, e.to, e.from, packet, v)
 	default:
 		v.tap.strays.put(stray{e.to, len(packet)})
@@ -149,7 +165,14 @@ func (v *victim) follow(now time.Duration) {
 func (v *victim) Send(from, to prefix.Host, packet []byte, extra time.Duration) {
 	p := v.attacker.plan
 	delay, _ := p.Network.Fate(v.leaves, network.Link{}, p.Nodes[v.tenant.node].Link, 0) // attackers lose nothing
-	v.attacker.hose.send(v.via, &envelope{hostile: true, due: v.leaves + delay + extra, from: from, to: to}, packet)
+	e := envelope{due: v.leaves + delay + extra, hostile: true, from: from, to: to}
+	hose := v.attacker.hose
+	hose.aim(v.via)
+	if v.plain--; v.plain >= 0 || v.attacker.spec.PlainFlood {
+		hose.send(&e, packet)
+	} else {
+		hose.pack(&e, packet)
+	}
 }
 
 // offset returns the socket some ports after base.

@@ -46,8 +46,8 @@ func socketIn(dirFD uintptr, name string) string {
 
 // childSpec is all that a child is told. One of the three roles is set.
 type childSpec struct {
-	// Run marks this run's datagrams.
-	Run uint32 `json:",omitzero"`
+	// Mark tells the datagrams of this run from others.
+	Mark uint32 `json:",omitzero"`
 	// Zero is the run's start on this machine's boot clock.
 	Zero     time.Duration `json:",omitzero"`
 	Node     *nodeSpec     `json:",omitzero"`
@@ -123,7 +123,7 @@ func runNode(spec *childSpec) error {
 	if err != nil {
 		return err
 	}
-	carrier, err := listen(node.Socket, spec.Run)
+	carrier, err := listen(node.Socket, spec.Mark)
 	if err != nil {
 		return err
 	}

@@ -3,20 +3,21 @@ package testbed
 import (
 	"math/rand/v2"
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
-	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/network"
 )
 
-// maxHeld bounds the packets in flight to one node. Past it they wait in the
-// real socket, and then the kernel drops them.
-const maxHeld = 2048
+const (
+	// maxHeldBytes bounds the letters in flight to one node. Past it they wait in
+	// the real socket, and then the kernel drops them.
+	maxHeldBytes = 512 << 10
+	reportEvery  = 250 * time.Millisecond
+)
 
 // conn is a node's packet connection, the one part of a node process that is not
 // the product's. The sender decides a packet's fate. The receiver holds it until
@@ -31,20 +32,17 @@ type conn struct {
 	station station
 	nat     *network.NAT // nil for a node that has its address to itself
 
-	held        []heldPacket
-	lent, spare [][]byte
-	reportAt    time.Duration
-	provoked    provocations
-}
-
-type heldPacket struct {
-	envelope
-	data []byte
+	// held and due are runs of letters, and unread is the end of due.
+	held, due, unread []byte
+	room              [][maxPacket]byte
+	// gossipBefore is the honest gossip that earlier processes got at this port.
+	gossipBefore uint64
+	reportAt     time.Duration
 }
 
 func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes *routes, tap *tap) *conn {
 	c := &conn{spec: spec, now: now, carrier: carrier, routes: routes, tap: tap, station: spec.Stations[0]}
-	c.edge = check.NewEdge(networkName, true)
+	c.edge, c.gossipBefore = check.NewEdge(networkName, true), tap.honestGossip.Load()
 	if spec.Forgeries {
 		c.edge.Scheme = sign.Ed25519{}
 	}
@@ -92,8 +90,6 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 		via, link, honest := c.routes.find(e.to)
 		if !honest {
 			via = c.spec.Attackers // which drop what they do not own either
-		} else {
-			e.hostile = c.provoked.answeredBy(p.Data)
 		}
 		if delay, delivered := c.spec.Model.Fate(now, c.station.Link, link, rand.Uint64()); delivered {
 			e.due = now + delay
@@ -105,92 +101,62 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 }
 
 func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
-	c.follow()
-	c.spare, c.lent = append(c.spare, c.lent...), c.lent[:0]
-	for more := true; more && len(c.held) < maxHeld; {
-		if more, err = c.carrier.receive(c.hold); err != nil {
-			return 0, err
-		}
+	now := c.now()
+	if len(c.unread) == 0 {
+		err = c.collect(now)
 	}
-	now, waiting := c.now(), c.held[:0]
+	if len(c.room) < len(packets) {
+		c.room = make([][maxPacket]byte, len(packets))
+	}
 	var local netip.AddrPort // behind NAT, a node must learn its address
 	if c.nat == nil {
 		local = c.station.Addr.AddrPort()
 	}
-	for i := range c.held {
-		h := &c.held[i]
-		if h.due > now || n == len(packets) {
-			waiting = append(waiting, *h)
-			continue
-		}
-		c.lent = append(c.lent, h.data)
-		if c.admit(now, h) {
-			packets[n] = peersample.Packet{Remote: h.from.AddrPort(), Local: local, Data: h.data}
+	for n < len(packets) && len(c.unread) > 0 {
+		var l letter
+		l, c.unread = cutLetter(c.unread)
+		if e, packet := l.open(&c.room[n]); c.admit(now, &e, packet) {
+			packets[n] = peersample.Packet{Remote: e.from.AddrPort(), Local: local, Data: packet}
 			n++
 		}
 	}
-	c.held = waiting
+	c.tap.honestGossip.Store(c.gossipBefore + c.edge.HonestGossip())
 	if now >= c.reportAt {
 		c.tap.traffic.put(c.edge.Take())
-		c.reportAt = now + time.Second
+		c.reportAt = now + reportEvery
 	}
-	return n, nil
+	return n, err
 }
 
-func (c *conn) hold(e envelope, packet []byte) {
-	var buffer []byte
-	if last := len(c.spare) - 1; last >= 0 {
-		buffer, c.spare = c.spare[last], c.spare[:last]
-	} else {
-		buffer = make([]byte, 0, maxDatagram-envelopeSize)
+// collect sorts the letters that were held, and those in the socket, into the
+// ones that are due and the ones to hold.
+func (c *conn) collect(now time.Duration) (err error) {
+	c.follow()
+	held := c.held
+	c.due, c.held = c.due[:0], c.held[:0] // held shrinks in place
+	sort := func(l letter) {
+		if l.due() <= now {
+			c.due = append(c.due, l...)
+		} else {
+			c.held = append(c.held, l...)
+		}
 	}
-	c.held = append(c.held, heldPacket{e, append(buffer[:0], packet...)})
+	eachLetter(held, sort)
+	for more := true; more && len(c.due)+len(c.held) < maxHeldBytes; {
+		more, err = c.carrier.receive(sort)
+	}
+	c.unread = c.due
+	return err
 }
 
 // admit reports whether a packet that is due reaches the node, and tells the host if so.
-func (c *conn) admit(now time.Duration, h *heldPacket) bool {
-	if c.nat == nil && h.to != c.station.Addr || c.nat != nil && !c.nat.Admit(now, h.from, h.to) {
-		return false // an earlier tenant of this port, or the router's filter
+func (c *conn) admit(now time.Duration, e *envelope, packet []byte) bool {
+	if c.nat == nil && e.to != c.station.Addr || c.nat != nil && !c.nat.Admit(now, e.from, e.to) {
+		return false // for an earlier tenant of this port, or stopped by the router
 	}
-	if h.hostile {
-		c.provoked.note(h.data)
-	} else if wire.KindOf(h.data).IsGossip() {
-		c.tap.honestGossip.Add(1)
-	}
-	if seen, ok := c.edge.In(now, h.from, h.data, h.hostile); ok {
+	if seen, ok := c.edge.In(now, e.from, packet, e.hostile); ok {
 		// An answer that cannot be reported is lost, so none is used unseen.
 		return c.tap.handshakes.put(handshake{now, seen})
 	}
 	return true
-}
-
-// provocations are the nonces of the attackers' latest pulls. If they forged an
-// honest source, the reply is their doing. Counted as honest gossip it would earn
-// its receiver a larger flood, and that flood more such replies.
-type provocations struct {
-	nonces [256]wire.Nonce
-	count  int
-}
-
-var labNetwork = wire.NewNetwork(networkName)
-
-func nonceOf(packet []byte, kind wire.Kind) (wire.Nonce, bool) {
-	if wire.KindOf(packet) != kind {
-		return wire.Nonce{}, false
-	}
-	var p wire.Packet
-	err := labNetwork.Parse(packet, &p)
-	return p.Nonce, err == nil
-}
-
-func (p *provocations) note(hostile []byte) {
-	if nonce, ok := nonceOf(hostile, wire.Pull); ok {
-		p.nonces[p.count%len(p.nonces)] = nonce
-		p.count++
-	}
-}
-
-func (p *provocations) answeredBy(packet []byte) bool {
-	nonce, ok := nonceOf(packet, wire.Peers)
-	return ok && slices.Contains(p.nonces[:min(p.count, len(p.nonces))], nonce)
 }

@@ -1,50 +1,87 @@
 package testbed
 
 import (
+	"bytes"
 	"encoding/binary"
-	"net/netip"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/udp"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// envelope is what precedes each emulated packet in a real datagram:
+// A real datagram is the run's mark (4 bytes) and one or more letters. A letter
+// is an emulated packet in its envelope:
 //
-//	run(4) hostile(1) due(8) from(18) to(18)
-type envelope struct {
-	// hostile says that the attackers sent the packet, whatever from claims.
-	hostile bool
-	// due is when the packet arrives, on the run's clock.
-	due      time.Duration
-	from, to prefix.Host
-}
-
+//	due(8) hostile(1) size(2) stored(2) from(18) to(18) packet(stored)
+//
+// A packet is size bytes long. Those that are not stored are zeros.
 const (
+	markSize     = 4
 	hostSize     = 18
 	envelopeSize = 13 + 2*hostSize
-	// maxDatagram leaves room for a packet that is too long, which the node must see as such.
-	maxDatagram = envelopeSize + wire.MaxPacket + 1
-	batchSize   = 64
+	// maxPacket leaves room for a packet that is too long, which a node must see as such.
+	maxPacket   = wire.MaxPacket + 1
+	maxDatagram = markSize + envelopeSize + maxPacket
 )
 
 var le = binary.LittleEndian
 
-func (e *envelope) appendTo(b []byte, run uint32) []byte {
-	b = append(le.AppendUint32(b, run), 0)
+type envelope struct {
+	// due is when the packet arrives, on the run's clock.
+	due time.Duration
+	// hostile says that the attackers sent the packet, whatever from claims.
+	hostile  bool
+	from, to prefix.Host
+}
+
+// appendLetter appends a letter that stores the first bytes of packet.
+func appendLetter(b []byte, e *envelope, packet []byte, stored int) []byte {
+	b = append(le.AppendUint64(b, uint64(e.due)), 0)
 	if e.hostile {
 		b[len(b)-1] = 1
 	}
-	return appendHost(appendHost(le.AppendUint64(b, uint64(e.due)), e.from), e.to)
+	b = le.AppendUint16(le.AppendUint16(b, uint16(len(packet))), uint16(stored))
+	return append(appendHost(appendHost(b, e.from), e.to), packet[:stored]...)
 }
 
-// openEnvelope splits a datagram. It refuses one of another run.
-func openEnvelope(b []byte, run uint32) (e envelope, packet []byte, ok bool) {
-	if len(b) < envelopeSize || le.Uint32(b) != run {
-		return e, nil, false
+var zeros [maxPacket]byte
+
+// unpadded returns how much of a packet must be stored. It looks only for the
+// padding of requests, which starts within their first bytes.
+func unpadded(packet []byte) int {
+	const head = wire.PingSize
+	if len(packet) > head && bytes.Equal(packet[head:], zeros[head:len(packet)]) {
+		return head
 	}
-	return envelope{b[4] != 0, time.Duration(le.Uint64(b[5:])), readHost(b[13:]), readHost(b[13+hostSize:])}, b[envelopeSize:], true
+	return len(packet)
+}
+
+// letter is an encoded letter, known to be whole.
+type letter []byte
+
+// cutLetter splits off the first letter of b. It returns nil if there is no whole one.
+func cutLetter(b []byte) (first letter, rest []byte) {
+	if len(b) < envelopeSize {
+		return nil, nil
+	}
+	size, stored := int(le.Uint16(b[9:])), int(le.Uint16(b[11:]))
+	if size > maxPacket || stored > size || len(b) < envelopeSize+stored {
+		return nil, nil
+	}
+	return b[:envelopeSize+stored], b[envelopeSize+stored:]
+}
+
+func (l letter) due() time.Duration { return time.Duration(le.Uint64(l)) }
+
+// open returns the envelope and the packet, which lies in the letter or, if it
+// has padding to restore, in room.
+func (l letter) open(room *[maxPacket]byte) (envelope, []byte) {
+	packet := []byte(l[envelopeSize:])
+	if size := int(le.Uint16(l[9:])); size > len(packet) {
+		clear(room[copy(room[:], packet):size])
+		packet = room[:size]
+	}
+	return envelope{l.due(), l[8] != 0, readHost(l[13:]), readHost(l[13+hostSize:])}, packet
 }
 
 func appendHost(b []byte, h prefix.Host) []byte {
@@ -53,43 +90,4 @@ func appendHost(b []byte, h prefix.Host) []byte {
 
 func readHost(b []byte) prefix.Host {
 	return prefix.Host{Hi: le.Uint64(b), Lo: le.Uint64(b[8:]), Port: le.Uint16(b[16:])}
-}
-
-// carrier moves enveloped packets over one real socket.
-type carrier struct {
-	run     uint32
-	socket  *udp.Socket
-	in      [batchSize]udp.Packet
-	out     []udp.Packet
-	payload []byte
-}
-
-func listen(addr netip.AddrPort, run uint32) (*carrier, error) {
-	socket, err := udp.Listen(addr, maxDatagram)
-	return &carrier{run: run, socket: socket, payload: make([]byte, 0, batchSize*maxDatagram)}, err
-}
-
-// send queues a packet for the real socket at via.
-func (c *carrier) send(via netip.AddrPort, e *envelope, packet []byte) {
-	start := len(c.payload)
-	c.payload = append(e.appendTo(c.payload, c.run), packet...)
-	if c.out = append(c.out, udp.Packet{Remote: via, Data: c.payload[start:]}); len(c.out) == batchSize {
-		c.flush()
-	}
-}
-
-func (c *carrier) flush() {
-	_, _ = c.socket.WriteBatch(c.out) // a real network may lose packets too
-	c.out, c.payload = c.out[:0], c.payload[:0]
-}
-
-// receive passes one batch of packets to use, and reports whether more may be waiting.
-func (c *carrier) receive(use func(e envelope, packet []byte)) (more bool, err error) {
-	n, err := c.socket.ReadBatch(c.in[:])
-	for i := range n {
-		if e, packet, ok := openEnvelope(c.in[i].Data, c.run); ok {
-			use(e, packet)
-		}
-	}
-	return n == batchSize, err
 }

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"os"
@@ -20,10 +21,12 @@ const (
 // node's socket (UDP_SEGMENT). The node still reads a datagram for each packet,
 // so the flood is cheaper to send and costs its victim the same.
 type hose struct {
-	run     uint32
+	mark    uint32
 	fd      int
 	to      netip.AddrPort
 	bundles [8]bundle
+	// parcel is a datagram that packets share.
+	parcel  []byte
 	control []byte
 	// err is the first failure to send.
 	err error
@@ -35,27 +38,61 @@ type bundle struct {
 	data []byte
 }
 
-func newHose(family netip.Addr, run uint32) (*hose, error) {
+func newHose(family netip.Addr, mark uint32) (*hose, error) {
 	domain := unix.AF_INET6
 	if family.Is4() {
 		domain = unix.AF_INET
 	}
 	fd, err := unix.Socket(domain, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	h := &hose{run: run, fd: fd, control: make([]byte, unix.CmsgSpace(2))}
+	h := &hose{mark: mark, fd: fd, control: make([]byte, unix.CmsgSpace(2))}
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&h.control[0]))
 	header.Level, header.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	header.SetLen(unix.CmsgLen(2))
 	return h, os.NewSyscallError("socket", err)
 }
 
-// send queues a packet for the real socket at via, which is on this machine.
-func (h *hose) send(via netip.AddrPort, e *envelope, packet []byte) {
+// aim chooses the real socket, on this machine, for the packets that follow.
+func (h *hose) aim(via netip.AddrPort) {
 	if via != h.to {
 		h.flush()
 		h.to = via
 	}
-	b := h.bundleFor(envelopeSize + len(packet))
-	b.data = append(e.appendTo(b.data, h.run), packet...)
+}
+
+// send queues a packet in a datagram of its own.
+func (h *hose) send(e *envelope, packet []byte) {
+	b := h.bundleFor(markSize + envelopeSize + len(packet))
+	b.data = appendLetter(le.AppendUint32(b.data, h.mark), e, packet, len(packet))
+	h.writeIfFull(b)
+}
+
+// pack queues a packet in a datagram that it shares with a dozen others, which
+// spares the victim most of the kernel's work too.
+func (h *hose) pack(e *envelope, packet []byte) {
+	stored := unpadded(packet)
+	if len(h.parcel)+envelopeSize+stored > maxDatagram {
+		h.closeParcel()
+	}
+	if len(h.parcel) == 0 {
+		h.parcel = le.AppendUint32(h.parcel, h.mark)
+	}
+	h.parcel = appendLetter(h.parcel, e, packet, stored)
+}
+
+// closeParcel fills the parcel up to the common size, with what is no letter.
+func (h *hose) closeParcel() {
+	if len(h.parcel) == 0 {
+		return
+	}
+	b := h.bundleFor(maxDatagram)
+	b.data = append(append(b.data, h.parcel...), filler[len(h.parcel):]...)
+	h.parcel = h.parcel[:0]
+	h.writeIfFull(b)
+}
+
+var filler = bytes.Repeat([]byte{0xff}, maxDatagram)
+
+func (h *hose) writeIfFull(b *bundle) {
 	if len(b.data) == maxSegments*b.size || len(b.data) > maxSegmentBytes {
 		h.write(b)
 	}
@@ -79,6 +116,7 @@ func (h *hose) bundleFor(size int) *bundle {
 }
 
 func (h *hose) flush() {
+	h.closeParcel()
 	for i := range h.bundles {
 		h.write(&h.bundles[i])
 	}

@@ -21,6 +21,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,6 +52,9 @@ type Config struct {
 	// StateDir gets a folder of this run's state directories, sockets and logs.
 	// If it is empty, that folder is temporary.
 	StateDir string
+	// PlainFlood gives every packet of the flood a datagram of its own. Otherwise
+	// those past about 500 a second at one node share datagrams.
+	PlainFlood bool
 	// Progress, if set, is called about once a second.
 	Progress func(Progress)
 }
@@ -72,6 +76,8 @@ type Result struct {
 }
 
 const (
+	// nodesPerThread is how many nodes' clients one thread serves with ease.
+	nodesPerThread = 125
 	// leadTime lets the attackers start first when no start time is given.
 	leadTime = 500 * time.Millisecond
 	// checkpointEvery bounds what is lost when a host is killed from outside. A
@@ -111,6 +117,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := h.startAttackers(); err != nil {
 		return nil, err
 	}
+
+	// Spare threads would only wake each other.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+len(h.taps)/nodesPerThread)))
 
 	var lineages sync.WaitGroup
 	for _, l := range h.lineages() {
@@ -153,7 +162,7 @@ func (h *host) prepare() (err error) {
 	}
 	// Names may resolve differently on each host, so only their number counts.
 	id := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", source, len(h.Hosts), h.StartAt.UnixNano()))
-	h.childSpec.Run = le.Uint32(id[:])
+	h.Mark = le.Uint32(id[:])
 	if h.workspace, err = openWorkspace(h.StateDir, fmt.Sprintf("peersample-lab-%x-host%d", id[:6], h.Index)); err != nil {
 		return err
 	}
@@ -221,7 +230,7 @@ func (h *host) startAttackers() error {
 		spec, first := h.childSpec, i*nodesPerAttacker
 		spec.Attacker = &attackerSpec{
 			Listen: h.socket(ports + i), Base: h.local,
-			First: first, Count: min(nodesPerAttacker, ports-first), Hosts: len(h.Hosts),
+			First: first, Count: min(nodesPerAttacker, ports-first), Hosts: len(h.Hosts), PlainFlood: h.PlainFlood,
 		}
 		p, err := startChild(spec, h.attackerLog(i), h.shared[:])
 		if err != nil {

@@ -59,6 +59,9 @@ func newObserver(h *host) (*observer, error) {
 	} else if err := removeResults(h.OutDir, o.label); err != nil {
 		return nil, err
 	}
+	if h.Index == 0 && !h.PlainFlood && h.Scenario.Attack.PrefixShare > 0 {
+		o.notes.add("flood packets past 512 a second at one node shared datagrams, which lowers its CPU figure; --plain-flood turns that off")
+	}
 	if !h.Trace {
 		return o, nil
 	}

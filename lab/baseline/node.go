@@ -10,6 +10,7 @@ package baseline
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -32,15 +33,15 @@ const (
 	frequencySlots = 160
 )
 
-// view decides whom a node knows. Its methods return the zero Host while it is empty.
+// view decides whom a node knows.
 type view interface {
 	offer(prefix.Host)
 	// draw appends count samples, or fewer.
 	draw(drawn []prefix.Host, count int) []prefix.Host
-	// partner returns a host to gossip with.
+	// partner returns a host to gossip with, which is zero while the view is empty.
 	partner() prefix.Host
-	size() int
-	at(int) prefix.Host
+	// hosts returns the view itself, not a copy.
+	hosts() []prefix.Host
 }
 
 // Node is a baseline sampler. Its methods mean what those of core.Core mean.
@@ -154,21 +155,23 @@ func (n *Node) hasWarmedUp(now core.Instant) bool {
 	if age < minWarmUp || age >= maxWarmUp {
 		return age >= maxWarmUp
 	}
-	held := make(map[prefix.Key]bool)
-	for i := range n.view.size() {
-		held[n.config.Rules.Of(n.view.at(i))] = true
+	if age%time.Second >= core.Step {
+		return false // counting once a second is enough
 	}
-	return len(held) >= min(n.config.MinPrefixes, n.view.size()/2)
+	held := make(map[prefix.Key]bool)
+	for _, h := range n.view.hosts() {
+		held[n.config.Rules.Of(h)] = true
+	}
+	return len(held) >= min(n.config.MinPrefixes, len(n.view.hosts())/2)
 }
 
 // sendView sends as much of the view as fits in a packet, from a random place.
 func (n *Node) sendView(from, to prefix.Host, nonce wire.Nonce, out core.Outbox) {
 	n.hosts = n.hosts[:0]
-	if size := n.view.size(); size > 0 && !n.view.at(0).IsZero() {
-		first := n.random.IntN(size)
-		for i := range min(size, wire.MaxTips) {
-			n.hosts = append(n.hosts, n.view.at((first+i)%size))
-		}
+	if all := n.view.hosts(); len(all) > 0 {
+		first, count := n.random.IntN(len(all)), min(len(all), wire.MaxTips)
+		n.hosts = append(n.hosts, all[first:min(first+count, len(all))]...)
+		n.hosts = append(n.hosts, all[:count-len(n.hosts)]...)
 	}
 	n.tips = wire.AppendTips(n.tips[:0], n.hosts)
 	n.send(from, to, &wire.Packet{Kind: wire.Peers, Nonce: nonce, Tips: n.tips}, out)
@@ -182,10 +185,4 @@ func (n *Node) send(from, to prefix.Host, p *wire.Packet, out core.Outbox) {
 }
 
 // Snapshot returns the view, for a restart to begin from.
-func (n *Node) Snapshot() core.Snapshot {
-	hosts := make([]prefix.Host, n.view.size())
-	for i := range hosts {
-		hosts[i] = n.view.at(i)
-	}
-	return core.Snapshot{Hosts: hosts}
-}
+func (n *Node) Snapshot() core.Snapshot { return core.Snapshot{Hosts: slices.Clone(n.view.hosts())} }

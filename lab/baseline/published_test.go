@@ -61,7 +61,7 @@ func (m model) run(random *rand.Rand) (slotPct, emittedPct float64) {
 		if id < m.byzantine {
 			return some(m.byzantine)
 		}
-		return (&Node{view: views[id]}).Snapshot().Hosts
+		return slices.Clone(views[id].hosts())
 	}
 
 	inboxes := make([][]message, m.n)

@@ -10,26 +10,24 @@ import (
 // entry, so a host is held in proportion to how often it is named.
 type recent struct {
 	random *rand.Rand
-	hosts  []prefix.Host // grows to its capacity
+	heard  []prefix.Host // grows to its capacity
 }
 
-func (v *recent) size() int { return len(v.hosts) }
-
-func (v *recent) at(i int) prefix.Host { return v.hosts[i] }
+func (v *recent) hosts() []prefix.Host { return v.heard }
 
 func (v *recent) offer(h prefix.Host) {
-	if len(v.hosts) < cap(v.hosts) {
-		v.hosts = append(v.hosts, h)
+	if len(v.heard) < cap(v.heard) {
+		v.heard = append(v.heard, h)
 		return
 	}
-	v.hosts[v.random.IntN(len(v.hosts))] = h
+	v.heard[v.random.IntN(len(v.heard))] = h
 }
 
 func (v *recent) partner() prefix.Host {
-	if len(v.hosts) == 0 {
+	if len(v.heard) == 0 {
 		return prefix.Host{}
 	}
-	return v.hosts[v.random.IntN(len(v.hosts))]
+	return v.heard[v.random.IntN(len(v.heard))]
 }
 
 func (v *recent) draw(drawn []prefix.Host, count int) []prefix.Host {

@@ -1,6 +1,7 @@
 package baseline
 
 import (
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -29,23 +30,29 @@ const (
 	maxGroups = 1 << 15
 )
 
-// candidate is a host with a tag for each level of its rank.
-type candidate struct {
-	host prefix.Host
-	tags [4]uint64
-}
-
-func (r Ranking) candidate(h prefix.Host) candidate {
+// tags returns what is hashed at each level of a host's rank.
+func (r Ranking) tags(h prefix.Host) [4]uint64 {
 	whole := mix(mix(h.Hi, h.Lo), uint64(h.Port))
 	if r == ByAddress {
-		return candidate{h, [4]uint64{whole}}
+		return [4]uint64{whole}
 	}
 	var rules prefix.Rules
 	group, subnet := uint64(rules.Of(h)), h.Subnet()
 	if r == ByPrefix {
-		return candidate{h, [4]uint64{group, subnet, whole}}
+		return [4]uint64{group, subnet, whole}
 	}
-	return candidate{h, [4]uint64{group >> 8, group, subnet, whole}}
+	return [4]uint64{group >> 8, group, subnet, whole}
+}
+
+// prefers reports whether a ranks before b under a seed.
+func (r Ranking) prefers(seed uint64, a, b prefix.Host) bool {
+	others := r.tags(b)
+	for level, tag := range r.tags(a) {
+		if tag != others[level] {
+			return mix(seed, tag) < mix(seed, others[level])
+		}
+	}
+	return false
 }
 
 // mix hashes a tag under a seed. It is no PRF, which favours BASALT's CPU cost.
@@ -57,49 +64,27 @@ func mix(seed, tag uint64) uint64 {
 // slot is held by the best-ranked host offered since it got its seed.
 type slot struct {
 	seed uint64
-	// rank is the holder's rank at the first level.
-	rank   uint64
-	hits   uint64
-	holder candidate
+	// rank is the holder's rank at the first level, where nearly every host loses.
+	rank uint64
 }
 
-func (s *slot) offer(c *candidate) {
-	if mix(s.seed, c.tags[0]) <= s.rank {
-		s.contest(c)
-	}
-}
-
-func (s *slot) contest(c *candidate) {
-	switch rank := mix(s.seed, c.tags[0]); {
-	case c.host == s.holder.host:
-		s.hits++
-	case rank < s.rank || s.prefers(c):
-		s.rank, s.hits, s.holder = rank, 1, *c
-	}
-}
-
-// prefers breaks a tie at the first level.
-func (s *slot) prefers(c *candidate) bool {
-	for level, tag := range c.tags {
-		if held := s.holder.tags[level]; tag != held {
-			return mix(s.seed, tag) < mix(s.seed, held)
-		}
-	}
-	return false
-}
-
-// slots is BASALT's view.
+// slots is BASALT's view. Each use scans one property of every slot, so each
+// property has an array of its own.
 type slots struct {
 	ranking Ranking
 	random  *rand.Rand
 	all     []slot
+	holders []prefix.Host
+	// tags holds each holder's first tag, and hits how often it has been heard of.
+	tags []uint64
+	hits []uint32
 	// reseeds counts the reseedings, which take the slots in turn.
 	reseeds  int
-	reseeded []slot // scratch
+	reseeded []reseeded // scratch
 	// groups spares a flood from being ranked against every slot, with the same
 	// result: a host can change only the slots that its group holds, and those
 	// reseeded since the group was last offered.
-	groups map[uint64]*group
+	groups map[uint64]group
 }
 
 // group is the memo for the hosts that share a first tag.
@@ -108,78 +93,112 @@ type group struct {
 	held     []int32
 }
 
+// reseeded is a slot's next state.
+type reseeded struct {
+	slot
+	holder prefix.Host
+	tag    uint64
+	hits   uint32
+}
+
 func newSlots(count int, ranking Ranking, random *rand.Rand) *slots {
-	v := &slots{ranking: ranking, random: random, all: make([]slot, count), groups: map[uint64]*group{}}
+	v := &slots{
+		ranking: ranking, random: random, groups: map[uint64]group{},
+		all: make([]slot, count), holders: make([]prefix.Host, count), tags: make([]uint64, count), hits: make([]uint32, count),
+	}
 	for i := range v.all {
-		v.all[i] = slot{seed: random.Uint64(), rank: 1<<64 - 1}
+		v.all[i] = slot{seed: random.Uint64(), rank: math.MaxUint64}
 	}
 	return v
 }
 
-func (v *slots) size() int { return len(v.all) }
-
-func (v *slots) at(i int) prefix.Host { return v.all[i].holder.host }
+func (v *slots) hosts() []prefix.Host {
+	if v.holders[0].IsZero() {
+		return nil
+	}
+	return v.holders
+}
 
 func (v *slots) offer(h prefix.Host) {
-	if c := v.ranking.candidate(h); len(v.all) < memoFrom {
-		v.offerToAll(&c)
+	if tag := v.ranking.tags(h)[0]; len(v.all) < memoFrom {
+		v.offerToAll(h, tag)
 	} else {
-		v.offerByMemo(&c)
+		v.offerByMemo(h, tag)
 	}
 }
 
-func (v *slots) offerToAll(c *candidate) {
-	for i := range v.all {
-		v.all[i].offer(c)
+// contest settles a host that is no worse than the holder at the first level.
+func (v *slots) contest(s *slot, holder *prefix.Host, hits *uint32, h prefix.Host, rank uint64) {
+	switch {
+	case h == *holder:
+		*hits++
+	case rank < s.rank || v.ranking.prefers(s.seed, h, *holder):
+		s.rank, *holder, *hits = rank, h, 1
 	}
 }
 
-func (v *slots) offerByMemo(c *candidate) {
+// offerTo offers a host to a run of slots, and appends those that its group then holds.
+func (v *slots) offerTo(held []int32, from, to int, h prefix.Host, tag uint64) []int32 {
+	for i, s := range v.all[from:to] {
+		if rank := mix(s.seed, tag); rank <= s.rank {
+			i += from
+			v.contest(&v.all[i], &v.holders[i], &v.hits[i], h, rank)
+			v.tags[i], held = tag, append(held, int32(i))
+		}
+	}
+	return held
+}
+
+func (v *slots) offerToAll(h prefix.Host, tag uint64) {
+	var held [memoFrom]int32
+	v.offerTo(held[:0], 0, len(v.all), h, tag)
+}
+
+func (v *slots) offerByMemo(h prefix.Host, tag uint64) {
 	size := len(v.all)
-	g := v.groups[c.tags[0]]
-	if g == nil {
+	g, known := v.groups[tag]
+	if !known {
 		if len(v.groups) == maxGroups {
 			clear(v.groups)
 		}
-		g = &group{rankedAt: v.reseeds - size}
-		v.groups[c.tags[0]] = g
-	}
-	holds := func(i int32) bool {
-		v.all[i].offer(c)
-		return v.all[i].holder.tags[0] == c.tags[0]
+		g.rankedAt = v.reseeds - size
 	}
 	fresh := min(v.reseeds-g.rankedAt, size)
 	first := (v.reseeds - fresh + size) % size
-	g.rankedAt = v.reseeds
-	g.held = slices.DeleteFunc(g.held, func(i int32) bool { return (int(i)-first+size)%size < fresh || !holds(i) })
-	for i := int32(first); fresh > 0; fresh-- {
-		if holds(i) {
-			g.held = append(g.held, i)
+	held := g.held[:0]
+	for _, slot := range g.held {
+		if i := int(slot); (i < first || i >= first+fresh) && i >= first+fresh-size {
+			held = v.offerTo(held, i, i+1, h, tag)
 		}
-		if i++; int(i) == size {
-			i = 0
-		}
+	}
+	held = v.offerTo(held, first, min(first+fresh, size), h, tag)
+	held = v.offerTo(held, 0, max(0, first+fresh-size), h, tag)
+	if fresh > 0 || len(held) != len(g.held) {
+		v.groups[tag] = group{v.reseeds, held}
 	}
 }
 
 // draw appends the holders of the next count slots. Each of those gets a new
 // seed, and is offered the whole view as it was before the call.
 func (v *slots) draw(drawn []prefix.Host, count int) []prefix.Host {
-	if v.at(0).IsZero() {
+	if v.hosts() == nil {
 		return drawn
 	}
 	v.reseeded = v.reseeded[:0]
 	for k := range count {
-		holder := v.all[(v.reseeds+k)%len(v.all)].holder
-		next := slot{seed: v.random.Uint64(), hits: 1, holder: holder}
-		next.rank = mix(next.seed, holder.tags[0])
-		for i := range v.all {
-			next.offer(&v.all[i].holder)
+		i, seed := (v.reseeds+k)%len(v.all), v.random.Uint64()
+		next := reseeded{slot{seed, mix(seed, v.tags[i])}, v.holders[i], v.tags[i], 1}
+		for j, tag := range v.tags {
+			if rank := mix(seed, tag); rank <= next.rank {
+				v.contest(&next.slot, &next.holder, &next.hits, v.holders[j], rank)
+				next.tag = tag
+			}
 		}
-		drawn, v.reseeded = append(drawn, holder.host), append(v.reseeded, next)
+		drawn, v.reseeded = append(drawn, v.holders[i]), append(v.reseeded, next)
 	}
 	for _, next := range v.reseeded {
-		v.all[v.reseeds%len(v.all)] = next
+		i := v.reseeds % len(v.all)
+		v.all[i], v.holders[i], v.tags[i], v.hits[i] = next.slot, next.holder, next.tag, next.hits
 		v.reseeds++
 	}
 	return drawn
@@ -188,12 +207,7 @@ func (v *slots) draw(drawn []prefix.Host, count int) []prefix.Host {
 // partner returns the holder that has been heard of least, which a flood makes
 // likely to be honest.
 func (v *slots) partner() prefix.Host {
-	least := &v.all[0]
-	for i := range v.all {
-		if v.all[i].hits < least.hits {
-			least = &v.all[i]
-		}
-	}
-	least.hits++
-	return least.holder.host
+	least := slices.Index(v.hits, slices.Min(v.hits))
+	v.hits[least]++
+	return v.holders[least]
 }

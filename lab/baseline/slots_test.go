@@ -19,10 +19,10 @@ func TestMemoChangesNothing(t *testing.T) {
 				naive.draw(nil, 1+i%3)
 			}
 			host := prefix.V4(random.Uint32()&0x07030101, 1+uint16(random.IntN(2)))
-			c := ranking.candidate(host)
-			fast.offerByMemo(&c)
-			naive.offerToAll(&c)
-			if !slices.Equal(fast.all, naive.all) {
+			tag := ranking.tags(host)[0]
+			fast.offerByMemo(host, tag)
+			naive.offerToAll(host, tag)
+			if !slices.Equal(fast.holders, naive.holders) || !slices.Equal(fast.hits, naive.hits) {
 				t.Fatalf("ranking %d: the views differ after %d offers", ranking, i+1)
 			}
 		}
@@ -38,8 +38,8 @@ func TestEachRankingIsFairAtItsFirstLevel(t *testing.T) {
 			v.offer(prefix.V4(6<<24|i%9<<16, 1))
 		}
 		hostile := 0
-		for i := range v.size() {
-			if byte(v.at(i).Lo>>24) == 5 {
+		for _, h := range v.hosts() {
+			if byte(h.Lo>>24) == 5 {
 				hostile++
 			}
 		}

@@ -10,7 +10,7 @@ import (
 // place is what each sample needs to know of an honest node.
 type place struct {
 	prefix int32
-	// mature is the second from which the node is two minutes old. Until the
+	// mature is the second from which the node has reached maturity. Until the
 	// second safe it is certainly alive, which spares most samples a search.
 	mature, safe int32
 }
@@ -34,7 +34,7 @@ func newDirectory(w *World) *directory {
 		}
 		p := place{prefix: d.prefixes[key]}
 		if len(n.Up) > 0 {
-			p.mature = int32((second(n.Up[0].From+MaxUnseen)/w.binWidth() + 1) * w.binWidth())
+			p.mature = int32((second(n.Up[0].From+w.maturity())/w.binWidth() + 1) * w.binWidth())
 			p.safe = int32(second(min(n.Up[0].To, w.Duration+time.Second)))
 		}
 		d.nodes, d.hosts = append(d.nodes, p), append(d.hosts, n.Host)

@@ -29,8 +29,9 @@ type Evenness struct {
 	SlowToFast    *float64 `json:"slow_to_fast"`
 	LoneToCrowded *float64 `json:"lone_to_crowded"`
 
-	// Inside covers nodes older than two minutes, and Neighbours those of them
-	// that share a prefix with attackers.
+	// Inside covers nodes older than Age, and Neighbours those of them that share
+	// a prefix with attackers.
+	Age        float64 `json:"age_seconds"`
 	Inside     *Dues   `json:"inside_prefix"`
 	Neighbours *Dues   `json:"neighbours"`
 	Crowds     []Crowd `json:"by_crowd"`
@@ -73,13 +74,13 @@ func (r *run) evenness() *Evenness {
 	if r.totals.Counted == 0 {
 		return nil
 	}
-	e := &Evenness{SamplesPerDraw: ratio(r.totals.Squares, r.totals.Counted)}
+	e := &Evenness{SamplesPerDraw: ratio(r.totals.Squares, r.totals.Counted), Age: r.world.maturity().Seconds()}
 	e.testPrefixes(r)
 	var inside, neighbours []account
 	accounts := r.accounts(e)
 	for k, node := range r.panel {
 		a := accounts[node]
-		if a.got = float64(r.byNode[k]); a.seconds < time.Minute.Seconds() || a.due == 0 {
+		if a.got = float64(r.byNode[k]); a.seconds < r.world.maturity().Seconds()/2 || a.due == 0 {
 			continue
 		}
 		a.crowd /= a.seconds

@@ -12,8 +12,6 @@ const (
 	// fullSeconds is how many of a window's seconds must hold samples for it to
 	// get no allowance. It leaves room for a quick restart.
 	fullSeconds = 285
-	// youngSeconds is the shortest window in the plot over time.
-	youngSeconds = 60
 
 	// samplesPerDraw is how many samples are worth one independent draw. A slot
 	// gives four on average, and unevenly, which costs about one more.
@@ -59,6 +57,8 @@ func (s *sums) add(before, samples, hostile int) {
 type fairness struct {
 	limit    float64
 	binWidth int
+	// young is the fewest seconds of a window in the plot over time.
+	young int
 	// open is the second being filled; first and last are the node's first and
 	// last with samples.
 	open, first, last int
@@ -73,7 +73,10 @@ type fairness struct {
 }
 
 func newFairness(w *World) fairness {
-	return fairness{limit: w.limit(), binWidth: w.binWidth(), first: -1, plot: make([]struct{ worst, young uint16 }, w.bins())}
+	return fairness{
+		limit: w.limit(), binWidth: w.binWidth(), young: second(min(time.Minute, w.Duration/4)),
+		first: -1, plot: make([]struct{ worst, young uint16 }, w.bins()),
+	}
 }
 
 func (f *fairness) add(sec, samples, hostile int) {
@@ -124,7 +127,7 @@ func (f *fairness) judge(plot bool) {
 	if plot {
 		if p := &f.plot[f.open/f.binWidth]; full {
 			p.worst = max(p.worst, packShare(w.Share))
-		} else if f.active >= youngSeconds {
+		} else if f.active >= f.young {
 			p.young = max(p.young, packShare(w.Share))
 		}
 	}

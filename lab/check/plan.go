@@ -25,11 +25,14 @@ type source struct {
 // FromPlan returns the World of a plan, with the same node indexes. The caller
 // sets Command.
 func FromPlan(p *plan.Plan) *World {
-	w := &World{Name: p.Scenario.Name, Duration: p.Duration, HostileShare: p.Scenario.Attack.PrefixShare}
+	w := &World{Name: p.Scenario.Name, Duration: p.Duration}
 	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
-	if p.Scenario.Layout != nil {
-		w.HostileShare = ratio(len(p.HostilePrefixes), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration/2)))
+	// The most prefixes ever live, since a fault does not make the attack larger.
+	live := 0
+	for t := time.Duration(0); t <= p.Duration; t += time.Second {
+		live = max(live, p.LivePrefixes(t))
 	}
+	w.HostileShare = ratio(len(p.HostilePrefixes), live)
 	for _, fake := range p.Fakes {
 		w.Fakes = append(w.Fakes, fake.Addr)
 	}

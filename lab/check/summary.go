@@ -89,7 +89,7 @@ type Moment struct {
 	// Mean is the hostile share of all its samples, in a split or not.
 	Mean *float64 `json:"mean_share"`
 	// Worst is the worst node's share over the last five minutes, and Young that
-	// of the nodes that have served for one to five.
+	// of the nodes whose window is not full.
 	Worst *float64 `json:"worst_full_window"`
 	Young *float64 `json:"worst_shorter_window"`
 	// Served is the share of requests that were not refused.

@@ -115,6 +115,15 @@ func (w *World) binWidth() int { return 5 * max(1, (second(w.Duration)+599)/600)
 
 func (w *World) bins() int { return (w.seconds()-1)/w.binWidth() + 1 }
 
+// maturity is the age from which a node is expected to get its due. A short run
+// takes a lower one, so that it has something to show.
+func (w *World) maturity() time.Duration {
+	if w.Duration < 2*MaxUnseen {
+		return w.Duration / 4
+	}
+	return MaxUnseen
+}
+
 func second(t time.Duration) int { return int(t / time.Second) }
 
 // Start says why a node has to recover.

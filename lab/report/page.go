@@ -78,7 +78,7 @@ func shareChart(s *check.Summary) *chart {
 	c.shade(s.Faults)
 	c.add(series{Name: "mean", Colour: blue}, false, mean)
 	c.add(series{Name: "worst node, last 5 minutes", Colour: red}, false, worst)
-	c.add(series{Name: "worst node, 1-5 minutes served", Colour: orange}, false, young)
+	c.add(series{Name: "worst node, shorter window", Colour: orange}, false, young)
 	c.add(series{Name: "5-minute limit", Colour: grey, Dashed: true}, false, []point{{0, &s.ShareLimit}, {s.Seconds, &s.ShareLimit}})
 	return c
 }

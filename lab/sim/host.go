@@ -67,6 +67,13 @@ func (s *socket) add(l letter) {
 	}
 }
 
+func (s *socket) addPacket(e *envelope, packet []byte) {
+	if s.count < socketPackets {
+		s.letters = appendLetter(s.letters, e, packet)
+		s.count++
+	}
+}
+
 // drain visits and removes the oldest letters, at most limit of them.
 func (s *socket) drain(limit int, visit func(letter)) {
 	for range min(limit, s.count) {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -39,22 +38,6 @@ func TestPaddingIsNotStored(t *testing.T) {
 		l := appendLetter(nil, &envelope{}, wire.NewNetwork("n").AppendMarshal(nil, &request))
 		if len(l) != letterHead+unpadded {
 			t.Errorf("a letter of kind %d takes %d bytes", kind, len(l))
-		}
-	}
-}
-
-func TestFloodIsSpreadAmongHonestPackets(t *testing.T) {
-	st := newStation(1, 0)
-	w := &worker{station: &st, now: time.Second}
-	for range 10 {
-		(*floodOutbox)(w).Send(prefix.Host{}, prefix.Host{}, nil, 0)
-	}
-	for ago, wantBefore := range map[time.Duration]int{125 * time.Millisecond: 0, 75 * time.Millisecond: 4, 0: 10} {
-		var hostile []bool
-		honest := appendLetter(nil, &envelope{arrival: w.now - ago}, nil)
-		w.interleave([]letter{honest}, func(l letter) { hostile = append(hostile, l.hostile()) })
-		if before := slices.Index(hostile, false); before != wantBefore || len(hostile) != 11 {
-			t.Errorf("a packet that arrived %v ago came after %d of %d, want after %d", ago, before, len(hostile), wantBefore)
 		}
 	}
 }

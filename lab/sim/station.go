@@ -60,7 +60,9 @@ type process struct {
 	socket socket
 	// gossipBefore is the honest gossip that it had got when the agent was made.
 	gossipBefore uint64
-	saves        store.Schedule
+	// flooded counts the packets of the flood in its latest step.
+	flooded int
+	saves   store.Schedule
 	// worthSaving says that it has served or was given a memory. As in the
 	// library, half a crawl is never saved.
 	worthSaving bool

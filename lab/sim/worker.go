@@ -7,7 +7,6 @@ import (
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
-	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/trace"
 )
 
@@ -21,13 +20,20 @@ type worker struct {
 	now     time.Duration
 	station *station
 	trace   *trace.Writer
+	// arrived holds the letters not yet read. Queued says that packets must wait in
+	// the socket, because the node is behind.
+	arrived []letter
+	queued  bool
+	// floodAt is when the next packet of the flood arrives, and floodGap how long
+	// until the one after.
+	floodAt, floodGap time.Duration
 
 	// Scratch space, which stays in the core's cache.
-	letters []letter
-	flood   letter
-	flooded int
-	pad     [wire.MaxPacket]byte
-	peers   []*core.Peer
+	letters  []letter
+	outgoing []outgoing
+	sent     []byte
+	pad      [wire.MaxPacket]byte
+	peers    []*core.Peer
 }
 
 func (w *worker) run(t tick, b *batch) {
@@ -48,24 +54,21 @@ func (w *worker) step() {
 		w.playEvent()
 	}
 	w.serveOnTime(w.now)
-	arrived := w.takeArrived()
+	w.arrived = w.takeArrived()
 	if st.node == nil {
 		return
 	}
-	w.flood, w.flooded = w.flood[:0], 0
-	st.agent.Step(w.now, st.edge.HonestGossip()-st.gossipBefore, (*floodOutbox)(w))
 	budget := st.cpu.budget(w.now)
-	if budget == unlimited && st.socket.count == 0 {
-		w.interleave(arrived, w.deliver)
-	} else {
-		w.interleave(arrived, st.socket.add)
-		st.socket.drain(budget, w.deliver)
-	}
+	w.queued = budget != unlimited || st.socket.count > 0
+	w.runFlood()
+	w.acceptUntil(w.now)
 	if budget == 0 {
 		return
 	}
+	st.socket.drain(budget, w.read)
 	w.serveLate()
 	st.node.Advance(st.boot+w.now, w)
+	w.dispatch()
 	if st.saves.Due(w.now, st.client.served) {
 		w.save()
 	}
@@ -88,100 +91,35 @@ func (w *worker) takeArrived() []letter {
 	return arrived
 }
 
-// interleave visits the letters and the flood in order of arrival. The flood is
-// spread evenly over the step, so that neither always meets a rate limit first.
-func (w *worker) interleave(arrived []letter, visit func(letter)) {
-	if w.flooded > 0 {
-		gap := core.Step / time.Duration(w.flooded)
-		at := w.now - core.Step + w.station.within(gap+1)
-		for rest := w.flood; len(rest) > 0; at += gap {
-			for len(arrived) > 0 && arrived[0].arrival() <= at {
-				visit(arrived[0])
-				arrived = arrived[1:]
-			}
-			var l letter
-			l, rest = rest.cut()
-			visit(l)
+// acceptUntil brings the node the letters that arrived up to a time.
+func (w *worker) acceptUntil(until time.Duration) {
+	for ; len(w.arrived) > 0 && w.arrived[0].arrival() <= until; w.arrived = w.arrived[1:] {
+		if w.queued {
+			w.station.socket.add(w.arrived[0])
+		} else {
+			w.read(w.arrived[0])
 		}
-	}
-	for _, l := range arrived {
-		visit(l)
 	}
 }
 
-// deliver hands a letter to the station's node, if it is for that node and
-// passes its router.
-func (w *worker) deliver(l letter) {
-	st, from, to := w.station, l.from(), w.station.addr
-	to.Port = l.port()
-	if l.node() != st.index || st.nat != nil && !st.nat.Admit(w.now, from, to) {
+// read delivers a letter, unless it is for another node of the lineage.
+func (w *worker) read(l letter) {
+	if l.node() == w.station.index {
+		w.deliver(l.from(), l.port(), l.packet(&w.pad), l.hostile())
+	}
+}
+
+// deliver hands a packet to the station's node, if it passes the router.
+func (w *worker) deliver(from prefix.Host, port uint16, packet []byte, hostile bool) {
+	st := w.station
+	if st.nat != nil && !st.nat.Admit(w.now, from, prefix.Host{Hi: st.addr.Hi, Lo: st.addr.Lo, Port: port}) {
 		return
 	}
-	packet := l.packet(&w.pad)
-	if h, ok := st.edge.In(w.now, from, packet, l.hostile()); ok {
+	if h, ok := st.edge.In(w.now, from, packet, hostile); ok {
 		st.recorder.Handshake(w.now, h)
 		if w.trace != nil {
 			w.trace.Handshake(w.now, st.addr, h.Peer, h.Sent)
 		}
 	}
 	st.node.Receive(st.boot+w.now, from, st.local, packet, w)
-}
-
-// Send implements core.Outbox.
-func (w *worker) Send(_, to prefix.Host, packet []byte) {
-	st, from := w.station, w.station.addr
-	st.edge.Out(w.now, to, packet)
-	if st.nat != nil {
-		from = st.nat.Send(w.now, to)
-	}
-	owner, owned := w.plan.Lookup(to)
-	switch {
-	case !owned:
-		st.recorder.Unowned(to, len(packet))
-	case owner.Fake():
-		st.agent.Respond(w.now, to, from, packet, (*replyOutbox)(w))
-	default:
-		if delay, arrives := w.plan.Network.Fate(w.now, st.link, owner.Link, st.random.Uint64()); arrives {
-			w.post(&envelope{arrival: w.now + delay, from: from, node: owner.Index, port: to.Port}, packet)
-		}
-	}
-}
-
-func (w *worker) post(e *envelope, packet []byte) {
-	st, to := w.station, w.routes[e.node]
-	e.order = uint64(st.place)<<32 | uint64(st.sent)
-	st.sent++
-	w.outbox.post(w.tick.next(int(to.group)), int(to.station), e, packet)
-}
-
-// attackDelay is the trip one way between the station and any attacker.
-func (w *worker) attackDelay() time.Duration {
-	delay, _ := w.plan.Network.Fate(w.now, network.Link{}, w.station.link, 0)
-	return delay
-}
-
-// replyOutbox takes what attackers send in answer to the station's packet. They
-// answer as the packet leaves, so a reply is delayed by the whole round trip.
-type replyOutbox worker
-
-func (o *replyOutbox) Send(from, to prefix.Host, packet []byte, delay time.Duration) {
-	w := (*worker)(o)
-	arrival := w.now + 2*w.attackDelay() + delay
-	w.post(&envelope{arrival: arrival, from: from, node: w.station.index, port: to.Port, hostile: true}, packet)
-}
-
-// floodOutbox takes what attackers send unasked. It counts as having arrived
-// during the step that is ending, so the bulk of a run's packets never leave the
-// cache of the worker that made them.
-type floodOutbox worker
-
-func (o *floodOutbox) Send(from, to prefix.Host, packet []byte, delay time.Duration) {
-	w := (*worker)(o)
-	e := envelope{arrival: w.now + delay, from: from, node: w.station.index, port: to.Port, hostile: true}
-	if delay > 0 {
-		w.post(&e, packet)
-		return
-	}
-	w.flood = appendLetter(w.flood, &e, packet)
-	w.flooded++
 }

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/netip"
@@ -28,6 +29,11 @@ const pollsPerStep = 3
 // gossips far more, and carrying a hundred times that in single datagrams would
 // cost a host more than all else that it does.
 const plainPerStep = 64
+
+// maxMatchedPerStep is how much honest gossip one step's flood answers for: about
+// 16,000 packets a second at a ratio of 100. A seed gets far more than that while
+// a network starts, and is sent the rest of its flood later.
+const maxMatchedPerStep = 20
 
 // attackerSpec describes an attacker process. It plays every identity, but only
 // towards the nodes at some ports of its own host, so the flood stays on the host.
@@ -59,8 +65,9 @@ type victim struct {
 	tap      *tap
 	tenant   tenant
 	agent    *adversary.Agent
-	// gossipBefore is the honest gossip that earlier tenants got.
-	gossipBefore uint64
+	// gossipBefore is the honest gossip that earlier tenants got, and matched how
+	// much of this one's the agent has been told of.
+	gossipBefore, matched uint64
 	// leaves is when the packets being sent leave the attackers.
 	leaves time.Duration
 	// plain is how many more of them get a datagram each.
@@ -89,6 +96,7 @@ func runAttacker(spec *childSpec) error {
 	if a.hose, err = newHose(a.spec.Base.Addr(), spec.Mark); err != nil {
 		return err
 	}
+	defer a.hose.close()
 	sleeper, err := clock.NewSleeper()
 	if err != nil {
 		return err
@@ -111,24 +119,31 @@ func readPlan(file *os.File, hosts int) (*plan.Plan, error) {
 	return plan.New(&s, hosts)
 }
 
-func (a *attacker) poll(step bool) (err error) {
-	now := a.now()
+// poll answers before it floods each victim, so that attackers who are short of
+// time deliver a smaller flood, which is reported, before they lose any sample.
+func (a *attacker) poll(step bool) error {
 	for i := range a.victims {
-		a.victims[i].follow(now)
+		a.victims[i].follow(a.now())
 	}
-	for more := true; more; {
-		if more, err = a.carrier.receive(func(l letter) { a.answer(now, l) }); err != nil {
-			return err
-		}
-	}
-	for i := 0; step && i < len(a.victims); i++ {
+	err := a.answerAll()
+	for i := 0; step && err == nil && i < len(a.victims); i++ {
 		if v := &a.victims[i]; v.agent != nil {
-			v.leaves, v.plain = now, plainPerStep
-			v.agent.Step(now, v.tap.honestGossip.Load()-v.gossipBefore, v)
+			v.leaves, v.plain = a.now(), plainPerStep
+			v.matched = min(v.tap.honestGossip.Load()-v.gossipBefore, v.matched+maxMatchedPerStep)
+			v.agent.Step(v.leaves, v.matched, v)
+			err = a.answerAll()
 		}
+	}
+	return cmp.Or(err, a.hose.err)
+}
+
+func (a *attacker) answerAll() (err error) {
+	now := a.now()
+	for more := true; more; {
+		more, err = a.carrier.receive(func(l letter) { a.answer(now, l) })
 	}
 	a.hose.flush()
-	return a.hose.err
+	return err
 }
 
 // answer replies at once, and dates the reply from when the request is due.
@@ -155,7 +170,7 @@ func (v *victim) follow(now time.Duration) {
 	if v.agent != nil {
 		delete(v.attacker.byNode, int(v.tenant.node))
 	}
-	if v.tenant, v.agent = who, nil; who != (tenant{}) {
+	if v.tenant, v.agent, v.matched = who, nil, 0; who != (tenant{}) {
 		v.agent, v.gossipBefore = v.attacker.army.Agent(int(who.node), now), v.tap.honestGossip.Load()
 		v.attacker.byNode[int(who.node)] = v
 	}

@@ -61,6 +61,9 @@ func (c *conn) LocalAddr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.IPv6Unspecified(), c.spec.Stations[0].Addr.Port)
 }
 
+// Capacity tells the node how many packets may gather between its steps.
+func (c *conn) Capacity() int { return c.carrier.socket.Capacity() }
+
 func (c *conn) Close() error { return c.carrier.socket.Close() }
 
 // follow takes up the new address when the host has moved the node. Its router

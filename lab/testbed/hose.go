@@ -136,3 +136,5 @@ func (h *hose) write(b *bundle) {
 	}
 	b.data = b.data[:0]
 }
+
+func (h *hose) close() { _ = unix.Close(h.fd) }

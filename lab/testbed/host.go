@@ -136,6 +136,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if err := errors.Join(context.Cause(ctx), h.observer.closeTrace()); err != nil {
 		return nil, err
 	}
+	if lost := h.attackersLost(); lost > 0 {
+		h.observer.note(fmt.Sprintf("the attackers were short of CPU and lost %d packets, which may have lowered their share", lost))
+	}
 	part, err := h.checkpoint()
 	return &Result{h.observer.world, part, int(h.crashes.Load())}, err
 }
@@ -239,6 +242,14 @@ func (h *host) startAttackers() error {
 		h.attackers = append(h.attackers, p)
 	}
 	return nil
+}
+
+// attackersLost returns how many datagrams overflowed the attackers' sockets.
+func (h *host) attackersLost() (lost uint64) {
+	for i := range h.attackers {
+		lost += socketDrops(h.socket(h.placement.ports[h.Index] + i))
+	}
+	return lost
 }
 
 func (h *host) attackerLog(i int) string {

@@ -1,7 +1,11 @@
 package testbed
 
 import (
+	"encoding/binary"
+	"fmt"
+	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -47,4 +51,29 @@ func newLoad() load {
 func (l load) since() (busy float64, own time.Duration) {
 	now := newLoad()
 	return float64(now.busy-l.busy) / float64(max(1, now.total-l.total)), now.own - l.own
+}
+
+// socketDrops returns how many datagrams the kernel has dropped at the UDP socket
+// bound to addr.
+func socketDrops(addr netip.AddrPort) uint64 {
+	ip, table := addr.Addr(), "/proc/net/udp"
+	if ip.IsUnspecified() {
+		ip = netip.IPv6Unspecified() // which serves both families
+	}
+	if ip.Is6() {
+		table += "6"
+	}
+	var local string
+	for word := range slices.Chunk(ip.AsSlice(), 4) {
+		local += fmt.Sprintf("%08X", binary.NativeEndian.Uint32(word))
+	}
+	local += fmt.Sprintf(":%04X", addr.Port())
+	sockets, _ := os.ReadFile(table) // without it no drop is known
+	for line := range strings.Lines(string(sockets)) {
+		if fields := strings.Fields(line); len(fields) > 2 && fields[1] == local {
+			drops, _ := strconv.ParseUint(fields[len(fields)-1], 10, 64)
+			return drops
+		}
+	}
+	return 0
 }

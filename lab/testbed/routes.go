@@ -11,9 +11,10 @@ import (
 	"github.com/tessellate/peersample/lab/plan"
 )
 
-// nodesPerAttacker is how many nodes' ports one attacker process floods. It
-// keeps that process well inside one core.
-const nodesPerAttacker = 125
+// nodesPerAttacker is how many nodes' ports one attacker process floods. On a
+// busy machine every process gets an equal share of the CPU, and attackers who
+// fall behind miss challenges, which would flatter the nodes.
+const nodesPerAttacker = 20
 
 // place is where a node's real socket is: a host, and a port counted from that
 // host's base.

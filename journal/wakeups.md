@@ -56,8 +56,7 @@ Three later runs, at 57e9ea8 and load averages of 33 to 124:
 | A process a node, one thread | 33.0, 33.6, 31.9 |
 | A process a node, `GOMAXPROCS=32` | 37.1, 37.8, 36.4 |
 
-By then the core signed only 0.09 times a sample in the first set-up, down from 0.25. A small network flatters that
-figure, since its nodes meet again and again.
+By then the core answered a step's challenges with one signature, so it signed 0.09 times a sample instead of 0.25.
 
 ## Rounds
 
@@ -69,7 +68,6 @@ In a tight loop on the same loaded machine (`-bench Sample`), a round of 20 took
 2 µs**. Over half of that is its one allocation of 4,864 bytes. `SampleInto` reuses the caller's slice and took
 1.5–1.9 µs. A smaller `Peer` was considered and not built: the 64-byte service key would need a second allocation.
 
-## Wrong guesses
+## A wrong guess
 
-- That `CLOCK_BOOTTIME`, read by a real system call, would dominate a round. It is about 6% of one.
-- That batching system calls would be the gain. Reading and sending are a fifth of the CPU; the gain is in not waking.
+That `CLOCK_BOOTTIME`, read by a real system call, would dominate a round. It is about 6% of one.

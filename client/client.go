@@ -33,6 +33,8 @@ const (
 	pollEvery   = 100 * time.Millisecond
 	// maxReplyBytes is twice the largest round.
 	maxReplyBytes = 1 << 20
+	// baseURL is never looked up: every connection goes to the daemon.
+	baseURL = "http://localhost"
 )
 
 // Client is a handle on one daemon, safe for concurrent use. It connects when
@@ -41,6 +43,7 @@ type Client struct {
 	at        endpoint.Endpoint
 	transport *http.Transport
 	api       peersamplev1connect.SamplerServiceClient
+	direct    *direct
 	// open ends with Close.
 	open  context.Context
 	close context.CancelFunc
@@ -57,23 +60,24 @@ func New(address string) (*Client, error) {
 	}
 	c := &Client{at: at}
 	c.open, c.close = context.WithCancel(context.Background())
+	dial := func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
+	}
+	c.direct = &direct{dial: dial, open: c.open, turns: make(chan struct{}, maxLines)}
 	c.transport = &http.Transport{
-		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
-		},
-		DisableCompression:  true,
-		MaxIdleConnsPerHost: 16,
+		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) },
+		DisableCompression: true,
 		// Stay under the daemon's limit on connections, and close an idle one
 		// before the daemon does, which could race with a call.
 		MaxConnsPerHost: 128,
 		IdleConnTimeout: time.Minute,
 	}
-	c.api = peersamplev1connect.NewSamplerServiceClient(&http.Client{Transport: c.transport}, "http://localhost",
+	c.api = peersamplev1connect.NewSamplerServiceClient(&http.Client{Transport: c.transport}, baseURL,
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 	return c, nil
 }
 
-// Close ends the client's streams and idle connections. Later calls return
+// Close ends the client's streams and connections. Later calls return
 // peersample.ErrClosed. The daemon keeps running.
 func (c *Client) Close() error {
 	c.close()
@@ -102,7 +106,7 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	}
 	for range 2 {
 		asked := clock.Now()
-		reply, err := call(ctx, c, c.api.Sample, apiconv.EncodeRequest(request))
+		reply, err := call(ctx, c, c.direct.Sample, apiconv.EncodeRequest(request))
 		if err != nil {
 			return peersample.Round{}, err
 		}

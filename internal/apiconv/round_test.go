@@ -1,10 +1,14 @@
 package apiconv
 
 import (
+	"bytes"
 	"net/netip"
 	"reflect"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
@@ -50,5 +54,33 @@ func TestDamagedPeersAreRefused(t *testing.T) {
 		if _, err := DecodeRound(m); err == nil {
 			t.Errorf("%s: no error", name)
 		}
+	}
+}
+
+func TestAppendRoundMatchesProtobuf(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		round := someRound()
+		round.Distinct = rapid.IntRange(0, peersample.MaxCount).Draw(t, "distinct")
+		round.Reach = rapid.SampledFrom([]float64{0, 0.98, 1.2}).Draw(t, "reach")
+		round.Partial = rapid.Bool().Draw(t, "partial")
+		p := &round.Peers[rapid.IntRange(0, 1).Draw(t, "peer")]
+		p.Age = time.Duration(rapid.Int64Range(0, 30e9).Draw(t, "age"))
+		p.ExpiresAt = time.Unix(rapid.Int64Range(-100, 4e9).Draw(t, "seconds"), rapid.Int64Range(0, 1e9).Draw(t, "nanos"))
+		p.ServicePort = rapid.Uint16().Draw(t, "port")
+		p.ServiceKey, _ = peersample.NewServiceKey(make([]byte, rapid.IntRange(0, peersample.MaxServiceKey).Draw(t, "key")))
+		want, err := proto.Marshal(EncodeRound(round))
+		if got := AppendRound(nil, round); err != nil || !bytes.Equal(got, want) {
+			t.Fatalf("got %x\nwant %x, %v", got, want, err)
+		}
+		var read pb.SampleResponse
+		text := AppendRoundJSON(nil, round)
+		if err := JSON("json").Unmarshal(text, &read); err != nil || !proto.Equal(&read, EncodeRound(round)) {
+			t.Fatalf("%s gave %v, %v", text, &read, err)
+		}
+	})
+	round, buffer := someRound(), make([]byte, 0, 1024)
+	round.Peers = round.Peers[:1]
+	if allocs := testing.AllocsPerRun(10, func() { AppendRound(buffer, round) }); allocs != 0 {
+		t.Errorf("%v allocations", allocs)
 	}
 }

@@ -52,7 +52,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("api %s: %w", at, err)
 	}
-	defer serve(ctx, listener, api.handler(), log, failed)()
+	defer api.serve(ctx, listener, log, failed)()
 	log.Info("api listening", "api", at.String())
 	if tcp, ok := listener.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
 		log.Warn("the api has no authentication, and other hosts can reach it", "api", at.String())
@@ -65,7 +65,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		}
 		mux := http.NewServeMux()
 		mux.Handle("GET /metrics", metricsHandler(api))
-		defer serve(ctx, listener, mux, log, failed)()
+		defer serveHTTP(ctx, listener, mux, log, failed)()
 	}
 
 	// Ready does not wait for samples: a founder may have no peers for days.

@@ -43,7 +43,7 @@ func (f *fakeNode) drawn() int {
 	return f.rounds
 }
 
-func (f *fakeNode) SampleRound(request peersample.Request) (peersample.Round, error) {
+func (f *fakeNode) SampleInto(_ []peersample.Peer, request peersample.Request) (peersample.Round, error) {
 	if err := request.Validate(); err != nil {
 		return peersample.Round{}, err
 	}
@@ -102,7 +102,7 @@ func newRig(t testing.TB) *rig {
 	listener, err := listenUnix(r.path)
 	check(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
-	shutDown := serve(ctx, listener, r.handler(), slog.New(slog.DiscardHandler), make(chan error, 1))
+	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
 	r.stop = sync.OnceFunc(func() { cancel(); shutDown() })
 	t.Cleanup(r.stop)
 	r.client, err = client.New("unix:" + r.path)

@@ -25,9 +25,9 @@ const (
 // connKey finds a request's net.Conn in its context.
 type connKey struct{}
 
-// serve answers HTTP/1.1, and HTTP/2 without TLS as gRPC needs, until the
+// serveHTTP answers HTTP/1.1, and HTTP/2 without TLS as gRPC needs, until the
 // returned function is called. Streams end with ctx.
-func serve(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger, failed chan<- error) (shutDown func()) {
+func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger, failed chan<- error) (shutDown func()) {
 	var open atomic.Int32
 	server := &http.Server{
 		Handler:           handler,

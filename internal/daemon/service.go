@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"errors"
+	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -20,7 +22,7 @@ const maxRequestBytes = 4 << 10
 
 // node is the part of a *peersample.Node that the API serves.
 type node interface {
-	SampleRound(peersample.Request) (peersample.Round, error)
+	SampleInto([]peersample.Peer, peersample.Request) (peersample.Round, error)
 	Status() peersample.Status
 	SetServing(serving bool, expiry time.Duration)
 	ResetReach()
@@ -31,6 +33,11 @@ type service struct {
 	node          node
 	streams       atomic.Int32
 	droppedRounds atomic.Uint64
+}
+
+// serve answers the API's calls until the returned function is called.
+func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
+	return serveHTTP(ctx, &shortcutListener{listener, ctx, s.node}, s.handler(), log, failed)
 }
 
 func (s *service) handler() http.Handler {
@@ -57,7 +64,7 @@ func (s *service) handler() http.Handler {
 }
 
 func (s *service) Sample(_ context.Context, request *pb.SampleRequest) (*pb.SampleResponse, error) {
-	round, err := s.node.SampleRound(apiconv.DecodeRequest(request))
+	round, err := s.node.SampleInto(nil, apiconv.DecodeRequest(request))
 	if err != nil {
 		return nil, apiconv.EncodeError(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,7 +24,10 @@ func hasUnread(conn *net.UnixConn) bool {
 	if err != nil {
 		return false
 	}
-	var unread int
-	_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
+	var unread int32
+	// A raw call, for the reason given at rawConn.
+	_ = raw.Control(func(fd uintptr) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&unread)))
+	})
 	return unread > 0
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/clock"
 )
 
 const (
@@ -37,11 +38,17 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("%d streams are open, which is the limit", maxStreams))
 	}
 
-	start := time.Now()
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, sleeper.Stop)
+
+	start := clock.Now()
 	var sent uint64
-	for number := uint64(1); ; number = 1 + uint64(time.Since(start)/interval) {
+	for number := uint64(1); ; number = 1 + uint64((clock.Now()-start)/interval) {
 		if number > sent && (sent == 0 || !readerIsBehind(ctx)) {
 			reply, err := s.draw(request, number)
 			if err != nil {
@@ -53,9 +60,7 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 				return err
 			}
 		}
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
+		if !sleeper.Sleep(interval - (clock.Now()-start)%interval) {
 			// Only a client that has not left will read this.
 			return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping, or the stream's deadline has passed"))
 		}
@@ -64,7 +69,7 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 
 func (s *service) draw(request peersample.Request, number uint64) (*pb.StreamRoundsResponse, error) {
 	reply := &pb.StreamRoundsResponse{Number: number}
-	round, err := s.node.SampleRound(request)
+	round, err := s.node.SampleInto(nil, request)
 	if refusal, ok := errors.AsType[*peersample.Refusal](err); ok {
 		reply.Result = &pb.StreamRoundsResponse_Refusal{Refusal: apiconv.EncodeRefusal(refusal)}
 		return reply, nil
@@ -80,6 +85,10 @@ func (s *service) draw(request peersample.Request, number uint64) (*pb.StreamRou
 // would otherwise take dozens before Send blocked. Where the socket cannot tell,
 // flow control holds the stream back.
 func readerIsBehind(ctx context.Context) bool {
-	conn, ok := ctx.Value(connKey{}).(*net.UnixConn)
-	return ok && hasUnread(conn)
+	conn, ok := ctx.Value(connKey{}).(*shortcutConn)
+	if !ok {
+		return false
+	}
+	socket, ok := conn.socket.(*net.UnixConn)
+	return ok && hasUnread(socket)
 }

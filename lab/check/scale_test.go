@@ -54,7 +54,8 @@ func TestThinningRaisesNoFalseAlarm(t *testing.T) {
 	for i, s := range []*Summary{thinned, summarize(t, w, parts...)} {
 		t.Logf("%s: longest wait %.0fs, first sampled %+v", [...]string{"thinned", "exact"}[i], s.LongestUnseenSeconds, s.Recoveries[0].FirstSampled)
 	}
-	t.Logf("worst window %.4f, %+v, %+v", thinned.WorstWindowShare, thinned.Evenness, thinned.Evenness.Inside)
+	e := thinned.Evenness
+	t.Logf("worst window %.4f; chi-square %.0f over %d prefixes, p %.2g", thinned.WorstWindowShare, e.ChiSquare, e.Prefixes, e.PValue)
 	if !thinned.PromisesHeld {
 		t.Error(printed(thinned))
 	}

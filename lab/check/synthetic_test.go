@@ -99,8 +99,8 @@ func (d *ideal) draw(rng *rand.Rand, t time.Duration, self prefix.Host, a *act) 
 	}
 	for {
 		group := groups[rng.IntN(len(groups))]
-		for range 8 {
-			if m := &group[rng.IntN(len(group))]; m.peer.Host != self && m.peer.Host != a.shun && anyHolds(m.up, t) {
+		for i, first := 0, rng.IntN(len(group)); i < len(group); i++ {
+			if m := &group[(first+i)%len(group)]; m.peer.Host != self && m.peer.Host != a.shun && anyHolds(m.up, t) {
 				return &m.peer
 			}
 		}

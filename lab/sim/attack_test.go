@@ -5,13 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/check"
 )
 
 func TestFloodIsSpreadAmongHonestPackets(t *testing.T) {
 	honest, hostile, packet := prefix.V4(1, 1), prefix.V4(2, 2), make([]byte, 8)
-	for ago, wantBefore := range map[time.Duration]int{125 * time.Millisecond: 0, 75 * time.Millisecond: 4, 0: 10} {
+	for ago, wantBefore := range map[time.Duration]int{core.Step: 0, core.Step * 6 / 10: 4, 0: 10} {
 		node := &probe{}
 		st := station{process: process{node: node, edge: check.NewEdge(networkName, false), flooded: 10}}
 		w := &worker{station: &st, now: time.Second}

@@ -15,22 +15,16 @@ type client struct {
 	served bool
 }
 
-// serveOnTime answers the requests due up to a time, each at its own moment, if
-// the node has a processor to answer them.
+// serveOnTime answers the requests due up to a time, each at its own moment. A
+// round takes microseconds and does not wait for a step, so a node short of
+// processor time answers too, from a view that is as stale as its steps are late.
 func (w *worker) serveOnTime(until time.Duration) {
 	st := w.station
-	if st.node == nil || st.cpu.paused || st.cpu.share != 0 {
+	if st.node == nil || st.cpu.paused {
 		return
 	}
 	for c := &st.client; c.next <= until; c.next += c.period {
 		w.serve(c.next, 0)
-	}
-}
-
-// serveLate answers the requests that have queued at a node short of processor time.
-func (w *worker) serveLate() {
-	for c := &w.station.client; c.next <= w.now; c.next += c.period {
-		w.serve(w.now, w.now-c.next)
 	}
 }
 

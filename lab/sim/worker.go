@@ -66,7 +66,6 @@ func (w *worker) step() {
 		return
 	}
 	st.socket.drain(budget, w.read)
-	w.serveLate()
 	st.node.Advance(st.boot+w.now, w)
 	w.dispatch()
 	if st.saves.Due(w.now, st.client.served) {

@@ -13,7 +13,6 @@ import (
 	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
@@ -50,6 +49,7 @@ type attacker struct {
 	spec    *attackerSpec
 	now     func() time.Duration
 	plan    *plan.Plan
+	notary  *notary
 	army    *adversary.Army
 	carrier *carrier
 	hose    *hose
@@ -76,12 +76,12 @@ type victim struct {
 
 func runAttacker(spec *childSpec) error {
 	runtime.GOMAXPROCS(1)
-	a := &attacker{spec: spec.Attacker, now: spec.clock, byNode: map[int]*victim{}}
+	a := &attacker{spec: spec.Attacker, now: spec.clock, notary: newNotary(), byNode: map[int]*victim{}}
 	var err error
 	if a.plan, err = readPlan(inherited(scenarioFile), a.spec.Hosts); err != nil {
 		return err
 	}
-	a.army = adversary.New(a.plan, networkName, sign.Ed25519{})
+	a.army = adversary.New(a.plan, networkName, a.notary)
 	debug.FreeOSMemory() // making the plan took far more than keeping it does
 	taps, err := mapMemory[tap](inherited(tapsFile), a.spec.First, a.spec.Count)
 	if err != nil {
@@ -180,7 +180,7 @@ func (v *victim) follow(now time.Duration) {
 func (v *victim) Send(from, to prefix.Host, packet []byte, extra time.Duration) {
 	p := v.attacker.plan
 	delay, _ := p.Network.Fate(v.leaves, network.Link{}, p.Nodes[v.tenant.node].Link, 0) // attackers lose nothing
-	e := envelope{due: v.leaves + delay + extra, hostile: true, from: from, to: to}
+	e := envelope{due: v.leaves + delay + extra, hostile: !v.attacker.notary.genuine(from, packet), from: from, to: to}
 	hose := v.attacker.hose
 	hose.aim(v.via)
 	if v.plain--; v.plain >= 0 || v.attacker.spec.PlainFlood {

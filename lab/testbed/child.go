@@ -79,9 +79,6 @@ type nodeSpec struct {
 	NAT        network.NATKind
 	NATTimeout time.Duration
 	FullDisk   bool
-	// Forgeries says that attackers send answers with wrong signatures, so that
-	// the network must verify theirs before it reports a handshake.
-	Forgeries bool
 }
 
 // station is a node of the plan.

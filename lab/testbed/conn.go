@@ -43,9 +43,7 @@ type conn struct {
 func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes *routes, tap *tap) *conn {
 	c := &conn{spec: spec, now: now, carrier: carrier, routes: routes, tap: tap, station: spec.Stations[0]}
 	c.edge, c.gossipBefore = check.NewEdge(networkName, true), tap.honestGossip.Load()
-	if spec.Forgeries {
-		c.edge.Scheme = sign.Ed25519{}
-	}
+	c.edge.Scheme = sign.Ed25519{}
 	if !spec.knowsAddress() {
 		c.nat = c.newRouter()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
@@ -213,5 +214,27 @@ func TestOverflowOfASocketIsSeen(t *testing.T) {
 	}
 	if socketDrops(socket) == 0 {
 		t.Error("no loss is reported")
+	}
+}
+
+func TestNotaryVouchesOnlyForWhatVerifies(t *testing.T) {
+	n, fake := newNotary(), prefix.V4(1, 1)
+	signer := n.Signer([32]byte{1})
+	answer := wire.Packet{Kind: wire.Answer, Nonce: wire.Nonce{1}, Key: signer.Key()}
+	answer.Signature = signer.Sign(n.codec.AppendTranscript(nil, &answer, fake))
+	for name, change := range map[string]func(*wire.Packet, *prefix.Host){
+		"none":      func(*wire.Packet, *prefix.Host) {},
+		"source":    func(_ *wire.Packet, from *prefix.Host) { from.Port++ },
+		"nonce":     func(p *wire.Packet, _ *prefix.Host) { p.Nonce[0]++ },
+		"key":       func(p *wire.Packet, _ *prefix.Host) { p.Key[0]++ },
+		"signature": func(p *wire.Packet, _ *prefix.Host) { p.Signature[0]++ },
+	} {
+		p, from := answer, fake
+		change(&p, &from)
+		claims := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: n.codec.AppendTranscript(nil, &p, from)}}
+		n.Verify(claims)
+		if got := n.genuine(from, n.codec.AppendMarshal(nil, &p)); got != claims[0].Valid || got != (name == "none") {
+			t.Errorf("change %q: genuine is %v, and valid %v", name, got, claims[0].Valid)
+		}
 	}
 }

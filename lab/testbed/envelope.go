@@ -30,6 +30,7 @@ type envelope struct {
 	// due is when the packet arrives, on the run's clock.
 	due time.Duration
 	// hostile says that the attackers sent the packet, whatever from claims.
+	// Their genuine answers, which need no check, are not marked.
 	hostile  bool
 	from, to prefix.Host
 }

@@ -1,0 +1,49 @@
+package testbed
+
+import (
+	"bytes"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// notary is the attackers' signature scheme. It remembers the last thing that
+// they signed, and so can tell a genuine answer from a forged or relayed one
+// without arithmetic. Only the others must be verified by the emulated network,
+// whose work is charged to the node.
+type notary struct {
+	sign.Ed25519
+	codec         *wire.Network
+	last          sign.Claim
+	transcriptBuf []byte
+}
+
+type notarySigner struct {
+	sign.Signer
+	notary *notary
+}
+
+func newNotary() *notary { return &notary{codec: wire.NewNetwork(networkName)} }
+
+// Signer implements sign.Scheme.
+func (n *notary) Signer(seed [32]byte) sign.Signer { return notarySigner{n.Ed25519.Signer(seed), n} }
+
+func (s notarySigner) Sign(message []byte) sign.Signature {
+	last := &s.notary.last
+	last.Key, last.Signature, last.Message = s.Key(), s.Signer.Sign(message), append(last.Message[:0], message...)
+	return last.Signature
+}
+
+// genuine reports whether packet is an answer that is rightly signed for from.
+func (n *notary) genuine(from prefix.Host, packet []byte) bool {
+	if wire.KindOf(packet) != wire.Answer {
+		return false
+	}
+	var p wire.Packet
+	if n.codec.Parse(packet, &p) != nil || p.Key != n.last.Key || p.Signature != n.last.Signature {
+		return false
+	}
+	n.transcriptBuf = n.codec.AppendTranscript(n.transcriptBuf[:0], &p, from)
+	return bytes.Equal(n.transcriptBuf, n.last.Message)
+}

@@ -19,7 +19,7 @@ const (
 	// Step is the longest that a driver should leave between calls of Advance.
 	// Peers are verified seconds before they are needed, so packets can wait
 	// this long, and one wake-up serves them all.
-	Step = 125 * time.Millisecond
+	Step = 250 * time.Millisecond
 	// MinPeers is the fewest verified prefixes with which a node serves.
 	MinPeers = 8
 	// MaxCount is the largest round.

@@ -57,6 +57,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	prefixes, places := c.readTips(p.Tips)
 	news := prefixes + places
 	if r.purpose == forGossip {
+		c.noteNeighbours()
 		if prefixes <= freePrefixes && places <= freePlaces {
 			c.admitTips(true)
 		} else {

@@ -33,7 +33,7 @@ const (
 
 	// A crawl ends when its dead ends exceed its good replies by crawlSlack.
 	crawlSlack    = 24
-	crawlDeadline = 25 * time.Second
+	crawlDeadline = 20 * time.Second
 )
 
 // crawler learns the network quickly, in one crawl for each root.

@@ -20,9 +20,9 @@ const (
 	usualTenure   = 8 * time.Second
 	longestTenure = 16 * time.Second
 	// lead is how long before a tenure ends its successor is sought.
-	lead = 2 * time.Second
+	lead = 2500 * time.Millisecond
 	// hedge is how long a prefix's best host has before the next is tried too.
-	hedge = 1250 * time.Millisecond
+	hedge = 1500 * time.Millisecond
 	never = Instant(math.MaxInt64)
 )
 

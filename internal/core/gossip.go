@@ -39,7 +39,7 @@ const (
 type gossiper struct {
 	turns limit.Recent
 	// news holds newcomers to uncrowded prefixes: what others most need to hear.
-	// callers holds any node that pulled, which keeps crowded prefixes even.
+	// callers holds all others, which keeps crowded prefixes even.
 	news, callers relay
 	// replies holds the latest list for gossip and for crawls.
 	replies [2]struct {
@@ -100,14 +100,14 @@ func (c *Core) randomHolder() (int, *Peer) {
 }
 
 // announced handles a caller whose cookie has proven its address.
-func (c *Core) announced(host prefix.Host, isNew bool) {
+func (c *Core) announced(host prefix.Host, pushed bool) {
 	key := c.vouch(host)
-	subnet := host.Subnet() & 0xff
-	switch {
-	case !isNew && c.turns.Add(c.now, uint64(key), turnRelay|subnet):
-		c.callers.add(c.now, host)
-	case isNew && !c.pool.Full(key) && c.turns.Add(c.now, uint64(key), turnNews|subnet):
-		c.news.add(c.now, host)
+	list, turn := &c.callers, uint64(turnRelay)
+	if pushed && !c.pool.Full(key) {
+		list, turn = &c.news, turnNews
+	}
+	if c.turns.Add(c.now, uint64(key), turn|host.Subnet()&0xff) {
+		list.add(c.now, host)
 	}
 }
 

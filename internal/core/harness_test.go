@@ -156,10 +156,10 @@ func (w *world) step() {
 	}
 }
 
-// run steps for a time, calling each, if given, four times a second.
+// run steps for a time, calling each, if given, after every step.
 func (w *world) run(duration time.Duration, each func()) {
 	for end := w.now + duration; w.now < end; {
-		if w.step(); each != nil && w.now%(time.Second/4) < Step {
+		if w.step(); each != nil {
 			each()
 		}
 	}

@@ -14,7 +14,7 @@ const (
 	maxGuests = 2
 	// guestNotice is the tenure that must be left for a guest: time to be
 	// verified, and for a client at the usual rate to come round to the slot.
-	guestNotice = 3500 * time.Millisecond
+	guestNotice = 3750 * time.Millisecond
 )
 
 // offerNewcomer lets a prefix that has just entered the memory challenge for

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -20,6 +22,12 @@ const (
 	// After begLimit of begging in vain it begs of one peer in begOdds.
 	begLimit = 10 * time.Minute
 	begOdds  = 20
+	// firstBeg is how long a newcomer waits for its first seating.
+	firstBeg = 20 * time.Second
+	// din is averaged over about dinReplies. Attackers write a tenth of the
+	// replies, so they can't bring every node's to quietDin.
+	dinReplies = 32
+	quietDin   = 0.12
 )
 
 // presence is how a node gets itself sampled: which address is its own, whether
@@ -41,6 +49,9 @@ type presence struct {
 	seatings   [2]Instant
 	lastSeater prefix.Host
 	lastSeated Instant
+	// din is the recent share of gossip replies that name another subnet of the
+	// node's own prefix, beyond what slot holders explain.
+	din float64
 }
 
 // sighting is what a peer's reply said about the node.
@@ -60,7 +71,7 @@ func (c *Core) initPresence() {
 
 // renew makes the node announce itself as a newcomer would.
 func (c *Core) renew() {
-	c.renewed, c.told, c.seatings = c.now, 0, [2]Instant{c.now, c.now}
+	c.renewed, c.told, c.seatings = c.now, 0, [2]Instant{c.now + firstBeg - begAfter, c.now}
 }
 
 // SetServing sets whether the node may be returned as a sample. "Not serving"
@@ -113,6 +124,9 @@ func (c *Core) greet(peer prefix.Host, seen sighting, drawn bool) {
 			c.told++
 			flags |= wire.Announce
 		}
+		if drawn && c.drownedOut() {
+			flags |= wire.Announce
+		}
 		if drawn && c.hungry() {
 			flags |= wire.Beg
 		}
@@ -125,9 +139,26 @@ func (c *Core) greet(peer prefix.Host, seen sighting, drawn bool) {
 	}
 }
 
+// noteNeighbours listens for the node's own prefix in the reply in c.tips.
+func (c *Core) noteNeighbours() {
+	self := cmp.Or(c.cfg.Advertise, c.address, c.bound)
+	key, heard := c.cfg.Rules.Of(self), 0.0
+	if slices.ContainsFunc(c.tips, func(t tip) bool { return t.key == key && t.host.Subnet() != self.Subnet() }) {
+		heard = 1
+	}
+	c.din += (heard - float64(len(c.tips))/float64(c.pool.Len()+1) - c.din) / dinReplies
+}
+
+// drownedOut reports whether to announce to one more peer, to be heard over the
+// neighbours. Fakes in the node's prefix can stop it begging by pretending to
+// seat it, but they can't be heard more than it without its hearing them too.
+func (c *Core) drownedOut() bool {
+	return c.din > quietDin && c.random.Float64() < 4*(c.din-quietDin)
+}
+
 func (c *Core) hungry() bool {
-	unseen := c.now - max(c.seatings[0], c.offerAt)
-	if unseen > begLimit {
+	unseen := c.now - c.seatings[0]
+	if c.now-max(c.seatings[0], c.offerAt) > begLimit {
 		return c.random.IntN(begOdds) == 0
 	}
 	return unseen > begAfter || c.now-c.seatings[1] > begAfterTwo

@@ -10,9 +10,12 @@ const (
 	// A seed that is silent or is itself catching up may be the only honest one.
 	// It is waited for, but not for ever: founders name each other as seeds.
 	silentPatience     = 12 * time.Second
-	catchingUpPatience = 18 * time.Second
-	// joinDeadline ends catching up, however much news an attacker drips.
-	joinDeadline = 25 * time.Second
+	catchingUpPatience = 16 * time.Second
+	// An attacker can keep a crawl going by dripping news. So once a node has been
+	// in contact for joinDeadline, and has reached enough for leastCatchUp, it only
+	// waits for its memory to settle, and for that no longer than joinDeadline.
+	joinDeadline = 20 * time.Second
+	leastCatchUp = 5 * time.Second
 	// The memory has settled when it has grown by under one part in settledRatio
 	// in settledTicks seconds.
 	settledRatio = 25
@@ -42,7 +45,9 @@ const (
 // readiness decides when a node may serve.
 type readiness struct {
 	phase phase
-	// entered is when the phase began, and contact when the memory was last empty.
+	// rooted says that a seed has answered, or the saved memory has proved good.
+	rooted bool
+	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
 	// sizes holds the memory's size at the last few ticks, the latest first.
 	sizes [settledTicks + 1]int
@@ -79,7 +84,7 @@ func (c *Core) rejoin() {
 // wake handles a gap in which the node did not run.
 func (c *Core) wake(gap time.Duration) {
 	if gap > longSleep {
-		c.lastKnown = DefaultMinReach * c.reach.Usual()
+		c.lastKnown, c.rooted = DefaultMinReach*c.reach.Usual(), false
 		c.reach.Resume(c.now, gap)
 		c.rejoin()
 	} else {
@@ -106,15 +111,19 @@ func (c *Core) reviewReadiness() {
 	enough := c.reach.Verdict() == reach.Enough
 	switch c.phase {
 	case catchingUp:
-		if c.pool.Len() == 0 && c.hasSeeds() {
+		// Whoever calls unasked may be all attackers, so only a root counts as contact.
+		c.rooted = c.rooted || c.lastKnown > 0 && c.reach.Live() >= c.lastKnown/2
+		stranded := !c.rooted && c.hasSeeds()
+		if stranded && c.lastKnown == 0 {
 			c.contact = c.now
 		}
+		overdue := c.now-c.contact > joinDeadline
 		switch {
-		case !enough && c.reach.Verdict() == reach.TooFew && c.now-c.contact > joinDeadline && c.settled():
+		case c.reach.Verdict() == reach.TooFew && overdue && c.settled():
 			c.enter(cutOff)
-		case !enough || c.contact == c.now && c.hasSeeds():
+		case !enough || stranded:
 			c.entered = c.now
-		case c.caughtUp() || c.now-c.entered > joinDeadline:
+		case c.settled() && (c.caughtUp() || overdue && c.now-c.entered > leastCatchUp), c.now-c.entered > joinDeadline:
 			c.refill()
 		}
 	case cutOff:
@@ -131,6 +140,8 @@ func (c *Core) reviewReadiness() {
 			c.rejoin()
 		case c.phase == filling && c.now-c.entered >= lead:
 			c.enter(serving)
+			// A snapshot taken now must already say what is usual.
+			c.reach.Learn(1)
 		}
 	}
 }
@@ -171,14 +182,14 @@ func (c *Core) caughtUp() bool {
 			return false
 		}
 	}
-	return c.settled()
+	return true
 }
 
 // unheard reports whether a crawl still waits for its seed's first reply. The
 // seed's last result then speaks for it.
 func (c *Core) unheard(w *crawl) bool {
 	s := findSeed(c.seeds, w.root)
-	return s != nil && s.state != SeedCrawling && (s.retry > 0 || s.state == SeedSilent)
+	return s != nil && s.state != SeedCrawling
 }
 
 // outgrown reports whether a crawl has found so much that what the node took
@@ -201,6 +212,6 @@ func (c *Core) refill() {
 
 // ResetReach accepts the network now in reach as the usual one.
 func (c *Core) ResetReach(now Instant) {
-	c.now, c.lastKnown = now, 0
+	c.now, c.lastKnown, c.rooted = now, 0, c.rooted || c.pool.Len() > 0
 	c.reach.Reset(now)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 func TestSevenPeersRefuseAndEightServe(t *testing.T) {
@@ -85,4 +86,17 @@ func TestResetReachAcceptsASmallerNetwork(t *testing.T) {
 	w.await("it refuses", 15*time.Second, func() bool { return !nodes[0].Serving(w.now) })
 	nodes[0].ResetReach(w.now)
 	w.await("it serves again", 30*time.Second, func() bool { return nodes[0].Serving(w.now) })
+}
+
+func TestCallersAloneDoNotMakeANodeReady(t *testing.T) {
+	w := newWorld(t)
+	n := w.start(public(0), Config{Seeds: []prefix.Host{public(999)}})
+	for i := range 20 {
+		w.puppet(public(100+i), nil, nil)
+		w.announce(public(100+i), wire.Announce)
+	}
+	w.run(3*time.Minute, nil)
+	if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCatchingUp) {
+		t.Errorf("with its only seed silent it says: %v", err)
+	}
 }

@@ -14,8 +14,8 @@ const maxRequests = 8192
 
 // waits is how long each try of a request is given. A reply to any try counts
 // until the last wait ends, so a round trip of three seconds is still in time.
-// Three tries miss a live peer 0.001% of the time at 1% loss, and 5% at 20%.
-var waits = [...]time.Duration{750 * time.Millisecond, time.Second, 1500 * time.Millisecond}
+// Four tries miss a live peer 0.1% of the time at 10% loss, and 2% at 20%.
+var waits = [...]time.Duration{time.Second, 750 * time.Millisecond, 750 * time.Millisecond, time.Second}
 
 // purpose says who made a request, and so who hears how it ends.
 type purpose uint8

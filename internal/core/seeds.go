@@ -12,7 +12,7 @@ import (
 const (
 	// A silent seed is asked again after firstRetry, and then at doubling
 	// intervals up to idleRetry. One that has answered is left for up to
-	// doneRetry. While the node refuses, none is left for over needyRetry.
+	// doneRetry. None that a refusing node needs is left for over needyRetry.
 	firstRetry = time.Second
 	needyRetry = 8 * time.Second
 	idleRetry  = time.Minute
@@ -70,12 +70,12 @@ func findSeed(seeds []seed, host prefix.Host) *seed {
 }
 
 func (c *Core) askSeeds() {
-	limit := doneRetry
-	if c.phase != serving || c.pool.Len() < MinPeers {
-		limit = needyRetry
-	}
+	needy := c.reach.Verdict() != reach.Enough || c.pool.Len() < MinPeers
 	for i := range c.seeds {
-		s := &c.seeds[i]
+		s, limit := &c.seeds[i], doneRetry
+		if needy || c.phase != serving && (s.state == SeedSilent || s.state == SeedCatchingUp) {
+			limit = needyRetry
+		}
 		if s.asking || s.state == SeedNotAdmitted || s.state == SeedSelf || c.now-s.ended < min(s.retry, limit) {
 			continue
 		}
@@ -89,6 +89,9 @@ func (c *Core) askSeeds() {
 func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
 	if s := findSeed(c.seeds, root); s != nil {
 		s.state, s.catchingUp = SeedCrawling, p.Flags&wire.CatchingUp != 0
+	}
+	if !c.rooted {
+		c.rooted, c.contact = true, c.now
 	}
 	if p.Flags&wire.NotServing == 0 {
 		c.vouch(root)
@@ -117,7 +120,7 @@ func (c *Core) seedEnded(host prefix.Host, result SeedState) {
 	case SeedSilent:
 		s.retry = min(max(2*s.retry, firstRetry), idleRetry)
 	default:
-		s.retry = min(max(2*s.retry, needyRetry), doneRetry)
+		s.retry = min(max(2*s.retry, 4*needyRetry), doneRetry)
 	}
 }
 

@@ -49,10 +49,15 @@ func (h Host) Is4() bool { return h.Hi == 0 && h.Lo>>32 == mapped4 }
 
 // Addr returns the IP address, with IPv4 in its four-byte form.
 func (h Host) Addr() netip.Addr {
+	if h.Is4() {
+		var b [4]byte
+		binary.BigEndian.PutUint32(b[:], uint32(h.Lo))
+		return netip.AddrFrom4(b)
+	}
 	var b [16]byte
 	binary.BigEndian.PutUint64(b[:8], h.Hi)
 	binary.BigEndian.PutUint64(b[8:], h.Lo)
-	return netip.AddrFrom16(b).Unmap()
+	return netip.AddrFrom16(b)
 }
 
 // AddrPort returns h as a standard endpoint, which is invalid for the zero Host.

@@ -65,9 +65,8 @@ type Meter struct {
 	updated        time.Duration
 
 	minPrefixes, minShare float64
-	// live is the estimate, and surely is that less a margin for having few tries.
-	usual, live, surely float64
-	verdict             Verdict
+	usual, live           float64
+	verdict               Verdict
 }
 
 // New returns a meter that requires minPrefixes, and minShare of the usual
@@ -83,7 +82,7 @@ func (m *Meter) Resume(now, downtime time.Duration) {
 	m.usual = shrunk(m.usual, max(downtime, 0))
 	m.second, m.updated = int64(now/time.Second), now
 	m.seconds, m.oldest, m.verdict = [history]tally{}, m.second, Undecided
-	m.live, m.surely = 0, 0
+	m.live = 0
 	if m.Required() < 1 {
 		m.verdict = Enough
 	}
@@ -91,7 +90,7 @@ func (m *Meter) Resume(now, downtime time.Duration) {
 
 // Reset accepts whatever is now in reach as usual.
 func (m *Meter) Reset(now time.Duration) {
-	m.usual, m.surely = 0, 0
+	m.usual = 0
 	if m.verdict != Enough {
 		m.Resume(now, 0)
 	}
@@ -126,11 +125,18 @@ func (m *Meter) Update(now time.Duration, serving bool) {
 	case m.verdict == TooFew:
 		m.usual *= math.Exp2(-float64(elapsed) / float64(cutOffHalfLife))
 	case !serving:
-	case m.surely > m.usual:
-		// Usual is slow to fall, so noise must not raise it.
-		m.usual = m.surely
-	case m.live < m.usual:
-		m.usual = max(m.live, shrunk(m.usual, elapsed))
+	default:
+		m.usual = min(m.usual, max(m.live, shrunk(m.usual, elapsed)))
+		m.Learn(patience)
+	}
+}
+
+// Learn raises the usual number to what the tries of at least the given age in
+// seconds prove. It is slow to fall again, so noise must not raise it.
+func (m *Meter) Learn(age int64) {
+	if t, _, _ := m.scan(age, 0); t.tries >= minTries {
+		doubt := max(0, 1/math.Sqrt(t.tries)-1/math.Sqrt(ampleTries))
+		m.usual, m.live = max(m.usual, t.live()-doubt*t.tried/t.tries), t.live()
 	}
 }
 
@@ -161,8 +167,7 @@ func (m *Meter) judge() {
 	}
 	// The steadiest estimate uses everything since the last change.
 	all, _, _ := m.scan(patience, 0)
-	doubt := max(0, 1/math.Sqrt(all.tries)-1/math.Sqrt(ampleTries))
-	m.live, m.surely = all.live(), all.live()-doubt*all.tried/all.tries
+	m.live = all.live()
 }
 
 // scan adds up seconds, backwards from the given age, until the estimate is

@@ -1,6 +1,12 @@
 package sign
 
-import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+import (
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 
 // Ed25519 is the scheme of real networks. It rejects small-order keys, for
 // which anyone can sign, and judges a signature alike alone and in a batch.
@@ -18,8 +24,9 @@ func (Ed25519) Verify(claims []Claim) {
 		c.Valid = ed25519.Verify(c.Key[:], c.Message, c.Signature[:])
 		return
 	}
-	batch := ed25519.NewBatchVerifierWithCapacity(len(claims))
-	batch.ForceNoPublicKeyExpansion()
+	batch := batches.Get().(*ed25519.BatchVerifier)
+	defer batches.Put(batch)
+	batch.Reset().ForceNoPublicKeyExpansion()
 	for i := range claims {
 		batch.Add(claims[i].Key[:], claims[i].Message, claims[i].Signature[:])
 	}

@@ -83,14 +83,16 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 func (c *Core) readTips(list wire.Tips) (prefixes, places int) {
 	c.hosts, c.tips = list.AppendHosts(c.hosts[:0]), c.tips[:0]
 	var named keySet
+	keys := make([]prefix.Key, 0, wire.MaxTips)
 	for _, host := range c.hosts {
 		if !c.admits(host) || c.isSelf(host) {
 			continue
 		}
 		if key := c.cfg.Rules.Of(host); named.add(key) {
-			c.tips = append(c.tips, tip{host, key})
+			c.tips, keys = append(c.tips, tip{host, key}), append(keys, key)
 		}
 	}
+	c.pool.Warm(keys)
 	for i, t := range c.tips {
 		switch c.pool.Classify(t.key, t.host) {
 		case pool.NewPrefix:

@@ -101,9 +101,9 @@ func (c *Core) randomHolder() (int, *Peer) {
 
 // announced handles a caller whose cookie has proven its address.
 func (c *Core) announced(host prefix.Host, pushed bool) {
-	key := c.vouch(host)
+	key, full := c.vouch(host)
 	list, turn := &c.callers, uint64(turnRelay)
-	if pushed && !c.pool.Full(key) {
+	if pushed && !full {
 		list, turn = &c.news, turnNews
 	}
 	if c.turns.Add(c.now, uint64(key), turn|host.Subnet()&0xff) {
@@ -111,13 +111,15 @@ func (c *Core) announced(host prefix.Host, pushed bool) {
 	}
 }
 
-// vouch remembers a host that is known to receive packets.
-func (c *Core) vouch(host prefix.Host) prefix.Key {
+// vouch remembers a host that is known to receive packets. It returns the
+// host's prefix, and whether that has no place left.
+func (c *Core) vouch(host prefix.Host) (prefix.Key, bool) {
 	key := c.cfg.Rules.Of(host)
-	if novelty, cell := c.pool.Vouch(key, host); novelty == pool.NewPrefix {
+	novelty, cell, full := c.pool.Vouch(key, host)
+	if novelty == pool.NewPrefix {
 		c.offerNewcomer(key, host, cell)
 	}
-	return key
+	return key, full
 }
 
 // tipsFor returns the list to send in a reply. It names only hosts that this

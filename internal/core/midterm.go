@@ -36,8 +36,11 @@ func (c *Core) offerNewcomer(key prefix.Key, host prefix.Host, cell pool.Cell) {
 // inviteGuest gives a host that begs one sample of a slot, if its prefix holds
 // one. That moves samples within a prefix, and never between prefixes.
 func (c *Core) inviteGuest(host prefix.Host) {
+	if c.phase != serving {
+		return
+	}
 	i := c.view.Find(c.cfg.Rules.Of(host))
-	if i < 0 || c.phase != serving {
+	if i < 0 {
 		return
 	}
 	s := &c.slots[i]

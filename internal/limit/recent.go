@@ -27,9 +27,11 @@ func NewRecent(now time.Duration, bytes int, period time.Duration, hash keyed.Ha
 // Add records an item, and reports whether it is new.
 func (r *Recent) Add(now time.Duration, a, b uint64) bool {
 	word, bit := r.locate(now, a, b)
-	fresh := *word&bit == 0
+	if *word&bit != 0 {
+		return false
+	}
 	*word |= bit
-	return fresh
+	return true
 }
 
 // Has reports whether an item was recorded.

@@ -50,6 +50,8 @@ type Pool struct {
 	rank     keyed.Hash
 	bar      uint64
 	capacity int
+	// warmed keeps the compiler from dropping the reads of Warm.
+	warmed uint64
 }
 
 // New returns an empty pool that holds up to capacity prefixes.
@@ -110,21 +112,31 @@ func (p *Pool) classify(e *entry, key prefix.Key, h prefix.Host) Novelty {
 	return Contested
 }
 
-// Full reports whether the prefix has no free place.
-func (p *Pool) Full(key prefix.Key) bool {
-	_, e := p.table.find(key)
-	return e != nil && e.count() == Places
+// Warm fetches the entries of many prefixes into the processor's cache. Reads
+// that decide nothing can overlap, so the look-ups that follow wait for none.
+func (p *Pool) Warm(keys []prefix.Key) {
+	for _, key := range keys {
+		if ref := p.table.index[p.table.home(key)]; ref != 0 {
+			p.warmed += p.table.at(ref - 1).bits
+		}
+	}
 }
 
 // Hear records hearsay, and returns what it was worth. In a crowded prefix h
 // replaces a host only if rotate is set. The cell is valid for NewPrefix.
 func (p *Pool) Hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell) {
+	novelty, cell, _ := p.hear(key, h, rotate)
+	return novelty, cell
+}
+
+// hear also returns the prefix's entry, which is nil if it is barred.
+func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell, *entry) {
 	cell, e := p.table.find(key)
 	novelty := p.classify(e, key, h)
 	switch {
 	case novelty == NewPrefix:
 		if p.makeRoom(); p.barred(key) {
-			return Known, 0
+			return Known, 0, nil
 		}
 		cell, e = p.table.add(key)
 		p.put(e, 0, h)
@@ -133,23 +145,23 @@ func (p *Pool) Hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell) 
 	case novelty == Crowded && rotate:
 		p.put(e, p.victim(e, h), h)
 	}
-	return novelty, cell
+	return novelty, cell, e
 }
 
 // Vouch records a host that has shown it receives packets. It becomes its
 // prefix's proven host only if there is none, so that calling often gains nothing.
-func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (Novelty, Cell) {
-	novelty, cell := p.Hear(key, h, false)
-	if _, e := p.table.find(key); e != nil && !e.proven() {
+// It also reports whether the prefix is now full.
+func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell, full bool) {
+	novelty, cell, e := p.hear(key, h, false)
+	if e != nil && !e.proven() {
 		p.anchor(e, h)
 	}
-	return novelty, cell
+	return novelty, cell, e != nil && e.count() == Places
 }
 
 // Prove makes a host that has just answered a draw its prefix's proven host.
 func (p *Pool) Prove(key prefix.Key, h prefix.Host) {
-	p.Hear(key, h, false)
-	if _, e := p.table.find(key); e != nil {
+	if _, _, e := p.hear(key, h, false); e != nil {
 		p.anchor(e, h)
 	}
 }

@@ -20,7 +20,7 @@ func host(group, subnet int) prefix.Host {
 	return prefix.V4(uint32(group)<<16|uint32(subnet)<<8|1, 1)
 }
 
-func (p *Pool) hear(h prefix.Host) { p.Hear(rules.Of(h), h, true) }
+func (p *Pool) rumour(h prefix.Host) { p.Hear(rules.Of(h), h, true) }
 
 func (p *Pool) contents() map[prefix.Key][]prefix.Host {
 	all := map[prefix.Key][]prefix.Host{}
@@ -44,7 +44,7 @@ func TestPoolMatchesAMap(t *testing.T) {
 		}
 		switch random.IntN(8) {
 		case 0:
-			p.hear(h)
+			p.rumour(h)
 		case 1:
 			p.Vouch(key, h)
 		case 2:
@@ -68,13 +68,13 @@ func TestPoolMatchesAMap(t *testing.T) {
 func TestHearsayNeverEvictsWhatMayBeTheOnlyLiveHost(t *testing.T) {
 	for name, learn := range map[string]func(*Pool, prefix.Host){
 		"proven":   func(p *Pool, h prefix.Host) { p.Prove(rules.Of(h), h) },
-		"unproven": (*Pool).hear,
+		"unproven": (*Pool).rumour,
 	} {
 		p, truth := newPool(Capacity), host(2, 0)
-		p.hear(host(2, 255))
+		p.rumour(host(2, 255))
 		learn(p, truth)
 		for subnet := 1; subnet < 255; subnet++ {
-			p.hear(host(2, subnet))
+			p.rumour(host(2, subnet))
 		}
 		if !slices.Contains(p.contents()[rules.Of(truth)], truth) {
 			t.Errorf("the %s host was evicted", name)
@@ -87,9 +87,9 @@ func TestOneSubnetCannotTakeEveryPlace(t *testing.T) {
 	fake := host(2, 1)
 	for fake.Port = 1; fake.Port < 1000; fake.Port++ {
 		if p.Vouch(rules.Of(fake), fake); fake.Port == 10 {
-			p.hear(neighbour)
+			p.rumour(neighbour)
 		}
-		p.hear(fake)
+		p.rumour(fake)
 	}
 	if !slices.Contains(p.contents()[rules.Of(fake)], neighbour) {
 		t.Error("a thousand ports in one /24 pushed out their neighbour")
@@ -100,8 +100,8 @@ func TestFullPoolDoesNotFavourTheEarlyAndLoud(t *testing.T) {
 	const hostile, all, capacity = 1000, 10_000, 4000
 	p := newPool(capacity)
 	for group := range all {
-		p.hear(host(group, 0))
-		p.hear(host(group%hostile, 0))
+		p.rumour(host(group, 0))
+		p.rumour(host(group%hostile, 0))
 	}
 	held := 0
 	for _, hosts := range p.contents() {

@@ -49,7 +49,7 @@ func newSimCommand() *cobra.Command {
 	f.register(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.sampler, "sampler", productSampler, "what the honest nodes run: "+samplerNames())
-	flags.IntVar(&f.workers, "workers", 0, "most cores to use (default: all)")
+	flags.IntVar(&f.workers, "workers", 0, "cores to use (default: as many as the run can keep busy)")
 	flags.Float64Var(&f.memoryGiB, "memory", 0, "most memory to use, in `GiB` (default: the machine's)")
 	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	return cmd
@@ -58,14 +58,14 @@ func newSimCommand() *cobra.Command {
 func samplerNames() string { return strings.Join(slices.Sorted(maps.Keys(samplers)), ", ") }
 
 func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
-	const mostGiB = 1 << 20
+	const mostGiB, mostWorkers = 1 << 20, 1024
 	f.sampler = strings.ToLower(f.sampler)
 	sampler, known := samplers[f.sampler]
 	switch {
 	case !known:
 		return fmt.Errorf("--sampler is %q; it must be one of %s", f.sampler, samplerNames())
-	case f.workers < 0:
-		return errors.New("--workers must be at least 1")
+	case f.workers < 0 || f.workers > mostWorkers:
+		return fmt.Errorf("--workers is %d; it must be from 1 to %d", f.workers, mostWorkers)
 	case !(f.memoryGiB >= 0 && f.memoryGiB <= mostGiB):
 		return fmt.Errorf("--memory is %v; it must be a number of GiB, at most %d", f.memoryGiB, mostGiB)
 	}

@@ -26,16 +26,16 @@ import (
 const (
 	networkName = "lab"
 	// leastShare is the fewest stations of a tick that repay waking a worker.
-	leastShare = 6
+	leastShare = 3
 	// leastBatch and mostBatch bound the stations that a worker takes at once.
-	leastBatch, mostBatch = 2, 64
+	leastBatch, mostBatch = 1, 64
 )
 
 // Options say how to run a plan. The zero value runs the product on all cores.
 type Options struct {
 	// Sampler starts each honest node; nil means the production core.
 	Sampler Sampler
-	// Workers is the most cores to use; 0 means all.
+	// Workers is how many cores to use; 0 means as many as the run can keep busy.
 	Workers int
 	// TraceDir, if set, receives trace*.jsonl.
 	TraceDir string
@@ -80,8 +80,8 @@ func Run(ctx context.Context, p *plan.Plan, world *check.World, o Options) (*che
 		s.sampler = func(config core.Config, now core.Instant) Node { return core.New(config, now) }
 	}
 	s.placeStations()
-	workers := min(cmp.Or(o.Workers, runtime.GOMAXPROCS(0)), len(s.stations)/(ticksPerStep*leastShare))
-	for range max(1, workers) {
+	worthwhile := min(max(len(s.stations)/(ticksPerStep*leastShare), 1), runtime.GOMAXPROCS(0))
+	for range cmp.Or(o.Workers, worthwhile) {
 		s.workers = append(s.workers, &worker{simulation: s, outbox: newOutbox(len(s.stations))})
 	}
 	s.cutBatches(o.TraceDir != "")
@@ -164,7 +164,7 @@ func (s *simulation) cutBatches(traced bool) {
 		for members := end - from; from < end; {
 			size := min(max((end-from)/(2*len(s.workers)), leastBatch), mostBatch)
 			if traced {
-				size = max(members/tracesPerGroup+1, mostBatch)
+				size = max(members/tracesPerGroup+1, leastTraced)
 			}
 			to := min(from+size, end)
 			s.batches[group] = append(s.batches[group], batch{from: from, to: to})

@@ -8,9 +8,13 @@ import (
 	"github.com/tessellate/peersample/lab/trace"
 )
 
-// tracesPerGroup keeps a traced run's open files near 200 at most. It is also
-// the most workers that such a run can keep busy.
-const tracesPerGroup = 16
+const (
+	// tracesPerGroup keeps a traced run's open files to a few hundred. It is also
+	// the most workers that such a run can keep busy.
+	tracesPerGroup = 16
+	// leastTraced is the fewest stations to a file.
+	leastTraced = 8
+)
 
 func (s *simulation) openTraces(dir string) (err error) {
 	files := 0

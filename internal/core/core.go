@@ -138,6 +138,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 func (c *Core) tick() {
 	c.measure()
 	c.gossip()
+	c.begWidely()
 	c.recallLost()
 	c.reviewAddress()
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -105,11 +106,19 @@ func (c *Core) crawlMemory() {
 		return
 	}
 	w := c.startCrawl(memoryCrawl, prefix.Host{})
-	ranking := view.NewRanking(keyed.New(c.random))
-	var hosts [pool.Places]prefix.Host
-	for range min(c.pool.Len(), maxFrontier/2) {
-		_, ranked := ranking.Next(c.pool, hosts[:0])
-		w.frontier = append(w.frontier, ranked[0])
+	w.frontier = slices.Collect(c.randomHosts(min(c.pool.Len(), maxFrontier/2)))
+}
+
+// randomHosts yields hosts as draws would choose them. The memory must not be empty.
+func (c *Core) randomHosts(count int) iter.Seq[prefix.Host] {
+	return func(yield func(prefix.Host) bool) {
+		ranking := view.NewRanking(keyed.New(c.random))
+		var hosts [pool.Places]prefix.Host
+		for range count {
+			if _, ranked := ranking.Next(c.pool, hosts[:0]); !yield(ranked[0]) {
+				return
+			}
+		}
 	}
 }
 

@@ -22,6 +22,12 @@ const (
 	// After begLimit of begging in vain it begs of one peer in begOdds.
 	begLimit = 10 * time.Minute
 	begOdds  = 20
+	// After urgentAfter of begging it begs of urgentRamp more peers with each
+	// second, up to maxUrgent more a second, for urgentTime.
+	urgentAfter = 15 * time.Second
+	urgentTime  = 90 * time.Second
+	urgentRamp  = 4
+	maxUrgent   = 100
 	// firstBeg is how long a newcomer waits for its first seating.
 	firstBeg = 20 * time.Second
 	// din is averaged over about dinReplies. Attackers write a tenth of the
@@ -117,17 +123,18 @@ func (c *Core) mayAnnounce(seen sighting) bool {
 }
 
 // greet tells a peer that has just replied whatever the node needs it to know.
-func (c *Core) greet(peer prefix.Host, seen sighting, drawn bool) {
+// Only peers that it picked at random hear its pleas.
+func (c *Core) greet(peer prefix.Host, seen sighting, random bool) {
 	var flags wire.Flags
 	if c.mayAnnounce(seen) {
 		if c.now-max(c.renewed, c.offerAt) < newsTime && c.told < minNews+c.pool.Len()/newsPrefixes {
 			c.told++
 			flags |= wire.Announce
 		}
-		if drawn && c.drownedOut() {
+		if random && c.drownedOut() {
 			flags |= wire.Announce
 		}
-		if drawn && c.hungry() {
+		if random && c.hungry() {
 			flags |= wire.Beg
 		}
 	}
@@ -156,12 +163,26 @@ func (c *Core) drownedOut() bool {
 	return c.din > quietDin && c.random.Float64() < 4*(c.din-quietDin)
 }
 
+// hunger returns how long ago the node should have started to beg.
+func (c *Core) hunger() time.Duration {
+	return min(c.now-c.offerAt, max(c.now-c.seatings[0]-begAfter, c.now-c.seatings[1]-begAfterTwo))
+}
+
 func (c *Core) hungry() bool {
-	unseen := c.now - c.seatings[0]
-	if c.now-max(c.seatings[0], c.offerAt) > begLimit {
-		return c.random.IntN(begOdds) == 0
+	hunger := c.hunger()
+	return hunger > 0 && (hunger < begLimit || c.random.IntN(begOdds) == 0)
+}
+
+// begWidely pings more peers to beg of, when the node's own draws have not
+// been enough. In a crowd, those who have waited longest thus ask loudest.
+func (c *Core) begWidely() {
+	urgent := c.hunger() - urgentAfter
+	if urgent <= 0 || urgent > urgentTime || !c.strangerCalled || c.pool.Len() < smallMemory {
+		return
 	}
-	return unseen > begAfter || c.now-c.seatings[1] > begAfterTwo
+	for host := range c.randomHosts(min(int(urgent/time.Second)*urgentRamp, maxUrgent)) {
+		c.ask(host, job{purpose: forBegging}, 0, 0)
+	}
 }
 
 func (c *Core) noteSeating(by prefix.Host) {
@@ -170,55 +191,4 @@ func (c *Core) noteSeating(by prefix.Host) {
 		c.seatings[1] = c.seatings[0]
 	}
 	c.seatings[0], c.lastSeated, c.lastSeater = c.now, c.now, by
-}
-
-// reviewAddress learns the outside IPv4 address from the slot holders. They are
-// a fair sample only while the node serves, so only then do they vote.
-func (c *Core) reviewAddress() {
-	const everyTicks = 4
-	if c.phase != serving || c.ticks%everyTicks != 0 && !c.address.IsZero() {
-		return
-	}
-	var leader *sighting
-	holders, voters, lead := 0, 0, 0
-	for i := range c.slots {
-		holder := c.view.Holder(c.now, i)
-		if holder == nil {
-			continue
-		}
-		if holders++; !holder.Host.Is4() {
-			continue
-		}
-		voters++
-		// Boyer and Moore's vote: only the survivor can have a majority.
-		switch seen := &c.slots[i].seen; {
-		case lead == 0:
-			leader, lead = seen, 1
-		case seen.address == leader.address:
-			lead++
-		default:
-			lead--
-		}
-	}
-	if voters < MinPeers || 3*voters < holders {
-		return
-	}
-	votes := 0
-	for i := range c.slots {
-		if holder := c.view.Holder(c.now, i); holder != nil && holder.Host.Is4() && c.slots[i].seen.address == leader.address {
-			votes++
-		}
-	}
-	if c.portRewritten = 3*votes < 2*voters || 3*votes < holders; c.portRewritten {
-		return
-	}
-	if leader.address != c.address && c.cfg.Rules.Admits(leader.address) {
-		if !c.address.IsZero() {
-			c.forwarded, c.strangerCalled, c.trialEnds = c.forwarded || c.strangerCalled, false, c.now+trialTime
-		}
-		if !c.address.IsZero() || !leader.direct {
-			c.renew()
-		}
-		c.address, c.natted = leader.address, !leader.direct
-	}
 }

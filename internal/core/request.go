@@ -32,6 +32,7 @@ const (
 	// Pings. The owner of the first is an audit.
 	forAudit
 	forContest
+	forBegging
 )
 
 func (p purpose) kind() wire.Kind {
@@ -121,7 +122,7 @@ func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
 		c.onPeers(&done, local, p)
 	case asked == wire.Ping && p.Kind == wire.Cookie:
 		done := c.closeRequest(i)
-		c.greet(from, c.sighting(local, p), false)
+		c.greet(from, c.sighting(local, p), done.purpose == forBegging)
 		c.pinged(&done, true)
 	case p.Kind == wire.Cookie && !r.redirected:
 		r.redirected, r.cookie, r.due = true, p.Cookie, max(r.due, c.now+waits[0])
@@ -160,6 +161,6 @@ func (c *Core) unanswered(r *request) {
 		c.crawlHeard(r.job, silentReply)
 	case forAudit, forContest:
 		c.pinged(r, false)
-	case forGossip:
+	case forGossip, forBegging:
 	}
 }

@@ -1,0 +1,70 @@
+package core
+
+import (
+	"iter"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// voteTicks is how often a known address is put to the vote again.
+const voteTicks = 4
+
+// reviewAddress learns the outside IPv4 address from the slot holders. Attackers
+// want the node to sign for an address of theirs, so it takes two thirds of the
+// IPv4 holders and a third of all, at a time when attackers can't be that many.
+func (c *Core) reviewAddress() {
+	known := !c.address.IsZero()
+	// A network that has many nodes behind forwarded ports can't reach its
+	// required size until they know their addresses, so half of it must do.
+	trusted := c.phase == serving || !known && c.reach.Required() >= MinPeers && c.reach.Live() >= c.reach.Required()/2
+	if !trusted || known && c.ticks%voteTicks != 0 {
+		return
+	}
+	// Boyer and Moore's vote: only the survivor can have a majority.
+	var leader sighting
+	holders, voters, lead := 0, 0, 0
+	for holder, seen := range c.sightings() {
+		if holders++; !holder.Is4() {
+			continue
+		}
+		switch voters++; {
+		case lead == 0:
+			leader, lead = seen, 1
+		case seen.address == leader.address:
+			lead++
+		default:
+			lead--
+		}
+	}
+	if voters < MinPeers || 3*voters < holders || 2*holders < len(c.slots) {
+		return
+	}
+	votes := 0
+	for holder, seen := range c.sightings() {
+		if holder.Is4() && seen.address == leader.address {
+			votes++
+		}
+	}
+	c.portRewritten = 3*votes < 2*voters || 3*votes < holders
+	if c.portRewritten || leader.address == c.address || !c.cfg.Rules.Admits(leader.address) {
+		return
+	}
+	if known {
+		c.forwarded, c.strangerCalled, c.trialEnds = c.forwarded || c.strangerCalled, false, c.now+trialTime
+	}
+	if known || !leader.direct {
+		c.renew()
+	}
+	c.address, c.natted = leader.address, !leader.direct
+}
+
+// sightings yields each slot holder, and what it said about the node.
+func (c *Core) sightings() iter.Seq2[prefix.Host, sighting] {
+	return func(yield func(prefix.Host, sighting) bool) {
+		for i := range c.slots {
+			if holder := c.view.Holder(c.now, i); holder != nil && !yield(holder.Host, c.slots[i].seen) {
+				return
+			}
+		}
+	}
+}

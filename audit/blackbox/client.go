@@ -1,0 +1,151 @@
+package blackbox
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+const (
+	service       = "http://localhost/peersample.v1.SamplerService/"
+	sampleRequest = `{"count":20}`
+	maxReply      = 1 << 18
+)
+
+var streamRequest = fmt.Sprintf(`{"round":%s,"interval":"%gs"}`, sampleRequest, record.StreamInterval.Seconds())
+
+// client speaks the Connect protocol to one process. It sets no timeouts, so
+// that a request waits through a freeze.
+type client struct {
+	node  string
+	trace *record.Writer
+	http  *http.Client
+}
+
+func newClient(node, socket string, trace *record.Writer) *client {
+	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "unix", socket)
+	}
+	return &client{node, trace, &http.Client{Transport: &http.Transport{DialContext: dial, DisableCompression: true}}}
+}
+
+func (c *client) post(ctx context.Context, method, contentType string, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, service+method, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", contentType)
+	return c.http.Do(request)
+}
+
+func (c *client) call(ctx context.Context, method, request string) (status int, body []byte, err error) {
+	response, err := c.post(ctx, method, "application/json", []byte(request))
+	if err != nil {
+		return 0, nil, err
+	}
+	defer response.Body.Close()
+	body, err = io.ReadAll(io.LimitReader(response.Body, maxReply))
+	return response.StatusCode, body, err
+}
+
+func (c *client) broken(ctx context.Context, what string, err error) {
+	if ctx.Err() == nil {
+		c.trace.Write(record.Event{Kind: record.Broken, Node: c.node, Reason: what + ": " + err.Error()})
+	}
+}
+
+// identify waits for the API to open, and records the daemon's ID.
+func (c *client) identify(ctx context.Context) {
+	for ctx.Err() == nil {
+		var status struct{ ID string }
+		if _, body, err := c.call(ctx, "Status", "{}"); err == nil && json.Unmarshal(body, &status) == nil && status.ID != "" {
+			c.trace.Write(record.Event{Kind: record.Identity, Node: c.node, ID: status.ID})
+			return
+		}
+		sleep(ctx, 50*time.Millisecond)
+	}
+}
+
+// poll asks for a round at each tick. A tick that it misses is lost, as a vote would be.
+func (c *client) poll(ctx context.Context, every time.Duration) {
+	ticker := time.NewTicker(every)
+	defer ticker.Stop()
+	for {
+		call := &record.Call{Asked: c.trace.Now(), Request: json.RawMessage(sampleRequest)}
+		if status, body, err := c.call(ctx, "Sample", sampleRequest); err != nil {
+			c.broken(ctx, "Sample", err)
+		} else {
+			call.Status, call.Body = status, string(body)
+			c.trace.Write(record.Event{Kind: record.Reply, Node: c.node, Call: call})
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// stream opens one stream for the process's whole life. If read is false it never reads.
+func (c *client) stream(ctx context.Context, read bool) {
+	asked := c.trace.Now()
+	envelope := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(streamRequest)))
+	response, err := c.post(ctx, "StreamRounds", "application/connect+json", append(envelope, streamRequest...))
+	if err != nil {
+		c.broken(ctx, "StreamRounds", err)
+		return
+	}
+	defer response.Body.Close()
+	if !read {
+		<-ctx.Done()
+		return
+	}
+	for {
+		body, err := readMessage(response.Body)
+		if err != nil {
+			c.broken(ctx, "StreamRounds", err)
+			return
+		}
+		c.trace.Write(record.Event{Kind: record.Reply, Node: c.node, Call: &record.Call{
+			Stream: true, Asked: asked, Request: json.RawMessage(streamRequest), Status: response.StatusCode, Body: string(body),
+		}})
+	}
+}
+
+// readMessage reads one envelope: a byte of flags, a length and the message.
+func readMessage(r io.Reader) ([]byte, error) {
+	var head [5]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(head[1:])
+	if size > maxReply {
+		return nil, fmt.Errorf("a message of %d bytes", size)
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(r, body); err != nil {
+		return nil, err
+	}
+	if head[0] != 0 {
+		return nil, fmt.Errorf("the stream ended: %s", body)
+	}
+	return body, nil
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,167 @@
+package blackbox
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+const termTime = 10 * time.Second
+
+// daemon is an address, its state directory and the process that runs there.
+type daemon struct {
+	index                int
+	address, binary, dir string
+	trace                *record.Writer
+	oldMemory            []byte
+	*process             // nil while down
+}
+
+type process struct {
+	cmd      *exec.Cmd
+	client   *client
+	stopping atomic.Bool
+	exited   chan struct{}
+	cancel   context.CancelFunc
+	clients  sync.WaitGroup
+}
+
+func (d *daemon) note(kind string) { d.trace.Write(record.Event{Kind: kind, Node: d.address}) }
+
+func (d *daemon) state(name string) string { return filepath.Join(d.dir, "state", name) }
+
+func (d *daemon) start(ctx context.Context, disk string, extra ...string) error {
+	if err := d.prepare(disk); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(filepath.Join(d.dir, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	socket := filepath.Join(d.dir, "api")
+	_, key := record.Service(d.address)
+	args := []string{
+		"run", "--private", "--network", "audit", "--listen", d.address, "--state", d.state(""), "--api", "unix:" + socket,
+		"--service-port", strconv.Itoa(record.ServicePort), "--service-key", key,
+	}
+	for i := range seeds {
+		args = append(args, "--seed", address(i))
+	}
+	p := &process{cmd: exec.Command(d.binary, append(args, extra...)...), exited: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = log, log
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.trace.Write(record.Event{Kind: record.Up, Node: d.address, Disk: disk})
+	if err := p.cmd.Start(); err != nil {
+		return err
+	}
+	go func() {
+		if err := p.cmd.Wait(); !p.stopping.Load() {
+			d.badExit(fmt.Sprintf("exited by itself: %v", err))
+		}
+		close(p.exited)
+	}()
+	d.process, p.client = p, newClient(d.address, socket, d.trace)
+	ctx, p.cancel = context.WithCancel(ctx)
+	p.clients.Go(func() {
+		p.client.identify(ctx)
+		p.clients.Go(func() { p.client.stream(ctx, true) })
+		if d.index%deafEvery == 0 {
+			p.clients.Go(func() { p.client.stream(ctx, false) })
+		}
+		every := pollInterval
+		if d.index%greedyEvery == 1 {
+			every /= 10
+		}
+		p.client.poll(ctx, every)
+	})
+	return nil
+}
+
+func (d *daemon) badExit(reason string) {
+	d.trace.Write(record.Event{Kind: record.Exit, Node: d.address, Reason: reason})
+}
+
+// stop signals the process while its clients are still at work.
+func (d *daemon) stop(signal syscall.Signal) {
+	d.stopping.Store(true)
+	d.note(record.Down)
+	_ = d.cmd.Process.Signal(signal) // fails only after an exit, which is recorded
+	select {
+	case <-d.exited:
+		if signal == syscall.SIGTERM && !d.cmd.ProcessState.Success() {
+			d.badExit("after SIGTERM: " + d.cmd.ProcessState.String())
+		}
+	case <-time.After(termTime):
+		d.badExit(fmt.Sprintf("still running %s after the signal %q", termTime, signal))
+		_ = d.cmd.Process.Kill() // as above
+		<-d.exited
+	}
+	d.cancel()
+	d.clients.Wait()
+	d.client.http.CloseIdleConnections()
+	d.process = nil
+}
+
+func (d *daemon) signal(kind string, signal syscall.Signal) {
+	d.note(kind)
+	_ = d.cmd.Process.Signal(signal) // fails only after an exit, which is recorded
+}
+
+func (d *daemon) setServing(ctx context.Context, serving bool) {
+	if serving {
+		d.note(record.Offer)
+	} else {
+		d.note(record.Withdraw)
+	}
+	status, body, err := d.client.call(ctx, "SetServing", fmt.Sprintf(`{"serving":%t}`, serving))
+	if err == nil && status != http.StatusOK {
+		err = fmt.Errorf("status %d: %s", status, body)
+	}
+	if err != nil {
+		d.client.broken(ctx, "SetServing", err)
+	}
+}
+
+// prepare puts the state directory in the named condition.
+func (d *daemon) prepare(disk string) error {
+	switch disk {
+	case "empty":
+		return os.RemoveAll(d.state(""))
+	case "old":
+		return os.WriteFile(d.state("memory"), d.oldMemory, 0o600)
+	case "damaged":
+		return rewrite(d.state("memory"), flipBit)
+	case "truncated":
+		return rewrite(d.state("memory"), func(b []byte) []byte { return b[:len(b)/2] })
+	case "damaged-key":
+		return rewrite(d.state("key"), flipBit)
+	}
+	return nil
+}
+
+func flipBit(b []byte) []byte {
+	b[len(b)/2] ^= 4
+	return b
+}
+
+func rewrite(path string, change func([]byte) []byte) error {
+	b, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if len(b) == 0 {
+		return fmt.Errorf("%s is empty", path)
+	}
+	return os.WriteFile(path, change(b), 0o600)
+}

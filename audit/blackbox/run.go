@@ -1,0 +1,85 @@
+// Package blackbox runs unmodified daemons on loopback, kills, freezes and
+// restarts them, and records every call to their APIs. It needs Linux.
+package blackbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+// Run plays the plan with the given peersample binary. It leaves in dir the
+// traces, layout.txt, load.txt and each daemon's log and state.
+func Run(ctx context.Context, binary, dir string) error {
+	if err := os.Mkdir(dir, 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "layout.txt"), []byte(layout()), 0o644); err != nil {
+		return err
+	}
+	began := time.Now()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	until := func(at float64) bool {
+		return sleep(ctx, time.Until(began.Add(time.Duration(at*float64(time.Second)))))
+	}
+	var wg sync.WaitGroup
+	traced := func(name string, work func(*record.Writer) error) {
+		wg.Go(func() {
+			trace, err := record.Create(filepath.Join(dir, "trace-"+name+".jsonl"), began)
+			if err == nil {
+				err = errors.Join(work(trace), trace.Close())
+			}
+			if err != nil {
+				cancel(fmt.Errorf("%s: %w", name, err))
+			}
+		})
+	}
+	for i, steps := range plan() {
+		traced(strconv.Itoa(i), func(trace *record.Writer) error {
+			d := &daemon{index: i, address: address(i), binary: binary, dir: filepath.Join(dir, strconv.Itoa(i)), trace: trace}
+			return d.play(ctx, steps, until)
+		})
+	}
+	traced("network", func(trace *record.Writer) error {
+		for _, e := range []record.Event{{T: freezeFrom, Kind: record.Split}, {T: freezeTo, Kind: record.Heal}} {
+			if until(e.T) {
+				trace.Write(e)
+			}
+		}
+		return nil
+	})
+	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began)
+	wg.Wait()
+	return errors.Join(err, context.Cause(ctx))
+}
+
+func (d *daemon) play(ctx context.Context, steps []step, until func(at float64) bool) error {
+	if err := os.Mkdir(d.dir, 0o755); err != nil {
+		return err
+	}
+	defer func() {
+		if d.process != nil {
+			_ = d.cmd.Process.Signal(syscall.SIGCONT) // an interrupted run may leave it frozen
+			d.stop(syscall.SIGTERM)
+		}
+	}()
+	for _, s := range steps {
+		if !until(s.at) {
+			return nil
+		}
+		if err := s.do(ctx, d); err != nil {
+			return err
+		}
+	}
+	until(duration)
+	return nil
+}

@@ -1,0 +1,3 @@
+module github.com/tessellate/peersample/audit
+
+go 1.26

@@ -1,0 +1,42 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+// seen checks that no node goes 2 minutes without being returned to another node's client.
+func (r *run) seen() *Verdict {
+	v := newVerdict("everybody sampled")
+	returned := map[string][]float64{}
+	r.each(record.Round, func(n *node, e *record.Event) {
+		for _, p := range e.Peers {
+			if p != n.address && r.byAddress[p] != nil {
+				returned[p] = append(returned[p], e.T)
+			}
+		}
+	})
+	longest := 0.0
+	for _, n := range r.nodes {
+		times := returned[n.address]
+		slices.Sort(times)
+		for _, s := range n.undisturbed(n.offered()) {
+			if s.to-s.from > maxUnseen {
+				v.Checked++
+			}
+			first, _ := slices.BinarySearch(times, s.from)
+			last, _ := slices.BinarySearch(times, s.to)
+			previous := s.from
+			for _, t := range slices.Concat(times[first:last], []float64{s.to}) {
+				longest = max(longest, t-previous)
+				if t-previous > maxUnseen {
+					v.fail(n, previous, "nobody returned it for the next %.0f s", t-previous)
+				}
+				previous = t
+			}
+		}
+	}
+	v.notef("longest unseen %.1f s", longest)
+	return v
+}

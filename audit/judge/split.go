@@ -1,0 +1,123 @@
+package judge
+
+import (
+	"errors"
+	"net/netip"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+const (
+	// A side that keeps this much of the network is excused from nothing.
+	wholeReach = 0.9
+	// The time to refuse, which the design gives as "about 15 s", and 20 s in its model.
+	cutOffTime = 20.0
+	// A node's estimate of its reach is noisy, so only a clear shortfall must be refused.
+	reachMargin = 0.05
+)
+
+type split struct {
+	span
+	reach map[*node]float64
+}
+
+func (r *run) findSplits(changes []*record.Event) error {
+	for i := 0; i < len(changes); i += 2 {
+		s := split{span: span{changes[i].T, forever}}
+		if i+1 < len(changes) {
+			s.to = changes[i+1].T
+		}
+		if changes[i].Kind != record.Split || i+1 < len(changes) && changes[i+1].Kind != record.Heal {
+			return errors.New("splits must not overlap, and each heal must follow its split")
+		}
+		s.reach = r.reach(s.span)
+		for n, reach := range s.reach {
+			if reach < wholeReach {
+				n.cuts = append(n.cuts, s.span)
+			}
+		}
+		r.splits = append(r.splits, s)
+	}
+	return nil
+}
+
+// reach gives each node's share of the prefixes that were live before a split.
+// A trace does not name the sides, so they are the groups that handshakes still
+// join. Where no handshakes are recorded, the split is a freeze of one side.
+func (r *run) reach(s span) map[*node]float64 {
+	leader := map[*node]*node{}
+	side := func(n *node) *node {
+		for leader[n] != nil {
+			n = leader[n]
+		}
+		return n
+	}
+	join := func(a, b *node) {
+		if a, b = side(a), side(b); a != b {
+			leader[a] = b
+		}
+	}
+	recorded := false
+	r.each(record.Handshake, func(n *node, e *record.Event) {
+		recorded = true
+		if peer := r.byAddress[e.Peer]; peer != nil && e.Sent > s.from+1 && e.T < s.to-1 {
+			join(n, peer)
+		}
+	})
+	if !recorded {
+		for _, n := range r.nodes {
+			join(n, r.nodes[0])
+		}
+	}
+	live := func(t float64, on func(*node) bool) float64 {
+		set := map[netip.Prefix]bool{}
+		for _, n := range r.nodes {
+			if _, ok := find(n.running(), t); ok && on(n) {
+				set[n.prefix] = true
+			}
+		}
+		for _, a := range r.attackers {
+			set[r.prefix(netip.AddrPortFrom(a.Addr(), 1).String())] = true
+		}
+		return float64(len(set))
+	}
+	before := live(s.from-1, func(*node) bool { return true })
+	reach := map[*node]float64{}
+	for _, n := range r.nodes {
+		reach[n] = live((s.from+min(s.to, r.end))/2, func(m *node) bool { return side(m) == side(n) }) / before
+	}
+	return reach
+}
+
+// cutOff checks that a node which knew the whole network refuses once it has lost over a third.
+func (r *run) cutOff() *Verdict {
+	v := newVerdict("cut off")
+	slowest, reasons := 0.0, map[string]int{}
+	for _, s := range r.splits {
+		for _, n := range r.nodes {
+			if _, ok := find(n.running(), s.from-recoveryTime); !ok || s.reach[n] > minReach-reachMargin {
+				continue
+			}
+			for _, e := range n.events {
+				if !s.has(e.T) || e.Kind != record.Round && e.Kind != record.Refusal {
+					continue
+				}
+				if e.Kind == record.Round {
+					slowest = max(slowest, e.T-s.from)
+				}
+				if e.T < s.from+cutOffTime {
+					continue
+				}
+				if e.Kind == record.Refusal {
+					reasons[e.Reason]++
+				}
+				v.Checked++
+				if e.Kind == record.Round {
+					v.fail(n, e.T, "served %.1f s into a split that left it %.0f%% of the prefixes", e.T-s.from, 100*s.reach[n])
+				}
+			}
+		}
+	}
+	v.notef("last round %.1f s into a split; refusals after %.0f s: %v", slowest, cutOffTime, reasons)
+	return v
+}

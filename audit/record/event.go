@@ -1,0 +1,104 @@
+// Package record reads and writes what the audit judges: traces, layouts and
+// the machine's load.
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+)
+
+// The kinds of event in the public trace format.
+const (
+	Up        = "up"
+	Down      = "down"
+	Pause     = "pause"
+	Resume    = "resume"
+	Handshake = "handshake"
+	Round     = "round"
+	Refusal   = "refusal"
+	Split     = "split"
+	Heal      = "heal"
+)
+
+// The kinds that only the black-box run writes.
+const (
+	Reply    = "reply"    // an API reply, as it arrived
+	Broken   = "broken"   // a request that failed, or a stream that ended
+	Identity = "identity" // the ID that the daemon's status gives
+	Exit     = "exit"     // an exit that was not asked for, or not clean
+	Withdraw = "withdraw" // set to not serving
+	Offer    = "offer"    // set to serving again
+)
+
+// Event is one line of a trace. Times are seconds from the start.
+type Event struct {
+	T      float64  `json:"t"`
+	Kind   string   `json:"event"`
+	Node   string   `json:"node,omitempty"`
+	Peer   string   `json:"peer,omitempty"`
+	Sent   float64  `json:"sent,omitempty"`
+	Peers  []string `json:"peers,omitempty"`
+	IDs    []string `json:"ids,omitempty"`
+	Reason string   `json:"reason,omitempty"`
+
+	// Disk is what an Up started with, where that is known.
+	Disk string `json:"disk,omitempty"`
+	ID   string `json:"id,omitempty"`
+	Call *Call  `json:"call,omitempty"`
+}
+
+// Call is one request to a daemon's API, and its reply or one message of its stream.
+type Call struct {
+	Stream  bool            `json:"stream,omitempty"`
+	Asked   float64         `json:"asked"`
+	Request json.RawMessage `json:"request"`
+	// Wall is the wall clock at the reply's arrival, in Unix seconds.
+	Wall   float64 `json:"wall"`
+	Status int     `json:"status"`
+	Body   string  `json:"body,omitempty"`
+
+	// Answer is the body, decoded by Load.
+	Answer Answer `json:"-"`
+}
+
+// Prefix gives the IPv4 /16 or IPv6 /32 of an IP:PORT, or the zero Prefix if it is none.
+func Prefix(address string) netip.Prefix {
+	host, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return netip.Prefix{}
+	}
+	ip, bits := host.Addr().Unmap(), 32
+	if ip.Is4() {
+		bits = 16
+	}
+	return netip.PrefixFrom(ip, bits).Masked()
+}
+
+func parseEvent(line []byte) (Event, error) {
+	var e Event
+	if err := json.Unmarshal(line, &e); err != nil {
+		return e, err
+	}
+	switch e.Kind {
+	case Split, Heal:
+		return e, nil
+	case Up, Down, Pause, Resume, Handshake, Refusal, Broken, Identity, Exit, Withdraw, Offer:
+	case Round:
+		if len(e.Peers) != len(e.IDs) {
+			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))
+		}
+	case Reply:
+		if e.Call == nil {
+			return e, errors.New("a reply without its call")
+		}
+		decodeReply(&e)
+	default:
+		return e, fmt.Errorf("unknown event %q", e.Kind)
+	}
+	if !Prefix(e.Node).IsValid() {
+		return e, fmt.Errorf("node %q is not an IP:PORT", e.Node)
+	}
+	return e, nil
+}

@@ -1,0 +1,58 @@
+package record
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// Answer is what a reply says: a round, or a refusal's message.
+type Answer struct {
+	Peers    []Peer
+	Distinct int
+	Reach    float64
+	Partial  bool
+
+	Code    string
+	Message string
+	Details []struct{ Type string }
+
+	// Number and Reason come only in a stream.
+	Number uint64 `json:",string"`
+	Reason string
+}
+
+// Peer is one entry of a round.
+type Peer struct {
+	ID, Address, Prefix        string
+	AgeMs                      float64
+	ExpiresAt                  time.Time
+	ServiceAddress, ServiceKey string
+}
+
+// decodeReply turns a Reply into a Round or a Refusal, or into Broken if it is neither.
+func decodeReply(e *Event) {
+	call, a := e.Call, &e.Call.Answer
+	var into any = a
+	if call.Stream {
+		into = &struct {
+			*Answer
+			Round, Refusal *Answer
+		}{a, a, a}
+	}
+	err := json.Unmarshal([]byte(call.Body), into)
+	switch {
+	case err == nil && call.Status == http.StatusOK && len(a.Peers) > 0:
+		e.Kind = Round
+		for _, p := range a.Peers {
+			e.Peers, e.IDs = append(e.Peers, p.Address), append(e.IDs, p.ID)
+		}
+	case err == nil && (call.Status == http.StatusServiceUnavailable || call.Stream && a.Reason != ""):
+		e.Kind = Refusal
+		e.Reason, _, _ = strings.Cut(a.Message, ":")
+	default:
+		e.Kind, e.Reason = Broken, "neither a round nor a refusal: "+call.Body
+	}
+	call.Body = ""
+}

@@ -82,8 +82,7 @@ func (p *process) measure(b *testing.B, round func()) {
 }
 
 // measureStream takes as the wait the time from the draw to the loop's body.
-// Ages are cut to milliseconds, so the largest of the peers' errors would add
-// up to one; the smallest is used.
+// Ages are cut to milliseconds, so it overstates that by up to one.
 func (p *process) measureStream(b *testing.B, count int) {
 	next, stop := iter.Pull2(p.Rounds(context.Background(), peersample.Request{Count: count}, pace))
 	defer stop()

@@ -56,6 +56,9 @@ func TestRefusesWithSevenPeersAndServesWithEight(t *testing.T) {
 		t.Errorf("gRPC got %v", err)
 	}
 	t.Run("curl refused", func(t *testing.T) { p.curl(t, `{"count":20}`).expect(t, 0, "HTTP 503", refusal) })
+	t.Run("curl without a type", func(t *testing.T) {
+		execute(t, "curl", "-s", "--unix-socket", p.socket, "-d", "{}", "http://localhost/peersample.v1.SamplerService/Sample").expect(t, 0, "content-type: application/json")
+	})
 	t.Run("grpcurl refused", func(t *testing.T) { p.grpcurl(t).expect(t, 64+14, refusal, "REFUSAL_REASON_TOO_FEW_PEERS") })
 	t.Run("python refused", func(t *testing.T) { execute(t, "python3", pythonExample, p.socket).expect(t, 1, refusal) })
 

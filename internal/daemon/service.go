@@ -55,6 +55,11 @@ func (s *service) handler() http.Handler {
 			http.Error(w, "web pages may not call this API", http.StatusForbidden)
 			return
 		}
+		// This is what curl -d sends unless told, and Connect's refusal has no text.
+		if r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
+			http.Error(w, "add the header 'content-type: application/json'", http.StatusUnsupportedMediaType)
+			return
+		}
 		// HTTP/2 shares its connection, so the unread bytes may be another call's.
 		if r.ProtoMajor > 1 {
 			r = r.WithContext(context.WithValue(r.Context(), connKey{}, nil))

@@ -59,15 +59,17 @@ func (s *Scenario) resize(nodes int) {
 	if s.Builtin {
 		p := &s.Population
 		scale := func(n int) int { return (n*nodes + s.Nodes - 1) / s.Nodes }
-		p.Prefixes = scale(p.Prefixes)
+		p.Prefixes = max(scale(p.Prefixes), min(p.Prefixes, builtinPrefixes, nodes))
 		p.Crowd = min(scale(p.Crowd), builtinCrowd, nodes-1)
 		p.Neighbours = min(scale(p.Neighbours), builtinNeighbours, nodes-1)
 	}
 	s.Nodes, s.LayoutFile = nodes, ""
 }
 
-// Built-ins stop growing at the sizes for which coverage is promised.
+// Built-ins stop growing at the sizes for which coverage is promised, and stop
+// shrinking while a round can still be all distinct.
 const (
+	builtinPrefixes   = RoundSize
 	builtinCrowd      = 2500
 	builtinNeighbours = 32
 )

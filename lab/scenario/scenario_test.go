@@ -64,6 +64,17 @@ func TestBuiltinsFitAnySizeAndDuration(t *testing.T) {
 	}
 }
 
+func TestResizedBuiltinsKeepTheirProportionsWithinLimits(t *testing.T) {
+	for nodes, want := range map[int][3]int{125: {20, 32, 2}, 2000: {80, 500, 32}, 50_000: {2000, 2500, 32}} {
+		resized := func(name string) scenario.Population {
+			return load(t, name, scenario.Overrides{Nodes: nodes}).Population
+		}
+		if got := [3]int{resized("busiest").Prefixes, resized("crowd").Crowd, resized("neighbours").Neighbours}; got != want {
+			t.Errorf("%d nodes: prefixes, crowd and neighbours are %v, want %v", nodes, got, want)
+		}
+	}
+}
+
 func TestShortenedSplitLeavesTimeToRecover(t *testing.T) {
 	for run, want := range map[time.Duration][2]time.Duration{
 		10 * time.Minute:  {120 * time.Second, 60 * time.Second},

@@ -19,9 +19,11 @@ type tap struct {
 	// attackers scale their flood by it.
 	honestGossip atomic.Uint64
 
-	handshakes ring[handshake]     // from the node
-	traffic    ring[check.Traffic] // from the node
-	strays     ring[stray]         // from the attackers
+	// From the node. Each holds over half a minute.
+	handshakes ring[handshake, [1024]handshake]
+	traffic    ring[check.Traffic, [256]check.Traffic]
+	// From the attackers. A heavy flood from forged sources makes many.
+	strays ring[stray, [8192]stray]
 }
 
 // tenant is a node's index in the plan, and a number that changes whenever a
@@ -46,34 +48,31 @@ type stray struct {
 	bytes int
 }
 
-// ringSize is over half a minute of a node's handshakes.
-const ringSize = 1024
-
 // ring is a queue from one process to another.
-type ring[T any] struct {
+type ring[T any, Array [256]T | [1024]T | [8192]T] struct {
 	written, read atomic.Uint64
 	// lost counts the values that found the ring full.
 	lost   atomic.Uint64
-	values [ringSize]T
+	values Array
 }
 
 // put reports whether there was room.
-func (r *ring[T]) put(value T) bool {
+func (r *ring[T, Array]) put(value T) bool {
 	at := r.written.Load()
-	if at-r.read.Load() == ringSize {
+	if at-r.read.Load() == uint64(len(r.values)) {
 		r.lost.Add(1)
 		return false
 	}
-	r.values[at%ringSize] = value
+	r.values[at%uint64(len(r.values))] = value
 	r.written.Store(at + 1)
 	return true
 }
 
 // drain passes every waiting value to use, oldest first.
-func (r *ring[T]) drain(use func(*T)) {
+func (r *ring[T, Array]) drain(use func(*T)) {
 	end := r.written.Load()
 	for at := r.read.Load(); at < end; at++ {
-		use(&r.values[at%ringSize])
+		use(&r.values[at%uint64(len(r.values))])
 	}
 	r.read.Store(end)
 }

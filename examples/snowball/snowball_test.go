@@ -83,6 +83,9 @@ func TestAttackersSteerOnlyAUniformSampler(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs all of 127.0.0.0/8")
 	}
+	if testing.Short() {
+		t.Skip("180 nodes are too many for the race detector")
+	}
 	const honest, hostilePrefixes, hostile = 36, 4, 144 // 10% of 40 prefixes, 80% of 180 identities
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()

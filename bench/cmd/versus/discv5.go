@@ -71,7 +71,7 @@ func (s *discv5System) start(_ context.Context, index int, m *meter) (node, iden
 	}
 	s.services = append(s.services, service)
 
-	n := &discv5Node{service: service, db: db, cachePings: s.cachePings, pinged: map[enode.ID]time.Time{}, ready: make(chan verified, ahead)}
+	n := &discv5Node{service: service, cachePings: s.cachePings, pinged: map[enode.ID]time.Time{}, ready: make(chan verified, ahead)}
 	return n, identityOf(service.Self()), nil
 }
 
@@ -101,10 +101,8 @@ type verified struct {
 
 type discv5Node struct {
 	service    *discover.UDPv5
-	db         *enode.DB
 	cachePings bool
 	ready      chan verified
-	workers    sync.WaitGroup
 
 	mu     sync.Mutex
 	pinged map[enode.ID]time.Time // one entry for each node of the layout at most
@@ -113,10 +111,10 @@ type discv5Node struct {
 func (n *discv5Node) prefetch(ctx context.Context) {
 	found := make(chan *enode.Node, ahead)
 	for range iterators {
-		n.workers.Go(func() { n.find(ctx, found) })
+		go n.find(ctx, found)
 	}
 	for range pingers {
-		n.workers.Go(func() { n.verify(ctx, found) })
+		go n.verify(ctx, found)
 	}
 }
 
@@ -180,12 +178,6 @@ func (n *discv5Node) round(buf []sample) []sample {
 		}
 	}
 	return buf
-}
-
-func (n *discv5Node) close() {
-	n.service.Close()
-	n.workers.Wait()
-	n.db.Close()
 }
 
 type meteredConn struct {

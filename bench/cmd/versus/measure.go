@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime/pprof"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -32,7 +31,6 @@ type node interface {
 	prefetch(ctx context.Context)
 	// round appends up to roundSize samples to buf, taking at most about roundGap.
 	round(buf []sample) []sample
-	close()
 }
 
 // result holds one system's figures. Costs are for one good sample, and shares are those of honest nodes.
@@ -46,18 +44,10 @@ type result struct {
 	BadExample string
 }
 
+// measure leaves the nodes running, for the process's exit to end: closing a
+// discv5 node that has calls in flight can hang.
 func measure(ctx context.Context, l *layout, sys system, s settings, profile string) (result, error) {
-	ctx, cancel := context.WithCancel(ctx)
 	var nodes []node
-	var clients sync.WaitGroup
-	defer func() {
-		cancel()
-		for _, n := range nodes {
-			clients.Go(n.close)
-		}
-		clients.Wait()
-	}()
-
 	meters, roster := make([]*meter, len(l.addrs)), make([]identity, len(l.addrs))
 	for i := range l.addrs {
 		meters[i] = newMeter(l)
@@ -75,11 +65,11 @@ func measure(ctx context.Context, l *layout, sys system, s settings, profile str
 	asked := sys.clients()
 	for i, n := range nodes[:asked] {
 		n.prefetch(ctx)
-		clients.Go(func() {
+		go func() {
 			if pause(ctx, roundGap*time.Duration(i)/time.Duration(asked)) == nil {
 				takeRounds(ctx, n, meters[i], roster)
 			}
-		})
+		}()
 	}
 	if err := errors.Join(awaitServing(ctx, meters[:asked]), pause(ctx, s.warmup)); err != nil {
 		return result{}, err

@@ -63,8 +63,6 @@ func (n peersampleNode) round(buf []sample) []sample {
 	return buf
 }
 
-func (n peersampleNode) close() { _ = n.Close() }
-
 type meteredTransport struct {
 	peersample.Transport
 	meter *meter

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"encoding/json"
+	"errors"
 	"net/netip"
+	"os/exec"
+	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -97,11 +102,17 @@ func TestEachSystemServesOnlyGoodSamples(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs all of 127.0.0.0/8")
 	}
-	for name, create := range systems {
+	binary := filepath.Join(t.TempDir(), "versus")
+	if out, err := exec.Command("go", "build", "-o", binary, ".").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for name := range systems {
 		t.Run(name, func(t *testing.T) {
-			l := mustLayout(t, minNodes)
-			r, err := measure(t.Context(), l, create(l, settings{}), settings{duration: 3 * time.Second}, "")
-			if err != nil || r.Bad > 0 || r.Packets == 0 || r.Micros == 0 {
+			cmd := exec.CommandContext(t.Context(), binary, "-child", name, "-nodes", strconv.Itoa(minNodes), "-warmup", "0s", "-duration", "3s")
+			cmd.Stderr = t.Output()
+			out, err := cmd.Output()
+			var r result
+			if err = errors.Join(err, json.Unmarshal(out, &r)); err != nil || r.Bad > 0 || r.Packets == 0 || r.Micros == 0 {
 				t.Errorf("got %+v, %v", r, err)
 			}
 		})

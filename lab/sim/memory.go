@@ -11,8 +11,8 @@ import (
 const (
 	baseBytes = 64 << 20
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
-	nodeBytes   = 96 << 10
-	prefixBytes = 40
+	nodeBytes   = 390 << 10
+	prefixBytes = 60
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.

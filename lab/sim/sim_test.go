@@ -53,7 +53,7 @@ func simulate(t testing.TB, p *plan.Plan, o Options) *check.Summary {
 
 // everyFault is short and lightly flooded, and takes every path of the simulator.
 const everyFault = `
-nodes = 320
+nodes = 160
 duration = "24s"
 start_within = "2s"
 churn = 0.5

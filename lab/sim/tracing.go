@@ -13,7 +13,7 @@ const (
 	// the most workers that such a run can keep busy.
 	tracesPerGroup = 16
 	// leastTraced is the fewest stations to a file.
-	leastTraced = 8
+	leastTraced = 4
 )
 
 func (s *simulation) openTraces(dir string) (err error) {

@@ -34,6 +34,7 @@ type Core struct {
 	verifier
 	drawer
 	gossiper
+	reader
 	auditor
 	crawler
 	seeder
@@ -137,7 +138,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 // tick does the work of each second.
 func (c *Core) tick() {
 	c.measure()
-	c.gossip()
+	c.gossip(0)
 	c.begWidely()
 	c.recallLost()
 	c.reviewAddress()

@@ -24,6 +24,8 @@ const (
 	minWave      = 12
 	waveBudget   = 96
 	wavePrefixes = 128
+	// A crawl earns one pull for each tipsPerPull that its last wave added.
+	tipsPerPull = 16
 	// crawlRate paces the pulls of all crawls, so that replies fit a socket buffer.
 	crawlRate = 128
 
@@ -60,7 +62,7 @@ type crawl struct {
 	// less dead ends.
 	open, balance int
 	// The current wave: its pulls, those not yet sent, and what its replies
-	// held. yield is how many of the last wave's were admitted.
+	// held. admitted counts the news that they added, and yield that of the last wave.
 	size, unsent, stale, fresh, admitted, yield int
 }
 
@@ -129,13 +131,18 @@ func (c *Core) crawlGround(tips []tip) {
 	}
 }
 
-// extendCrawl adds peers from the reply in c.tips to its crawl's frontier.
-func (c *Core) extendCrawl(j job) {
-	if w := c.crawlOf(j); w != nil && j.purpose == forRoot {
-		c.addToFrontier(w, c.tips, len(c.tips))
-	} else if w != nil {
-		c.addToFrontier(w, c.tips, branching)
+// extendCrawl adds peers from the reply in c.tips to its crawl's frontier. New
+// prefixes go first: they lead out of whatever corner the node knows so far.
+func (c *Core) extendCrawl(j job, prefixes int) {
+	w, wanted := c.crawlOf(j), branching
+	if w == nil {
+		return
 	}
+	if j.purpose == forRoot {
+		wanted = len(c.tips)
+	}
+	c.addToFrontier(w, c.tips[:prefixes], wanted)
+	c.addToFrontier(w, c.tips[prefixes:], wanted-prefixes)
 }
 
 func (c *Core) addToFrontier(w *crawl, tips []tip, count int) {
@@ -161,7 +168,8 @@ func (c *Core) crawlOf(j job) *crawl {
 	return nil
 }
 
-func (c *Core) crawlHeard(j job, what outcome) {
+// crawlHeard records what became of a pull, and how much news it added.
+func (c *Core) crawlHeard(j job, what outcome, added int) {
 	w := c.crawlOf(j)
 	if w == nil {
 		return
@@ -174,7 +182,7 @@ func (c *Core) crawlHeard(j job, what outcome) {
 		w.stale++
 		w.balance++
 	case admittedReply:
-		w.admitted++
+		w.admitted += added
 		w.balance++
 	case rejectedReply:
 		w.fresh = max(w.fresh-1, 0)
@@ -228,7 +236,7 @@ func (c *Core) reviewCrawl(w *crawl) {
 			yields += c.crawls[i].yield
 		}
 		share := max(waveBudget, c.pool.Len()/wavePrefixes) * w.yield / yields
-		w.size = min(max(minWave, min(share, 6*w.yield)), len(w.frontier))
+		w.size = min(max(minWave, min(share, w.yield/tipsPerPull)), len(w.frontier))
 		w.unsent, w.stale, w.fresh, w.admitted = w.size, 0, 0, 0
 	}
 }

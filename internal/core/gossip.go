@@ -47,8 +47,9 @@ type gossiper struct {
 		until Instant
 	}
 	hosts []prefix.Host
-	// contests bounds the pings that settle a prefix full of hearsay.
-	contests limit.Bucket
+	// contests bounds the pings that settle a prefix full of hearsay, and
+	// extraPulls the gossip beyond one pull a second.
+	contests, extraPulls limit.Bucket
 }
 
 // relay is a ring of recent callers.
@@ -73,15 +74,14 @@ func (r *relay) appendNth(hosts []prefix.Host, now Instant, n int) []prefix.Host
 
 func (c *Core) initGossiper() {
 	c.turns = limit.NewRecent(c.now, turnBytes, turnPeriod, keyed.New(c.random))
-	c.contests = limit.NewBucket(c.now, 2, 8)
+	c.contests, c.extraPulls = limit.NewBucket(c.now, 2, 8), limit.NewBucket(c.now, 8, 8)
 }
 
 // gossip pulls from a random slot holder.
-func (c *Core) gossip() {
+func (c *Core) gossip(flags wire.Flags) {
 	if i, holder := c.randomHolder(); holder != nil {
-		var flags wire.Flags
 		if c.mayAnnounce(c.slots[i].seen) {
-			flags = wire.Announce
+			flags |= wire.Announce
 		}
 		c.ask(holder.Host, job{purpose: forGossip}, flags, c.slots[i].seen.cookie)
 	}
@@ -99,8 +99,9 @@ func (c *Core) randomHolder() (int, *Peer) {
 	return 0, nil
 }
 
-// announced handles a caller whose cookie has proven its address.
-func (c *Core) announced(host prefix.Host, pushed bool) {
+// announced handles a caller whose cookie has proven its address, and reports
+// whether its prefix is crowded.
+func (c *Core) announced(host prefix.Host, pushed bool) bool {
 	key, full := c.vouch(host)
 	list, turn := &c.callers, uint64(turnRelay)
 	if pushed && !full {
@@ -109,6 +110,7 @@ func (c *Core) announced(host prefix.Host, pushed bool) {
 	if c.turns.Add(c.now, uint64(key), turn|host.Subnet()&0xff) {
 		list.add(c.now, host)
 	}
+	return full
 }
 
 // vouch remembers a host that is known to receive packets. It returns the

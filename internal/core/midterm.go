@@ -15,6 +15,8 @@ const (
 	// guestNotice is the tenure that must be left for a guest: time to be
 	// verified, and for a client at the usual rate to come round to the slot.
 	guestNotice = 3750 * time.Millisecond
+	// lastCall is the end of the time for invitations, in which one need not beg.
+	lastCall = 2 * time.Second
 )
 
 // offerNewcomer lets a prefix that has just entered the memory challenge for
@@ -34,8 +36,9 @@ func (c *Core) offerNewcomer(key prefix.Key, host prefix.Host, cell pool.Cell) {
 }
 
 // inviteGuest gives a host that begs one sample of a slot, if its prefix holds
-// one. That moves samples within a prefix, and never between prefixes.
-func (c *Core) inviteGuest(host prefix.Host) {
+// one. That moves samples within a prefix, and never between prefixes. A host
+// that has only announced itself in a crowd gets a sample that no beggar took.
+func (c *Core) inviteGuest(host prefix.Host, begs bool) {
 	if c.phase != serving {
 		return
 	}
@@ -44,7 +47,11 @@ func (c *Core) inviteGuest(host prefix.Host) {
 		return
 	}
 	s := &c.slots[i]
-	if s.guests < maxGuests && c.openToCallers(s) && !c.view.GuestWaiting(i) {
+	free := s.guests < maxGuests
+	if !begs {
+		free = s.guests == 0 && s.ends-c.now < guestNotice+lastCall
+	}
+	if free && c.openToCallers(s) && !c.view.GuestWaiting(i) {
 		s.guests++
 		s.inviting = true
 		c.challenge(host, forGuest, i)

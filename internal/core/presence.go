@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	// In its first newsTime a newcomer tells of itself to minNews peers, and to
-	// one more for each newsPrefixes that it knows. They tell the rest.
-	newsTime     = 2 * time.Minute
+	// In its first newsTime a newcomer tells of itself to minNews peers, to one
+	// more for each newsPrefixes that it knows, and to newsRate more each second.
+	// They tell the rest.
+	newsTime     = time.Minute
+	newsRate     = 2
 	minNews      = 24
 	newsPrefixes = 20
 	// A node begs when it has not been seated for begAfter. A seating can fail
@@ -127,7 +129,7 @@ func (c *Core) mayAnnounce(seen sighting) bool {
 func (c *Core) greet(peer prefix.Host, seen sighting, random bool) {
 	var flags wire.Flags
 	if c.mayAnnounce(seen) {
-		if c.now-max(c.renewed, c.offerAt) < newsTime && c.told < minNews+c.pool.Len()/newsPrefixes {
+		if c.isNews() {
 			c.told++
 			flags |= wire.Announce
 		}
@@ -146,6 +148,13 @@ func (c *Core) greet(peer prefix.Host, seen sighting, random bool) {
 	}
 }
 
+// isNews reports whether the node is to tell one more peer that it has come.
+// Its first contacts may all be hostile, so a few more are told every second.
+func (c *Core) isNews() bool {
+	age := c.now - max(c.renewed, c.offerAt)
+	return age < newsTime && c.told < minNews+c.pool.Len()/newsPrefixes+int(age/time.Second)*newsRate
+}
+
 // noteNeighbours listens for the node's own prefix in the reply in c.tips.
 func (c *Core) noteNeighbours() {
 	self := cmp.Or(c.cfg.Advertise, c.address, c.bound)
@@ -160,7 +169,7 @@ func (c *Core) noteNeighbours() {
 // neighbours. Fakes in the node's prefix can stop it begging by pretending to
 // seat it, but they can't be heard more than it without its hearing them too.
 func (c *Core) drownedOut() bool {
-	return c.din > quietDin && c.random.Float64() < 4*(c.din-quietDin)
+	return c.din > quietDin && c.random.Float64() < 8*(c.din-quietDin)
 }
 
 // hunger returns how long ago the node should have started to beg.

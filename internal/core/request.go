@@ -158,7 +158,7 @@ func (c *Core) unanswered(r *request) {
 	case forDraw, forNewcomer, forGuest:
 		c.challengeFailed(r, true)
 	case forRoot, forCrawl:
-		c.crawlHeard(r.job, silentReply)
+		c.crawlHeard(r.job, silentReply, 0)
 	case forAudit, forContest:
 		c.pinged(r, false)
 	case forGossip, forBegging:

@@ -100,11 +100,9 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 		c.counters.BadCookie++
 		return
 	}
-	if p.Flags&wire.Announce != 0 {
-		c.announced(from, true)
-	}
-	if p.Flags&wire.Beg != 0 {
-		c.inviteGuest(from)
+	crowded := p.Flags&wire.Announce != 0 && c.announced(from, true)
+	if begs := p.Flags&wire.Beg != 0; begs || crowded {
+		c.inviteGuest(from, begs)
 	}
 	if p.Flags&wire.Check != 0 {
 		c.introduce(from)

@@ -46,7 +46,11 @@ func TestRefusesWithSevenPeersAndServesWithEight(t *testing.T) {
 	const refusal = "too_few_peers: 7 verified prefixes, need 8"
 	c.grow(8)
 	for _, p := range c.nodes {
-		c.await(p, "it has verified the others", func(s *pb.StatusResponse) bool { return s.GetRefusal().GetMessage() == refusal })
+		// A node knows a usual size once it has caught up and redrawn its view, and
+		// from then on only the count of peers keeps it from serving.
+		c.await(p, "it has caught up and verified the others", func(s *pb.StatusResponse) bool {
+			return s.GetUsualPrefixes() > 0 && s.GetRefusal().GetMessage() == refusal
+		})
 	}
 	p := c.nodes[3]
 	c.command(p, "sample").expect(t, 1, refusal)

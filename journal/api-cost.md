@@ -69,4 +69,6 @@ Each cell is the daemon's whole CPU for a round (54 µs with no client), and the
 
 The stream's wait runs from the draw, and is overstated by up to 1 ms. The daemon stayed between 17 and 21.5 MiB resident, with only 25 prefixes.
 
-No run on the loaded machine met the goal of 1 ms at p99. Unary gRPC is the dearest way to ask; the stream is cheaper for such clients.
+No paced run on the loaded machine met the goal of 1 ms at p99; a repeat at a load of 30 gave 4.4 ms for the Go client. A tight loop on one thread
+(`go test -run '^$' -bench Round -cpu 1 ./internal/daemon`) takes 68 µs for a round of 20, with a p99 of 384 µs, but says little about a sleeping daemon.
+Unary gRPC is the dearest way to ask; the stream is cheaper for such clients.

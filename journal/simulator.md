@@ -23,6 +23,9 @@ An event queue for each worker was not built: it pins nodes to workers, and seed
 | Flood straight from the agent's buffer; sends batched so that address look-ups overlap | `flood`, 1,000 nodes, 100 s | 80.2 s | 75.2 s | yes |
 | Huge pages under the heap | `flood`, 2,000 nodes, 80 s | 157.7 s | 153.4 s | yes |
 | Prefetch the next node's letters, core, agent and recorder | the same | 153.4 s | 145.8 s | no |
+| Halve a packet arena that is under a quarter full | flood of 1x, 4,000 nodes, 70 s | 153.0 s; 149 MiB of arenas at the end; peak 2,159 MiB | 152.9 s; 77 MiB; peak 2,119 MiB | yes |
+
+The step was 125 ms for all but the last row, and 250 ms for that.
 
 **The runaway flood.** The first run received 50 packets for each sample, where 4 were expected. Attackers forge pulls
 from honest addresses. The reply reached an honest node, was counted as honest gossip, and bought 104 more hostile
@@ -39,6 +42,26 @@ at the rate of the step before, which is exact only while that rate is steady.
 table (17%) and the filter of recent callers (8%). A node's state is cold at every step, even with 125 nodes (35 µs a
 step, against about 70 µs with 10,000). The other lever is the size of a join. Every honest gossip packet buys 104
 hostile ones, and a node of a cold start got about 1,400 of them, as many as in ten minutes of steady running.
+
+## Memory
+
+| Nodes | Live prefixes, about | Peak resident | Step |
+|---|---|---|---|
+| 1,000 | 890 | 0.48 GiB | 125 ms |
+| 2,000 | 1,780 | 1.00 GiB | 125 ms |
+| 4,000 | 3,000 | 2.07 GiB | 250 ms |
+| 10,000 | 5,000 | 6.85 GiB | 125 ms |
+| 50,000, stopped at 15 s with half of them started | 6,000 or more | 22.7 GiB | 250 ms |
+
+The estimate that refuses a run is fitted to the first four rows: 390 KiB a node, and 60 bytes for each prefix that it
+remembers. It gives about 53 GiB for 50,000 nodes, which is an extrapolation. It leaves out ghosts that nodes remember.
+
+Of the live heap at 4,000 nodes, the prefix tables are 25%, slots and views 30%, the filters of recent contacts 19%, the
+judge 8% and packets in flight 5%. The collector runs at 15% growth, since the heap holds few pointers.
+
+The goal of 50,000 nodes for 10 minutes in 4 minutes and 28 GiB was missed: the prefix tables alone would take 21 GiB.
+The run above had a flood of only 1x and got 13 cores. Its first 15 s took 1,230 CPU seconds, 62% of them in reading
+replies, so a full run is unlikely to take under 15 minutes on 32 cores.
 
 ## Models
 

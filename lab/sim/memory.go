@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"runtime/debug"
+	"slices"
 
 	"github.com/tessellate/peersample/lab/plan"
 )
@@ -13,16 +14,22 @@ const (
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
 	nodeBytes   = 390 << 10
 	prefixBytes = 60
+	// savedBytes is for each prefix on the disk of a node that restarts.
+	savedBytes = 24
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.
 func Footprint(p *plan.Plan) int64 {
-	lineages := 0
+	lineages, restarting := 0, 0
+	isUp := func(e plan.Event) bool { return e.Kind == plan.Up }
 	for i := range p.Nodes {
 		lineages = max(lineages, p.Nodes[i].Lineage+1)
+		if slices.ContainsFunc(p.Nodes[i].Events[1:], isUp) {
+			restarting++
+		}
 	}
 	prefixes := max(p.LivePrefixes(p.Duration), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration)))
-	return baseBytes + int64(lineages)*(nodeBytes+prefixBytes*int64(prefixes))
+	return baseBytes + int64(lineages)*(nodeBytes+prefixBytes*int64(prefixes)) + int64(restarting)*savedBytes*int64(prefixes)
 }
 
 // Reserve refuses a plan that needs more than limit bytes, and otherwise tunes

@@ -11,6 +11,9 @@ import (
 // stations of one tick can't hear each other and may run in any order.
 const ticksPerStep = int((core.Step + network.MinDelay - 1) / network.MinDelay)
 
+// smallArena is a size, in bytes, that is not worth giving back.
+const smallArena = 32 << 10
+
 // tick counts ticks from the start of the run.
 type tick int
 
@@ -66,6 +69,10 @@ func (o *outbox) open(t tick) sack {
 	slot := t.slot()
 	s := sack{o.arenas[slot], o.lasts[slot/ticksPerStep]}
 	o.arenas[slot] = s.arena[:0]
+	// A cold start needs many times the room of the rest of a run.
+	if cap(s.arena) > 4*len(s.arena)+smallArena {
+		o.arenas[slot] = make([]byte, 0, cap(s.arena)/2)
+	}
 	return s
 }
 

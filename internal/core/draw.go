@@ -79,11 +79,10 @@ type slot struct {
 }
 
 func (c *Core) initDrawer() {
-	draws := time.Duration(c.cfg.DrawsPerSecond)
-	c.tenure = min(max(usualSlots*time.Second/draws, usualTenure), longestTenure)
-	n := int((c.tenure*draws + time.Second/2) / time.Second)
+	draws := c.cfg.DrawsPerSecond
+	c.tenure = min(max(usualSlots*time.Second/time.Duration(draws), usualTenure), longestTenure)
+	n := int(math.Round(c.tenure.Seconds() * float64(draws)))
 	c.slots, c.alarms, c.view = make([]slot, n), make([]Instant, n), view.New(n)
-	c.tries = limit.NewBucket(c.now, 2*float64(draws), 2*n)
 }
 
 // reseedAll starts a search in every slot at once. The first tenures differ in

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/reach"
@@ -8,8 +9,11 @@ import (
 
 const (
 	// A seed that is silent or is itself catching up may be the only honest one.
-	// It is waited for, but not for ever: founders name each other as seeds.
-	silentPatience     = 12 * time.Second
+	// It is waited for, but not for ever: seeds die, hostile ones can keep quiet,
+	// and founders name each other. A node that has no idea of the network's size
+	// waits for a silent one nearly as long as it may take to start.
+	blindPatience      = 50 * time.Second
+	silentPatience     = 8 * time.Second
 	catchingUpPatience = 16 * time.Second
 	// An attacker can keep a crawl going by dripping news. So once a node has been
 	// in contact for joinDeadline, and has reached enough for leastCatchUp, it only
@@ -49,6 +53,8 @@ type readiness struct {
 	rooted bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
+	// blindUntil ends the wait for silent seeds of a node without min-prefixes.
+	blindUntil Instant
 	// sizes holds the memory's size at the last few ticks, the latest first.
 	sizes [settledTicks + 1]int
 	ticks int
@@ -67,7 +73,10 @@ func (c *Core) enter(p phase) { c.phase, c.entered = p, c.now }
 // rejoin makes the node prove its memory before it serves again.
 func (c *Core) rejoin() {
 	c.enter(catchingUp)
-	c.contact = c.now
+	c.contact, c.blindUntil = c.now, c.now
+	if c.cfg.MinPrefixes == 0 && !c.rooted {
+		c.blindUntil += blindPatience
+	}
 	c.reseedAll()
 	c.crawlMemory()
 	for i := range c.seeds {
@@ -121,7 +130,7 @@ func (c *Core) reviewReadiness() {
 		switch {
 		case c.reach.Verdict() == reach.TooFew && overdue && c.settled():
 			c.enter(cutOff)
-		case !enough || stranded:
+		case !enough || stranded || c.awaitsSilentSeed():
 			c.entered = c.now
 		case c.settled() && (c.caughtUp() || overdue && c.now-c.entered > leastCatchUp), c.now-c.entered > joinDeadline:
 			c.refill()
@@ -160,58 +169,54 @@ func (c *Core) settled() bool {
 	return c.pool.Len() <= before+before/settledRatio+freePrefixes
 }
 
-// caughtUp reports whether every root has had its say.
-func (c *Core) caughtUp() bool {
-	// Reaching most of what it reached before the restart shows that the node is
-	// not surrounded, whatever its seeds say.
-	known := c.lastKnown > 0 && c.reach.Live() >= c.lastKnown
-	for i := range c.crawls {
-		if w := &c.crawls[i]; w.running && !c.unheard(w) {
-			return false
-		}
-	}
-	waited := c.now - c.contact
-	if c.seedsPending && !known && waited < silentPatience {
-		return false
-	}
-	for i := range c.seeds {
-		switch state := c.seeds[i].state; {
-		case known:
-		case state == SeedSilent && (waited < silentPatience || c.seeds[i].retry == 0),
-			state == SeedCatchingUp && waited < catchingUpPatience:
-			return false
-		}
-	}
-	return true
+// knowsSize reports whether the node reaches most of what it reached before its
+// restart. It is then not surrounded, whatever its seeds say.
+func (c *Core) knowsSize() bool { return c.lastKnown > 0 && c.reach.Live() >= c.lastKnown }
+
+// awaitsSilentSeed reports whether a seed that has not answered is still waited for.
+func (c *Core) awaitsSilentSeed() bool {
+	patient := c.now-c.contact < silentPatience || c.now < c.blindUntil
+	return patient && !c.knowsSize() &&
+		(c.seedsPending || slices.ContainsFunc(c.seeds, func(s seed) bool { return s.state == SeedSilent && !s.heard }))
 }
 
-// unheard reports whether a crawl still waits for its seed's first reply. The
-// seed's last result then speaks for it.
-func (c *Core) unheard(w *crawl) bool {
-	s := findSeed(c.seeds, w.root)
-	return s != nil && s.state != SeedCrawling
+// caughtUp reports whether every root that answers has had its say.
+func (c *Core) caughtUp() bool {
+	if c.crawls[memoryCrawl].running || c.crawls[groundCrawl].running {
+		return false
+	}
+	return c.knowsSize() || !slices.ContainsFunc(c.seeds, func(s seed) bool {
+		return s.state == SeedCrawling || s.state == SeedCatchingUp && c.now-s.firstHeard < catchingUpPatience
+	})
 }
 
 // outgrown reports whether a crawl has found so much that what the node took
 // for the network was only a corner of it. Attackers hold too few live
 // prefixes to cause that.
 func (c *Core) outgrown() bool {
-	return c.pool.Len() > 2*max(c.fairSize, int(c.reach.Usual()))+8*freePrefixes && c.crawling()
+	return c.pool.Len() > 3*max(c.fairSize, int(c.reach.Usual()))/2+8*freePrefixes && c.crawling()
 }
 
-// refill drops every holder, since they were drawn from a memory that was not fair.
+// refill drops every holder, since they were drawn from a memory that was not
+// fair. Too few to serve from are left, so that the refusal can count them.
 func (c *Core) refill() {
 	c.enter(filling)
 	c.fairSize = c.pool.Len()
-	for i := range c.slots {
-		c.view.Seat(i, &Peer{})
+	if c.fairSize >= MinPeers {
+		for i := range c.slots {
+			c.view.Seat(i, &Peer{})
+		}
 	}
 	c.reach.Discard(c.now)
 	c.reseedAll()
 }
 
-// ResetReach accepts the network now in reach as the usual one.
+// ResetReach accepts the network now in reach as the usual one, even if
+// seeds are silent.
 func (c *Core) ResetReach(now Instant) {
-	c.now, c.lastKnown, c.rooted = now, 0, c.rooted || c.pool.Len() > 0
+	c.now, c.lastKnown = now, 0
+	if c.pool.Len() > 0 {
+		c.rooted, c.blindUntil = true, now
+	}
 	c.reach.Reset(now)
 }

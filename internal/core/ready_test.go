@@ -100,3 +100,28 @@ func TestCallersAloneDoNotMakeANodeReady(t *testing.T) {
 		t.Errorf("with its only seed silent it says: %v", err)
 	}
 }
+
+func TestNewcomerWaitsForItsOnlyHonestSeed(t *testing.T) {
+	w := newWorld(t)
+	honest := w.found(180)[0]
+	w.run(10*time.Second, nil)
+	var fakes []prefix.Host
+	for i := range 20 {
+		fakes = append(fakes, public(500+i))
+	}
+	for _, fake := range fakes {
+		w.puppet(fake, fakes, nil)
+	}
+	honest.down = true
+	n := w.start(public(200), Config{Seeds: append(fakes[:7:7], honest.host)})
+	w.run(45*time.Second, func() {
+		if n.Serving(w.now) {
+			t.Fatal("it serves from hostile seeds alone")
+		}
+	})
+	honest.down = false
+	w.await("it serves", 15*time.Second, func() bool { return n.Serving(w.now) })
+	if known := n.Status(w.now).Remembered; known < 170 {
+		t.Errorf("it serves knowing %d of 200 prefixes", known)
+	}
+}

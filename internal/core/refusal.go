@@ -1,6 +1,9 @@
 package core
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // Refusal says why a node does not serve.
 type Refusal struct {
@@ -12,10 +15,10 @@ type Refusal struct {
 }
 
 func (r *Refusal) Error() string {
-	switch r.Reason {
-	case ErrTooFewPeers:
+	switch {
+	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
-	case ErrCutOff:
+	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
 	}
 	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)

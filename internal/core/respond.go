@@ -86,7 +86,8 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 	}
 	reply := wire.Packet{Kind: wire.Peers, Flags: c.offerFlag(), Cookie: c.cookieFor(from), Nonce: p.Nonce}
 	reply.Tips = c.tipsFor(p.Flags&wire.Crawl != 0)
-	if c.phase != serving {
+	// A network of under MinPeers prefixes has nothing more to catch up on.
+	if c.phase != serving || c.pool.Len() >= MinPeers && !c.Serving(c.now) {
 		reply.Flags |= wire.CatchingUp
 	}
 	c.send(local, from, &reply)

@@ -60,6 +60,7 @@ func (c *Core) Status(now Instant) Status {
 		LastSeated:    c.lastSeated,
 		Counters:      c.counters,
 	}
+	s.Live = max(s.Live, s.Verified)
 	if !c.Serving(now) {
 		s.Refusal = c.refusal(now)
 	}

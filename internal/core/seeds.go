@@ -35,9 +35,10 @@ type seeder struct {
 type seed struct {
 	host  prefix.Host
 	state SeedState
-	// asking is set while its crawl runs, and catchingUp is what it last said of itself.
-	asking, catchingUp bool
-	ended              Instant
+	// asking is set while its crawl runs, and heard once it has answered.
+	// catchingUp is what it last said of itself.
+	asking, heard, catchingUp bool
+	firstHeard, ended         Instant
 	// retry is zero until it has been asked.
 	retry time.Duration
 }
@@ -73,8 +74,14 @@ func (c *Core) askSeeds() {
 	needy := c.reach.Verdict() != reach.Enough || c.pool.Len() < MinPeers
 	for i := range c.seeds {
 		s, limit := &c.seeds[i], doneRetry
-		if needy || c.phase != serving && (s.state == SeedSilent || s.state == SeedCatchingUp) {
+		switch {
+		case !s.heard && c.lastKnown == 0 && c.now-c.contact < doneRetry:
+			// Until this one answers, all that the node knows may come from liars.
+			limit = firstRetry
+		case needy:
 			limit = needyRetry
+		case c.phase == catchingUp && (s.state == SeedSilent || s.state == SeedCatchingUp):
+			limit = needyRetry / 3
 		}
 		if s.asking || s.state == SeedNotAdmitted || s.state == SeedSelf || c.now-s.ended < min(s.retry, limit) {
 			continue
@@ -88,7 +95,10 @@ func (c *Core) askSeeds() {
 // rootAnswered handles a seed's own reply.
 func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
 	if s := findSeed(c.seeds, root); s != nil {
-		s.state, s.catchingUp = SeedCrawling, p.Flags&wire.CatchingUp != 0
+		if !s.heard {
+			s.firstHeard = c.now
+		}
+		s.state, s.heard, s.catchingUp = SeedCrawling, true, p.Flags&wire.CatchingUp != 0
 	}
 	if !c.rooted {
 		c.rooted, c.contact = true, c.now

@@ -22,10 +22,12 @@ const (
 	minTries = 20
 	// ampleTries give an estimate within 2%, which is taken at its word.
 	ampleTries = 700
-	// fallSigmas and riseSigmas are how far from the threshold the estimate must
-	// be. 50,000 nodes test every second, so a fall takes strong evidence.
-	fallSigmas = 4
+	// The verdict rises at riseSigmas over the threshold. 50,000 nodes test every
+	// second, and short runs stray furthest, so it falls at fallSigmas under it
+	// and shortRun/sqrt(tries) more.
 	riseSigmas = 3
+	fallSigmas = 2
+	shortRun   = 12
 	// hysteresis is the margin over the threshold that a full history needs to rise.
 	hysteresis = 1.05
 
@@ -183,7 +185,7 @@ func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side
 		}
 		if z := (sum.live() - threshold) / sum.standardError(threshold); z >= riseSigmas {
 			return sum, first, Enough
-		} else if z <= -fallSigmas {
+		} else if z <= -fallSigmas-shortRun/math.Sqrt(sum.tries) {
 			return sum, first, TooFew
 		}
 	}

@@ -18,7 +18,8 @@ type View struct {
 	guests   []Peer
 	cursor   int
 	// picked is the round being dealt, as slot numbers.
-	picked []int
+	picked  []int
+	counted []*Peer
 }
 
 // turn says who gets a slot's next sample.
@@ -65,7 +66,8 @@ func (v *View) Find(key prefix.Key) int { return slices.Index(v.prefixes, key) }
 
 // Distinct counts the prefixes that a round could hold, up to limit.
 func (v *View) Distinct(now time.Duration, limit int) int {
-	return len(v.pick(now, limit, make([]*Peer, 0, min(limit, len(v.holders)))))
+	v.counted = v.pick(now, limit, v.counted[:0])
+	return len(v.counted)
 }
 
 // Deal returns count peers in buf, and how many of them are distinct. If the

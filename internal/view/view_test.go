@@ -103,7 +103,7 @@ func TestRankingIsUniformByPrefixThenSubnet(t *testing.T) {
 	}
 	chi := 0.0
 	for _, n := range wins {
-		chi += math.Pow(n-draws/groups, 2) / (draws / groups)
+		chi += (n - draws/groups) * (n - draws/groups) / (draws / groups)
 	}
 	// 85.4 is the 99.9th percentile at 49 degrees of freedom.
 	if len(wins) != groups || chi > 85.4 {

@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	// maxSeedCrawls may run at once, beside one from memory and one on new ground.
-	maxSeedCrawls = 12
-	memoryCrawl   = maxSeedCrawls
-	groundCrawl   = maxSeedCrawls + 1
+	// One crawl starts from memory and one on new ground. Every seed has its own,
+	// or hostile ones could keep an honest one from being asked.
+	memoryCrawl = 0
+	groundCrawl = 1
+	seedCrawls  = 2
 
 	// Every crawl may pull minWave peers in a wave. Those that bring live news
 	// share waveBudget pulls, or one for each wavePrefixes remembered if that is more.
@@ -45,7 +46,7 @@ const (
 // each crawl has its own frontier and its own share of the pulls, and ends only
 // on its own evidence: most of a wave's replies name what is already known.
 type crawler struct {
-	crawls [groundCrawl + 1]crawl
+	crawls []crawl
 	pace   limit.Bucket
 	// lastServed is the crawl that last got a pull.
 	lastServed int
@@ -77,10 +78,12 @@ const (
 	rejectedReply
 )
 
-func (c *Core) initCrawler() { c.pace = limit.NewBucket(c.now, crawlRate, crawlRate/4) }
+func (c *Core) initCrawler() {
+	c.crawls, c.pace = make([]crawl, seedCrawls), limit.NewBucket(c.now, crawlRate, crawlRate/4)
+}
 
 func (c *Core) crawling() bool {
-	return slices.ContainsFunc(c.crawls[:], func(w crawl) bool { return w.running })
+	return slices.ContainsFunc(c.crawls, func(w crawl) bool { return w.running })
 }
 
 func (c *Core) startCrawl(i int, root prefix.Host) *crawl {
@@ -89,17 +92,22 @@ func (c *Core) startCrawl(i int, root prefix.Host) *crawl {
 	return w
 }
 
-// crawlSeed starts a crawl from a seed, and reports whether there was room.
-func (c *Core) crawlSeed(seed prefix.Host) bool {
-	for i := range maxSeedCrawls {
-		if !c.crawls[i].running {
-			w := c.startCrawl(i, seed)
-			w.size, w.open = 1, 1
-			c.ask(seed, job{forRoot, uint16(i), w.serial}, wire.Crawl, 0)
-			return true
-		}
+// crawlSeed starts a crawl from a seed. There is no room only while the crawls
+// of replaced seeds still run.
+func (c *Core) crawlSeed(s *seed) {
+	i := seedCrawls
+	for i < len(c.crawls) && c.crawls[i].running {
+		i++
 	}
-	return false
+	if i == seedCrawls+MaxSeeds {
+		return
+	}
+	if i == len(c.crawls) {
+		c.crawls = append(c.crawls, crawl{})
+	}
+	w := c.startCrawl(i, s.host)
+	s.asking, w.size, w.open = true, 1, 1
+	c.ask(s.host, job{forRoot, uint16(i), w.serial}, wire.Crawl, 0)
 }
 
 // crawlMemory starts a crawl from random remembered prefixes.

@@ -24,6 +24,8 @@ const (
 	// in settledTicks seconds.
 	settledRatio = 25
 	settledTicks = 2
+	// slowestFill is a little over the time that a challenge stays open.
+	slowestFill = 3750 * time.Millisecond
 	// recrawlTicks is how often a node that reaches too few crawls its own memory.
 	recrawlTicks = 4
 
@@ -92,11 +94,14 @@ func (c *Core) rejoin() {
 
 // wake handles a gap in which the node did not run.
 func (c *Core) wake(gap time.Duration) {
-	if gap > longSleep {
+	switch {
+	case gap > longSleep:
 		c.lastKnown, c.rooted = DefaultMinReach*c.reach.Usual(), false
 		c.reach.Resume(c.now, gap)
 		c.rejoin()
-	} else {
+	case c.phase >= filling:
+		c.refill()
+	default:
 		c.reach.Discard(c.now)
 		c.reseedAll()
 	}
@@ -147,12 +152,23 @@ func (c *Core) reviewReadiness() {
 			c.enter(cutOff)
 		case c.outgrown():
 			c.rejoin()
-		case c.phase == filling && c.now-c.entered >= lead:
+		case c.phase == filling && c.filled():
 			c.enter(serving)
 			// A snapshot taken now must already say what is usual.
 			c.reach.Learn(1)
 		}
 	}
+}
+
+// filled reports whether the first draws are in. Attackers answer first, so a
+// view that is still partly empty waits until even the slowest reply has come.
+func (c *Core) filled() bool {
+	holders := 0
+	for range c.sightings() {
+		holders++
+	}
+	waited := c.now - c.entered
+	return waited >= slowestFill || waited >= lead && 5*holders >= 4*len(c.slots)
 }
 
 func (c *Core) hasSeeds() bool {

@@ -61,6 +61,8 @@ type request struct {
 	tries uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
+	// wary is set while a ping goes in place of a pull.
+	wary bool
 	// answered holds the timers while a signature waits to be checked.
 	answered  bool
 	cookie    uint64
@@ -77,12 +79,20 @@ func (c *Core) ask(to prefix.Host, j job, flags wire.Flags, cookie uint64) {
 	}
 	binary.LittleEndian.PutUint64(r.nonce[:], c.random.Uint64())
 	binary.LittleEndian.PutUint64(r.nonce[8:], c.random.Uint64())
+	r.wary = j.purpose == forCrawl && slices.ContainsFunc(c.requests, func(open request) bool {
+		return open.purpose == forCrawl && !open.redirected && open.to.Subnet() == to.Subnet()
+	})
 	c.requests = append(c.requests, r)
 	c.transmit(&r)
 }
 
 func (c *Core) transmit(r *request) {
 	kind := r.purpose.kind()
+	// A crawl pulls hosts on hearsay, and a pull is large. So a subnet that has
+	// not replied gets one, and then pings, whose cookie brings the pull.
+	if r.purpose == forCrawl && !r.redirected && (r.wary || r.tries > 1) {
+		kind = wire.Ping
+	}
 	if kind == wire.Challenge {
 		c.counters.Challenges++
 	}

@@ -57,7 +57,7 @@ func (c *Core) pass(gate *limit.Gate, from, local prefix.Host, p *wire.Packet) b
 		c.counters.Shed++
 		c.onPing(from, local, p)
 		return false
-	case !gate.AdmitProven(c.now, uint64(c.cfg.Rules.Of(from))):
+	case !gate.AdmitProven(c.now, uint64(c.cfg.Rules.Of(from)), from.Subnet()):
 		c.counters.Shed++
 		return false
 	}

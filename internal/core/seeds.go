@@ -86,9 +86,7 @@ func (c *Core) askSeeds() {
 		if s.asking || s.state == SeedNotAdmitted || s.state == SeedSelf || c.now-s.ended < min(s.retry, limit) {
 			continue
 		}
-		if s.asking = true; !c.crawlSeed(s.host) {
-			s.asking = false
-		}
+		c.crawlSeed(s)
 	}
 }
 

@@ -7,11 +7,13 @@ import (
 )
 
 const (
-	// A proven prefix may make quota requests in each quotaPeriod, whatever others do.
+	// A proven prefix may make quota requests in each quotaPeriod, whatever others
+	// do, and each of its subnets may ask the reserve for as many.
 	quota       = 8
 	quotaPeriod = 4 * time.Second
-	// quotaCells is large enough that few honest prefixes share a cell with a flooder.
-	quotaCells = 1 << 15
+	// prefixCells is large enough that few honest prefixes share a cell with a flooder.
+	prefixCells = 1 << 15
+	subnetCells = 1 << 12
 )
 
 // Gate decides which requests a busy node serves.
@@ -19,7 +21,8 @@ const (
 // An attacker wants to use up the node's budget so that it looks dead, or to
 // use up a victim's quota by forging its address. So anyone is served while
 // there is little to do. Beyond that only cookie-proven sources are, each
-// prefix from its own quota first and then from a common reserve.
+// prefix from its own quota first and then, within a quota for each subnet,
+// from a common reserve.
 type Gate struct {
 	open, reserve Bucket
 	hash          keyed.Hash
@@ -38,18 +41,23 @@ func NewGate(now time.Duration, open int, hash keyed.Hash) Gate {
 // AdmitAnyone reports whether there is room for a request, whoever sent it.
 func (g *Gate) AdmitAnyone(now time.Duration) bool { return g.open.Take(now) }
 
-// AdmitProven reports whether there is room for a request from a proven prefix.
-func (g *Gate) AdmitProven(now time.Duration, prefix uint64) bool {
+// AdmitProven reports whether there is room for a request from a proven source.
+func (g *Gate) AdmitProven(now time.Duration, prefix, subnet uint64) bool {
 	if g.used == nil {
-		g.used = make([]uint8, quotaCells)
+		g.used = make([]uint8, prefixCells+subnetCells)
 	}
 	if period := now / quotaPeriod; period != g.period {
 		g.period = period
 		clear(g.used)
 	}
-	if used := &g.used[g.hash.Sum(prefix, uint64(g.period), 0)%quotaCells]; *used < quota {
-		*used++
-		return true
+	return g.charge(g.used[:prefixCells], prefix, 0) || g.charge(g.used[prefixCells:], prefix, subnet&0xff) && g.reserve.Take(now)
+}
+
+func (g *Gate) charge(cells []uint8, a, b uint64) bool {
+	used := &cells[keyed.Below(g.hash.Sum(a, b, uint64(g.period)), len(cells))]
+	if *used == quota {
+		return false
 	}
-	return g.reserve.Take(now)
+	*used++
+	return true
 }

@@ -25,7 +25,7 @@ func TestBucketAllowsItsBurstAndThenItsRate(t *testing.T) {
 func TestFloodersLeaveOtherPrefixesTheirQuota(t *testing.T) {
 	g, served := NewGate(0, 100, testHash()), 0
 	for i := range uint64(100_000) {
-		if g.AdmitProven(time.Second, i%1000) {
+		if g.AdmitProven(time.Second, i%1000, 0) {
 			served++
 		}
 	}
@@ -34,7 +34,7 @@ func TestFloodersLeaveOtherPrefixesTheirQuota(t *testing.T) {
 	}
 	served = 0
 	for honest := range uint64(1000) {
-		if g.AdmitProven(time.Second, 5000+honest) {
+		if g.AdmitProven(time.Second, 5000+honest, 0) {
 			served++
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -120,8 +121,16 @@ func wantVerifiedSamples(t *testing.T, s check.Summary, output string) {
 	}
 }
 
-func TestRunUnderFloodAndFaults(t *testing.T) {
-	t.Parallel()
+// Each of these mostly waits, so they run together however few cores there are.
+func TestRealNetworks(t *testing.T) {
+	var all sync.WaitGroup
+	all.Go(func() { t.Run("run under flood and faults", runUnderFloodAndFaults) })
+	all.Go(func() { t.Run("hosts paused, killed and missing", hostsPausedKilledAndMissing) })
+	all.Go(func() { t.Run("library node joins a devnet", libraryNodeJoinsADevnet) })
+	all.Wait()
+}
+
+func runUnderFloodAndFaults(t *testing.T) {
 	dir := dirWith(t, "s.toml", `nodes = 24
 duration = "32s"
 start_within = "1s"
@@ -171,8 +180,7 @@ func TestNoProcessOutlivesARun(t *testing.T) {
 	}
 }
 
-func TestHostsThatArePausedKilledAndMissing(t *testing.T) {
-	t.Parallel()
+func hostsPausedKilledAndMissing(t *testing.T) {
 	var hosts string
 	for _, h := range testbed.Loopback(4) {
 		hosts += h.String() + "\r\n"
@@ -218,8 +226,7 @@ fault = [
 	}
 }
 
-func TestLibraryNodeJoinsADevnet(t *testing.T) {
-	t.Parallel()
+func libraryNodeJoinsADevnet(t *testing.T) {
 	l := labCommand(t, t.TempDir(), "devnet", "--nodes", "9")
 	l.Stdout = nil
 	pipe, err := l.StdoutPipe()

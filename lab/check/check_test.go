@@ -209,43 +209,6 @@ func TestShortRunIsNotJudged(t *testing.T) {
 	}
 }
 
-func TestSplit(t *testing.T) {
-	split := Span{100 * sec, 160 * sec}
-	for _, c := range []struct {
-		name string
-		cut  bool
-		// The node refuses in one span and draws 40% hostile in the other.
-		refuses, skewed Span
-		want            []string
-	}{
-		{"refuses and recovers", true, Span{115 * sec, 180 * sec}, Span{100 * sec, 115 * sec}, nil},
-		{"serves throughout", false, Span{}, Span{100 * sec, 210 * sec}, nil},
-		{"stays skewed", false, Span{}, Span{100 * sec, 240 * sec}, []string{"fairness/biased"}},
-		{"skewed after refusing", true, Span{115 * sec, 170 * sec}, Span{100 * sec, 190 * sec}, []string{"fairness/biased"}},
-		{"slow after the heal", true, Span{115 * sec, 225 * sec}, Span{}, []string{"recovery/slow to recover"}},
-		{"large side refuses", false, Span{115 * sec, 120 * sec}, Span{}, []string{"steady/refused"}},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			w := flatWorld(900, 400*sec)
-			w.Splits, w.Nodes[0].Exposures = []string{"split"}, []Exposure{{split, 0, c.cut}}
-			d := newIdeal(w)
-			d.tamper = func(node int, t time.Duration, a *act) {
-				if a.refuse = a.refuse || node == 0 && c.refuses.holds(t); node == 0 && c.skewed.holds(t) {
-					a.hostileShare = 0.4
-				}
-			}
-			s := summarize(t, w, d.part(0, 1, watched))
-			if !slices.Equal(failureKinds(s), c.want) {
-				t.Fatal(printed(s))
-			}
-			side := s.Splits[0]
-			if c.refuses.To > 0 && side.RefusedAfter.Max != 15 || c.skewed.To > 0 && side.Share < 0.2 {
-				t.Errorf("the split is reported as %+v", side)
-			}
-		})
-	}
-}
-
 func TestExhaustedViewMayRepeat(t *testing.T) {
 	w := flatWorld(40, 20*sec)
 	j := New(w)

@@ -4,7 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/core"
 )
+
+// viewLife is a slot's tenure plus the lead with which its holder is chosen: how
+// long a view that was drawn inside a split can outlast it.
+const viewLife = 11 * time.Second
 
 // Life is one node's record of serving and refusing.
 type Life struct {
@@ -12,6 +18,9 @@ type Life struct {
 	// Unexcused refusals came outside every fault and grace; Reason is the first's.
 	Unexcused Breach
 	Reason    string
+	// Overdue counts the rounds served when a deep cut should have been noticed,
+	// and Misnamed the refusals then that did not say cut_off.
+	Overdue, Misnamed Breach
 	// Relapses counts returns to refusing within the grace of a start.
 	Relapses int
 	Stints   []Stint
@@ -53,15 +62,21 @@ type life struct {
 	running, serving bool
 	// inStint says that the last of Stints is still open.
 	inStint bool
-	// exposed and cut count the exposures in force. The latest is exposure.
-	exposed, cut int
-	exposure     *Exposure
-	// lingering is when a node that has not refused since a heal loses its excuse.
+	// since is the latest start or resume, and hasServed says that it has served since.
+	since     time.Duration
+	hasServed bool
+	// knowsReach says that it has served outside a cut and kept its disk since.
+	// Without that or being guarded, it cannot tell a split from a small network.
+	knowsReach, guarded bool
+	// active are the exposures in force, and cut counts those that cut it off.
+	active []*Exposure
+	cut    int
+	// lingering is when a view that was drawn in a short, deep cut is gone.
 	lingering time.Duration
 }
 
 func newLife(n *Node) life {
-	var l life
+	l := life{guarded: n.Guarded}
 	for i := range n.Exposures {
 		e := &n.Exposures[i]
 		l.changes = append(l.changes, change{e.From, e, true}, change{e.To, e, false})
@@ -76,15 +91,15 @@ func (l *life) advance(t time.Duration) {
 		l.changes = l.changes[1:]
 		switch {
 		case c.begins:
-			l.exposed++
-			l.exposure = c.exposure
+			l.active = append(l.active, c.exposure)
 			if c.exposure.Cut {
 				l.cut++
 				l.closeStint(c.at)
 			}
 		default:
-			if l.exposed--; l.serving {
-				l.lingering = c.at + Grace
+			l.active = slices.DeleteFunc(l.active, func(e *Exposure) bool { return e == c.exposure })
+			if deep := c.exposure.Deep; l.serving && deep.From < deep.To && c.at-deep.From <= CutOffWithin {
+				l.lingering = c.at + viewLife
 			}
 			if c.exposure.Cut {
 				l.cut--
@@ -110,7 +125,10 @@ func (l *life) closeStint(t time.Duration) {
 }
 
 func (l *life) start(t time.Duration, cause Start) {
-	l.running = true
+	l.running, l.since, l.hasServed = true, t, false
+	if cause.ofProcess() && cause != GoodDisk {
+		l.knowsReach = false
+	}
 	l.openStint(t, cause)
 }
 
@@ -123,7 +141,8 @@ func (l *life) stop(t time.Duration) {
 // served notes a round, and reports whether it falls outside promise 1.
 func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 	if l.running { // a reply can cross a kill or a pause
-		l.serving = true
+		l.serving, l.hasServed = true, true
+		l.knowsReach = l.knowsReach || l.cut == 0
 		l.pace.add(t, samples)
 	}
 	if l.inStint {
@@ -131,20 +150,36 @@ func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 			s.Serving = t - s.From
 		}
 	}
-	if l.exposed == 0 && t >= l.lingering {
-		return false
+	excused = t < l.lingering
+	for _, e := range l.active {
+		record := l.splitRecord(e)
+		record.Samples += uint64(samples)
+		record.Hostile += uint64(hostile)
+		excused = excused || !e.Judged
 	}
-	record := l.splitRecord()
-	record.Samples += uint64(samples)
-	record.Hostile += uint64(hostile)
-	return true
+	if l.mustRefuse(t) {
+		l.Overdue.note(t)
+	}
+	return excused
+}
+
+// mustRefuse reports whether the node has had the time, and the means, to notice
+// a deep cut.
+func (l *life) mustRefuse(t time.Duration) bool {
+	return l.cut > 0 && l.running && (l.knowsReach || l.guarded) && slices.ContainsFunc(l.active, func(e *Exposure) bool {
+		return e.Deep.holds(t) && t > max(e.Deep.From, l.since)+CutOffWithin
+	})
 }
 
 func (l *life) refused(t time.Duration, reason string) {
-	if l.exposed > 0 || t < l.lingering {
-		if record := l.splitRecord(); l.serving {
-			record.RefusedAfter = max(record.RefusedAfter, t-l.exposure.From)
+	for _, e := range l.active {
+		if record := l.splitRecord(e); l.serving {
+			record.RefusedAfter = max(record.RefusedAfter, t-e.From)
 		}
+	}
+	// A node that has yet to serve may as well be catching up.
+	if l.hasServed && l.mustRefuse(t) && reason != core.ErrCutOff.Error() {
+		l.Misnamed.note(t)
 	}
 	l.pace.end(t)
 	l.serving, l.lingering = false, 0
@@ -155,7 +190,7 @@ func (l *life) refused(t time.Duration, reason string) {
 	case s.Serving < 0:
 	case t-s.From <= Grace:
 		// It has not recovered after all.
-		if s.Serving = -1; s.Cause < resumed {
+		if s.Serving = -1; s.Cause.ofProcess() {
 			l.Relapses++
 		}
 	case l.Unexcused.note(t):
@@ -163,13 +198,13 @@ func (l *life) refused(t time.Duration, reason string) {
 	}
 }
 
-func (l *life) splitRecord() *SplitRecord {
+func (l *life) splitRecord(e *Exposure) *SplitRecord {
 	for i := range l.Splits {
-		if l.Splits[i].Split == l.exposure.Split {
+		if l.Splits[i].Split == e.Split {
 			return &l.Splits[i]
 		}
 	}
-	l.Splits = append(l.Splits, SplitRecord{Split: l.exposure.Split, Cut: l.exposure.Cut, RefusedAfter: -1})
+	l.Splits = append(l.Splits, SplitRecord{Split: e.Split, Cut: e.Cut, RefusedAfter: -1})
 	return &l.Splits[len(l.Splits)-1]
 }
 
@@ -177,6 +212,7 @@ func (l *life) splitRecord() *SplitRecord {
 func (l *life) finish(end time.Duration) Life {
 	rest := *l
 	rest.Stints, rest.Splits = slices.Clone(l.Stints), slices.Clone(l.Splits)
+	rest.active = slices.Clone(l.active)
 	rest.advance(end)
 	rest.stop(end)
 	rest.Pace = rest.pace.lowest

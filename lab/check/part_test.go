@@ -1,7 +1,6 @@
 package check
 
 import (
-	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -72,7 +71,7 @@ func TestMissingHostIsReported(t *testing.T) {
 
 func TestCheckpointChangesNothing(t *testing.T) {
 	w := flatWorld(900, 340*sec)
-	w.Splits, w.Nodes[0].Exposures = []string{"split"}, []Exposure{{Span{320 * sec, 330 * sec}, 0, true}}
+	w.Splits, w.Nodes[0].Exposures = []string{"split"}, []Exposure{{Span: Span{320 * sec, 330 * sec}, Cut: true}}
 	d, j := newIdeal(w), New(w)
 	want := summarize(t, w, d.part(0, 1, 1))
 	var early *Part
@@ -129,24 +128,6 @@ func TestThirdPartyTrafficAddsUpOverHosts(t *testing.T) {
 	}
 	if c := summarize(t, w, parts...).Cost; c.WorstThirdParty != 100 || c.UnownedBytes != 11000 {
 		t.Errorf("%v bytes a second to one address, %v in all", c.WorstThirdParty, c.UnownedBytes)
-	}
-}
-
-func TestPlanSaysWhoIsCutOff(t *testing.T) {
-	for share, want := range map[string][2]bool{"0.05": {false, true}, "0.5": {true, true}} {
-		path := filepath.Join(t.TempDir(), "split.toml")
-		text := "nodes = 500\n[[fault]]\nkind = \"split\"\nat = \"60s\"\nfor = \"30s\"\nshare = " + share
-		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		w, p := plannedWorld(t, path, scenario.Overrides{}, 1)
-		for i, n := range p.Nodes {
-			if n.Alive(60 * sec) {
-				if got := w.Nodes[i].Exposures; len(got) == 0 || got[0] != (Exposure{Span{60 * sec, 90 * sec}, 0, want[n.Link.Faults]}) {
-					t.Fatalf("share %s, picked %d: %+v", share, n.Link.Faults, got)
-				}
-			}
-		}
 	}
 }
 

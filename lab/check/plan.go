@@ -16,6 +16,13 @@ import (
 // right to refuse. The product refuses at a third, and its estimate is noisy.
 const mildLoss = 0.27
 
+// deepLoss is the share beyond which a node must refuse, however noisy its estimate.
+const deepLoss = 0.42
+
+// suddenLoss is the longest that kills may take and still be a deep cut. A node's
+// usual reach follows a slower loss.
+const suddenLoss = 30 * time.Second
+
 // source is what World.Source holds.
 type source struct {
 	Scenario *scenario.Scenario
@@ -39,7 +46,7 @@ func FromPlan(p *plan.Plan) *World {
 	w.Nodes = make([]Node, len(p.Nodes))
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
-		w.Nodes[i] = Node{Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable(), Slow: n.Link.Poor()}
+		w.Nodes[i] = Node{Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable(), Slow: n.Link.Poor(), Guarded: n.MinPrefixes > 0}
 	}
 	for i, f := range p.Scenario.Faults {
 		w.addFault(p, i, f)
@@ -123,13 +130,18 @@ func (w *World) addFault(p *plan.Plan, index int, f scenario.Fault) {
 		}
 		w.Outages = append(w.Outages, span)
 		// To those who are left, the sudden loss of much of the network is a split.
-		if float64(p.LivePrefixes(at+f.Over.Duration)) < (1-mildLoss)*float64(p.LivePrefixes(at-1)) {
+		if lost := 1 - ratio(p.LivePrefixes(at+f.Over.Duration), p.LivePrefixes(at-1)); lost > mildLoss {
 			if span.To -= time.Second; f.For.Duration == 0 {
 				span.To = Forever
 			}
+			e := Exposure{Span: span, Split: split, Cut: true}
+			if lost > deepLoss && f.Over.Duration <= suddenLoss {
+				// From when the last has gone until the first is back.
+				e.Deep = Span{at + f.Over.Duration, span.To - f.Over.Duration}
+			}
 			for i := range w.Nodes {
 				if n := &p.Nodes[i]; n.Running(at+f.Over.Duration) || n.Start > at {
-					w.expose(i, Exposure{span, split, true})
+					w.expose(i, e)
 				}
 			}
 		}
@@ -155,10 +167,17 @@ func (w *World) addSplit(p *plan.Plan, window *network.Window, span Span, split 
 	}
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
-		lost := 1 - ratio(len(sides[sideOf(n)])+len(p.HostilePrefixes), p.LivePrefixes(span.From))
+		reach := len(sides[sideOf(n)]) + len(p.HostilePrefixes)
+		lost := 1 - ratio(reach, p.LivePrefixes(span.From))
+		e := Exposure{Span: span, Split: split, Cut: lost > mildLoss}
+		// The margin under the limit is the one that short windows get.
+		e.Judged = !e.Cut && ratio(len(p.HostilePrefixes), reach) <= fairRatio*w.limit()
+		if lost > deepLoss {
+			e.Deep = span
+		}
 		// Isolating a few nodes is no split for the others.
-		if window.Effect != network.Isolate || window.Picks(n.Link) || lost > mildLoss {
-			w.expose(i, Exposure{span, split, lost > mildLoss})
+		if window.Effect != network.Isolate || window.Picks(n.Link) || e.Cut {
+			w.expose(i, e)
 		}
 	}
 }
@@ -169,8 +188,8 @@ func (w *World) expose(node int, e Exposure) {
 	}
 }
 
-// addSeedless excuses a node that starts with nothing while a fault keeps all
-// its honest seeds from it.
+// addSeedless lets a node refuse that starts with nothing while a fault keeps
+// all its honest seeds from it. Whatever it serves is judged.
 func (w *World) addSeedless(p *plan.Plan) {
 	split := len(w.Splits)
 	w.Splits = append(w.Splits, "no seed in reach")
@@ -189,7 +208,7 @@ func (w *World) addSeedless(p *plan.Plan) {
 				end = Forever
 			}
 			if end > e.At {
-				w.expose(i, Exposure{Span{e.At, end}, split, true})
+				w.expose(i, Exposure{Span: Span{e.At, end}, Split: split, Cut: true, Judged: true})
 			}
 		}
 	}

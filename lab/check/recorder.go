@@ -7,6 +7,9 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
+// slowRound is the wait beyond which a round is counted as slow.
+const slowRound = time.Second
+
 // Recorder takes one node's events, in time order, from one goroutine at a
 // time. Times count from the start of the run.
 type Recorder struct {
@@ -41,6 +44,9 @@ func (r *Recorder) at(t time.Duration) time.Duration {
 // Up notes that the node's process started.
 func (r *Recorder) Up(t time.Duration, how Start) {
 	r.Down(t)
+	if up := r.judge.world.Nodes[r.index].Up; how == FirstStart && len(up) > 0 && up[0].From > coldStart {
+		how = joined
+	}
 	r.life.start(r.now, how)
 }
 
@@ -63,6 +69,7 @@ func (r *Recorder) MoveTo(t time.Duration, next *Recorder) {
 	next.verified.handshakes = r.verified.handshakes
 	r.Down(t)
 	next.fair, r.fair = r.fair, next.fair
+	next.life.knowsReach = r.life.knowsReach
 	next.life.start(next.at(t), moved)
 }
 
@@ -76,6 +83,16 @@ func (r *Recorder) Refusal(t time.Duration, reason string) {
 	r.life.refused(t, reason)
 	tally := r.judge.borrow()
 	tally.Bins[second(t)/r.fair.binWidth].Refused++
+	r.judge.giveBack(tally)
+}
+
+// Failure notes that a call ended with neither a round nor a refusal.
+func (r *Recorder) Failure(t time.Duration) {
+	if t = r.at(t); anyHolds(r.judge.world.Faults, t) {
+		return
+	}
+	tally := r.judge.borrow()
+	tally.FailedCalls++
 	r.judge.giveBack(tally)
 }
 
@@ -101,6 +118,9 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 		tally.FaultLatency.add(latency)
 	default:
 		tally.Latency.add(latency)
+		if latency > slowRound && !anyHolds(r.judge.world.Faults, now-latency) {
+			tally.SlowRounds++
+		}
 	}
 
 	if excused := r.life.served(now, len(peers), bad); excused {

@@ -25,6 +25,14 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 	var unfinished [startKinds]int
 	for _, row := range r.rows {
 		s.Relapses += row.Life.Relapses
+		if b := row.Life.Overdue; b.Count > 0 {
+			v.fail("served while cut off", float64(b.Count), "%s served %d rounds over 20s into a deep cut, first at %s",
+				r.name(row.Node), b.Count, stamp(b.First))
+		}
+		if b := row.Life.Misnamed; b.Count > 0 {
+			v.fail("wrong reason", float64(b.Count), "%s refused %d rounds in a deep cut without saying cut_off, first at %s",
+				r.name(row.Node), b.Count, stamp(b.First))
+		}
 		for _, stint := range row.Life.Stints {
 			took, verb := stint.Serving, "served only"
 			if took < 0 {

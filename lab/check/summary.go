@@ -47,6 +47,10 @@ type Summary struct {
 
 	MinSamplesPerSecond float64 `json:"min_samples_per_second"`
 	UnexcusedRefusals   uint64  `json:"unexcused_refusals"`
+	// FailedCalls ended with neither a round nor a refusal, and SlowRounds took
+	// over a second. Both are counted outside faults.
+	FailedCalls uint64 `json:"failed_calls"`
+	SlowRounds  uint64 `json:"rounds_over_1_second"`
 
 	MaxRecoverySeconds float64 `json:"max_recovery_seconds"`
 	Relapses           int     `json:"relapses"`
@@ -105,6 +109,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	s := &Summary{
 		Scenario: w.Name, Replay: w.Command, Real: r.parts[0].Host.Real, Seconds: r.end.Seconds(),
 		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: w.limit(),
+		FailedCalls: r.totals.FailedCalls, SlowRounds: r.totals.SlowRounds,
 		DeadSampleShare: ratio(r.totals.Dead, r.totals.Samples),
 		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
 	}
@@ -119,10 +124,38 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		}
 	}
 	s.Verdicts = []Verdict{s.judgeFair(r), s.judgeVerified(r), s.judgeSteady(r), s.judgeRecovers(r)}
+	s.withholdIfUnhealed(r)
 	s.callRoll(r)
+	if s.FailedCalls+s.SlowRounds > 0 {
+		s.note("outside faults, %d calls failed and %d rounds took over 1s", s.FailedCalls, s.SlowRounds)
+	}
 	s.addCost(r)
 	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })
 	return s, nil
+}
+
+// withholdIfUnhealed takes "held" from the promises that a fault excuses until
+// the end of the run, since the time before it says nothing of the rest.
+func (s *Summary) withholdIfUnhealed(r *run) {
+	var lasting *Exposure
+	for i := range r.world.Nodes {
+		for k := range r.world.Nodes[i].Exposures {
+			e := &r.world.Nodes[i].Exposures[k]
+			if !e.Judged && e.From < r.end && e.To >= r.world.Duration && (lasting == nil || e.Cut && !lasting.Cut) {
+				lasting = e
+			}
+		}
+	}
+	if lasting == nil {
+		return
+	}
+	for i := range s.Verdicts {
+		v := &s.Verdicts[i]
+		if excused := v.Promise == "fairness" || lasting.Cut && v.Promise != "verified"; excused && v.Outcome == Held {
+			v.Outcome = NotJudged
+			v.Detail += fmt.Sprintf("; but the %s never ends, and excuses the rest of the run", r.world.Splits[lasting.Split])
+		}
+	}
 }
 
 func (w *World) mostAlive() int {

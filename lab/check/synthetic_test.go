@@ -34,6 +34,7 @@ type resident struct {
 type act struct {
 	hostileShare float64
 	refuse, skip bool
+	reason       string
 	// frozen keeps the view as it is, and silent reseeds it with no handshake.
 	frozen, silent bool
 	// shun is an address that is never seated.
@@ -127,7 +128,7 @@ func (d *ideal) play(j *Judge, node int) {
 			}
 			switch {
 			case a.refuse:
-				r.Refusal(t, "catching_up")
+				r.Refusal(t, cmp.Or(a.reason, "catching_up"))
 			case !a.skip:
 				for round = round[:0]; len(round) < RoundSize; {
 					p := slots[rng.IntN(len(slots))]

@@ -13,6 +13,8 @@ type Totals struct {
 	// Counted is the number of honest samples in the evenness figures, and
 	// Squares the sum over handshakes of the square of how many each gave.
 	Counted, Squares uint64
+	// FailedCalls and SlowRounds are counted outside faults.
+	FailedCalls, SlowRounds uint64
 	// Rounds counts rounds of RoundSize by their hostile peers, and Streaks[k] is
 	// the most successive rounds of one node with at least k.
 	Rounds  [RoundSize + 1]uint64
@@ -44,6 +46,8 @@ func (t *Totals) add(o *Totals) {
 	t.Samples += o.Samples
 	t.Hostile += o.Hostile
 	t.Dead += o.Dead
+	t.FailedCalls += o.FailedCalls
+	t.SlowRounds += o.SlowRounds
 	t.Counted += o.Counted
 	t.Squares += o.Squares
 	t.Unowned += o.Unowned

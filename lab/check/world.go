@@ -30,6 +30,8 @@ const (
 	Grace = time.Minute
 	// MaxUnseen is the longest that a reachable node may go unsampled.
 	MaxUnseen = 2 * time.Minute
+	// CutOffWithin is the time to start refusing after a deep cut.
+	CutOffWithin = 20 * time.Second
 	// RoundSize is the size of a voting round.
 	RoundSize = 20
 )
@@ -83,6 +85,8 @@ type Node struct {
 	Unreachable bool
 	// Slow nodes have a poor link.
 	Slow bool
+	// Guarded nodes have min-prefixes, so they can tell a split from their first start.
+	Guarded bool
 	// Exposures are the splits that touch it.
 	Exposures []Exposure
 }
@@ -96,6 +100,11 @@ type Exposure struct {
 	// Cut says that the node has lost so much that it may refuse, and may go
 	// unsampled. The large side of a small split is exposed, but not cut.
 	Cut bool
+	// Judged says that it is no excuse for the node's samples.
+	Judged bool
+	// Deep is the part of it, if any, in which the node has lost so much that it
+	// must refuse.
+	Deep Span
 }
 
 // limit returns the largest hostile share of a window. The promise speaks of
@@ -139,11 +148,19 @@ const (
 	resumed
 	healed
 	moved
+	// joined is a FirstStart after the cold start.
+	joined
 	startKinds
 )
 
+// coldStart is the time within which a first start belongs to the network's own.
+const coldStart = 30 * time.Second
+
+// ofProcess reports whether a new process began.
+func (s Start) ofProcess() bool { return s < resumed || s == joined }
+
 func (s Start) String() string {
-	return [...]string{"first_start", "good_disk", "old_disk", "damaged_disk", "empty_disk", "resume", "heal", "move"}[s]
+	return [...]string{"cold_start", "good_disk", "old_disk", "damaged_disk", "empty_disk", "resume", "heal", "move", "later_join"}[s]
 }
 
 func (s Start) phrase() string {

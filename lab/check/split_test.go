@@ -1,0 +1,181 @@
+package check
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+func span(from, to time.Duration) Span { return Span{from * sec, to * sec} }
+
+func TestWhatAnExposureExcuses(t *testing.T) {
+	var (
+		long, brief = span(100, 160), span(100, 112)
+		large       = Exposure{Span: long, Judged: true}
+		mild        = Exposure{Span: long}
+		cut         = Exposure{Span: long, Cut: true}
+		deep        = Exposure{Span: long, Cut: true, Deep: long}
+		briefDeep   = Exposure{Span: brief, Cut: true, Deep: brief}
+		seedless    = Exposure{Span: span(0, 90), Cut: true, Judged: true}
+	)
+	const biased, overdue = "fairness/biased", "recovery/served while cut off"
+	for _, c := range []struct {
+		name     string
+		exposure Exposure
+		// The node refuses in one span and draws 50% hostile in the other.
+		refuses, skewed Span
+		reason, want    string
+		start           time.Duration
+		guarded         bool
+	}{
+		{name: "no seed, refuses", exposure: seedless, refuses: span(0, 120)},
+		{name: "no seed, serves", exposure: seedless, skewed: span(0, 90), want: biased},
+
+		{name: "refuses and recovers", exposure: deep, refuses: span(115, 180), skewed: span(100, 115)},
+		{name: "skewed after refusing", exposure: deep, refuses: span(115, 170), skewed: span(100, 190), want: biased},
+		{name: "slow after the heal", exposure: deep, refuses: span(115, 225), want: "recovery/slow to recover"},
+		{name: "skewed until the heal", exposure: mild, skewed: long},
+		{name: "skewed after the heal", exposure: mild, skewed: span(100, 170), want: biased},
+		{name: "skewed after a long cut", exposure: cut, skewed: span(100, 170), want: biased},
+		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: span(100, 115)},
+		{name: "skew outlasts the view", exposure: briefDeep, skewed: span(100, 125), want: biased},
+		{name: "refusing ends that excuse", exposure: briefDeep, refuses: span(112, 113), skewed: span(100, 115), want: biased},
+
+		{name: "large side is fair", exposure: large},
+		{name: "large side is skewed", exposure: large, skewed: span(100, 150), want: biased},
+		{name: "large side refuses", exposure: large, refuses: span(115, 120), want: "steady/refused"},
+
+		{name: "need not refuse", exposure: cut, skewed: long},
+		{name: "never refuses", exposure: deep, want: overdue},
+		{name: "refuses late", exposure: deep, refuses: span(121, 170), want: overdue},
+		{name: "serves again too soon", exposure: deep, refuses: span(115, 150), want: overdue},
+		{name: "wrong reason", exposure: deep, refuses: span(115, 170), reason: "catching_up", want: "recovery/wrong reason"},
+		{name: "newcomer cannot tell", exposure: deep, start: 110 * sec},
+		{name: "guarded newcomer can", exposure: deep, start: 110 * sec, guarded: true, want: overdue},
+		{name: "guarded newcomer catches up", exposure: deep, start: 110 * sec, guarded: true, refuses: long, reason: "catching_up"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			w := flatWorld(900, 400*sec)
+			n := &w.Nodes[0]
+			w.Splits, n.Exposures, n.Up[0].From, n.Guarded = []string{"split"}, []Exposure{c.exposure}, c.start, c.guarded
+			d := newIdeal(w)
+			d.tamper = func(node int, t time.Duration, a *act) {
+				if node == 0 && c.refuses.holds(t) {
+					if a.refuse, a.reason = true, c.reason; c.reason == "" {
+						a.reason = "cut_off"
+					}
+				}
+				if node == 0 && c.skewed.holds(t) {
+					a.hostileShare = 0.5
+				}
+			}
+			s := summarize(t, w, d.part(0, 1, watched))
+			if strings.Join(failureKinds(s), ", ") != c.want || s.PromisesHeld != (c.want == "") {
+				t.Fatalf("found %v\n%s", failureKinds(s), printed(s))
+			}
+			side := s.Splits[0]
+			if c.refuses.From == 115*sec && side.RefusedAfter.Max != 15 || c.skewed.To > 0 && side.Share < 0.2 {
+				t.Errorf("the split is reported as %+v", side)
+			}
+		})
+	}
+}
+
+func worldWithFault(t *testing.T, fault string) (*World, *plan.Plan) {
+	path := filepath.Join(t.TempDir(), "fault.toml")
+	if err := os.WriteFile(path, []byte("nodes = 500\n[[fault]]\nat = \"60s\"\n"+fault), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return plannedWorld(t, path, scenario.Overrides{}, 1)
+}
+
+func TestPlanSaysWhoIsCutOff(t *testing.T) {
+	split := span(60, 90)
+	deep := Exposure{Span: split, Cut: true, Deep: split}
+	for share, want := range map[string][2]Exposure{
+		"0.05": {{Span: split, Judged: true}, deep},
+		"0.25": {{Span: split}, deep},
+		"0.38": {{Span: split, Cut: true}, deep},
+		"0.5":  {deep, deep},
+	} {
+		w, p := worldWithFault(t, "kind = \"split\"\nfor = \"30s\"\nshare = "+share)
+		for i, n := range p.Nodes {
+			if got := w.Nodes[i].Exposures; n.Alive(60*sec) && (len(got) == 0 || got[0] != want[n.Link.Faults]) {
+				t.Errorf("share %s, picked %d: %+v", share, n.Link.Faults, got)
+				break
+			}
+		}
+	}
+}
+
+func TestPlanJudgesNodesWithNoSeed(t *testing.T) {
+	w, _ := worldWithFault(t, "kind = \"kill\"\npick = \"seeds\"\nfor = \"2m\"")
+	seedless := 0
+	for _, n := range w.Nodes {
+		for _, e := range n.Exposures {
+			if seedless++; !e.Cut || !e.Judged || e.Deep != (Span{}) {
+				t.Fatalf("%+v", e)
+			}
+		}
+	}
+	if seedless == 0 {
+		t.Error("no node joined while the seeds were gone")
+	}
+}
+
+func TestPermanentLossIsNotHeld(t *testing.T) {
+	planned, _ := worldWithFault(t, "kind = \"kill\"\nshare = 0.7\nspare_seeds = true")
+	loss := planned.Nodes[slices.IndexFunc(planned.Nodes, func(n Node) bool { return len(n.Exposures) > 0 })].Exposures[0]
+	if want := (Span{60 * sec, Forever}); loss != (Exposure{Span: want, Cut: true, Deep: want}) {
+		t.Fatalf("%+v", loss)
+	}
+
+	w := flatWorld(900, 400*sec)
+	w.Splits, w.Nodes[0].Exposures = []string{"kill at 60s"}, []Exposure{loss}
+	d := newIdeal(w)
+	d.tamper = func(node int, t time.Duration, a *act) {
+		if node == 0 && t > 70*sec {
+			a.refuse, a.reason = true, "cut_off"
+		}
+	}
+	s := summarize(t, w, d.part(0, 1, watched))
+	for i, want := range []Outcome{NotJudged, Held, NotJudged, NotJudged} {
+		if v := s.Verdicts[i]; v.Outcome != want || strings.Contains(v.Detail, "kill at 60s never ends") != (want == NotJudged) || s.PromisesHeld {
+			t.Fatal(printed(s))
+		}
+	}
+}
+
+func TestFailedAndSlowCallsAreCountedOutsideFaults(t *testing.T) {
+	w := flatWorld(2, time.Minute)
+	w.Faults = []Span{span(20, 30)}
+	j := New(w)
+	r := j.Node(0)
+	r.Up(0, FirstStart)
+	r.Failure(5 * sec)
+	r.Round(10*sec, nil, sec)
+	r.Round(12*sec, nil, 2*sec)
+	r.Round(14*sec, nil, 2*sec)
+	r.Failure(25 * sec)
+	r.Round(25*sec, nil, 2*sec)
+	r.Round(31*sec, nil, 5*sec)
+	s := summarize(t, w, j.Part(0, w.Duration, HostInfo{}))
+	if s.FailedCalls != 1 || s.SlowRounds != 2 || !strings.Contains(printed(s), "1 calls failed and 2 rounds") {
+		t.Error(printed(s))
+	}
+}
+
+func TestColdStartAndLaterJoinsAreApart(t *testing.T) {
+	w := flatWorld(900, 2*time.Minute)
+	w.Nodes[0].Up[0].From, w.Nodes[1].Up[0].From = 30*sec, 31*sec
+	got := summarize(t, w, newIdeal(w).part(0, 1, watched)).Recoveries
+	if len(got) != 2 || got[0].Cause != "cold_start" || got[0].Serving.Count != watched-1 || got[1].Cause != "later_join" || got[1].Serving.Count != 1 {
+		t.Errorf("%+v", got)
+	}
+}

@@ -62,7 +62,7 @@ func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, ph
 			answered = true
 			h.observer.refusal(s, reason)
 		case answered && ctx.Err() == nil && !s.stopping.Load():
-			h.observer.failure(err)
+			h.observer.failure(s, err)
 		}
 		if behind := received - next; behind > maxBacklog {
 			next += behind.Truncate(period)

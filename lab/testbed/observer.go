@@ -192,9 +192,14 @@ func (o *observer) refusal(s *subject, reason string) {
 	}
 }
 
-// failure notes a request that got neither a round nor a refusal. To the judge
-// it is a round that did not come.
-func (o *observer) failure(err error) { o.note("a request failed: " + err.Error()) }
+// failure notes a request that got neither a round nor a refusal.
+func (o *observer) failure(s *subject, err error) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	s.last = max(s.last, now)
+	s.recorder.Failure(s.last)
+	o.notes.add("a request failed: " + err.Error())
+}
 
 func (o *observer) note(text string) {
 	o.enter()

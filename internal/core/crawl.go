@@ -26,7 +26,8 @@ const (
 	waveBudget   = 96
 	wavePrefixes = 128
 	// A crawl earns one pull for each tipsPerPull that its last wave added.
-	tipsPerPull = 16
+	tipsPerPull = 8
+	waveTime    = 1500 * time.Millisecond
 	// crawlRate paces the pulls of all crawls, so that replies fit a socket buffer.
 	crawlRate = 128
 
@@ -58,6 +59,8 @@ type crawl struct {
 	// root is the seed, if it is a seed's crawl.
 	root     prefix.Host
 	deadline Instant
+	// hurry is when a wave that is bringing news stops waiting for its stragglers.
+	hurry    Instant
 	frontier []prefix.Host
 	// open counts pulls and audits that have not ended. balance is good replies
 	// less dead ends.
@@ -237,8 +240,8 @@ func (c *Core) reviewCrawl(w *crawl) {
 		c.endCrawl(w, SeedDone)
 	case len(w.frontier) == 0 && w.open == 0:
 		c.endCrawl(w, SeedDone)
-	case len(w.frontier) > 0 && w.open <= w.size/3:
-		w.yield = w.admitted
+	case len(w.frontier) > 0 && (w.open <= w.size/3 || c.now >= w.hurry && w.admitted > w.size*tipsPerPull):
+		w.yield, w.hurry = w.admitted, c.now+waveTime
 		yields := 1
 		for i := range c.crawls {
 			yields += c.crawls[i].yield

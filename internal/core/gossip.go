@@ -17,8 +17,7 @@ const (
 	// A subnet gets one turn at each favour in up to turnPeriod.
 	turnPeriod = time.Hour
 	turnBytes  = 64 << 10
-	// smallMemory is the size up to which a network has too few prefixes to
-	// tell a newcomer anything by its slot holders alone.
+	// In a network of up to smallMemory prefixes everyone soon meets everyone.
 	smallMemory = 1024
 )
 
@@ -127,10 +126,8 @@ func (c *Core) vouch(host prefix.Host) (prefix.Key, bool) {
 // tipsFor returns the list to send in a reply. It names only hosts that this
 // node has itself heard from in the last minute.
 func (c *Core) tipsFor(crawl bool) wire.Tips {
-	// A crawl wants an even spread of prefixes, which callers are not.
-	holdersOnly := crawl && c.phase == serving && c.pool.Len() > smallMemory
 	reply := &c.replies[0]
-	if holdersOnly {
+	if crawl {
 		reply = &c.replies[1]
 	}
 	if reply.tips != nil && c.now < reply.until {
@@ -138,8 +135,9 @@ func (c *Core) tipsFor(crawl bool) wire.Tips {
 	}
 	hosts, start := c.hosts[:0], c.random.IntN(len(c.slots))
 	for n := 0; n < len(c.slots) && len(hosts) < wire.MaxTips; n++ {
-		if !holdersOnly {
-			hosts = c.callers.appendNth(c.news.appendNth(hosts, c.now, n), c.now, n)
+		// A crawl wants an even spread of prefixes, which callers are not.
+		if hosts = c.news.appendNth(hosts, c.now, n); !crawl {
+			hosts = c.callers.appendNth(hosts, c.now, n)
 		}
 		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {
 			hosts = append(hosts, holder.Host)

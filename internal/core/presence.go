@@ -57,9 +57,10 @@ type presence struct {
 	seatings   [2]Instant
 	lastSeater prefix.Host
 	lastSeated Instant
-	// din is the recent share of gossip replies that name another subnet of the
-	// node's own prefix, beyond what slot holders explain.
-	din float64
+	// din is the recent share of gossip replies that name a subnet of the node's
+	// own prefix which is not among the last few neighbours named.
+	din        float64
+	neighbours [16]uint64
 }
 
 // sighting is what a peer's reply said about the node.
@@ -159,10 +160,13 @@ func (c *Core) isNews() bool {
 func (c *Core) noteNeighbours() {
 	self := cmp.Or(c.cfg.Advertise, c.address, c.bound)
 	key, heard := c.cfg.Rules.Of(self), 0.0
-	if slices.ContainsFunc(c.tips, func(t tip) bool { return t.key == key && t.host.Subnet() != self.Subnet() }) {
-		heard = 1
+	if i := slices.IndexFunc(c.tips, func(t tip) bool { return t.key == key }); i >= 0 {
+		if subnet := c.tips[i].host.Subnet(); !slices.Contains(c.neighbours[:], subnet) {
+			copy(c.neighbours[1:], c.neighbours[:])
+			c.neighbours[0], heard = subnet, 1
+		}
 	}
-	c.din += (heard - float64(len(c.tips))/float64(c.pool.Len()+1) - c.din) / dinReplies
+	c.din += (heard - c.din) / dinReplies
 }
 
 // drownedOut reports whether to announce to one more peer, to be heard over the

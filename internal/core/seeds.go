@@ -12,7 +12,8 @@ import (
 const (
 	// A silent seed is asked again after firstRetry, and then at doubling
 	// intervals up to idleRetry. One that has answered is left for up to
-	// doneRetry. None that a refusing node needs is left for over needyRetry.
+	// doneRetry. None that a refusing node needs is left for over needyRetry,
+	// or twice that if it has led to dead ends.
 	firstRetry = time.Second
 	needyRetry = 8 * time.Second
 	idleRetry  = time.Minute
@@ -78,6 +79,8 @@ func (c *Core) askSeeds() {
 		case !s.heard && c.lastKnown == 0 && c.now-c.contact < doneRetry:
 			// Until this one answers, all that the node knows may come from liars.
 			limit = firstRetry
+		case needy && s.state == SeedUnreliable:
+			limit = 2 * needyRetry
 		case needy:
 			limit = needyRetry
 		case c.phase == catchingUp && (s.state == SeedSilent || s.state == SeedCatchingUp):

@@ -60,7 +60,10 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		}
 		return
 	}
-	c.extendCrawl(r.job, n.prefixes)
+	// A root's list is followed whatever its audit says, since it is the only one.
+	if r.purpose == forRoot || n.total() == 0 {
+		c.extendCrawl(r.job, n.prefixes)
+	}
 	stale := n.total()*staleRatio <= len(c.tips)
 	if stale {
 		c.crawlHeard(r.job, staleReply, 0)
@@ -129,6 +132,8 @@ func (c *Core) auditEnded(a *audit, passed bool) {
 		result, n = admittedReply, c.readTips(a.tips)
 		if gossip && n.prefixes > freePrefixes {
 			c.followUp(n.prefixes)
+		} else if a.pull.purpose == forCrawl {
+			c.extendCrawl(a.pull, n.prefixes)
 		}
 		c.admitTips(gossip)
 	} else if !c.hushed() {

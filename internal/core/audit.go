@@ -47,6 +47,10 @@ func (c *Core) startAudit(a *audit, n news, leastPings int) {
 	}
 	c.auditSerial++
 	c.audits[i], a.serial, a.tips = a, c.auditSerial, slices.Clone(a.tips)
+	if n.total() > (lenientPings-2)*tipsPerPing {
+		// The silence that is forgiven must not be all that was asked of one kind.
+		leastPings = max(leastPings, 2)
+	}
 	var chosen []tip
 	for _, kind := range [][]tip{c.tips[:n.prefixes], c.tips[n.prefixes:n.total()]} {
 		for p := range min(len(kind), max(leastPings, (len(kind)+tipsPerPing-1)/tipsPerPing)) {

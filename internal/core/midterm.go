@@ -16,7 +16,7 @@ const (
 	// verified, and for a client at the usual rate to come round to the slot.
 	guestNotice = 3750 * time.Millisecond
 	// lastCall is the end of the time for invitations, in which one need not beg.
-	lastCall = 2 * time.Second
+	lastCall = 1500 * time.Millisecond
 )
 
 // offerNewcomer lets a prefix that has just entered the memory challenge for
@@ -37,7 +37,8 @@ func (c *Core) offerNewcomer(key prefix.Key, host prefix.Host, cell pool.Cell) {
 
 // inviteGuest gives a host that begs one sample of a slot, if its prefix holds
 // one. That moves samples within a prefix, and never between prefixes. A host
-// that has only announced itself in a crowd gets a sample that no beggar took.
+// that has only announced itself in a crowd competes for the last invitation, so
+// that pretending to seat it does not shut it out.
 func (c *Core) inviteGuest(host prefix.Host, begs bool) {
 	if c.phase != serving {
 		return
@@ -47,10 +48,7 @@ func (c *Core) inviteGuest(host prefix.Host, begs bool) {
 		return
 	}
 	s := &c.slots[i]
-	free := s.guests < maxGuests
-	if !begs {
-		free = s.guests == 0 && s.ends-c.now < guestNotice+lastCall
-	}
+	free := begs && s.guests == 0 || s.guests < maxGuests && s.ends-c.now < guestNotice+lastCall
 	if free && c.openToCallers(s) && !c.view.GuestWaiting(i) {
 		s.guests++
 		s.inviting = true

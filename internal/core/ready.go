@@ -207,10 +207,12 @@ func (c *Core) caughtUp() bool {
 }
 
 // outgrown reports whether a crawl has found so much that what the node took
-// for the network was only a corner of it. Attackers hold too few live
-// prefixes to cause that.
+// for the network was only a corner of it. Attackers can swell the memory with
+// ghosts, so a node that serves believes it only once its draws do.
 func (c *Core) outgrown() bool {
-	return c.pool.Len() > 3*max(c.fairSize, int(c.reach.Usual()))/2+8*freePrefixes && c.crawling()
+	known := max(float64(c.fairSize), c.reach.Usual())
+	return float64(c.pool.Len()) > 1.5*known+8*freePrefixes && c.crawling() &&
+		(c.phase == filling || c.reach.Exceeds(1.25*known))
 }
 
 // refill drops every holder, since they were drawn from a memory that was not

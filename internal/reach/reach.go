@@ -192,6 +192,12 @@ func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side
 	return sum, first, Undecided
 }
 
+// Exceeds reports whether the latest tries prove more live prefixes than this.
+func (m *Meter) Exceeds(prefixes float64) bool {
+	_, _, side := m.scan(1, prefixes)
+	return side == Enough
+}
+
 // Verdict returns the current verdict.
 func (m *Meter) Verdict() Verdict { return m.verdict }
 

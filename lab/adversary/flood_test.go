@@ -168,7 +168,7 @@ func TestFloodAllocatesNothing(t *testing.T) {
 	r := newRig(t, "[attack]\nvictims = 1\nchallenge_flood = 10")
 	r.run(10 * time.Second)
 	step := func() {
-		r.now, r.honest = r.now+core.Step, r.honest+1
+		r.now, r.honest = r.now+testStep, r.honest+1
 		r.agent.Step(r.now, r.honest, discard{})
 	}
 	if n := testing.AllocsPerRun(100, step); n > 0 {

@@ -5,13 +5,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
+
+// testStep sets the honest gossip at 8 packets a second, which the tests count on.
+const testStep = 125 * time.Millisecond
 
 var testNetwork = wire.NewNetwork("test")
 
@@ -93,7 +95,7 @@ func cookieFor(caller prefix.Host) uint64 { return caller.Lo*31 + uint64(caller.
 // step and the victim answers the pings. It returns what the agent sent.
 func (r *rig) run(length time.Duration) (all []sent) {
 	for end := r.now + length; r.now < end; {
-		r.now += core.Step
+		r.now += testStep
 		r.honest++
 		r.out = nil
 		r.agent.Step(r.now, r.honest, r)

@@ -9,8 +9,8 @@ import (
 )
 
 // A node checks a list by pinging some of its news, unless there is too little
-// news to be worth it. A sly list holds the most that goes unchecked: these
-// numbers, or one tip in slyCrawlRatio for a node that is catching up.
+// news to be worth it. A sly list holds the most that goes unchecked. For a
+// node that is catching up, it holds the most news that still counts as stale.
 const (
 	slyNewPrefixes = 8
 	slyNewHosts    = 24
@@ -105,7 +105,7 @@ func (g *Agent) boldList(hosts []prefix.Host) []prefix.Host {
 }
 
 // slyList holds only lies, with just too little news to be checked. Poison for
-// a prefix whose places are all taken is no news, so that has no limit.
+// a prefix whose places are all taken is no news, so it fills the rest.
 func (g *Agent) slyList(hosts []prefix.Host) []prefix.Host {
 	newPrefixes, newHosts := slyNewPrefixes, slyNewHosts
 	for range wire.MaxTips {

@@ -46,8 +46,8 @@ func TestRefusesWithSevenPeersAndServesWithEight(t *testing.T) {
 	const refusal = "too_few_peers: 7 verified prefixes, need 8"
 	c.grow(8)
 	for _, p := range c.nodes {
-		// A node knows a usual size once it has caught up and redrawn its view, and
-		// from then on only the count of peers keeps it from serving.
+		// A node that is catching up gives the same message whatever Sample would do
+		// with seven peers. It knows a usual size only once it has caught up.
 		c.await(p, "it has caught up and verified the others", func(s *pb.StatusResponse) bool {
 			return s.GetUsualPrefixes() > 0 && s.GetRefusal().GetMessage() == refusal
 		})

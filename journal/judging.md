@@ -23,6 +23,20 @@ for 20 s passed, because its past diluted the return. The time since a node last
 **Wrong guess:** that only full windows should earn "held". A 7-minute run with a split in the middle has none, and came out "not judged" although
 every sliding window had been checked. A window that is 5 minutes wide and half filled now counts.
 
+## What a fault excuses
+
+The first rules excused too much, as a review against the promises showed: one run with wholly hostile rounds and no split came out "held".
+
+| Before `464bc09` | Since | Why |
+|---|---|---|
+| A node with no honest seed in reach was not judged | Only its refusals are excused | It can always refuse. |
+| Samples were left out for up to 60 s after a heal, until the node refused | Up to 11 s, and only after a deep cut of at most 20 s | Until a node is fair it must refuse. After a brief cut it has had no time to notice. |
+| The large side of any split was not judged | It is, while its expected share is at most 12% | That is the share that the allowance assumes, so a fair node is not failed by noise. |
+| No node had to refuse | It must within 20 s, under 58% reach | The product aims at 15 s and two thirds. Its estimate is noisy, so 58% to 73% may go either way. |
+| A loss that never ended left "held" standing | "not judged" | The time before it says nothing of the rest. |
+
+Two gaps remain. A newcomer without `min-prefixes` may serve through a split that it starts in. Slow rounds and failed calls are counted, but there is no limit on them beyond the rate.
+
 ## Who was seen when, in 50 KB
 
 Starvation is global, and a host of 50 nodes receives 2.4 million samples of 65,000 addresses in 10 minutes.

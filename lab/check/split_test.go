@@ -12,7 +12,7 @@ import (
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
-func span(from, to time.Duration) Span { return Span{from * sec, to * sec} }
+func span(from, to int) Span { return Span{time.Duration(from) * sec, time.Duration(to) * sec} }
 
 func TestWhatAnExposureExcuses(t *testing.T) {
 	var (

@@ -49,6 +49,8 @@ type Agent struct {
 
 	replay  replayer
 	callers callers
+	pump    pump
+	leavers []leaver
 	buf     [wire.MaxPacket]byte
 }
 
@@ -128,6 +130,9 @@ func (g *Agent) own() prefix.Host {
 
 func (g *Agent) fakeIn(hostilePrefix int) prefix.Host {
 	p := &g.army.plan.HostilePrefixes[hostilePrefix]
+	if g.army.frugal() {
+		return g.army.front(hostilePrefix)
+	}
 	return g.army.plan.Fakes[p.First+g.random.below(p.Count)].Addr
 }
 
@@ -144,6 +149,7 @@ func (g *Agent) neighbour() prefix.Host {
 const (
 	purposeNoise = iota + 1
 	purposeCookie
+	purposeBeg
 )
 
 func (g *Agent) nonce(purpose byte) wire.Nonce {

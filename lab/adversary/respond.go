@@ -14,15 +14,18 @@ import (
 // Fakes answer at once, never say that they are busy, and ask for no cookie.
 func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []byte, out Outbox) {
 	var p wire.Packet
-	if g.army.network.Parse(packet, &p) != nil || g.hides(fake) {
+	if g.army.network.Parse(packet, &p) != nil || g.hides(fake) || g.sulks(now, fake) {
 		return
 	}
 	reply := wire.Packet{Nonce: p.Nonce, Cookie: fake.Lo ^ victim.Lo | 1, Host: g.observed(now, victim)}
 	switch p.Kind {
 	case wire.Ping:
 		reply.Kind = wire.Cookie
-		out.Send(fake, victim, g.encode(&reply), 0)
+		out.Send(fake, victim, g.encode(&reply), g.baitDelay(now, fake))
 	case wire.Challenge:
+		if g.ignores(now, fake, &p) {
+			return
+		}
 		g.answer(now, fake, victim, &reply, out)
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
@@ -30,8 +33,11 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 	case wire.Pull:
 		g.gossip(now, fake, victim, p.Flags&wire.Crawl != 0, &reply, out)
 	case wire.Cookie:
-		if p.Nonce[0] == purposeCookie {
+		switch p.Nonce[0] {
+		case purposeCookie:
 			g.enlist(now, fake, victim, p.Cookie, out)
+		case purposeBeg:
+			g.beg(now, fake, victim, p.Cookie, out)
 		}
 	case wire.Answer:
 		g.relay(fake, victim, &p, out)
@@ -65,6 +71,9 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	signer := g.army.scheme.Signer(seed)
 
 	reply.Kind, reply.Key = wire.Answer, signer.Key()
+	if g.isBait(fake) {
+		reply.Flags = wire.NotServing
+	}
 	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {
@@ -80,9 +89,18 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, crawling boo
 		tips  [wire.MaxPacket]byte
 	)
 	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}
-	list.Tips = wire.AppendTips(tips[:0], g.list(now, crawling, hosts[:0]))
+	var (
+		named []prefix.Host
+		delay time.Duration
+	)
+	if g.singledOut && g.attacking(now) && g.army.attack.Pumps() {
+		named, delay = g.pumpList(now, fake, crawling, hosts[:0])
+	} else {
+		named = g.list(now, crawling, hosts[:0])
+	}
+	list.Tips = wire.AppendTips(tips[:0], named)
 	if g.stalls && g.attacking(now) {
 		list.Flags = wire.CatchingUp
 	}
-	out.Send(fake, victim, g.encode(&list), 0)
+	out.Send(fake, victim, g.encode(&list), delay)
 }

@@ -234,13 +234,21 @@ func TestCannonForgesAndIntroducesTheBystander(t *testing.T) {
 }
 
 func TestMixedScenariosUseEveryTactic(t *testing.T) {
+	// These hold identities back, which would weaken the others. Each has a
+	// built-in of its own name instead.
+	alone := []scenario.Tactic{scenario.GhostPump, scenario.PoisonPump, scenario.CannonPump, scenario.Revolve, scenario.Sulk}
+	for _, tactic := range alone {
+		if s, err := scenario.Load(string(tactic), scenario.Overrides{}); err != nil || !s.Attack.Uses(tactic) {
+			t.Errorf("no built-in uses %s: %v", tactic, err)
+		}
+	}
 	for _, name := range []string{"liars", "tessellate"} {
 		s, err := scenario.Load(name, scenario.Overrides{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, tactic := range scenario.Tactics() {
-			if !s.Attack.Uses(tactic) {
+			if !s.Attack.Uses(tactic) && !slices.Contains(alone, tactic) {
 				t.Errorf("%s leaves out %s", name, tactic)
 			}
 		}

@@ -22,7 +22,7 @@ const (
 // and name only their own hosts.
 type Tactic string
 
-// The tactics. Drip and Flicker act only on the nodes that Attack.Victims picks.
+// The tactics. Drip, Flicker and the pumps act only on the nodes that Attack.Victims picks.
 const (
 	Ghosts       Tactic = "ghosts"        // name addresses in empty IPv4 prefixes
 	Ghosts6      Tactic = "ghosts6"       // name addresses in ever new IPv6 prefixes
@@ -38,6 +38,11 @@ const (
 	WrongAddress Tactic = "wrong-address" // lie about the address that a caller was seen at
 	Neighbours   Tactic = "neighbours"    // crowd out honest nodes that share a hostile prefix
 	Flatter      Tactic = "flatter"       // pretend to seat every node, so that none asks to be seen
+	GhostPump    Tactic = "ghost-pump"    // keep a victim's crawl going, and feed it ghosts too few at a time to be checked
+	PoisonPump   Tactic = "poison-pump"   // the same with poison, to fill every honest prefix first
+	CannonPump   Tactic = "cannon-pump"   // the same with one third party, to have it pulled
+	Revolve      Tactic = "revolve"       // be forgotten after each seating, and return as a newcomer
+	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer only just before it gives up on them
 )
 
 // Tactics returns every tactic.
@@ -45,6 +50,7 @@ func Tactics() []Tactic {
 	return []Tactic{
 		Ghosts, Ghosts6, Poison, AimedPoison, Cannon, FalseReady, NeverReady,
 		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours, Flatter,
+		GhostPump, PoisonPump, CannonPump, Revolve, Sulk,
 	}
 }
 
@@ -96,6 +102,9 @@ type Attack struct {
 // Uses reports whether a tactic is switched on.
 func (a *Attack) Uses(t Tactic) bool { return slices.Contains(a.Tactics, t) }
 
+// Pumps reports whether any tactic keeps the victims' crawls going.
+func (a *Attack) Pumps() bool { return a.Uses(GhostPump) || a.Uses(PoisonPump) || a.Uses(CannonPump) }
+
 func defaultAttack() Attack {
 	return Attack{
 		PrefixShare: 0.10, IdentitiesPerNode: 4, Placement: Random, Flood: 100,
@@ -128,8 +137,8 @@ func (a *Attack) validate() error {
 			return err
 		}
 	}
-	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.Uses(Drip) || a.Uses(Flicker)) {
-		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, drip and flicker would hit nobody")
+	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.Uses(Drip) || a.Uses(Flicker) || a.Pumps()) {
+		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, drip, flicker and the pumps would hit nobody")
 	}
 	return oneOf("attack.placement", a.Placement, Random, EmptySlash8, Beside, Even)
 }

@@ -46,7 +46,16 @@ func (c *Core) startAudit(a *audit, n news, leastPings int) {
 		c.audits = append(c.audits, nil)
 	}
 	c.auditSerial++
-	c.audits[i], a.serial, a.tips = a, c.auditSerial, slices.Clone(a.tips)
+	// What a crawl already knows need not be read again.
+	kept := c.tips[:n.total()]
+	if a.pull.purpose == forGossip {
+		kept = c.tips
+	}
+	c.hosts = c.hosts[:0]
+	for _, t := range kept {
+		c.hosts = append(c.hosts, t.host)
+	}
+	c.audits[i], a.serial, a.tips = a, c.auditSerial, slices.Clone(wire.AppendTips(c.buffer[:0], c.hosts))
 	if n.total() > (lenientPings-2)*tipsPerPing {
 		// The silence that is forgiven must not be all that was asked of one kind.
 		leastPings = max(leastPings, 2)

@@ -102,7 +102,7 @@ func (c *Core) transmit(r *request) {
 // findRequest returns the position of the open request with this nonce and peer, or -1.
 func (c *Core) findRequest(nonce wire.Nonce, peer prefix.Host) int {
 	for i := range c.requests {
-		if r := &c.requests[i]; r.to == peer && r.nonce == nonce {
+		if r := &c.requests[i]; r.nonce == nonce && r.to == peer {
 			return i
 		}
 	}

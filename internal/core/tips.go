@@ -56,7 +56,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		if n.prefixes <= freePrefixes && n.places <= freePlaces {
 			c.admitTips(true)
 		} else {
-			c.startAudit(&audit{pull: r.job, tips: p.Tips}, n, gossipPings)
+			c.startAudit(&audit{pull: r.job}, n, gossipPings)
 		}
 		return
 	}
@@ -70,7 +70,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	} else {
 		c.crawlHeard(r.job, freshReply, 0)
 	}
-	switch a := (&audit{pull: r.job, stale: stale, tips: p.Tips}); {
+	switch a := (&audit{pull: r.job, stale: stale}); {
 	case n.total() == 0:
 	case c.hushed():
 		// Pings would use up strangers. The crawl will hear these tips again.

@@ -38,7 +38,7 @@ The responder signs the root of a hash tree, and each answer carries its path. V
 
 The guess was that this helps only a busy node. But most challenges go to nodes that are alone in their prefix, and those are
 busy. With random arrivals and 100 ms steps, a model gives 0.41 signatures an answer at 1,500 nodes and 0.25 at 50,000. That
-would save about 10 of a handshake's 44 µs. Challenges are padded to the answer's size, so the extra bytes are paid twice.
+saves about 10 of a handshake's 44 µs. Challenges are padded to the answer's size, so the extra bytes are paid twice.
 
 ### X25519 and a MAC for peers met before
 
@@ -55,7 +55,10 @@ who changes keys makes every meeting a first one.
 
 ## Decision
 
-voi, in batches: an answer waits up to 500 ms, or until 16 are waiting. Successors are sought seconds ahead, so the wait costs nothing.
+voi, in batches: an answer waits up to 750 ms, or until 16 are waiting. Successors are sought seconds ahead, so the wait costs nothing.
 After a bad signature a node checks singly for 30 s, which caps what an attacker can do at the cost of not batching.
 
-The shared key is rejected. The nonce tree is the largest saving left, and needs a change to the wire format; it exists only as a benchmark.
+The nonce tree is in (`internal/wire/tree.go`, commit 57e9ea8). Its path takes the room that the service key leaves, so one
+signature covers 16 nonces with no service key, 4 with a key of 32 bytes, and only one with a key of 64.
+
+The shared key is rejected, and remains as a benchmark.

@@ -81,6 +81,9 @@ func (c *Core) pinged(r *request, answered bool) {
 	if answered {
 		c.vouch(r.to)
 	}
+	if answered && r.purpose == forCensus {
+		c.polled(r)
+	}
 	if r.purpose != forAudit {
 		return
 	}

@@ -39,6 +39,7 @@ type Core struct {
 	crawler
 	seeder
 	readiness
+	census
 	presence
 
 	// Scratch space, so that handling a packet allocates nothing.
@@ -138,6 +139,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 // tick does the work of each second.
 func (c *Core) tick() {
 	c.measure()
+	c.takeCensus()
 	c.gossip(0)
 	c.begWidely()
 	c.recallLost()

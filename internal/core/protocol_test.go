@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -318,4 +319,37 @@ func FuzzReceive(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestMemoryStaysFlatThroughAnHourOfIPv6Ghosts(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.found(18)
+	ghosts := make([]prefix.Host, 0, wire.MaxTips)
+	for i := range 2 {
+		w.puppet(public(100+i), ghosts[:freePrefixes], nil)
+		w.announce(public(100+i), wire.Announce)
+	}
+	var early runtime.MemStats
+	for minute := range 60 {
+		w.run(time.Minute, func() {
+			for i := range freePrefixes {
+				ghosts[:freePrefixes][i] = prefix.Host{Hi: 0x2800<<48 | w.random.Uint64()>>5, Lo: 1, Port: 1}
+			}
+			for _, n := range nodes {
+				if n.sample() == nil || n.pool.Len() > 100 {
+					t.Fatalf("minute %d: %+v", minute, n.Status(w.now))
+				}
+			}
+		})
+		if minute == 5 {
+			runtime.GC()
+			runtime.ReadMemStats(&early)
+		}
+	}
+	var late runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&late)
+	if grown := int64(late.HeapAlloc-early.HeapAlloc) / int64(len(nodes)); grown > 32<<10 || len(nodes[0].lost) < lostRoom {
+		t.Errorf("each node grew by %d bytes; one has met %d ghosts", grown, len(nodes[0].lost))
+	}
 }

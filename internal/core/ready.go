@@ -208,11 +208,18 @@ func (c *Core) caughtUp() bool {
 
 // outgrown reports whether a crawl has found so much that what the node took
 // for the network was only a corner of it. Attackers can swell the memory with
-// ghosts, so a node that serves believes it only once its draws do.
+// ghosts, so a node that serves believes it only once its draws do, or when a
+// seed that it had given up on has just answered.
 func (c *Core) outgrown() bool {
 	known := max(float64(c.fairSize), c.reach.Usual())
 	return float64(c.pool.Len()) > 1.5*known+8*freePrefixes && c.crawling() &&
-		(c.phase == filling || c.reach.Exceeds(1.25*known))
+		(c.phase == filling || c.heardLateSeed() || c.reach.Exceeds(1.25*known))
+}
+
+func (c *Core) heardLateSeed() bool {
+	return slices.ContainsFunc(c.seeds, func(s seed) bool {
+		return s.heard && s.firstHeard > c.entered && c.now-s.firstHeard < crawlDeadline
+	})
 }
 
 // refill drops every holder, since they were drawn from a memory that was not

@@ -29,10 +29,11 @@ const (
 	forGossip
 	forRoot
 	forCrawl
-	// Pings. The owner of the first is an audit.
+	// Pings. The owner of the first is an audit, and of the last a poll.
 	forAudit
 	forContest
 	forBegging
+	forCensus
 )
 
 func (p purpose) kind() wire.Kind {
@@ -171,6 +172,6 @@ func (c *Core) unanswered(r *request) {
 		c.crawlHeard(r.job, silentReply, 0)
 	case forAudit, forContest:
 		c.pinged(r, false)
-	case forGossip, forBegging:
+	case forGossip, forBegging, forCensus:
 	}
 }

@@ -26,8 +26,11 @@ const (
 	// second, and short runs stray furthest, so it falls at fallSigmas under it
 	// and shortRun/sqrt(tries) more.
 	riseSigmas = 3
-	fallSigmas = 2
-	shortRun   = 12
+	fallSigmas = 1
+	shortRun   = 22
+	// There is doubt when doubtSeconds of tries come within doubtMargin of the threshold.
+	doubtSeconds = 3
+	doubtMargin  = 1.1
 	// hysteresis is the margin over the threshold that a full history needs to rise.
 	hysteresis = 1.05
 
@@ -50,6 +53,10 @@ const (
 // tally sums tries. Each try weighs the number of prefixes it was drawn from.
 type tally struct {
 	tries, tried, answered float64
+}
+
+func (t *tally) add(more *tally) {
+	t.tries, t.tried, t.answered = t.tries+more.tries, t.tried+more.tried, t.answered+more.answered
 }
 
 func (t *tally) live() float64 { return t.answered / t.tries }
@@ -178,8 +185,7 @@ func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side
 	first = m.second - age + 1
 	for first > max(m.oldest, m.second-history+1) {
 		first--
-		t := m.at(first)
-		sum = tally{sum.tries + t.tries, sum.tried + t.tried, sum.answered + t.answered}
+		sum.add(m.at(first))
 		if threshold == 0 || sum.tries < minTries {
 			continue
 		}
@@ -190,6 +196,18 @@ func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side
 		}
 	}
 	return sum, first, Undecided
+}
+
+// Doubtful reports whether the latest tries suggest a cut that they can't yet prove.
+func (m *Meter) Doubtful() bool {
+	if m.verdict != Enough || m.Required() < 1 {
+		return false
+	}
+	var sum tally
+	for second := max(m.oldest, m.second-patience-doubtSeconds+1); second <= m.second-patience; second++ {
+		sum.add(m.at(second))
+	}
+	return sum.tries >= minTries && sum.live() < doubtMargin*m.Required()
 }
 
 // Exceeds reports whether the latest tries prove more live prefixes than this.

@@ -27,10 +27,10 @@ const (
 type Ranking struct {
 	seed  keyed.Hash
 	steps uint64
-	// passed holds cells that outrank the last one named, but were empty or silent.
+	// passed holds empty cells that outrank the last one named. One that was named
+	// and then emptied is left out: whoever arrived next would be sure of the slot.
 	passed [6]pool.Cell
 	count  uint8
-	last   pool.Cell
 }
 
 // NewRanking returns the order of a seed, ready to name its best prefix.
@@ -42,15 +42,15 @@ func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.
 	// Spare cells are ranked too, since newcomers will be put in them.
 	cells := min(p.Cells()+p.Cells()/16+1, pool.Capacity)
 	for {
-		if r.steps > 0 && int(r.count) < len(r.passed) {
-			r.passed[r.count] = r.last
-			r.count++
-		}
-		r.last = pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, rankCell), cells))
+		cell := pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, rankCell), cells))
 		r.steps++
-		if key, found := p.Hosts(r.last, hosts); key != 0 {
+		if key, found := p.Hosts(cell, hosts); key != 0 {
 			slices.SortFunc(found[len(hosts):], r.compare)
 			return key, found
+		}
+		if int(r.count) < len(r.passed) {
+			r.passed[r.count] = cell
+			r.count++
 		}
 	}
 }

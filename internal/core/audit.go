@@ -37,11 +37,6 @@ type audit struct {
 // each kind of news. The kinds are pinged apart, since attackers have live
 // hosts to spare but no new live prefixes.
 func (c *Core) startAudit(a *audit, n news, leastPings int) {
-	if loser == "audit" {
-		a.tips = wire.AppendTips(nil, c.hosts)
-		c.auditEnded(a, true)
-		return
-	}
 	i := slices.Index(c.audits, nil)
 	if i < 0 {
 		if i = len(c.audits); i == maxAudits {

@@ -106,7 +106,7 @@ func (c *Core) announced(host prefix.Host, pushed bool) bool {
 	if pushed && !full {
 		list, turn = &c.news, turnNews
 	}
-	if (loser != "relay" || list == &c.news) && (loser != "news" || list != &c.news) && c.turns.Add(c.now, uint64(key), turn|host.Subnet()&0xff) {
+	if c.turns.Add(c.now, uint64(key), turn|host.Subnet()&0xff) {
 		list.add(c.now, host)
 	}
 	return full

@@ -40,7 +40,7 @@ func (c *Core) offerNewcomer(key prefix.Key, host prefix.Host, cell pool.Cell) {
 // that has only announced itself in a crowd competes for the last invitation, so
 // that pretending to seat it does not shut it out.
 func (c *Core) inviteGuest(host prefix.Host, begs bool) {
-	if c.phase != serving || loser == "guests" {
+	if c.phase != serving {
 		return
 	}
 	i := c.view.Find(c.cfg.Rules.Of(host))

@@ -173,7 +173,7 @@ func (c *Core) noteNeighbours() {
 // neighbours. Fakes in the node's prefix can stop it begging by pretending to
 // seat it, but they can't be heard more than it without its hearing them too.
 func (c *Core) drownedOut() bool {
-	return loser != "din" && c.din > quietDin && c.random.Float64() < 8*(c.din-quietDin)
+	return c.din > quietDin && c.random.Float64() < 8*(c.din-quietDin)
 }
 
 // hunger returns how long ago the node should have started to beg.

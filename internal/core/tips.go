@@ -115,7 +115,7 @@ func (c *Core) readTips(list wire.Tips) (n news) {
 func (c *Core) admitTips(gossip bool) {
 	rotations := 0
 	for _, t := range c.tips {
-		switch novelty, cell := c.pool.Hear(t.key, t.host, gossip && rotations < freeRotations && loser != "rotation"); {
+		switch novelty, cell := c.pool.Hear(t.key, t.host, gossip && rotations < freeRotations); {
 		case novelty == pool.NewPrefix:
 			c.offerNewcomer(t.key, t.host, cell)
 		case novelty == pool.Crowded:

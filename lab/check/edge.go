@@ -52,8 +52,7 @@ type Edge struct {
 	Scheme sign.Scheme
 
 	network *wire.Network
-	// pending holds challenges and pulls by address and nonce. A challenge's
-	// value is 1 once it is answered.
+	// pending holds challenges and pulls by address and nonce.
 	pending      table
 	traffic      Traffic
 	honestGossip uint64
@@ -67,9 +66,6 @@ const (
 	// flowWindow is how long Linux and many routers keep a UDP flow.
 	flowWindow = 30 * time.Second
 	flowBits   = 1 << 14
-	// retryWindow is how long an answered challenge is remembered, so that a
-	// retry that crosses the answer is not taken for a new challenge.
-	retryWindow = 5 * time.Second
 )
 
 // NewEdge returns an edge for a node of the named network. Counting flows costs
@@ -101,10 +97,9 @@ func (e *Edge) Out(t time.Duration, to prefix.Host, packet []byte) {
 		e.traffic.Challenges++
 	}
 	if tag := requestTag(kind, to, &p.Nonce); e.pending.find(tag) == nil {
-		e.pending.add(entry{tag: tag, sent: millis(t)}, func(old *entry) bool {
-			age := t - old.sentAt()
-			return age <= retryWindow || old.value == 0 && age <= MaxAge
-		})
+		// Even an answered challenge is kept: the node may have missed that
+		// answer, and on a slow host the next one can be many seconds later.
+		e.pending.add(entry{tag: tag, sent: millis(t)}, func(old *entry) bool { return t-old.sentAt() <= MaxAge })
 	}
 }
 
@@ -149,7 +144,6 @@ func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshak
 	if challenge == nil || hostile && e.Scheme != nil && !e.signed(from, &p) {
 		return Handshake{}, false
 	}
-	challenge.value = 1
 	return Handshake{Peer: from, Key: p.Key, Sent: challenge.sentAt()}, true
 }
 

@@ -253,6 +253,7 @@ func (c *Core) reviewCrawl(w *crawl) {
 }
 
 func (c *Core) endCrawl(w *crawl, result SeedState) {
+	c.confirmed = c.confirmed || result == SeedDone && w.balance > 0
 	c.seedEnded(w.root, result)
 	*w = crawl{serial: w.serial}
 }

@@ -14,7 +14,7 @@ const (
 	maxGuests = 2
 	// guestNotice is the tenure that must be left for a guest: time to be
 	// verified, and for a client at the usual rate to come round to the slot.
-	guestNotice = 3750 * time.Millisecond
+	guestNotice = 4000 * time.Millisecond
 	// lastCall is the end of the time for invitations, in which one need not beg.
 	lastCall = 1500 * time.Millisecond
 )

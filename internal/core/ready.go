@@ -53,6 +53,9 @@ type readiness struct {
 	phase phase
 	// rooted says that a seed has answered, or the saved memory has proved good.
 	rooted bool
+	// confirmed says that a crawl has run out of news. One that only ran out of
+	// time or answers, as on an overloaded host, may have missed most of the network.
+	confirmed bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
 	// blindUntil ends the wait for silent seeds of a node without min-prefixes.
@@ -75,7 +78,7 @@ func (c *Core) enter(p phase) { c.phase, c.entered = p, c.now }
 // rejoin makes the node prove its memory before it serves again.
 func (c *Core) rejoin() {
 	c.enter(catchingUp)
-	c.contact, c.blindUntil = c.now, c.now
+	c.contact, c.blindUntil, c.confirmed = c.now, c.now, false
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
@@ -113,7 +116,7 @@ func (c *Core) measure() {
 	c.reach.Update(c.now, c.phase == serving)
 	copy(c.sizes[1:], c.sizes[:])
 	c.sizes[0] = c.pool.Len()
-	if c.ticks++; c.ticks%recrawlTicks == 0 && c.reach.Verdict() != reach.Enough {
+	if c.ticks++; c.ticks%recrawlTicks == 0 && (c.reach.Verdict() != reach.Enough || c.phase == catchingUp && !c.confirmed) {
 		c.crawlMemory()
 	}
 	if refusing := !c.Serving(c.now); refusing != c.refusing {
@@ -137,6 +140,7 @@ func (c *Core) reviewReadiness() {
 			c.enter(cutOff)
 		case !enough || stranded || c.awaitsSilentSeed():
 			c.entered = c.now
+		case !c.confirmed && c.pool.Len() >= MinPeers:
 		case c.settled() && (c.caughtUp() || overdue && c.now-c.entered > leastCatchUp), c.now-c.entered > joinDeadline:
 			c.refill()
 		}
@@ -241,7 +245,7 @@ func (c *Core) refill() {
 func (c *Core) ResetReach(now Instant) {
 	c.now, c.lastKnown = now, 0
 	if c.pool.Len() > 0 {
-		c.rooted, c.blindUntil = true, now
+		c.rooted, c.confirmed, c.blindUntil = true, true, now
 	}
 	c.reach.Reset(now)
 }

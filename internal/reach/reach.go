@@ -22,10 +22,10 @@ const (
 	minTries = 20
 	// ampleTries give an estimate within 2%, which is taken at its word.
 	ampleTries = 700
-	// The verdict rises at riseSigmas over the threshold. 50,000 nodes test every
-	// second, and short runs stray furthest, so it falls at fallSigmas under it
-	// and shortRun/sqrt(tries) more.
-	riseSigmas = 3
+	// The verdict rises at riseSigmas over the threshold and falls at fallSigmas
+	// under it. 50,000 nodes test every second, and short runs stray furthest, so
+	// both take shortRun/sqrt(tries) more.
+	riseSigmas = 2
 	fallSigmas = 1
 	shortRun   = 22
 	// There is doubt when doubtSeconds of tries come within doubtMargin of the threshold.
@@ -189,7 +189,7 @@ func (m *Meter) scan(age int64, threshold float64) (sum tally, first int64, side
 		if threshold == 0 || sum.tries < minTries {
 			continue
 		}
-		if z := (sum.live() - threshold) / sum.standardError(threshold); z >= riseSigmas {
+		if z := (sum.live() - threshold) / sum.standardError(threshold); z >= riseSigmas+shortRun/math.Sqrt(sum.tries) {
 			return sum, first, Enough
 		} else if z <= -fallSigmas-shortRun/math.Sqrt(sum.tries) {
 			return sum, first, TooFew

@@ -4,10 +4,46 @@ import (
 	"iter"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 // voteTicks is how often a known address is put to the vote again.
 const voteTicks = 4
+
+// locator holds what the node knows of its own address.
+type locator struct {
+	// address is where most slot holders see the node, and bound the last
+	// local address that a peer confirmed.
+	address, bound prefix.Host
+	// natted is set when address is not a local one, and portRewritten when there is none.
+	natted, portRewritten bool
+}
+
+// sighting is what a peer's reply said about the node.
+type sighting struct {
+	cookie  uint64
+	address prefix.Host
+	// ours says that the address is the node's own, and direct that it is
+	// bound or configured rather than learned.
+	ours, direct bool
+}
+
+// owns reports whether h is the node's own address, given a packet's local address.
+func (c *Core) owns(h, local prefix.Host) bool {
+	return !h.IsZero() && (h == local || h == c.cfg.Advertise || h == c.address && c.cfg.Advertise.IsZero())
+}
+
+func (c *Core) isSelf(h prefix.Host) bool {
+	return h == c.address || h == c.bound || h == c.cfg.Advertise
+}
+
+func (c *Core) sighting(local prefix.Host, reply *wire.Packet) sighting {
+	if reply.Host == local {
+		c.bound = local
+	}
+	ours := c.owns(reply.Host, local)
+	return sighting{reply.Cookie, reply.Host, ours, ours && (reply.Host == local || reply.Host == c.cfg.Advertise)}
+}
 
 // reviewAddress learns the outside IPv4 address from the slot holders. Attackers
 // want the node to sign for an address of theirs, so it takes two thirds of the

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -144,6 +145,17 @@ func (c *Core) tick() {
 	c.begWidely()
 	c.recallLost()
 	c.reviewAddress()
+}
+
+// SetFamilies changes the address families that the node can send to, as when
+// an interface comes up after the start. Zero means both.
+func (c *Core) SetFamilies(families prefix.Family) {
+	c.cfg.Families = cmp.Or(families, prefix.IPv4|prefix.IPv6)
+	for i := range c.seeds {
+		if s := &c.seeds[i]; s.state == SeedNotAdmitted && c.admits(s.host) {
+			s.state = SeedSilent
+		}
+	}
 }
 
 // admits reports whether the node may contact h and pass it on.

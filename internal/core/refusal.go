@@ -26,3 +26,15 @@ func (r *Refusal) Error() string {
 
 // Unwrap returns the reason.
 func (r *Refusal) Unwrap() error { return r.Reason }
+
+// refusal explains why a node is not serving.
+func (c *Core) refusal(now Instant) *Refusal {
+	required := int(c.reach.Required() + 0.5)
+	switch {
+	case c.phase == cutOff && required >= MinPeers:
+		return &Refusal{ErrCutOff, int(c.reach.Live()), required}
+	case c.phase == cutOff, c.phase == serving, c.pool.Len() < MinPeers:
+		return &Refusal{ErrTooFewPeers, min(c.view.Distinct(now, MinPeers), MinPeers-1), MinPeers}
+	}
+	return &Refusal{ErrCatchingUp, c.pool.Len(), required}
+}

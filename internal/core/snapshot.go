@@ -1,0 +1,28 @@
+package core
+
+import (
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// Snapshot returns what is worth keeping across a restart. One place of each
+// prefix is left out, so that after a long time down a crowded prefix full of
+// dead hosts still has room for a live one.
+func (c *Core) Snapshot() Snapshot {
+	s := Snapshot{Usual: c.reach.Usual(), Hosts: make([]prefix.Host, 0, 2*c.pool.Len())}
+	var places [pool.Places]prefix.Host
+	for cell := range c.pool.Cells() {
+		_, hosts := c.pool.Hosts(pool.Cell(cell), places[:0])
+		s.Hosts = append(s.Hosts, hosts[:min(len(hosts), pool.Places-1)]...)
+	}
+	return s
+}
+
+func (c *Core) restore(s Snapshot) {
+	for _, host := range s.Hosts {
+		if c.admits(host) {
+			c.pool.Vouch(c.cfg.Rules.Of(host), host)
+		}
+	}
+	c.lastKnown = DefaultMinReach * s.Usual
+}

@@ -59,6 +59,30 @@ func TestFieldCase02LANInsideOneSubnet(t *testing.T) {
 	})
 }
 
+// Half of the nodes spell their seed, and see every sender, as mapped IPv6.
+func TestFieldCase03MappedSenderIsTheSamePeer(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := []*testNode{m.start(address(0), member())}
+		for i := 1; i < 12; i++ {
+			config, mapped := member(), i%2 == 1
+			if mapped {
+				config.Seeds = append(config.Seeds, asIPv6(address(0)).String())
+			}
+			n := m.start(address(i), config)
+			m.mu.Lock()
+			n.port.mapped = mapped
+			m.mu.Unlock()
+			nodes = append(nodes, n)
+		}
+		converge(t, nodes)
+		for _, n := range nodes {
+			if round, err := n.SampleRound(Request{Count: 100}); err != nil || round.Distinct != len(nodes)-1 {
+				t.Errorf("%v has %d prefixes for %d peers (%v)", n.addr, round.Distinct, len(nodes)-1, err)
+			}
+		}
+	})
+}
+
 func TestFieldCase05DamagedFiles(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.cluster(10)

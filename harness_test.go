@@ -54,6 +54,8 @@ type memPort struct {
 	addr     netip.AddrPort
 	queue    []Packet
 	overflow int
+	// mapped shows IPv4 addresses as IPv6, as a dual-stack socket does.
+	mapped bool
 	// frozen, if set, stops the node's loop until it is closed.
 	frozen chan struct{}
 }
@@ -73,7 +75,14 @@ func (p *memPort) ReadBatch(packets []Packet) (int, error) {
 	}
 	n := copy(packets, p.queue)
 	p.queue = p.queue[n:]
+	for i := 0; i < n && p.mapped; i++ {
+		packets[i].Remote, packets[i].Local = asIPv6(packets[i].Remote), asIPv6(packets[i].Local)
+	}
 	return n, nil
+}
+
+func asIPv6(a netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16(a.Addr().As16()), a.Port())
 }
 
 func (p *memPort) WriteBatch(packets []Packet) (int, error) {

@@ -63,7 +63,11 @@ func TestFieldCase08NodeBehindNATSamplesButIsNotAdvertised(t *testing.T) {
 			}
 			return nat(d)
 		}
-		w.run(15*time.Minute, nil)
+		w.run(15*time.Minute, func() {
+			if n.Serving(w.now) && (n.pool.Len() > 40 || len(n.requests) > 2*len(n.slots)) {
+				t.Fatalf("rewriting %v: it holds %d prefixes and %d requests", rewriting, n.pool.Len(), len(n.requests))
+			}
+		})
 		if s := n.Status(w.now); s.Refusal != nil || s.Reachability != Unreachable || s.PortRewritten != rewriting {
 			t.Errorf("rewriting %v: %+v", rewriting, s)
 		}

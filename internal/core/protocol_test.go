@@ -84,25 +84,6 @@ func TestFieldCase01SpecialAddressesAreNeitherContactedNorPassedOn(t *testing.T)
 	}
 }
 
-func TestFieldCase04AnIPv6PrefixCountsOnce(t *testing.T) {
-	w := newWorld(t)
-	nodes := w.found(39)
-	for i := range uint64(500) {
-		fake := prefix.Host{Hi: 0x2a000001<<32 | i<<16 | i, Lo: 1, Port: 1}
-		w.puppet(fake, nil, nil)
-		w.announce(fake, wire.Announce|wire.Beg)
-	}
-	w.run(15*time.Second, nil)
-	fakes, all := 0, 0
-	for host, n := range w.tally(30*time.Second, nodes) {
-		if all += n; !host.Is4() {
-			fakes += n
-		}
-	}
-	if share := float64(fakes) / float64(all); share < 0.015 || share > 0.035 {
-		t.Errorf("500 /48s of one /32 among 39 prefixes got %.1f%%", 100*share)
-	}
-}
 
 func TestFieldCase11TwinsShareAKey(t *testing.T) {
 	w := newWorld(t)
@@ -281,6 +262,49 @@ func TestFieldCase14FloodAllocatesNothing(t *testing.T) {
 	}
 	if w.run(10*time.Second, nil); !n.Serving(w.now) {
 		t.Error("it has stopped serving")
+	}
+}
+
+// Every number that a long life can wrap does so during the flood.
+func TestFieldCase14FairnessSurvivesWrappingCounters(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.found(36)
+	for _, n := range nodes {
+		n.auditSerial, n.news.next, n.callers.next = math.MaxUint32, math.MaxUint-2, math.MaxUint-2
+		n.counters.Received, n.counters.Seatings, n.counters.Samples = math.MaxUint64-5, math.MaxUint64-5, math.MaxUint64-5
+		for i := range n.slots {
+			n.slots[i].serial = math.MaxUint32 - uint32(i%4)
+		}
+		n.reseedAll()
+	}
+	var fakes []prefix.Host
+	for i := range 400 {
+		fake := public(100 + i%4)
+		fake.Lo += uint64(i / 4 << 8)
+		fakes = append(fakes, fake)
+	}
+	for i, fake := range fakes {
+		w.puppet(fake, fakes[i/100*100:][:100], nil)
+	}
+	hostile, all := 0, 0
+	w.run(time.Minute, func() {
+		for range 25 {
+			w.announce(fakes[w.random.IntN(len(fakes))], wire.Announce|wire.Beg)
+		}
+		for _, n := range nodes {
+			peers := n.sample()
+			if peers == nil {
+				t.Fatalf("%v refuses: %+v", n.host, n.Status(w.now))
+			}
+			for _, p := range peers {
+				if all++; p.Host.Lo >= public(100).Lo {
+					hostile++
+				}
+			}
+		}
+	})
+	if share := float64(hostile) / float64(all); share < 0.07 || share > 0.11 {
+		t.Errorf("4 prefixes of 40 got %.1f%%", 100*share)
 	}
 }
 

@@ -40,6 +40,23 @@ func TestEdgeMatchesAnswersToChallenges(t *testing.T) {
 	}
 }
 
+// Other requests make the table drop what it may. A second answer must count, and
+// must never make the handshake younger than its first challenge.
+func TestLateAnswerIsAsOldAsItsFirstChallenge(t *testing.T) {
+	network, e, peer := wire.NewNetwork("lab"), NewEdge("lab", false), prefix.V4(20<<24, 1)
+	challenge := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Nonce: wire.Nonce{1}, Host: peer})
+	answer := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Answer, Nonce: wire.Nonce{1}})
+	for _, at := range []time.Duration{1 * sec, 10 * sec, 29 * sec} {
+		for i := range uint32(at / time.Millisecond) {
+			e.Out(at, prefix.V4(i, uint16(at/sec)), challenge)
+		}
+		e.Out(at, peer, challenge)
+		if h, ok := e.In(at, peer, answer, false); !ok || h.Sent != 1*sec {
+			t.Errorf("at %v: got %+v, %v", at, h, ok)
+		}
+	}
+}
+
 func TestEdgeCountsTrafficInBoundedMemory(t *testing.T) {
 	network, e := wire.NewNetwork("lab"), NewEdge("lab", true)
 	push := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Push})

@@ -14,11 +14,14 @@ import (
 )
 
 func TestFloodDeliversItsRatio(t *testing.T) {
-	for _, ratio := range []int{10, 100, 300} {
-		r := newRig(t, fmt.Sprintf("[attack]\nflood = %d", ratio))
-		got := float64(count(r.run(2*time.Minute), isGossip)) / float64(r.honest)
-		if got < float64(ratio) || got > 1.1*float64(ratio)+2 {
-			t.Errorf("flood = %d delivered %.1f times the honest gossip", ratio, got)
+	for _, step := range []time.Duration{testStep, core.Step} {
+		for _, ratio := range []int{10, 100, 300} {
+			r := newRig(t, fmt.Sprintf("[attack]\nflood = %d", ratio))
+			got := float64(count(r.runInSteps(2*time.Minute, step), isGossip)) / float64(r.honest)
+			// Each step has one honest packet, and attackers may add 16 a second whatever the ratio.
+			if got < float64(ratio) || got > 1.1*float64(ratio)+16*step.Seconds() {
+				t.Errorf("flood = %d, in steps of %v, delivered %.1f times the honest gossip", ratio, step, got)
+			}
 		}
 	}
 }

@@ -93,9 +93,11 @@ func cookieFor(caller prefix.Host) uint64 { return caller.Lo*31 + uint64(caller.
 
 // run steps the agent for a time, while one honest gossip packet arrives each
 // step and the victim answers the pings. It returns what the agent sent.
-func (r *rig) run(length time.Duration) (all []sent) {
+func (r *rig) run(length time.Duration) []sent { return r.runInSteps(length, testStep) }
+
+func (r *rig) runInSteps(length, step time.Duration) (all []sent) {
 	for end := r.now + length; r.now < end; {
-		r.now += testStep
+		r.now += step
 		r.honest++
 		r.out = nil
 		r.agent.Step(r.now, r.honest, r)

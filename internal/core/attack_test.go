@@ -38,6 +38,7 @@ func (w *world) wantFairStart(n *node, hostile []prefix.Host) {
 }
 
 func TestLastOfManySeedsIsHeardBeforeServing(t *testing.T) {
+	t.Parallel()
 	w, hostile := newWorld(t), attackers(20)
 	w.found(200)
 	// The hostile seeds lead to slow peers that name nothing but each other, and
@@ -69,6 +70,7 @@ func TestLastOfManySeedsIsHeardBeforeServing(t *testing.T) {
 }
 
 func TestSlowLinkDoesNotFillTheViewWithAttackers(t *testing.T) {
+	t.Parallel()
 	const delay = 2750 * time.Millisecond
 	w, hostile := newWorld(t), attackers(20)
 	nodes := w.found(180)
@@ -95,6 +97,7 @@ func TestSlowLinkDoesNotFillTheViewWithAttackers(t *testing.T) {
 }
 
 func TestNeighbourCannotSilenceTheHonestSeed(t *testing.T) {
+	t.Parallel()
 	w, hostile := newWorld(t), attackers(20)
 	seed := w.found(200)[3]
 	for _, host := range hostile {
@@ -116,6 +119,7 @@ func TestNeighbourCannotSilenceTheHonestSeed(t *testing.T) {
 }
 
 func TestNamedThirdPartyGetsNoFullSizePackets(t *testing.T) {
+	t.Parallel()
 	w, liar, bystander := newWorld(t), public(1000), public(2000)
 	w.puppet(liar, []prefix.Host{bystander}, nil)
 	w.start(public(0), Config{Seeds: []prefix.Host{liar}})

@@ -33,6 +33,7 @@ func (w *world) meddle(d *datagram, late *[]datagram) bool {
 }
 
 func TestNothingStaysWedgedAfterChaos(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(24)
 	var late []datagram

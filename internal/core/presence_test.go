@@ -46,6 +46,7 @@ func (w *world) awaitSampled(host prefix.Host, by []*node) {
 }
 
 func TestFieldCase08NodeBehindNATSamplesButIsNotAdvertised(t *testing.T) {
+	t.Parallel()
 	for _, rewriting := range []bool{false, true} {
 		w, r := newWorld(t), &router{outside: public(500), rewriting: rewriting}
 		w.found(40)
@@ -75,6 +76,7 @@ func TestFieldCase08NodeBehindNATSamplesButIsNotAdvertised(t *testing.T) {
 }
 
 func TestFieldCase09ForwardedNodeLearnsItsAddressDespiteLiars(t *testing.T) {
+	t.Parallel()
 	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
 	nodes := w.found(45)
 	for i := range 5 {
@@ -91,6 +93,7 @@ func TestFieldCase09ForwardedNodeLearnsItsAddressDespiteLiars(t *testing.T) {
 }
 
 func TestFieldCase10ModemReconnect(t *testing.T) {
+	t.Parallel()
 	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
 	nodes := w.found(45)
 	w.behind(r)
@@ -107,6 +110,7 @@ func TestFieldCase10ModemReconnect(t *testing.T) {
 }
 
 func TestSingleFamilyNodeServesFromItsOwnFamily(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(20)
 	for i := range uint64(20) {

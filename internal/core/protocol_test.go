@@ -51,6 +51,7 @@ func (w *world) announce(host prefix.Host, flags wire.Flags) {
 }
 
 func TestFieldCase01SpecialAddressesAreNeitherContactedNorPassedOn(t *testing.T) {
+	t.Parallel()
 	var special []prefix.Host
 	for _, text := range []string{
 		"10.0.0.1:1", "100.64.0.1:1", "198.18.0.1:1", "240.0.0.1:1", "169.254.0.1:1", "127.0.0.1:1", "224.0.0.1:1",
@@ -86,6 +87,7 @@ func TestFieldCase01SpecialAddressesAreNeitherContactedNorPassedOn(t *testing.T)
 
 
 func TestFieldCase11TwinsShareAKey(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	original := w.found(30)[7]
 	twin := w.start(public(30), Config{Signer: original.cfg.Signer, Saved: original.Snapshot()})
@@ -114,6 +116,7 @@ func TestFieldCase11TwinsShareAKey(t *testing.T) {
 }
 
 func TestFieldCase12OnlyTheRightAnswerVerifies(t *testing.T) {
+	t.Parallel()
 	var first *wire.Packet
 	w := newWorld(t)
 	nodes := w.found(12)
@@ -175,6 +178,7 @@ func TestFieldCase12OnlyTheRightAnswerVerifies(t *testing.T) {
 func byAddress(a, b prefix.Host) int { return a.AddrPort().Compare(b.AddrPort()) }
 
 func TestFieldCase12UnprovenSourceGetsNoMoreThanItSent(t *testing.T) {
+	t.Parallel()
 	w, victim := newWorld(t), public(500)
 	w.found(200)
 	n := w.start(public(200), Config{Seeds: []prefix.Host{public(0)}, ServiceKey: make([]byte, wire.MaxServiceKey)})
@@ -192,6 +196,7 @@ func TestFieldCase12UnprovenSourceGetsNoMoreThanItSent(t *testing.T) {
 }
 
 func TestFieldCase13SlanderAndForgeryCostANodeNothing(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(60)
 	victim, bystander := nodes[30].host, nodes[31].host
@@ -218,6 +223,7 @@ func TestFieldCase13SlanderAndForgeryCostANodeNothing(t *testing.T) {
 }
 
 func TestChallengeFloodLeavesANodeSampled(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(30)
 	victim, counts := nodes[9], map[prefix.Host]int{}
@@ -267,6 +273,7 @@ func TestFieldCase14FloodAllocatesNothing(t *testing.T) {
 
 // Every number that a long life can wrap does so during the flood.
 func TestFieldCase14FairnessSurvivesWrappingCounters(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(36)
 	for _, n := range nodes {
@@ -309,6 +316,7 @@ func TestFieldCase14FairnessSurvivesWrappingCounters(t *testing.T) {
 }
 
 func TestNotServingNodeSamplesButIsNotReturned(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(20)
 	nodes[4].SetServing(false, w.now+time.Minute)

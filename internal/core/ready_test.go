@@ -10,6 +10,7 @@ import (
 )
 
 func TestSevenPeersRefuseAndEightServe(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	seeds := []prefix.Host{public(0)}
 	for i := range MinPeers {
@@ -27,6 +28,7 @@ func TestSevenPeersRefuseAndEightServe(t *testing.T) {
 }
 
 func TestJoinerRefusesUntilItKnowsTheNetwork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	w.found(400)
 	w.run(10*time.Second, nil)
@@ -38,6 +40,7 @@ func TestJoinerRefusesUntilItKnowsTheNetwork(t *testing.T) {
 }
 
 func TestRestartWithGoodDiskNeedsNoSeed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	old := w.found(100)[5]
 	w.run(30*time.Second, nil)
@@ -47,6 +50,7 @@ func TestRestartWithGoodDiskNeedsNoSeed(t *testing.T) {
 }
 
 func TestFieldCase19HourLongSplitHeals(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(40)
 	w.run(time.Minute, nil)
@@ -77,6 +81,7 @@ func TestFieldCase19HourLongSplitHeals(t *testing.T) {
 }
 
 func TestResetReachAcceptsASmallerNetwork(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(40)
 	w.run(time.Minute, nil)
@@ -89,6 +94,7 @@ func TestResetReachAcceptsASmallerNetwork(t *testing.T) {
 }
 
 func TestCallersAloneDoNotMakeANodeReady(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	n := w.start(public(0), Config{Seeds: []prefix.Host{public(999)}})
 	for i := range 20 {
@@ -102,6 +108,7 @@ func TestCallersAloneDoNotMakeANodeReady(t *testing.T) {
 }
 
 func TestNewcomerWaitsForItsOnlyHonestSeed(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	honest := w.found(180)[0]
 	w.run(10*time.Second, nil)

@@ -10,6 +10,7 @@ import (
 
 // Whoever holds one IPv4 address can answer at all of these.
 func TestFieldCase03TunnelledSpellingsAreNeverSampled(t *testing.T) {
+	t.Parallel()
 	w, liar := newWorld(t), public(100)
 	nodes := w.found(19)
 	var spellings []prefix.Host
@@ -29,6 +30,7 @@ func TestFieldCase03TunnelledSpellingsAreNeverSampled(t *testing.T) {
 }
 
 func TestFieldCase04AnIPv6PrefixCountsOnce(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(39)
 	for i := range uint64(500) {
@@ -50,6 +52,7 @@ func TestFieldCase04AnIPv6PrefixCountsOnce(t *testing.T) {
 
 // The three /32s share their first 16 bits, so an IPv4 length would make them one.
 func TestFieldCase04EachIPv6PrefixGetsOneShare(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(37)
 	const lone, many48s, many64s = 0x2a000001, 0x2a000002, 0x2a000003

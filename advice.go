@@ -64,11 +64,14 @@ func adviseAlone(s *Status) string {
 	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."
 }
 
+// adviseCutOff goes by the refusal's count. LivePrefixes also counts the peers
+// that were verified before the cut, until they expire.
 func (n *Node) adviseCutOff(s *Status) string {
-	if s.LivePrefixes < n.minPrefixes {
-		return fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d: check this host's connection, and lower the setting only if the network is truly that small.", s.LivePrefixes, n.minPrefixes)
+	live := s.Refusal.Have
+	if live < n.minPrefixes {
+		return fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d: check this host's connection and wait for a split to heal or more nodes to start; lower the setting only if the network is truly that small.", live, n.minPrefixes)
 	}
-	return fmt.Sprintf("About %d of the usual %d prefixes answer: check this host's connection and wait for the split to heal, or use reset-reach if the network has truly shrunk.", s.LivePrefixes, s.UsualPrefixes)
+	return fmt.Sprintf("About %d of the usual %d prefixes answer: check this host's connection and wait for the split to heal, or use reset-reach if the network has truly shrunk.", live, s.UsualPrefixes)
 }
 
 func adviseServing(s *Status) string {

@@ -1,0 +1,10 @@
+package peersample
+
+import "testing"
+
+// Just after a cut, the view still holds peers from the other side.
+func TestCutOffAdviceAgreesWithTheRefusal(t *testing.T) {
+	status := Status{Refusal: &Refusal{Reason: ErrCutOff, Have: 7, Need: 16}, VerifiedPrefixes: 25, LivePrefixes: 25, UsualPrefixes: 25}
+	wantText(t, (&Node{}).advise(&status), "About 7 of the usual 25 prefixes answer")
+	wantText(t, (&Node{minPrefixes: 16}).advise(&status), "About 7 prefixes answer and min-prefixes asks for 16")
+}

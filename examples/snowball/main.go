@@ -5,12 +5,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"net/netip"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
 )
 
 func main() {
@@ -34,6 +36,7 @@ func run(ctx context.Context) error {
 	flag.BoolVar(&config.Private, "private", false, "admit loopback and private addresses")
 	flag.IntVar(&config.MinPrefixes, "min-prefixes", pollSize, "fewest live prefixes with which to poll")
 	name := flag.String("prefer", "red", "first `colour`: red or blue")
+	api := flag.String("api", "", "ask the daemon at this `ADDRESS`, such as unix:PATH, instead of embedding a node")
 	flag.Parse()
 	initial, ok := map[string]colour{"red": red, "blue": blue}[*name]
 	if !ok {
@@ -43,16 +46,26 @@ func run(ctx context.Context) error {
 		return errors.New("-listen is required")
 	}
 
-	v, node, err := join(ctx, addr, initial, config)
+	var v *voter
+	var sampler interface {
+		peersample.Sampler
+		io.Closer
+	}
+	var err error
+	if *api == "" {
+		v, sampler, err = join(ctx, addr, initial, config)
+	} else {
+		v, sampler, err = attach(addr.Addr(), initial, *api, os.Stdout)
+	}
 	if err != nil {
 		return err
 	}
 	defer v.conn.Close()
-	defer node.Close()
-	if err := node.WaitReady(ctx); err != nil {
+	defer sampler.Close()
+	if err := sampler.WaitReady(ctx); err != nil {
 		return err
 	}
-	decision, err := v.decide(ctx, node)
+	decision, err := v.decide(ctx, sampler)
 	if err != nil {
 		return err
 	}
@@ -74,4 +87,20 @@ func join(ctx context.Context, addr netip.AddrPort, initial colour, config peers
 	}
 	go v.serve()
 	return v, node, nil
+}
+
+// attach starts a voter beside a daemon, which need not be up yet, and prints
+// the flags with which that daemon tells peers the voter's port and key.
+func attach(ip netip.Addr, initial colour, api string, out io.Writer) (*voter, *client.Client, error) {
+	c, err := client.New(api)
+	if err != nil {
+		return nil, nil, err
+	}
+	v, err := listen(netip.AddrPortFrom(ip, 0), initial)
+	if err != nil {
+		return nil, nil, errors.Join(err, c.Close())
+	}
+	fmt.Fprintf(out, "start the daemon with --service-port %d --service-key %x\n", v.addr().Port(), v.serviceKey())
+	go v.serve()
+	return v, c, nil
 }

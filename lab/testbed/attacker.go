@@ -24,14 +24,17 @@ import (
 const pollsPerStep = 3
 
 // plainPerStep is how many packets of a step's flood get a datagram each. It is
-// about twice the 100-fold flood on a node that has caught up. A joining node
+// about the 100-fold flood on a node that has caught up. A joining node
 // gossips far more, and carrying a hundred times that in single datagrams would
 // cost a host more than all else that it does.
-const plainPerStep = 64
+const (
+	plainPerStep   = 64
+	plainPerSecond = plainPerStep * int(time.Second/core.Step)
+)
 
-// maxMatchedPerStep is how much honest gossip one step's flood answers for: about
-// 16,000 packets a second at a ratio of 100. A seed gets far more than that while
-// a network starts, and is sent the rest of its flood later.
+// maxMatchedPerStep is how much honest gossip one step's flood answers for: 80
+// packets a second, or 8,000 of flood at a ratio of 100. A seed gets far more
+// than that while a network starts, and is sent the rest of its flood later.
 const maxMatchedPerStep = 20
 
 // attackerSpec describes an attacker process. It plays every identity, but only

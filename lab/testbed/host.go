@@ -53,7 +53,7 @@ type Config struct {
 	// If it is empty, that folder is temporary.
 	StateDir string
 	// PlainFlood gives every packet of the flood a datagram of its own. Otherwise
-	// those past about 500 a second at one node share datagrams.
+	// those past 256 a second at one node share datagrams.
 	PlainFlood bool
 	// Progress, if set, is called about once a second.
 	Progress func(Progress)

@@ -60,7 +60,7 @@ func newObserver(h *host) (*observer, error) {
 		return nil, err
 	}
 	if h.Index == 0 && !h.PlainFlood && h.Scenario.Attack.PrefixShare > 0 {
-		o.notes.add("flood packets past 512 a second at one node shared datagrams, which lowers its CPU figure; --plain-flood turns that off")
+		o.notes.add(fmt.Sprintf("flood packets past %d a second at one node shared datagrams, which lowers its CPU figure; --plain-flood turns that off", plainPerSecond))
 	}
 	if !h.Trace {
 		return o, nil

@@ -41,8 +41,9 @@ type Config struct {
 	Listen string
 	// Network names the network. Nodes with different names ignore each other.
 	Network string
-	// Seeds are the first contacts, each HOST:PORT. One honest seed is enough,
-	// and a founder needs none. Names are resolved in the background.
+	// Seeds are the first contacts, each HOST:PORT; a founder needs none. One
+	// honest seed is enough if it answers within 50 s, or if MinPrefixes is set.
+	// Names are resolved in the background.
 	Seeds []string
 	// StateDir keeps the node's key and its memory of the network, and is locked
 	// while the node runs. If empty, each start has a new key and joins afresh.

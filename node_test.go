@@ -86,7 +86,15 @@ func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		before := n.logs.String()
 		time.Sleep(2 * time.Minute)
-		if after := n.logs.String(); after != before || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
+		// In a network too small to have strangers, this one line comes only after a minute.
+		const reachable = "others can reach this node"
+		after := n.logs.String()
+		for line := range strings.Lines(after[len(before):]) {
+			if !strings.Contains(line, reachable) {
+				t.Errorf("a settled node logged: %s", line)
+			}
+		}
+		if strings.Count(after, reachable) != 1 || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
 			t.Errorf("log:\n%s", after)
 		}
 		s := n.Status()

@@ -40,6 +40,13 @@ func (c *Core) settled() bool {
 	return c.pool.Len() <= before+before/settledRatio+freePrefixes
 }
 
+// hearsEnough reports whether most draws answer, for a node with no other
+// measure of its reach. When its own socket overflows, the answers that fit are
+// the fastest, which are the attackers'.
+func (c *Core) hearsEnough() bool {
+	return c.reach.Required() >= 1 || c.accepted || !c.reach.Deaf()
+}
+
 // knowsSize reports whether the node reaches most of what it reached before its
 // restart. It is then not surrounded, whatever its seeds say.
 func (c *Core) knowsSize() bool { return c.lastKnown > 0 && c.reach.Live() >= c.lastKnown }

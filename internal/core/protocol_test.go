@@ -85,7 +85,6 @@ func TestFieldCase01SpecialAddressesAreNeitherContactedNorPassedOn(t *testing.T)
 	}
 }
 
-
 func TestFieldCase11TwinsShareAKey(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)

@@ -39,6 +39,8 @@ type readiness struct {
 	// confirmed says that a crawl has run out of news. One that only ran out of
 	// time or answers, as on an overloaded host, may have missed most of the network.
 	confirmed bool
+	// accepted says that the operator has vouched for whatever is in reach.
+	accepted bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
 	// blindUntil ends the wait for silent seeds of a node without min-prefixes.
@@ -61,7 +63,7 @@ func (c *Core) enter(p phase) { c.phase, c.entered = p, c.now }
 // rejoin makes the node prove its memory before it serves again.
 func (c *Core) rejoin() {
 	c.enter(catchingUp)
-	c.contact, c.blindUntil, c.confirmed = c.now, c.now, false
+	c.contact, c.blindUntil, c.confirmed, c.accepted = c.now, c.now, false, false
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
@@ -99,6 +101,10 @@ func (c *Core) measure() {
 	c.reach.Update(c.now, c.phase == serving)
 	copy(c.sizes[1:], c.sizes[:])
 	c.sizes[0] = c.pool.Len()
+	// Silent prefixes are being forgotten meanwhile, so the crawl must be repeated.
+	if c.phase == catchingUp && c.now-c.contact > joinDeadline && c.pool.Len() >= MinPeers && !c.hearsEnough() {
+		c.confirmed = false
+	}
 	if c.ticks++; c.ticks%recrawlTicks == 0 && (c.reach.Verdict() != reach.Enough || c.phase == catchingUp && !c.confirmed) {
 		c.crawlMemory()
 	}
@@ -121,9 +127,9 @@ func (c *Core) reviewReadiness() {
 		switch {
 		case c.reach.Verdict() == reach.TooFew && overdue && c.settled():
 			c.enter(cutOff)
-		case !enough || stranded || c.awaitsSilentSeed():
+		case !enough || stranded:
 			c.entered = c.now
-		case !c.confirmed && c.pool.Len() >= MinPeers:
+		case c.awaitsSilentSeed(), c.pool.Len() >= MinPeers && (!c.confirmed || !c.hearsEnough()):
 		case c.settled() && (c.caughtUp() || overdue && c.now-c.entered > leastCatchUp), c.now-c.entered > joinDeadline:
 			c.refill()
 		}
@@ -177,7 +183,7 @@ func (c *Core) refill() {
 func (c *Core) ResetReach(now Instant) {
 	c.now, c.lastKnown = now, 0
 	if c.pool.Len() > 0 {
-		c.rooted, c.confirmed, c.blindUntil = true, true, now
+		c.rooted, c.confirmed, c.accepted, c.blindUntil = true, true, true, now
 	}
 	c.reach.Reset(now)
 }

@@ -98,6 +98,9 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
 	if s := findSeed(c.seeds, root); s != nil {
 		if !s.heard {
 			s.firstHeard = c.now
+			if c.phase == catchingUp {
+				c.entered = c.now // its crawl is owed the time that any other had
+			}
 		}
 		s.state, s.heard, s.catchingUp = SeedCrawling, true, p.Flags&wire.CatchingUp != 0
 	}

@@ -21,7 +21,10 @@ func (c *Core) Status(now Instant) Status {
 		LastSeated:    c.lastSeated,
 		Counters:      c.counters,
 	}
-	s.Live = max(s.Live, s.Verified)
+	if c.phase != cutOff {
+		// The estimate lags, and is noisy in a small network.
+		s.Live = max(s.Live, s.Verified)
+	}
 	if !c.Serving(now) {
 		s.Refusal = c.refusal(now)
 	}

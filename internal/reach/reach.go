@@ -31,6 +31,7 @@ const (
 	// There is doubt when doubtSeconds of tries come within doubtMargin of the threshold.
 	doubtSeconds = 3
 	doubtMargin  = 1.1
+	deafSeconds  = 8
 	// hysteresis is the margin over the threshold that a full history needs to rise.
 	hysteresis = 1.05
 
@@ -203,11 +204,23 @@ func (m *Meter) Doubtful() bool {
 	if m.verdict != Enough || m.Required() < 1 {
 		return false
 	}
-	var sum tally
-	for second := max(m.oldest, m.second-patience-doubtSeconds+1); second <= m.second-patience; second++ {
+	sum := m.latest(doubtSeconds)
+	return sum.tries >= minTries && sum.live() < doubtMargin*m.Required()
+}
+
+// Deaf reports whether too few of the latest tries were answered for a fair
+// view, supposing that all their prefixes were live.
+func (m *Meter) Deaf() bool {
+	sum := m.latest(deafSeconds)
+	return sum.tries >= minTries && sum.answered < m.minShare*sum.tried
+}
+
+// latest sums the last few seconds whose tries have all ended.
+func (m *Meter) latest(seconds int64) (sum tally) {
+	for second := max(m.oldest, m.second-patience-seconds+1); second <= m.second-patience; second++ {
 		sum.add(m.at(second))
 	}
-	return sum.tries >= minTries && sum.live() < doubtMargin*m.Required()
+	return sum
 }
 
 // Exceeds reports whether the latest tries prove more live prefixes than this.

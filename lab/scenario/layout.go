@@ -28,11 +28,8 @@ const PortsPerAddress = 50_000
 // ParseLayout reads the text of a layout file.
 func ParseLayout(text []byte) (*Layout, error) {
 	p := layoutParser{lineOf: map[prefix.Host]int{}}
-	for line := range strings.Lines(strings.TrimPrefix(string(text), byteOrderMark)) {
-		p.line++
-		if err := p.entry(line); err != nil {
-			return nil, fmt.Errorf("line %d: %w", p.line, err)
-		}
+	if err := ReadLines(string(text), p.entry); err != nil {
+		return nil, err
 	}
 	if len(p.Honest) == 0 {
 		return nil, errors.New(`no honest nodes; each needs a line such as "honest 91.96.238.218:9651"`)
@@ -47,22 +44,16 @@ type layoutParser struct {
 	identities int
 }
 
-func (p *layoutParser) entry(line string) error {
-	// Otherwise a comment on the first line would silently swallow the file.
-	if strings.ContainsAny(strings.TrimRight(line, "\r\n"), "\r\x00") {
-		return errors.New("the file must be UTF-8 text with LF or CRLF line ends")
-	}
-	line, _, _ = strings.Cut(line, "#")
+func (p *layoutParser) entry(number int, line string) error {
+	p.line = number
 	words := strings.Fields(line)
 	switch {
-	case len(words) == 0:
-		return nil
 	case len(words) == 2 && strings.EqualFold(words[0], "honest"):
 		return p.honest(words[1])
 	case len(words) == 3 && strings.EqualFold(words[0], "attacker"):
 		return p.attacker(words[1], words[2])
 	}
-	return fmt.Errorf(`expected "honest IP:PORT" or "attacker RANGE COUNT", found %.80q`, strings.TrimSpace(line))
+	return fmt.Errorf(`expected "honest IP:PORT" or "attacker RANGE COUNT", found %.80q`, line)
 }
 
 func (p *layoutParser) honest(address string) error {

@@ -20,9 +20,6 @@ var builtins embed.FS
 // maxFileSize is enough for a layout of MaxNodes IPv6 addresses.
 const maxFileSize = 64 << 20
 
-// byteOrderMark is what some editors put at the start of a UTF-8 file.
-const byteOrderMark = "\uFEFF"
-
 // Builtins returns the names of the built-in scenarios, sorted.
 func Builtins() []string {
 	files, _ := builtins.ReadDir("builtin") // embedded, so it cannot fail

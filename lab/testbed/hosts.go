@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/lab/scenario"
 )
 
 // DefaultPort is a host's base port unless the hosts file gives another.
@@ -30,26 +31,23 @@ type HostEntry struct {
 // ParseHosts reads a hosts file: a name or an address on each line, with an
 // optional base port, and # comments. Lines without a port get defaultPort.
 func ParseHosts(text string, defaultPort uint16) ([]HostEntry, error) {
-	if strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") {
-		return nil, errors.New("the file is saved as UTF-16; save it as UTF-8")
-	}
 	var hosts []HostEntry
 	lineOf := map[HostEntry]int{}
-	for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		if line = strings.TrimSpace(line); line == "" {
-			continue
-		}
+	err := scenario.ReadLines(text, func(number int, line string) error {
 		host, err := parseHost(line, defaultPort)
 		switch {
 		case err != nil:
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+			return err
 		case lineOf[host] != 0:
-			return nil, fmt.Errorf("line %d repeats line %d; give each entry of one machine its own base port", i+1, lineOf[host])
+			return fmt.Errorf("repeats line %d; give each entry of one machine its own base port", lineOf[host])
 		case len(hosts) == maxHosts:
-			return nil, fmt.Errorf("more than %d hosts", maxHosts)
+			return fmt.Errorf("more than %d hosts", maxHosts)
 		}
-		hosts, lineOf[host] = append(hosts, host), i+1
+		hosts, lineOf[host] = append(hosts, host), number
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	if len(hosts) == 0 {
 		return nil, errors.New("no hosts are listed")

@@ -29,7 +29,8 @@ func TestBadHostsFileNamesTheCause(t *testing.T) {
 		"a 9000":              `line 1: "a 9000" is not`,
 		":9000":               "is not NAME",
 		"0.0.0.0":             "not the address of one host",
-		"a\n\nA:9000":         "line 3 repeats line 1",
+		"a\n\nA:9000":         "line 3: repeats line 1",
+		"alpha # one\rbeta\r": "line ends",
 		"\xff\xfea\x00\n\x00": "UTF-16",
 	} {
 		if _, err := ParseHosts(text, DefaultPort); err == nil || !strings.Contains(err.Error(), want) {

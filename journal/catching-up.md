@@ -1,0 +1,44 @@
+# When a newcomer may serve
+
+## Problem
+
+A node that serves too early serves attackers, who answer first. One that waits for certainty waits for ever. Seven of its eight seeds may be hostile.
+
+Every wrong answer that we found was here, and none in the slots. In the order found:
+
+| Fault | Seen as | Fix |
+|---|---|---|
+| With all seeds silent, flood callers filled the memory and looked like a network | `seeds-gone`: 100% hostile | Callers never count as contact (`8638c14`) |
+| Hostile seeds restarted their crawls, so there was no moment with none running | Cold start of 63 s at 2,000 nodes, 73 s at 10,000 | A seed gets one say; deadlines count from contact (`8638c14`) |
+| The honest seed was paused, and was given up after 12 s | 100% hostile for 28 s, real processes | Wait 50 s without `min-prefixes` (`ba376ea`) |
+| A seed just back from a pause sent an empty list and no warning | A unit test: ready with 21 of 200 prefixes | It says that it is catching up (`ba376ea`) |
+| Twelve crawls at most, all held by hostile seeds | 100% hostile with 64 seeds | A crawl for every seed (`04c3209`) |
+| The first view was dealt by the clock | 100% hostile at 3.25 s round trips | Wait for four fifths of the slots (`04c3209`) |
+| On an overloaded host every crawl timed out, which counted as finished | 25% hostile at 10,000 nodes | One crawl must run out of news (`e6641c4`) |
+| With that fixed, its overflowing socket still kept only the fastest answers | 36% hostile, same run | With no other measure of reach, two thirds of its draws must answer (`34738f0`) |
+| Forwarded nodes learned their address only while serving, and nobody could serve without them | 340 s deadlock with half the nodes forwarded | Learn it at half the required reach (`e4c28ed`) |
+
+## The silent seed
+
+A node with an empty disk and no `min-prefixes` hears from some seeds and not from others. "One dead seed, the rest honest" and "one paused honest seed, the rest hostile" look the same.
+
+| Wait | Cost |
+|---|---|
+| 12 s | Any short outage of the honest seed eclipses the newcomer. |
+| For ever | One dead or sulking seed stops every newcomer. That breaks the 60 s promise, and the rule that a node joins when one seed returns. |
+| **50 s from the start** | A dead seed delays a first start to about 55 s. An honest seed that is out for longer still eclipses it. |
+
+So this fault is bounded, not cured: `peersample-lab sim audit/silent-seed.toml` fails, and is kept as the record of it. With `min-prefixes` the same run holds.
+
+## Cold starts
+
+When a whole network starts at once under attack, nobody can be fair until most honest nodes are up, and no node can know that by itself. The lab gives the first nodes
+`min-prefixes`. A node that starts in the first second therefore waits 35 s or more, whatever the protocol does, so the goal of 30 s applies only to later joiners.
+
+Each node then tracks a growing network with repeated crawls, which costs several ordinary joins. It is the largest cost of both the simulator and the real hosts, and was not solved.
+Slowing crawls while the network is small would save perhaps a third, at some risk to the 60 s; it was not tried.
+
+## Wrong guesses
+
+- That a frontier should be a fair sample. A newcomer surrounded by liars then re-met the same liars; following *new* prefixes first leads it out.
+- That callers help a crawl. Under the flood they are mostly fakes, and left about 40 useful tips in a reply of 194.

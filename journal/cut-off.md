@@ -1,0 +1,43 @@
+# When a node refuses
+
+## Problem
+
+Attackers reach both sides of a split, so a node that reaches a share r of its prefixes serves about 10% / r hostile. It must notice within about 15 s. But 50,000 nodes test every
+second, and a false alarm is an outage.
+
+## Noticing
+
+Seconds until refusal in an even split:
+
+| Rule | Median | Slowest | Nodes |
+|---|---|---|---|
+| Draws only, four standard errors (`06497ef`) | 13 | 30 | 1,000 |
+| Draws only, a bar that falls as tries add up (`ba376ea`) | 10.1 | 22.3 | 1,500 |
+| **The same, and up to 600 pings when in doubt** (`902ac15`) | 9.2 | 12.8 | 10,000 |
+
+An even split leaves 55% in reach against a threshold of 67%, and draws alone bring 30 tries a second. No choice of bar fixes that. The census runs once a minute at most,
+so that it adds little to a network that is silent because it is overloaded.
+
+Two faults came from treating noise lightly:
+
+- "Usual" is slow to fall, so one lucky first estimate set it 14% too high for minutes. It now rises only to what the tries prove.
+- The way back in was easier than the way out, and one node in 3,000 resumed inside a split. Both now use the same kind of bar (`e6641c4`).
+
+## The threshold
+
+One-minute splits, tenfold flood, seed 101; 10,000 nodes at two thirds and 5,000 at the others. Each cell is the larger side: the share that refused, and the hostile share that it served.
+
+| Prefixes hidden | `min-reach` 0.5 | **2/3** | 0.8 |
+|---|---|---|---|
+| 10% | | 0, 11.0% | |
+| 20% | 0, 12.1% | 0, 12.1% | 2.5%, 12.1% |
+| 30% | about 0, 13.3% | 0.2%, 13.4% | nearly all, 11.3% |
+| 50% | 93% within 37 s, 13.1% | nearly all within 13 s, 12.0% | nearly all within 13 s, 11.3% |
+
+At 0.5 both halves of an even split sit on the threshold, and some serve throughout. At 0.8 the loss of a fifth already costs availability, and a loss of 30% stops everyone, though it would
+have been served at 13.4%. Two thirds stays. A split of 37% is the worst case for it: nodes take 13 s at the median and some never refuse within the minute, serving 13.6%.
+
+## Left
+
+The estimate counts prefixes that answer, so it can't tell a cut from the node's own overflowing socket. Both end in `cut_off`, which is safe. In `short-of-cpu` at 10,000 nodes the busiest
+throttled nodes therefore refuse, and the judge counts that as a breach of "steady".

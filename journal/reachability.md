@@ -1,0 +1,24 @@
+# Telling NAT from a forwarded port
+
+## Problem
+
+A node behind NAT must sample but not be advertised. A call back proves nothing, since the NAT lets in whoever was called. And nobody calls a node that is not advertised.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Call back from a second port | Needs a second socket everywhere, and passes address-restricted NATs. Not built. |
+| Advertise everyone on trial | Most home nodes would be advertised for a while at each start. Not built. |
+| **Ask a peer to have a third node ping us, and watch for a stranger** | One small packet each, and no state at the peers. |
+
+With that settled by the caller, a relayer needs only the caller's cookie, and no handshake.
+
+## What failed
+
+- In a 45-node network a forwarded node was never sampled: its first draws called everybody within a second, and no stranger was left. It now calls only its seeds for 1.5 s (`57e9ea8`).
+- After a modem reconnect there were no strangers either. A node that was once reached now keeps the benefit of the doubt at its next address (`1accaed`).
+- An introduction is honest gossip, and the lab answers each such packet with a hundred. Rationed by subnet, the flood would have fed itself. It is rationed by prefix, to 0.3 a second.
+
+A public address behind a firewall is advertised for its first minute, and for good in a network too small to have strangers. Waiting for proof there would have made
+a cold start depend on introductions through mostly hostile views.

@@ -24,6 +24,8 @@ const (
 	// in settledTicks seconds.
 	settledRatio = 25
 	settledTicks = 2
+	// blindTicks outlasts the slowest wave of a crawl.
+	blindTicks = 7
 )
 
 func (c *Core) hasSeeds() bool {
@@ -35,9 +37,22 @@ func (c *Core) hasSeeds() bool {
 	return c.seedsPending
 }
 
-func (c *Core) settled() bool {
-	before := c.sizes[settledTicks]
+func (c *Core) settled() bool { return c.steadyFor(settledTicks) }
+
+func (c *Core) steadyFor(ticks int) bool {
+	before := c.sizes[ticks]
 	return c.pool.Len() <= before+before/settledRatio+freePrefixes
+}
+
+// waitedEnough reports whether to stop waiting for crawls that attackers may be
+// prolonging. A node with no required size can't tell those from an honest
+// crawl on a slow link, except that the honest one keeps adding prefixes.
+func (c *Core) waitedEnough() bool {
+	waited := c.now - c.entered
+	if c.reach.Required() < 1 {
+		return waited > leastCatchUp && c.steadyFor(blindTicks) || waited > blindPatience
+	}
+	return waited > leastCatchUp && c.settled() || waited > joinDeadline
 }
 
 // hearsEnough reports whether most draws answer, for a node with no other

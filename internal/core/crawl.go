@@ -37,8 +37,10 @@ const (
 	maxFrontier = 256
 
 	// A crawl ends when its dead ends exceed its good replies by crawlSlack.
-	crawlSlack    = 24
+	crawlSlack = 24
+	// It also ends at crawlDeadline, unless it is still bringing news, as on a slow link.
 	crawlDeadline = 20 * time.Second
+	longestCrawl  = time.Minute
 )
 
 // crawler learns the network quickly, in one crawl for each root.
@@ -57,8 +59,8 @@ type crawl struct {
 	running bool
 	serial  uint32
 	// root is the seed, if it is a seed's crawl.
-	root     prefix.Host
-	deadline Instant
+	root              prefix.Host
+	started, deadline Instant
 	// hurry is when a wave that is bringing news stops waiting for its stragglers.
 	hurry    Instant
 	frontier []prefix.Host
@@ -91,7 +93,7 @@ func (c *Core) crawling() bool {
 
 func (c *Core) startCrawl(i int, root prefix.Host) *crawl {
 	w := &c.crawls[i]
-	*w = crawl{running: true, serial: w.serial + 1, root: root, deadline: c.now + crawlDeadline}
+	*w = crawl{running: true, serial: w.serial + 1, root: root, started: c.now, deadline: c.now + crawlDeadline}
 	return w
 }
 
@@ -242,6 +244,9 @@ func (c *Core) reviewCrawl(w *crawl) {
 		c.endCrawl(w, SeedDone)
 	case len(w.frontier) > 0 && (w.open <= w.size/3 || c.now >= w.hurry && w.admitted > w.size*tipsPerPull):
 		w.yield, w.hurry = w.admitted, c.now+waveTime
+		if w.yield > minWave*tipsPerPull {
+			w.deadline = min(max(w.deadline, c.now+crawlDeadline/2), w.started+longestCrawl)
+		}
 		yields := 1
 		for i := range c.crawls {
 			yields += c.crawls[i].yield
@@ -253,7 +258,10 @@ func (c *Core) reviewCrawl(w *crawl) {
 }
 
 func (c *Core) endCrawl(w *crawl, result SeedState) {
-	c.confirmed = c.confirmed || result == SeedDone && w.balance > 0
+	// A memory full of attackers confirms itself, unless the node can check its size.
+	if result == SeedDone && w.balance > 0 && (!w.root.IsZero() || c.reach.Required() >= 1 || !c.hasSeeds()) {
+		c.confirmed = true
+	}
 	c.seedEnded(w.root, result)
 	*w = crawl{serial: w.serial}
 }

@@ -46,7 +46,7 @@ type readiness struct {
 	// blindUntil ends the wait for silent seeds of a node without min-prefixes.
 	blindUntil Instant
 	// sizes holds the memory's size at the last few ticks, the latest first.
-	sizes [settledTicks + 1]int
+	sizes [blindTicks + 1]int
 	ticks int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
@@ -130,7 +130,7 @@ func (c *Core) reviewReadiness() {
 		case !enough || stranded:
 			c.entered = c.now
 		case c.awaitsSilentSeed(), c.pool.Len() >= MinPeers && (!c.confirmed || !c.hearsEnough()):
-		case c.settled() && (c.caughtUp() || overdue && c.now-c.entered > leastCatchUp), c.now-c.entered > joinDeadline:
+		case c.settled() && c.caughtUp(), overdue && c.waitedEnough():
 			c.refill()
 		}
 	case cutOff:

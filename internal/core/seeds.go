@@ -81,7 +81,7 @@ func (c *Core) askSeeds() {
 			limit = firstRetry
 		case needy && s.state == SeedUnreliable:
 			limit = 2 * needyRetry
-		case needy:
+		case needy, c.phase == catchingUp && !c.confirmed:
 			limit = needyRetry
 		case c.phase == catchingUp && (s.state == SeedSilent || s.state == SeedCatchingUp):
 			limit = needyRetry / 3

@@ -135,8 +135,12 @@ func (c *Core) tipsFor(crawl bool) wire.Tips {
 	}
 	hosts, start := c.hosts[:0], c.random.IntN(len(c.slots))
 	for n := 0; n < len(c.slots) && len(hosts) < wire.MaxTips; n++ {
-		// A crawl wants an even spread of prefixes, which callers are not.
-		if hosts = c.news.appendNth(hosts, c.now, n); !crawl {
+		// A crawl gets only holders from a node that serves: fakes among the
+		// callers could ignore its pings and so discredit an honest list.
+		if !crawl || c.phase != serving {
+			hosts = c.news.appendNth(hosts, c.now, n)
+		}
+		if !crawl {
 			hosts = c.callers.appendNth(hosts, c.now, n)
 		}
 		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {

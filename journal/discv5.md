@@ -39,7 +39,7 @@ A time limit cut seed 105 short, so its last row is from `-systems peersample` f
 
 Against the cheaper discv5, peersample takes 21 to 24 times less CPU and about 6 times fewer bytes. With 100 s of warm-up
 (seed 106), cached discv5 took 563 µs, 1.90 packets and 802 bytes, so the short warm-up costs it little.
-Our packets rose between the two commits; the cause was not traced.
+Our packets rose between the two commits because crowded nodes announce themselves more; see [speed.md](speed.md).
 
 ## What went wrong on the way
 

@@ -139,3 +139,24 @@ func TestNamedThirdPartyGetsNoFullSizePackets(t *testing.T) {
 		t.Errorf("a list of %d bytes drew %d", sent, got)
 	}
 }
+
+// Fakes can call an honest node and then ignore a newcomer's pings. If it named
+// them to the newcomer's crawl, its lists would fail their audits.
+func TestCrawlIsToldOnlyOfSlotHolders(t *testing.T) {
+	w, asker := newWorld(t), public(900)
+	n, hostile := w.found(20)[0], attackers(30)
+	for _, fake := range hostile {
+		w.inject(fake, n.host, &wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: w.cookieOf(n, fake)})
+	}
+	for _, flags := range []wire.Flags{wire.Crawl, 0} {
+		named := false
+		w.at[asker] = func(d datagram) {
+			named = slices.ContainsFunc(d.parse().Tips.AppendHosts(nil), func(h prefix.Host) bool { return slices.Contains(hostile, h) })
+		}
+		w.run(time.Second, nil)
+		w.inject(asker, n.host, &wire.Packet{Kind: wire.Pull, Flags: flags})
+		if w.run(time.Second, nil); named != (flags == 0) {
+			t.Errorf("a pull with flags %#x was told of callers: %v", flags, named)
+		}
+	}
+}

@@ -259,7 +259,7 @@ func (c *Core) reviewCrawl(w *crawl) {
 
 func (c *Core) endCrawl(w *crawl, result SeedState) {
 	// A memory full of attackers confirms itself, unless the node can check its size.
-	if result == SeedDone && w.balance > 0 && (!w.root.IsZero() || c.reach.Required() >= 1 || !c.hasSeeds()) {
+	if result == SeedDone && w.balance > 0 && (!w.root.IsZero() || c.reach.Required() >= 1 || c.knowsSize() || !c.hasSeeds()) {
 		c.confirmed = true
 	}
 	c.seedEnded(w.root, result)

@@ -132,3 +132,13 @@ func TestNewcomerWaitsForItsOnlyHonestSeed(t *testing.T) {
 		t.Errorf("it serves knowing %d of 200 prefixes", known)
 	}
 }
+
+func TestDayOldDiskNeedsNoSeed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	old := w.found(60)[5]
+	w.run(30*time.Second, nil)
+	old.down = true
+	again := w.start(old.host, Config{Saved: old.Snapshot(), Downtime: 24 * time.Hour, Seeds: []prefix.Host{public(999)}})
+	w.await("it serves", 15*time.Second, func() bool { return again.Serving(w.now) })
+}

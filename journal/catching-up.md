@@ -16,6 +16,9 @@ Every wrong answer that we found was here, and none in the slots. In the order f
 | The first view was dealt by the clock | 100% hostile at 3.25 s round trips | Wait for four fifths of the slots (`04c3209`) |
 | On an overloaded host every crawl timed out, which counted as finished | 25% hostile at 10,000 nodes | One crawl must run out of news (`e6641c4`) |
 | With that fixed, its overflowing socket still kept only the fastest answers | 36% hostile, same run | With no other measure of reach, two thirds of its draws must answer (`34738f0`) |
+| A memory full of attackers confirmed itself, and deadlines cut short a slow honest crawl | Up to 41% hostile with 40% of hosts overloaded | Only a seed confirms; a crawl that brings news gets more time (`ee04669`) |
+| Fakes among an honest node's relayed newcomers ignored our pings, so honest lists failed their audits | `drip`: 8 of 757 joiners ready with under half the network; the judge saw nothing, as those fakes were hiding | Crawls get holders only (`737f05e`); then the least of 770 knew 94% |
+| "Only a seed confirms" left an old disk with dead seeds refusing for ever | Found by reading | Its saved size confirms it (`6bb810c`) |
 | Forwarded nodes learned their address only while serving, and nobody could serve without them | 340 s deadlock with half the nodes forwarded | Learn it at half the required reach (`e4c28ed`) |
 
 ## The silent seed
@@ -27,6 +30,9 @@ A node with an empty disk and no `min-prefixes` hears from some seeds and not fr
 | 12 s | Any short outage of the honest seed eclipses the newcomer. |
 | For ever | One dead or sulking seed stops every newcomer. That breaks the 60 s promise, and the rule that a node joins when one seed returns. |
 | **50 s from the start** | A dead seed delays a first start to about 55 s. An honest seed that is out for longer still eclipses it. |
+
+The wait also ends once the honest seed has answered at all. If the honest network then falls silent, a hostile seed's crawl confirms the node after about 13 s. Waiting on every
+unreliable seed would close that, and let any liar hold every newcomer for 50 s; it was not built.
 
 So this fault is bounded, not cured: `peersample-lab sim audit/silent-seed.toml` fails, and is kept as the record of it. With `min-prefixes` the same run holds.
 

@@ -17,7 +17,8 @@ const (
 	catchingUpPatience = 16 * time.Second
 	// An attacker can keep a crawl going by dripping news. So once a node has been
 	// in contact for joinDeadline, and has reached enough for leastCatchUp, it only
-	// waits for its memory to settle, and for that no longer than joinDeadline.
+	// waits for its memory to settle, and for that no longer than joinDeadline
+	// (blindPatience, if it has no required size).
 	joinDeadline = 20 * time.Second
 	leastCatchUp = 5 * time.Second
 	// The memory has settled when it has grown by under one part in settledRatio

@@ -39,14 +39,22 @@ func TestJoinerRefusesUntilItKnowsTheNetwork(t *testing.T) {
 	}
 }
 
-func TestRestartWithGoodDiskNeedsNoSeed(t *testing.T) {
+func TestRestartWithADiskNeedsNoSeed(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	old := w.found(100)[5]
-	w.run(30*time.Second, nil)
-	old.down = true
-	again := w.start(old.host, Config{Saved: old.Snapshot(), Seeds: []prefix.Host{public(999)}})
-	w.await("it serves", 10*time.Second, func() bool { return again.Serving(w.now) })
+	for name, c := range map[string]struct {
+		founders        int
+		downtime, limit time.Duration
+	}{"good": {100, 0, 10 * time.Second}, "day old": {60, 24 * time.Hour, 15 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			old := w.found(c.founders)[5]
+			w.run(30*time.Second, nil)
+			old.down = true
+			again := w.start(old.host, Config{Saved: old.Snapshot(), Downtime: c.downtime, Seeds: []prefix.Host{public(999)}})
+			w.await("it serves", c.limit, func() bool { return again.Serving(w.now) })
+		})
+	}
 }
 
 func TestFieldCase19HourLongSplitHeals(t *testing.T) {
@@ -131,14 +139,4 @@ func TestNewcomerWaitsForItsOnlyHonestSeed(t *testing.T) {
 	if known := n.Status(w.now).Remembered; known < 170 {
 		t.Errorf("it serves knowing %d of 200 prefixes", known)
 	}
-}
-
-func TestDayOldDiskNeedsNoSeed(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	old := w.found(60)[5]
-	w.run(30*time.Second, nil)
-	old.down = true
-	again := w.start(old.host, Config{Saved: old.Snapshot(), Downtime: 24 * time.Hour, Seeds: []prefix.Host{public(999)}})
-	w.await("it serves", 15*time.Second, func() bool { return again.Serving(w.now) })
 }

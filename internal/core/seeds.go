@@ -11,9 +11,9 @@ import (
 
 const (
 	// A silent seed is asked again after firstRetry, and then at doubling
-	// intervals up to idleRetry. One that has answered is left for up to
-	// doneRetry. None that a refusing node needs is left for over needyRetry,
-	// or twice that if it has led to dead ends.
+	// intervals up to idleRetry, unless the node is new and has never heard it.
+	// One that has answered is left for up to doneRetry. None that a refusing node
+	// needs is left for over needyRetry, or twice that if it has led to dead ends.
 	firstRetry = time.Second
 	needyRetry = 8 * time.Second
 	idleRetry  = time.Minute

@@ -35,6 +35,7 @@ type Core struct {
 	verifier
 	drawer
 	gossiper
+	lister
 	reader
 	auditor
 	crawler

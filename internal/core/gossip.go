@@ -40,12 +40,6 @@ type gossiper struct {
 	// news holds newcomers to uncrowded prefixes: what others most need to hear.
 	// callers holds all others, which keeps crowded prefixes even.
 	news, callers relay
-	// replies holds the latest list for gossip and for crawls.
-	replies [2]struct {
-		tips  wire.Tips
-		until Instant
-	}
-	hosts []prefix.Host
 	// contests bounds the pings that settle a prefix full of hearsay, and
 	// extraPulls the gossip beyond one pull a second.
 	contests, extraPulls limit.Bucket
@@ -121,38 +115,4 @@ func (c *Core) vouch(host prefix.Host) (prefix.Key, bool) {
 		c.offerNewcomer(key, host, cell)
 	}
 	return key, full
-}
-
-// tipsFor returns the list to send in a reply. It names only hosts that this
-// node has itself heard from in the last minute.
-func (c *Core) tipsFor(crawl bool) wire.Tips {
-	reply := &c.replies[0]
-	if crawl {
-		reply = &c.replies[1]
-	}
-	if reply.tips != nil && c.now < reply.until {
-		return reply.tips
-	}
-	hosts, start := c.hosts[:0], c.random.IntN(len(c.slots))
-	for n := 0; n < len(c.slots) && len(hosts) < wire.MaxTips; n++ {
-		// A crawl gets only holders from a node that serves: fakes among the
-		// callers could ignore its pings and so discredit an honest list.
-		if !crawl || c.phase != serving {
-			hosts = c.news.appendNth(hosts, c.now, n)
-		}
-		if !crawl {
-			hosts = c.callers.appendNth(hosts, c.now, n)
-		}
-		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {
-			hosts = append(hosts, holder.Host)
-		}
-	}
-	c.hosts, reply.tips, reply.until = hosts, wire.AppendTips(reply.tips[:0], hosts), c.now
-	// A large network changes too slowly for every reply to need a new list.
-	if c.pool.Len() > smallMemory {
-		reply.until += time.Second
-	} else {
-		reply.until += Step
-	}
-	return reply.tips
 }

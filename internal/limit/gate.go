@@ -27,7 +27,8 @@ type Gate struct {
 	open, reserve Bucket
 	hash          keyed.Hash
 	period        time.Duration
-	// used is made at the first overload.
+	// used counts the period's requests, in half a byte a cell. It exists only
+	// during an overload.
 	used []uint8
 }
 
@@ -39,25 +40,31 @@ func NewGate(now time.Duration, open int, hash keyed.Hash) Gate {
 }
 
 // AdmitAnyone reports whether there is room for a request, whoever sent it.
-func (g *Gate) AdmitAnyone(now time.Duration) bool { return g.open.Take(now) }
+func (g *Gate) AdmitAnyone(now time.Duration) bool {
+	if g.used != nil && now/quotaPeriod > g.period+1 {
+		g.used = nil
+	}
+	return g.open.Take(now)
+}
 
 // AdmitProven reports whether there is room for a request from a proven source.
 func (g *Gate) AdmitProven(now time.Duration, prefix, subnet uint64) bool {
 	if g.used == nil {
-		g.used = make([]uint8, prefixCells+subnetCells)
+		g.used = make([]uint8, (prefixCells+subnetCells)/2)
 	}
 	if period := now / quotaPeriod; period != g.period {
 		g.period = period
 		clear(g.used)
 	}
-	return g.charge(g.used[:prefixCells], prefix, 0) || g.charge(g.used[prefixCells:], prefix, subnet&0xff) && g.reserve.Take(now)
+	return g.charge(g.used[:prefixCells/2], prefix, 0) || g.charge(g.used[prefixCells/2:], prefix, subnet&0xff) && g.reserve.Take(now)
 }
 
-func (g *Gate) charge(cells []uint8, a, b uint64) bool {
-	used := &cells[keyed.Below(g.hash.Sum(a, b, uint64(g.period)), len(cells))]
-	if *used == quota {
+func (g *Gate) charge(pairs []uint8, a, b uint64) bool {
+	cell := keyed.Below(g.hash.Sum(a, b, uint64(g.period)), 2*len(pairs))
+	pair, shift := &pairs[cell/2], cell%2*4
+	if *pair>>shift&0xf == quota {
 		return false
 	}
-	*used++
+	*pair += 1 << shift
 	return true
 }

@@ -63,3 +63,14 @@ func TestRecentForgetsEvenlyOverItsPeriod(t *testing.T) {
 		}
 	}
 }
+
+func TestGateHoldsNoTableOnceAnOverloadIsOver(t *testing.T) {
+	g := NewGate(0, 100, testHash())
+	g.AdmitProven(time.Second, 1, 0)
+	if g.AdmitAnyone(2 * time.Second); g.used == nil {
+		t.Fatal("it forgot the quotas within their period")
+	}
+	if g.AdmitAnyone(3 * quotaPeriod); g.used != nil {
+		t.Error("it keeps the quotas of a period long past")
+	}
+}

@@ -10,7 +10,9 @@ import (
 // share a bit are taken for each other, and an attacker can't tell which do.
 // Bits are wiped in rotation, so an item is remembered for up to one period.
 type Recent struct {
+	// words is made at the first use, with size elements.
 	words    []uint64
+	size     int
 	hash     keyed.Hash
 	interval time.Duration
 	// wiped is the time up to which wiping is done, and next the word that is due.
@@ -20,9 +22,11 @@ type Recent struct {
 
 // NewRecent returns an empty set of the given size.
 func NewRecent(now time.Duration, bytes int, period time.Duration, hash keyed.Hash) Recent {
-	words := make([]uint64, bytes/8)
-	return Recent{words: words, hash: hash, interval: period / time.Duration(len(words)), wiped: now}
+	return Recent{size: bytes / 8, hash: hash, interval: period / time.Duration(bytes/8), wiped: now}
 }
+
+// Clear forgets every item, and gives back the set's memory.
+func (r *Recent) Clear() { r.words = nil }
 
 // Add records an item, and reports whether it is new.
 func (r *Recent) Add(now time.Duration, a, b uint64) bool {
@@ -41,6 +45,9 @@ func (r *Recent) Has(now time.Duration, a, b uint64) bool {
 }
 
 func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint64) {
+	if r.words == nil {
+		r.words = make([]uint64, r.size)
+	}
 	r.wiped = max(r.wiped, now-r.interval*time.Duration(len(r.words)))
 	for ; now-r.wiped >= r.interval; r.wiped += r.interval {
 		r.words[r.next] = 0

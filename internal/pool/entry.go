@@ -12,8 +12,8 @@ const (
 	wideShift = prefix.KeyBits + 1
 )
 
-// entry is one prefix in half a cache line. Used places come first, and an
-// unused one has port 0. An IPv6 place holds an index into the wideTable.
+// entry is one prefix. Used places come first, and an unused one has port 0.
+// An IPv6 place holds a position in Pool.wide.
 type entry struct {
 	bits  uint64
 	addrs [Places]uint32
@@ -40,25 +40,9 @@ func (e *entry) swap(i, j int) {
 	}
 }
 
-// wideTable holds the IPv6 addresses of all entries.
-type wideTable struct {
-	addrs [][2]uint64
-	free  []uint32
-}
-
-func (w *wideTable) add(h prefix.Host) uint32 {
-	if len(w.free) == 0 {
-		w.addrs = append(w.addrs, [2]uint64{h.Hi, h.Lo})
-		return uint32(len(w.addrs) - 1)
-	}
-	i := w.free[len(w.free)-1]
-	w.free, w.addrs[i] = w.free[:len(w.free)-1], [2]uint64{h.Hi, h.Lo}
-	return i
-}
-
 func (p *Pool) host(e *entry, i int) prefix.Host {
 	if e.isWide(i) {
-		addr := p.wide.addrs[e.addrs[i]]
+		addr := p.wide.items[e.addrs[i]]
 		return prefix.Host{Hi: addr[0], Lo: addr[1], Port: e.ports[i]}
 	}
 	return prefix.V4(e.addrs[i], e.ports[i])
@@ -78,14 +62,14 @@ func (p *Pool) put(e *entry, i int, h prefix.Host) {
 	p.clear(e, i)
 	e.addrs[i], e.ports[i] = uint32(h.Lo), h.Port
 	if !h.Is4() {
-		e.addrs[i] = p.wide.add(h)
+		e.addrs[i] = p.wide.add([2]uint64{h.Hi, h.Lo})
 		e.bits |= 1 << (wideShift + i)
 	}
 }
 
 func (p *Pool) clear(e *entry, i int) {
 	if e.isWide(i) {
-		p.wide.free = append(p.wide.free, e.addrs[i])
+		p.wide.remove(e.addrs[i])
 		e.bits &^= 1 << (wideShift + i)
 	}
 	e.addrs[i], e.ports[i] = 0, 0

@@ -41,8 +41,9 @@ const (
 
 // Pool is a set of prefixes. It is not safe for concurrent use.
 type Pool struct {
-	table  table
-	wide   wideTable
+	table table
+	// wide holds the IPv6 addresses of all entries.
+	wide   shelf[[2]uint64]
 	random *rand.Rand
 	// When more prefixes exist than fit, the pool keeps those whose secret rank
 	// is at most bar. Attackers are heard first and most often, so any other
@@ -83,24 +84,27 @@ func (p *Pool) Hosts(cell Cell, hosts []prefix.Host) (prefix.Key, []prefix.Host)
 	if int(cell) >= p.table.cells {
 		return 0, hosts
 	}
-	e := p.table.at(cell)
+	var e entry
+	p.table.load(cell, &e)
 	for i := range e.count() {
-		hosts = append(hosts, p.host(e, i))
+		hosts = append(hosts, p.host(&e, i))
 	}
 	return e.key(), hosts
 }
 
 // Classify tells what hearing of h would add.
 func (p *Pool) Classify(key prefix.Key, h prefix.Host) Novelty {
-	_, e := p.table.find(key)
-	return p.classify(e, key, h)
+	var e entry
+	p.table.find(key, &e)
+	return p.classify(&e, key, h)
 }
 
+// classify takes the zero entry for a prefix that has none.
 func (p *Pool) classify(e *entry, key prefix.Key, h prefix.Host) Novelty {
 	switch {
-	case e == nil && p.barred(key):
+	case e.bits == 0 && p.barred(key):
 		return Known
-	case e == nil:
+	case e.bits == 0:
 		return NewPrefix
 	case p.place(e, h) >= 0:
 		return Known
@@ -115,9 +119,14 @@ func (p *Pool) classify(e *entry, key prefix.Key, h prefix.Host) Novelty {
 // Warm fetches the entries of many prefixes into the processor's cache. Reads
 // that decide nothing can overlap, so the look-ups that follow wait for none.
 func (p *Pool) Warm(keys []prefix.Key) {
+	t := &p.table
 	for _, key := range keys {
-		if ref := p.table.index[p.table.home(key)]; ref != 0 {
-			p.warmed += p.table.at(ref - 1).bits
+		i, _ := t.home(key)
+		p.warmed += uint64(t.index[i])
+	}
+	for _, key := range keys {
+		if i := t.candidate(t.home(key)); t.index[i] != 0 {
+			p.warmed += uint64(t.at(t.cellAt(i)).count)
 		}
 	}
 }
@@ -125,44 +134,48 @@ func (p *Pool) Warm(keys []prefix.Key) {
 // Hear records hearsay, and returns what it was worth. In a crowded prefix h
 // replaces a host only if rotate is set. The cell is valid for NewPrefix.
 func (p *Pool) Hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell) {
-	novelty, cell, _ := p.hear(key, h, rotate)
-	return novelty, cell
+	return p.hear(key, h, rotate, &entry{})
 }
 
-// hear also returns the prefix's entry, which is nil if it is barred.
-func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell, *entry) {
-	cell, e := p.table.find(key)
+// hear leaves a copy of the prefix's entry in e, which must be zero, and stays
+// so if the prefix is barred.
+func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool, e *entry) (Novelty, Cell) {
+	cell, _ := p.table.find(key, e)
 	novelty := p.classify(e, key, h)
 	switch {
 	case novelty == NewPrefix:
 		if p.makeRoom(); p.barred(key) {
-			return Known, 0, nil
+			return Known, 0
 		}
-		cell, e = p.table.add(key)
+		e.bits = uint64(key)
 		p.put(e, 0, h)
+		cell = p.table.add(e)
 	case novelty == FreePlace:
 		p.put(e, e.count(), h)
+		p.table.save(cell, e)
 	case novelty == Crowded && rotate:
 		p.put(e, p.victim(e, h), h)
+		p.table.save(cell, e)
 	}
-	return novelty, cell, e
+	return novelty, cell
 }
 
 // Vouch records a host that has shown it receives packets. It becomes its
 // prefix's proven host only if there is none, so that calling often gains nothing.
 // It also reports whether the prefix is now full.
 func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell, full bool) {
-	novelty, cell, e := p.hear(key, h, false)
-	if e != nil && !e.proven() {
-		p.anchor(e, h)
+	var e entry
+	if novelty, cell = p.hear(key, h, false, &e); e.bits != 0 && !e.proven() {
+		p.anchor(cell, &e, h)
 	}
-	return novelty, cell, e != nil && e.count() == Places
+	return novelty, cell, e.count() == Places
 }
 
 // Prove makes a host that has just answered a draw its prefix's proven host.
 func (p *Pool) Prove(key prefix.Key, h prefix.Host) {
-	if _, _, e := p.hear(key, h, false); e != nil {
-		p.anchor(e, h)
+	var e entry
+	if _, cell := p.hear(key, h, false, &e); e.bits != 0 {
+		p.anchor(cell, &e, h)
 	}
 }
 
@@ -170,12 +183,10 @@ func (p *Pool) Prove(key prefix.Key, h prefix.Host) {
 // if keepProven is set. It reports whether the prefix has lost its proven or
 // last host, or would have.
 func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
-	cell, e := p.table.find(key)
-	if e == nil {
-		return false
-	}
-	i := p.place(e, h)
-	if i < 0 {
+	var e entry
+	cell, found := p.table.find(key, &e)
+	i := p.place(&e, h)
+	if !found || i < 0 {
 		return false
 	}
 	proven, last := i == 0 && e.proven(), e.count()-1
@@ -183,19 +194,21 @@ func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 		return true
 	}
 	e.swap(i, last)
-	p.clear(e, last)
+	p.clear(&e, last)
 	if proven {
 		e.bits &^= provenBit
 	}
 	if last == 0 {
 		p.table.remove(cell)
 		p.relax()
+	} else {
+		p.table.save(cell, &e)
 	}
 	return proven || last == 0
 }
 
 // anchor moves h to the first place, which hearsay never takes.
-func (p *Pool) anchor(e *entry, h prefix.Host) {
+func (p *Pool) anchor(cell Cell, e *entry, h prefix.Host) {
 	i := p.place(e, h)
 	if i < 0 {
 		i = p.victim(e, h)
@@ -203,6 +216,7 @@ func (p *Pool) anchor(e *entry, h prefix.Host) {
 	}
 	e.swap(0, i)
 	e.bits |= provenBit
+	p.table.save(cell, e)
 }
 
 // victim picks the place in a full entry that h takes. A subnet that would hold
@@ -234,9 +248,10 @@ func (p *Pool) makeRoom() {
 	for p.Len() >= p.capacity {
 		p.bar -= p.bar / 16
 		for cell := range Cell(p.table.cells) {
-			if e := p.table.at(cell); e.key() != 0 && p.barred(e.key()) {
+			var e entry
+			if p.table.load(cell, &e); e.key() != 0 && p.barred(e.key()) {
 				for i := range e.count() {
-					p.clear(e, i)
+					p.clear(&e, i)
 				}
 				p.table.remove(cell)
 			}

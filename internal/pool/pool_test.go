@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 
@@ -35,16 +36,38 @@ func (p *Pool) contents() map[prefix.Key][]prefix.Host {
 // With at most Places hosts in a prefix nothing is evicted, so the pool must
 // behave as a plain set.
 func TestPoolMatchesAMap(t *testing.T) {
+	for name, rules := range map[string]prefix.Rules{
+		"by /16": {},
+		"by /17": {Bits4: 17},
+		// Each system has one of the places of an IPv6 range, and three of IPv4 ones.
+		"by AS": {AS: func(a netip.Addr) uint32 {
+			h := prefix.From(netip.AddrPortFrom(a, 1))
+			if h.Is4() {
+				return 1 + (uint32(h.Lo)>>17+uint32(h.Subnet()&0xff))%350
+			}
+			return 1 + uint32(h.Hi>>33)%350
+		}},
+	} {
+		t.Run(name, func(t *testing.T) { matchAMap(t, rules) })
+	}
+}
+
+func matchAMap(t *testing.T, rules prefix.Rules) {
 	p, twin, random := newPool(Capacity), map[prefix.Host]bool{}, rand.New(rand.NewPCG(3, 4))
 	for range 200_000 {
-		h := host(random.IntN(700), random.IntN(Places))
+		group, subnet := random.IntN(700), random.IntN(Places)
+		if rules.AS != nil && (group%2 == 1) != (subnet == 0) {
+			continue
+		}
+		h := host(group, subnet)
+		h.Port += uint16(group/2>>(2*subnet)) % 4 // every mix of four ports
 		key := rules.Of(h)
 		if known := p.Classify(key, h) == Known; known != twin[h] {
 			t.Fatalf("%v is known: %v", h, known)
 		}
 		switch random.IntN(8) {
 		case 0:
-			p.rumour(h)
+			p.Hear(key, h, true)
 		case 1:
 			p.Vouch(key, h)
 		case 2:
@@ -58,10 +81,14 @@ func TestPoolMatchesAMap(t *testing.T) {
 	}
 	all, held := p.contents(), 0
 	for _, hosts := range all {
-		held += len(hosts)
+		for _, h := range hosts {
+			if held++; !twin[h] {
+				t.Fatalf("it holds %v", h)
+			}
+		}
 	}
-	if held != len(twin) || len(all) != p.Len() || len(p.wide.addrs) > 350*Places {
-		t.Errorf("%d hosts in %d prefixes (Len %d, %d wide), want %d hosts", held, len(all), p.Len(), len(p.wide.addrs), len(twin))
+	if held != len(twin) || len(all) != p.Len() || len(p.wide.items) > 350*Places {
+		t.Errorf("%d hosts in %d prefixes (Len %d, %d wide), want %d hosts", held, len(all), p.Len(), len(p.wide.items), len(twin))
 	}
 }
 
@@ -114,5 +141,19 @@ func TestFullPoolDoesNotFavourTheEarlyAndLoud(t *testing.T) {
 	}
 	if estimate := p.Population(); estimate < 0.95*all || estimate > 1.05*all {
 		t.Errorf("it stands for %.0f prefixes, want %d", estimate, all)
+	}
+}
+
+func TestUsualPrefixesArePacked(t *testing.T) {
+	p := newPool(Capacity)
+	for group := 0; group < 1<<16; group += 2 {
+		for subnet := range Places {
+			h := host(group, subnet)
+			h.Port += uint16(subnet / 2 * group % 1000)
+			p.rumour(h)
+		}
+	}
+	if whole := len(p.table.whole.items); whole > 0 || p.Len() != 1<<15 {
+		t.Errorf("%d of %d prefixes are kept whole", whole, p.Len())
 	}
 }

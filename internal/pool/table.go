@@ -2,87 +2,123 @@ package pool
 
 import (
 	"math/bits"
+	"slices"
 
+	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-const chunkSize = 256
-
-// table maps a prefix to its entry. A Go map would do, but a draw needs entries
+// table maps a prefix to its cell. A Go map would do, but a draw needs entries
 // at stable, dense positions, and a simulation holds 50,000 of these tables.
 type table struct {
-	chunks []*[chunkSize]entry
-	cells  int
-	free   []Cell
-	len    int
-	// index is open-addressed and at most half full. It holds cell+1, or 0.
-	index  []Cell
-	secret uint64
+	store
+	cells int
+	free  []Cell
+	len   int
+	// index is open-addressed and at most three quarters full. It holds 0, or
+	// cell+1 in the bits of cellMask. The bits to spare are from the key's hash,
+	// so that a search passes most other keys without fetching their entries.
+	index    []uint16
+	cellMask uint16
+	secret   uint64
 }
 
 func newTable(secret uint64) table {
-	return table{index: make([]Cell, 64), secret: secret}
+	t := table{secret: secret}
+	t.reindex(64)
+	return t
 }
 
-func (t *table) at(cell Cell) *entry { return &t.chunks[cell/chunkSize][cell%chunkSize] }
-
-// home is where the search for a key starts. The secret keeps an attacker from
-// choosing prefixes that collide.
-func (t *table) home(key prefix.Key) int {
+// home returns where the search for a key starts, and its spare bits. The
+// secret keeps an attacker from choosing prefixes that collide.
+func (t *table) home(key prefix.Key) (i int, mark uint16) {
 	high, low := bits.Mul64(uint64(key)^t.secret, 0x9e3779b97f4a7c15)
-	return int((high^low)*(t.secret|1)>>40) & (len(t.index) - 1)
+	hash := (high ^ low) * (t.secret | 1)
+	return keyed.Below(hash, len(t.index)), uint16(hash>>24) &^ t.cellMask
 }
 
-// seek returns the index position that holds key, or else the gap where it belongs.
-func (t *table) seek(key prefix.Key) int {
-	i := t.home(key)
-	for t.index[i] != 0 && t.at(t.index[i]-1).key() != key {
-		i = (i + 1) & (len(t.index) - 1)
+func (t *table) next(i int) int {
+	if i+1 == len(t.index) {
+		return 0
+	}
+	return i + 1
+}
+
+func (t *table) cellAt(i int) Cell { return Cell(t.index[i]&t.cellMask - 1) }
+
+// candidate returns the first index position from i on that is a gap or has the mark.
+func (t *table) candidate(i int, mark uint16) int {
+	for t.index[i] != 0 && t.index[i]&^t.cellMask != mark {
+		i = t.next(i)
 	}
 	return i
 }
 
-func (t *table) find(key prefix.Key) (Cell, *entry) {
-	if ref := t.index[t.seek(key)]; ref != 0 {
-		return ref - 1, t.at(ref - 1)
+// seek returns the index position that holds key, or else the gap where it belongs.
+func (t *table) seek(key prefix.Key) int {
+	for i, mark := t.home(key); ; i = t.next(i) {
+		if i = t.candidate(i, mark); t.index[i] == 0 || t.key(t.cellAt(i)) == key {
+			return i
+		}
 	}
-	return 0, nil
 }
 
-// add makes an entry for a key that has none.
-func (t *table) add(key prefix.Key) (Cell, *entry) {
-	if t.len++; 2*t.len > len(t.index) {
-		old := t.index
-		t.index = make([]Cell, 2*len(old))
-		for _, ref := range old {
-			if ref != 0 {
-				t.index[t.seek(t.at(ref-1).key())] = ref
-			}
-		}
+// find copies the key's entry to e, if it has one.
+func (t *table) find(key prefix.Key, e *entry) (cell Cell, found bool) {
+	i := t.seek(key)
+	if t.index[i] == 0 {
+		return 0, false
+	}
+	t.load(t.cellAt(i), e)
+	return t.cellAt(i), true
+}
+
+// add stores the entry of a key that has none.
+func (t *table) add(e *entry) Cell {
+	if t.len++; t.len > len(t.index)*3/4 {
+		t.reindex(len(t.index) * 5 / 4)
 	}
 	cell := Cell(t.cells)
 	if last := len(t.free) - 1; last >= 0 {
 		cell, t.free = t.free[last], t.free[:last]
-	} else if t.cells++; t.cells > len(t.chunks)*chunkSize {
-		t.chunks = append(t.chunks, new([chunkSize]entry))
+	} else {
+		t.cells++
+		t.extend(t.cells)
 	}
-	t.index[t.seek(key)] = cell + 1
-	e := t.at(cell)
-	e.bits = uint64(key)
-	return cell, e
+	t.save(cell, e)
+	t.link(cell)
+	return cell
+}
+
+func (t *table) link(cell Cell) {
+	i, mark := t.home(t.key(cell))
+	for t.index[i] != 0 {
+		i = t.next(i)
+	}
+	t.index[i] = mark | uint16(cell+1)
+}
+
+// reindex makes a new index of at least this size. No cell may be free.
+func (t *table) reindex(size int) {
+	t.index = slices.Grow([]uint16(nil), size)
+	t.index = t.index[:cap(t.index)]
+	t.cellMask = 1<<bits.Len(uint(len(t.index)*3/4)) - 1
+	for cell := range Cell(t.cells) {
+		t.link(cell)
+	}
 }
 
 // remove frees a cell, and closes the gap in the index by moving back each
 // later key that could no longer be found across it.
 func (t *table) remove(cell Cell) {
-	mask := len(t.index) - 1
-	gap := t.seek(t.at(cell).key())
-	for i := (gap + 1) & mask; t.index[i] != 0; i = (i + 1) & mask {
-		if (i-t.home(t.at(t.index[i]-1).key()))&mask >= (i-gap)&mask {
+	gap, size := t.seek(t.key(cell)), len(t.index)
+	for i := t.next(gap); t.index[i] != 0; i = t.next(i) {
+		if home, _ := t.home(t.key(t.cellAt(i))); (i-home+size)%size >= (i-gap+size)%size {
 			t.index[gap], gap = t.index[i], i
 		}
 	}
-	t.index[gap], *t.at(cell) = 0, entry{}
+	t.index[gap] = 0
+	t.save(cell, &entry{})
 	t.free = append(t.free, cell)
 	t.len--
 }

@@ -54,6 +54,9 @@ func (r *Rules) Of(h Host) Key {
 	return kind6 | Key(folded>>(64-kindShift))
 }
 
+// Slash16 returns the key that the default rules give the IPv4 addresses with this upper half.
+func Slash16(high uint16) Key { return kind4 | Key(high) }
+
 // AS returns the autonomous system that k stands for, or zero if it is a range.
 func (k Key) AS() uint32 {
 	if k&kindAS != kindAS {

@@ -3,6 +3,7 @@ package core
 import (
 	"slices"
 
+	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -51,11 +52,11 @@ func (c *Core) startAudit(a *audit, n news, leastPings int) {
 	if a.pull.purpose == forGossip {
 		kept = c.tips
 	}
-	c.hosts = c.hosts[:0]
+	hosts := make([]prefix.Host, 0, wire.MaxTips)
 	for _, t := range kept {
-		c.hosts = append(c.hosts, t.host)
+		hosts = append(hosts, t.host)
 	}
-	c.audits[i], a.serial, a.tips = a, c.auditSerial, slices.Clone(wire.AppendTips(c.buffer[:0], c.hosts))
+	c.audits[i], a.serial, a.tips = a, c.auditSerial, slices.Clone(wire.AppendTips(c.buffer[:0], hosts))
 	if n.total() > (lenientPings-2)*tipsPerPing {
 		// The silence that is forgiven must not be all that was asked of one kind.
 		leastPings = max(leastPings, 2)

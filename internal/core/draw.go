@@ -63,7 +63,16 @@ type slot struct {
 	// ends is when the tenure is over, and term is the length of the next.
 	ends Instant
 	term time.Duration
+	seen sighting
+	// guests counts this tenure's invitations, and inviting is set while one is open.
+	guests   uint8
+	inviting bool
+	// search is nil while the slot is holding, as two thirds of them are.
+	*search
+}
 
+// search is a slot's quest for its next holder.
+type search struct {
 	// The prefix being tried: its hosts in rank order, how many were asked and
 	// how many have failed, and when and from how many prefixes it was drawn.
 	hosts                [pool.Places]prefix.Host
@@ -71,11 +80,8 @@ type slot struct {
 	tried                Instant
 	population           float64
 
-	successor           Peer
-	seen, successorSeen sighting
-	// guests counts this tenure's invitations, and inviting is set while one is open.
-	guests   uint8
-	inviting bool
+	successor     Peer
+	successorSeen sighting
 }
 
 func (c *Core) initDrawer() {
@@ -104,7 +110,7 @@ func (c *Core) advanceSlots() {
 		}
 		switch s := &c.slots[i]; s.stage {
 		case holding:
-			s.ranking, s.stage = view.NewRanking(keyed.New(c.random)), choosing
+			s.ranking, s.stage, s.search = view.NewRanking(keyed.New(c.random)), choosing, new(search)
 			s.ends = max(s.ends, c.now+lead-Step)
 			c.tryPrefix(i)
 		case choosing:
@@ -215,7 +221,7 @@ func (c *Core) seat(i int) {
 	s := &c.slots[i]
 	c.view.Seat(i, &s.successor)
 	c.counters.Seatings++
-	s.stage, s.seen, s.guests, s.inviting = holding, s.successorSeen, 0, false
+	s.stage, s.seen, s.guests, s.inviting, s.search = holding, s.successorSeen, 0, false, nil
 	s.ends, s.term = max(s.ends, c.now-Step)+s.term, c.tenure
 	c.alarms[i] = s.ends - lead
 }

@@ -73,6 +73,8 @@ func (c *Core) hushed() bool { return c.now < c.hushEnds && !c.strangerCalled }
 func (c *Core) noteContact(h prefix.Host) {
 	// A node with an address of its own has no hole in a NAT to mistake.
 	if c.strangerCalled && !c.natted && !c.address.IsZero() {
+		c.contacted[0].Clear()
+		c.contacted[1].Clear()
 		return
 	}
 	for i := range c.contacted {

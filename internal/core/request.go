@@ -159,7 +159,7 @@ func (c *Core) retryRequests() {
 		}
 	}
 	// Catching up needs many times the room that serving does.
-	if cap(c.requests) > 256 && len(c.requests) < cap(c.requests)/8 {
+	if cap(c.requests) > 64 && len(c.requests) < cap(c.requests)/4 {
 		c.requests = slices.Clone(c.requests)
 	}
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
@@ -82,10 +84,10 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 
 // readTips fills c.tips.
 func (c *Core) readTips(list wire.Tips) (n news) {
-	c.hosts, c.tips = list.AppendHosts(c.hosts[:0]), c.tips[:0]
+	c.tips = slices.Grow(c.tips[:0], wire.MaxTips)
 	var named keySet
 	keys := make([]prefix.Key, 0, wire.MaxTips)
-	for _, host := range c.hosts {
+	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxTips)) {
 		if !c.admits(host) || c.isSelf(host) {
 			continue
 		}

@@ -99,7 +99,7 @@ func (e *Edge) Out(t time.Duration, to prefix.Host, packet []byte) {
 	if tag := requestTag(kind, to, &p.Nonce); e.pending.find(tag) == nil {
 		// Even an answered challenge is kept: the node may have missed that
 		// answer, and on a slow host the next one can be many seconds later.
-		e.pending.add(entry{tag: tag, sent: millis(t)}, func(old *entry) bool { return t-old.sentAt() <= MaxAge })
+		e.pending.add(t, entry{tag: tag, sent: millis(t)}, MaxAge)
 	}
 }
 

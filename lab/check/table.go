@@ -3,16 +3,19 @@ package check
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
 // table is a hash table of things that expire, in 16 bytes each. Nothing is
-// deleted until it is full; then it is rebuilt to fit what is still wanted.
+// deleted until it is full or old; then it is rebuilt to fit what is still wanted.
 type table struct {
 	entries []entry
 	used    int
+	// built is when it was last rebuilt.
+	built time.Duration
 }
 
 type entry struct {
@@ -82,10 +85,10 @@ func (t *table) find(tag uint64) *entry {
 }
 
 // add stores an entry whose tag is absent. To make room it drops those that
-// keep refuses.
-func (t *table) add(e entry, keep func(*entry) bool) {
-	if 3*t.used >= 2*len(t.entries) {
-		t.rebuild(keep)
+// were sent more than life ago.
+func (t *table) add(now time.Duration, e entry, life time.Duration) {
+	if 6*t.used >= 5*len(t.entries) || now-t.built > life/3 {
+		t.rebuild(now, life)
 	}
 	if t.used < maxEntries {
 		*t.slot(e.tag &^ usesMask) = e
@@ -93,21 +96,22 @@ func (t *table) add(e entry, keep func(*entry) bool) {
 	}
 }
 
-func (t *table) rebuild(keep func(*entry) bool) {
+func (t *table) rebuild(now, life time.Duration) {
 	var room [2048]entry // on the stack, so that a steady table makes no garbage
 	kept := room[:0]
 	for i := range t.entries {
-		if e := &t.entries[i]; e.tag != 0 && keep(e) {
+		if e := &t.entries[i]; e.tag != 0 && now-e.sentAt() <= life {
 			kept = append(kept, *e)
 		}
 	}
-	if size := 2*len(kept) + 32; len(t.entries) < size*9/10 || len(t.entries) > size*3/2 {
-		t.entries = make([]entry, size)
+	if size := len(kept)*3/2 + 32; len(t.entries) < size*9/10 || len(t.entries) > size*5/4 {
+		t.entries = slices.Grow([]entry(nil), size)
+		t.entries = t.entries[:cap(t.entries)]
 	} else {
 		clear(t.entries)
 	}
 	for _, e := range kept {
 		*t.slot(e.tag &^ usesMask) = e
 	}
-	t.used = len(kept)
+	t.used, t.built = len(kept), now
 }

@@ -61,7 +61,7 @@ func (v *verified) file(now time.Duration, tags []uint64) {
 	}
 	for _, h := range inbox {
 		if e := t.find(h.tag); e == nil {
-			t.add(h, func(old *entry) bool { return now-old.sentAt() <= remembered })
+			t.add(now, h, remembered)
 		} else if h.sent > e.sent {
 			e.tag, e.sent = h.tag, h.sent
 		}

@@ -48,7 +48,7 @@ func Reserve(p *plan.Plan, limit int64) error {
 	}
 	// Nearly all the heap is tables without pointers that live as long as their
 	// node. Collecting is therefore cheap, and the default of doubling is waste.
-	debug.SetGCPercent(15)
+	debug.SetGCPercent(5)
 	debug.SetMemoryLimit(limit - limit/16)
 	preferHugePages(min(need+need/4, limit-limit/8))
 	return nil

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -11,8 +12,12 @@ import (
 // stations of one tick can't hear each other and may run in any order.
 const ticksPerStep = int((core.Step + network.MinDelay - 1) / network.MinDelay)
 
-// smallArena is a size, in bytes, that is not worth giving back.
-const smallArena = 32 << 10
+const (
+	// Letters are kept in pages, so that a burst leaves no great buffers behind.
+	pageSize = 16 << 10
+	// sparePages is how many an outbox keeps beyond those of its latest tick.
+	sparePages = 64
+)
 
 // tick counts ticks from the start of the run.
 type tick int
@@ -23,7 +28,7 @@ func (t tick) group() int { return int(t) % ticksPerStep }
 // cycle is the start of the step that holds this tick.
 func (t tick) cycle() time.Duration { return time.Duration(int(t)/ticksPerStep) * core.Step }
 
-// slot is the tick's place among an outbox's arenas. There are two steps of them,
+// slot is the tick's place among an outbox's piles. There are two steps of them,
 // because a group's next letters are written while its present ones are read.
 func (t tick) slot() int { return int(t) % (2 * ticksPerStep) }
 
@@ -36,10 +41,20 @@ func (t tick) next(group int) tick {
 // that worker writes a future tick's part, and the present tick's part is only
 // read, so it needs no lock.
 type outbox struct {
-	arenas [2 * ticksPerStep][]byte
+	piles [2 * ticksPerStep]pile
 	// lasts has, for each of the two steps and each station, one more than the
 	// offset of the station's last letter. A letter links likewise to the one before.
 	lasts [2][]uint32
+	// opened is the present tick's pile, and spare holds pages to use again.
+	opened, spare []*page
+}
+
+type page [pageSize]byte
+
+// pile is the letters for one tick. They end at the offset end.
+type pile struct {
+	pages []*page
+	end   int
 }
 
 func newOutbox(stations int) outbox {
@@ -48,47 +63,67 @@ func newOutbox(stations int) outbox {
 
 // post adds a new letter for a station's step in tick t.
 func (o *outbox) post(t tick, station int, e *envelope, packet []byte) {
-	o.file(t, station, appendLetter(o.arenas[t.slot()], e, packet))
+	o.file(t, station, appendLetter(o.room(t, len(packet)+letterHead), e, packet))
 }
 
 // forward adds an existing letter for a station's step in tick t.
 func (o *outbox) forward(t tick, station int, l letter) {
-	o.file(t, station, append(o.arenas[t.slot()], l...))
+	o.file(t, station, append(o.room(t, len(l)), l...))
 }
 
-// file takes tick t's arena with one letter added, and links that letter.
-func (o *outbox) file(t tick, station int, grown []byte) {
+// room returns an empty slice at the end of tick t's pile, which can grow to size.
+func (o *outbox) room(t tick, size int) []byte {
+	p := &o.piles[t.slot()]
+	if limit := len(p.pages) * pageSize; p.end+size > limit {
+		p.pages, p.end = append(p.pages, o.newPage()), limit
+	}
+	return p.pages[p.end/pageSize][p.end%pageSize:][:0]
+}
+
+func (o *outbox) newPage() *page {
+	last := len(o.spare) - 1
+	if last < 0 {
+		return new(page)
+	}
+	p := o.spare[last]
+	o.spare = slices.Delete(o.spare, last, last+1)
+	return p
+}
+
+// file adds the letter that was written in tick t's room.
+func (o *outbox) file(t tick, station int, l letter) {
 	slot := t.slot()
-	offset, last := len(o.arenas[slot]), &o.lasts[slot/ticksPerStep][station]
-	letter(grown[offset:]).setLink(*last)
-	o.arenas[slot], *last = grown, uint32(offset)+1
+	p, last := &o.piles[slot], &o.lasts[slot/ticksPerStep][station]
+	l.setLink(*last)
+	*last, p.end = uint32(p.end)+1, p.end+len(l)
 }
 
 // open hands over the letters of tick t, which stay good until it ends.
 func (o *outbox) open(t tick) sack {
+	o.spare = append(slices.Delete(o.spare, min(len(o.spare), sparePages), len(o.spare)), o.opened...)
 	slot := t.slot()
-	s := sack{o.arenas[slot], o.lasts[slot/ticksPerStep]}
-	o.arenas[slot] = s.arena[:0]
-	// A cold start needs many times the room of the rest of a run.
-	if cap(s.arena) > 4*len(s.arena)+smallArena {
-		o.arenas[slot] = make([]byte, 0, cap(s.arena)/2)
-	}
-	return s
+	o.opened, o.piles[slot] = o.piles[slot].pages, pile{}
+	return sack{o.opened, o.lasts[slot/ticksPerStep]}
 }
 
 // sack is one outbox's letters for the present tick.
 type sack struct {
-	arena []byte
+	pages []*page
 	lasts []uint32
 }
 
 // collect moves a station's letters out of the sacks, in no particular order.
+// Each letter misses the cache, so it takes one from every sack in turn, and
+// the misses overlap.
 func collect(letters []letter, sacks []sack, station int) []letter {
-	for i := range sacks {
-		s := &sacks[i]
-		for link := s.lasts[station]; link != 0; {
-			l, _ := letter(s.arena[link-1:]).cut()
-			letters, link, s.lasts[station] = append(letters, l), l.link(), 0
+	for before := -1; len(letters) > before; {
+		before = len(letters)
+		for i := range sacks {
+			s := &sacks[i]
+			if at := s.lasts[station]; at != 0 {
+				l, _ := letter(s.pages[(at-1)/pageSize][(at-1)%pageSize:]).cut()
+				letters, s.lasts[station] = append(letters, l), l.link()
+			}
 		}
 	}
 	return letters

@@ -12,8 +12,8 @@ import (
 const (
 	baseBytes = 64 << 20
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
-	nodeBytes   = 390 << 10
-	prefixBytes = 60
+	nodeBytes   = 290 << 10
+	prefixBytes = 22
 	// savedBytes is for each prefix on the disk of a node that restarts.
 	savedBytes = 24
 )
@@ -48,7 +48,7 @@ func Reserve(p *plan.Plan, limit int64) error {
 	}
 	// Nearly all the heap is tables without pointers that live as long as their
 	// node. Collecting is therefore cheap, and the default of doubling is waste.
-	debug.SetGCPercent(5)
+	debug.SetGCPercent(15)
 	debug.SetMemoryLimit(limit - limit/16)
 	preferHugePages(min(need+need/4, limit-limit/8))
 	return nil

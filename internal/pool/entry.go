@@ -22,6 +22,7 @@ type entry struct {
 
 func (e *entry) key() prefix.Key   { return prefix.Key(e.bits & keyMask) }
 func (e *entry) proven() bool      { return e.bits&provenBit != 0 }
+func (e *entry) full() bool        { return e.ports[Places-1] != 0 }
 func (e *entry) isWide(i int) bool { return e.bits>>(wideShift+i)&1 != 0 }
 
 func (e *entry) count() int {
@@ -50,8 +51,9 @@ func (p *Pool) host(e *entry, i int) prefix.Host {
 
 // place returns the place of h, or -1.
 func (p *Pool) place(e *entry, h prefix.Host) int {
-	for i, port := range e.ports {
-		if port == h.Port && p.host(e, i) == h {
+	for i := range Places {
+		// Most hosts have the same port, so the address is the quicker way to say no.
+		if (e.addrs[i] == uint32(h.Lo) || e.isWide(i)) && p.host(e, i) == h {
 			return i
 		}
 	}

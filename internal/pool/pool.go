@@ -108,7 +108,7 @@ func (p *Pool) classify(e *entry, key prefix.Key, h prefix.Host) Novelty {
 		return NewPrefix
 	case p.place(e, h) >= 0:
 		return Known
-	case e.count() < Places:
+	case !e.full():
 		return FreePlace
 	case e.proven():
 		return Crowded
@@ -126,7 +126,7 @@ func (p *Pool) Warm(keys []prefix.Key) {
 	}
 	for _, key := range keys {
 		if i := t.candidate(t.home(key)); t.index[i] != 0 {
-			p.warmed += uint64(t.at(t.cellAt(i)).count)
+			p.warmed += uint64(t.at(t.cellAt(i)).high)
 		}
 	}
 }
@@ -168,7 +168,7 @@ func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell,
 	if novelty, cell = p.hear(key, h, false, &e); e.bits != 0 && !e.proven() {
 		p.anchor(cell, &e, h)
 	}
-	return novelty, cell, e.count() == Places
+	return novelty, cell, e.full()
 }
 
 // Prove makes a host that has just answered a draw its prefix's proven host.
@@ -189,13 +189,13 @@ func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 	if !found || i < 0 {
 		return false
 	}
-	proven, last := i == 0 && e.proven(), e.count()-1
-	if proven && keepProven {
+	wasProven, last := i == 0 && e.proven(), e.count()-1
+	if wasProven && keepProven {
 		return true
 	}
 	e.swap(i, last)
 	p.clear(&e, last)
-	if proven {
+	if wasProven {
 		e.bits &^= provenBit
 	}
 	if last == 0 {
@@ -204,7 +204,7 @@ func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 	} else {
 		p.table.save(cell, &e)
 	}
-	return proven || last == 0
+	return wasProven || last == 0
 }
 
 // anchor moves h to the first place, which hearsay never takes.

@@ -21,15 +21,20 @@ type packed struct {
 	high      uint16
 	lows      [Places]uint16
 	otherPort uint16
-	// count is the number of hosts, or isWhole.
-	count uint8
-	// flags has bit i set if place i has otherPort, and packedProven.
-	flags uint8
+	// ports has two bits for each place: 0 if it is unused, or usual or other.
+	ports uint8
+	form  form
 }
 
+const usual, other = 1, 2
+
+type form uint8
+
 const (
-	isWhole      = Places + 1
-	packedProven = 1 << Places
+	empty form = iota
+	unproven
+	proven
+	whole
 )
 
 func (s *store) at(cell Cell) *packed { return &s.chunks[cell/chunkSize][cell%chunkSize] }
@@ -44,7 +49,7 @@ func (s *store) extend(cells int) {
 // key returns the prefix in a cell that is in use.
 func (s *store) key(cell Cell) prefix.Key {
 	p := s.at(cell)
-	if p.count == isWhole {
+	if p.form == whole {
 		return s.whole.items[p.high].key()
 	}
 	return prefix.Slash16(p.high)
@@ -52,19 +57,17 @@ func (s *store) key(cell Cell) prefix.Key {
 
 // load copies a cell's entry to e. That of an empty cell is zero.
 func (s *store) load(cell Cell, e *entry) {
-	switch p := s.at(cell); p.count {
-	case 0:
+	switch p := s.at(cell); p.form {
+	case empty:
 		*e = entry{}
-	case isWhole:
+	case whole:
 		*e = s.whole.items[p.high]
-	default:
-		*e = entry{bits: uint64(prefix.Slash16(p.high))}
-		if p.flags&packedProven != 0 {
-			e.bits |= provenBit
-		}
-		ports := [2]uint16{s.usualPort, p.otherPort}
-		for i, low := range p.lows[:p.count] {
-			e.addrs[i], e.ports[i] = uint32(p.high)<<16|uint32(low), ports[p.flags>>i&1]
+	case unproven, proven:
+		e.bits = uint64(prefix.Slash16(p.high)) | uint64(p.form-unproven)*provenBit
+		// Unused places are filled too, since a branch on their number is hard to predict.
+		high, ports := uint32(p.high)<<16, [4]uint16{usual: s.usualPort, other: p.otherPort}
+		for i := range Places {
+			e.addrs[i], e.ports[i] = high|uint32(p.lows[i]), ports[p.ports>>(2*i)&3]
 		}
 	}
 }
@@ -75,32 +78,31 @@ func (s *store) save(cell Cell, e *entry) {
 		s.usualPort = e.ports[0]
 	}
 	p := s.at(cell)
-	if p.count == isWhole {
+	if p.form == whole {
 		s.whole.remove(uint32(p.high))
 	}
-	if !s.pack(e, p) {
-		*p = packed{high: uint16(s.whole.add(*e)), count: isWhole}
+	if *p = (packed{}); e.bits != 0 && !s.pack(e, p) {
+		*p = packed{high: uint16(s.whole.add(*e)), form: whole}
 	}
 }
 
 // pack writes e to p, and reports whether that lost nothing.
 func (s *store) pack(e *entry, p *packed) bool {
-	*p = packed{high: uint16(e.addrs[0] >> 16), count: uint8(e.count())}
+	p.high, p.form = uint16(e.addrs[0]>>16), unproven
 	if e.proven() {
-		p.flags = packedProven
+		p.form = proven
 	}
-	for i, port := range e.ports[:p.count] {
-		if e.isWide(i) || uint16(e.addrs[i]>>16) != p.high {
+	for i, port := range e.ports[:e.count()] {
+		switch p.lows[i] = uint16(e.addrs[i]); {
+		case e.isWide(i) || uint16(e.addrs[i]>>16) != p.high:
+			return false
+		case port == s.usualPort:
+			p.ports |= usual << (2 * i)
+		case port == p.otherPort || p.otherPort == 0:
+			p.ports, p.otherPort = p.ports|other<<(2*i), port
+		default:
 			return false
 		}
-		p.lows[i] = uint16(e.addrs[i])
-		if port == s.usualPort {
-			continue
-		}
-		if p.otherPort != 0 && p.otherPort != port {
-			return false
-		}
-		p.otherPort, p.flags = port, p.flags|1<<i
 	}
-	return p.count == 0 || e.key() == prefix.Slash16(p.high)
+	return e.key() == prefix.Slash16(p.high)
 }

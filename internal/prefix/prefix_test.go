@@ -31,6 +31,14 @@ func TestScope(t *testing.T) {
 	}
 }
 
+func TestNoSpecialRangeIsSkipped(t *testing.T) {
+	for _, s := range special {
+		if got := From(netip.AddrPortFrom(s.Addr(), 1)).Scope(); got != s.scope {
+			t.Errorf("%v has scope %d, want %d", s.Prefix, got, s.scope)
+		}
+	}
+}
+
 func TestFieldCase03SpellingsOfIPv4EarnNoPrefix(t *testing.T) {
 	if plain, mapped := parse(t, "8.8.8.8:53"), parse(t, "[::ffff:8.8.8.8]:53"); plain != mapped || mapped.String() != "8.8.8.8:53" {
 		t.Errorf("%v and %v differ", plain, mapped)

@@ -64,6 +64,10 @@ func (h Host) Scope() Scope {
 	if h.Is4() && !suspect[byte(h.Lo>>24)] {
 		return Public
 	}
+	// No special range lies inside 2100:: to 3eff::, where most of IPv6 is allocated.
+	if first := h.Hi >> 56; first > 0x20 && first < 0x3f {
+		return Public
+	}
 	addr := h.Addr()
 	for i := range special {
 		if special[i].Contains(addr) {

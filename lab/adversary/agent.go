@@ -130,7 +130,7 @@ func (g *Agent) own() prefix.Host {
 
 func (g *Agent) fakeIn(hostilePrefix int) prefix.Host {
 	p := &g.army.plan.HostilePrefixes[hostilePrefix]
-	if g.army.frugal() {
+	if g.army.frugal {
 		return g.army.front(hostilePrefix)
 	}
 	return g.army.plan.Fakes[p.First+g.random.below(p.Count)].Addr

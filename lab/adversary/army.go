@@ -40,6 +40,9 @@ type Army struct {
 
 	// honest has the nodes of each honest prefix, as indexes in the plan.
 	honest [][]int32
+	// Lies and forgeries pick addresses at random, so those of all nodes, and of
+	// each honest prefix's first, are copied to where they fit in the cache.
+	addresses, firsts []prefix.Host
 	// crowding counts the honest nodes that each prefix holds at the start.
 	crowding map[prefix.Key]int
 	// crowded has a node of each prefix that fills a victim's places for it.
@@ -50,6 +53,9 @@ type Army struct {
 	shared    []int32
 	targets   []prefix.Host
 	bystander prefix.Host
+	// frugal says that each hostile prefix shows only its first identity, so that
+	// the victim has free places for the others and forgets the prefix with that one.
+	frugal bool
 	// lies are the kinds of dead address that lists hold.
 	lies  []lie
 	stock [][]byte
@@ -61,6 +67,7 @@ func New(p *plan.Plan, network string, scheme sign.Scheme) *Army {
 	if len(p.Fakes) == 0 {
 		return a
 	}
+	a.frugal = a.attack.Pumps() || a.attack.Uses(scenario.Revolve)
 	a.survey()
 	a.lies = a.chooseLies()
 	a.stockUp()
@@ -82,8 +89,9 @@ func (a *Army) survey() {
 		key := plan.PrefixOf(a.plan.Nodes[i].Addr)
 		if _, known := place[key]; !known {
 			place[key] = len(a.honest)
-			a.honest = append(a.honest, nil)
+			a.honest, a.firsts = append(a.honest, nil), append(a.firsts, a.plan.Nodes[i].Addr)
 		}
+		a.addresses = append(a.addresses, a.plan.Nodes[i].Addr)
 		a.honest[place[key]] = append(a.honest[place[key]], int32(i))
 		if i < a.plan.Scenario.Nodes {
 			a.crowding[key]++

@@ -121,7 +121,7 @@ func (g *Agent) forgedSource(cannon bool) prefix.Host {
 	case dice == 0 && len(g.node.Seeds) > 0:
 		return pick(&g.random, g.node.Seeds)
 	case dice%4 == 1:
-		return g.army.plan.Nodes[g.random.below(len(g.army.plan.Nodes))].Addr
+		return pick(&g.random, g.army.addresses)
 	}
 	return ghost(g)
 }

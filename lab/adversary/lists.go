@@ -81,7 +81,7 @@ func (g *Agent) fairList(hosts []prefix.Host) []prefix.Host {
 // honest list will seem to hold nothing new.
 func (g *Agent) falseReadyList(hosts []prefix.Host) []prefix.Host {
 	for room := wire.TipRoom; ; {
-		host := g.deadBeside(g.army.plan.Nodes[g.army.honest[g.nextHonest][0]].Addr, prefixBits)
+		host := g.deadBeside(g.army.firsts[g.nextHonest], prefixBits)
 		if room -= wire.TipSize(host); room < 0 {
 			return hosts
 		}
@@ -153,7 +153,7 @@ func ghost6(g *Agent) prefix.Host {
 
 // poison returns a dead address in an honest prefix.
 func poison(g *Agent) prefix.Host {
-	return g.deadBeside(g.army.plan.Nodes[pick(&g.random, g.army.honest)[0]].Addr, prefixBits)
+	return g.deadBeside(pick(&g.random, g.army.firsts), prefixBits)
 }
 
 // aimedPoison returns a dead address that competes with a target at one of the

@@ -54,10 +54,6 @@ type pump struct {
 	told []prefix.Host
 }
 
-// frugal says that each hostile prefix shows only its first identity, so that
-// the victim has free places for the others and forgets the prefix with that one.
-func (a *Army) frugal() bool { return a.attack.Pumps() || a.attack.Uses(scenario.Revolve) }
-
 // sleepers returns how many of the first hostile prefixes are kept for lures.
 func (a *Army) sleepers() int {
 	if a.attack.Pumps() && a.attack.Dose == scenario.Bold {
@@ -81,7 +77,7 @@ func (g *Agent) sulks(now time.Duration, fake prefix.Host) bool {
 
 // isBait reports whether a fake is kept out of slots, and so out of honest gossip.
 func (g *Agent) isBait(fake prefix.Host) bool {
-	if !g.army.frugal() {
+	if !g.army.frugal {
 		return false
 	}
 	owner, _ := g.army.plan.Lookup(fake)
@@ -192,5 +188,5 @@ func (g *Agent) pumpLie() prefix.Host {
 		return ghost(g)
 	}
 	g.nextHonest = (g.nextHonest + 1) % len(g.army.honest)
-	return g.deadBeside(g.army.plan.Nodes[g.army.honest[g.nextHonest][0]].Addr, prefixBits)
+	return g.deadBeside(g.army.firsts[g.nextHonest], prefixBits)
 }

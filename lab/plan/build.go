@@ -36,7 +36,7 @@ func New(s *scenario.Scenario, hosts int) (*Plan, error) {
 			return nil, err
 		}
 	}
-	b.Directory = newDirectory(b.Nodes, b.Fakes)
+	b.Directory, b.owned = newDirectory(b.Nodes, b.Fakes), newSieve(b.Nodes, b.Fakes)
 	return b.Plan, nil
 }
 

@@ -39,6 +39,9 @@ const (
 	slotAnyPort = 1 << 1
 )
 
+// odd is a multiplier that scatters addresses.
+const odd = 0x9e3779b97f4a7c15
+
 var le = binary.LittleEndian
 
 // HonestDirectory returns a Directory without the fakes, which is a quarter of the size.
@@ -93,7 +96,6 @@ func (d Directory) Lookup(h prefix.Host) (Owner, bool) {
 
 // find returns the slot that holds h, or else the free one where it belongs.
 func (d Directory) find(h prefix.Host) *[slotSize]byte {
-	const odd = 0x9e3779b97f4a7c15
 	hi, lo := bits.Mul64(h.Hi*odd^h.Lo^uint64(h.Port)<<48, odd)
 	mask := uint64(len(d) - 1)
 	for at := (hi ^ lo) * slotSize & mask; ; at = (at + slotSize) & mask {

@@ -36,6 +36,7 @@ type Plan struct {
 	// Directory finds the owner of an address.
 	Directory Directory
 
+	owned   sieve
 	hostile map[prefix.Key]int32 // index in HostilePrefixes
 	live    []liveCount          // sorted by time
 }
@@ -135,7 +136,12 @@ func PrefixOf(h prefix.Host) prefix.Key {
 var publicRules prefix.Rules
 
 // Lookup returns the owner of an address, whether or not it is alive. It does not allocate.
-func (p *Plan) Lookup(h prefix.Host) (Owner, bool) { return p.Directory.Lookup(h) }
+func (p *Plan) Lookup(h prefix.Host) (Owner, bool) {
+	if !p.owned.mayHave(h) {
+		return Owner{}, false
+	}
+	return p.Directory.Lookup(h)
+}
 
 // IsFake reports whether an address is one of the attackers' identities.
 func (p *Plan) IsFake(h prefix.Host) bool {

@@ -17,29 +17,45 @@ type answerer struct {
 type challenger struct {
 	from, local prefix.Host
 	nonce       wire.Nonce
+	known       bool
 }
 
 func (c *Core) queueChallenge(from, local prefix.Host, p *wire.Packet) {
 	if p.Host != c.target || len(c.challengers) == wire.Leaves(c.cfg.ServiceKey) {
 		c.answerChallenges()
 	}
-	c.target, c.challengers = p.Host, append(c.challengers, challenger{from, local, p.Nonce})
+	known := p.Flags&wire.Announce != 0 && !c.wantsNewsOf(from)
+	c.target, c.challengers = p.Host, append(c.challengers, challenger{from, local, p.Nonce, known})
 }
 
+// answerChallenges answers in two batches, because flags are signed.
 func (c *Core) answerChallenges() {
-	if len(c.challengers) == 0 {
+	known := 0
+	for i, caller := range c.challengers {
+		if caller.known {
+			c.challengers[i], c.challengers[known] = c.challengers[known], caller
+			known++
+		}
+	}
+	c.answerBatch(c.challengers[:known], wire.Known)
+	c.answerBatch(c.challengers[known:], 0)
+	c.challengers = c.challengers[:0]
+}
+
+func (c *Core) answerBatch(batch []challenger, flags wire.Flags) {
+	if len(batch) == 0 {
 		return
 	}
 	var tree wire.Tree
-	for i := range c.challengers {
-		tree.Add(c.challengers[i].nonce)
+	for i := range batch {
+		tree.Add(batch[i].nonce)
 	}
 	tree.Seal()
 	answer := wire.Packet{
-		Kind: wire.Answer, Flags: c.offerFlag(),
+		Kind: wire.Answer, Flags: flags | c.offerFlag(),
 		Key: c.cfg.Signer.Key(), ServicePort: c.cfg.ServicePort, ServiceKey: c.cfg.ServiceKey,
 	}
-	for i, caller := range c.challengers {
+	for i, caller := range batch {
 		c.path = tree.AppendPath(c.path[:0], i)
 		answer.Nonce, answer.Path, answer.Host, answer.Cookie = caller.nonce, c.path, caller.from, c.cookieFor(caller.from)
 		if i == 0 {
@@ -49,5 +65,4 @@ func (c *Core) answerChallenges() {
 		}
 		c.send(caller.local, caller.from, &answer)
 	}
-	c.challengers = c.challengers[:0]
 }

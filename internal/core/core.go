@@ -143,7 +143,7 @@ func (c *Core) tick() {
 	c.measure()
 	c.takeCensus()
 	c.gossip(0)
-	c.begWidely()
+	c.keepHeard()
 	c.recallLost()
 	c.reviewAddress()
 }

@@ -64,8 +64,8 @@ type slot struct {
 	ends Instant
 	term time.Duration
 	seen sighting
-	// guests counts this tenure's invitations, and inviting is set while one is open.
-	guests   uint8
+	// beggars counts those invited in this tenure, and inviting is set while a newcomer is.
+	beggars  uint8
 	inviting bool
 	// search is nil while the slot is holding, as two thirds of them are.
 	*search
@@ -150,9 +150,9 @@ func (c *Core) tryHost(i int) {
 }
 
 func (c *Core) challenge(host prefix.Host, why purpose, i int) {
-	var flags wire.Flags
+	flags := c.newsFlag()
 	if c.phase == serving {
-		flags = wire.Seat
+		flags |= wire.Seat
 	}
 	c.ask(host, job{why, uint16(i), c.slots[i].serial}, flags, 0)
 }
@@ -180,8 +180,8 @@ func (c *Core) challengeFailed(r *request, silent bool) {
 		c.noteLost(r.to)
 	}
 	switch s := c.slotOf(r.job); {
-	case s == nil:
-	case r.purpose != forDraw:
+	case s == nil, r.purpose == forGuest:
+	case r.purpose == forNewcomer:
 		s.inviting = false
 	default:
 		if s.failed++; s.failed == s.count {
@@ -201,7 +201,6 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 	}
 	switch j.purpose {
 	case forGuest:
-		s.inviting = false
 		c.view.SeatGuest(i, peer)
 	case forNewcomer:
 		s.inviting, s.seen = false, seen
@@ -221,7 +220,8 @@ func (c *Core) seat(i int) {
 	s := &c.slots[i]
 	c.view.Seat(i, &s.successor)
 	c.counters.Seatings++
-	s.stage, s.seen, s.guests, s.inviting, s.search = holding, s.successorSeen, 0, false, nil
+	s.stage, s.seen, s.beggars, s.inviting, s.search = holding, s.successorSeen, 0, false, nil
 	s.ends, s.term = max(s.ends, c.now-Step)+s.term, c.tenure
 	c.alarms[i] = s.ends - lead
+	c.shareSeat(i)
 }

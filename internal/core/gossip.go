@@ -15,8 +15,9 @@ const (
 	relayRoom = 64
 	relayTime = time.Minute
 	// A subnet gets one turn at each favour in up to turnPeriod.
-	turnPeriod = time.Hour
-	turnBytes  = 64 << 10
+	turnPeriod  = time.Hour
+	turnBytes   = 32 << 10
+	favourBytes = 4 << 10
 	// In a network of up to smallMemory prefixes everyone soon meets everyone.
 	smallMemory = 1024
 )
@@ -36,9 +37,14 @@ const (
 // be all that is relayed. So each subnet is relayed once in a long while, about
 // as often as an honest node happens to call.
 type gossiper struct {
+	// relayed runs on turnTime, which passes faster in a small network, since
+	// honest nodes call each relayer more often there.
+	relayed  limit.Recent
+	turnTime Instant
+	// turns is for the other favours.
 	turns limit.Recent
-	// news holds newcomers to uncrowded prefixes: what others most need to hear.
-	// callers holds all others, which keeps crowded prefixes even.
+	// news holds callers that were news here: what others most need to hear.
+	// callers holds the others of full prefixes, which keeps those even.
 	news, callers relay
 	// contests bounds the pings that settle a prefix full of hearsay, and
 	// extraPulls the gossip beyond one pull a second.
@@ -66,7 +72,8 @@ func (r *relay) appendNth(hosts []prefix.Host, now Instant, n int) []prefix.Host
 }
 
 func (c *Core) initGossiper() {
-	c.turns = limit.NewRecent(c.now, turnBytes, turnPeriod, keyed.New(c.random))
+	c.relayed = limit.NewRecent(0, turnBytes, turnPeriod, keyed.New(c.random))
+	c.turns = limit.NewRecent(c.now, favourBytes, turnPeriod, keyed.New(c.random))
 	c.contests, c.extraPulls = limit.NewBucket(c.now, 2, 8), limit.NewBucket(c.now, 8, 8)
 }
 
@@ -92,27 +99,27 @@ func (c *Core) randomHolder() (int, *Peer) {
 	return 0, nil
 }
 
-// announced handles a caller whose cookie has proven its address, and reports
-// whether its prefix is crowded.
-func (c *Core) announced(host prefix.Host, pushed bool) bool {
-	key, full := c.vouch(host)
-	list, turn := &c.callers, uint64(turnRelay)
-	if pushed && !full {
-		list, turn = &c.news, turnNews
+// announced handles a caller whose cookie has proven its address.
+func (c *Core) announced(host prefix.Host) {
+	list, turn := &c.news, uint64(turnNews)
+	switch novelty, full := c.vouch(host); {
+	case novelty == pool.Known && !full:
+		return
+	case novelty == pool.Known, novelty == pool.Crowded:
+		list, turn = &c.callers, turnRelay
 	}
-	if c.turns.Add(c.now, uint64(key), turn|host.Subnet()&0xff) {
+	if c.relayed.Add(c.turnTime, uint64(c.cfg.Rules.Of(host)), turn|host.Subnet()&0xff) {
 		list.add(c.now, host)
 	}
-	return full
 }
 
-// vouch remembers a host that is known to receive packets. It returns the
-// host's prefix, and whether that has no place left.
-func (c *Core) vouch(host prefix.Host) (prefix.Key, bool) {
+// vouch remembers a host that is known to receive packets. It returns what that
+// was worth, and whether the host's prefix has no place left.
+func (c *Core) vouch(host prefix.Host) (pool.Novelty, bool) {
 	key := c.cfg.Rules.Of(host)
 	novelty, cell, full := c.pool.Vouch(key, host)
 	if novelty == pool.NewPrefix {
 		c.offerNewcomer(key, host, cell)
 	}
-	return key, full
+	return novelty, full
 }

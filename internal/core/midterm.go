@@ -1,22 +1,23 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// This file holds the two ways into a slot in the middle of a tenure.
+// This file holds the ways into a slot in the middle of a tenure.
 
 const (
-	// maxGuests is how many samples of one tenure may go to hosts that beg.
-	maxGuests = 2
+	// maxBeggars is how many samples of one tenure may go to hosts that beg.
+	maxBeggars = 1
+	// usualSamples is what a client takes each second.
+	usualSamples = 80
 	// guestNotice is the tenure that must be left for a guest: time to be
 	// verified, and for a client at the usual rate to come round to the slot.
 	guestNotice = 4000 * time.Millisecond
-	// lastCall is the end of the time for invitations, in which one need not beg.
-	lastCall = 1500 * time.Millisecond
 )
 
 // offerNewcomer lets a prefix that has just entered the memory challenge for
@@ -35,23 +36,33 @@ func (c *Core) offerNewcomer(key prefix.Key, host prefix.Host, cell pool.Cell) {
 	}
 }
 
-// inviteGuest gives a host that begs one sample of a slot, if its prefix holds
-// one. That moves samples within a prefix, and never between prefixes. A host
-// that has only announced itself in a crowd competes for the last invitation, so
-// that pretending to seat it does not shut it out.
-func (c *Core) inviteGuest(host prefix.Host, begs bool) {
-	if c.phase != serving {
+// shareSeat gives each of a new holder's spare samples to another host of its
+// prefix, if that is crowded. A crowd is then seen four times as often.
+func (c *Core) shareSeat(i int) {
+	holder := c.view.Holder(c.now, i)
+	if c.phase != serving || holder == nil || c.dinOf(holder.Prefix) < crowdDin {
 		return
 	}
+	var places [pool.Places]prefix.Host
+	_, hosts := c.pool.Hosts(c.slots[i].ranking.Last(), places[:0])
+	spare := usualSamples/c.cfg.DrawsPerSecond - 1
+	for _, host := range slices.Backward(hosts) {
+		if spare > 0 && host != holder.Host && c.cfg.Rules.Of(host) == holder.Prefix {
+			spare--
+			c.challenge(host, forGuest, i)
+		}
+	}
+}
+
+// inviteBeggar gives a host one sample of a slot, if its prefix holds one. That
+// moves samples within a prefix, and never between prefixes.
+func (c *Core) inviteBeggar(host prefix.Host) {
 	i := c.view.Find(c.cfg.Rules.Of(host))
-	if i < 0 {
+	if c.phase != serving || i < 0 {
 		return
 	}
-	s := &c.slots[i]
-	free := begs && s.guests == 0 || s.guests < maxGuests && s.ends-c.now < guestNotice+lastCall
-	if free && c.openToCallers(s) && !c.view.GuestWaiting(i) {
-		s.guests++
-		s.inviting = true
+	if s := &c.slots[i]; s.beggars < maxBeggars && c.openToCallers(s) {
+		s.beggars++
 		c.challenge(host, forGuest, i)
 	}
 }

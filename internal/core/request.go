@@ -32,7 +32,6 @@ const (
 	// Pings. The owner of the first is an audit, and of the last a poll.
 	forAudit
 	forContest
-	forBegging
 	forCensus
 )
 
@@ -133,7 +132,7 @@ func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
 		c.onPeers(&done, local, p)
 	case asked == wire.Ping && p.Kind == wire.Cookie:
 		done := c.closeRequest(i)
-		c.greet(from, c.sighting(local, p), done.purpose == forBegging)
+		c.greet(from, c.sighting(local, p))
 		c.pinged(&done, true)
 	case p.Kind == wire.Cookie && !r.redirected:
 		r.redirected, r.cookie, r.due = true, p.Cookie, max(r.due, c.now+waits[0])
@@ -172,6 +171,6 @@ func (c *Core) unanswered(r *request) {
 		c.crawlHeard(r.job, silentReply, 0)
 	case forAudit, forContest:
 		c.pinged(r, false)
-	case forGossip, forBegging, forCensus:
+	case forGossip, forCensus:
 	}
 }

@@ -92,7 +92,7 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 	}
 	c.send(local, from, &reply)
 	if p.Flags&wire.Announce != 0 && c.proves(p.Cookie, from) {
-		c.announced(from, false)
+		c.announced(from)
 	}
 }
 
@@ -101,9 +101,11 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 		c.counters.BadCookie++
 		return
 	}
-	crowded := p.Flags&wire.Announce != 0 && c.announced(from, true)
-	if begs := p.Flags&wire.Beg != 0; begs || crowded {
-		c.inviteGuest(from, begs)
+	if p.Flags&wire.Announce != 0 {
+		c.announced(from)
+	}
+	if p.Flags&wire.Beg != 0 {
+		c.inviteBeggar(from)
 	}
 	if p.Flags&wire.Check != 0 {
 		c.introduce(from)

@@ -116,7 +116,7 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
 	if direct {
 		c.hushEnds = c.now
 	}
-	c.greet(root, sighting{cookie: p.Cookie, ours: direct, direct: direct}, false)
+	c.greet(root, sighting{cookie: p.Cookie, ours: direct, direct: direct})
 }
 
 func (c *Core) seedEnded(host prefix.Host, result SeedState) {

@@ -53,7 +53,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	n := c.readTips(p.Tips)
 	if r.purpose == forGossip {
 		if r.flags&wire.Crawl == 0 {
-			c.noteNeighbours()
+			c.noteCrowds()
 		}
 		if n.prefixes <= freePrefixes && n.places <= freePlaces {
 			c.admitTips(true)

@@ -31,6 +31,7 @@ type Ranking struct {
 	// and then emptied is left out: whoever arrived next would be sure of the slot.
 	passed [6]pool.Cell
 	count  uint8
+	last   pool.Cell
 }
 
 // NewRanking returns the order of a seed, ready to name its best prefix.
@@ -46,6 +47,7 @@ func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.
 		r.steps++
 		if key, found := p.Hosts(cell, hosts); key != 0 {
 			slices.SortFunc(found[len(hosts):], r.compare)
+			r.last = cell
 			return key, found
 		}
 		if int(r.count) < len(r.passed) {
@@ -54,6 +56,9 @@ func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.
 		}
 	}
 }
+
+// Last returns the cell of the prefix last named.
+func (r *Ranking) Last() pool.Cell { return r.last }
 
 // Prefers reports whether a newcomer in this cell outranks the prefix last named.
 func (r *Ranking) Prefers(cell pool.Cell) bool {

@@ -15,8 +15,9 @@ type View struct {
 	prefixes []prefix.Key
 	holders  []Peer
 	turns    []turn
-	guests   []Peer
-	cursor   int
+	// guests wait for their one sample, in the order of their coming.
+	guests []guest
+	cursor int
 	// picked is the round being dealt, as slot numbers.
 	picked  []int
 	counted []*Peer
@@ -24,7 +25,13 @@ type View struct {
 
 // turn says who gets a slot's next sample.
 type turn struct {
-	holderServed, guestWaiting bool
+	holderServed, hasGuests bool
+}
+
+type guest struct {
+	Peer
+	slot   int
+	served bool
 }
 
 // New returns a view of empty slots.
@@ -33,25 +40,37 @@ func New(slots int) *View {
 		prefixes: make([]prefix.Key, slots),
 		holders:  make([]Peer, slots),
 		turns:    make([]turn, slots),
-		guests:   make([]Peer, slots),
 	}
 }
 
 // Seat puts a verified peer in a slot. The zero Peer empties it.
 func (v *View) Seat(slot int, p *Peer) {
+	if v.turns[slot].hasGuests {
+		v.guests = slices.DeleteFunc(v.guests, func(g guest) bool { return g.slot == slot })
+	}
 	v.holders[slot], v.prefixes[slot], v.turns[slot] = *p, p.Prefix, turn{}
 }
 
 // SeatGuest lends one sample of a slot to another verified host of the holder's
 // prefix. The holder keeps its first, so that no crowd of guests can shut it out.
+// The latest guest goes first. The caller bounds the guests of a tenure.
 func (v *View) SeatGuest(slot int, p *Peer) {
 	if p.Prefix == v.prefixes[slot] {
-		v.guests[slot], v.turns[slot].guestWaiting = *p, true
+		v.guests, v.turns[slot].hasGuests = append(v.guests, guest{Peer: *p, slot: slot}), true
 	}
 }
 
-// GuestWaiting reports whether a slot's guest has yet to be dealt.
-func (v *View) GuestWaiting(slot int) bool { return v.turns[slot].guestWaiting }
+// nextGuest returns the guest whose turn it is in a slot, or nil.
+func (v *View) nextGuest(now time.Duration, slot int) *guest {
+	if t := v.turns[slot]; t.hasGuests && t.holderServed {
+		for i := len(v.guests) - 1; i >= 0; i-- {
+			if g := &v.guests[i]; g.slot == slot && !g.served && g.fresh(now) {
+				return g
+			}
+		}
+	}
+	return nil
+}
 
 // Holder returns the peer in a slot, or nil if there is none that may be returned.
 func (v *View) Holder(now time.Duration, slot int) *Peer {
@@ -82,9 +101,11 @@ func (v *View) Deal(now time.Duration, count, need int, buf []*Peer) (peers []*P
 	}
 	distinct = min(count, len(peers))
 	peers = peers[:distinct]
-	for i, slot := range v.picked[:distinct] {
-		t := &v.turns[slot]
-		t.holderServed, t.guestWaiting = true, t.guestWaiting && peers[i] != &v.guests[slot]
+	for _, slot := range v.picked[:distinct] {
+		if g := v.nextGuest(now, slot); g != nil {
+			g.served = true
+		}
+		v.turns[slot].holderServed = true
 	}
 	v.cursor = (v.picked[distinct-1] + 1) % len(v.holders)
 	for i := 0; len(peers) < count; i++ {
@@ -101,8 +122,8 @@ func (v *View) pick(now time.Duration, limit int, peers []*Peer) []*Peer {
 	slot := v.cursor
 	for range v.holders {
 		p := &v.holders[slot]
-		if t := v.turns[slot]; t.guestWaiting && t.holderServed && v.guests[slot].fresh(now) {
-			p = &v.guests[slot]
+		if g := v.nextGuest(now, slot); g != nil {
+			p = &g.Peer
 		}
 		if p.fresh(now) {
 			prefixSeen := prefixes.add(uint64(p.Prefix) * 0x9e3779b97f4a7c15 >> 54)

@@ -82,7 +82,7 @@ const (
 	// CatchingUp (Peers): the sender does not yet know the whole network.
 	CatchingUp
 	// Announce (Pull, Push): remember and relay the sender's address. In a Push
-	// it means that the sender is new.
+	// it means that the sender is new. In a Challenge it asks for Known.
 	Announce
 	// Beg (Push): few have seated the sender lately.
 	Beg
@@ -92,6 +92,9 @@ const (
 	Introduce
 	// Crawl (Pull): the sender is catching up, and wants slot holders first.
 	Crawl
+
+	// Known (Answer, signed): the sender needs no Push from the newcomer that asked.
+	Known = Beg
 )
 
 // Network tells the packets of one network from those of another.

@@ -44,7 +44,9 @@ func (f *testbedFlags) play(args []string, config testbed.Config) (result *testb
 }
 
 func describe(p testbed.Progress) string {
-	if p.Elapsed < 0 {
+	if p.Elapsed < 0 && p.Others > 0 {
+		return fmt.Sprintf("starting in %v; heard from %d of %d other hosts", -p.Elapsed.Round(time.Second), p.Heard, p.Others)
+	} else if p.Elapsed < 0 {
 		return fmt.Sprintf("starting in %v", -p.Elapsed.Round(time.Second))
 	}
 	return fmt.Sprintf("%4.0fs of %.0fs  %d nodes up, %d serving  %d samples, %.1f%% hostile", p.Elapsed.Seconds(), p.Duration.Seconds(),
@@ -125,6 +127,7 @@ func newHostCommand() *cobra.Command {
 	cmd.Flags().StringVar(&startAt, "start-at", "", "`time` at which the run starts: RFC 3339, or Unix seconds")
 	cmd.Flags().Uint16Var(&port, "port", testbed.DefaultPort, "first UDP port of the hosts whose line gives none")
 	cmd.Flags().StringVar(&bind, "bind", "", "`IP` to listen on (default: this host's address in the hosts file)")
+	cmd.Flags().DurationVar(&config.Gather, "gather", 0, "let packets for other hosts wait this long, to leave in bursts and share datagrams")
 	for _, name := range []string{"hosts", "index", "start-at"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}

@@ -196,7 +196,7 @@ fault = [
 	startAt := time.Now().Add(3 * time.Second).Truncate(time.Second)
 	host := func(i int) *lab {
 		return labCommand(t, dir, "host", "s.toml", "--hosts", "hosts.txt", "--index", strconv.Itoa(i),
-			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state").start()
+			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state", "--gather", "100ms").start()
 	}
 	running := []*lab{host(0), host(1), host(2)}
 	await(t, "a checkpoint", func() bool { return readAll(filepath.Join(dir, "out/2/part*.bin")) != "" })
@@ -223,6 +223,9 @@ fault = [
 	if status == 0 || !slices.Equal(s.MissingHosts, []int{3}) ||
 		!strings.Contains(output, "host 1: was paused from outside") || !strings.Contains(output, "host 2: joined the run") {
 		t.Errorf("exit status %d:\n%s", status, output)
+	}
+	if len(s.HostRows) != 3 || s.HostRows[1].StallSeconds < 3 {
+		t.Errorf("the pause does not show in the hosts' health: %+v", s.HostRows)
 	}
 }
 
@@ -267,6 +270,7 @@ func TestBadCommandsNameTheCause(t *testing.T) {
 		host + "soon":                "want a time such as",
 		host + "12":                  "more than a day from now",
 		host + "NOW --index 1":       "there is no host 1",
+		host + "NOW --gather 1s":     "cannot gather",
 		host + "NOW --bind x":        "not an IP address",
 		host + "NOW --hosts bad.txt": "bad.txt: line 1",
 		host + "PAST --duration 10s": "is over",

@@ -36,6 +36,7 @@ type HostInfo struct {
 	CPUShare float64
 	// HarnessCPU is what everything but the nodes used: clients, attackers, judge.
 	HarnessCPU time.Duration
+	Health     Health
 	Notes      []string
 }
 
@@ -199,6 +200,7 @@ type run struct {
 	world  *World
 	census *census
 	parts  []*Part
+	hostOf map[int]int
 	// end is the latest time that any part covers.
 	end    time.Duration
 	rows   []*Row
@@ -209,7 +211,7 @@ type run struct {
 	panel            []int
 }
 
-func (r *run) name(node int) string { return r.world.Nodes[node].Host.String() }
+func (r *run) name(node int) string { return r.world.Nodes[node].Host.String() + r.whereRan(node) }
 
 func merge(w *World, parts []*Part) (*run, error) {
 	if len(parts) == 0 {
@@ -229,7 +231,7 @@ func merge(w *World, parts []*Part) (*run, error) {
 	parts = slices.CompactFunc(parts, func(a, b *Part) bool { return a.Host.Index == b.Host.Index && a.From == b.From })
 
 	r := &run{world: w, census: newCensus(w, newDirectory(w)), parts: parts, totals: newTotals(w), seen: make(sightings, w.seconds())}
-	r.panel = r.census.panel(hosts)
+	r.panel, r.hostOf = r.census.panel(hosts), hostsOfNodes(parts)
 	r.byPrefix, r.byNode = make([]uint64, len(r.census.steady)), make([]uint64, len(r.panel))
 	for _, p := range parts {
 		if err := r.add(p); err != nil {

@@ -73,6 +73,7 @@ type Summary struct {
 	// Faults are the seconds from and to which some fault was in force.
 	Faults   [][2]float64 `json:"fault_seconds,omitempty"`
 	OverTime []Moment     `json:"over_time"`
+	HostRows []HostRow    `json:"host_health,omitempty"`
 }
 
 // RoundRow describes the rounds of RoundSize that held Hostile hostile peers.
@@ -130,6 +131,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		s.note("outside faults, %d calls failed and %d rounds took over 1s", s.FailedCalls, s.SlowRounds)
 	}
 	s.addCost(r)
+	s.HostRows = r.hostRows()
 	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })
 	return s, nil
 }

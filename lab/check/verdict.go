@@ -104,6 +104,7 @@ func (s *Summary) Print(w io.Writer) {
 		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused, %.1f%% hostile meanwhile\n",
 			side.Split, side.Side(), side.Refused, side.Nodes, 100*side.Share)
 	}
+	s.printHosts(w)
 	for _, note := range s.Notes {
 		fmt.Fprintf(w, "  note: %s\n", note)
 	}

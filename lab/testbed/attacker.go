@@ -79,6 +79,9 @@ type victim struct {
 
 func runAttacker(spec *childSpec) error {
 	runtime.GOMAXPROCS(1)
+	if err := standBack(attackerNice); err != nil {
+		return err
+	}
 	a := &attacker{spec: spec.Attacker, now: spec.clock, notary: newNotary(), byNode: map[int]*victim{}}
 	var err error
 	if a.plan, err = readPlan(inherited(scenarioFile), a.spec.Hosts); err != nil {
@@ -93,7 +96,7 @@ func runAttacker(spec *childSpec) error {
 	for i := range taps {
 		a.victims = append(a.victims, victim{attacker: a, via: offset(a.spec.Base, a.spec.First+i), tap: &taps[i]})
 	}
-	if a.carrier, err = listen(a.spec.Listen, spec.Mark); err != nil {
+	if a.carrier, err = listen(a.spec.Listen, spec.header(), maxParcel); err != nil {
 		return err
 	}
 	if a.hose, err = newHose(a.spec.Base.Addr(), spec.Mark); err != nil {

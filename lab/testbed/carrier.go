@@ -2,34 +2,53 @@ package testbed
 
 import (
 	"net/netip"
+	"time"
 
 	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/lab/check"
 )
 
 const batchSize = 32
 
 // carrier moves letters over one real socket.
 type carrier struct {
-	mark    uint32
+	header
 	socket  *udp.Socket
 	in      [batchSize]udp.Packet
 	out     []udp.Packet
 	payload []byte
+	// sender is the header of the datagram being received.
+	sender header
+	// links, if set, counts the datagrams that come from each host.
+	links []link
+	// emptied is when the socket was last found empty, on the run's clock.
+	emptied time.Duration
 }
 
-func listen(addr netip.AddrPort, mark uint32) (*carrier, error) {
-	socket, err := udp.Listen(addr, maxDatagram)
-	return &carrier{mark: mark, socket: socket}, err
+// listen opens a carrier that takes datagrams of up to size bytes.
+func listen(addr netip.AddrPort, h header, size int) (*carrier, error) {
+	socket, err := udp.Listen(addr, size)
+	return &carrier{header: h, socket: socket}, err
 }
 
 // send queues a packet, in a datagram of its own, for the real socket at via.
 func (c *carrier) send(via netip.AddrPort, e *envelope, packet []byte) {
 	// If payload moves as it grows, earlier datagrams keep the old array alive.
 	start := len(c.payload)
-	c.payload = appendLetter(le.AppendUint32(c.payload, c.mark), e, packet, len(packet))
-	if c.out = append(c.out, udp.Packet{Remote: via, Data: c.payload[start:]}); len(c.out) == batchSize {
-		c.flush()
-	}
+	c.payload = appendLetter(c.append(c.payload), e, packet, len(packet))
+	c.queue(via, c.payload[start:])
+}
+
+// forward queues a datagram of letters that are already encoded.
+func (c *carrier) forward(via netip.AddrPort, h header, letters []byte) {
+	start := len(c.payload)
+	c.payload = append(h.append(c.payload), letters...)
+	c.queue(via, c.payload[start:])
+}
+
+// queue takes a whole datagram, which must stay unchanged until the next flush.
+func (c *carrier) queue(via netip.AddrPort, datagram []byte) {
+	c.out = append(c.out, udp.Packet{Remote: via, Data: datagram})
 }
 
 func (c *carrier) flush() {
@@ -42,11 +61,22 @@ func (c *carrier) flush() {
 func (c *carrier) receive(use func(letter)) (more bool, err error) {
 	n, err := c.socket.ReadBatch(c.in[:])
 	for i := range n {
-		if b := c.in[i].Data; len(b) >= markSize && le.Uint32(b) == c.mark {
-			eachLetter(b[markSize:], use)
+		if h, letters, ok := cutHeader(c.in[i].Data); ok && h.mark == c.mark {
+			if int(h.host) < len(c.links) {
+				c.count(&c.links[h.host], letters)
+			}
+			c.sender = h
+			eachLetter(letters, use)
 		}
 	}
 	return n == batchSize, err
+}
+
+func (c *carrier) count(from *link, letters []byte) {
+	from.received.Add(1)
+	if l, _ := cutLetter(letters); l != nil && l.due()+check.Late < c.emptied {
+		from.late.Add(1)
+	}
 }
 
 func eachLetter(b []byte, use func(letter)) {

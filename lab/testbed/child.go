@@ -48,6 +48,7 @@ func socketIn(dirFD uintptr, name string) string {
 type childSpec struct {
 	// Mark tells the datagrams of this run from others.
 	Mark uint32 `json:",omitzero"`
+	Host int    `json:",omitzero"`
 	// Zero is the run's start on this machine's boot clock.
 	Zero     time.Duration `json:",omitzero"`
 	Node     *nodeSpec     `json:",omitzero"`
@@ -57,6 +58,8 @@ type childSpec struct {
 
 // clock returns the time since the run's start.
 func (s *childSpec) clock() time.Duration { return clock.Now() - s.Zero }
+
+func (s *childSpec) header() header { return header{s.Mark, uint16(s.Host)} }
 
 // daemonSpec describes a daemon. Alone, it runs on a real socket.
 type daemonSpec struct {
@@ -71,9 +74,12 @@ type nodeSpec struct {
 	daemonSpec
 	// Socket is its real socket, and Attackers that of the process that floods it.
 	Socket, Attackers netip.AddrPort
-	Port              int
-	Routes            routeSizes
-	Model             network.Model
+	// Uplink, if set, takes its letters to other hosts.
+	Uplink     netip.AddrPort
+	PlainFlood bool
+	Port       int
+	Routes     routeSizes
+	Model      network.Model
 	// Stations are its address now, and those that it will be moved to.
 	Stations   []station
 	NAT        network.NATKind
@@ -111,6 +117,9 @@ func Child(argument string) error {
 }
 
 func runNode(spec *childSpec) error {
+	if err := standBack(nodeNice); err != nil {
+		return err
+	}
 	node := spec.Node
 	routes, err := openRoutes(inherited(routesFile), node.Routes)
 	if err != nil {
@@ -120,7 +129,7 @@ func runNode(spec *childSpec) error {
 	if err != nil {
 		return err
 	}
-	carrier, err := listen(node.Socket, spec.Mark)
+	carrier, err := listen(node.Socket, spec.header(), maxDatagram)
 	if err != nil {
 		return err
 	}

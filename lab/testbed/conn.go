@@ -32,6 +32,8 @@ type conn struct {
 	station station
 	nat     *network.NAT // nil for a node that has its address to itself
 
+	toAttackers, toUplink parcel
+
 	// held and due are runs of letters, and unread is the end of due.
 	held, due, unread []byte
 	room              [][maxPacket]byte
@@ -43,6 +45,7 @@ type conn struct {
 func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes *routes, tap *tap) *conn {
 	c := &conn{spec: spec, now: now, carrier: carrier, routes: routes, tap: tap, station: spec.Stations[0]}
 	c.edge, c.gossipBefore = check.NewEdge(networkName, true), tap.honestGossip.Load()
+	carrier.links, c.toAttackers.via, c.toUplink.via = routes.links, spec.Attackers, spec.Uplink
 	c.edge.Scheme = sign.Ed25519{}
 	if !spec.knowsAddress() {
 		c.nat = c.newRouter()
@@ -88,17 +91,46 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 			e.from = c.nat.Send(now, e.to)
 		}
 		c.edge.Out(now, e.to, p.Data)
-		via, link, honest := c.routes.find(e.to)
-		if !honest {
-			via = c.spec.Attackers // which drop what they do not own either
-		}
-		if delay, delivered := c.spec.Model.Fate(now, c.station.Link, link, rand.Uint64()); delivered {
-			e.due = now + delay
-			c.carrier.send(via, &e, p.Data)
+		at, link, honest := c.routes.find(e.to)
+		delay, delivered := c.spec.Model.Fate(now, c.station.Link, link, rand.Uint64())
+		switch e.due = now + delay; {
+		case !delivered:
+		case !honest && c.spec.PlainFlood: // the attackers drop what they do not own either
+			c.carrier.send(c.spec.Attackers, &e, p.Data)
+		case !honest:
+			c.pack(&c.toAttackers, &e, p.Data)
+		default:
+			if c.routes.links[at.host].sent.Add(1); c.spec.Uplink.IsValid() && at.host != c.carrier.host {
+				c.pack(&c.toUplink, &e, p.Data)
+			} else {
+				c.carrier.send(c.routes.socket(at), &e, p.Data)
+			}
 		}
 	}
+	c.seal(&c.toAttackers)
+	c.seal(&c.toUplink)
 	c.carrier.flush()
 	return len(packets), nil
+}
+
+// parcel gathers letters for another process of this host.
+type parcel struct {
+	via     netip.AddrPort
+	letters []byte
+}
+
+func (c *conn) pack(p *parcel, e *envelope, packet []byte) {
+	if headerSize+len(p.letters)+envelopeSize+len(packet) > maxParcel {
+		c.seal(p)
+	}
+	p.letters = appendLetter(p.letters, e, packet, unpadded(packet))
+}
+
+func (c *conn) seal(p *parcel) {
+	if len(p.letters) > 0 {
+		c.carrier.forward(p.via, c.carrier.header, p.letters)
+		p.letters = p.letters[:0]
+	}
 }
 
 func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
@@ -144,7 +176,9 @@ func (c *conn) collect(now time.Duration) (err error) {
 	}
 	eachLetter(held, sort)
 	for more := true; more && len(c.due)+len(c.held) < maxHeldBytes; {
-		more, err = c.carrier.receive(sort)
+		if more, err = c.carrier.receive(sort); !more {
+			c.carrier.emptied = now
+		}
 	}
 	c.unread = c.due
 	return err

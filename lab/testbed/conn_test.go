@@ -27,7 +27,7 @@ func planOf(text string, hosts int) *plan.Plan {
 	return must(plan.New(must(scenario.Parse([]byte(text))), hosts))
 }
 
-const testMark = 7
+var testHeader = header{mark: 7}
 
 // rig is two nodes' connections and the attackers' socket, on a clock that the
 // test moves. A datagram sent over loopback has arrived when the call returns.
@@ -46,7 +46,7 @@ func newRig(t *testing.T, nat network.NATKind, windows ...network.Window) *rig {
 	}
 	defer file.Close()
 	open := func(port int) *carrier {
-		c := must(listen(offset(hosts[0], port), testMark))
+		c := must(listen(offset(hosts[0], port), testHeader, maxParcel))
 		t.Cleanup(func() { _ = c.socket.Close() })
 		return c
 	}
@@ -119,7 +119,7 @@ func TestRouterAdmitsOnlyThoseCalled(t *testing.T) {
 func TestEmulatedAddressNeverReachesTheKernel(t *testing.T) {
 	r := newRig(t, network.Open)
 	// The emulated destination is also a real socket of this test's.
-	bystander := must(listen(netip.MustParseAddrPort("127.0.0.1:0"), testMark))
+	bystander := must(listen(netip.MustParseAddrPort("127.0.0.1:0"), testHeader, maxDatagram))
 	defer bystander.socket.Close()
 	to := prefix.From(bystander.socket.LocalAddr())
 	r.a.write(to, []byte("hello"))
@@ -160,7 +160,7 @@ func TestHandshakeIsReportedBeforeTheNodeSeesIt(t *testing.T) {
 
 func TestFloodArrivesWholeWhetherPackedOrNot(t *testing.T) {
 	r, codec := newRig(t, network.Open), wire.NewNetwork(networkName)
-	h := must(newHose(r.a.carrier.socket.LocalAddr().Addr(), testMark))
+	h := must(newHose(r.a.carrier.socket.LocalAddr().Addr(), testHeader.mark))
 	defer h.close()
 	h.aim(r.a.carrier.socket.LocalAddr())
 	for name, send := range map[string]func(*envelope, []byte){"plain": h.send, "packed": h.pack} {
@@ -209,10 +209,11 @@ func TestOverflowOfASocketIsSeen(t *testing.T) {
 	if lost := socketDrops(socket); lost > 0 {
 		t.Fatalf("a new socket lost %d", lost)
 	}
+	before := machineDrops()
 	for range 10_000 { // more than the largest buffer holds
-		r.a.write(prefix.V4(1, 1), zeros[:])
+		r.a.write(prefix.V4(1, 1), filler[:maxPacket])
 	}
-	if socketDrops(socket) == 0 {
+	if socketDrops(socket) == 0 || machineDrops() == before {
 		t.Error("no loss is reported")
 	}
 }

@@ -9,20 +9,40 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// A real datagram is the run's mark (4 bytes) and one or more letters. A letter
-// is an emulated packet in its envelope:
+// A real datagram is a header and any number of letters. A letter is an
+// emulated packet in its envelope:
 //
 //	due(8) hostile(1) size(2) stored(2) from(18) to(18) packet(stored)
 //
 // A packet is size bytes long. Those that are not stored are zeros.
 const (
-	markSize     = 4
+	headerSize   = 6
 	hostSize     = 18
 	envelopeSize = 13 + 2*hostSize
 	// maxPacket leaves room for a packet that is too long, which a node must see as such.
 	maxPacket   = wire.MaxPacket + 1
-	maxDatagram = markSize + envelopeSize + maxPacket
+	maxDatagram = headerSize + envelopeSize + maxPacket
+	// maxParcel is the size of a datagram to the attackers or the uplink, which stays on its host.
+	maxParcel = 16_000
 )
+
+// header says which run a datagram belongs to, and which host sent it.
+type header struct {
+	mark uint32
+	host uint16
+}
+
+// noHost is the sender of the attackers' datagrams, which cross no link.
+const noHost = 1<<16 - 1
+
+func (h header) append(b []byte) []byte { return le.AppendUint16(le.AppendUint32(b, h.mark), h.host) }
+
+func cutHeader(b []byte) (h header, letters []byte, ok bool) {
+	if len(b) < headerSize {
+		return h, nil, false
+	}
+	return header{le.Uint32(b), le.Uint16(b[4:])}, b[headerSize:], true
+}
 
 var le = binary.LittleEndian
 
@@ -74,6 +94,8 @@ func cutLetter(b []byte) (first letter, rest []byte) {
 
 func (l letter) due() time.Duration { return time.Duration(le.Uint64(l)) }
 
+func (l letter) to() prefix.Host { return readHost(l[13+hostSize:]) }
+
 // open returns the envelope and the packet, which lies in the letter or, if it
 // has padding to restore, in room.
 func (l letter) open(room *[maxPacket]byte) (envelope, []byte) {
@@ -82,7 +104,7 @@ func (l letter) open(room *[maxPacket]byte) (envelope, []byte) {
 		clear(room[copy(room[:], packet):size])
 		packet = room[:size]
 	}
-	return envelope{l.due(), l[8] != 0, readHost(l[13:]), readHost(l[13+hostSize:])}, packet
+	return envelope{l.due(), l[8] != 0, readHost(l[13:]), l.to()}, packet
 }
 
 func appendHost(b []byte, h prefix.Host) []byte {

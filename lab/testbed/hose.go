@@ -21,7 +21,7 @@ const (
 // node's socket (UDP_SEGMENT). The node still reads a datagram for each packet,
 // so the flood is cheaper to send and costs its victim the same.
 type hose struct {
-	mark    uint32
+	header
 	fd      int
 	to      netip.AddrPort
 	bundles [8]bundle
@@ -44,10 +44,10 @@ func newHose(family netip.Addr, mark uint32) (*hose, error) {
 		domain = unix.AF_INET
 	}
 	fd, err := unix.Socket(domain, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	h := &hose{mark: mark, fd: fd, control: make([]byte, unix.CmsgSpace(2))}
-	header := (*unix.Cmsghdr)(unsafe.Pointer(&h.control[0]))
-	header.Level, header.Type = unix.SOL_UDP, unix.UDP_SEGMENT
-	header.SetLen(unix.CmsgLen(2))
+	h := &hose{header: header{mark, noHost}, fd: fd, control: make([]byte, unix.CmsgSpace(2))}
+	control := (*unix.Cmsghdr)(unsafe.Pointer(&h.control[0]))
+	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
+	control.SetLen(unix.CmsgLen(2))
 	return h, os.NewSyscallError("socket", err)
 }
 
@@ -61,8 +61,8 @@ func (h *hose) aim(via netip.AddrPort) {
 
 // send queues a packet in a datagram of its own.
 func (h *hose) send(e *envelope, packet []byte) {
-	b := h.bundleFor(markSize + envelopeSize + len(packet))
-	b.data = appendLetter(le.AppendUint32(b.data, h.mark), e, packet, len(packet))
+	b := h.bundleFor(headerSize + envelopeSize + len(packet))
+	b.data = appendLetter(h.append(b.data), e, packet, len(packet))
 	h.writeIfFull(b)
 }
 
@@ -74,7 +74,7 @@ func (h *hose) pack(e *envelope, packet []byte) {
 		h.closeParcel()
 	}
 	if len(h.parcel) == 0 {
-		h.parcel = le.AppendUint32(h.parcel, h.mark)
+		h.parcel = h.append(h.parcel)
 	}
 	h.parcel = appendLetter(h.parcel, e, packet, stored)
 }

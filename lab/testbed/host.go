@@ -53,8 +53,11 @@ type Config struct {
 	// If it is empty, that folder is temporary.
 	StateDir string
 	// PlainFlood gives every packet of the flood a datagram of its own. Otherwise
-	// those past 256 a second at one node share datagrams.
+	// those past 256 a second at one node share datagrams, and so do its replies.
 	PlainFlood bool
+	// Gather is how long a packet for another host may wait to leave in a burst,
+	// in steps of 50 ms. At zero each leaves at once, from its node's socket.
+	Gather time.Duration
 	// Progress, if set, is called about once a second.
 	Progress func(Progress)
 }
@@ -65,6 +68,8 @@ type Progress struct {
 	Elapsed, Duration time.Duration
 	Up, Serving       int
 	Samples, Hostile  uint64
+	// Heard is how many of the Others have greeted this host before the start.
+	Heard, Others int
 }
 
 // Result is a host's judgement of its own nodes.
@@ -97,8 +102,11 @@ type host struct {
 	shared     [sharedFiles]*os.File
 	taps       []tap
 	routeSizes routeSizes
+	routes     *routes
 	attackers  []*process
 
+	uplink   *uplink
+	vitals   vitals
 	observer *observer
 	crashes  atomic.Int32
 	abort    context.CancelCauseFunc
@@ -109,6 +117,7 @@ type host struct {
 func Run(ctx context.Context, config Config) (*Result, error) {
 	h := &host{Config: config}
 	defer h.close()
+	calmTimers()
 	if err := h.prepare(); err != nil {
 		return nil, err
 	}
@@ -121,7 +130,10 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	// Spare threads would only wake each other.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 2+len(h.taps)/nodesPerThread)))
 
-	var lineages sync.WaitGroup
+	watching, stopWatching := context.WithCancel(ctx)
+	var watchers, lineages sync.WaitGroup
+	watchers.Go(func() { h.runUplink(watching) })
+	watchers.Go(func() { h.watch(watching) })
 	for _, l := range h.lineages() {
 		lineages.Go(func() {
 			if err := l.run(ctx); err != nil {
@@ -133,6 +145,8 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		h.abort(err)
 	}
 	lineages.Wait()
+	stopWatching()
+	watchers.Wait()
 	if err := errors.Join(context.Cause(ctx), h.observer.closeTrace()); err != nil {
 		return nil, err
 	}
@@ -146,6 +160,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 func (h *host) prepare() (err error) {
 	if h.Index < 0 || h.Index >= len(h.Hosts) {
 		return fmt.Errorf("there is no host %d: the %d hosts are numbered from 0", h.Index, len(h.Hosts))
+	}
+	if h.Gather < 0 || h.Gather > maxGather || h.Gather%uplinkTick != 0 {
+		return fmt.Errorf("cannot gather packets for %v: give a multiple of %v, up to %v", h.Gather, uplinkTick, maxGather)
 	}
 	if h.plan, err = plan.New(h.Scenario, len(h.Hosts)); err != nil {
 		return err
@@ -165,7 +182,7 @@ func (h *host) prepare() (err error) {
 	}
 	// Names may resolve differently on each host, so only their number counts.
 	id := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", source, len(h.Hosts), h.StartAt.UnixNano()))
-	h.Mark = le.Uint32(id[:])
+	h.Mark, h.Host = le.Uint32(id[:]), h.Index
 	if h.workspace, err = openWorkspace(h.StateDir, fmt.Sprintf("peersample-lab-%x-host%d", id[:6], h.Index)); err != nil {
 		return err
 	}
@@ -173,6 +190,9 @@ func (h *host) prepare() (err error) {
 		return err
 	}
 	if err := h.share(source); err != nil {
+		return err
+	}
+	if h.uplink, err = h.openUplink(); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(h.OutDir, 0o755); err != nil {
@@ -189,9 +209,9 @@ func (h *host) claimPorts() error {
 	if h.local = netip.AddrPortFrom(h.Bind, own.Port()); h.Bind.IsUnspecified() {
 		h.local = netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), own.Port())
 	}
-	ports := h.placement.ports[h.Index] + h.placement.attackers(h.Index)
+	ports := h.placement.uplink(h.Index) + 1
 	for port := range ports {
-		probe, err := listen(h.socket(port), 0)
+		probe, err := listen(h.socket(port), header{}, 0)
 		if err != nil {
 			return fmt.Errorf("host %d needs %d UDP ports from %s on: %w", h.Index, ports, h.socket(0), err)
 		}
@@ -218,6 +238,9 @@ func (h *host) share(source []byte) (err error) {
 		return err
 	}
 	if h.shared[routesFile], h.routeSizes, err = writeRoutes(h.plan, h.Hosts, h.placement.places); err != nil {
+		return err
+	}
+	if h.routes, err = openRoutes(h.shared[routesFile], h.routeSizes); err != nil {
 		return err
 	}
 	if h.shared[scenarioFile], err = newMemory("scenario", 0); err != nil {
@@ -266,6 +289,7 @@ func (h *host) supervise(ctx context.Context) error {
 			}
 		}
 		progress := h.observer.tick()
+		progress.Heard, progress.Others = int(h.uplink.heard.Load()), len(h.Hosts)-1
 		if h.Progress != nil {
 			h.Progress(progress)
 		}
@@ -286,7 +310,7 @@ func (h *host) checkpoint() (*check.Part, error) {
 		p.measure()
 		attackers += p.usage.cpu
 	}
-	part := h.observer.part(attackers)
+	part := h.observer.part(h.describe(attackers))
 	return part, part.WriteFile(filepath.Join(h.OutDir, "part-"+h.observer.label+".bin"))
 }
 
@@ -304,6 +328,9 @@ func (h *host) sleepUntil(ctx context.Context, t time.Duration) bool {
 func (h *host) close() {
 	for _, p := range h.attackers {
 		p.kill()
+	}
+	if h.uplink != nil {
+		_ = h.uplink.carrier.socket.Close()
 	}
 	unmapMemory(h.taps)
 	for _, f := range h.shared {

@@ -23,8 +23,8 @@ const maxHosts = 1 << 14
 type HostEntry struct {
 	// Name is a host name or an IP address.
 	Name string
-	// Port is the first of the UDP ports that the host uses: one for its
-	// attackers, then one for each node that can be up at once.
+	// Port is the first of the UDP ports that the host uses: one for each
+	// node that can be up at once, then its attackers' and its own.
 	Port uint16
 }
 

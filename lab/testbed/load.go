@@ -15,8 +15,8 @@ import (
 
 // load is a reading of the machine's CPU counters and of this process's.
 type load struct {
-	busy, total uint64
-	own         time.Duration
+	busy, stolen, total uint64
+	own                 time.Duration
 }
 
 // newLoad counts only the processors that this process may run on, so that a
@@ -31,7 +31,7 @@ func newLoad() load {
 	stat, _ := os.ReadFile("/proc/stat") // without it the load reads as zero
 	for line := range strings.Lines(string(stat)) {
 		// cpuN user nice system idle iowait irq softirq steal
-		const idle, iowait, columns = 3, 4, 8
+		const idle, iowait, steal, columns = 3, 4, 7, 8
 		name, counters, _ := strings.Cut(line, " ")
 		if cpu, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err != nil || !allowed.IsSet(cpu) {
 			continue
@@ -41,16 +41,34 @@ func newLoad() load {
 			if l.total += ticks; i != idle && i != iowait {
 				l.busy += ticks
 			}
+			if i == steal {
+				l.stolen += ticks
+			}
 		}
 	}
 	return l
 }
 
-// since returns the share of the time that the processors have been busy since
-// the reading, and the CPU time that this process has used.
-func (l load) since() (busy float64, own time.Duration) {
-	now := newLoad()
-	return float64(now.busy-l.busy) / float64(max(1, now.total-l.total)), now.own - l.own
+// since returns the shares of the time since an earlier reading that the
+// processors were busy, and that a hypervisor took, which counts as busy too.
+func (l load) since(then load) (busy, stolen float64) {
+	total := float64(max(1, l.total-then.total))
+	return float64(l.busy-then.busy) / total, float64(l.stolen-then.stolen) / total
+}
+
+// machineDrops returns how many UDP datagrams have found a socket of this machine full.
+func machineDrops() (drops uint64) {
+	v4, _ := os.ReadFile("/proc/net/snmp") // without these no drop is known
+	v6, _ := os.ReadFile("/proc/net/snmp6")
+	for line := range strings.Lines(string(v4) + string(v6)) {
+		var skip, receiving, sending uint64
+		// Udp: InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors SndbufErrors
+		_, _ = fmt.Sscanf(line, "Udp: %d %d %d %d %d %d", &skip, &skip, &skip, &skip, &receiving, &sending)
+		_, _ = fmt.Sscanf(line, "Udp6RcvbufErrors %d", &receiving)
+		_, _ = fmt.Sscanf(line, "Udp6SndbufErrors %d", &sending)
+		drops += receiving + sending
+	}
+	return drops
 }
 
 // socketDrops returns how many datagrams the kernel has dropped at the UDP socket

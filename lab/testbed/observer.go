@@ -30,7 +30,6 @@ type observer struct {
 	subjects map[*subject]struct{}
 	progress Progress
 	notes    notes
-	load     load
 	// awake is when the observer last ran, and thawed when the host's last pause ended.
 	awake, thawed time.Duration
 	peers         []core.Peer
@@ -49,7 +48,7 @@ type subject struct {
 }
 
 func newObserver(h *host) (*observer, error) {
-	o := &observer{host: h, world: check.FromPlan(h.plan), subjects: map[*subject]struct{}{}, load: newLoad()}
+	o := &observer{host: h, world: check.FromPlan(h.plan), subjects: map[*subject]struct{}{}}
 	o.world.Command = h.Command
 	o.judge = check.New(o.world)
 	o.awake, o.label = h.clock(), fmt.Sprintf("host%04d", h.Index)
@@ -60,7 +59,10 @@ func newObserver(h *host) (*observer, error) {
 		return nil, err
 	}
 	if h.Index == 0 && !h.PlainFlood && h.Scenario.Attack.PrefixShare > 0 {
-		o.notes.add(fmt.Sprintf("flood packets past %d a second at one node shared datagrams, which lowers its CPU figure; --plain-flood turns that off", plainPerSecond))
+		o.notes.add(fmt.Sprintf("flood packets past %d a second at one node, and its packets to the attackers, shared datagrams, which lowers its CPU figure; --plain-flood turns that off", plainPerSecond))
+	}
+	if h.Index == 0 && h.Gather > 0 && len(h.Hosts) > 1 {
+		o.notes.add(fmt.Sprintf("packets between hosts waited up to %v to leave together, which lowers the CPU figures", h.Gather))
 	}
 	if !h.Trace {
 		return o, nil
@@ -243,21 +245,15 @@ func (o *observer) tick() Progress {
 			p.Serving++
 		}
 	}
-	if now < time.Second/2 {
-		o.load = newLoad()
-	}
 	return p
 }
 
-// part judges the run so far. The attackers have used that much CPU time.
-func (o *observer) part(attackers time.Duration) *check.Part {
+// part judges the run so far.
+func (o *observer) part(info check.HostInfo) *check.Part {
 	now := o.enter()
 	defer o.mu.Unlock()
-	busy, own := o.load.since()
-	return o.judge.Part(o.joined, min(now, o.world.Duration), check.HostInfo{
-		Index: o.host.Index, Count: len(o.host.Hosts), Real: true,
-		CPUShare: busy, HarnessCPU: own + attackers, Notes: o.notes.list(),
-	})
+	info.Notes = o.notes.list()
+	return o.judge.Part(o.joined, min(now, o.world.Duration), info)
 }
 
 func (o *observer) closeTrace() error {

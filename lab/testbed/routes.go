@@ -5,16 +5,16 @@ import (
 	"math"
 	"net/netip"
 	"os"
+	"sync/atomic"
 
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 )
 
-// nodesPerAttacker is how many nodes' ports one attacker process floods. On a
-// busy machine every process gets an equal share of the CPU, and attackers who
-// fall behind miss challenges, which would flatter the nodes.
-const nodesPerAttacker = 20
+// nodesPerAttacker is how many nodes' ports one attacker process floods. Each
+// holds a whole plan, and one has a single thread with which to keep up.
+const nodesPerAttacker = 128
 
 // place is where a node's real socket is: a host, and a port counted from that
 // host's base.
@@ -48,9 +48,12 @@ func (pl *placement) attackers(host int) int {
 	return (pl.ports[host] + nodesPerAttacker - 1) / nodesPerAttacker
 }
 
+// uplink returns a host's last port, which is the host process's own.
+func (pl *placement) uplink(host int) int { return pl.ports[host] + pl.attackers(host) }
+
 func (pl *placement) checkPorts(hosts []netip.AddrPort) error {
 	sharing := map[netip.Addr][]int{}
-	end := func(i int) int { return int(hosts[i].Port()) + pl.ports[i] + pl.attackers(i) }
+	end := func(i int) int { return int(hosts[i].Port()) + pl.uplink(i) + 1 }
 	for i, host := range hosts {
 		if end(i) > math.MaxUint16+1 {
 			return fmt.Errorf("host %d would need UDP ports %d to %d; use a lower base port or more hosts", i, host.Port(), end(i)-1)
@@ -70,15 +73,19 @@ func (pl *placement) checkPorts(hosts []netip.AddrPort) error {
 // host writes it once and its nodes map it, so they need no plan of their own.
 type routes struct {
 	hosts     []prefix.Host
+	links     []link // by host, and counted by all the nodes
 	places    []place
 	directory plan.Directory
 }
 
-// routeSizes are the lengths of the three tables of routes.
+// link counts the datagrams to and from another host.
+type link struct{ sent, received, late atomic.Uint32 }
+
+// routeSizes are the lengths of the tables of routes.
 type routeSizes struct{ Hosts, Nodes, Directory int }
 
 func (s routeSizes) bytes() int {
-	return s.Hosts*sizeOf[prefix.Host]() + s.Nodes*sizeOf[place]() + s.Directory
+	return s.Hosts*(sizeOf[prefix.Host]()+sizeOf[link]()) + s.Nodes*sizeOf[place]() + s.Directory
 }
 
 // writeRoutes returns the file that openRoutes maps.
@@ -113,18 +120,22 @@ func openRoutes(file *os.File, sizes routeSizes) (*routes, error) {
 
 func carveRoutes(memory []byte, sizes routeSizes) *routes {
 	hosts, memory := carve[prefix.Host](memory, sizes.Hosts)
+	links, memory := carve[link](memory, sizes.Hosts)
 	places, memory := carve[place](memory, sizes.Nodes)
-	return &routes{hosts, places, memory}
+	return &routes{hosts, links, places, memory}
 }
 
 // find returns the zero link, an attacker's, for an address that is no honest node's.
-func (r *routes) find(addr prefix.Host) (via netip.AddrPort, link network.Link, honest bool) {
+func (r *routes) find(addr prefix.Host) (at place, link network.Link, honest bool) {
 	owner, ok := r.directory.Lookup(addr)
 	if !ok {
-		return via, link, false
+		return at, link, false
 	}
-	at := r.places[owner.Index]
+	return r.places[owner.Index], owner.Link, true
+}
+
+func (r *routes) socket(at place) netip.AddrPort {
 	socket := r.hosts[at.host]
 	socket.Port += at.port
-	return socket.AddrPort(), owner.Link, true
+	return socket.AddrPort()
 }

@@ -1,0 +1,171 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+)
+
+// Health is what a real host saw of its own machine and links. It explains
+// failures, and excuses none.
+type Health struct {
+	// Stall is the longest that a heartbeat came late, and StallAt when it was due.
+	Stall, StallAt time.Duration
+	// PeakCPU is how busy the host was in its busiest 10 s, which ended at PeakAt.
+	PeakCPU float64
+	PeakAt  time.Duration
+	// Steal is the share of the time that a hypervisor kept from it.
+	Steal float64
+	// Drops counts the UDP datagrams that its kernel had no room for.
+	Drops uint64
+	// Late counts the datagrams that the real network held up for over [Late].
+	Late uint64
+	// Links has an entry for each host.
+	Links []Link
+}
+
+// Late is how long after its emulated arrival a datagram counts as held up.
+const Late = 500 * time.Millisecond
+
+// Link counts the real datagrams between this host's nodes and another's.
+type Link struct{ Sent, Received uint32 }
+
+// HostRow is one host's health in a summary.
+type HostRow struct {
+	Host         int     `json:"host"`
+	CPU          float64 `json:"cpu"`
+	PeakCPU      float64 `json:"peak_cpu"`
+	PeakAt       float64 `json:"peak_at"`
+	Steal        float64 `json:"steal"`
+	StallSeconds float64 `json:"longest_stall_seconds"`
+	StallAt      float64 `json:"stall_at"`
+	Drops        uint64  `json:"kernel_drops"`
+	// Loss is the share of the datagrams sent to it that no node read.
+	Loss float64 `json:"datagram_loss"`
+	// Late is the share of those read that the real network had held up.
+	Late float64 `json:"datagrams_late"`
+	// Unheard are the hosts that wrote to it in vain, and Lossy those whose
+	// datagrams it lost in good part.
+	Unheard []int `json:"never_heard_from,omitempty"`
+	Lossy   []int `json:"lossy_from,omitempty"`
+}
+
+// A link is lossy if it lost this share of its datagrams, and at least this many.
+// A sound one loses those to nodes that are down, and those unread at the end.
+const (
+	lossyShare = 0.1
+	lossyCount = 20
+)
+
+// hostRows adds up the lives of each host that reported.
+func (r *run) hostRows() (rows []HostRow) {
+	hosts := r.parts[0].Host.Count
+	links := make([][]Link, hosts)
+	for _, p := range r.parts {
+		h, index := &p.Host.Health, p.Host.Index
+		if len(h.Links) != hosts {
+			continue // simulated
+		}
+		if links[index] == nil {
+			links[index], rows = make([]Link, hosts), append(rows, HostRow{Host: index})
+		}
+		row := &rows[len(rows)-1]
+		row.CPU, row.Steal, row.Drops = max(row.CPU, p.Host.CPUShare), max(row.Steal, h.Steal), row.Drops+h.Drops
+		if h.PeakCPU > row.PeakCPU {
+			row.PeakCPU, row.PeakAt = h.PeakCPU, h.PeakAt.Seconds()
+		}
+		if h.Stall.Seconds() > row.StallSeconds {
+			row.StallSeconds, row.StallAt = h.Stall.Seconds(), h.StallAt.Seconds()
+		}
+		var received uint64
+		for other, l := range h.Links {
+			received += uint64(l.Received)
+			links[index][other].Sent += l.Sent
+			links[index][other].Received += l.Received
+		}
+		row.Late = max(row.Late, ratio(h.Late, received))
+	}
+	for i := range rows {
+		rows[i].addLinks(links)
+	}
+	return rows
+}
+
+func (row *HostRow) addLinks(links [][]Link) {
+	var allSent, allLost uint64
+	for from := range links {
+		if from == row.Host || links[from] == nil {
+			continue
+		}
+		sent, received := links[from][row.Host].Sent, links[row.Host][from].Received
+		lost := sent - min(sent, received)
+		allSent, allLost = allSent+uint64(sent), allLost+uint64(lost)
+		switch {
+		case lost < lossyCount:
+		case received == 0:
+			row.Unheard = append(row.Unheard, from)
+		case float64(lost) > lossyShare*float64(sent):
+			row.Lossy = append(row.Lossy, from)
+		}
+	}
+	row.Loss = ratio(allLost, allSent)
+}
+
+// whereRan returns the words that follow a node's address in a failure.
+func (r *run) whereRan(node int) string {
+	if host, ok := r.hostOf[node]; ok {
+		return fmt.Sprintf(" on host %d", host)
+	}
+	return ""
+}
+
+func hostsOfNodes(parts []*Part) map[int]int {
+	hostOf := map[int]int{}
+	for _, p := range parts {
+		for i := 0; p.Host.Real && p.Host.Count > 1 && i < len(p.Rows); i++ {
+			hostOf[p.Rows[i].Node] = p.Host.Index
+		}
+	}
+	return hostOf
+}
+
+// shownHosts is how many hosts are named for each kind of trouble.
+const shownHosts = 3
+
+// printHosts gives the median of each figure, and the hosts where it was worst.
+func (s *Summary) printHosts(w io.Writer) {
+	if len(s.HostRows) == 0 {
+		return
+	}
+	for _, figure := range []struct {
+		name, format string
+		of           func(HostRow) (value, at float64)
+	}{
+		{"CPU", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.CPU, 0 }},
+		{"CPU over 10s", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.PeakCPU, h.PeakAt }},
+		{"steal", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.Steal, 0 }},
+		{"longest stall", "%.2fs", func(h HostRow) (_, _ float64) { return h.StallSeconds, h.StallAt }},
+		{"kernel drops", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Drops), 0 }},
+		{"datagrams lost", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Loss, 0 }},
+		{"datagrams late", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Late, 0 }},
+		{"hosts never heard", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Unheard)), 0 }},
+		{"lossy links", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Lossy)), 0 }},
+	} {
+		value := func(h HostRow) float64 { v, _ := figure.of(h); return v }
+		rows := slices.SortedStableFunc(slices.Values(s.HostRows), func(a, b HostRow) int { return cmp.Compare(value(b), value(a)) })
+		if value(rows[0]) == 0 {
+			continue
+		}
+		fmt.Fprintf(w, "  hosts: %-17s median "+figure.format, figure.name, value(rows[len(rows)/2]))
+		for _, h := range rows[:min(len(rows)/2, shownHosts)] {
+			if v, at := figure.of(h); at > 0 {
+				fmt.Fprintf(w, "; host %d "+figure.format+" at %.0fs", h.Host, v, at)
+			} else if v > 0 {
+				fmt.Fprintf(w, "; host %d "+figure.format, h.Host, v)
+			}
+		}
+		fmt.Fprintln(w)
+	}
+}

@@ -1,0 +1,52 @@
+package testbed
+
+import (
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// On a full core every runnable process gets a turn, and the host process, which
+// is the client of all nodes, would get no more than one of them. So its children
+// stand back: the nodes furthest, since attackers who fall behind flatter them.
+const (
+	attackerNice = 3
+	nodeNice     = 13
+)
+
+const timerSlack = 2 * time.Millisecond
+
+// standBack lowers this process's priority, and has it wait for its turn when it
+// wakes. Linux keeps both for each thread, and new threads inherit them.
+func standBack(nice int32) error {
+	threads, err := os.ReadDir("/proc/self/task")
+	if err != nil {
+		return err
+	}
+	given, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return os.NewSyscallError("sched_getattr", err)
+	}
+	if given.Policy == unix.SCHED_IDLE {
+		return nil // there is nothing lower
+	}
+	lower := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(19, given.Nice+nice)}
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		if err := unix.SchedSetAttr(id, &lower, 0); err != nil {
+			return os.NewSyscallError("sched_setattr", err)
+		}
+	}
+	return nil
+}
+
+// calmTimers lets the kernel put off the Go runtime's monitor thread, which else
+// wakes every 20 µs while a process works. Children inherit that. The sleep
+// between a node's steps is not affected.
+func calmTimers() {
+	// A build with cgo refuses, and is only a little dearer for it.
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+}

@@ -1,0 +1,104 @@
+package testbed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/plan"
+)
+
+// site is a host with its uplink open, and the connections of its nodes.
+type site struct {
+	*host
+	nodes []*conn
+}
+
+func newSites(t *testing.T, hosts int, now *time.Duration) (sites []site) {
+	p, addrs := planOf("nodes = 20\nchurn = 0\nlinks = {loss = 0, poor = 0}", hosts), Loopback(hosts)
+	pl := must(placeNodes(p, addrs))
+	for i, base := range addrs {
+		file, sizes, err := writeRoutes(p, addrs, pl.places)
+		if err != nil {
+			t.Fatal(err)
+		}
+		h := &host{Config: Config{Hosts: addrs, Index: i, Bind: base.Addr(), Gather: 2 * uplinkTick}, plan: p, placement: pl, local: base}
+		h.Host, h.routes, h.shared[routesFile] = i, must(openRoutes(file, sizes)), file
+		h.uplink = must(h.openUplink())
+		t.Cleanup(h.close)
+		sites = append(sites, site{host: h})
+	}
+	for i, n := range p.Nodes {
+		s := &sites[n.Host]
+		s.nodes = append(s.nodes, s.connect(t, i, &n, now))
+	}
+	return sites
+}
+
+func (s *site) connect(t *testing.T, index int, n *plan.Node, now *time.Duration) *conn {
+	spec := &nodeSpec{Uplink: s.uplink.carrier.socket.LocalAddr(), Stations: []station{{uint32(index), n.Addr, n.Link}}}
+	carrier := must(listen(s.socket(int(s.placement.places[index].port)), s.header(), maxDatagram))
+	t.Cleanup(func() { _ = carrier.socket.Close() })
+	return newConn(spec, func() time.Duration { return *now }, carrier, s.routes, new(tap))
+}
+
+func TestGatheredPacketsArriveWholeInFewDatagrams(t *testing.T) {
+	for packets, datagrams := range map[int]uint32{1: 0, 8: 1, 9: 1, 20: 3} { // a lone one goes straight to its node
+		var now time.Duration
+		sites := newSites(t, 2, &now)
+		from, to := sites[0], sites[1]
+		for i := range packets {
+			from.nodes[i%3].write(to.nodes[i%2].station.Addr, slices.Repeat([]byte{byte(1 + i)}, 100))
+		}
+		from.uplink.step(0)
+		from.uplink.step(1)
+		to.uplink.step(0)
+		now += time.Second
+		got := 0
+		for i, node := range to.nodes {
+			for _, p := range node.readAll() {
+				got++
+				if n := int(p.Data[0] - 1); n%2 != i || p.Remote != from.nodes[n%3].station.Addr.AddrPort() || !slices.Equal(p.Data, slices.Repeat(p.Data[:1], 100)) {
+					t.Errorf("node %d got %v", i, p)
+				}
+			}
+		}
+		if shared := to.uplink.carrier.links[0].received.Load(); got != packets || shared != datagrams {
+			t.Errorf("%d packets of %d came, in %d shared datagrams, want %d", got, packets, shared, datagrams)
+		}
+		if sent, received := from.describe(0).Health.Links[1].Sent, to.describe(0).Health.Links[0].Received; int(sent) != packets || received != sent {
+			t.Errorf("of %d packets, %d were counted out and %d in", packets, sent, received)
+		}
+	}
+}
+
+func TestOnlyADatagramThatWasHeldUpIsLate(t *testing.T) {
+	var now time.Duration
+	sites := newSites(t, 2, &now)
+	from, to := sites[0], sites[1]
+	for late, polls := range []bool{false, true} { // a node that is slow to look is not the network's fault
+		from.nodes[0].write(to.nodes[0].station.Addr, []byte("hello"))
+		if now += time.Second + check.Late; polls {
+			to.nodes[0].readAll()
+		}
+		from.uplink.step(1)
+		to.nodes[0].readAll()
+		if got := to.describe(0).Health.Late; got != uint64(late) {
+			t.Errorf("%d are late, want %d", got, late)
+		}
+	}
+}
+
+func TestGreetingsShowWhoIsMissing(t *testing.T) {
+	sites := newSites(t, 4, new(time.Duration))
+	for tick := range greetTicks + 2 {
+		for _, s := range sites[:3] {
+			s.uplink.greet(tick)
+			s.uplink.step(tick)
+		}
+	}
+	if heard := sites[0].uplink.heard.Load(); heard != 2 {
+		t.Errorf("heard from %d hosts, of 2 that greet", heard)
+	}
+}

@@ -1,0 +1,68 @@
+package testbed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/lab/check"
+)
+
+const (
+	heartbeat = 250 * time.Millisecond
+	// peakBeats is ten seconds, the window of "steady".
+	peakBeats = 40
+)
+
+// vitals watch the machine under the run, so that its faults can be told from the nodes'.
+type vitals struct {
+	mu sync.Mutex
+	// first is the reading at the start of the run.
+	first       load
+	dropsBefore uint64
+	health      check.Health
+}
+
+// watch returns when the run ends. The host process outranks its children, so a late
+// heartbeat means that the machine stood still, or is far too small.
+func (h *host) watch(ctx context.Context) {
+	v := &h.vitals
+	h.sleepUntil(ctx, 0)
+	v.mu.Lock()
+	v.first, v.dropsBefore = newLoad(), machineDrops()
+	v.mu.Unlock()
+	var window [peakBeats]load
+	for beat := 0; ; beat++ {
+		due := h.clock().Truncate(heartbeat) + heartbeat
+		if due >= h.plan.Duration || !h.sleepUntil(ctx, due) {
+			return
+		}
+		late, now := h.clock()-due, newLoad()
+		v.mu.Lock()
+		if late > v.health.Stall {
+			v.health.Stall, v.health.StallAt = late, due
+		}
+		if busy, _ := now.since(window[beat%peakBeats]); beat >= peakBeats && busy > v.health.PeakCPU {
+			v.health.PeakCPU, v.health.PeakAt = busy, due
+		}
+		v.mu.Unlock()
+		window[beat%peakBeats] = now
+	}
+}
+
+// describe says how the host has fared so far. Its attackers have used that much CPU time.
+func (h *host) describe(attackers time.Duration) check.HostInfo {
+	v, now := &h.vitals, newLoad()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	info := check.HostInfo{Index: h.Index, Count: len(h.Hosts), Real: true, HarnessCPU: now.own - v.first.own + attackers, Health: v.health}
+	info.CPUShare, info.Health.Steal = now.since(v.first)
+	info.Health.PeakCPU = max(info.Health.PeakCPU, info.CPUShare) // a run may be shorter than the window
+	info.Health.Drops = machineDrops() - v.dropsBefore
+	for i := range h.routes.links {
+		l := &h.routes.links[i]
+		info.Health.Links = append(info.Health.Links, check.Link{Sent: l.sent.Load(), Received: l.received.Load()})
+		info.Health.Late += uint64(l.late.Load())
+	}
+	return info
+}

@@ -8,14 +8,12 @@ import (
 )
 
 const (
-	// An audit pings one tip for each tipsPerPing, and all must answer. However
-	// a liar mixes its list, it then gets a dozen dead addresses in on average,
-	// and only by naming live ones that the node does not know.
-	tipsPerPing = 32
-	// An audit of lenientPings or more forgives one silence, or honest lists
-	// would fail too often.
-	lenientPings = 5
-	maxAudits    = 512
+	// An audit pings one tip of each kind of news, a second if there are over
+	// secondPing, and a third over thirdPing. All must answer. However a liar mixes
+	// its lists, each live prefix that it gives away then buys it about two dead ones.
+	secondPing = 32
+	thirdPing  = 128
+	maxAudits  = 128
 )
 
 // auditor holds lists until a random few of their new tips have answered.
@@ -25,80 +23,88 @@ type auditor struct {
 }
 
 type audit struct {
+	list
 	serial uint32
-	// pull is the job that the list came from, and stale what that made of it.
-	pull  job
-	stale bool
-	tips  wire.Tips
-	// needed answers admit the list; one silence more than spare rejects it.
-	needed, spare int
+	tips   wire.Tips
+	// unasked holds the tips to ping once the first has answered, since most lies
+	// fail on the first. needed counts the answers still missing.
+	unasked []prefix.Host
+	needed  int
+	// rich says that the tips that answer are worth pulling next.
+	rich bool
 }
 
-// startAudit checks the list that was just read, with at least leastPings for
-// each kind of news. The kinds are pinged apart, since attackers have live
-// hosts to spare but no new live prefixes.
-func (c *Core) startAudit(a *audit, n news, leastPings int) {
+// startAudit checks the list that was just read. The kinds of news are pinged
+// apart, since attackers have live hosts to spare but no new live prefixes.
+func (c *Core) startAudit(l list, n news) {
 	i := slices.Index(c.audits, nil)
 	if i < 0 {
 		if i = len(c.audits); i == maxAudits {
-			c.auditEnded(a, false)
+			c.rejectList(l)
 			return
 		}
 		c.audits = append(c.audits, nil)
 	}
 	c.auditSerial++
-	// What a crawl already knows need not be read again.
+	a := &audit{list: l, serial: c.auditSerial, rich: n.prefixes > freePrefixes}
+	a.chooseTips(c, c.tips[:n.prefixes], 0)
+	a.chooseTips(c, c.tips[n.prefixes:n.total()], freePlaces)
+	// Only gossip replaces hosts, so only its list is needed whole.
 	kept := c.tips[:n.total()]
-	if a.pull.purpose == forGossip {
+	if l.source == forGossip {
 		kept = c.tips
 	}
 	hosts := make([]prefix.Host, 0, wire.MaxTips)
 	for _, t := range kept {
 		hosts = append(hosts, t.host)
 	}
-	c.audits[i], a.serial, a.tips = a, c.auditSerial, slices.Clone(wire.AppendTips(c.buffer[:0], hosts))
-	if n.total() > (lenientPings-2)*tipsPerPing {
-		// The silence that is forgiven must not be all that was asked of one kind.
-		leastPings = max(leastPings, 2)
-	}
-	var chosen []tip
-	for _, kind := range [][]tip{c.tips[:n.prefixes], c.tips[n.prefixes:n.total()]} {
-		for p := range min(len(kind), max(leastPings, (len(kind)+tipsPerPing-1)/tipsPerPing)) {
+	first := a.unasked[0]
+	a.tips = slices.Clone(wire.AppendTips(c.buffer[:0], hosts))
+	c.audits[i], a.needed, a.unasked = a, len(a.unasked), a.unasked[1:]
+	c.ask(first, job{forAudit, uint16(i), a.serial}, 0, 0)
+}
+
+// chooseTips picks those to ping from one kind of news, if it holds more than is free.
+func (a *audit) chooseTips(c *Core, kind []tip, free int) {
+	for p, over := range [...]int{0, secondPing, thirdPing} {
+		if len(kind) > free+over {
 			pick := p + c.random.IntN(len(kind)-p)
 			kind[p], kind[pick] = kind[pick], kind[p]
-			chosen = append(chosen, kind[p])
+			a.unasked = append(a.unasked, kind[p].host)
 		}
-	}
-	if a.needed = len(chosen); a.needed >= lenientPings {
-		a.needed, a.spare = a.needed-1, 1
-	}
-	for _, t := range chosen {
-		c.ask(t.host, job{forAudit, uint16(i), a.serial}, 0, 0)
 	}
 }
 
-// pinged handles the end of a ping.
-func (c *Core) pinged(r *request, answered bool) {
-	if answered {
-		c.vouch(r.to)
+// auditOf returns the audit that still waits for this ping, or nil.
+func (c *Core) auditOf(j job) *audit {
+	if a := c.audits[j.owner]; a != nil && a.serial == j.serial {
+		return a
 	}
-	if answered && r.purpose == forCensus {
-		c.polled(r)
-	}
-	if r.purpose != forAudit {
+	return nil
+}
+
+func (c *Core) tipAnswered(r *request, seen sighting) {
+	a := c.auditOf(r.job)
+	if a == nil {
 		return
 	}
-	a := c.audits[r.owner]
-	if a == nil || a.serial != r.serial {
-		return
+	if a.rich {
+		c.addLead(r.to, seen)
 	}
-	if answered {
-		a.needed--
-	} else {
-		a.spare--
-	}
-	if a.needed == 0 || a.spare < 0 {
+	if a.needed--; a.needed == 0 {
 		c.audits[r.owner] = nil
-		c.auditEnded(a, a.needed == 0)
+		c.admitList(a.list, c.readTips(a.tips))
+		return
+	}
+	for _, host := range a.unasked {
+		c.ask(host, r.job, 0, 0)
+	}
+	a.unasked = nil
+}
+
+func (c *Core) tipSilent(r *request) {
+	if a := c.auditOf(r.job); a != nil {
+		c.audits[r.owner] = nil
+		c.rejectList(a.list)
 	}
 }

@@ -3,85 +3,62 @@ package core
 import (
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/pool"
 )
 
-// This file holds the tests of whether the memory spans the whole network.
+// This file holds the test of whether the memory spans the whole network.
 
 const (
-	// A seed that is silent or is itself catching up may be the only honest one.
-	// It is waited for, but not for ever: seeds die, hostile ones can keep quiet,
-	// and founders name each other. A node that has no idea of the network's size
-	// waits for a silent one nearly as long as it may take to start.
-	blindPatience      = 50 * time.Second
-	silentPatience     = 8 * time.Second
-	catchingUpPatience = 16 * time.Second
-	// An attacker can keep a crawl going by dripping news. So once a node has been
-	// in contact for joinDeadline, and has reached enough for leastCatchUp, it only
-	// waits for its memory to settle, and for that no longer than joinDeadline
-	// (blindPatience, if it has no required size).
-	joinDeadline = 20 * time.Second
-	leastCatchUp = 5 * time.Second
-	// The memory has settled when it has grown by under one part in settledRatio
-	// in settledTicks seconds.
-	settledRatio = 25
-	settledTicks = 2
-	// blindTicks outlasts the slowest wave of a crawl.
-	blindTicks = 7
+	// A seed whose lists the node has yet to match may be the only honest one. It
+	// is waited for, but not for ever: seeds die, hostile ones can keep quiet or
+	// lie, and founders name each other. A node without min-prefixes waits nearly
+	// as long as it may take to start.
+	seedPatience  = 16 * time.Second
+	blindPatience = 50 * time.Second
+	// lastWord is the time that a seed gets when it first answers, however late.
+	lastWord = 4 * time.Second
+
+	// beyondAttackers is clearly more prefixes than a tenth of the largest network.
+	beyondAttackers = pool.Capacity / 8
 )
 
-func (c *Core) hasSeeds() bool {
-	for i := range c.seeds {
-		if state := c.seeds[i].state; state != SeedNotAdmitted && state != SeedSelf {
-			return true
-		}
-	}
-	return c.seedsPending
-}
-
-func (c *Core) settled() bool { return c.steadyFor(settledTicks) }
-
-func (c *Core) steadyFor(ticks int) bool {
-	before := c.sizes[ticks]
-	return c.pool.Len() <= before+before/settledRatio+freePrefixes
-}
-
-// waitedEnough reports whether to stop waiting for crawls that attackers may be
-// prolonging. A node with no required size can't tell those from an honest
-// crawl on a slow link, except that the honest one keeps adding prefixes.
-func (c *Core) waitedEnough() bool {
-	waited := c.now - c.entered
-	if c.reach.Required() < 1 {
-		return waited > leastCatchUp && c.steadyFor(blindTicks) || waited > blindPatience
-	}
-	return waited > leastCatchUp && c.settled() || waited > joinDeadline
-}
-
-// hearsEnough reports whether most draws answer, for a node with no other
-// measure of its reach. When its own socket overflows, the answers that fit are
-// the fastest, which are the attackers'.
-func (c *Core) hearsEnough() bool {
-	return c.reach.Required() >= 1 || c.accepted || !c.reach.Deaf()
-}
-
-// knowsSize reports whether the node reaches most of what it reached before its
-// restart. It is then not surrounded, whatever its seeds say.
-func (c *Core) knowsSize() bool { return c.lastKnown > 0 && c.reach.Live() >= c.lastKnown }
-
-// awaitsSilentSeed reports whether a seed that has not answered is still waited for.
-func (c *Core) awaitsSilentSeed() bool {
-	patient := c.now-c.contact < silentPatience || c.now < c.blindUntil
-	return patient && !c.knowsSize() &&
-		(c.seedsPending || slices.ContainsFunc(c.seeds, func(s seed) bool { return s.state == SeedSilent && !s.heard }))
-}
-
-// caughtUp reports whether every root that answers has had its say.
+// caughtUp reports whether the memory is fair to draw from. A crawl that has run
+// out of news shows that, provided that it has met the honest network at all.
 func (c *Core) caughtUp() bool {
-	if c.crawls[memoryCrawl].running || c.crawls[groundCrawl].running {
+	tiny := c.pool.Len() < MinPeers
+	if c.crawling() && !tiny {
 		return false
 	}
-	return c.knowsSize() || !slices.ContainsFunc(c.seeds, func(s seed) bool {
-		return s.state == SeedCrawling || s.state == SeedCatchingUp && c.now-s.firstHeard < catchingUpPatience
-	})
+	// When the node's own socket overflows, the answers that fit are the
+	// fastest, which are the attackers'.
+	return c.vouchedFor() || !c.awaitsSeeds() && (tiny || !c.reach.Deaf())
+}
+
+// vouchedFor reports whether the node knows, without its seeds' word, that it is
+// not among attackers alone.
+func (c *Core) vouchedFor() bool {
+	return c.accepted || c.reach.Exceeds(beyondAttackers) || c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown)
+}
+
+func (c *Core) hasSeeds() bool {
+	return c.seedsPending || slices.ContainsFunc(c.seeds, seed.usable)
+}
+
+func (c *Core) awaitsSeeds() bool {
+	return c.seedsPending && c.patient() || slices.ContainsFunc(c.seeds, c.awaits)
+}
+
+func (c *Core) patient() bool { return c.now < max(c.contact+seedPatience, c.blindUntil) }
+
+func (c *Core) awaits(s seed) bool {
+	switch {
+	case !s.usable() || s.matched:
+		return false
+	case s.state == SeedCatchingUp:
+		return c.patient() && c.now-s.firstHeard < seedPatience
+	}
+	return c.patient() || s.heard && c.now-s.firstHeard < lastWord
 }
 
 // outgrown reports whether a crawl has found so much that what the node took
@@ -96,6 +73,6 @@ func (c *Core) outgrown() bool {
 
 func (c *Core) heardLateSeed() bool {
 	return slices.ContainsFunc(c.seeds, func(s seed) bool {
-		return s.heard && s.firstHeard > c.entered && c.now-s.firstHeard < crawlDeadline
+		return s.heard && s.firstHeard > c.entered && c.now-s.firstHeard < seedPatience
 	})
 }

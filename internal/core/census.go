@@ -12,7 +12,7 @@ import (
 const (
 	// A census polls pollsPerTick prefixes each second, censusPolls in all.
 	censusPolls  = 600
-	pollsPerTick = 150
+	pollsPerTick = 50
 	// censusRest keeps a node whose peers are overloaded from adding much to it.
 	censusRest = time.Minute
 )
@@ -40,7 +40,7 @@ func (c *Core) takeCensus() {
 	for range min(pollsPerTick, c.pool.Len(), censusPolls-len(c.polls)) {
 		poll := job{forCensus, uint16(len(c.polls)), c.censusSerial}
 		c.polls = append(c.polls, c.pool.Population())
-		c.reach.Try(c.now, c.pool.Population())
+		c.reach.Poll(c.now, c.pool.Population())
 		_, hosts := ranking.Next(c.pool, places[:0])
 		for _, host := range hosts {
 			c.ask(host, poll, 0, 0)

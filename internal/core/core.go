@@ -73,7 +73,6 @@ func New(cfg Config, now Instant) *Core {
 	c.initResponder()
 	c.initDrawer()
 	c.initGossiper()
-	c.initCrawler()
 	c.restore(cfg.Saved)
 	c.SetSeeds(now, cfg.Seeds)
 	c.seedsPending = cfg.SeedsPending
@@ -133,7 +132,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	if c.askSeeds(); c.hushed() {
 		return
 	}
-	c.advanceCrawls()
+	c.advanceCrawl()
 	c.reviewReadiness()
 	c.advanceSlots()
 }
@@ -141,8 +140,9 @@ func (c *Core) Advance(now Instant, out Outbox) {
 // tick does the work of each second.
 func (c *Core) tick() {
 	c.measure()
+	c.paceDraws()
 	c.takeCensus()
-	c.gossip(0)
+	c.gossip()
 	c.keepHeard()
 	c.recallLost()
 	c.reviewAddress()

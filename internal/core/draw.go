@@ -2,10 +2,10 @@ package core
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/keyed"
-	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/reach"
@@ -23,7 +23,9 @@ const (
 	lead = 2500 * time.Millisecond
 	// hedge is how long a prefix's best host has before the next is tried too.
 	hedge = 1500 * time.Millisecond
-	never = Instant(math.MaxInt64)
+	// idleDraws is the rate at which a node draws that knows too few prefixes to serve.
+	idleDraws = 5
+	never     = Instant(math.MaxInt64)
 )
 
 // drawer reseeds the slots and fills them.
@@ -39,7 +41,9 @@ type drawer struct {
 	alarms []Instant
 	tenure time.Duration
 	// tries bounds the prefixes tried, so that silence can't make a node work harder.
-	tries limit.Bucket
+	tries int
+	// spare holds ended searches, so that drawing makes no garbage.
+	spare []*search
 }
 
 type stage uint8
@@ -86,15 +90,45 @@ type search struct {
 
 func (c *Core) initDrawer() {
 	draws := c.cfg.DrawsPerSecond
-	c.tenure = min(max(usualSlots*time.Second/time.Duration(draws), usualTenure), longestTenure)
-	n := int(math.Round(c.tenure.Seconds() * float64(draws)))
+	tenure := min(max(usualSlots*time.Second/time.Duration(draws), usualTenure), longestTenure)
+	n := int(math.Round(tenure.Seconds() * float64(draws)))
 	c.slots, c.alarms, c.view = make([]slot, n), make([]Instant, n), view.New(n)
+}
+
+// paceDraws allows one more second's tries. A crawl needs the usual rate for its
+// leads, whatever is configured, but few while the memory is plainly too small. A
+// node that is cut off makes up for no silence.
+func (c *Core) paceDraws() {
+	draws, most := c.cfg.DrawsPerSecond, 2*len(c.slots)
+	rate := 2 * draws
+	switch {
+	case c.phase == cutOff:
+		rate, most = draws, draws
+	case c.phase != catchingUp:
+	case float64(c.pool.Len()) < c.reach.Required():
+		rate, most = idleDraws, idleDraws
+	default:
+		draws = max(draws, DefaultDraws)
+		rate, most = draws*3/2, draws*3/2
+	}
+	c.tenure = time.Duration(len(c.slots)) * time.Second / time.Duration(draws)
+	c.tries = max(c.tries, min(c.tries+rate, most))
+}
+
+func (c *Core) takeTry() bool {
+	if c.tries == 0 {
+		return false
+	}
+	c.tries--
+	return true
 }
 
 // reseedAll starts a search in every slot at once. The first tenures differ in
 // length, so that later reseedings are spread evenly.
 func (c *Core) reseedAll() {
-	c.tries = limit.NewBucket(c.now, 2*float64(c.cfg.DrawsPerSecond), 2*len(c.slots))
+	if c.pool.Len() > 0 {
+		c.tries = 2 * len(c.slots)
+	}
 	for i := range c.slots {
 		s := &c.slots[i]
 		s.serial++
@@ -110,7 +144,7 @@ func (c *Core) advanceSlots() {
 		}
 		switch s := &c.slots[i]; s.stage {
 		case holding:
-			s.ranking, s.stage, s.search = view.NewRanking(keyed.New(c.random)), choosing, new(search)
+			s.ranking, s.stage, s.search = view.NewRanking(keyed.New(c.random)), choosing, c.newSearch()
 			s.ends = max(s.ends, c.now+lead-Step)
 			c.tryPrefix(i)
 		case choosing:
@@ -123,10 +157,20 @@ func (c *Core) advanceSlots() {
 	}
 }
 
+func (c *Core) newSearch() *search {
+	last := len(c.spare) - 1
+	if last < 0 {
+		return new(search)
+	}
+	s := c.spare[last]
+	c.spare = slices.Delete(c.spare, last, last+1)
+	return s
+}
+
 func (c *Core) tryPrefix(i int) {
 	s := &c.slots[i]
 	s.serial++
-	if c.pool.Len() == 0 || !c.tries.Take(c.now) {
+	if c.pool.Len() == 0 || !c.takeTry() {
 		s.ends = max(s.ends, c.now+lead-Step)
 		c.alarms[i] = c.now + time.Duration(c.random.Int64N(int64(4*Step)))
 		return
@@ -213,6 +257,7 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 		c.alarms[i] = s.ends
 		c.pool.Prove(peer.Prefix, peer.Host)
 		c.reach.Answered(s.tried, s.population)
+		c.addDrawnLead(peer.Host, seen)
 	}
 }
 
@@ -220,6 +265,9 @@ func (c *Core) seat(i int) {
 	s := &c.slots[i]
 	c.view.Seat(i, &s.successor)
 	c.counters.Seatings++
+	if len(c.spare) < len(c.slots)/10 {
+		c.spare = append(c.spare, s.search)
+	}
 	s.stage, s.seen, s.beggars, s.inviting, s.search = holding, s.successorSeen, 0, false, nil
 	s.ends, s.term = max(s.ends, c.now-Step)+s.term, c.tenure
 	c.alarms[i] = s.ends - lead

@@ -46,9 +46,8 @@ type gossiper struct {
 	// news holds callers that were news here: what others most need to hear.
 	// callers holds the others of full prefixes, which keeps those even.
 	news, callers relay
-	// contests bounds the pings that settle a prefix full of hearsay, and
-	// extraPulls the gossip beyond one pull a second.
-	contests, extraPulls limit.Bucket
+	// contests bounds the pings that settle a prefix full of hearsay.
+	contests limit.Bucket
 }
 
 // relay is a ring of recent callers.
@@ -74,12 +73,13 @@ func (r *relay) appendNth(hosts []prefix.Host, now Instant, n int) []prefix.Host
 func (c *Core) initGossiper() {
 	c.relayed = limit.NewRecent(0, turnBytes, turnPeriod, keyed.New(c.random))
 	c.turns = limit.NewRecent(c.now, favourBytes, turnPeriod, keyed.New(c.random))
-	c.contests, c.extraPulls = limit.NewBucket(c.now, 2, 8), limit.NewBucket(c.now, 8, 8)
+	c.contests = limit.NewBucket(c.now, 2, 8)
 }
 
 // gossip pulls from a random slot holder.
-func (c *Core) gossip(flags wire.Flags) {
+func (c *Core) gossip() {
 	if i, holder := c.randomHolder(); holder != nil {
+		var flags wire.Flags
 		if c.mayAnnounce(c.slots[i].seen) {
 			flags |= wire.Announce
 		}
@@ -119,6 +119,7 @@ func (c *Core) vouch(host prefix.Host) (pool.Novelty, bool) {
 	key := c.cfg.Rules.Of(host)
 	novelty, cell, full := c.pool.Vouch(key, host)
 	if novelty == pool.NewPrefix {
+		c.noteFound(host)
 		c.offerNewcomer(key, host, cell)
 	}
 	return novelty, full

@@ -7,14 +7,31 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
+// foundRoom leaves a fifth of a list to slot holders.
+const foundRoom = 160
+
 // lister writes the lists that answer pulls.
 type lister struct {
+	// found holds the latest hosts that were heard from in a new prefix, until the
+	// node serves. A young network's slots are few, and held mostly by attackers.
+	found []finding
 	// replies holds the latest list for gossip and for crawls.
 	replies [2]struct {
 		tips  wire.Tips
 		until Instant
 	}
 	hosts []prefix.Host
+}
+
+type finding struct {
+	host prefix.Host
+	at   Instant
+}
+
+func (c *Core) noteFound(host prefix.Host) {
+	if c.phase != serving {
+		c.found = append(c.found[max(len(c.found)+1-foundRoom, 0):], finding{host, c.now})
+	}
 }
 
 // tipsFor returns the list to send in a reply. It names only hosts that this
@@ -28,14 +45,14 @@ func (c *Core) tipsFor(crawl bool) wire.Tips {
 		return reply.tips
 	}
 	hosts, start := c.hosts[:0], c.random.IntN(len(c.slots))
+	for i := len(c.found) - 1; crawl && i >= 0 && c.now-c.found[i].at < relayTime; i-- {
+		hosts = append(hosts, c.found[i].host)
+	}
 	for n := 0; n < len(c.slots) && len(hosts) < wire.MaxTips; n++ {
 		// A crawl gets only holders from a node that serves: fakes among the
 		// callers could ignore its pings and so discredit an honest list.
-		if !crawl || c.phase != serving {
-			hosts = c.news.appendNth(hosts, c.now, n)
-		}
 		if !crawl {
-			hosts = c.callers.appendNth(hosts, c.now, n)
+			hosts = c.callers.appendNth(c.news.appendNth(hosts, c.now, n), c.now, n)
 		}
 		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {
 			hosts = append(hosts, holder.Host)

@@ -29,7 +29,7 @@ func (c *Core) offerNewcomer(key prefix.Key, host prefix.Host, cell pool.Cell) {
 		return
 	}
 	for i := range c.slots {
-		if s := &c.slots[i]; s.ranking.Prefers(cell) && c.openToCallers(s) && c.tries.Take(c.now) {
+		if s := &c.slots[i]; s.ranking.Prefers(cell) && c.openToCallers(s) && c.takeTry() {
 			s.inviting = true
 			c.challenge(host, forNewcomer, i)
 		}

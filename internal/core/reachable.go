@@ -56,7 +56,7 @@ func (c *Core) initReachability() {
 		c.contacted[i] = limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random))
 	}
 	c.checks = limit.NewBucket(c.now, 4, 8)
-	anyone, rarely := limit.NewBucket(c.now, 0.05, 4), limit.NewBucket(c.now, 0.25, 8)
+	anyone, rarely := limit.NewBucket(c.now, 0.02, 4), limit.NewBucket(c.now, 0.08, 8)
 	c.introductions, c.visits = favour{turnCheck, anyone, rarely}, favour{turnVisit, anyone, rarely}
 	c.trialEnds, c.hushEnds = c.now+trialTime, c.now
 	if c.cfg.Advertise.IsZero() && c.hasSeeds() {

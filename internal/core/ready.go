@@ -9,8 +9,8 @@ import (
 const (
 	// slowestFill is a little over the time that a challenge stays open.
 	slowestFill = 3750 * time.Millisecond
-	// recrawlTicks is how often a node that reaches too few crawls its own memory.
-	recrawlTicks = 4
+	// A node that has never reached enough says that it is cut off after joinTime.
+	joinTime = 20 * time.Second
 
 	// After longStall without an Advance the schedule starts afresh, and after
 	// longSleep the memory is as doubtful as one read from disk.
@@ -36,18 +36,13 @@ type readiness struct {
 	phase phase
 	// rooted says that a seed has answered, or the saved memory has proved good.
 	rooted bool
-	// confirmed says that a crawl has run out of news. One that only ran out of
-	// time or answers, as on an overloaded host, may have missed most of the network.
-	confirmed bool
 	// accepted says that the operator has vouched for whatever is in reach.
 	accepted bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
-	// blindUntil ends the wait for silent seeds of a node without min-prefixes.
+	// blindUntil ends the wait for seeds of a node without min-prefixes.
 	blindUntil Instant
-	// sizes holds the memory's size at the last few ticks, the latest first.
-	sizes [blindTicks + 1]int
-	ticks int
+	ticks      int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
 	// lastKnown is how many prefixes showed, before a restart, that no seed
@@ -58,22 +53,22 @@ type readiness struct {
 	changed  Instant
 }
 
-func (c *Core) enter(p phase) { c.phase, c.entered = p, c.now }
+func (c *Core) enter(p phase) {
+	c.phase, c.entered = p, c.now
+	c.paceDraws()
+}
 
 // rejoin makes the node prove its memory before it serves again.
 func (c *Core) rejoin() {
 	c.enter(catchingUp)
-	c.contact, c.blindUntil, c.confirmed, c.accepted = c.now, c.now, false, false
+	c.contact, c.blindUntil, c.accepted = c.now, c.now, false
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
 	c.reseedAll()
-	c.crawlMemory()
+	c.startCrawl()
 	for i := range c.seeds {
-		c.seeds[i].retry = 0
-	}
-	for i := range c.sizes {
-		c.sizes[i] = c.pool.Len()
+		c.seeds[i].retry, c.seeds[i].matched = 0, false
 	}
 	if !c.refusing {
 		c.refusing, c.changed = true, c.now
@@ -99,15 +94,7 @@ func (c *Core) wake(gap time.Duration) {
 // measure takes the readings of each second.
 func (c *Core) measure() {
 	c.reach.Update(c.now, c.phase == serving)
-	copy(c.sizes[1:], c.sizes[:])
-	c.sizes[0] = c.pool.Len()
-	// Silent prefixes are being forgotten meanwhile, so the crawl must be repeated.
-	if c.phase == catchingUp && c.now-c.contact > joinDeadline && c.pool.Len() >= MinPeers && !c.hearsEnough() {
-		c.confirmed = false
-	}
-	if c.ticks++; c.ticks%recrawlTicks == 0 && (c.reach.Verdict() != reach.Enough || c.phase == catchingUp && !c.confirmed) {
-		c.crawlMemory()
-	}
+	c.ticks++
 	if refusing := !c.Serving(c.now); refusing != c.refusing {
 		c.refusing, c.changed = refusing, c.now
 	}
@@ -118,25 +105,21 @@ func (c *Core) reviewReadiness() {
 	switch c.phase {
 	case catchingUp:
 		// Whoever calls unasked may be all attackers, so only a root counts as contact.
-		c.rooted = c.rooted || c.lastKnown > 0 && c.reach.Live() >= c.lastKnown/2
+		c.rooted = c.rooted || c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2)
 		stranded := !c.rooted && c.hasSeeds()
 		if stranded && c.lastKnown == 0 {
 			c.contact = c.now
 		}
-		overdue := c.now-c.contact > joinDeadline
 		switch {
-		case c.reach.Verdict() == reach.TooFew && overdue && c.settled():
+		case c.reach.Verdict() == reach.TooFew && c.now-c.contact > joinTime && !c.crawling():
 			c.enter(cutOff)
-		case !enough || stranded:
-			c.entered = c.now
-		case c.awaitsSilentSeed(), c.pool.Len() >= MinPeers && (!c.confirmed || !c.hearsEnough()):
-		case c.settled() && c.caughtUp(), overdue && c.waitedEnough():
+		case enough && !stranded && c.caughtUp():
 			c.refill()
 		}
 	case cutOff:
 		if enough {
 			c.enter(catchingUp)
-			c.crawlMemory()
+			c.startCrawl()
 			c.renew()
 		}
 	case filling, serving:
@@ -145,8 +128,9 @@ func (c *Core) reviewReadiness() {
 			c.enter(cutOff)
 		case c.outgrown():
 			c.rejoin()
-		case c.phase == filling && c.filled():
+		case c.phase == filling && enough && c.filled():
 			c.enter(serving)
+			c.found = nil
 			// A snapshot taken now must already say what is usual.
 			c.reach.Learn(1)
 		}
@@ -174,7 +158,8 @@ func (c *Core) refill() {
 			c.view.Seat(i, &Peer{})
 		}
 	}
-	c.reach.Discard(c.now)
+	// A split may have begun since the verdict, so these draws must bear it out.
+	c.reach.Reopen(c.now)
 	c.reseedAll()
 }
 
@@ -183,7 +168,7 @@ func (c *Core) refill() {
 func (c *Core) ResetReach(now Instant) {
 	c.now, c.lastKnown = now, 0
 	if c.pool.Len() > 0 {
-		c.rooted, c.confirmed, c.accepted, c.blindUntil = true, true, true, now
+		c.rooted, c.accepted = true, true
 	}
 	c.reach.Reset(now)
 }

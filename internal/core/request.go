@@ -14,7 +14,6 @@ const maxRequests = 8192
 
 // waits is how long each try of a request is given. A reply to any try counts
 // until the last wait ends, so a round trip of three seconds is still in time.
-// Four tries miss a live peer 0.1% of the time at 10% loss, and 2% at 20%.
 var waits = [...]time.Duration{time.Second, 750 * time.Millisecond, 750 * time.Millisecond, time.Second}
 
 // purpose says who made a request, and so who hears how it ends.
@@ -25,7 +24,7 @@ const (
 	forDraw purpose = iota
 	forNewcomer
 	forGuest
-	// Pulls. The owner of the last two is a crawl.
+	// Pulls.
 	forGossip
 	forRoot
 	forCrawl
@@ -61,8 +60,6 @@ type request struct {
 	tries uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
-	// wary is set while a ping goes in place of a pull.
-	wary bool
 	// answered holds the timers while a signature waits to be checked.
 	answered  bool
 	cookie    uint64
@@ -79,20 +76,12 @@ func (c *Core) ask(to prefix.Host, j job, flags wire.Flags, cookie uint64) {
 	}
 	binary.LittleEndian.PutUint64(r.nonce[:], c.random.Uint64())
 	binary.LittleEndian.PutUint64(r.nonce[8:], c.random.Uint64())
-	r.wary = j.purpose == forCrawl && slices.ContainsFunc(c.requests, func(open request) bool {
-		return open.purpose == forCrawl && !open.redirected && open.to.Subnet() == to.Subnet()
-	})
 	c.requests = append(c.requests, r)
 	c.transmit(&r)
 }
 
 func (c *Core) transmit(r *request) {
 	kind := r.purpose.kind()
-	// A crawl pulls hosts on hearsay, and a pull is large. So a subnet that has
-	// not replied gets one, and then pings, whose cookie brings the pull.
-	if r.purpose == forCrawl && !r.redirected && (r.wary || r.tries > 1) {
-		kind = wire.Ping
-	}
 	if kind == wire.Challenge {
 		c.counters.Challenges++
 	}
@@ -132,14 +121,32 @@ func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
 		c.onPeers(&done, local, p)
 	case asked == wire.Ping && p.Kind == wire.Cookie:
 		done := c.closeRequest(i)
-		c.greet(from, c.sighting(local, p))
-		c.pinged(&done, true)
+		c.pinged(&done, c.sighting(local, p))
 	case p.Kind == wire.Cookie && !r.redirected:
 		r.redirected, r.cookie, r.due = true, p.Cookie, max(r.due, c.now+waits[0])
 		c.transmit(r)
 	default:
 		c.counters.Unrequested++
 	}
+}
+
+func (c *Core) pinged(r *request, seen sighting) {
+	c.greet(r.to, seen)
+	c.vouch(r.to)
+	switch r.purpose {
+	case forAudit:
+		c.tipAnswered(r, seen)
+	case forCensus:
+		c.polled(r)
+	default:
+	}
+}
+
+// insists reports whether a request is sent on every try, or only on the first
+// two. Four tries miss a live peer 0.1% of the time at 10% loss, and 2% at 20%. That
+// matters where attackers, who lose nothing, would take its place.
+func (c *Core) insists(p purpose) bool {
+	return p == forRoot || p.kind() == wire.Challenge && c.phase != cutOff
 }
 
 // retryRequests repeats or ends the requests that are due. Each wait counts
@@ -150,8 +157,9 @@ func (c *Core) retryRequests() {
 		case r.answered || c.now < r.due:
 		case int(r.tries) < len(waits):
 			r.due = c.now + waits[r.tries]
-			r.tries++
-			c.transmit(r)
+			if r.tries++; r.tries == 2 || c.insists(r.purpose) {
+				c.transmit(r)
+			}
 		default:
 			done := c.closeRequest(i)
 			c.unanswered(&done)
@@ -167,10 +175,12 @@ func (c *Core) unanswered(r *request) {
 	switch r.purpose {
 	case forDraw, forNewcomer, forGuest:
 		c.challengeFailed(r, true)
-	case forRoot, forCrawl:
-		c.crawlHeard(r.job, silentReply, 0)
-	case forAudit, forContest:
-		c.pinged(r, false)
-	case forGossip, forCensus:
+	case forRoot:
+		c.rootSilent(r.to)
+	case forCrawl:
+		c.deadEnd(forCrawl)
+	case forAudit:
+		c.tipSilent(r)
+	case forGossip, forContest, forCensus:
 	}
 }

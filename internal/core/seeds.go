@@ -10,14 +10,13 @@ import (
 )
 
 const (
-	// A silent seed is asked again after firstRetry, and then at doubling
-	// intervals up to idleRetry, unless the node is new and has never heard it.
-	// One that has answered is left for up to doneRetry. None that a refusing node
-	// needs is left for over needyRetry, or twice that if it has led to dead ends.
-	firstRetry = time.Second
-	needyRetry = 8 * time.Second
-	idleRetry  = time.Minute
-	doneRetry  = 10 * time.Minute
+	// A seed is asked again after firstRetry, and then at doubling intervals: up
+	// to silentRetry if it is silent, and otherwise doneRetry. A node that refuses
+	// leaves none for over needyRetry, nor one that it waits for over half of that.
+	firstRetry  = time.Second
+	needyRetry  = 8 * time.Second
+	silentRetry = time.Minute
+	doneRetry   = 10 * time.Minute
 
 	// lostRoom hosts are kept from prefixes that went silent. One is tried each
 	// second while the node is cut off, and one in lostOdds seconds otherwise.
@@ -36,13 +35,15 @@ type seeder struct {
 type seed struct {
 	host  prefix.Host
 	state SeedState
-	// asking is set while its crawl runs, and heard once it has answered.
-	// catchingUp is what it last said of itself.
-	asking, heard, catchingUp bool
-	firstHeard, ended         Instant
+	// asking is set while a pull is open, and heard once it has answered. matched
+	// says that it has since served a list of which the node knew nearly all.
+	asking, heard, matched bool
+	firstHeard, ended      Instant
 	// retry is zero until it has been asked.
 	retry time.Duration
 }
+
+func (s seed) usable() bool { return s.state != SeedNotAdmitted && s.state != SeedSelf }
 
 // SetSeeds replaces the seeds. Those that stay keep their results.
 func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
@@ -72,37 +73,46 @@ func findSeed(seeds []seed, host prefix.Host) *seed {
 }
 
 func (c *Core) askSeeds() {
-	needy := c.reach.Verdict() != reach.Enough || c.pool.Len() < MinPeers
 	for i := range c.seeds {
-		s, limit := &c.seeds[i], doneRetry
-		switch {
-		case !s.heard && c.lastKnown == 0 && c.now-c.contact < doneRetry:
-			// Until this one answers, all that the node knows may come from liars.
-			limit = firstRetry
-		case needy && s.state == SeedUnreliable:
-			limit = 2 * needyRetry
-		case needy, c.phase == catchingUp && !c.confirmed:
-			limit = needyRetry
-		case c.phase == catchingUp && (s.state == SeedSilent || s.state == SeedCatchingUp):
-			limit = needyRetry / 3
+		if s := &c.seeds[i]; s.usable() && !s.asking && c.now-s.ended >= min(s.retry, c.longestRetry(*s)) {
+			s.asking = true
+			c.ask(s.host, job{purpose: forRoot}, wire.Crawl, 0)
 		}
-		if s.asking || s.state == SeedNotAdmitted || s.state == SeedSelf || c.now-s.ended < min(s.retry, limit) {
-			continue
-		}
-		c.crawlSeed(s)
 	}
 }
 
-// rootAnswered handles a seed's own reply.
-func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
+func (c *Core) longestRetry(s seed) time.Duration {
+	awaited := c.phase == catchingUp && c.awaits(s)
+	switch {
+	case !s.heard && c.lastKnown == 0 && c.now-c.contact < doneRetry:
+		// Until this one answers, all that the node knows may come from liars.
+		return firstRetry
+	case awaited && s.state == SeedCrawling && !c.crawling():
+		return firstRetry
+	case awaited:
+		return needyRetry / 2
+	case c.phase < filling || c.pool.Len() < MinPeers:
+		return needyRetry
+	}
+	return doneRetry
+}
+
+// rootAnswered handles a seed's list, of which the node knows nearly all or not.
+func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool) {
 	if s := findSeed(c.seeds, root); s != nil {
 		if !s.heard {
-			s.firstHeard = c.now
-			if c.phase == catchingUp {
-				c.entered = c.now // its crawl is owed the time that any other had
-			}
+			s.heard, s.firstHeard = true, c.now
 		}
-		s.state, s.heard, s.catchingUp = SeedCrawling, true, p.Flags&wire.CatchingUp != 0
+		s.state, s.asking, s.ended, s.retry = SeedCrawling, false, c.now, min(max(2*s.retry, firstRetry), doneRetry)
+		switch {
+		case known && p.Flags&wire.CatchingUp != 0:
+			s.state = SeedCatchingUp
+		case known:
+			s.state, s.matched = SeedDone, true
+			s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
+		case c.hushed():
+			s.retry = firstRetry
+		}
 	}
 	if !c.rooted {
 		c.rooted, c.contact = true, c.now
@@ -119,38 +129,25 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet) {
 	c.greet(root, sighting{cookie: p.Cookie, ours: direct, direct: direct})
 }
 
-func (c *Core) seedEnded(host prefix.Host, result SeedState) {
-	s := findSeed(c.seeds, host)
-	if s == nil {
-		return
-	}
-	if result == SeedDone && s.catchingUp {
-		result = SeedCatchingUp
-	}
-	s.state, s.asking, s.ended = result, false, c.now
-	switch result {
-	case SeedDone:
-		s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
-	case SeedSilent:
-		s.retry = min(max(2*s.retry, firstRetry), idleRetry)
-	default:
-		s.retry = min(max(2*s.retry, 4*needyRetry), doneRetry)
+func (c *Core) rootSilent(root prefix.Host) {
+	if s := findSeed(c.seeds, root); s != nil {
+		s.state, s.asking, s.ended, s.retry = SeedSilent, false, c.now, min(max(2*s.retry, firstRetry), silentRetry)
 	}
 }
 
 // calledSelf reports whether a pull is the node's own, come back to it. Every
 // node of a network may ship with the same seeds, the seeds themselves included.
 func (c *Core) calledSelf(from prefix.Host, nonce wire.Nonce) bool {
-	if findSeed(c.seeds, from) == nil {
+	s := findSeed(c.seeds, from)
+	if s == nil {
 		return false
 	}
 	i := c.findRequest(nonce, from)
 	if i < 0 || c.requests[i].purpose != forRoot {
 		return false
 	}
-	if w := c.crawlOf(c.closeRequest(i).job); w != nil {
-		c.endCrawl(w, SeedSelf)
-	}
+	c.closeRequest(i)
+	s.state, s.asking = SeedSelf, false
 	return true
 }
 

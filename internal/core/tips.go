@@ -9,19 +9,14 @@ import (
 )
 
 const (
-	// Gossip may bring this much unchecked. Honest replies seldom hold more, and
-	// draws clear dead entries many times faster than liars can add them.
+	// Gossip may bring this much unchecked, and any list this many places. Honest
+	// replies seldom hold more, and draws clear dead entries many times faster
+	// than liars can add them.
 	freePrefixes  = 8
 	freePlaces    = 24
 	freeRotations = 48
-	// Gossip with more is audited with gossipPings for each kind of news.
-	gossipPings = 3
-	// If its new prefixes are live it earns followUps pulls, and a crawl if they
-	// are over one tip in groundRatio.
-	followUps   = 2
-	groundRatio = 5
-	// A crawl's reply is stale if at most one tip in staleRatio is news.
-	staleRatio = 10
+	// A seed's list is matched if at most one tip in matchRatio is news.
+	matchRatio = 5
 )
 
 // reader decides which tips enter the memory.
@@ -45,40 +40,36 @@ type news struct{ prefixes, places int }
 
 func (n news) total() int { return n.prefixes + n.places }
 
+// telling counts what a node that had caught up would not find. A crowded prefix
+// has free places long after it is known.
+func (n news) telling() int { return n.prefixes + max(n.places-freePlaces, 0) }
+
+// list says where a reply's tips came from, and how many there were.
+type list struct {
+	source purpose
+	from   prefix.Host
+	size   int
+}
+
 // onPeers handles the reply to a pull.
 func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
-	if r.purpose == forRoot {
-		c.rootAnswered(r.to, local, p)
-	}
 	n := c.readTips(p.Tips)
-	if r.purpose == forGossip {
-		if r.flags&wire.Crawl == 0 {
-			c.noteCrowds()
-		}
-		if n.prefixes <= freePrefixes && n.places <= freePlaces {
-			c.admitTips(true)
-		} else {
-			c.startAudit(&audit{pull: r.job}, n, gossipPings)
-		}
-		return
+	l, free := list{r.purpose, r.to, len(c.tips)}, 0
+	switch {
+	case r.purpose == forRoot:
+		c.rootAnswered(r.to, local, p, n.telling()*matchRatio <= l.size)
+	case r.purpose == forCrawl && p.Flags&wire.CatchingUp != 0:
+		c.restCrawl()
+	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
+		c.noteCrowds()
+		free = freePrefixes
 	}
-	// A root's list is followed whatever its audit says, since it is the only one.
-	if r.purpose == forRoot || n.total() == 0 {
-		c.extendCrawl(r.job, n.prefixes)
-	}
-	stale := n.total()*staleRatio <= len(c.tips)
-	if stale {
-		c.crawlHeard(r.job, staleReply, 0)
-	} else {
-		c.crawlHeard(r.job, freshReply, 0)
-	}
-	switch a := (&audit{pull: r.job, stale: stale}); {
-	case n.total() == 0:
-	case c.hushed():
-		// Pings would use up strangers. The crawl will hear these tips again.
-		c.auditEnded(a, false)
-	default:
-		c.startAudit(a, n, 1)
+	switch {
+	case n.prefixes <= free && n.places <= freePlaces:
+		c.admitList(l, news{})
+	case !c.hushed():
+		// Pings would use up strangers, so a hushed node asks its seed again later.
+		c.startAudit(l, n)
 	}
 }
 
@@ -112,9 +103,12 @@ func (c *Core) readTips(list wire.Tips) (n news) {
 	return n
 }
 
-// admitTips remembers c.tips. Only gossip, whose partners are fair draws,
-// replaces hosts; a seed could otherwise undo what another has brought.
-func (c *Core) admitTips(gossip bool) {
+// admitList remembers c.tips, of which so much has passed an audit. Only gossip,
+// whose partners are fair draws, replaces hosts; a seed could otherwise undo what
+// another has brought.
+func (c *Core) admitList(l list, audited news) {
+	c.creditCrawl(l.source, float64(newsRatio*audited.telling())/float64(max(l.size, shortList)))
+	gossip := l.source == forGossip
 	rotations := 0
 	for _, t := range c.tips {
 		switch novelty, cell := c.pool.Hear(t.key, t.host, gossip && rotations < freeRotations); {
@@ -128,32 +122,11 @@ func (c *Core) admitTips(gossip bool) {
 	}
 }
 
-func (c *Core) auditEnded(a *audit, passed bool) {
-	gossip, result, n := a.pull.purpose == forGossip, rejectedReply, news{}
-	if passed {
-		result, n = admittedReply, c.readTips(a.tips)
-		if gossip && n.prefixes > freePrefixes {
-			c.followUp(n.prefixes)
-		} else if a.pull.purpose == forCrawl {
-			c.extendCrawl(a.pull, n.prefixes)
-		}
-		c.admitTips(gossip)
-	} else if !c.hushed() {
-		c.counters.RejectedReplies++
-	}
-	if !a.stale {
-		c.crawlHeard(a.pull, result, n.total())
-	}
-}
-
-// followUp looks for more where gossip has brought many live, new prefixes.
-func (c *Core) followUp(prefixes int) {
-	if prefixes*groundRatio > len(c.tips) {
-		c.crawlGround(c.tips[:prefixes])
-		return
-	}
-	for n := 0; n < followUps && c.phase == serving && c.extraPulls.Take(c.now); n++ {
-		c.gossip(wire.Crawl)
+func (c *Core) rejectList(l list) {
+	c.counters.RejectedReplies++
+	c.deadEnd(l.source)
+	if s := findSeed(c.seeds, l.from); s != nil && s.state == SeedCrawling {
+		s.state = SeedUnreliable
 	}
 }
 

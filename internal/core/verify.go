@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -40,7 +41,7 @@ type answer struct {
 
 func (c *Core) queueAnswer(r *request, local prefix.Host, p *wire.Packet) {
 	if len(c.answers) == 0 {
-		c.verifyBy = c.now + batchWait
+		c.verifyBy, c.answers = c.now+batchWait, slices.Grow(c.answers, batchSize*3/2)
 	}
 	r.answered = true
 	c.answers = append(c.answers, answer{
@@ -61,7 +62,7 @@ func (c *Core) verifyAnswers() {
 	if len(c.answers) == 0 || c.now < c.verifyBy && len(c.answers) < batchSize && c.phase == serving {
 		return
 	}
-	c.claims = c.claims[:0]
+	c.claims = slices.Grow(c.claims[:0], cap(c.answers))
 	for i := range c.answers {
 		a := &c.answers[i]
 		c.claims = append(c.claims, sign.Claim{Key: a.peer.Key, Signature: a.signature, Message: a.transcript[:a.size]})

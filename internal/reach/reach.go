@@ -53,11 +53,12 @@ const (
 
 // tally sums tries. Each try weighs the number of prefixes it was drawn from.
 type tally struct {
-	tries, tried, answered float64
+	tries, polls, tried, answered float64
 }
 
 func (t *tally) add(more *tally) {
-	t.tries, t.tried, t.answered = t.tries+more.tries, t.tried+more.tried, t.answered+more.answered
+	t.tries, t.polls = t.tries+more.tries, t.polls+more.polls
+	t.tried, t.answered = t.tried+more.tried, t.answered+more.answered
 }
 
 func (t *tally) live() float64 { return t.answered / t.tries }
@@ -91,9 +92,14 @@ func New(now time.Duration, minPrefixes int, minShare, usual float64, age time.D
 func (m *Meter) Resume(now, downtime time.Duration) {
 	m.usual = shrunk(m.usual, max(downtime, 0))
 	m.second, m.updated = int64(now/time.Second), now
-	m.seconds, m.oldest, m.verdict = [history]tally{}, m.second, Undecided
-	m.live = 0
-	if m.Required() < 1 {
+	m.seconds, m.live = [history]tally{}, 0
+	m.Reopen(now)
+}
+
+// Reopen leaves the verdict to the tries of this second and later.
+func (m *Meter) Reopen(now time.Duration) {
+	m.Discard(now)
+	if m.verdict = Undecided; m.Required() < 1 {
 		m.verdict = Enough
 	}
 }
@@ -115,6 +121,13 @@ func (m *Meter) Try(now time.Duration, prefixes float64) {
 	t := m.at(m.second)
 	t.tries++
 	t.tried += prefixes
+}
+
+// Poll records a try that a ping may answer. That proves less than a signature,
+// so it has no say in what is usual.
+func (m *Meter) Poll(now time.Duration, prefixes float64) {
+	m.Try(now, prefixes)
+	m.at(m.second).polls++
 }
 
 // Answered records that the try made at the given time has succeeded.
@@ -144,7 +157,7 @@ func (m *Meter) Update(now time.Duration, serving bool) {
 // Learn raises the usual number to what the tries of at least the given age in
 // seconds prove. It is slow to fall again, so noise must not raise it.
 func (m *Meter) Learn(age int64) {
-	if t, _, _ := m.scan(age, 0); t.tries >= minTries {
+	if t, _, _ := m.scan(age, 0); t.tries >= minTries && t.polls == 0 {
 		doubt := max(0, 1/math.Sqrt(t.tries)-1/math.Sqrt(ampleTries))
 		m.usual, m.live = max(m.usual, t.live()-doubt*t.tried/t.tries), t.live()
 	}

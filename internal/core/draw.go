@@ -126,6 +126,8 @@ func (c *Core) takeTry() bool {
 // reseedAll starts a search in every slot at once. The first tenures differ in
 // length, so that later reseedings are spread evenly.
 func (c *Core) reseedAll() {
+	// The open tries are abandoned, which says nothing of the network.
+	c.reach.Discard(c.now)
 	if c.pool.Len() > 0 {
 		c.tries = 2 * len(c.slots)
 	}

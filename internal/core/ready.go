@@ -85,7 +85,6 @@ func (c *Core) wake(gap time.Duration) {
 	case c.phase >= filling:
 		c.refill()
 	default:
-		c.reach.Discard(c.now)
 		c.reseedAll()
 	}
 	c.renew()

@@ -96,7 +96,7 @@ func (m *Meter) Resume(now, downtime time.Duration) {
 	m.Reopen(now)
 }
 
-// Reopen leaves the verdict to the tries of this second and later.
+// Reopen leaves the verdict to the tries that are yet to come.
 func (m *Meter) Reopen(now time.Duration) {
 	m.Discard(now)
 	if m.verdict = Undecided; m.Required() < 1 {
@@ -112,8 +112,11 @@ func (m *Meter) Reset(now time.Duration) {
 	}
 }
 
-// Discard drops the tries made before this second, as no longer typical.
-func (m *Meter) Discard(now time.Duration) { m.oldest = int64(now / time.Second) }
+// Discard drops the tries made so far, as no longer typical.
+func (m *Meter) Discard(now time.Duration) {
+	m.turn(now)
+	m.oldest, *m.at(m.second) = m.second, tally{}
+}
 
 // Try records a draw from the given number of prefixes.
 func (m *Meter) Try(now time.Duration, prefixes float64) {

@@ -2,114 +2,78 @@ package baseline
 
 import (
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// Ranking says which parts of an address BASALT hashes, and in what order.
-type Ranking uint8
-
-// The rankings. Each ends with the whole address and port.
-const (
-	// ByAddress is the authors' simulator, which has no address structure.
-	ByAddress Ranking = iota
-	// ByPrefix ranks the /16 first, then the /24.
-	ByPrefix
-	// ByHierarchy ranks the /8, then the /16, then the /24, as the authors'
-	// patch for Avalanche does.
-	ByHierarchy
-)
-
-const (
-	// memoFrom is the size of view from which the memo saves more than it costs.
-	memoFrom = 128
-	// maxGroups bounds the memo. Clearing it costs only time.
-	maxGroups = 1 << 15
-)
-
-// tags returns what is hashed at each level of a host's rank.
-func (r Ranking) tags(h prefix.Host) [4]uint64 {
-	whole := mix(mix(h.Hi, h.Lo), uint64(h.Port))
-	if r == ByAddress {
-		return [4]uint64{whole}
-	}
-	var rules prefix.Rules
-	group, subnet := uint64(rules.Of(h)), h.Subnet()
-	if r == ByPrefix {
-		return [4]uint64{group, subnet, whole}
-	}
-	return [4]uint64{group >> 8, group, subnet, whole}
-}
-
-// prefers reports whether a ranks before b under a seed.
-func (r Ranking) prefers(seed uint64, a, b prefix.Host) bool {
-	others := r.tags(b)
-	for level, tag := range r.tags(a) {
-		if tag != others[level] {
-			return mix(seed, tag) < mix(seed, others[level])
-		}
-	}
-	return false
-}
-
-// mix hashes a tag under a seed. It is no PRF, which favours BASALT's CPU cost.
-func mix(seed, tag uint64) uint64 {
-	hi, lo := bits.Mul64(seed^tag, 0x9e3779b97f4a7c15)
-	return (hi ^ lo) * 0xd6e8feb86659fd93
-}
-
-// slot is held by the best-ranked host offered since it got its seed.
-type slot struct {
-	seed uint64
-	// rank is the holder's rank at the first level, where nearly every host loses.
-	rank uint64
-}
-
-// slots is BASALT's view. Each use scans one property of every slot, so each
+// slots is BASALT's view: each slot is held by the best-ranked host offered
+// since it got its seed. Each use scans one property of every slot, so each
 // property has an array of its own.
+//
+// Seeds are numbered, and slots are reseeded in turn, so seed n is that of
+// slot n%len(holders).
 type slots struct {
 	ranking Ranking
 	random  *rand.Rand
-	all     []slot
 	holders []prefix.Host
 	// tags holds each holder's first tag, and hits how often it has been heard of.
 	tags []uint64
 	hits []uint32
-	// reseeds counts the reseedings, which take the slots in turn.
-	reseeds  int
-	reseeded []reseeded // scratch
-	// groups spares a flood from being ranked against every slot, with the same
-	// result: a host can change only the slots that its group holds, and those
-	// reseeded since the group was last offered.
-	groups map[uint64]group
+	// oldest is the first seed in use, and blocks starts with its block.
+	oldest   int
+	blocks   []block
+	reseeded []seat // scratch
 }
 
-// group is the memo for the hosts that share a first tag.
-type group struct {
-	rankedAt int
-	held     []int32
+type block struct {
+	key uint64
+	// ranks has the first-level rank of each seed's holder, and zero for a seed
+	// that is not in use. None is above worst.
+	ranks *[blockSize]uint64
+	worst uint64
 }
 
-// reseeded is a slot's next state.
-type reseeded struct {
-	slot
-	holder prefix.Host
-	tag    uint64
-	hits   uint32
+// seat is the state of one slot.
+type seat struct {
+	holder    prefix.Host
+	tag, rank uint64
+	hits      uint32
 }
 
 func newSlots(count int, ranking Ranking, random *rand.Rand) *slots {
 	v := &slots{
-		ranking: ranking, random: random, groups: map[uint64]group{},
-		all: make([]slot, count), holders: make([]prefix.Host, count), tags: make([]uint64, count), hits: make([]uint32, count),
+		ranking: ranking, random: random,
+		holders: make([]prefix.Host, count), tags: make([]uint64, count), hits: make([]uint32, count),
 	}
-	for i := range v.all {
-		v.all[i] = slot{seed: random.Uint64(), rank: math.MaxUint64}
+	for seed := range count {
+		v.put(seed, seat{rank: math.MaxUint64})
 	}
 	return v
+}
+
+// blockOf returns the block of a seed that is in use, or that comes next.
+func (v *slots) blockOf(seed int) *block {
+	i := seed/blockSize - v.oldest/blockSize
+	if i == len(v.blocks) {
+		v.blocks = append(v.blocks, block{key: v.random.Uint64(), ranks: new([blockSize]uint64)})
+	}
+	return &v.blocks[i]
+}
+
+func (v *slots) seat(seed int) seat {
+	i := seed % len(v.holders)
+	return seat{v.holders[i], v.tags[i], v.blockOf(seed).ranks[seed%blockSize], v.hits[i]}
+}
+
+func (v *slots) put(seed int, s seat) {
+	i, b := seed%len(v.holders), v.blockOf(seed)
+	v.holders[i], v.tags[i], v.hits[i] = s.holder, s.tag, s.hits
+	wasWorst := b.ranks[seed%blockSize] == b.worst
+	if b.ranks[seed%blockSize] = s.rank; wasWorst || s.rank > b.worst {
+		b.worst = slices.Max(b.ranks[:])
+	}
 }
 
 func (v *slots) hosts() []prefix.Host {
@@ -120,62 +84,29 @@ func (v *slots) hosts() []prefix.Host {
 }
 
 func (v *slots) offer(h prefix.Host) {
-	if tag := v.ranking.tags(h)[0]; len(v.all) < memoFrom {
-		v.offerToAll(h, tag)
-	} else {
-		v.offerByMemo(h, tag)
-	}
-}
-
-// contest settles a host that is no worse than the holder at the first level.
-func (v *slots) contest(s *slot, holder *prefix.Host, hits *uint32, h prefix.Host, rank uint64) {
-	switch {
-	case h == *holder:
-		*hits++
-	case rank < s.rank || v.ranking.prefers(s.seed, h, *holder):
-		s.rank, *holder, *hits = rank, h, 1
-	}
-}
-
-// offerTo offers a host to a run of slots, and appends those that its group then holds.
-func (v *slots) offerTo(held []int32, from, to int, h prefix.Host, tag uint64) []int32 {
-	for i, s := range v.all[from:to] {
-		if rank := mix(s.seed, tag); rank <= s.rank {
-			i += from
-			v.contest(&v.all[i], &v.holders[i], &v.hits[i], h, rank)
-			v.tags[i], held = tag, append(held, int32(i))
+	tag := v.ranking.tags(h)[0]
+	for i := range v.blocks {
+		b := &v.blocks[i]
+		for w := newWalk(b.key, tag); w.rank <= b.worst; w = w.next() {
+			if w.rank <= b.ranks[w.seed()] {
+				v.offerTo((v.oldest/blockSize+i)*blockSize+w.seed(), h, tag, w.rank)
+			}
 		}
 	}
-	return held
 }
 
-func (v *slots) offerToAll(h prefix.Host, tag uint64) {
-	var held [memoFrom]int32
-	v.offerTo(held[:0], 0, len(v.all), h, tag)
+// offerTo offers a host to a seed's slot, whose holder is no better at the first level.
+func (v *slots) offerTo(seed int, h prefix.Host, tag, rank uint64) {
+	if i := seed % len(v.holders); v.holders[i] == h {
+		v.hits[i]++
+	} else if rival := (seat{h, tag, rank, 1}); v.beats(seed, rival, v.seat(seed)) {
+		v.put(seed, rival)
+	}
 }
 
-func (v *slots) offerByMemo(h prefix.Host, tag uint64) {
-	size := len(v.all)
-	g, known := v.groups[tag]
-	if !known {
-		if len(v.groups) == maxGroups {
-			clear(v.groups)
-		}
-		g.rankedAt = v.reseeds - size
-	}
-	fresh := min(v.reseeds-g.rankedAt, size)
-	first := (v.reseeds - fresh + size) % size
-	held := g.held[:0]
-	for _, slot := range g.held {
-		if i := int(slot); (i < first || i >= first+fresh) && i >= first+fresh-size {
-			held = v.offerTo(held, i, i+1, h, tag)
-		}
-	}
-	held = v.offerTo(held, first, min(first+fresh, size), h, tag)
-	held = v.offerTo(held, 0, max(0, first+fresh-size), h, tag)
-	if fresh > 0 || len(held) != len(g.held) {
-		v.groups[tag] = group{v.reseeds, held}
-	}
+// beats settles a rival that is no worse than the holder at the first level.
+func (v *slots) beats(seed int, rival, s seat) bool {
+	return rival.rank < s.rank || v.ranking.prefers(mix(v.blockOf(seed).key, uint64(seed)), rival.holder, s.holder)
 }
 
 // draw appends the holders of the next count slots. Each of those gets a new
@@ -184,22 +115,29 @@ func (v *slots) draw(drawn []prefix.Host, count int) []prefix.Host {
 	if v.hosts() == nil {
 		return drawn
 	}
+	size := len(v.holders)
 	v.reseeded = v.reseeded[:0]
-	for k := range count {
-		i, seed := (v.reseeds+k)%len(v.all), v.random.Uint64()
-		next := reseeded{slot{seed, mix(seed, v.tags[i])}, v.holders[i], v.tags[i], 1}
+	for seed := v.oldest + size; seed < v.oldest+size+count; seed++ {
+		key, next := v.blockOf(seed).key, v.seat(seed-size)
+		drawn, next.hits = append(drawn, next.holder), 1
+		next.rank, _ = rankOf(key, seed%blockSize, next.tag, math.MaxUint64)
 		for j, tag := range v.tags {
-			if rank := mix(seed, tag); rank <= next.rank {
-				v.contest(&next.slot, &next.holder, &next.hits, v.holders[j], rank)
-				next.tag = tag
+			switch rank, within := rankOf(key, seed%blockSize, tag, next.rank); {
+			case !within:
+			case v.holders[j] == next.holder:
+				next.hits++
+			case v.beats(seed, seat{v.holders[j], tag, rank, 1}, next):
+				next = seat{v.holders[j], tag, rank, 1}
 			}
 		}
-		drawn, v.reseeded = append(drawn, v.holders[i]), append(v.reseeded, next)
+		v.reseeded = append(v.reseeded, next)
 	}
 	for _, next := range v.reseeded {
-		i := v.reseeds % len(v.all)
-		v.all[i], v.holders[i], v.tags[i], v.hits[i] = next.slot, next.holder, next.tag, next.hits
-		v.reseeds++
+		v.put(v.oldest, seat{})
+		v.put(v.oldest+size, next)
+		if v.oldest++; v.oldest%blockSize == 0 {
+			v.blocks = slices.Delete(v.blocks, 0, 1)
+		}
 	}
 	return drawn
 }

@@ -15,16 +15,21 @@ type client struct {
 	served bool
 }
 
-// serveOnTime answers the requests due up to a time, each at its own moment. A
-// round takes microseconds and does not wait for a step, so a node short of
-// processor time answers too, from a view that is as stale as its steps are late.
+// serveOnTime answers the requests due up to a time, each as soon as the process
+// runs. A round takes microseconds and does not wait for a step, so a node short
+// of processor time answers in its next slice, from a view that is as stale as
+// its steps are late.
 func (w *worker) serveOnTime(until time.Duration) {
 	st := w.station
 	if st.node == nil || st.cpu.paused {
 		return
 	}
-	for c := &st.client; c.next <= until; c.next += c.period {
-		w.serve(c.next, 0)
+	for c := &st.client; ; c.next += c.period {
+		at := st.cpu.runsAt(c.next)
+		if at > until {
+			return
+		}
+		w.serve(at, at-c.next)
 	}
 }
 

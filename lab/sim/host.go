@@ -14,6 +14,8 @@ const (
 	packetCost = 20 * time.Microsecond
 	// longestWait is the most that such a node waits between steps.
 	longestWait = time.Second
+	// Such a node runs for its share of each slice, as in the testbed.
+	slice = 100 * time.Millisecond
 	// socketPackets is about what Linux's default limit lets a socket hold.
 	socketPackets = 512
 )
@@ -25,13 +27,25 @@ type cpu struct {
 	share float64
 	// ran is the time of its last step while limited.
 	ran time.Duration
+	// since is when share was set.
+	since time.Duration
 }
 
 func (c *cpu) throttle(now time.Duration, share float64) {
-	c.share, c.ran = share, now
+	c.share, c.ran, c.since = share, now, now
 	if share >= 1 {
 		c.share = 0
 	}
+}
+
+// runsAt returns the first moment from t on at which the process is running,
+// unless it is paused.
+func (c *cpu) runsAt(t time.Duration) time.Duration {
+	t = max(t, c.since)
+	if into := (t - c.since) % slice; c.share > 0 && float64(into) > c.share*float64(slice) {
+		return t - into + slice
+	}
+	return t
 }
 
 // budget returns how many packets the process may read in the step at now, or

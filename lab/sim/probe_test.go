@@ -189,6 +189,20 @@ func TestStarvedNodeStepsLateAndReadsLittle(t *testing.T) {
 	}
 }
 
+func TestStarvedNodeAnswersEveryRequestInItsNextSlice(t *testing.T) {
+	p, probes := runProbes(t, `fault = [{kind = "cpu", cpu = 0.01, pick = "seeds", count = 1, at = "20s", for = "100s"}]`)
+	n := &p.Nodes[slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return len(n.Events) > 1 })]
+	requests := probes[n.Addr][0].requests
+	for i, at := range requests {
+		waited := at - requests[0] - time.Duration(i)*time.Second/time.Duration(n.RoundsPerSecond)
+		at += n.Start
+		starved := at >= 20*time.Second && at <= 120*time.Second
+		if waited < 0 || waited >= slice || starved && at%slice > slice/100 || !starved && waited > 0 {
+			t.Fatalf("request %d was answered at %v, after %v", i, at, waited)
+		}
+	}
+}
+
 func TestMovedNodeCarriesOnFromItsNewAddress(t *testing.T) {
 	p, probes := runProbes(t, `fault = [{kind = "move", count = 1, spare_seeds = true, at = "20s"}]`)
 	moved := &p.Nodes[len(p.Nodes)-1]

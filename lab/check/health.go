@@ -20,16 +20,16 @@ type Health struct {
 	Steal float64
 	// Drops counts the UDP datagrams that its kernel had no room for.
 	Drops uint64
-	// Late counts the datagrams that the real network held up for over [Late].
+	// Late counts the packets that the real network held up for over [Late].
 	Late uint64
 	// Links has an entry for each host.
 	Links []Link
 }
 
-// Late is how long after its emulated arrival a datagram counts as held up.
+// Late is how long after its emulated arrival a packet counts as held up.
 const Late = 500 * time.Millisecond
 
-// Link counts the real datagrams between this host's nodes and another's.
+// Link counts the packets between this host's nodes and another's.
 type Link struct{ Sent, Received uint32 }
 
 // HostRow is one host's health in a summary.
@@ -42,17 +42,17 @@ type HostRow struct {
 	StallSeconds float64 `json:"longest_stall_seconds"`
 	StallAt      float64 `json:"stall_at"`
 	Drops        uint64  `json:"kernel_drops"`
-	// Loss is the share of the datagrams sent to it that no node read.
-	Loss float64 `json:"datagram_loss"`
-	// Late is the share of those read that the real network had held up.
-	Late float64 `json:"datagrams_late"`
+	// Loss is the share of the packets sent to it that never came.
+	Loss float64 `json:"packets_lost"`
+	// Late is the share of those that came which the real network had held up.
+	Late float64 `json:"packets_late"`
 	// Unheard are the hosts that wrote to it in vain, and Lossy those whose
-	// datagrams it lost in good part.
+	// packets it lost in good part.
 	Unheard []int `json:"never_heard_from,omitempty"`
 	Lossy   []int `json:"lossy_from,omitempty"`
 }
 
-// A link is lossy if it lost this share of its datagrams, and at least this many.
+// A link is lossy if it lost this share of its packets, and at least this many.
 // A sound one loses those to nodes that are down, and those unread at the end.
 const (
 	lossyShare = 0.1
@@ -148,8 +148,8 @@ func (s *Summary) printHosts(w io.Writer) {
 		{"steal", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.Steal, 0 }},
 		{"longest stall", "%.2fs", func(h HostRow) (_, _ float64) { return h.StallSeconds, h.StallAt }},
 		{"kernel drops", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Drops), 0 }},
-		{"datagrams lost", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Loss, 0 }},
-		{"datagrams late", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Late, 0 }},
+		{"packets lost", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Loss, 0 }},
+		{"packets late", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Late, 0 }},
 		{"hosts never heard", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Unheard)), 0 }},
 		{"lossy links", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Lossy)), 0 }},
 	} {

@@ -2,10 +2,8 @@ package testbed
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/tessellate/peersample/internal/udp"
-	"github.com/tessellate/peersample/lab/check"
 )
 
 const batchSize = 32
@@ -19,11 +17,10 @@ type carrier struct {
 	payload []byte
 	// sender is the header of the datagram being received.
 	sender header
-	// links, if set, counts the datagrams that come from each host.
-	links []link
-	// emptied is when the socket was last found empty, on the run's clock.
-	emptied time.Duration
 }
+
+// fromAfar reports whether the datagram being received comes from another host of those given.
+func (c *carrier) fromAfar(hosts int) bool { return c.sender != c.header && int(c.sender.host) < hosts }
 
 // listen opens a carrier that takes datagrams of up to size bytes.
 func listen(addr netip.AddrPort, h header, size int) (*carrier, error) {
@@ -62,21 +59,11 @@ func (c *carrier) receive(use func(letter)) (more bool, err error) {
 	n, err := c.socket.ReadBatch(c.in[:])
 	for i := range n {
 		if h, letters, ok := cutHeader(c.in[i].Data); ok && h.mark == c.mark {
-			if int(h.host) < len(c.links) {
-				c.count(&c.links[h.host], letters)
-			}
 			c.sender = h
 			eachLetter(letters, use)
 		}
 	}
 	return n == batchSize, err
-}
-
-func (c *carrier) count(from *link, letters []byte) {
-	from.received.Add(1)
-	if l, _ := cutLetter(letters); l != nil && l.due()+check.Late < c.emptied {
-		from.late.Add(1)
-	}
 }
 
 func eachLetter(b []byte, use func(letter)) {

@@ -117,10 +117,13 @@ func Child(argument string) error {
 }
 
 func runNode(spec *childSpec) error {
-	if err := standBack(nodeNice); err != nil {
+	node, nice := spec.Node, int32(nodeNice)
+	if node.Uplink.IsValid() {
+		nice = gatherNice
+	}
+	if err := standBack(nice); err != nil {
 		return err
 	}
-	node := spec.Node
 	routes, err := openRoutes(inherited(routesFile), node.Routes)
 	if err != nil {
 		return err

@@ -40,12 +40,14 @@ type conn struct {
 	// gossipBefore is the honest gossip that earlier processes got at this port.
 	gossipBefore uint64
 	reportAt     time.Duration
+	// emptied is when the socket was last found empty.
+	emptied time.Duration
 }
 
 func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes *routes, tap *tap) *conn {
 	c := &conn{spec: spec, now: now, carrier: carrier, routes: routes, tap: tap, station: spec.Stations[0]}
 	c.edge, c.gossipBefore = check.NewEdge(networkName, true), tap.honestGossip.Load()
-	carrier.links, c.toAttackers.via, c.toUplink.via = routes.links, spec.Attackers, spec.Uplink
+	c.toAttackers.via, c.toUplink.via = spec.Attackers, spec.Uplink
 	c.edge.Scheme = sign.Ed25519{}
 	if !spec.knowsAddress() {
 		c.nat = c.newRouter()
@@ -99,12 +101,14 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 			c.carrier.send(c.spec.Attackers, &e, p.Data)
 		case !honest:
 			c.pack(&c.toAttackers, &e, p.Data)
+		case at.host == c.carrier.host:
+			c.carrier.send(c.routes.socket(at), &e, p.Data)
+		case c.spec.Uplink.IsValid():
+			c.routes.links[at.host].sent.Add(1)
+			c.pack(&c.toUplink, &e, p.Data)
 		default:
-			if c.routes.links[at.host].sent.Add(1); c.spec.Uplink.IsValid() && at.host != c.carrier.host {
-				c.pack(&c.toUplink, &e, p.Data)
-			} else {
-				c.carrier.send(c.routes.socket(at), &e, p.Data)
-			}
+			c.routes.links[at.host].sent.Add(1)
+			c.carrier.send(c.routes.socket(at), &e, p.Data)
 		}
 	}
 	c.seal(&c.toAttackers)
@@ -174,10 +178,15 @@ func (c *conn) collect(now time.Duration) (err error) {
 			c.held = append(c.held, l...)
 		}
 	}
+	arrive := func(l letter) {
+		if sort(l); c.carrier.fromAfar(len(c.routes.links)) {
+			c.routes.links[c.carrier.sender.host].count(l, c.emptied)
+		}
+	}
 	eachLetter(held, sort)
 	for more := true; more && len(c.due)+len(c.held) < maxHeldBytes; {
-		if more, err = c.carrier.receive(sort); !more {
-			c.carrier.emptied = now
+		if more, err = c.carrier.receive(arrive); !more {
+			c.emptied = now
 		}
 	}
 	c.unread = c.due

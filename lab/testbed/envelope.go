@@ -32,7 +32,7 @@ type header struct {
 	host uint16
 }
 
-// noHost is the sender of the attackers' datagrams, which cross no link.
+// noHost is the sender of datagrams that cross no link, or were counted when they did.
 const noHost = 1<<16 - 1
 
 func (h header) append(b []byte) []byte { return le.AppendUint16(le.AppendUint32(b, h.mark), h.host) }

@@ -14,7 +14,10 @@ import (
 // stand back: the nodes furthest, since attackers who fall behind flatter them.
 const (
 	attackerNice = 3
-	nodeNice     = 13
+	nodeNice     = 10
+	// gatherNice is the nodes' when the host process carries their packets too. If it
+	// fell behind, every packet would be late, and the retries would keep it behind.
+	gatherNice = 19
 )
 
 const timerSlack = 2 * time.Millisecond

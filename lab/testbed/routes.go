@@ -6,8 +6,10 @@ import (
 	"net/netip"
 	"os"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 )
@@ -78,8 +80,15 @@ type routes struct {
 	directory plan.Directory
 }
 
-// link counts the datagrams to and from another host.
+// link counts the letters to and from another host.
 type link struct{ sent, received, late atomic.Uint32 }
+
+// count notes a letter that had not yet come at that time.
+func (from *link) count(l letter, awaited time.Duration) {
+	if from.received.Add(1); l.due()+check.Late < awaited {
+		from.late.Add(1)
+	}
+}
 
 // routeSizes are the lengths of the tables of routes.
 type routeSizes struct{ Hosts, Nodes, Directory int }

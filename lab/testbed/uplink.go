@@ -34,10 +34,14 @@ type uplink struct {
 	// local is the real socket at this host's port 0, and others are the uplinks, by host.
 	local  netip.AddrPort
 	others []netip.AddrPort
-	// bags has the datagram being filled for each host. It waits for up to turns ticks.
-	bags  [][]byte
-	turns int
-	heard atomic.Int32
+	// outbound has the letters that wait for each host, for up to turns ticks, and
+	// inbound those for each port, within a tick.
+	outbound, inbound [][]byte
+	turns             int
+	now               time.Duration
+
+	greeted []bool
+	heard   atomic.Int32
 }
 
 func (h *host) openUplink() (*uplink, error) {
@@ -45,8 +49,10 @@ func (h *host) openUplink() (*uplink, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.links = make([]link, len(h.Hosts))
-	u := &uplink{carrier: c, routes: h.routes, local: h.local, bags: make([][]byte, len(h.Hosts)), turns: max(1, int(h.Gather/uplinkTick))}
+	u := &uplink{
+		carrier: c, routes: h.routes, local: h.local, turns: max(1, int(h.Gather/uplinkTick)),
+		outbound: make([][]byte, len(h.Hosts)), inbound: make([][]byte, h.placement.ports[h.Index]), greeted: make([]bool, len(h.Hosts)),
+	}
 	for i, base := range h.Hosts {
 		u.others = append(u.others, offset(base, h.placement.uplink(i)))
 	}
@@ -61,54 +67,65 @@ func (h *host) runUplink(ctx context.Context) {
 		if h.clock() < 0 {
 			h.uplink.greet(tick)
 		}
-		h.uplink.step(tick)
+		h.uplink.step(h.clock(), tick)
 	}
 }
 
+// greet sends a share of the hosts an empty letter to nobody.
 func (u *uplink) greet(tick int) {
-	c, heard := u.carrier, int32(0)
-	for host := range u.others {
-		switch {
-		case host == int(c.host):
-			continue
-		case (host+int(c.host)+tick)%greetTicks == 0:
-			c.queue(u.others[host], c.append(nil))
-		}
-		if c.links[host].received.Load() > 0 {
-			heard++
+	for host, self := 0, int(u.carrier.host); host < len(u.others); host++ {
+		if host != self && (host+self+tick)%greetTicks == 0 {
+			u.carrier.send(u.others[host], &envelope{}, nil)
 		}
 	}
-	u.heard.Store(heard)
 }
 
-// step sorts the letters that have come, and sends the bags whose turn it is.
-func (u *uplink) step(tick int) {
+// step sorts the letters that have come, and sends those whose turn it is.
+func (u *uplink) step(now time.Duration, tick int) {
+	u.now = now
 	for more, batches := true, 0; more && batches < maxTickBatches; batches++ {
 		more, _ = u.carrier.receive(u.sort) // a real network may lose packets too
 	}
-	for host := tick % u.turns; host < len(u.bags); host += u.turns {
+	for port := range u.inbound {
+		u.deliver(port)
+	}
+	for host := tick % u.turns; host < len(u.outbound); host += u.turns {
 		u.send(host)
 	}
 	u.carrier.flush()
 }
 
-// sort hands a letter to a node of this host, or bags one that such a node wrote.
 func (u *uplink) sort(l letter) {
 	c := u.carrier
+	full := func(bag []byte) bool { return headerSize+len(bag)+len(l) > maxDatagram }
 	switch at, _, honest := u.routes.find(l.to()); {
-	case !honest:
-	case at.host == c.host:
-		c.forward(offset(u.local, int(at.port)), c.sender, l)
-	case c.sender == c.header:
-		if headerSize+len(u.bags[at.host])+len(l) > maxDatagram {
+	case honest && c.sender == c.header:
+		if full(u.outbound[at.host]) {
 			u.send(int(at.host))
 		}
-		u.bags[at.host] = append(u.bags[at.host], l...)
+		u.outbound[at.host] = append(u.outbound[at.host], l...)
+	case !c.fromAfar(len(u.others)):
+	case honest && at.host == c.host:
+		u.routes.links[c.sender.host].count(l, u.now)
+		if full(u.inbound[at.port]) {
+			u.deliver(int(at.port))
+		}
+		u.inbound[at.port] = append(u.inbound[at.port], l...)
+	case !u.greeted[c.sender.host]:
+		u.greeted[c.sender.host] = true
+		u.heard.Add(1)
+	}
+}
+
+func (u *uplink) deliver(port int) {
+	if bag := u.inbound[port]; len(bag) > 0 {
+		u.carrier.forward(offset(u.local, port), header{u.carrier.mark, noHost}, bag)
+		u.inbound[port] = bag[:0]
 	}
 }
 
 func (u *uplink) send(host int) {
-	bag, via := u.bags[host], u.others[host]
+	bag, via := u.outbound[host], u.others[host]
 	first, rest := cutLetter(bag)
 	if first == nil {
 		return
@@ -118,5 +135,5 @@ func (u *uplink) send(host int) {
 		via = u.routes.socket(at)
 	}
 	u.carrier.forward(via, u.carrier.header, bag)
-	u.bags[host] = bag[:0]
+	u.outbound[host] = bag[:0]
 }

@@ -44,16 +44,18 @@ func (s *site) connect(t *testing.T, index int, n *plan.Node, now *time.Duration
 }
 
 func TestGatheredPacketsArriveWholeInFewDatagrams(t *testing.T) {
-	for packets, datagrams := range map[int]uint32{1: 0, 8: 1, 9: 1, 20: 3} { // a lone one goes straight to its node
+	for packets, datagrams := range map[int]int{1: 1, 8: 1, 9: 2, 20: 3} { // eight fit in one
 		var now time.Duration
 		sites := newSites(t, 2, &now)
 		from, to := sites[0], sites[1]
 		for i := range packets {
 			from.nodes[i%3].write(to.nodes[i%2].station.Addr, slices.Repeat([]byte{byte(1 + i)}, 100))
 		}
-		from.uplink.step(0)
-		from.uplink.step(1)
-		to.uplink.step(0)
+		must(from.uplink.carrier.receive(from.uplink.sort))
+		from.uplink.send(1)
+		left := len(from.uplink.carrier.out)
+		from.uplink.carrier.flush()
+		to.uplink.step(now, 0)
 		now += time.Second
 		got := 0
 		for i, node := range to.nodes {
@@ -64,8 +66,8 @@ func TestGatheredPacketsArriveWholeInFewDatagrams(t *testing.T) {
 				}
 			}
 		}
-		if shared := to.uplink.carrier.links[0].received.Load(); got != packets || shared != datagrams {
-			t.Errorf("%d packets of %d came, in %d shared datagrams, want %d", got, packets, shared, datagrams)
+		if got != packets || left != datagrams {
+			t.Errorf("%d packets of %d came, in %d datagrams, want %d", got, packets, left, datagrams)
 		}
 		if sent, received := from.describe(0).Health.Links[1].Sent, to.describe(0).Health.Links[0].Received; int(sent) != packets || received != sent {
 			t.Errorf("of %d packets, %d were counted out and %d in", packets, sent, received)
@@ -82,7 +84,7 @@ func TestOnlyADatagramThatWasHeldUpIsLate(t *testing.T) {
 		if now += time.Second + check.Late; polls {
 			to.nodes[0].readAll()
 		}
-		from.uplink.step(1)
+		from.uplink.step(now, 1)
 		to.nodes[0].readAll()
 		if got := to.describe(0).Health.Late; got != uint64(late) {
 			t.Errorf("%d are late, want %d", got, late)
@@ -95,7 +97,7 @@ func TestGreetingsShowWhoIsMissing(t *testing.T) {
 	for tick := range greetTicks + 2 {
 		for _, s := range sites[:3] {
 			s.uplink.greet(tick)
-			s.uplink.step(tick)
+			s.uplink.step(0, tick)
 		}
 	}
 	if heard := sites[0].uplink.heard.Load(); heard != 2 {

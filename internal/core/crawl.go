@@ -100,12 +100,13 @@ func (c *Core) creditCrawl(source purpose, worth float64) {
 }
 
 // deadEnd accounts for a pull that got no list, or one that failed its audit.
-// That is no sign that nothing is left to learn: the node may be overloaded.
+// That is no sign that nothing is left to learn, since the node may be overloaded,
+// so it brings no node closer to serving.
 func (c *Core) deadEnd(source purpose) {
 	if source != forCrawl {
 		return
 	}
-	if c.restCrawl(); c.phase == catchingUp {
+	if c.restCrawl(); c.phase == catchingUp && !c.fallsShort() {
 		c.pulling--
 	} else {
 		c.creditCrawl(source, 0)

@@ -110,7 +110,7 @@ func (c *Core) reviewReadiness() {
 			c.contact = c.now
 		}
 		switch {
-		case c.reach.Verdict() == reach.TooFew && c.now-c.contact > joinTime && !c.crawling():
+		case c.fallsShort() && !c.crawling():
 			c.enter(cutOff)
 		case enough && !stranded && c.caughtUp():
 			c.refill()
@@ -134,6 +134,10 @@ func (c *Core) reviewReadiness() {
 			c.reach.Learn(1)
 		}
 	}
+}
+
+func (c *Core) fallsShort() bool {
+	return c.reach.Verdict() == reach.TooFew && c.now-c.contact > joinTime
 }
 
 // filled reports whether the first draws are in. Attackers answer first, so a

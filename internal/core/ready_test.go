@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -138,5 +139,60 @@ func TestNewcomerWaitsForItsOnlyHonestSeed(t *testing.T) {
 	w.await("it serves", 15*time.Second, func() bool { return n.Serving(w.now) })
 	if known := n.Status(w.now).Remembered; known < 170 {
 		t.Errorf("it serves knowing %d of 200 prefixes", known)
+	}
+}
+
+// The honest seed has had its say, but the network behind it is out of reach.
+func TestNewcomerWaitsUntilItKnowsWhatItsHonestSeedNames(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []float64{0.85, 1} {
+		w, hostile := newWorld(t), attackers(20)
+		honest := w.found(180)[3].host
+		for _, fake := range hostile {
+			w.puppet(fake, hostile, nil)
+		}
+		n := w.start(public(200), Config{Seeds: append(hostile[:7:7], honest)})
+		w.await("the honest seed answers", time.Second, func() bool { return findSeed(n.seeds, honest).heard })
+		back := w.now + 45*time.Second
+		w.filter = func(d *datagram) bool {
+			return d.to != n.host || slices.Contains(hostile, d.from) || w.now > back || w.random.Float64() >= loss
+		}
+		w.wantFairStart(n, hostile)
+	}
+}
+
+// However long the honest network was out of reach, it is found soon after.
+func TestNewcomerKeepsAskingASeedThatItHasNotMatched(t *testing.T) {
+	t.Parallel()
+	w, hostile := newWorld(t), attackers(20)
+	honest := w.found(180)[3].host
+	for _, fake := range hostile {
+		w.puppet(fake, hostile, nil)
+	}
+	n := w.start(public(200), Config{Seeds: append(hostile[:7:7], honest)})
+	w.filter = func(d *datagram) bool {
+		return d.to != n.host || slices.Contains(hostile, d.from) || d.from == honest && d.parse().Kind == wire.Peers
+	}
+	w.run(2*time.Minute, nil)
+	w.filter = nil
+	w.await("it knows the network", 15*time.Second, func() bool { return n.pool.Len() > 170 })
+}
+
+func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
+	t.Parallel()
+	w, hostile := newWorld(t), attackers(20)
+	honest := w.found(180)[3].host
+	ghosts := slices.Clone(hostile)
+	for i := range 150 {
+		ghosts = append(ghosts, public(2000+i))
+	}
+	for _, fake := range hostile {
+		w.puppet(fake, ghosts, nil)
+	}
+	n := w.start(public(200), Config{Seeds: append(hostile[:7:7], honest), MinPrefixes: 130})
+	w.await("it serves", 25*time.Second, func() bool { return n.Serving(w.now) })
+	w.wantFairStart(n, hostile)
+	if sent := n.counters.Sent; sent > 2000 {
+		t.Errorf("joining 200 prefixes took %d packets", sent)
 	}
 }

@@ -83,15 +83,14 @@ func (c *Core) askSeeds() {
 
 func (c *Core) longestRetry(s seed) time.Duration {
 	awaited := c.phase == catchingUp && c.awaits(s)
+	// Until this one is matched, all that a newcomer knows may come from liars.
+	needed := !s.matched && c.lastKnown == 0 && c.now-c.contact < doneRetry && c.reach.Usual() < beyondAttackers
 	switch {
-	case !s.heard && c.lastKnown == 0 && c.now-c.contact < doneRetry:
-		// Until this one answers, all that the node knows may come from liars.
-		return firstRetry
-	case awaited && s.state == SeedCrawling && !c.crawling():
+	case needed && !s.heard, awaited && s.state == SeedCrawling && !c.crawling():
 		return firstRetry
 	case awaited:
 		return needyRetry / 2
-	case c.phase < filling || c.pool.Len() < MinPeers:
+	case c.phase < filling || c.pool.Len() < MinPeers, needed && c.cfg.MinPrefixes == 0:
 		return needyRetry
 	}
 	return doneRetry

@@ -24,8 +24,8 @@ func (n *Node) advise(s *Status) string {
 		return adviseAlone(s)
 	case errors.Is(s.Refusal, ErrCatchingUp) && s.hasSeed(SeedSilent) && !slices.ContainsFunc(s.Seeds, SeedStatus.answers):
 		return "No seed answers, and those who call unasked may all be attackers: check the seeds, or use reset-reach if you trust the peers that the node has."
-	case errors.Is(s.Refusal, ErrCatchingUp) && s.hasSeed(SeedSilent) && n.minPrefixes == 0:
-		return "Wait up to a minute: a silent seed may be the only honest one; setting min-prefixes, or removing dead seeds, avoids this wait."
+	case errors.Is(s.Refusal, ErrCatchingUp) && (s.hasSeed(SeedSilent) || s.hasSeed(SeedUnreliable)) && n.minPrefixes == 0:
+		return "Wait up to a minute: a silent or unreliable seed may be the only honest one; setting min-prefixes, or removing such seeds, shortens this wait."
 	case errors.Is(s.Refusal, ErrCatchingUp):
 		return "Wait: the node is still learning the network, which usually takes under 30 seconds."
 	case n.rules.Private && n.rules.Bits4 == 0 && n.rules.Bits6 == 0 && s.VerifiedPrefixes <= 1:

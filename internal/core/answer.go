@@ -17,28 +17,28 @@ type answerer struct {
 type challenger struct {
 	from, local prefix.Host
 	nonce       wire.Nonce
-	known       bool
+	wanted      bool
 }
 
 func (c *Core) queueChallenge(from, local prefix.Host, p *wire.Packet) {
 	if p.Host != c.target || len(c.challengers) == wire.Leaves(c.cfg.ServiceKey) {
 		c.answerChallenges()
 	}
-	known := p.Flags&wire.Announce != 0 && !c.wantsNewsOf(from)
-	c.target, c.challengers = p.Host, append(c.challengers, challenger{from, local, p.Nonce, known})
+	wanted := p.Flags&wire.Announce != 0 && c.wantsNewsOf(from)
+	c.target, c.challengers = p.Host, append(c.challengers, challenger{from, local, p.Nonce, wanted})
 }
 
 // answerChallenges answers in two batches, because flags are signed.
 func (c *Core) answerChallenges() {
-	known := 0
+	wanted := 0
 	for i, caller := range c.challengers {
-		if caller.known {
-			c.challengers[i], c.challengers[known] = c.challengers[known], caller
-			known++
+		if caller.wanted {
+			c.challengers[i], c.challengers[wanted] = c.challengers[wanted], caller
+			wanted++
 		}
 	}
-	c.answerBatch(c.challengers[:known], wire.Known)
-	c.answerBatch(c.challengers[known:], 0)
+	c.answerBatch(c.challengers[:wanted], wire.Wanted)
+	c.answerBatch(c.challengers[wanted:], 0)
 	c.challengers = c.challengers[:0]
 }
 

@@ -143,7 +143,8 @@ func (c *Core) tick() {
 	c.paceDraws()
 	c.takeCensus()
 	c.gossip()
-	c.keepHeard()
+	c.passTurns()
+	c.fadeDin()
 	c.recallLost()
 	c.reviewAddress()
 }

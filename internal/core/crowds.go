@@ -6,6 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
@@ -17,9 +18,9 @@ const (
 	fadeTicks     = 4
 	dinCells      = 4096
 	// A prefix is crowded when one list in ten names it, as it does from about 50
-	// times the mean prefix's nodes. A node is drowned out when one in six does.
+	// times the mean prefix's nodes. A node is drowned out when one in four does.
 	crowdDin = 48
-	shoutDin = 80
+	shoutDin = 128
 )
 
 // crowds tells which prefixes hold many times their share of the nodes, by how
@@ -47,12 +48,12 @@ func (c *Core) dinOf(key prefix.Key) int {
 	return int(min(*a, *b))
 }
 
-// noteCrowds listens to the list in c.hosts. In a small network every list names
+// noteCrowds listens to a list of gossip. In a small network every list names
 // most prefixes, so it listens to a part. A list counts once for a prefix.
-func (c *Core) noteCrowds() {
+func (c *Core) noteCrowds(list wire.Tips) {
 	var named keySet
 	scale := c.scale()
-	for _, host := range c.hosts {
+	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxTips)) {
 		if c.random.Float64() >= scale {
 			continue
 		}
@@ -64,6 +65,9 @@ func (c *Core) noteCrowds() {
 }
 
 func (c *Core) fadeDin() {
+	if c.ticks%fadeTicks != 0 {
+		return
+	}
 	for row := range c.din {
 		for i, din := range c.din[row] {
 			c.din[row][i] = uint8(int(din) * 7 / 8)

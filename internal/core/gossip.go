@@ -14,10 +14,15 @@ const (
 	// A caller is relayed for relayTime, unless relayRoom others come sooner.
 	relayRoom = 64
 	relayTime = time.Minute
-	// A subnet gets one turn at each favour in up to turnPeriod.
-	turnPeriod  = time.Hour
-	turnBytes   = 32 << 10
-	favourBytes = 4 << 10
+	// A subnet gets one turn at each favour in up to turnPeriod, and a prefix one
+	// place among the strangers in up to strangerPeriod.
+	turnPeriod     = time.Hour
+	strangerPeriod = 20 * time.Minute
+	turnBytes      = 32 << 10
+	favourBytes    = 4 << 10
+	// For settleTime after it starts or heals, a node asks for no news of full
+	// prefixes. If the whole network did, everyone would be news, and nobody would gain.
+	settleTime = 2 * time.Minute
 	// In a network of up to smallMemory prefixes everyone soon meets everyone.
 	smallMemory = 1024
 )
@@ -33,19 +38,21 @@ const (
 // gossiper spreads addresses.
 //
 // Slot holders alone would never tell anyone of a newcomer, so replies also
-// name recent callers. An attacker calls everybody all the time, and wants to
-// be all that is relayed. So each subnet is relayed once in a long while, about
-// as often as an honest node happens to call.
+// name recent callers that the node did not know. An attacker calls everybody all
+// the time, and wants to be all that is relayed. So each subnet is relayed once in
+// a long while, about as often as an honest node happens to call.
 type gossiper struct {
-	// relayed runs on turnTime, which passes faster in a small network, since
+	// news holds callers for which there was room: what others most need to hear.
+	// The other two keep full prefixes even. strangers holds one caller for each
+	// prefix, so that no number of fakes can wash it out. callers holds the rest,
+	// because a crowd needs more.
+	news, strangers, callers relay
+	// These two run on turnTime, which passes faster in a small network, since
 	// honest nodes call each relayer more often there.
-	relayed  limit.Recent
-	turnTime Instant
+	subnetTurns, prefixTurns limit.Recent
+	turnTime                 Instant
 	// turns is for the other favours.
 	turns limit.Recent
-	// news holds callers that were news here: what others most need to hear.
-	// callers holds the others of full prefixes, which keeps those even.
-	news, callers relay
 	// contests bounds the pings that settle a prefix full of hearsay.
 	contests limit.Bucket
 }
@@ -62,18 +69,27 @@ func (r *relay) add(now Instant, h prefix.Host) {
 	r.next++
 }
 
-// appendNth appends the caller that came n before the latest, if it is still recent.
-func (r *relay) appendNth(hosts []prefix.Host, now Instant, n int) []prefix.Host {
-	if i := (r.next - 1 - uint(n)) % relayRoom; n < relayRoom && now < r.until[i] {
-		return append(hosts, r.hosts[i])
+// appendCallers appends from each ring the caller that came n before the latest,
+// if it is still recent.
+func (c *Core) appendCallers(hosts []prefix.Host, n int) []prefix.Host {
+	for _, r := range [...]*relay{&c.news, &c.strangers, &c.callers} {
+		if i := (r.next - 1 - uint(n)) % relayRoom; n < relayRoom && c.now < r.until[i] {
+			hosts = append(hosts, r.hosts[i])
+		}
 	}
 	return hosts
 }
 
 func (c *Core) initGossiper() {
-	c.relayed = limit.NewRecent(0, turnBytes, turnPeriod, keyed.New(c.random))
+	c.prefixTurns = limit.NewRecent(0, favourBytes, strangerPeriod, keyed.New(c.random))
+	c.subnetTurns = limit.NewRecent(0, turnBytes, turnPeriod, keyed.New(c.random))
 	c.turns = limit.NewRecent(c.now, favourBytes, turnPeriod, keyed.New(c.random))
 	c.contests = limit.NewBucket(c.now, 2, 8)
+}
+
+// passTurns adds a second to turnTime.
+func (c *Core) passTurns() {
+	c.turnTime += time.Duration(float64(time.Second) / max(c.scale(), 1.0/fullMemory))
 }
 
 // gossip pulls from a random slot holder.
@@ -101,26 +117,41 @@ func (c *Core) randomHolder() (int, *Peer) {
 
 // announced handles a caller whose cookie has proven its address.
 func (c *Core) announced(host prefix.Host) {
-	list, turn := &c.news, uint64(turnNews)
-	switch novelty, full := c.vouch(host); {
-	case novelty == pool.Known && !full:
-		return
-	case novelty == pool.Known, novelty == pool.Crowded:
-		list, turn = &c.callers, turnRelay
-	}
-	if c.relayed.Add(c.turnTime, uint64(c.cfg.Rules.Of(host)), turn|host.Subnet()&0xff) {
-		list.add(c.now, host)
+	key := uint64(c.cfg.Rules.Of(host))
+	switch novelty := c.vouch(host); {
+	case novelty == pool.Known:
+	case novelty != pool.Crowded:
+		if c.subnetTurns.Add(c.turnTime, key, turnNews|host.Subnet()&0xff) {
+			c.news.add(c.now, host)
+		}
+	case c.prefixTurns.Add(c.turnTime, key, 0):
+		c.strangers.add(c.now, host)
+	case c.subnetTurns.Add(c.turnTime, key, turnRelay|host.Subnet()&0xff):
+		c.callers.add(c.now, host)
 	}
 }
 
-// vouch remembers a host that is known to receive packets. It returns what that
-// was worth, and whether the host's prefix has no place left.
-func (c *Core) vouch(host prefix.Host) (pool.Novelty, bool) {
+// wantsNewsOf reports whether a Push from a caller would be worth its packet.
+func (c *Core) wantsNewsOf(host prefix.Host) bool {
 	key := c.cfg.Rules.Of(host)
-	novelty, cell, full := c.pool.Vouch(key, host)
+	switch novelty := c.pool.Classify(key, host); {
+	case novelty < pool.Crowded:
+		return novelty != pool.Known
+	case c.now-c.renewed < settleTime:
+		return false
+	case c.dinOf(key) < crowdDin:
+		return !c.prefixTurns.Has(c.turnTime, uint64(key), 0)
+	}
+	return !c.subnetTurns.Has(c.turnTime, uint64(key), turnRelay|host.Subnet()&0xff)
+}
+
+// vouch remembers a host that is known to receive packets, and returns what that was worth.
+func (c *Core) vouch(host prefix.Host) pool.Novelty {
+	key := c.cfg.Rules.Of(host)
+	novelty, cell, _ := c.pool.Vouch(key, host)
 	if novelty == pool.NewPrefix {
 		c.noteFound(host)
 		c.offerNewcomer(key, host, cell)
 	}
-	return novelty, full
+	return novelty
 }

@@ -52,7 +52,7 @@ func (c *Core) tipsFor(crawl bool) wire.Tips {
 		// A crawl gets only holders from a node that serves: fakes among the
 		// callers could ignore its pings and so discredit an honest list.
 		if !crawl {
-			hosts = c.callers.appendNth(c.news.appendNth(hosts, c.now, n), c.now, n)
+			hosts = c.appendCallers(hosts, n)
 		}
 		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {
 			hosts = append(hosts, holder.Host)

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/keyed"
-	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -17,15 +17,12 @@ const (
 	newsRate     = 1
 	minNews      = 12
 	newsPrefixes = 16
-	// A peer that needs no news counts as knownWeight told, so the news ends early
+	// A peer that wants no news counts as knownWeight told, so the news ends early
 	// where it is not needed.
 	knownWeight = 4
-	// While it is new itself, a node takes no news of full prefixes. When a whole
-	// network starts or heals, everyone would be news, and so nobody would gain.
-	settleTime = 2 * time.Minute
-	// A node that is drowned out announces itself to shouts more peers a second.
-	// It then uses most of its turns at being relayed, as a fake uses all of its own.
-	shouts = 4
+	// A node that is drowned out tells up to shoutRate peers a second. It then uses
+	// most of its turns at being relayed, as a fake uses all of its own.
+	shoutRate = 6
 )
 
 // presence is how a node gets itself sampled: which address is its own, whether
@@ -41,10 +38,12 @@ type presence struct {
 	// renewed is when it last became a newcomer, and told how many peers know that.
 	renewed Instant
 	told    int
+	shouts  limit.Bucket
 }
 
 func (c *Core) initPresence() {
 	c.offerAt, c.dinHash = c.now, keyed.New(c.random)
+	c.shouts = limit.NewBucket(c.now, shoutRate, 4*shoutRate)
 	c.initReachability()
 	c.renew()
 }
@@ -86,11 +85,11 @@ func (c *Core) greet(peer prefix.Host, seen sighting) {
 
 // greetDrawn greets a peer that has answered a challenge. Only these hear pleas,
 // since they were picked at random.
-func (c *Core) greetDrawn(peer prefix.Host, seen sighting, known bool) {
-	if known && c.mayAnnounce(seen) {
+func (c *Core) greetDrawn(peer prefix.Host, seen sighting, wanted bool) {
+	if !wanted && c.isNews() && c.mayAnnounce(seen) {
 		c.told += knownWeight
 	}
-	c.push(peer, seen, !known && c.isNews(), c.hungry())
+	c.push(peer, seen, wanted && (c.isNews() || c.drownedOut() && c.shouts.Take(c.now)), c.hungry())
 }
 
 func (c *Core) push(peer prefix.Host, seen sighting, news, beg bool) {
@@ -110,38 +109,12 @@ func (c *Core) push(peer prefix.Host, seen sighting, news, beg bool) {
 	}
 }
 
-// keepHeard does the work of each second.
-func (c *Core) keepHeard() {
-	c.turnTime += time.Duration(float64(time.Second) / max(c.scale(), 0.001))
-	if c.ticks%fadeTicks == 0 {
-		c.fadeDin()
-	}
-	for n := 0; n < shouts && c.drownedOut(); n++ {
-		if i, holder := c.randomHolder(); holder != nil {
-			c.push(holder.Host, c.slots[i].seen, true, false)
-		}
-	}
-}
-
 // newsFlag returns the flag that asks a challenged peer whether it wants news.
 func (c *Core) newsFlag() wire.Flags {
-	if c.offerFlag() == 0 && c.isNews() {
+	if c.offerFlag() == 0 && (c.isNews() || c.drownedOut()) {
 		return wire.Announce
 	}
 	return 0
-}
-
-// wantsNewsOf reports whether a Push from a newcomer would be worth its packet.
-func (c *Core) wantsNewsOf(host prefix.Host) bool {
-	key := c.cfg.Rules.Of(host)
-	switch c.pool.Classify(key, host) {
-	case pool.Known:
-		return false
-	case pool.Crowded, pool.Contested:
-		return c.now-c.renewed > settleTime && c.dinOf(key) < crowdDin
-	default:
-		return true
-	}
 }
 
 // isNews reports whether the node is to tell one more peer that it has come.

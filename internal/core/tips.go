@@ -14,7 +14,7 @@ const (
 	// than liars can add them.
 	freePrefixes  = 8
 	freePlaces    = 24
-	freeRotations = 48
+	freeRotations = 96
 	// A seed's list is matched if at most one tip in matchRatio is news.
 	matchRatio = 5
 )
@@ -61,7 +61,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	case r.purpose == forCrawl && p.Flags&wire.CatchingUp != 0:
 		c.restCrawl()
 	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
-		c.noteCrowds()
+		c.noteCrowds(p.Tips)
 		free = freePrefixes
 	}
 	switch {

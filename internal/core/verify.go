@@ -33,7 +33,7 @@ type answer struct {
 	peer       Peer
 	seen       sighting
 	declined   bool
-	known      bool
+	wanted     bool
 	signature  sign.Signature
 	size       int
 	transcript [wire.MaxTranscript]byte
@@ -49,7 +49,7 @@ func (c *Core) queueAnswer(r *request, local prefix.Host, p *wire.Packet) {
 		peer:      Peer{Host: r.to, Prefix: c.cfg.Rules.Of(r.to), Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort},
 		seen:      c.sighting(local, p),
 		declined:  p.Flags&wire.NotServing != 0,
-		known:     p.Flags&wire.Known != 0,
+		wanted:    p.Flags&wire.Wanted != 0,
 		signature: p.Signature,
 	})
 	a := &c.answers[len(c.answers)-1]
@@ -102,6 +102,6 @@ func (c *Core) settleAnswer(a *answer, valid bool) {
 		c.challengeFailed(&r, false)
 	default:
 		c.verified(r.job, &a.peer, a.seen)
-		c.greetDrawn(r.to, a.seen, a.known)
+		c.greetDrawn(r.to, a.seen, a.wanted)
 	}
 }

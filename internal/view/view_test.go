@@ -139,3 +139,21 @@ func TestNewcomerIsPreferredOnlyIfItWouldHaveWon(t *testing.T) {
 		t.Errorf("one prefix of ten won %d of 2,000 slots", preferred)
 	}
 }
+
+func TestGuestsComeLatestFirstAndLeaveWithTheHolder(t *testing.T) {
+	v := filled(8, 8)
+	for address := 1; address <= 3; address++ {
+		v.SeatGuest(0, peer(0, address))
+	}
+	for round, address := range []int{0, 3, 2, 9, 9} {
+		if round == 3 {
+			v.Seat(0, peer(0, 9))
+		}
+		if peers, _ := v.Deal(0, 8, 8, nil); *peers[0] != *peer(0, address) {
+			t.Errorf("round %d starts with %v", round, peers[0].Host)
+		}
+	}
+	if len(v.guests) > 0 {
+		t.Errorf("%d guests are still kept", len(v.guests))
+	}
+}

@@ -81,8 +81,8 @@ const (
 	NotServing
 	// CatchingUp (Peers): the sender does not yet know the whole network.
 	CatchingUp
-	// Announce (Pull, Push): remember and relay the sender's address. In a Push
-	// it means that the sender is new. In a Challenge it asks for Known.
+	// Announce (Pull, Push): remember and relay the sender's address. In a
+	// Challenge it asks whether that is Wanted.
 	Announce
 	// Beg (Push): few have seated the sender lately.
 	Beg
@@ -93,8 +93,8 @@ const (
 	// Crawl (Pull): the sender is catching up, and wants slot holders first.
 	Crawl
 
-	// Known (Answer, signed): the sender needs no Push from the newcomer that asked.
-	Known = Beg
+	// Wanted (Answer, signed): the sender would relay a Push from the receiver.
+	Wanted = Beg
 )
 
 // Network tells the packets of one network from those of another.

@@ -42,6 +42,8 @@ type HostRow struct {
 	StallSeconds float64 `json:"longest_stall_seconds"`
 	StallAt      float64 `json:"stall_at"`
 	Drops        uint64  `json:"kernel_drops"`
+	// Sent is how many packets a second its nodes sent to other hosts.
+	Sent float64 `json:"packets_sent_per_second"`
 	// Loss is the share of the packets sent to it that never came.
 	Loss float64 `json:"packets_lost"`
 	// Late is the share of those that came which the real network had held up.
@@ -82,6 +84,7 @@ func (r *run) hostRows() (rows []HostRow) {
 		var received uint64
 		for other, l := range h.Links {
 			received += uint64(l.Received)
+			row.Sent += ratio(float64(l.Sent), r.end.Seconds())
 			links[index][other].Sent += l.Sent
 			links[index][other].Received += l.Received
 		}
@@ -148,6 +151,7 @@ func (s *Summary) printHosts(w io.Writer) {
 		{"steal", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.Steal, 0 }},
 		{"longest stall", "%.2fs", func(h HostRow) (_, _ float64) { return h.StallSeconds, h.StallAt }},
 		{"kernel drops", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Drops), 0 }},
+		{"packets sent", "%.0f/s", func(h HostRow) (_, _ float64) { return h.Sent, 0 }},
 		{"packets lost", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Loss, 0 }},
 		{"packets late", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Late, 0 }},
 		{"hosts never heard", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Unheard)), 0 }},

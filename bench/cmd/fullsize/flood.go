@@ -1,0 +1,74 @@
+//go:build linux
+
+package main
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// floodSpread is how long the flood takes to match a burst of honest gossip.
+	floodSpread       = 2 * time.Second
+	recruitsPerSecond = 10
+	maxCallers        = 512
+)
+
+// flooder sends the mix of lab/adversary, which itself knows only public addresses.
+type flooder struct {
+	owed float64
+	// callers are fakes that hold a cookie, the newest last.
+	callers []caller
+	stock   []byte
+}
+
+type caller struct {
+	host   prefix.Host
+	cookie uint64
+}
+
+var pushFlags = [...]wire.Flags{
+	wire.Announce, wire.Announce, wire.Announce, wire.Announce | wire.Beg,
+	wire.Beg, wire.Beg, wire.Check, wire.Introduce,
+}
+
+func (w *world) enlist(fake prefix.Host, cookie uint64) {
+	w.callers = append(w.callers[max(0, len(w.callers)-maxCallers):], caller{fake, cookie})
+}
+
+// flood sends, of every 32 packets, 22 pushes and 2 pulls with valid cookies, 4
+// lists that nobody asked for, and 4 with forged sources. A malformed one comes on top.
+func (w *world) flood(elapsed time.Duration) {
+	if w.floodRatio == 0 {
+		return
+	}
+	for range w.times(recruitsPerSecond * elapsed.Seconds()) {
+		w.send(w.fake(), &wire.Packet{Kind: wire.Ping, Nonce: w.nonce(recruiting)})
+	}
+	if len(w.callers) == 0 {
+		w.stock = w.network.AppendMarshal(w.stock[:0], &wire.Packet{Kind: wire.Peers, Tips: w.list(w.ghost)})
+		return
+	}
+	due := w.times(w.owed * min(1, float64(elapsed)/float64(floodSpread)))
+	w.owed = max(0, w.owed-float64(due))
+	w.hostile.Add(int64(due))
+	for range due {
+		c, mix := w.callers[w.random.IntN(len(w.callers))], w.random.IntN(32)
+		p := wire.Packet{Kind: wire.Push, Flags: pushFlags[w.random.IntN(len(pushFlags))], Cookie: c.cookie, Host: c.host}
+		switch {
+		case mix == 0:
+			w.post(c.host, w.stock[:wire.PingSize])
+		case mix >= 28:
+			c.host = w.ghost()
+		case mix >= 24:
+			w.post(c.host, w.stock)
+			continue
+		}
+		if mix == 22 || mix == 23 || mix == 31 {
+			p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce|wire.Crawl*wire.Flags(mix%2), w.nonce(noise)
+		}
+		w.send(c.host, &p)
+	}
+}

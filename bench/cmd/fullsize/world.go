@@ -1,0 +1,221 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	networkName = "fullsize"
+	// Loopback has room for 16,384 prefixes of 22 bits, each with four /24s.
+	prefixBits  = 22
+	allPrefixes = 1 << (prefixBits - 8)
+	// Every tenth prefix is hostile, and holds this many identities.
+	fakesPerPrefix = 166
+	tick           = 10 * time.Millisecond
+)
+
+// world stands in for all the other nodes around one daemon. One socket receives
+// for every loopback address, and replies from the one that was contacted.
+type world struct {
+	*options
+	socket  *udp.Socket
+	network *wire.Network
+	random  *rand.Rand
+	daemon  prefix.Host
+	out     []udp.Packet
+	flooder
+
+	// counting marks the honest requests whose answers are checked off.
+	counting        atomic.Bool
+	asked, answered atomic.Int64
+	// The gossip sent to the daemon, and all its traffic.
+	honest, hostile       atomic.Int64
+	packetsIn, packetsOut atomic.Int64
+	bytesIn, bytesOut     atomic.Int64
+}
+
+// A request's purpose is the first byte of its nonce, which the reply echoes.
+const (
+	noise byte = iota
+	recruiting
+	challenging
+	pulling
+	// counted is added to the last two.
+	counted = 0x80
+)
+
+func newWorld(o *options, seed uint64) (*world, error) {
+	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), wire.MaxPacket)
+	return &world{options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.seed, seed))}, err
+}
+
+// host returns the nth host of a prefix. Neighbours take turns among its /24s.
+func (w *world) host(inPrefix, n int) prefix.Host {
+	return prefix.V4(uint32(127<<24|inPrefix<<(32-prefixBits)|n%4<<8|(1+n/4)), w.socket.LocalAddr().Port())
+}
+
+func prefixOf(h prefix.Host) int { return int(uint32(h.Lo) >> (32 - prefixBits) % allPrefixes) }
+
+func isHostile(inPrefix int) bool { return inPrefix%10 == 9 }
+
+func (w *world) anyHost() prefix.Host {
+	p := w.random.IntN(w.prefixes)
+	if isHostile(p) {
+		return w.host(p, w.random.IntN(fakesPerPrefix))
+	}
+	return w.host(p, w.random.IntN(max(1, w.nodes/w.prefixes)))
+}
+
+func (w *world) honestHost() prefix.Host {
+	for {
+		if h := w.anyHost(); !isHostile(prefixOf(h)) {
+			return h
+		}
+	}
+}
+
+func (w *world) fake() prefix.Host {
+	return w.host(10*w.random.IntN(w.prefixes/10)+9, w.random.IntN(fakesPerPrefix))
+}
+
+// ghost returns an address in a prefix where nobody lives.
+func (w *world) ghost() prefix.Host {
+	return w.host(w.prefixes+w.random.IntN(allPrefixes-w.prefixes), 0)
+}
+
+func (w *world) run(ctx context.Context) {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	var in [64]udp.Packet
+	for last := time.Now(); ctx.Err() == nil; <-ticker.C {
+		for n := len(in); n == len(in); {
+			n, _ = w.socket.ReadBatch(in[:]) // a lost packet shows as an unanswered request
+			for _, p := range in[:n] {
+				if prefix.From(p.Remote) == w.daemon {
+					w.receive(prefix.From(p.Local), p.Data)
+				}
+			}
+		}
+		elapsed := time.Since(last)
+		last = last.Add(elapsed)
+		for range w.times(w.challenges * elapsed.Seconds()) {
+			w.ask(challenging)
+		}
+		for range w.times(w.pulls * elapsed.Seconds()) {
+			w.ask(pulling)
+		}
+		w.flood(elapsed)
+		_, _ = w.socket.WriteBatch(w.out)
+		w.out = w.out[:0]
+	}
+}
+
+// times rounds at random, so that small rates come out right.
+func (w *world) times(mean float64) int { return int(mean + w.random.Float64()) }
+
+func (w *world) nonce(purpose byte) wire.Nonce {
+	nonce := wire.Nonce{purpose}
+	binary.LittleEndian.PutUint64(nonce[8:], w.random.Uint64())
+	return nonce
+}
+
+func (w *world) ask(purpose byte) {
+	if w.counting.Load() {
+		w.asked.Add(1)
+		purpose |= counted
+	}
+	w.request(w.honestHost(), w.nonce(purpose), 0)
+}
+
+// request is never repeated after silence, so that any loss is seen.
+func (w *world) request(from prefix.Host, nonce wire.Nonce, cookie uint64) {
+	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Nonce: nonce, Cookie: cookie, Host: w.daemon}
+	if nonce[0]&^counted == pulling {
+		p.Kind, p.Flags = wire.Pull, 0
+	}
+	w.sendHonest(from, &p)
+}
+
+func (w *world) receive(at prefix.Host, packet []byte) {
+	w.packetsOut.Add(1)
+	w.bytesOut.Add(int64(len(packet)))
+	var p wire.Packet
+	if w.network.Parse(packet, &p) != nil || prefixOf(at) >= w.prefixes {
+		return
+	}
+	reply := wire.Packet{Nonce: p.Nonce, Cookie: at.Lo, Host: w.daemon}
+	switch purpose := p.Nonce[0] &^ counted; {
+	case p.Kind == wire.Ping:
+		reply.Kind = wire.Cookie
+		w.send(at, &reply)
+	case p.Kind == wire.Challenge:
+		var seed [32]byte
+		binary.LittleEndian.PutUint64(seed[:], at.Lo)
+		signer := sign.Ed25519{}.Signer(seed)
+		reply.Kind, reply.Key = wire.Answer, signer.Key()
+		reply.Signature = signer.Sign(w.network.AppendTranscript(nil, &reply, at))
+		w.send(at, &reply)
+	case p.Kind == wire.Pull && isHostile(prefixOf(at)):
+		reply.Kind, reply.Tips = wire.Peers, w.list(w.fake)
+		w.send(at, &reply)
+	case p.Kind == wire.Pull:
+		reply.Kind, reply.Tips = wire.Peers, w.list(w.anyHost)
+		w.sendHonest(at, &reply)
+	case p.Kind == wire.Cookie && purpose == recruiting:
+		w.enlist(at, p.Cookie)
+	case p.Kind == wire.Cookie && purpose != noise:
+		w.request(at, p.Nonce, p.Cookie)
+	case p.Kind == wire.Peers && purpose == pulling:
+		w.checkOff(&p)
+		w.sendHonest(at, &wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: p.Cookie, Host: at})
+	case p.Kind == wire.Answer:
+		claim := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: w.network.AppendTranscript(nil, &p, w.daemon)}}
+		if (sign.Ed25519{}).Verify(claim); claim[0].Valid {
+			w.checkOff(&p)
+		}
+	}
+}
+
+func (w *world) checkOff(reply *wire.Packet) {
+	if reply.Nonce[0]&counted != 0 {
+		w.answered.Add(1)
+	}
+}
+
+func (w *world) list(pick func() prefix.Host) wire.Tips {
+	var hosts [wire.MaxTips]prefix.Host
+	for i := range hosts {
+		hosts[i] = pick()
+	}
+	return wire.AppendTips(nil, hosts[:])
+}
+
+func (w *world) sendHonest(from prefix.Host, p *wire.Packet) {
+	if p.Kind.IsGossip() {
+		w.honest.Add(1)
+		w.owed += w.floodRatio
+	}
+	w.send(from, p)
+}
+
+func (w *world) send(from prefix.Host, p *wire.Packet) {
+	w.post(from, w.network.AppendMarshal(nil, p))
+}
+
+func (w *world) post(from prefix.Host, packet []byte) {
+	w.packetsIn.Add(1)
+	w.bytesIn.Add(int64(len(packet)))
+	w.out = append(w.out, udp.Packet{Remote: w.daemon.AddrPort(), Local: from.AddrPort(), Data: packet})
+}

@@ -43,6 +43,7 @@ type Client struct {
 	at        endpoint.Endpoint
 	transport *http.Transport
 	api       peersamplev1connect.SamplerServiceClient
+	streams   *connect.Client[pb.StreamRoundsRequest, encoded]
 	direct    *direct
 	// open ends with Close.
 	open  context.Context
@@ -72,8 +73,10 @@ func New(address string) (*Client, error) {
 		MaxConnsPerHost: 128,
 		IdleConnTimeout: time.Minute,
 	}
-	c.api = peersamplev1connect.NewSamplerServiceClient(&http.Client{Transport: c.transport}, baseURL,
-		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	through := &http.Client{Transport: c.transport}
+	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+	c.api = peersamplev1connect.NewSamplerServiceClient(through, baseURL, options)
+	c.streams = connect.NewClient[pb.StreamRoundsRequest, encoded](through, baseURL+peersamplev1connect.SamplerServiceStreamRoundsProcedure, options, leaveEncoded)
 	return c, nil
 }
 
@@ -106,11 +109,7 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	}
 	for range 2 {
 		asked := clock.Now()
-		reply, err := call(ctx, c, c.direct.Sample, apiconv.EncodeRequest(request))
-		if err != nil {
-			return peersample.Round{}, err
-		}
-		round, err := apiconv.DecodeRound(reply)
+		round, err := call(ctx, c, c.direct.Sample, request)
 		if err != nil || !expired(round, asked) {
 			return round, err
 		}
@@ -164,13 +163,13 @@ func (c *Client) ResetReach(ctx context.Context) error {
 	return err
 }
 
-func call[Request, Reply any](ctx context.Context, c *Client, method func(context.Context, *Request) (*Reply, error), request *Request) (*Reply, error) {
+func call[Request, Reply any](ctx context.Context, c *Client, method func(context.Context, Request) (Reply, error), request Request) (none Reply, _ error) {
 	if c.open.Err() != nil {
-		return nil, peersample.ErrClosed
+		return none, peersample.ErrClosed
 	}
 	reply, err := method(ctx, request)
 	if err != nil {
-		return nil, c.explain(err)
+		return none, c.explain(err)
 	}
 	return reply, nil
 }

@@ -4,24 +4,22 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"sync"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/rawconn"
 )
 
 // maxLines bounds the Sample calls in flight. The daemon answers one at a time.
 const maxLines = 16
-
-const sampleHead = "POST " + peersamplev1connect.SamplerServiceSampleProcedure + " HTTP/1.1\r\n" +
-	"Host: localhost\r\nContent-Type: application/proto\r\nContent-Length: %d\r\n\r\n%s"
 
 // direct makes Sample calls on the caller's goroutine, over connections that
 // carry nothing else. An http.Transport would pass each call through two more
@@ -36,41 +34,28 @@ type direct struct {
 	idle []*line
 }
 
-// line is a connection with at most one call on it.
-type line struct {
-	conn   net.Conn
-	reader *bufio.Reader
-	body   bytes.Buffer
-	// forget cancels the closing of conn with the client.
-	forget func() bool
-}
-
-func (d *direct) Sample(ctx context.Context, request *pb.SampleRequest) (*pb.SampleResponse, error) {
-	body, err := proto.Marshal(request)
-	if err != nil {
-		return nil, err
-	}
+func (d *direct) Sample(ctx context.Context, request peersample.Request) (peersample.Round, error) {
 	select {
 	case d.turns <- struct{}{}:
 		defer func() { <-d.turns }()
 	case <-ctx.Done():
-		return nil, ctx.Err()
+		return peersample.Round{}, ctx.Err()
 	}
 	for {
 		l, reused, err := d.take(ctx)
 		if err != nil {
-			return nil, err
+			return peersample.Round{}, err
 		}
-		response, err := l.exchange(ctx, body) //nolint:bodyclose // exchange has read it to its end
+		response, err := l.exchange(ctx, request) //nolint:bodyclose // exchange has read it to its end
 		if err == nil {
 			defer d.keep(l)
-			return decode(ctx, response, l.body.Bytes())
+			return decode(ctx, response, l.body)
 		}
 		l.forget()
-		_ = l.conn.Close()
+		l.hangUp()
 		// The daemon may have restarted, or closed a line that was idle.
 		if !reused || ctx.Err() != nil {
-			return nil, err
+			return peersample.Round{}, err
 		}
 	}
 }
@@ -88,8 +73,10 @@ func (d *direct) take(ctx context.Context) (l *line, reused bool, err error) {
 	if err != nil {
 		return nil, false, err
 	}
-	forget := context.AfterFunc(d.open, func() { _ = conn.Close() })
-	return &line{conn: conn, reader: bufio.NewReaderSize(conn, 8<<10), forget: forget}, false, nil
+	conn = rawconn.Wrap(conn)
+	l = &line{conn: conn, reader: bufio.NewReaderSize(conn, 8<<10), hangUp: func() { _ = conn.Close() }}
+	l.forget = context.AfterFunc(d.open, l.hangUp)
+	return l, false, nil
 }
 
 func (d *direct) keep(l *line) {
@@ -98,39 +85,18 @@ func (d *direct) keep(l *line) {
 	d.idle = append(d.idle, l)
 }
 
-// exchange leaves the reply's body in l.body. After an error the line is
-// useless, so no call ever reads the late reply to an earlier one.
-func (l *line) exchange(ctx context.Context, request []byte) (response *http.Response, err error) {
-	stop := context.AfterFunc(ctx, func() { _ = l.conn.Close() })
-	defer func() {
-		if !stop() {
-			err = ctx.Err()
+// decode leaves everything but a round to Connect, which knows its errors.
+func decode(ctx context.Context, response *http.Response, body []byte) (peersample.Round, error) {
+	if response != nil {
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		replay := connect.NewClient[pb.SampleRequest, encoded](replayed{response}, baseURL+peersamplev1connect.SamplerServiceSampleProcedure, leaveEncoded)
+		reply, err := replay.CallUnary(ctx, connect.NewRequest(&pb.SampleRequest{}))
+		if err != nil {
+			return peersample.Round{}, err
 		}
-	}()
-	if _, err := fmt.Fprintf(l.conn, sampleHead, len(request), request); err != nil {
-		return nil, err
+		body = *reply.Msg
 	}
-	if response, err = http.ReadResponse(l.reader, nil); err != nil {
-		return nil, err
-	}
-	l.body.Reset()
-	_, err = l.body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxReplyBytes))
-	return response, err
-}
-
-// decode leaves everything but a good reply to Connect, which knows its errors.
-func decode(ctx context.Context, response *http.Response, body []byte) (*pb.SampleResponse, error) {
-	reply := new(pb.SampleResponse)
-	if response.StatusCode == http.StatusOK && response.Header.Get("Content-Type") == "application/proto" {
-		return reply, proto.Unmarshal(body, reply)
-	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	replay := connect.NewClient[pb.SampleRequest, pb.SampleResponse](replayed{response}, baseURL+peersamplev1connect.SamplerServiceSampleProcedure)
-	decoded, err := replay.CallUnary(ctx, connect.NewRequest(&pb.SampleRequest{}))
-	if err != nil {
-		return nil, err
-	}
-	return decoded.Msg, nil
+	return apiconv.ParseRound(body)
 }
 
 // replayed is a connect.HTTPClient that sends nothing and has one response.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tessellate/peersample"
@@ -69,17 +70,14 @@ func (c *Client) receive(ctx context.Context, request peersample.Request, interv
 	if interval != 0 {
 		m.Interval = durationpb.New(interval)
 	}
-	stream, err := call(ctx, c, c.api.StreamRounds, m)
+	stream, err := call(ctx, c, c.streams.CallServerStream, connect.NewRequest(m))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		reply := stream.Msg()
-		a := arrival{Event{Number: reply.GetNumber()}, clock.Now()}
-		if reply.GetRound() == nil {
-			a.Refusal = apiconv.DecodeRefusal(reply.GetRefusal())
-		} else if a.Round, err = apiconv.DecodeRound(reply.GetRound()); err != nil {
+		a := arrival{at: clock.Now()}
+		if a.Number, a.Round, a.Refusal, err = apiconv.ParseEvent(*stream.Msg()); err != nil {
 			return err
 		}
 		select {

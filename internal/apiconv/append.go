@@ -11,6 +11,19 @@ import (
 	"github.com/tessellate/peersample"
 )
 
+// The HTTP around a plain call, which the daemon and its client both write by hand.
+const (
+	ProtoType = "application/proto"
+	// RoundHead is followed by the body's length, and EndOfHead.
+	RoundHead = "HTTP/1.1 200 OK\r\nContent-Type: " + ProtoType + "\r\nContent-Length: "
+	EndOfHead = "\r\n\r\n"
+)
+
+// AppendRequest appends what marshalling EncodeRequest(r) would give.
+func AppendRequest(b []byte, r peersample.Request) []byte {
+	return appendNumber(appendNumber(appendNumber(b, 1, uint64(r.Count)), 2, protowire.EncodeBool(r.AllowPartial)), 3, uint64(r.MinDistinct))
+}
+
 // AppendRound appends what marshalling EncodeRound(round) would give, without
 // building the message. A test holds the two to the same bytes.
 func AppendRound(b []byte, round peersample.Round) []byte {

@@ -3,12 +3,6 @@
 package apiconv
 
 import (
-	"encoding/hex"
-	"errors"
-	"fmt"
-	"net/netip"
-	"time"
-
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessellate/peersample"
@@ -52,50 +46,4 @@ func encodePeer(p *peersample.Peer) *pb.Peer {
 		m.ServiceKey = &key
 	}
 	return m
-}
-
-// DecodeRound is the inverse of EncodeRound, with ages cut to milliseconds.
-func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
-	round := peersample.Round{
-		Peers:    make([]peersample.Peer, len(m.GetPeers())),
-		Distinct: int(m.GetDistinct()),
-		Reach:    m.GetReach(),
-		Partial:  m.GetPartial(),
-	}
-	for i, peer := range m.GetPeers() {
-		if err := decodePeer(&round.Peers[i], peer); err != nil {
-			return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
-		}
-	}
-	return round, nil
-}
-
-func decodePeer(p *peersample.Peer, m *pb.Peer) (err error) {
-	p.Age = time.Duration(m.GetAgeMs()) * time.Millisecond
-	p.ExpiresAt = m.GetExpiresAt().AsTime()
-	if p.ID, err = peersample.ParseID(m.GetId()); err != nil {
-		return err
-	}
-	if p.Addr, err = netip.ParseAddrPort(m.GetAddress()); err != nil {
-		return err
-	}
-	if p.Prefix, err = peersample.ParsePrefix(m.GetPrefix()); err != nil {
-		return err
-	}
-	if m.ServiceAddress != nil {
-		service, err := netip.ParseAddrPort(m.GetServiceAddress())
-		if err != nil {
-			return err
-		}
-		if service.Addr() != p.Addr.Addr() {
-			return errors.New("the service address is not on the verified IP")
-		}
-		p.ServicePort = service.Port()
-	}
-	key, err := hex.DecodeString(m.GetServiceKey())
-	if err != nil {
-		return fmt.Errorf("service key: %w", err)
-	}
-	p.ServiceKey, err = peersample.NewServiceKey(key)
-	return err
 }

@@ -28,16 +28,63 @@ func someRound() peersample.Round {
 }
 
 func TestRoundSurvivesTheTrip(t *testing.T) {
-	text, err := JSON("json").Marshal(EncodeRound(someRound()))
+	b := AppendRound(nil, someRound())
+	if got, err := ParseRound(b); err != nil || !reflect.DeepEqual(got, someRound()) {
+		t.Errorf("%x gave %+v, %v", b, got, err)
+	}
+	if allocs := testing.AllocsPerRun(10, func() { _, _ = ParseRound(b) }); allocs > 2 {
+		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func marshal(t testing.TB, m proto.Message) []byte {
+	b, err := proto.Marshal(m)
 	if err != nil {
 		t.Fatal(err)
 	}
-	var m pb.SampleResponse
-	if err := JSON("json").Unmarshal(text, &m); err != nil {
-		t.Fatal(err)
+	return b
+}
+
+func TestAppendRequestMatchesProtobuf(t *testing.T) {
+	for _, r := range []peersample.Request{{Count: 1}, {Count: 1000, AllowPartial: true, MinDistinct: 200}} {
+		if got, want := AppendRequest(nil, r), marshal(t, EncodeRequest(r)); !bytes.Equal(got, want) {
+			t.Errorf("%+v: got %x, want %x", r, got, want)
+		}
 	}
-	if got, err := DecodeRound(&m); err != nil || !reflect.DeepEqual(got, someRound()) {
-		t.Errorf("%s gave %+v, %v", text, got, err)
+}
+
+// FuzzParseRound checks that whatever protobuf can read is read alike in any
+// spelling, such as with unknown, repeated or reordered fields.
+func FuzzParseRound(f *testing.F) {
+	b := AppendRound(nil, someRound())
+	f.Add(b)
+	f.Add(b[:len(b)-3])
+	f.Add(append(appendNumber(appendBytes(nil, 9, []byte("new")), 2, 7), b...))
+	f.Add(appendBytes(nil, 1, appendNumber(appendPeer(appendBytes(nil, 2, []byte("old")), &someRound().Peers[0]), 12, 1)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		got, err := ParseRound(b)
+		var m pb.SampleResponse
+		if (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(b, &m) != nil {
+			return
+		}
+		want, wantErr := ParseRound(marshal(t, &m))
+		if (err == nil) != (wantErr == nil) || !bytes.Equal(AppendRound(nil, got), AppendRound(nil, want)) {
+			t.Fatalf("got %+v, %v\nwant %+v, %v", got, err, want, wantErr)
+		}
+	})
+}
+
+func TestCutRepliesAreRefused(t *testing.T) {
+	b := marshal(t, &pb.StreamRoundsResponse{Number: 300, Result: &pb.StreamRoundsResponse_Round{Round: EncodeRound(someRound())}})
+	if number, round, refusal, err := ParseEvent(b); number != 300 || refusal != nil || err != nil || !reflect.DeepEqual(round, someRound()) {
+		t.Errorf("got %d, %+v, %v, %v", number, round, refusal, err)
+	}
+	if _, _, _, err := ParseEvent(b[:len(b)-1]); err == nil {
+		t.Error("a cut event gave no error")
+	}
+	b = AppendRound(nil, someRound())
+	if _, err := ParseRound(b[:len(b)-1]); err == nil {
+		t.Error("a cut round gave no error")
 	}
 }
 
@@ -51,7 +98,7 @@ func TestDamagedPeersAreRefused(t *testing.T) {
 	} {
 		m := EncodeRound(someRound())
 		damage(m.GetPeers()[0])
-		if _, err := DecodeRound(m); err == nil {
+		if _, err := ParseRound(marshal(t, m)); err == nil {
 			t.Errorf("%s: no error", name)
 		}
 	}

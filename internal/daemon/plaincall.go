@@ -5,11 +5,12 @@ import (
 	"strconv"
 
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/apiconv"
 )
 
 const (
 	sampleLine = "POST " + peersamplev1connect.SamplerServiceSampleProcedure + " HTTP/1.1\r\n"
-	protoType  = "application/proto"
+	protoType  = apiconv.ProtoType
 	jsonType   = "application/json"
 	// maxPlainCall is about four times what common clients send.
 	maxPlainCall = 1024

@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/rawconn"
 )
 
 // The shortcut answers plain Sample calls before net/http sees them. A daemon
@@ -37,7 +39,7 @@ func (l *shortcutListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &shortcutConn{Conn: withRawCalls(socket), socket: socket, listener: l}, nil
+	return &shortcutConn{Conn: rawconn.Wrap(socket), socket: socket, listener: l}, nil
 }
 
 type shortcutConn struct {
@@ -70,35 +72,51 @@ func (c *shortcutConn) answerPlainCalls() (unanswered []byte, err error) {
 	defer context.AfterFunc(c.listener.stopping, func() { _ = c.Close() })()
 	buffer := make([]byte, maxPlainCall)
 	filled := 0
+	var call knownCall
 	for {
-		call, verdict := scanPlainCall(buffer[:filled])
-		if verdict == incomplete {
+		switch call.read(buffer[:filled]) {
+		case unusual:
+			return buffer[:filled], nil
+		case incomplete:
 			n, err := c.Conn.Read(buffer[filled:])
 			if err != nil {
 				return nil, err
 			}
 			filled += n
-			continue
+		case plain:
+			if err := c.SetDeadline(time.Now().Add(idleTimeout)); err != nil {
+				return nil, err
+			}
+			if err := c.answer(call.request, call.json); err != nil {
+				return nil, err
+			}
+			filled = copy(buffer, buffer[len(call.bytes):filled])
 		}
-		var m pb.SampleRequest
-		if verdict == unusual || call.decode(&m) != nil {
-			return buffer[:filled], nil
-		}
-		if err := c.SetDeadline(time.Now().Add(idleTimeout)); err != nil {
-			return nil, err
-		}
-		if err := c.answer(apiconv.DecodeRequest(&m), call.json); err != nil {
-			return nil, err
-		}
-		filled = copy(buffer, buffer[call.size:filled])
 	}
 }
 
-func (call plainCall) decode(m *pb.SampleRequest) error {
-	if call.json {
-		return apiconv.JSON("json").Unmarshal(call.body, m)
+// knownCall is the latest plain call. Most clients repeat one byte for byte.
+type knownCall struct {
+	bytes   []byte
+	request peersample.Request
+	json    bool
+}
+
+// read takes up the call at the start of data, if it is plain.
+func (k *knownCall) read(data []byte) verdict {
+	if len(k.bytes) > 0 && bytes.HasPrefix(data, k.bytes) {
+		return plain
 	}
-	return proto.Unmarshal(call.body, m)
+	call, verdict := scanPlainCall(data)
+	if verdict != plain {
+		return verdict
+	}
+	var m pb.SampleRequest
+	if call.json && apiconv.JSON("json").Unmarshal(call.body, &m) != nil || !call.json && proto.Unmarshal(call.body, &m) != nil {
+		return unusual
+	}
+	*k = knownCall{append(k.bytes[:0], data[:call.size]...), apiconv.DecodeRequest(&m), call.json}
+	return plain
 }
 
 func (c *shortcutConn) answer(request peersample.Request, asJSON bool) error {
@@ -109,10 +127,10 @@ func (c *shortcutConn) answer(request peersample.Request, asJSON bool) error {
 	c.peers = round.Peers
 	if !asJSON {
 		c.body = apiconv.AppendRound(c.body[:0], round)
-		return c.send(http.StatusOK, protoType, c.body)
+		return c.send(apiconv.RoundHead, c.body)
 	}
 	c.body = apiconv.AppendRoundJSON(c.body[:0], round)
-	return c.send(http.StatusOK, jsonType, c.body)
+	return c.send(jsonRoundHead, c.body)
 }
 
 // errorWriter words an error as Connect's handler would.
@@ -124,16 +142,19 @@ func (c *shortcutConn) fail(cause error) error {
 	if err := errorWriter.Write(&reply, request, cause); err != nil {
 		return err
 	}
-	return c.send(reply.status, jsonType, reply.Bytes())
+	return c.send(jsonHead(reply.status), reply.Bytes())
 }
 
-func (c *shortcutConn) send(status int, contentType string, body []byte) error {
-	b := append(c.reply[:0], "HTTP/1.1 "...)
-	b = strconv.AppendInt(b, int64(status), 10)
-	b = append(append(b, ' '), http.StatusText(status)...)
-	b = append(append(b, "\r\nContent-Type: "...), contentType...)
-	b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(body)), 10)
-	c.reply = append(append(b, "\r\n\r\n"...), body...)
+var jsonRoundHead = jsonHead(http.StatusOK)
+
+// jsonHead returns a reply's head, up to its length.
+func jsonHead(status int) string {
+	return fmt.Sprintf("HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: ", status, http.StatusText(status), jsonType)
+}
+
+func (c *shortcutConn) send(head string, body []byte) error {
+	c.reply = strconv.AppendInt(append(c.reply[:0], head...), int64(len(body)), 10)
+	c.reply = append(append(c.reply, apiconv.EndOfHead...), body...)
 	_, err := c.Write(c.reply)
 	return err
 }

@@ -25,7 +25,7 @@ func hasUnread(conn *net.UnixConn) bool {
 		return false
 	}
 	var unread int32
-	// A raw call, for the reason given at rawConn.
+	// A raw call, for the reason given in package rawconn.
 	_ = raw.Control(func(fd uintptr) {
 		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, fd, unix.SIOCOUTQ, uintptr(unsafe.Pointer(&unread)))
 	})

@@ -13,6 +13,3 @@ func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
 
 // hasUnread cannot tell here, so a slow reader's socket fills first.
 func hasUnread(*net.UnixConn) bool { return false }
-
-// withRawCalls changes nothing here.
-func withRawCalls(conn net.Conn) net.Conn { return conn }

@@ -15,8 +15,6 @@ const (
 	leastCapacity = 192
 	// mostGathered keeps a step to a few milliseconds, whatever the capacity.
 	mostGathered = 512
-	// shortestSleep leaves other goroutines a turn under any flood.
-	shortestSleep = time.Millisecond
 	// maxDrain bounds the packets of one step, so that no flood stops the timers.
 	maxDrain = 4096
 	// reviewEvery is how often changes that need no haste are looked for.
@@ -47,7 +45,7 @@ func (l *loop) run() {
 	for pause := core.Step; ; {
 		began := l.clock()
 		pause = l.nextPause(pause, l.step(began))
-		if !l.sleeper.Sleep(max(shortestSleep, pause-(l.clock()-began))) {
+		if !l.pacer.sleep(began, l.clock(), pause) {
 			return
 		}
 	}

@@ -22,6 +22,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ type Node struct {
 	minPrefixes int
 	log         *slog.Logger
 	clock       func() time.Duration
-	sleeper     clock.Sleeper
+	pacer       pacer
 	wallClock   func() time.Time
 	transport   Transport
 	disk        *disk
@@ -105,7 +106,7 @@ func start(ctx context.Context, config *Config, wallClock func() time.Time) (*No
 		return nil, errors.Join(err, n.release())
 	}
 	n.done, n.stop = context.WithCancel(context.Background())
-	context.AfterFunc(n.done, n.sleeper.Stop)
+	context.AfterFunc(n.done, n.pacer.sleeper.Stop)
 	n.close = sync.OnceValue(n.shutDown)
 	n.log.Info("started", "id", n.id.String(), "network", n.network, "listen", n.listen)
 
@@ -141,12 +142,13 @@ func (n *Node) open(config *Config) (err error) {
 	n.listen = n.transport.LocalAddr()
 	n.families, n.followsInterfaces = families(n.listen.Addr(), config)
 	if n.clock != nil {
-		n.sleeper = clock.NewGoSleeper()
+		n.pacer.sleeper = clock.NewGoSleeper()
 	} else {
 		n.clock = clock.Now
-		if n.sleeper, err = clock.NewSleeper(); err != nil {
+		if n.pacer.sleeper, err = clock.NewSleeper(); err != nil {
 			return err
 		}
+		n.pacer.follows = runtime.GOMAXPROCS(0) == 1
 	}
 	n.seeds, _ = parseSeeds(config.Seeds)
 	c := core.Config{

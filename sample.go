@@ -109,26 +109,34 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 	if n.closed {
 		return Round{}, ErrClosed
 	}
+	n.pacer.noteRound(now)
 	drawn, err := n.core.Sample(now, core.Request(request), n.drawn)
 	if err != nil {
 		return Round{}, err
 	}
 	n.drawn = drawn.Peers
-	for i, from := range drawn.Peers {
-		n.export(&peers[i], from, now, wall)
-	}
+	n.export(peers, drawn.Peers, now, wall)
 	return Round{Peers: peers[:len(drawn.Peers)], Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
 }
 
-func (n *Node) export(to *Peer, from *core.Peer, now core.Instant, wall time.Time) {
-	to.ID = ID(from.Key)
-	to.Addr = from.Host.AddrPort()
-	to.Age = now - from.Challenged
-	to.ExpiresAt = wall.Add(core.Validity - to.Age)
-	to.ServicePort = from.ServicePort
-	to.ServiceKey = ServiceKey{size: from.ServiceKeyLen}
-	copy(to.ServiceKey.bytes[:], from.ServiceKey[:from.ServiceKeyLen])
-	if to.Prefix = (Prefix{AS: from.Prefix.AS()}); to.Prefix.AS == 0 {
-		to.Prefix.Range = n.rules.Range(from.Host)
+func (n *Node) export(peers []Peer, drawn []*core.Peer, now core.Instant, wall time.Time) {
+	age, expiresAt := time.Duration(-1), wall
+	for i, from := range drawn {
+		// Neighbours were mostly challenged in the same step.
+		if now-from.Challenged != age {
+			age = now - from.Challenged
+			expiresAt = wall.Add(core.Validity - age)
+		}
+		to := &peers[i]
+		to.ID = ID(from.Key)
+		to.Addr = from.Host.AddrPort()
+		to.Age, to.ExpiresAt = age, expiresAt
+		to.ServicePort = from.ServicePort
+		to.ServiceKey.size, to.ServiceKey.bytes = from.ServiceKeyLen, from.ServiceKey
+		if as := from.Prefix.AS(); as != 0 {
+			to.Prefix = Prefix{AS: as}
+		} else {
+			to.Prefix.Range, to.Prefix.AS = n.rules.Range(from.Host), 0
+		}
 	}
 }

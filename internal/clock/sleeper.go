@@ -6,6 +6,8 @@ import "time"
 type Sleeper interface {
 	// Sleep waits for d, which must be positive. It returns false after Stop.
 	Sleep(d time.Duration) bool
+	// Wake ends the sleep in progress, or else the next one.
+	Wake()
 	// Stop ends the sleep in progress and all later ones. Call it once.
 	Stop()
 }
@@ -13,12 +15,12 @@ type Sleeper interface {
 // NewGoSleeper returns a Sleeper that uses a Go timer, and so also works in the
 // virtual time of testing/synctest.
 func NewGoSleeper() Sleeper {
-	return &goSleeper{timer: time.NewTimer(time.Hour), stopped: make(chan struct{})}
+	return &goSleeper{timer: time.NewTimer(time.Hour), woken: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
 type goSleeper struct {
-	timer   *time.Timer
-	stopped chan struct{}
+	timer          *time.Timer
+	woken, stopped chan struct{}
 }
 
 func (s *goSleeper) Sleep(d time.Duration) bool {
@@ -26,8 +28,17 @@ func (s *goSleeper) Sleep(d time.Duration) bool {
 	select {
 	case <-s.timer.C:
 		return true
+	case <-s.woken:
+		return true
 	case <-s.stopped:
 		return false
+	}
+}
+
+func (s *goSleeper) Wake() {
+	select {
+	case s.woken <- struct{}{}:
+	default:
 	}
 }
 

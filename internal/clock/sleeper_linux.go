@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -35,8 +36,18 @@ type fdSleeper struct {
 
 func (s *fdSleeper) Sleep(d time.Duration) bool {
 	s.spec.Value, s.armed = unix.NsecToTimespec(int64(d)), false
-	return s.conn.Read(s.poll) == nil
+	err := s.conn.Read(s.poll)
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err == nil
+	}
+	// The waker may have just woken another process, which would wait for this
+	// one if they share a core.
+	_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	return s.file.SetReadDeadline(time.Time{}) == nil
 }
+
+// Wake uses a deadline in the past, which takes no system call.
+func (s *fdSleeper) Wake() { _ = s.file.SetReadDeadline(time.Unix(1, 0)) }
 
 // armOnce is called before the wait, and again when the timer has fired. Setting
 // a timer clears its count, so it is never read.

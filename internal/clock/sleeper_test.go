@@ -16,6 +16,14 @@ func TestSleepersSleepUntilStopped(t *testing.T) {
 				t.Fatalf("%s: slept %v of %v", name, Now()-began, d)
 			}
 		}
+		time.AfterFunc(time.Millisecond, s.Wake)
+		during := s.Sleep(time.Hour)
+		if s.Wake(); !during || !s.Sleep(time.Hour) {
+			t.Fatalf("%s: a woken sleep failed", name)
+		}
+		if began := Now(); !s.Sleep(time.Millisecond) || Now()-began < time.Millisecond {
+			t.Fatalf("%s: one Wake ended two sleeps", name)
+		}
 		time.AfterFunc(time.Millisecond, s.Stop)
 		if s.Sleep(time.Hour) || s.Sleep(2*time.Hour) {
 			t.Fatalf("%s: a sleep succeeded after Stop", name)

@@ -64,6 +64,7 @@ func (l *loop) step(now core.Instant) int {
 	l.wakeups.Add(1)
 	received := 0
 	for received < maxDrain {
+		l.pacer.giveWay(now)
 		count, err := l.transport.ReadBatch(l.in[:])
 		if err != nil {
 			l.transportErrors.Add(1)

@@ -1,6 +1,7 @@
 package peersample
 
 import (
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -8,8 +9,12 @@ import (
 	"github.com/tessellate/peersample/internal/core"
 )
 
-// shortestSleep leaves other goroutines a turn under any flood.
-const shortestSleep = time.Millisecond
+const (
+	// shortestSleep leaves other goroutines a turn under any flood.
+	shortestSleep = time.Millisecond
+	// longestStretch is how long a step works before it looks for a waiting call.
+	longestStretch = 150 * time.Microsecond
+)
 
 // pacer puts the loop's step right behind a round, where it can. The two then
 // share a wake-up, and the next round does not arrive in the middle of a step.
@@ -24,16 +29,35 @@ type pacer struct {
 	// nearlyDue is when a round may start the next step, or zero if none may.
 	nearlyDue atomic.Int64
 	sampled   atomic.Bool
+
+	// These belong to the loop: whether a round started this step, and when the
+	// step began or last gave way.
+	prompted bool
+	stretch  core.Instant
 }
 
 // sleep waits until pause after the step that began. It returns false after Close.
 func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
 	p.nearlyDue.Store(int64(began + pause - pause/8))
-	defer p.nearlyDue.Store(0)
+	defer func() { p.prompted, p.stretch = p.nearlyDue.Swap(0) == 0, 0 }()
 	if p.sampled.Swap(false) {
 		pause += pause / 16
 	}
 	return p.sleeper.Sleep(max(shortestSleep, began+pause-now))
+}
+
+// giveWay lets in a call that has arrived during a long step. A single thread
+// looks at its sockets only when all goroutines wait, so yielding would not do.
+func (p *pacer) giveWay(now core.Instant) {
+	switch {
+	case !p.follows || p.prompted:
+	case p.stretch == 0:
+		p.stretch = now
+	case now-p.stretch >= longestStretch:
+		p.stretch = now
+		p.sleeper.Sleep(1) // after Close the next sleep fails too
+		runtime.Gosched()
+	}
 }
 
 func (p *pacer) noteRound(now core.Instant) {

@@ -72,7 +72,6 @@ type Node struct {
 	core    *core.Core
 	now     core.Instant
 	drawn   []*core.Peer
-	spare   []Peer
 	seeds   []seed
 	// ready is closed while the node serves, and replaced when it stops.
 	ready   chan struct{}

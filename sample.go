@@ -98,9 +98,10 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 	if err := request.Validate(); err != nil {
 		return Round{}, err
 	}
-	if cap(buffer) < request.Count && request.Count > sharedPeers/3 {
+	if cap(buffer) < request.Count {
 		buffer = make([]Peer, request.Count)
 	}
+	peers := buffer[:request.Count]
 	// The wall clock is read first, so that a pause can only shorten an expiry.
 	wall := n.wallClock()
 	now := n.enter()
@@ -114,25 +115,8 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 		return Round{}, err
 	}
 	n.drawn = drawn.Peers
-	if cap(buffer) < request.Count {
-		buffer = n.carve(request.Count)
-	}
-	peers := buffer[:request.Count]
 	n.export(peers, drawn.Peers, now, wall)
 	return Round{Peers: peers[:len(drawn.Peers)], Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
-}
-
-// sharedPeers is how many peers small rounds share an allocation of. It just
-// fills one of Go's size classes.
-const sharedPeers = 157
-
-// carve returns room that nobody else has had. The caller holds mu.
-func (n *Node) carve(count int) (room []Peer) {
-	if len(n.spare) < count {
-		n.spare = make([]Peer, sharedPeers)
-	}
-	room, n.spare = n.spare[:count:count], n.spare[count:]
-	return room
 }
 
 func (n *Node) export(peers []Peer, drawn []*core.Peer, now core.Instant, wall time.Time) {

@@ -12,8 +12,10 @@ import (
 const (
 	// shortestSleep leaves other goroutines a turn under any flood.
 	shortestSleep = time.Millisecond
-	// longestStretch is how long a step works before it looks for a waiting call.
-	longestStretch = 150 * time.Microsecond
+	// stretch is how long a step works before it looks for a waiting call. Right
+	// after a round, none is expected for firstStretch.
+	stretch      = 250 * time.Microsecond
+	firstStretch = 5 * time.Millisecond
 )
 
 // pacer puts the loop's step right behind a round, where it can. The two then
@@ -31,15 +33,15 @@ type pacer struct {
 	sampled   atomic.Bool
 
 	// These belong to the loop: whether a round started this step, and when the
-	// step began or last gave way.
-	prompted bool
-	stretch  core.Instant
+	// step next gives way.
+	prompted  bool
+	giveWayAt core.Instant
 }
 
 // sleep waits until pause after the step that began. It returns false after Close.
 func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
 	p.nearlyDue.Store(int64(began + pause - pause/8))
-	defer func() { p.prompted, p.stretch = p.nearlyDue.Swap(0) == 0, 0 }()
+	defer func() { p.prompted, p.giveWayAt = p.nearlyDue.Swap(0) == 0, 0 }()
 	if p.sampled.Swap(false) {
 		pause += pause / 16
 	}
@@ -50,11 +52,13 @@ func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
 // looks at its sockets only when all goroutines wait, so yielding would not do.
 func (p *pacer) giveWay(now core.Instant) {
 	switch {
-	case !p.follows || p.prompted:
-	case p.stretch == 0:
-		p.stretch = now
-	case now-p.stretch >= longestStretch:
-		p.stretch = now
+	case !p.follows:
+	case p.giveWayAt == 0 && p.prompted:
+		p.giveWayAt = now + firstStretch
+	case p.giveWayAt == 0:
+		p.giveWayAt = now + stretch
+	case now >= p.giveWayAt:
+		p.giveWayAt = now + stretch
 		p.sleeper.Sleep(1) // after Close the next sleep fails too
 		runtime.Gosched()
 	}

@@ -89,8 +89,7 @@ func (d *direct) keep(l *line) {
 func decode(ctx context.Context, response *http.Response, body []byte) (peersample.Round, error) {
 	if response != nil {
 		response.Body = io.NopCloser(bytes.NewReader(body))
-		replay := connect.NewClient[pb.SampleRequest, encoded](replayed{response}, baseURL+peersamplev1connect.SamplerServiceSampleProcedure, leaveEncoded)
-		reply, err := replay.CallUnary(ctx, connect.NewRequest(&pb.SampleRequest{}))
+		reply, err := replay().CallUnary(context.WithValue(ctx, replayed{}, response), connect.NewRequest(&pb.SampleRequest{}))
 		if err != nil {
 			return peersample.Round{}, err
 		}
@@ -99,7 +98,14 @@ func decode(ctx context.Context, response *http.Response, body []byte) (peersamp
 	return apiconv.ParseRound(body)
 }
 
-// replayed is a connect.HTTPClient that sends nothing and has one response.
-type replayed struct{ response *http.Response }
+var replay = sync.OnceValue(func() *connect.Client[pb.SampleRequest, encoded] {
+	return connect.NewClient[pb.SampleRequest, encoded](replayed{}, baseURL+peersamplev1connect.SamplerServiceSampleProcedure, leaveEncoded)
+})
 
-func (r replayed) Do(*http.Request) (*http.Response, error) { return r.response, nil }
+// replayed is a connect.HTTPClient that sends nothing. It is also the key under
+// which it finds the response in the call's context.
+type replayed struct{}
+
+func (replayed) Do(r *http.Request) (*http.Response, error) {
+	return r.Context().Value(replayed{}).(*http.Response), nil
+}

@@ -13,6 +13,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"sync"
@@ -43,6 +44,8 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "how long it is measured")
 	flag.Uint64Var(&o.seed, "seed", 1, "seed of the network's choices")
 	flag.Parse()
+	// The clients share this process with the flood, whose garbage would often pause them.
+	debug.SetGCPercent(4000)
 	if err := run(&o, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "fullsize:", err)
 		os.Exit(1)

@@ -3,6 +3,7 @@ package tradeoffs
 import (
 	"crypto/ed25519"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/sign"
@@ -71,6 +72,39 @@ func BenchmarkVerify(b *testing.B) {
 					}
 				}
 				perHandshake(b, n)
+			})
+		}
+	}
+}
+
+// BenchmarkLies checks answers 16 at a time, while a share of them is bad.
+func BenchmarkLies(b *testing.B) {
+	var scheme sign.Ed25519
+	for _, percent := range []float64{0, 0.5, 2, 5, 10} {
+		var checker sign.Checker
+		for _, way := range []struct {
+			name   string
+			verify func([]sign.Claim)
+		}{
+			{"singly", func(list []sign.Claim) {
+				for i := range list {
+					scheme.Verify(list[i : i+1])
+				}
+			}},
+			{"together", scheme.Verify},
+			{"checker", func(list []sign.Claim) { checker.Verify(scheme, list) }},
+		} {
+			b.Run(fmt.Sprintf("bad=%v%%/%s", percent, way.name), func(b *testing.B) {
+				list, random := claims(16), rand.New(rand.NewPCG(1, 2))
+				for b.Loop() {
+					for i := range list {
+						if list[i].Message[1] = 0; 100*random.Float64() < percent {
+							list[i].Message[1] = 1
+						}
+					}
+					way.verify(list)
+				}
+				perHandshake(b, len(list))
 			})
 		}
 	}

@@ -17,6 +17,8 @@ type locator struct {
 	address, bound prefix.Host
 	// natted is set when address is not a local one, and portRewritten when there is none.
 	natted, portRewritten bool
+	// halfReached is since when a node that does not serve has reached half of what it needs.
+	halfReached Instant
 }
 
 // sighting is what a peer's reply said about the node.
@@ -45,21 +47,24 @@ func (c *Core) sighting(local prefix.Host, reply *wire.Packet) sighting {
 	return sighting{reply.Cookie, reply.Host, ours, ours && (reply.Host == local || reply.Host == c.cfg.Advertise)}
 }
 
+// seeksAddress reports whether the node needs slot holders to tell it its address.
+func (c *Core) seeksAddress() bool {
+	return c.address.IsZero() && c.bound.IsZero() && c.cfg.Advertise.IsZero()
+}
+
 // reviewAddress learns the outside IPv4 address from the slot holders. Attackers
 // want the node to sign for an address of theirs, so it takes two thirds of the
 // IPv4 holders and a third of all, at a time when attackers can't be that many.
 func (c *Core) reviewAddress() {
 	known := !c.address.IsZero()
-	// A network that has many nodes behind forwarded ports can't reach its
-	// required size until they know their addresses, so half of it must do.
-	trusted := c.phase == serving || !known && c.reach.Required() >= MinPeers && c.reach.Live() >= c.reach.Required()/2
-	if !trusted || known && c.ticks%voteTicks != 0 {
+	since := c.fairSince()
+	if known && (c.phase != serving || c.ticks%voteTicks != 0) {
 		return
 	}
 	// Boyer and Moore's vote: only the survivor can have a majority.
 	var leader sighting
 	holders, voters, lead := 0, 0, 0
-	for holder, seen := range c.sightings() {
+	for holder, seen := range c.sightings(since) {
 		if holders++; !holder.Is4() {
 			continue
 		}
@@ -72,11 +77,11 @@ func (c *Core) reviewAddress() {
 			lead--
 		}
 	}
-	if voters < MinPeers || 3*voters < holders || 2*holders < len(c.slots) {
+	if voters < MinPeers || 3*voters < holders || 3*holders < len(c.slots) {
 		return
 	}
 	votes := 0
-	for holder, seen := range c.sightings() {
+	for holder, seen := range c.sightings(since) {
 		if holder.Is4() && seen.address == leader.address {
 			votes++
 		}
@@ -94,11 +99,28 @@ func (c *Core) reviewAddress() {
 	c.address, c.natted = leader.address, !leader.direct
 }
 
-// sightings yields each slot holder, and what it said about the node.
-func (c *Core) sightings() iter.Seq2[prefix.Host, sighting] {
+// fairSince returns the time from which draws have been fair enough for a vote.
+// A network that has many nodes behind forwarded ports can't reach its required
+// size until they know their addresses, so half of it must do.
+func (c *Core) fairSince() Instant {
+	switch required := c.reach.Required(); {
+	case c.phase == serving:
+		c.halfReached = never
+		return 0
+	case required < MinPeers || !c.reach.Exceeds(required/2):
+		c.halfReached = never
+	default:
+		c.halfReached = min(c.halfReached, c.now)
+	}
+	return c.halfReached
+}
+
+// sightings yields each slot holder that was drawn since a time, and what it said
+// about the node.
+func (c *Core) sightings(since Instant) iter.Seq2[prefix.Host, sighting] {
 	return func(yield func(prefix.Host, sighting) bool) {
 		for i := range c.slots {
-			if holder := c.view.Holder(c.now, i); holder != nil && !yield(holder.Host, c.slots[i].seen) {
+			if holder := c.view.Holder(c.now, i); holder != nil && holder.Challenged >= since && !yield(holder.Host, c.slots[i].seen) {
 				return
 			}
 		}

@@ -105,7 +105,7 @@ func (c *Core) paceDraws() {
 	case c.phase == cutOff:
 		rate, most = draws, draws
 	case c.phase != catchingUp:
-	case float64(c.pool.Len()) < c.reach.Required():
+	case float64(c.pool.Len()) < c.reach.Required() && !c.seeksAddress():
 		rate, most = idleDraws, idleDraws
 	default:
 		draws = max(draws, DefaultDraws)

@@ -65,6 +65,7 @@ func (c *Core) rejoin() {
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
+	c.halfReached = never
 	c.reseedAll()
 	c.startCrawl()
 	for i := range c.seeds {
@@ -144,7 +145,7 @@ func (c *Core) fallsShort() bool {
 // view that is still partly empty waits until even the slowest reply has come.
 func (c *Core) filled() bool {
 	holders := 0
-	for range c.sightings() {
+	for range c.sightings(0) {
 		holders++
 	}
 	waited := c.now - c.entered

@@ -9,7 +9,7 @@ import (
 // prefix is left out, so that after a long time down a crowded prefix full of
 // dead hosts still has room for a live one.
 func (c *Core) Snapshot() Snapshot {
-	s := Snapshot{Usual: c.reach.Usual(), Hosts: make([]prefix.Host, 0, 2*c.pool.Len())}
+	s := Snapshot{Usual: c.reach.Usual(), Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
 	var places [pool.Places]prefix.Host
 	for cell := range c.pool.Cells() {
 		_, hosts := c.pool.Hosts(pool.Cell(cell), places[:0])

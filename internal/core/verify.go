@@ -14,8 +14,6 @@ const (
 	// little over half the cost for each signature.
 	batchWait = 750 * time.Millisecond
 	batchSize = 16
-	// One bad signature spoils a batch, so after one they are checked singly for a while.
-	distrust = 30 * time.Second
 )
 
 // verifier holds answers until their signatures are checked. There is at most
@@ -24,8 +22,8 @@ type verifier struct {
 	answers []answer
 	claims  []sign.Claim
 	// verifyBy is when the oldest answer is due.
-	verifyBy    Instant
-	singlyUntil Instant
+	verifyBy Instant
+	checker  sign.Checker
 }
 
 type answer struct {
@@ -67,13 +65,7 @@ func (c *Core) verifyAnswers() {
 		a := &c.answers[i]
 		c.claims = append(c.claims, sign.Claim{Key: a.peer.Key, Signature: a.signature, Message: a.transcript[:a.size]})
 	}
-	if c.now < c.singlyUntil {
-		for i := range c.claims {
-			c.cfg.Scheme.Verify(c.claims[i : i+1])
-		}
-	} else {
-		c.cfg.Scheme.Verify(c.claims)
-	}
+	c.checker.Verify(c.cfg.Scheme, c.claims)
 	for i := range c.answers {
 		c.settleAnswer(&c.answers[i], c.claims[i].Valid)
 	}
@@ -88,7 +80,6 @@ func (c *Core) settleAnswer(a *answer, valid bool) {
 		// The request stays open: the real peer may still answer it.
 		c.requests[i].answered = false
 		c.counters.BadSignatures++
-		c.singlyUntil = c.now + distrust
 		return
 	}
 	r := c.closeRequest(i)

@@ -55,10 +55,10 @@ func (c *Core) awaits(s seed) bool {
 	switch {
 	case !s.usable() || s.matched:
 		return false
-	case s.state == SeedCatchingUp:
-		return c.patient() && c.now-s.firstHeard < seedPatience
+	case s.heard && c.now-s.firstHeard < lastWord:
+		return true
 	}
-	return c.patient() || s.heard && c.now-s.firstHeard < lastWord
+	return c.patient() && (s.state != SeedCatchingUp || c.now-s.firstHeard < seedPatience)
 }
 
 // outgrown reports whether a crawl has found so much that what the node took

@@ -100,7 +100,7 @@ func (c *Core) longestRetry(s seed) time.Duration {
 func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool) {
 	if s := findSeed(c.seeds, root); s != nil {
 		if !s.heard {
-			s.heard, s.firstHeard = true, c.now
+			s.heard, s.firstHeard, s.retry = true, c.now, 0
 		}
 		s.state, s.asking, s.ended, s.retry = SeedCrawling, false, c.now, min(max(2*s.retry, firstRetry), doneRetry)
 		switch {

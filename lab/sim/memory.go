@@ -12,24 +12,30 @@ import (
 const (
 	baseBytes = 64 << 20
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
-	nodeBytes   = 290 << 10
-	prefixBytes = 22
+	nodeBytes   = 300 << 10
+	prefixBytes = 23
+	// wideBytes comes on top for an IPv6 prefix.
+	wideBytes = 80
 	// savedBytes is for each prefix on the disk of a node that restarts.
 	savedBytes = 24
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.
 func Footprint(p *plan.Plan) int64 {
-	lineages, restarting := 0, 0
+	lineages, restarting, wide := 0, 0, 0
 	isUp := func(e plan.Event) bool { return e.Kind == plan.Up }
 	for i := range p.Nodes {
 		lineages = max(lineages, p.Nodes[i].Lineage+1)
 		if slices.ContainsFunc(p.Nodes[i].Events[1:], isUp) {
 			restarting++
 		}
+		if !p.Nodes[i].Addr.Is4() {
+			wide++
+		}
 	}
 	prefixes := max(p.LivePrefixes(p.Duration), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration)))
-	return baseBytes + int64(lineages)*(nodeBytes+prefixBytes*int64(prefixes)) + int64(restarting)*savedBytes*int64(prefixes)
+	each := int64(prefixBytes + wideBytes*wide/len(p.Nodes))
+	return baseBytes + int64(lineages)*(nodeBytes+each*int64(prefixes)) + int64(restarting)*savedBytes*int64(prefixes)
 }
 
 // Reserve refuses a plan that needs more than limit bytes, and otherwise tunes

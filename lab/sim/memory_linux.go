@@ -16,8 +16,14 @@ func machineMemory() (int64, error) {
 // reads its nodes' tables at random, so with small pages nearly every read also
 // misses the TLB. Go has no setting for this; but advice given on a block of the
 // heap stays with its addresses when the block is freed and handed out again.
-// The block is never touched, so it costs no memory.
+// Fresh blocks are never touched, so they cost no memory. One that overlaps used
+// memory is cleared from end to end, which is why they are small.
 func preferHugePages(size int64) {
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // without them the run is only slower
+	const blockSize = 64 << 20
+	blocks := make([][]byte, size/blockSize+1)
+	for i := range blocks {
+		blocks[i] = make([]byte, blockSize)
+		_ = unix.Madvise(blocks[i], unix.MADV_HUGEPAGE) // without them the run is only slower
+	}
 	runtime.GC()
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
@@ -201,6 +202,10 @@ func (w *World) addSeedless(p *plan.Plan) {
 				continue
 			}
 			end := e.At
+			// Seeds that go while its first packet is on the way were never in reach.
+			if arrives := e.At + firstPacket(p, n); arrives < p.Duration && p.HasSeed(i, e.At) && !p.HasSeed(i, arrives) {
+				end = arrives
+			}
 			for end < p.Duration && !p.HasSeed(i, end) {
 				end += time.Second
 			}
@@ -212,4 +217,16 @@ func (w *World) addSeedless(p *plan.Plan) {
 			}
 		}
 	}
+}
+
+// firstPacket returns how long after its start a node's first packet has reached
+// the farthest of its honest seeds. It leaves with the first step.
+func firstPacket(p *plan.Plan, n *plan.Node) time.Duration {
+	var farthest time.Duration
+	for _, seed := range n.Seeds {
+		if owner, ok := p.Lookup(seed); ok && !owner.Fake() {
+			farthest = max(farthest, owner.Link.Delay())
+		}
+	}
+	return core.Step + n.Link.Delay() + farthest
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -126,6 +128,21 @@ func TestPlanJudgesNodesWithNoSeed(t *testing.T) {
 	}
 	if seedless == 0 {
 		t.Error("no node joined while the seeds were gone")
+	}
+}
+
+func TestPlanExcusesOnlyAStartWhoseFirstPacketMissesTheSeeds(t *testing.T) {
+	_, p := worldWithFault(t, "kind = \"kill\"\npick = \"seeds\"\nfor = \"2m\"")
+	i := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Start > 70*sec })
+	n := &p.Nodes[i]
+	n.Seeds = []prefix.Host{p.Fakes[0].Addr, p.Nodes[0].Addr}
+	margin := core.Step + n.Link.Delay() + p.Nodes[0].Link.Delay()
+	for before, excused := range map[time.Duration]bool{time.Millisecond: true, margin: true, margin + time.Millisecond: false} {
+		n.Start, n.Events[0].At = 60*sec-before, 60*sec-before
+		got := FromPlan(p).Nodes[i].Exposures
+		if (len(got) > 0) != excused || excused && (!got[0].Judged || got[0].From != n.Start || got[0].To > 181*sec) {
+			t.Errorf("starting %v before the seeds go: %+v", before, got)
+		}
 	}
 }
 

@@ -197,7 +197,7 @@ func (c *Core) tryHost(i int) {
 
 func (c *Core) challenge(host prefix.Host, why purpose, i int) {
 	flags := c.newsFlag()
-	if c.phase == serving {
+	if c.phase == serving && why != forSpare {
 		flags |= wire.Seat
 	}
 	c.ask(host, job{why, uint16(i), c.slots[i].serial}, flags, 0)
@@ -226,7 +226,7 @@ func (c *Core) challengeFailed(r *request, silent bool) {
 		c.noteLost(r.to)
 	}
 	switch s := c.slotOf(r.job); {
-	case s == nil, r.purpose == forGuest:
+	case s == nil, r.purpose == forGuest, r.purpose == forSpare:
 	case r.purpose == forNewcomer:
 		s.inviting = false
 	default:
@@ -246,8 +246,8 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 		return
 	}
 	switch j.purpose {
-	case forGuest:
-		c.view.SeatGuest(i, peer)
+	case forGuest, forSpare:
+		c.view.SeatGuest(i, peer, j.purpose == forSpare)
 	case forNewcomer:
 		s.inviting, s.seen = false, seen
 		c.pool.Prove(peer.Prefix, peer.Host)

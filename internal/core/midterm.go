@@ -45,11 +45,17 @@ func (c *Core) shareSeat(i int) {
 	}
 	var places [pool.Places]prefix.Host
 	_, hosts := c.pool.Hosts(c.slots[i].ranking.Last(), places[:0])
-	spare := usualSamples/c.cfg.DrawsPerSecond - 1
+	room := min(usualSamples/c.cfg.DrawsPerSecond, pool.Places) - 1
 	for _, host := range slices.Backward(hosts) {
-		if spare > 0 && host != holder.Host && c.cfg.Rules.Of(host) == holder.Prefix {
-			spare--
+		if host == holder.Host || c.cfg.Rules.Of(host) != holder.Prefix {
+			continue
+		}
+		switch room--; {
+		case room > 0:
 			c.challenge(host, forGuest, i)
+		case room == 0:
+			// A beggar may yet take this sample, so the host is not told that it is seated.
+			c.challenge(host, forSpare, i)
 		}
 	}
 }

@@ -17,9 +17,6 @@ const (
 	newsRate     = 1
 	minNews      = 12
 	newsPrefixes = 16
-	// A peer that wants no news counts as knownWeight told, so the news ends early
-	// where it is not needed.
-	knownWeight = 4
 	// A node that is drowned out tells up to shoutRate peers a second. It then uses
 	// most of its turns at being relayed, as a fake uses all of its own.
 	shoutRate = 6
@@ -86,9 +83,6 @@ func (c *Core) greet(peer prefix.Host, seen sighting) {
 // greetDrawn greets a peer that has answered a challenge. Only these hear pleas,
 // since they were picked at random.
 func (c *Core) greetDrawn(peer prefix.Host, seen sighting, wanted bool) {
-	if !wanted && c.isNews() && c.mayAnnounce(seen) {
-		c.told += knownWeight
-	}
 	c.push(peer, seen, wanted && (c.isNews() || c.drownedOut() && c.shouts.Take(c.now)), c.hungry())
 }
 

@@ -23,6 +23,7 @@ const (
 	// Challenges. The owner is a slot.
 	forDraw purpose = iota
 	forNewcomer
+	forSpare
 	forGuest
 	// Pulls.
 	forGossip
@@ -173,7 +174,7 @@ func (c *Core) retryRequests() {
 
 func (c *Core) unanswered(r *request) {
 	switch r.purpose {
-	case forDraw, forNewcomer, forGuest:
+	case forDraw, forNewcomer, forSpare, forGuest:
 		c.challengeFailed(r, true)
 	case forRoot:
 		c.rootSilent(r.to)

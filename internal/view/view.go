@@ -15,7 +15,7 @@ type View struct {
 	prefixes []prefix.Key
 	holders  []Peer
 	turns    []turn
-	// guests wait for their one sample, in the order of their coming.
+	// guests are in the order of their turns, and stay until their slot is reseated.
 	guests []guest
 	cursor int
 	// picked is the round being dealt, as slot numbers.
@@ -53,17 +53,22 @@ func (v *View) Seat(slot int, p *Peer) {
 
 // SeatGuest lends one sample of a slot to another verified host of the holder's
 // prefix. The holder keeps its first, so that no crowd of guests can shut it out.
-// The latest guest goes first. The caller bounds the guests of a tenure.
-func (v *View) SeatGuest(slot int, p *Peer) {
-	if p.Prefix == v.prefixes[slot] {
-		v.guests, v.turns[slot].hasGuests = append(v.guests, guest{Peer: *p, slot: slot}), true
+// A spare guest comes after all others. The caller bounds the guests of a tenure.
+func (v *View) SeatGuest(slot int, p *Peer, spare bool) {
+	if p.Prefix != v.prefixes[slot] {
+		return
 	}
+	at := 0
+	if spare {
+		at = len(v.guests)
+	}
+	v.guests, v.turns[slot].hasGuests = slices.Insert(v.guests, at, guest{Peer: *p, slot: slot}), true
 }
 
 // nextGuest returns the guest whose turn it is in a slot, or nil.
 func (v *View) nextGuest(now time.Duration, slot int) *guest {
 	if t := v.turns[slot]; t.hasGuests && t.holderServed {
-		for i := len(v.guests) - 1; i >= 0; i-- {
+		for i := range v.guests {
 			if g := &v.guests[i]; g.slot == slot && !g.served && g.fresh(now) {
 				return g
 			}

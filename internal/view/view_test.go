@@ -73,8 +73,8 @@ func TestTooFewStaleOrTwinPeersAreRefused(t *testing.T) {
 
 func TestGuestTakesOneSampleAndNeverTheFirst(t *testing.T) {
 	v := filled(8, 8)
-	v.SeatGuest(0, peer(0, 5))
-	v.SeatGuest(1, peer(0, 6))
+	v.SeatGuest(0, peer(0, 5), false)
+	v.SeatGuest(1, peer(0, 6), false)
 	for round, want := range []*Peer{peer(0, 0), peer(0, 5), peer(0, 0)} {
 		if peers, _ := v.Deal(0, 8, 8, nil); *peers[0] != *want || *peers[1] != *peer(1, 0) {
 			t.Errorf("round %d starts with %v and %v", round, peers[0].Host, peers[1].Host)
@@ -140,12 +140,12 @@ func TestNewcomerIsPreferredOnlyIfItWouldHaveWon(t *testing.T) {
 	}
 }
 
-func TestGuestsComeLatestFirstAndLeaveWithTheHolder(t *testing.T) {
+func TestSpareGuestComesLastAndLeavesWithTheHolder(t *testing.T) {
 	v := filled(8, 8)
 	for address := 1; address <= 3; address++ {
-		v.SeatGuest(0, peer(0, address))
+		v.SeatGuest(0, peer(0, address), address == 3)
 	}
-	for round, address := range []int{0, 3, 2, 9, 9} {
+	for round, address := range []int{0, 2, 1, 9, 9} {
 		if round == 3 {
 			v.Seat(0, peer(0, 9))
 		}

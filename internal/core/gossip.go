@@ -21,7 +21,7 @@ const (
 	turnBytes      = 32 << 10
 	favourBytes    = 4 << 10
 	// For settleTime after it starts or heals, a node asks for no news of full
-	// prefixes. If the whole network did, everyone would be news, and nobody would gain.
+	// prefixes but crowds. If the whole network did, everyone would be news, and nobody would gain.
 	settleTime = 2 * time.Minute
 	// In a network of up to smallMemory prefixes everyone soon meets everyone.
 	smallMemory = 1024
@@ -137,10 +137,8 @@ func (c *Core) wantsNewsOf(host prefix.Host) bool {
 	switch novelty := c.pool.Classify(key, host); {
 	case novelty < pool.Crowded:
 		return novelty != pool.Known
-	case c.now-c.renewed < settleTime:
-		return false
 	case c.dinOf(key) < crowdDin:
-		return !c.prefixTurns.Has(c.turnTime, uint64(key), 0)
+		return c.now-c.renewed >= settleTime && !c.prefixTurns.Has(c.turnTime, uint64(key), 0)
 	}
 	return !c.subnetTurns.Has(c.turnTime, uint64(key), turnRelay|host.Subnet()&0xff)
 }

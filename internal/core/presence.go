@@ -40,7 +40,7 @@ type presence struct {
 
 func (c *Core) initPresence() {
 	c.offerAt, c.dinHash = c.now, keyed.New(c.random)
-	c.shouts = limit.NewBucket(c.now, shoutRate, 4*shoutRate)
+	c.shouts = limit.NewBucket(c.now, shoutRate, 10*shoutRate)
 	c.initReachability()
 	c.renew()
 }
@@ -83,7 +83,11 @@ func (c *Core) greet(peer prefix.Host, seen sighting) {
 // greetDrawn greets a peer that has answered a challenge. Only these hear pleas,
 // since they were picked at random.
 func (c *Core) greetDrawn(peer prefix.Host, seen sighting, wanted bool) {
-	c.push(peer, seen, wanted && (c.isNews() || c.drownedOut() && c.shouts.Take(c.now)), c.hungry())
+	news := c.isNews()
+	if wanted && c.drownedOut() {
+		news = c.shouts.Take(c.now)
+	}
+	c.push(peer, seen, wanted && news, c.hungry())
 }
 
 func (c *Core) push(peer prefix.Host, seen sighting, news, beg bool) {

@@ -3,108 +3,113 @@ package core
 import (
 	"slices"
 
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
-	// An audit pings one tip of each kind of news, a second if there are over
-	// secondPing, and a third over thirdPing. All must answer. However a liar mixes
-	// its lists, each live prefix that it gives away then buys it about two dead ones.
+	// An audit pings one tip, a second if there are over secondPing, and a third
+	// over thirdPing. All must answer.
 	secondPing = 32
 	thirdPing  = 128
-	maxAudits  = 128
+	// maxAudits outlasts the slowest answer at the fastest crawl.
+	maxAudits = 256
 )
 
-// auditor holds lists until a random few of their new tips have answered.
+// auditor holds news until a random few of its tips have answered.
+//
+// A liar mixes dead addresses with live baits. A list that passes gives its baits
+// away, and attackers have live hosts to spare but few live prefixes. So prefixes
+// and places are audited apart, and a bait vouches only for the first list to use it.
 type auditor struct {
-	audits      []*audit
+	// audits is a ring, in which a new audit ends the oldest.
+	audits      [maxAudits]*audit
 	auditSerial uint32
 }
 
 type audit struct {
 	list
 	serial uint32
-	tips   wire.Tips
+	// kind is what all the tips would add: NewPrefix or FreePlace.
+	kind pool.Novelty
+	tips wire.Tips
 	// unasked holds the tips to ping once the first has answered, since most lies
 	// fail on the first. needed counts the answers still missing.
-	unasked []prefix.Host
-	needed  int
-	// rich says that the tips that answer are worth pulling next.
-	rich bool
+	unasked  []prefix.Host
+	needed   int
+	answered []informant
 }
 
-// startAudit checks the list that was just read. The kinds of news are pinged
-// apart, since attackers have live hosts to spare but no new live prefixes.
-func (c *Core) startAudit(l list, n news) {
-	i := slices.Index(c.audits, nil)
-	if i < 0 {
-		if i = len(c.audits); i == maxAudits {
-			c.rejectList(l)
-			return
-		}
-		c.audits = append(c.audits, nil)
-	}
+// startAudit checks one kind of news from a list, of which there must be some.
+func (c *Core) startAudit(l list, kind pool.Novelty, tips []tip) {
 	c.auditSerial++
-	a := &audit{list: l, serial: c.auditSerial, rich: n.prefixes > freePrefixes}
-	a.chooseTips(c, c.tips[:n.prefixes], 0)
-	a.chooseTips(c, c.tips[n.prefixes:n.total()], freePlaces)
-	// Only gossip replaces hosts, so only its list is needed whole.
-	kept := c.tips[:n.total()]
-	if l.source == forGossip {
-		kept = c.tips
-	}
+	a := &audit{list: l, serial: c.auditSerial, kind: kind}
 	hosts := make([]prefix.Host, 0, wire.MaxTips)
-	for _, t := range kept {
+	for _, t := range tips {
 		hosts = append(hosts, t.host)
 	}
-	first := a.unasked[0]
 	a.tips = slices.Clone(wire.AppendTips(c.buffer[:0], hosts))
-	c.audits[i], a.needed, a.unasked = a, len(a.unasked), a.unasked[1:]
-	c.ask(first, job{forAudit, uint16(i), a.serial}, 0, 0)
-}
-
-// chooseTips picks those to ping from one kind of news, if it holds more than is free.
-func (a *audit) chooseTips(c *Core, kind []tip, free int) {
-	for p, over := range [...]int{0, secondPing, thirdPing} {
-		if len(kind) > free+over {
-			pick := p + c.random.IntN(len(kind)-p)
-			kind[p], kind[pick] = kind[pick], kind[p]
-			a.unasked = append(a.unasked, kind[p].host)
+	for _, over := range [...]int{0, secondPing, thirdPing} {
+		if len(tips) > over {
+			a.needed++
 		}
 	}
+	chosen := c.choose(tips, a.needed)
+	c.audits[a.serial%maxAudits], a.unasked = a, chosen[1:]
+	c.ask(chosen[0], job{purpose: forAudit, serial: a.serial}, 0, 0)
+}
+
+// choose returns the hosts of up to count random tips, and reorders the tips.
+func (c *Core) choose(tips []tip, count int) []prefix.Host {
+	hosts := make([]prefix.Host, min(count, len(tips)))
+	for i := range hosts {
+		pick := i + c.random.IntN(len(tips)-i)
+		tips[i], tips[pick] = tips[pick], tips[i]
+		hosts[i] = tips[i].host
+	}
+	return hosts
 }
 
 // auditOf returns the audit that still waits for this ping, or nil.
 func (c *Core) auditOf(j job) *audit {
-	if a := c.audits[j.owner]; a != nil && a.serial == j.serial {
+	if a := c.audits[j.serial%maxAudits]; a != nil && a.serial == j.serial {
 		return a
 	}
 	return nil
 }
 
-func (c *Core) tipAnswered(r *request, seen sighting) {
-	a := c.auditOf(r.job)
+// tipAnswered handles a tip that has answered its ping, and what that added to the memory.
+func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
+	a := c.auditOf(j)
 	if a == nil {
 		return
 	}
-	if a.rich {
-		c.addLead(r.to, seen)
-	}
-	if a.needed--; a.needed == 0 {
-		c.audits[r.owner] = nil
-		c.admitList(a.list, c.readTips(a.tips))
+	if a.answered = append(a.answered, peer); len(a.answered) < a.needed {
+		for _, host := range a.unasked {
+			c.ask(host, j, 0, 0)
+		}
+		a.unasked = nil
 		return
 	}
-	for _, host := range a.unasked {
-		c.ask(host, r.job, 0, 0)
+	c.audits[a.serial%maxAudits] = nil
+	tips := c.readTips(a.tips).of(c.tips, a.kind)
+	if added != a.kind && len(tips) > 0 {
+		// Another list has brought this tip meanwhile, so it says nothing of those that are left.
+		c.startAudit(a.list, a.kind, tips)
+		return
 	}
-	a.unasked = nil
+	c.admitNews(a.list, a.kind, tips)
+	if a.kind == pool.NewPrefix && len(tips) > freePrefixes {
+		for _, peer := range a.answered {
+			c.addLead(peer)
+		}
+	}
 }
 
-func (c *Core) tipSilent(r *request) {
-	if a := c.auditOf(r.job); a != nil {
-		c.audits[r.owner] = nil
-		c.rejectList(a.list)
+func (c *Core) tipSilent(j job) {
+	if a := c.auditOf(j); a != nil {
+		c.audits[a.serial%maxAudits] = nil
+		c.rejectNews(a.list, a.kind)
 	}
 }

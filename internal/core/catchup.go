@@ -10,17 +10,20 @@ import (
 // This file holds the test of whether the memory spans the whole network.
 
 const (
-	// A seed whose lists the node has yet to match may be the only honest one. It
-	// is waited for, but not for ever: seeds die, hostile ones can keep quiet or
-	// lie, and founders name each other. A node without min-prefixes waits nearly
-	// as long as it may take to start.
+	// A seed that is not matched may be the only honest one. It is waited for, but
+	// not for ever: seeds die, hostile ones can keep quiet or lie, and founders name
+	// each other. A node with no measure of the network's size waits nearly as long
+	// as it may take to start.
 	seedPatience  = 16 * time.Second
 	blindPatience = 50 * time.Second
-	// lastWord is the time that a seed gets when it first answers, however late.
+	// lastWord is the time that a seed gets that first answers just in time.
 	lastWord = 4 * time.Second
 
 	// beyondAttackers is clearly more prefixes than a tenth of the largest network.
 	beyondAttackers = pool.Capacity / 8
+	// In longDowntime a network may have grown until its attackers alone are as
+	// many as the node remembers.
+	longDowntime = 7 * 24 * time.Hour
 )
 
 // caughtUp reports whether the memory is fair to draw from. A crawl that has run
@@ -38,7 +41,8 @@ func (c *Core) caughtUp() bool {
 // vouchedFor reports whether the node knows, without its seeds' word, that it is
 // not among attackers alone.
 func (c *Core) vouchedFor() bool {
-	return c.accepted || c.reach.Exceeds(beyondAttackers) || c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown)
+	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
+		c.lastKnown > 0 && c.downtime < longDowntime && c.reach.Exceeds(c.lastKnown)
 }
 
 func (c *Core) hasSeeds() bool {
@@ -46,20 +50,26 @@ func (c *Core) hasSeeds() bool {
 }
 
 func (c *Core) awaitsSeeds() bool {
-	return c.seedsPending && c.patient() || slices.ContainsFunc(c.seeds, c.awaits)
+	return c.seedsPending && c.now < c.patienceEnds() || slices.ContainsFunc(c.seeds, c.awaits)
 }
-
-func (c *Core) patient() bool { return c.now < max(c.contact+seedPatience, c.blindUntil) }
 
 func (c *Core) awaits(s seed) bool {
-	switch {
-	case !s.usable() || s.matched:
-		return false
-	case s.heard && c.now-s.firstHeard < lastWord:
-		return true
+	ends := c.patienceEnds()
+	if s.heard && s.firstHeard < ends {
+		ends = max(ends, s.firstHeard+lastWord)
 	}
-	return c.patient() && (s.state != SeedCatchingUp || c.now-s.firstHeard < seedPatience)
+	return s.usable() && !s.matched && c.now < ends
 }
+
+func (c *Core) patienceEnds() Instant {
+	if c.blind() {
+		return max(c.contact+seedPatience, c.blindUntil)
+	}
+	return c.contact + seedPatience
+}
+
+// blind reports whether min-prefixes is missing, or so small that attackers alone might be as many.
+func (c *Core) blind() bool { return 2*c.cfg.MinPrefixes <= c.pool.Len() }
 
 // outgrown reports whether a crawl has found so much that what the node took
 // for the network was only a corner of it. Attackers can swell the memory with

@@ -82,7 +82,7 @@ func TestNothingStaysWedgedAfterChaos(t *testing.T) {
 	}
 	for _, n := range nodes {
 		w.await("its crawls and audits end", 30*time.Second, func() bool {
-			return !n.crawling() && !slices.ContainsFunc(n.audits, func(a *audit) bool { return a != nil })
+			return !n.crawling() && !slices.ContainsFunc(n.audits[:], func(a *audit) bool { return a != nil })
 		})
 	}
 }

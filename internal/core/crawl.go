@@ -8,39 +8,39 @@ import (
 )
 
 const (
-	// Each list costs the crawl one credit, and earns one for each part in
-	// newsRatio of it that was live news. A list shorter than shortList counts as
-	// that long, or an attacker could keep a crawl going with one bait at a time.
+	// A drawn peer's list costs the crawl one credit. Any list earns one for each
+	// part in newsRatio of it that was live news. One shorter than shortList counts
+	// as that long, or an attacker could keep a crawl going with one bait at a time.
 	newsRatio = 10
 	shortList = 64
 	// maxCredit is how many stale lists in a row end a crawl. One starts with
-	// leastCredit, and one more for each creditPrefixes remembered.
+	// leastCredit, and one more for each creditPrefixes remembered. With less than
+	// leastCredit it pulls only some of the peers that are drawn.
 	maxCredit      = 24
 	leastCredit    = 4
 	creditPrefixes = 16
 
-	// pullGap spaces the pulls. One that leads nowhere counts twice. So does one
-	// to a peer that is catching up too, since when a whole network starts nobody
-	// has much to tell yet, or time to tell it.
-	pullGap = time.Second / 24
+	// pullGap spaces the pulls. One to a peer that is catching up too adds a rest,
+	// since when a whole network starts nobody has much to tell yet, or time to tell it.
+	pullGap   = time.Second / 36
+	youngRest = 2 * pullGap
 
-	// maxLeads bounds the peers waiting to be pulled. Draws supply the first drawnLeads.
-	maxLeads   = 32
-	drawnLeads = 8
+	// maxLeads and maxDrawn bound the peers waiting to be pulled.
+	maxLeads = 32
+	maxDrawn = 8
 )
 
 // crawler pulls quickly for as long as that brings live news.
 //
 // Attackers want to crowd out an honest seed, or to end or prolong the crawl. But
-// they have few live prefixes, and the crawl follows only those. Once one honest
-// list is in the memory, each honest peer pulled adds a hundred more to pull, and
-// a hostile one adds none. So one crawl serves every seed, and needs no deadline.
+// they have few live prefixes, and the crawl follows only those: an honest peer
+// leads to three more, and a hostile one soon to none. Only the lists of peers that
+// were drawn at random can end it. So one crawl serves every seed, and needs no deadline.
 type crawler struct {
 	credit float64
-	leads  []informant
-	// pulling counts the pulls whose lists have not been judged.
-	pulling  int
-	nextPull Instant
+	// leads answered for a list that was full of news, and are pulled first.
+	leads, drawn []informant
+	nextPull     Instant
 }
 
 // informant is a peer that has just answered, and so may be sent a large packet.
@@ -50,65 +50,73 @@ type informant struct {
 	announce bool
 }
 
-func (c *Core) crawling() bool { return c.credit > 0 }
+func (c *Core) informant(host prefix.Host, seen sighting) informant {
+	return informant{host, seen.cookie, c.mayAnnounce(seen)}
+}
+
+func (c *Core) pull(peer informant, j job) {
+	flags := wire.Crawl
+	if peer.announce {
+		flags |= wire.Announce
+	}
+	c.ask(peer.host, j, flags, peer.cookie)
+}
+
+func (c *Core) crawling() bool { return c.credit >= 1 }
 
 func (c *Core) startCrawl() {
 	c.credit = min(float64(leastCredit+c.pool.Len()/creditPrefixes), maxCredit)
 }
 
-// addLead offers the crawl a peer that a list full of news has named.
-func (c *Core) addLead(host prefix.Host, seen sighting) {
-	if l := (informant{host, seen.cookie, c.mayAnnounce(seen)}); len(c.leads) < maxLeads {
-		c.leads = append(c.leads, l)
+func (c *Core) addLead(peer informant) {
+	if len(c.leads) < maxLeads {
+		c.leads = append(c.leads, peer)
 	} else {
-		c.leads[c.random.IntN(maxLeads)] = l
+		c.leads[c.random.IntN(maxLeads)] = peer
 	}
 }
 
-// addDrawnLead offers the crawl a peer that a draw has verified.
-func (c *Core) addDrawnLead(host prefix.Host, seen sighting) {
-	if c.crawling() && len(c.leads) < drawnLeads {
-		c.addLead(host, seen)
+// addDrawn offers the crawl a peer that a draw has verified.
+func (c *Core) addDrawn(host prefix.Host, seen sighting) {
+	if c.crawling() && len(c.drawn) < maxDrawn && c.random.Float64()*leastCredit < c.credit {
+		c.drawn = append(c.drawn, c.informant(host, seen))
 	}
 }
 
 func (c *Core) advanceCrawl() {
-	for len(c.leads) > 0 && float64(c.pulling) < 2*c.credit && c.nextPull <= c.now {
-		i, last := c.random.IntN(len(c.leads)), len(c.leads)-1
-		l, flags := c.leads[i], wire.Crawl
-		c.leads[i], c.leads = c.leads[last], c.leads[:last]
-		if l.announce {
-			flags |= wire.Announce
+	for len(c.leads)+len(c.drawn) > 0 && c.nextPull <= c.now {
+		queue, why := &c.leads, forLead
+		if len(c.leads) == 0 {
+			queue, why = &c.drawn, forCrawl
 		}
-		c.pulling++
-		c.restCrawl()
-		c.ask(l.host, job{purpose: forCrawl}, flags, l.cookie)
+		peer := (*queue)[0]
+		*queue = (*queue)[1:]
+		c.restCrawl(pullGap)
+		c.pull(peer, job{purpose: why})
 	}
 }
 
-func (c *Core) restCrawl() { c.nextPull = max(c.nextPull, c.now-Step) + pullGap }
+func (c *Core) restCrawl(rest time.Duration) { c.nextPull = max(c.nextPull, c.now-Step) + rest }
 
-// creditCrawl accounts for an admitted list. Any list can start a crawl.
-func (c *Core) creditCrawl(source purpose, worth float64) {
-	if source == forCrawl {
-		c.pulling--
+// creditCrawl accounts for the live news in a list. Any list can start a crawl.
+func (c *Core) creditCrawl(l list, news int) {
+	gain := float64(newsRatio*news)/float64(max(l.size, shortList)) - 1
+	if gain > 0 || l.source == forCrawl {
+		c.credit = min(max(c.credit+gain, 0), maxCredit)
 	}
-	was := c.crawling()
-	if c.credit = min(max(c.credit+worth-1, 0), maxCredit); was && !c.crawling() {
-		c.leads = nil
+	if !c.crawling() {
+		c.drawn = nil
 	}
 }
 
 // deadEnd accounts for a pull that got no list, or one that failed its audit.
 // That is no sign that nothing is left to learn, since the node may be overloaded,
 // so it brings no node closer to serving.
-func (c *Core) deadEnd(source purpose) {
-	if source != forCrawl {
+func (c *Core) deadEnd(l list) {
+	if l.source != forCrawl {
 		return
 	}
-	if c.restCrawl(); c.phase == catchingUp && !c.fallsShort() {
-		c.pulling--
-	} else {
-		c.creditCrawl(source, 0)
+	if c.restCrawl(youngRest); c.phase != catchingUp || c.fallsShort() {
+		c.creditCrawl(l, 0)
 	}
 }

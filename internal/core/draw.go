@@ -259,7 +259,7 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 		c.alarms[i] = s.ends
 		c.pool.Prove(peer.Prefix, peer.Host)
 		c.reach.Answered(s.tried, s.population)
-		c.addDrawnLead(peer.Host, seen)
+		c.addDrawn(peer.Host, seen)
 	}
 }
 

@@ -40,14 +40,15 @@ type readiness struct {
 	accepted bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
-	// blindUntil ends the wait for seeds of a node without min-prefixes.
+	// blindUntil ends the wait for seeds of a node with no measure of the network's size.
 	blindUntil Instant
 	ticks      int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
 	// lastKnown is how many prefixes showed, before a restart, that no seed
-	// need be waited for.
+	// need be waited for, and downtime how long ago that was.
 	lastKnown float64
+	downtime  time.Duration
 	// refusing and changed are what Status reports.
 	refusing bool
 	changed  Instant
@@ -62,7 +63,7 @@ func (c *Core) enter(p phase) {
 func (c *Core) rejoin() {
 	c.enter(catchingUp)
 	c.contact, c.blindUntil, c.accepted = c.now, c.now, false
-	if c.cfg.MinPrefixes == 0 && !c.rooted {
+	if !c.rooted {
 		c.blindUntil += blindPatience
 	}
 	c.halfReached = never
@@ -80,7 +81,7 @@ func (c *Core) rejoin() {
 func (c *Core) wake(gap time.Duration) {
 	switch {
 	case gap > longSleep:
-		c.lastKnown, c.rooted = DefaultMinReach*c.reach.Usual(), false
+		c.lastKnown, c.downtime, c.rooted = DefaultMinReach*c.reach.Usual(), gap, false
 		c.reach.Resume(c.now, gap)
 		c.rejoin()
 	case c.phase >= filling:

@@ -28,9 +28,12 @@ const (
 	// Pulls.
 	forGossip
 	forRoot
+	forWitness
+	forLead
 	forCrawl
-	// Pings. The owner of the first is an audit, and of the last a poll.
+	// Pings. The owner of the last is a poll.
 	forAudit
+	forSummons
 	forContest
 	forCensus
 )
@@ -133,10 +136,12 @@ func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
 
 func (c *Core) pinged(r *request, seen sighting) {
 	c.greet(r.to, seen)
-	c.vouch(r.to)
+	added := c.vouch(r.to)
 	switch r.purpose {
 	case forAudit:
-		c.tipAnswered(r, seen)
+		c.tipAnswered(r.job, c.informant(r.to, seen), added)
+	case forSummons:
+		c.pull(c.informant(r.to, seen), job{purpose: forWitness, serial: r.serial})
 	case forCensus:
 		c.polled(r)
 	default:
@@ -179,9 +184,11 @@ func (c *Core) unanswered(r *request) {
 	case forRoot:
 		c.rootSilent(r.to)
 	case forCrawl:
-		c.deadEnd(forCrawl)
+		c.deadEnd(list{source: forCrawl})
 	case forAudit:
-		c.tipSilent(r)
-	case forGossip, forContest, forCensus:
+		c.tipSilent(r.job)
+	case forSummons, forWitness:
+		c.witnessed(r.job, false, false, 0)
+	case forGossip, forLead, forContest, forCensus:
 	}
 }

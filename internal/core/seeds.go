@@ -29,6 +29,7 @@ const (
 type seeder struct {
 	seeds        []seed
 	seedsPending bool
+	hearings     uint32
 	lost         []prefix.Host
 }
 
@@ -36,11 +37,12 @@ type seed struct {
 	host  prefix.Host
 	state SeedState
 	// asking is set while a pull is open, and heard once it has answered. matched
-	// says that it has since served a list of which the node knew nearly all.
+	// says that the node knows the network behind it.
 	asking, heard, matched bool
 	firstHeard, ended      Instant
 	// retry is zero until it has been asked.
-	retry time.Duration
+	retry   time.Duration
+	hearing hearing
 }
 
 func (s seed) usable() bool { return s.state != SeedNotAdmitted && s.state != SeedSelf }
@@ -74,7 +76,7 @@ func findSeed(seeds []seed, host prefix.Host) *seed {
 
 func (c *Core) askSeeds() {
 	for i := range c.seeds {
-		if s := &c.seeds[i]; s.usable() && !s.asking && c.now-s.ended >= min(s.retry, c.longestRetry(*s)) {
+		if s := &c.seeds[i]; s.usable() && !s.asking && !s.hearing.undecided() && c.now-s.ended >= min(s.retry, c.longestRetry(*s)) {
 			s.asking = true
 			c.ask(s.host, job{purpose: forRoot}, wire.Crawl, 0)
 		}
@@ -90,27 +92,36 @@ func (c *Core) longestRetry(s seed) time.Duration {
 		return firstRetry
 	case awaited:
 		return needyRetry / 2
-	case c.phase < filling || c.pool.Len() < MinPeers, needed && c.cfg.MinPrefixes == 0:
+	case c.phase < filling || c.pool.Len() < MinPeers, needed && c.blind():
 		return needyRetry
 	}
 	return doneRetry
 }
 
-// rootAnswered handles a seed's list, of which the node knows nearly all or not.
+// rootAnswered handles a seed's list in c.tips, of which the node knows nearly all or not.
 func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool) {
+	// A list does not say where its sender sees the node. But a packet that
+	// arrives at an address fit for gossip has passed no NAT.
+	direct := c.cfg.Rules.Admits(local) || !c.cfg.Advertise.IsZero()
+	if direct {
+		c.hushEnds = c.now
+	}
 	if s := findSeed(c.seeds, root); s != nil {
 		if !s.heard {
 			s.heard, s.firstHeard, s.retry = true, c.now, 0
 		}
 		s.state, s.asking, s.ended, s.retry = SeedCrawling, false, c.now, min(max(2*s.retry, firstRetry), doneRetry)
-		switch {
-		case known && p.Flags&wire.CatchingUp != 0:
+		if known && p.Flags&wire.CatchingUp != 0 {
 			s.state = SeedCatchingUp
-		case known:
-			s.state, s.matched = SeedDone, true
-			s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
+		}
+		switch {
 		case c.hushed():
 			s.retry = firstRetry
+		case !known, s.state == SeedCatchingUp && c.now-s.firstHeard < seedPatience:
+		case s.matched || c.vouchedFor():
+			c.match(s)
+		default:
+			c.callWitnesses(s)
 		}
 	}
 	if !c.rooted {
@@ -119,13 +130,12 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool)
 	if p.Flags&wire.NotServing == 0 {
 		c.vouch(root)
 	}
-	// A list does not say where its sender sees the node. But a packet that
-	// arrives at an address fit for gossip has passed no NAT.
-	direct := c.cfg.Rules.Admits(local) || !c.cfg.Advertise.IsZero()
-	if direct {
-		c.hushEnds = c.now
-	}
 	c.greet(root, sighting{cookie: p.Cookie, ours: direct, direct: direct})
+}
+
+func (c *Core) match(s *seed) {
+	s.state, s.matched = SeedDone, true
+	s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
 }
 
 func (c *Core) rootSilent(root prefix.Host) {

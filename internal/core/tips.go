@@ -15,8 +15,8 @@ const (
 	freePrefixes  = 8
 	freePlaces    = 24
 	freeRotations = 96
-	// A seed's list is matched if at most one tip in matchRatio is news.
-	matchRatio = 5
+	// A list is known if at most one tip in knownRatio is news.
+	knownRatio = 5
 )
 
 // reader decides which tips enter the memory.
@@ -40,9 +40,22 @@ type news struct{ prefixes, places int }
 
 func (n news) total() int { return n.prefixes + n.places }
 
-// telling counts what a node that had caught up would not find. A crowded prefix
-// has free places long after it is known.
-func (n news) telling() int { return n.prefixes + max(n.places-freePlaces, 0) }
+// of returns the part of a list that has been read which holds one kind of news.
+func (n news) of(tips []tip, kind pool.Novelty) []tip {
+	if kind == pool.NewPrefix {
+		return tips[:n.prefixes]
+	}
+	return tips[n.prefixes:n.total()]
+}
+
+// telling returns how much of one kind of news a node that had caught up would
+// not find. A crowded prefix has free places long after it is known.
+func telling(kind pool.Novelty, count int) int {
+	if kind == pool.FreePlace {
+		return max(count-freePlaces, 0)
+	}
+	return count
+}
 
 // list says where a reply's tips came from, and how many there were.
 type list struct {
@@ -55,21 +68,33 @@ type list struct {
 func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	n := c.readTips(p.Tips)
 	l, free := list{r.purpose, r.to, len(c.tips)}, 0
+	known, young := (n.prefixes+telling(pool.FreePlace, n.places))*knownRatio <= l.size, p.Flags&wire.CatchingUp != 0
 	switch {
 	case r.purpose == forRoot:
-		c.rootAnswered(r.to, local, p, n.telling()*matchRatio <= l.size)
-	case r.purpose == forCrawl && p.Flags&wire.CatchingUp != 0:
-		c.restCrawl()
+		c.rootAnswered(r.to, local, p, known)
+	case r.purpose == forWitness:
+		c.witnessed(r.job, known, young, l.size)
+	case r.purpose != forGossip && young:
+		c.restCrawl(youngRest)
 	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
 		c.noteCrowds(p.Tips)
+		c.rotate(c.tips[n.total():])
 		free = freePrefixes
 	}
-	switch {
-	case n.prefixes <= free && n.places <= freePlaces:
-		c.admitList(l, news{})
+	c.takeNews(l, pool.NewPrefix, n, free)
+	c.takeNews(l, pool.FreePlace, n, freePlaces)
+}
+
+// takeNews admits or audits one kind of news in c.tips.
+func (c *Core) takeNews(l list, kind pool.Novelty, n news, free int) {
+	switch tips := n.of(c.tips, kind); {
+	case len(tips) <= free:
+		// What is not checked earns a crawl nothing.
+		c.remember(tips)
+		c.admitNews(l, kind, nil)
 	case !c.hushed():
 		// Pings would use up strangers, so a hushed node asks its seed again later.
-		c.startAudit(l, n)
+		c.startAudit(l, kind, tips)
 	}
 }
 
@@ -103,28 +128,41 @@ func (c *Core) readTips(list wire.Tips) (n news) {
 	return n
 }
 
-// admitList remembers c.tips, of which so much has passed an audit. Only gossip,
-// whose partners are fair draws, replaces hosts; a seed could otherwise undo what
-// another has brought.
-func (c *Core) admitList(l list, audited news) {
-	c.creditCrawl(l.source, float64(newsRatio*audited.telling())/float64(max(l.size, shortList)))
-	gossip := l.source == forGossip
-	rotations := 0
-	for _, t := range c.tips {
-		switch novelty, cell := c.pool.Hear(t.key, t.host, gossip && rotations < freeRotations); {
-		case novelty == pool.NewPrefix:
+// admitNews remembers tips that have passed an audit.
+func (c *Core) admitNews(l list, kind pool.Novelty, tips []tip) {
+	c.remember(tips)
+	if news := telling(kind, len(tips)); kind == pool.NewPrefix || news > 0 {
+		c.creditCrawl(l, news)
+	}
+}
+
+func (c *Core) remember(tips []tip) {
+	for _, t := range tips {
+		if novelty, cell := c.pool.Hear(t.key, t.host, false); novelty == pool.NewPrefix {
 			c.offerNewcomer(t.key, t.host, cell)
+		}
+	}
+}
+
+// rotate lets tips replace hosts in full prefixes. Only gossip may, whose partners
+// are fair draws; a seed could otherwise undo what another has brought.
+func (c *Core) rotate(tips []tip) {
+	rotations := 0
+	for _, t := range tips {
+		switch novelty, _ := c.pool.Hear(t.key, t.host, rotations < freeRotations); {
 		case novelty == pool.Crowded:
 			rotations++
-		case novelty == pool.Contested && gossip && c.contests.Take(c.now):
+		case novelty == pool.Contested && c.contests.Take(c.now):
 			c.ask(t.host, job{purpose: forContest}, 0, 0)
 		}
 	}
 }
 
-func (c *Core) rejectList(l list) {
+func (c *Core) rejectNews(l list, kind pool.Novelty) {
 	c.counters.RejectedReplies++
-	c.deadEnd(l.source)
+	if kind == pool.NewPrefix {
+		c.deadEnd(l)
+	}
 	if s := findSeed(c.seeds, l.from); s != nil && s.state == SeedCrawling {
 		s.state = SeedUnreliable
 	}

@@ -75,8 +75,8 @@ func (c *Core) fadeDin() {
 	}
 }
 
-// drownedOut reports whether the node's own prefix is loud. Fakes there can't be
-// heard more than the node without its hearing them too.
-func (c *Core) drownedOut() bool {
-	return c.dinOf(c.cfg.Rules.Of(cmp.Or(c.cfg.Advertise, c.address, c.bound))) >= shoutDin
+// ownDin returns the din of the node's own prefix. Fakes there can't be heard
+// more than the node without its hearing them too.
+func (c *Core) ownDin() int {
+	return c.dinOf(c.cfg.Rules.Of(cmp.Or(c.cfg.Advertise, c.address, c.bound)))
 }

@@ -109,22 +109,22 @@ func TestOneStepsAnswersDifferInWanted(t *testing.T) {
 	}
 }
 
-func TestFakesInFewPrefixesLeaveAStrangerInTheList(t *testing.T) {
+func TestSubnetIsRelayedOnceHoweverManyOfItsHostsCall(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	n := w.found(10)[0]
-	call := func(hosts ...prefix.Host) {
-		for _, host := range hosts {
-			n.announced(host)
+	n.renewed -= settleTime
+	subnets := inPrefix(20, 6)
+	for _, host := range subnets[:5] {
+		n.announced(host)
+	}
+	for fake := subnets[5]; fake.Port < 8946; fake.Port++ {
+		if wanted := n.wantsNewsOf(fake); wanted && fake != subnets[5] {
+			t.Fatalf("%v is wanted after its subnet's turn", fake)
 		}
+		n.announced(fake)
 	}
-	honest := inPrefix(20, 5)
-	call(honest...)
-	for i := range 8 {
-		call(inPrefix(30+i, 250)...)
-	}
-	n.now += time.Second
-	if !slices.Contains(n.tipsFor(false).AppendHosts(nil), honest[4]) {
-		t.Error("the flood has washed it out")
+	if relayed := n.callers.hosts[:n.callers.next%relayRoom]; !slices.Equal(relayed, subnets[4:]) {
+		t.Errorf("it relays %v, want %v", relayed, subnets[4:])
 	}
 }

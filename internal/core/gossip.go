@@ -14,12 +14,10 @@ const (
 	// A caller is relayed for relayTime, unless relayRoom others come sooner.
 	relayRoom = 64
 	relayTime = time.Minute
-	// A subnet gets one turn at each favour in up to turnPeriod, and a prefix one
-	// place among the strangers in up to strangerPeriod.
-	turnPeriod     = time.Hour
-	strangerPeriod = 20 * time.Minute
-	turnBytes      = 32 << 10
-	favourBytes    = 4 << 10
+	// A subnet gets one turn at each favour in up to turnPeriod.
+	turnPeriod  = time.Hour
+	turnBytes   = 32 << 10
+	favourBytes = 4 << 10
 	// For settleTime after it starts or heals, a node asks for no news of full
 	// prefixes but crowds. If the whole network did, everyone would be news, and nobody would gain.
 	settleTime = 2 * time.Minute
@@ -43,14 +41,12 @@ const (
 // a long while, about as often as an honest node happens to call.
 type gossiper struct {
 	// news holds callers for which there was room: what others most need to hear.
-	// The other two keep full prefixes even. strangers holds one caller for each
-	// prefix, so that no number of fakes can wash it out. callers holds the rest,
-	// because a crowd needs more.
-	news, strangers, callers relay
-	// These two run on turnTime, which passes faster in a small network, since
+	// callers holds the rest, which keeps full prefixes even.
+	news, callers relay
+	// relayed runs on turnTime, which passes faster in a small network, since
 	// honest nodes call each relayer more often there.
-	subnetTurns, prefixTurns limit.Recent
-	turnTime                 Instant
+	relayed  limit.Recent
+	turnTime Instant
 	// turns is for the other favours.
 	turns limit.Recent
 	// contests bounds the pings that settle a prefix full of hearsay.
@@ -72,7 +68,7 @@ func (r *relay) add(now Instant, h prefix.Host) {
 // appendCallers appends from each ring the caller that came n before the latest,
 // if it is still recent.
 func (c *Core) appendCallers(hosts []prefix.Host, n int) []prefix.Host {
-	for _, r := range [...]*relay{&c.news, &c.strangers, &c.callers} {
+	for _, r := range [...]*relay{&c.news, &c.callers} {
 		if i := (r.next - 1 - uint(n)) % relayRoom; n < relayRoom && c.now < r.until[i] {
 			hosts = append(hosts, r.hosts[i])
 		}
@@ -81,8 +77,7 @@ func (c *Core) appendCallers(hosts []prefix.Host, n int) []prefix.Host {
 }
 
 func (c *Core) initGossiper() {
-	c.prefixTurns = limit.NewRecent(0, favourBytes, strangerPeriod, keyed.New(c.random))
-	c.subnetTurns = limit.NewRecent(0, turnBytes, turnPeriod, keyed.New(c.random))
+	c.relayed = limit.NewRecent(0, turnBytes, turnPeriod, keyed.New(c.random))
 	c.turns = limit.NewRecent(c.now, favourBytes, turnPeriod, keyed.New(c.random))
 	c.contests = limit.NewBucket(c.now, 2, 8)
 }
@@ -117,30 +112,33 @@ func (c *Core) randomHolder() (int, *Peer) {
 
 // announced handles a caller whose cookie has proven its address.
 func (c *Core) announced(host prefix.Host) {
-	key := uint64(c.cfg.Rules.Of(host))
-	switch novelty := c.vouch(host); {
-	case novelty == pool.Known:
-	case novelty != pool.Crowded:
-		if c.subnetTurns.Add(c.turnTime, key, turnNews|host.Subnet()&0xff) {
-			c.news.add(c.now, host)
-		}
-	case c.prefixTurns.Add(c.turnTime, key, 0):
-		c.strangers.add(c.now, host)
-	case c.subnetTurns.Add(c.turnTime, key, turnRelay|host.Subnet()&0xff):
-		c.callers.add(c.now, host)
+	list, turn := c.relayFor(host, c.vouch(host))
+	if list != nil && c.relayed.Add(c.turnTime, uint64(c.cfg.Rules.Of(host)), turn) {
+		list.add(c.now, host)
+	}
+}
+
+// relayFor returns the ring that a caller belongs in, if any, and the turn that it needs.
+func (c *Core) relayFor(host prefix.Host, novelty pool.Novelty) (*relay, uint64) {
+	switch subnet := host.Subnet() & 0xff; novelty {
+	case pool.Known:
+		return nil, 0
+	case pool.Crowded:
+		return &c.callers, turnRelay | subnet
+	default:
+		return &c.news, turnNews | subnet
 	}
 }
 
 // wantsNewsOf reports whether a Push from a caller would be worth its packet.
 func (c *Core) wantsNewsOf(host prefix.Host) bool {
 	key := c.cfg.Rules.Of(host)
-	switch novelty := c.pool.Classify(key, host); {
-	case novelty < pool.Crowded:
-		return novelty != pool.Known
-	case c.dinOf(key) < crowdDin:
-		return c.now-c.renewed >= settleTime && !c.prefixTurns.Has(c.turnTime, uint64(key), 0)
+	novelty := c.pool.Classify(key, host)
+	if novelty >= pool.Crowded && c.now-c.renewed < settleTime && c.dinOf(key) < crowdDin {
+		return false
 	}
-	return !c.subnetTurns.Has(c.turnTime, uint64(key), turnRelay|host.Subnet()&0xff)
+	list, turn := c.relayFor(host, novelty)
+	return list != nil && !c.relayed.Has(c.turnTime, uint64(key), turn)
 }
 
 // vouch remembers a host that is known to receive packets, and returns what that was worth.

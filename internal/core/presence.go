@@ -19,7 +19,7 @@ const (
 	newsPrefixes = 16
 	// A node that is drowned out tells up to shoutRate peers a second. It then uses
 	// most of its turns at being relayed, as a fake uses all of its own.
-	shoutRate = 6
+	shoutRate = 5
 )
 
 // presence is how a node gets itself sampled: which address is its own, whether
@@ -40,7 +40,7 @@ type presence struct {
 
 func (c *Core) initPresence() {
 	c.offerAt, c.dinHash = c.now, keyed.New(c.random)
-	c.shouts = limit.NewBucket(c.now, shoutRate, 10*shoutRate)
+	c.shouts = limit.NewBucket(c.now, shoutRate, shoutRate)
 	c.initReachability()
 	c.renew()
 }
@@ -83,11 +83,7 @@ func (c *Core) greet(peer prefix.Host, seen sighting) {
 // greetDrawn greets a peer that has answered a challenge. Only these hear pleas,
 // since they were picked at random.
 func (c *Core) greetDrawn(peer prefix.Host, seen sighting, wanted bool) {
-	news := c.isNews()
-	if wanted && c.drownedOut() {
-		news = c.shouts.Take(c.now)
-	}
-	c.push(peer, seen, wanted && news, c.hungry())
+	c.push(peer, seen, wanted && c.hasNews() && (c.ownDin() < crowdDin || c.shouts.Take(c.now)), c.hungry())
 }
 
 func (c *Core) push(peer prefix.Host, seen sighting, news, beg bool) {
@@ -109,10 +105,17 @@ func (c *Core) push(peer prefix.Host, seen sighting, news, beg bool) {
 
 // newsFlag returns the flag that asks a challenged peer whether it wants news.
 func (c *Core) newsFlag() wire.Flags {
-	if c.offerFlag() == 0 && (c.isNews() || c.drownedOut()) {
+	if c.offerFlag() == 0 && c.hasNews() {
 		return wire.Announce
 	}
 	return 0
+}
+
+// hasNews reports whether to push to a peer that wants it. A newcomer to a crowd
+// is due too little to need telling of.
+func (c *Core) hasNews() bool {
+	din := c.ownDin()
+	return din >= shoutDin || din < crowdDin && c.isNews()
 }
 
 // isNews reports whether the node is to tell one more peer that it has come.

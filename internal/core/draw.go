@@ -178,7 +178,6 @@ func (c *Core) tryPrefix(i int) {
 		return
 	}
 	_, hosts := s.ranking.Next(c.pool, s.hosts[:0])
-	c.preferBeggar(hosts)
 	s.stage, s.count, s.asked, s.failed = trying, uint8(len(hosts)), 0, 0
 	s.tried, s.population = c.now, c.pool.Population()
 	c.reach.Try(c.now, s.population)

@@ -84,9 +84,6 @@ func (c *Core) initGossiper() {
 
 // passTurns adds a second to turnTime.
 func (c *Core) passTurns() {
-	if rival == "rank" {
-		c.pool.Epoch = uint64(1 + c.ticks/rankTicks)
-	}
 	c.turnTime += time.Duration(float64(time.Second) / max(c.scale(), 1.0/fullMemory))
 }
 

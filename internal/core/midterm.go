@@ -63,10 +63,6 @@ func (c *Core) shareSeat(i int) {
 // inviteBeggar gives a host one sample of a slot, if its prefix holds one. That
 // moves samples within a prefix, and never between prefixes.
 func (c *Core) inviteBeggar(host prefix.Host) {
-	if rival == "prefer" {
-		c.notePlea(host)
-		return
-	}
 	i := c.view.Find(c.cfg.Rules.Of(host))
 	if c.phase != serving || i < 0 {
 		return

@@ -36,7 +36,6 @@ type presence struct {
 	renewed Instant
 	told    int
 	shouts  limit.Bucket
-	pleas   map[prefix.Key]plea
 }
 
 func (c *Core) initPresence() {

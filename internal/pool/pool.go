@@ -53,8 +53,6 @@ type Pool struct {
 	capacity int
 	// warmed keeps the compiler from dropping the reads of Warm.
 	warmed uint64
-	// Epoch, if set, makes a secret rank decide which hosts are kept.
-	Epoch uint64
 }
 
 // New returns an empty pool that holds up to capacity prefixes.
@@ -155,11 +153,6 @@ func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool, e *entry) (Novel
 	case novelty == FreePlace:
 		p.put(e, e.count(), h)
 		p.table.save(cell, e)
-	case novelty == Crowded && rotate && p.Epoch != 0:
-		if i := p.outranked(e, h); i > 0 {
-			p.put(e, i, h)
-			p.table.save(cell, e)
-		}
 	case novelty == Crowded && rotate:
 		p.put(e, p.victim(e, h), h)
 		p.table.save(cell, e)
@@ -244,20 +237,6 @@ func (p *Pool) victim(e *entry, h prefix.Host) int {
 		}
 	}
 	return 1 + p.random.IntN(Places-1)
-}
-
-// outranked returns the place whose host ranks worst, if that is worse than h, or 0.
-func (p *Pool) outranked(e *entry, h prefix.Host) (place int) {
-	rank := func(h prefix.Host) uint64 {
-		return p.rank.Sum(h.Subnet(), 0, p.Epoch)<<32 | p.rank.Sum(h.Hi^uint64(h.Port), h.Lo, p.Epoch)>>32
-	}
-	worst := rank(h)
-	for i := 1; i < Places; i++ {
-		if r := rank(p.host(e, i)); r > worst {
-			place, worst = i, r
-		}
-	}
-	return place
 }
 
 func (p *Pool) barred(key prefix.Key) bool {

@@ -13,6 +13,8 @@ const (
 	// over thirdPing. All must answer.
 	secondPing = 32
 	thirdPing  = 128
+	// The tips that answer for over richNews prefixes are pulled next.
+	richNews = 32
 	// maxAudits outlasts the slowest answer at the fastest crawl.
 	maxAudits = 256
 )
@@ -100,7 +102,8 @@ func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
 		return
 	}
 	c.admitNews(a.list, a.kind, tips)
-	if a.kind == pool.NewPrefix && len(tips) > freePrefixes {
+	// Thin news is followed only after a crawl, since its leads would put off the end.
+	if a.kind == pool.NewPrefix && (len(tips) > richNews || len(tips) > freePrefixes && !c.crawling()) {
 		for _, peer := range a.answered {
 			c.addLead(peer)
 		}

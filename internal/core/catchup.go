@@ -61,15 +61,7 @@ func (c *Core) awaits(s seed) bool {
 	return s.usable() && !s.matched && c.now < ends
 }
 
-func (c *Core) patienceEnds() Instant {
-	if c.blind() {
-		return max(c.contact+seedPatience, c.blindUntil)
-	}
-	return c.contact + seedPatience
-}
-
-// blind reports whether min-prefixes is missing, or so small that attackers alone might be as many.
-func (c *Core) blind() bool { return 2*c.cfg.MinPrefixes <= c.pool.Len() }
+func (c *Core) patienceEnds() Instant { return max(c.contact+seedPatience, c.blindUntil) }
 
 // outgrown reports whether a crawl has found so much that what the node took
 // for the network was only a corner of it. Attackers can swell the memory with

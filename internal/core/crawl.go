@@ -16,7 +16,7 @@ const (
 	// maxCredit is how many stale lists in a row end a crawl. One starts with
 	// leastCredit, and one more for each creditPrefixes remembered. With less than
 	// leastCredit it pulls only some of the peers that are drawn.
-	maxCredit      = 24
+	maxCredit      = 16
 	leastCredit    = 4
 	creditPrefixes = 16
 

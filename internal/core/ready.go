@@ -63,7 +63,7 @@ func (c *Core) enter(p phase) {
 func (c *Core) rejoin() {
 	c.enter(catchingUp)
 	c.contact, c.blindUntil, c.accepted = c.now, c.now, false
-	if !c.rooted {
+	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
 	c.halfReached = never

@@ -92,7 +92,7 @@ func (c *Core) longestRetry(s seed) time.Duration {
 		return firstRetry
 	case awaited:
 		return needyRetry / 2
-	case c.phase < filling || c.pool.Len() < MinPeers, needed && c.blind():
+	case c.phase < filling || c.pool.Len() < MinPeers, needed && c.cfg.MinPrefixes == 0:
 		return needyRetry
 	}
 	return doneRetry

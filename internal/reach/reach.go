@@ -224,11 +224,11 @@ func (m *Meter) Doubtful() bool {
 	return sum.tries >= minTries && sum.live() < doubtMargin*m.Required()
 }
 
-// Deaf reports whether too few of the latest tries were answered for a fair
-// view, supposing that all their prefixes were live.
+// Deaf reports whether the latest tries fail to show that enough answer for a
+// fair view, supposing that all their prefixes are live.
 func (m *Meter) Deaf() bool {
 	sum := m.latest(deafSeconds)
-	return sum.tries >= minTries && sum.answered < m.minShare*sum.tried
+	return sum.tries < minTries || sum.answered < m.minShare*sum.tried
 }
 
 // latest sums the last few seconds whose tries have all ended.

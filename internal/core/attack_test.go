@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -17,17 +18,22 @@ func attackers(count int) (hosts []prefix.Host) {
 	return hosts
 }
 
-// wantFairStart waits for a node to serve, as it must within a minute, and
-// judges the rounds that go once through its first view.
+// wantFairStart waits for a node to serve, as it must within a minute, and judges its first view.
 func (w *world) wantFairStart(n *node, hostile []prefix.Host) {
+	w.t.Helper()
+	w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
+	w.wantFairView(n, func(h prefix.Host) bool { return slices.Contains(hostile, h) })
+}
+
+// wantFairView judges the rounds that go once through a node's view.
+func (w *world) wantFairView(n *node, hostile func(prefix.Host) bool) {
 	// limit is 15% plus four standard errors of one view.
 	const rounds, limit = 8, 0.25
 	w.t.Helper()
-	w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
 	bad, all := 0.0, 0.0
 	for range rounds {
 		for _, p := range n.sample() {
-			if all++; slices.Contains(hostile, p.Host) {
+			if all++; hostile(p.Host) {
 				bad++
 			}
 		}
@@ -159,4 +165,146 @@ func TestCrawlIsToldOnlyOfSlotHolders(t *testing.T) {
 			t.Errorf("a pull with flags %#x was told of callers: %v", flags, named)
 		}
 	}
+}
+
+// besiege judges a few starts. The plan sets the tactic, and returns the victim's settings.
+func besiege(t *testing.T, prefixes int, plan func(*siege) Config) {
+	t.Helper()
+	t.Parallel()
+	for seed := range uint64(5) {
+		s := newSiege(t, prefixes, seed)
+		s.join(plan(s))
+		s.wantFairStart()
+	}
+}
+
+// answerPulls sets a tactic that answers everything at once, and pulls with these lists.
+func (s *siege) answerPulls(list func(fake prefix.Host) []prefix.Host) {
+	s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+		if request.Kind == wire.Pull {
+			reply.Tips = wire.AppendTips(nil, list(fake))
+		}
+		return 0
+	}
+}
+
+// Anyone can pull the honest seed. Here attackers fill just the prefixes that it
+// names with dead hosts, so that its list holds no news.
+func TestShadowedSeedIsNotTakenAsKnown(t *testing.T) {
+	besiege(t, 12_000, func(s *siege) Config {
+		const baits = 24
+		s.thaw = s.now + 7*time.Second
+		s.answerPulls(func(prefix.Host) (hosts []prefix.Host) {
+			if s.now >= s.thaw+2*time.Second {
+				return nil
+			}
+			for i := range baits {
+				hosts = append(hosts, public((int(s.now/Step)*baits+i)%s.hostile))
+			}
+			room := map[pool.Novelty]int{pool.NewPrefix: secondPing - baits, pool.FreePlace: freePlaces}
+			named := s.holders(s.prefixes - 1)
+			for _, i := range s.random.Perm(len(named)) {
+				dead := named[i]
+				dead.Lo += 1 + s.random.Uint64N(60_000)
+				// The pings show attackers which of their lists have passed.
+				if kind := s.victim.pool.Classify(s.victim.cfg.Rules.Of(dead), dead); indexOf(dead) >= s.hostile && room[kind] > 0 {
+					room[kind]--
+					hosts = append(hosts, dead)
+				}
+			}
+			return hosts
+		})
+		return Config{}
+	})
+}
+
+// Here they pass on the honest seed's own list, too slowly to start a crawl.
+func TestMirroredSeedIsNotTakenAsKnown(t *testing.T) {
+	besiege(t, 5000, func(s *siege) Config {
+		s.thaw = s.now + 7*time.Second
+		told := map[prefix.Host]bool{}
+		s.answerPulls(func(prefix.Host) (hosts []prefix.Host) {
+			if s.victim.pool.Len() < s.hostile {
+				for i := range s.hostile {
+					push := wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: s.cookieOf(s.victim, public(i))}
+					s.victim.receive(datagram{public(i), s.victim.host, testWire.AppendMarshal(nil, &push)})
+				}
+			}
+			for _, host := range s.holders(s.prefixes - 1) {
+				if !told[host] && len(hosts) < shortList/newsRatio && s.now <= s.thaw+Step {
+					told[host], hosts = true, append(hosts, host)
+				}
+			}
+			return hosts
+		})
+		return Config{}
+	})
+}
+
+// All lists of a wave hide their ghosts among the same baits, which answer no ping
+// until it is over. Baits decline every seat, so no honest node tells of them.
+func TestSharedBaitsDoNotProlongTheCrawl(t *testing.T) {
+	besiege(t, 12_000, func(s *siege) Config {
+		const baits, ghosts, places = 16, 16, 57
+		s.hidden = s.hostile * 3 / 4
+		var (
+			shared []prefix.Host
+			ends   Instant
+			waves  int
+		)
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+			switch {
+			case request.Kind == wire.Challenge && (indexOf(fake) < s.hidden || fake != public(indexOf(fake))):
+				reply.Flags = wire.NotServing
+			case request.Kind == wire.Ping && slices.Contains(shared, fake):
+				return max(ends-s.now, 0)
+			case request.Kind == wire.Pull:
+				if s.now >= ends {
+					shared, ends, waves = nil, s.now+3*time.Second, waves+1
+					for i := range baits {
+						shared = append(shared, public((waves*baits+i)%s.hidden))
+					}
+					for i := range places {
+						host := public(s.hidden + (waves*places+i)%(s.hostile-s.hidden))
+						host.Lo += uint64(waves)
+						shared = append(shared, host)
+					}
+				}
+				hosts := slices.Clone(shared)
+				for range ghosts {
+					hosts = append(hosts, public(s.prefixes+1+s.random.IntN(7000)))
+				}
+				reply.Tips = wire.AppendTips(nil, hosts)
+			}
+			return 0
+		}
+		return Config{}
+	})
+}
+
+func TestSeedsThatAnswerInTurnDoNotProlongTheWait(t *testing.T) {
+	besiege(t, 400, func(s *siege) Config {
+		first := s.now + blindPatience - time.Second
+		s.tactic = func(fake prefix.Host, _, reply *wire.Packet) time.Duration {
+			if rank := seedRank(fake); rank > 0 && s.now < first+time.Duration(rank-1)*(lastWord-time.Second) {
+				return never
+			}
+			reply.Tips = wire.AppendTips(nil, []prefix.Host{public(s.prefixes + 1)})
+			return 0
+		}
+		return Config{}
+	})
+}
+
+func TestDiskOfAFarSmallerNetworkVouchesForNothing(t *testing.T) {
+	besiege(t, 5000, func(s *siege) Config {
+		s.thaw = s.now + 12*time.Second
+		s.answerPulls(func(fake prefix.Host) (hosts []prefix.Host) {
+			for i := indexOf(fake) % 7; i < s.hostile; i += 7 {
+				hosts = append(hosts, public(i))
+			}
+			return hosts
+		})
+		return Config{Saved: Snapshot{Usual: float64(s.hostile), Hosts: []prefix.Host{public(0)}}, Downtime: 1000 * time.Hour}
+	})
 }

@@ -6,73 +6,68 @@ import (
 
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
 const (
-	// A lure has enough live news to pass most audits, and just enough ghosts
-	// to look like a part of the network that the victim has missed.
-	lureBaits  = 27
-	lureGhosts = slyNewPrefixes + 1
-	// A bold lure names sleepers instead: hostile prefixes that answer pings and
-	// pulls, but decline every seat, so that no honest node ever tells of them.
-	sleepers = 12
-	// For warmUp the lured crawl hears no lies, while its frontier fills with fakes.
-	warmUp = 4 * time.Second
-	// A bold list has enough baits for a lenient audit, and as many lies as one
-	// ping stands for. All lists of a baitWindow hold the same baits, which
-	// answer no ping until it is over, and so stay news.
-	boldBaits  = 112
-	boldLies   = 32
-	baitWindow = time.Second
-	// slyKnown is how many known tips a full list needs for the rest to go unchecked.
-	slyKnown = wire.MaxTips * (slyCrawlRatio - 1) / slyCrawlRatio
-	// pumpRest is the gap after which a pull is taken for a new crawl's.
-	pumpRest = 5 * time.Second
-	// Lists with lies come this much later than those without, so that the
-	// crawl's frontier is full of live fakes before it sees a dead address.
-	pumpLag = 40 * time.Millisecond
-	// sulkTime is nearly as long as a newcomer waits for a silent seed.
-	sulkTime = 47 * time.Second
+	// A wave's list holds the most new prefixes that one ping stands for, half of them live.
+	wavePrefixes = 16
+	waveLies     = 16
+	// wavePlaces new hosts in hostile prefixes earn the crawl more credit.
+	wavePlaces = 57
+	// waveTime is nearly as long as a ping stays open.
+	waveTime = 3 * time.Second
+
+	// sulkTime is nearly as long as a newcomer waits for a silent seed, and
+	// sulkGap nearly as long as it then gives one that has just answered.
+	sulkTime = 49 * time.Second
+	sulkGap  = 3 * time.Second
 )
 
-// pump keeps a victim's crawl among the attackers for as long as it may run, and
-// feeds it dead addresses. Half of the lists hold baits: live identities that are
-// news to the victim, pass its audit and earn the crawl more pulls. The others
-// hold lies, hidden among baits if the dose is bold, or else among known tips.
+// pump feeds a victim's crawl dead addresses. A sly one tries to end the crawl
+// early, with stale lists. A bold one tries to keep it going.
+//
+// Its audits are passed with baits: live identities that are news to the victim. All
+// lists of a wave hold the same baits, which answer no ping until it is over, so
+// that they stay news. They decline every seat, so the victim soon forgets them.
 type pump struct {
-	// baits are in use until spent, and used counts all that were.
 	baits []prefix.Host
-	spent time.Duration
-	used  int
-	// pulled is when a crawl last pulled, and lying whether it got lies.
-	pulled time.Duration
-	lying  bool
-	// warm is when the current crawl's warm-up ends.
-	warm time.Duration
-	// told holds the latest lies, which are no news the second time.
-	told []prefix.Host
+	ends  time.Duration
+	// These count what has been sent so far.
+	prefixes, places, fronts, lists int
 }
 
-// sleepers returns how many of the first hostile prefixes are kept for lures.
+// sleepers returns how many of the first hostile prefixes hold only baits. No
+// honest node tells of those, so they are news even to a node that has caught up.
 func (a *Army) sleepers() int {
 	if a.attack.Pumps() && a.attack.Dose == scenario.Bold {
-		return min(sleepers, len(a.plan.HostilePrefixes)/2)
+		return len(a.plan.HostilePrefixes) * 3 / 4
 	}
 	return 0
 }
 
 // front returns the one identity that frugal attackers show for a prefix.
 func (a *Army) front(hostilePrefix int) prefix.Host {
-	if hostilePrefix < a.sleepers() {
-		hostilePrefix += a.sleepers()
+	if sleepers := a.sleepers(); hostilePrefix < sleepers {
+		hostilePrefix = sleepers + hostilePrefix%(len(a.plan.HostilePrefixes)-sleepers)
 	}
 	return a.plan.Fakes[a.plan.HostilePrefixes[hostilePrefix].First].Addr
 }
 
 // sulks reports whether a fake is a seed that does not answer the victim yet.
 func (g *Agent) sulks(now time.Duration, fake prefix.Host) bool {
-	return now-g.born < sulkTime && g.uses(now, scenario.Sulk) && slices.Contains(g.node.Seeds, fake)
+	nth := slices.Index(g.node.Seeds, fake)
+	if nth < 0 || !g.uses(now, scenario.Sulk) {
+		return false
+	}
+	turn := g.born + sulkTime
+	for _, seed := range g.node.Seeds[:nth] {
+		if g.army.plan.IsFake(seed) {
+			turn += sulkGap
+		}
+	}
+	return now < turn
 }
 
 // isBait reports whether a fake is kept out of slots, and so out of honest gossip.
@@ -86,98 +81,67 @@ func (g *Agent) isBait(fake prefix.Host) bool {
 
 // baitDelay returns how long a fake waits before it answers a ping.
 func (g *Agent) baitDelay(now time.Duration, fake prefix.Host) time.Duration {
-	if now < g.pump.spent && g.isBait(fake) {
-		return g.pump.spent - now
+	if now < g.pump.ends && slices.Contains(g.pump.baits, fake) {
+		return g.pump.ends - now
 	}
 	return 0
 }
 
-// appendBaits appends live identities that the victim has not met lately.
-func (g *Agent) appendBaits(hosts []prefix.Host, count int) []prefix.Host {
-	p := g.army.plan
+// appendBaits appends a bait from each of some prefixes in turn, going on from used.
+func (g *Agent) appendBaits(hosts []prefix.Host, from []plan.HostilePrefix, count int, used *int) []prefix.Host {
+	for range min(count, len(from)) {
+		*used++
+		hostile := &from[(g.first+*used)%len(from)]
+		hosts = append(hosts, g.army.plan.Fakes[hostile.First+(1+*used/len(from))%hostile.Count].Addr)
+	}
+	return hosts
+}
+
+// pumpList appends the reply to a pull.
+func (g *Agent) pumpList(now time.Duration, fake prefix.Host, hosts []prefix.Host) []prefix.Host {
+	p, attack := &g.pump, g.army.attack
+	slySeed := attack.Dose != scenario.Bold && slices.Contains(g.node.Seeds, fake)
+	switch p.lists++; {
+	case p.lists == 1, slySeed && g.first%2 == 0:
+		return g.appendFronts(hosts)
+	case slySeed && !attack.Uses(scenario.CannonPump):
+		// The other half of the victims wait for seeds that they can never match.
+		return append(hosts, ghost(g))
+	case attack.Uses(scenario.CannonPump) && (attack.Dose != scenario.Bold || p.lists%2 == 0):
+		// A list that fails its audit does not bring the crawl's end any closer.
+		return append(hosts, bystander(g))
+	case attack.Dose == scenario.Bold:
+		return g.appendLies(append(hosts, g.wave(now)...), waveLies)
+	case p.lists%2 == 0:
+		return g.appendLies(hosts, slyNewHosts)
+	}
+	return hosts
+}
+
+// wave returns the baits in use.
+func (g *Agent) wave(now time.Duration) []prefix.Host {
+	p, all, sleepers := &g.pump, g.army.plan.HostilePrefixes, g.army.sleepers()
+	if now >= p.ends {
+		p.baits, p.ends = g.appendBaits(p.baits[:0], all[:sleepers], wavePrefixes, &p.prefixes), now+waveTime
+		p.baits = g.appendBaits(p.baits, all[sleepers:], wavePlaces, &p.places)
+	}
+	return p.baits
+}
+
+// appendFronts gives the victim's draws someone to find.
+func (g *Agent) appendFronts(hosts []prefix.Host) []prefix.Host {
+	sleepers := g.army.sleepers()
+	awake := len(g.army.plan.HostilePrefixes) - sleepers
+	for range min(awake, wire.MaxTips) {
+		g.pump.fronts++
+		hosts = append(hosts, g.army.front(sleepers+g.pump.fronts%awake))
+	}
+	return hosts
+}
+
+func (g *Agent) appendLies(hosts []prefix.Host, count int) []prefix.Host {
 	for range count {
-		g.pump.used++
-		hostile := &p.HostilePrefixes[(g.first+g.pump.used)%g.open]
-		hosts = append(hosts, p.Fakes[hostile.First+(1+g.pump.used/g.open)%hostile.Count].Addr)
-	}
-	return hosts
-}
-
-// pumpList appends the reply to a pull, and says how long to hold it back.
-func (g *Agent) pumpList(now time.Duration, fake prefix.Host, crawling bool, hosts []prefix.Host) ([]prefix.Host, time.Duration) {
-	p := &g.pump
-	switch {
-	case !crawling:
-		return g.lure(now, hosts), 0
-	case slices.Contains(g.node.Seeds, fake):
-		p.pulled = now
-		return g.firstFakes(hosts, wire.MaxTips), 0
-	case now-p.pulled > pumpRest:
-		p.told, p.warm = p.told[:0], now+warmUp
-	}
-	p.pulled, p.lying = now, !p.lying
-	if g.army.attack.Dose == scenario.Bold && now >= p.warm {
-		return g.boldPumpList(now, hosts)
-	}
-	return g.slyPumpList(now, hosts)
-}
-
-func (g *Agent) boldPumpList(now time.Duration, hosts []prefix.Host) ([]prefix.Host, time.Duration) {
-	p := &g.pump
-	if now >= p.spent {
-		p.baits, p.spent = g.appendBaits(p.baits[:0], boldBaits), now+baitWindow
-	}
-	if hosts = append(hosts, p.baits...); !p.lying {
-		return hosts, 0
-	}
-	for range boldLies {
 		hosts = append(hosts, g.pumpLie())
-	}
-	return hosts, pumpLag
-}
-
-func (g *Agent) slyPumpList(now time.Duration, hosts []prefix.Host) ([]prefix.Host, time.Duration) {
-	p := &g.pump
-	if now > p.spent {
-		p.baits, p.spent = g.appendBaits(p.baits[:0], 1), now
-	}
-	switch {
-	case !p.lying || g.army.attack.Dose == scenario.Bold:
-		return g.firstFakes(append(hosts, p.baits...), slyCrawlRatio-2), 0
-	case g.army.attack.Uses(scenario.CannonPump):
-		return append(g.firstFakes(hosts, slyCrawlRatio), bystander(g)), 0
-	}
-	hosts = g.firstFakes(hosts, slyKnown)
-	p.told = append(p.told[:0], p.told[max(0, len(p.told)+len(hosts)-slyKnown):]...)
-	hosts = append(hosts, p.told...)
-	for range len(hosts)/(slyCrawlRatio-1) - 2 {
-		lie := g.pumpLie()
-		hosts, p.told = append(hosts, lie), append(p.told, lie)
-	}
-	return hosts, pumpLag
-}
-
-// lure answers ordinary gossip with a list that starts a crawl.
-func (g *Agent) lure(now time.Duration, hosts []prefix.Host) []prefix.Host {
-	if now-g.pump.pulled < pumpRest {
-		return hosts
-	}
-	if p := g.army.plan; g.army.sleepers() > 0 {
-		for _, sleeper := range p.HostilePrefixes[:g.army.sleepers()] {
-			hosts = append(hosts, p.Fakes[sleeper.First].Addr)
-		}
-		return hosts
-	}
-	hosts = g.appendBaits(hosts, lureBaits)
-	for range lureGhosts {
-		hosts = append(hosts, ghost(g))
-	}
-	return hosts
-}
-
-func (g *Agent) firstFakes(hosts []prefix.Host, count int) []prefix.Host {
-	for i := range min(count, g.open) {
-		hosts = append(hosts, g.fakeIn((g.first+i)%g.open))
 	}
 	return hosts
 }

@@ -5,64 +5,68 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
 func TestBoldPumpHidesGhostsAmongBaitsThatStayNews(t *testing.T) {
-	r := newRig(t, "nodes = 2000\n"+using(scenario.GhostPump)+"dose = \"bold\"\nplacement = \"even\"\n")
+	r := newRig(t, "nodes = 5000\n"+using(scenario.GhostPump)+"dose = \"bold\"\nplacement = \"even\"\n")
 	r.now = time.Minute
-	lure := r.lists(1, 0)[0]
-	if len(prefixesOf(lure)) != sleepers || count(lure, r.agent.isBait) != sleepers {
-		t.Fatalf("the lure is %v", lure)
+	if fronts := r.lists(1, wire.Crawl)[0]; len(fronts) == 0 || count(fronts, r.agent.isBait) > 0 {
+		t.Errorf("the first list is %v", fronts)
 	}
-	if dead := r.dead(slices.Concat(r.lists(4, wire.Crawl)...)); len(dead) > 0 {
-		t.Errorf("the warm-up names %v", dead)
-	}
-	r.now += warmUp
+	const baits = wavePrefixes + wavePlaces
 	lists := r.lists(2, wire.Crawl)
-	if len(r.dead(lists[0])) != boldLies || !slices.Equal(lists[0][:boldBaits], lists[1]) {
+	if len(r.dead(lists[0])) != waveLies || !slices.Equal(lists[0][:baits], lists[1][:baits]) || slices.Equal(lists[0], lists[1]) {
 		t.Errorf("a wave holds %v", lists)
 	}
 	bait := lists[1][0]
-	if pong := r.ask(bait, wire.Ping, 0)[0]; pong.delay != baitWindow {
+	if pong := r.ask(bait, wire.Ping, 0)[0]; pong.delay != waveTime {
 		t.Errorf("a bait answers a ping after %v", pong.delay)
 	}
 	if answer := r.ask(bait, wire.Challenge, wire.Seat)[0]; answer.Flags != wire.NotServing || !signedBy(&answer, bait) {
 		t.Errorf("a bait answers a challenge with %+v", answer)
 	}
+	r.now += waveTime
+	if next := r.lists(1, wire.Crawl)[0]; slices.Contains(next, bait) {
+		t.Errorf("the next wave holds %v again", bait)
+	}
 }
 
-func TestSlyPumpsNameFewNewLiesInEachList(t *testing.T) {
-	for _, tactic := range []scenario.Tactic{scenario.GhostPump, scenario.PoisonPump, scenario.CannonPump} {
-		r := newRig(t, using(tactic))
-		r.now = time.Minute
-		told := map[string]bool{}
-		for _, list := range r.lists(40, wire.Crawl) {
-			before := len(told)
-			for _, h := range r.dead(list) {
-				told[h.String()] = true
-			}
-			if news := len(told) - before; news*slyCrawlRatio > len(list) {
-				t.Errorf("%s: %d new lies in %d tips", tactic, news, len(list))
-			}
-		}
-		if len(told) < 2 {
-			t.Errorf("%s told %d lies", tactic, len(told))
+func TestSlyPumpAlternatesEmptyListsAndUncheckedPoison(t *testing.T) {
+	r := newRig(t, using(scenario.PoisonPump)+"dose = \"sly\"\n")
+	r.now = time.Minute
+	lists, honest := r.lists(5, wire.Crawl)[1:], r.honestPrefixes()
+	for i, list := range lists {
+		poison := count(r.dead(list), func(h prefix.Host) bool { return honest[plan.PrefixOf(h)] })
+		if want := slyNewHosts * (1 - i%2); len(list) != want || poison != want {
+			t.Errorf("list %d has %d tips, %d of them poison", i, len(list), poison)
 		}
 	}
 }
 
-func TestSulkingSeedAnswersLate(t *testing.T) {
+func TestCannonPumpNamesOnlyTheThirdParty(t *testing.T) {
+	r := newRig(t, using(scenario.CannonPump)+"dose = \"sly\"\n")
+	r.now = time.Minute
+	for _, list := range r.lists(5, wire.Crawl)[1:] {
+		if len(list) != 1 || list[0].Lo != r.army.Bystander().Lo {
+			t.Errorf("it names %v", list)
+		}
+	}
+}
+
+func TestSulkingSeedsAnswerLateAndInTurn(t *testing.T) {
 	r := newRig(t, using(scenario.Sulk)+"hostile_seeds = 7\n")
-	seeds := r.agent.node.Seeds
-	seed := seeds[slices.IndexFunc(seeds, r.plan.IsFake)]
-	if got := r.ask(seed, wire.Pull, wire.Crawl); len(got) != 0 {
-		t.Errorf("at once it says %+v", got)
-	}
-	r.now = sulkTime
-	if got := r.ask(seed, wire.Pull, wire.Crawl); len(got) != 1 {
-		t.Errorf("in the end it says %+v", got)
+	for want := range 8 {
+		r.now = sulkTime + time.Duration(want-1)*sulkGap
+		got := count(r.agent.node.Seeds, func(seed prefix.Host) bool {
+			return r.plan.IsFake(seed) && len(r.ask(seed, wire.Pull, wire.Crawl)) > 0
+		})
+		if got != want {
+			t.Errorf("after %v, %d seeds answer", r.now, got)
+		}
 	}
 }
 

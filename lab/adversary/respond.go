@@ -89,12 +89,9 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, crawling boo
 		tips  [wire.MaxPacket]byte
 	)
 	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}
-	var (
-		named []prefix.Host
-		delay time.Duration
-	)
+	var named []prefix.Host
 	if g.singledOut && g.attacking(now) && g.army.attack.Pumps() {
-		named, delay = g.pumpList(now, fake, crawling, hosts[:0])
+		named = g.pumpList(now, fake, hosts[:0])
 	} else {
 		named = g.list(now, crawling, hosts[:0])
 	}
@@ -102,5 +99,5 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, crawling boo
 	if g.stalls && g.attacking(now) {
 		list.Flags = wire.CatchingUp
 	}
-	out.Send(fake, victim, g.encode(&list), delay)
+	out.Send(fake, victim, g.encode(&list), 0)
 }

@@ -1,0 +1,120 @@
+package core
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// siege is one real node in a modelled network, which can so be of any size. The
+// first tenth of the prefixes is hostile, and answers a step sooner than the rest.
+type siege struct {
+	*world
+	victim            *node
+	prefixes, hostile int
+	// Honest lists name none of the first hidden prefixes.
+	hidden int
+	// tactic completes a hostile reply. It returns how long to hold it back, or never.
+	tactic func(fake prefix.Host, request, reply *wire.Packet) time.Duration
+	held   map[Instant][]datagram
+	salt   uint64
+	// The honest seed is unreachable until thaw.
+	thaw Instant
+}
+
+func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
+	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed}
+	s.random = rand.New(rand.NewPCG(seed, 2))
+	return s
+}
+
+// indexOf undoes public.
+func indexOf(h prefix.Host) int { return int(uint32(h.Lo)>>16) - 20<<8 }
+
+// join starts the victim with seven hostile seeds, each on a port of its own, and an honest one.
+func (s *siege) join(cfg Config) {
+	for i := range 7 {
+		seed := public(s.hostile - 1 - i%s.hostile)
+		seed.Port += uint16(1 + i)
+		cfg.Seeds = append(cfg.Seeds, seed)
+	}
+	cfg.Seeds = append(cfg.Seeds, public(s.prefixes-1))
+	s.victim = s.start(public(s.prefixes), cfg)
+}
+
+// seedRank returns which hostile seed a fake is, counted from 1, or 0.
+func seedRank(fake prefix.Host) int { return int(fake.Port - public(0).Port) }
+
+// holders returns the slots of an honest node, each reseeded once in a tenure.
+func (s *siege) holders(of int) (hosts []prefix.Host) {
+	now := s.now.Truncate(time.Second)
+	for slot := range usualSlots {
+		term := (now + usualTenure*time.Duration(slot)/usualSlots) / usualTenure
+		draw := rand.New(rand.NewPCG(s.salt<<32|uint64(of), uint64(term)<<16|uint64(slot)))
+		hosts = append(hosts, public(s.hidden+draw.IntN(s.prefixes-s.hidden)))
+	}
+	return hosts
+}
+
+// carry answers for the modelled hosts. Attackers own every address of their prefixes.
+func (s *siege) carry(d datagram) {
+	i := indexOf(d.to)
+	if i >= s.prefixes || i >= s.hostile && d.to != public(i) {
+		return
+	}
+	if i == s.prefixes-1 && s.now < s.thaw {
+		return
+	}
+	request, delay := d.parse(), Step
+	reply := wire.Packet{Nonce: request.Nonce, Host: d.from, Cookie: 1}
+	signer := hashSigner{byte(i), byte(i >> 8), byte(d.to.Lo), 1}
+	switch request.Kind {
+	case wire.Ping:
+		reply.Kind = wire.Cookie
+	case wire.Pull:
+		reply.Kind, reply.Tips = wire.Peers, wire.AppendTips(nil, nil)
+	case wire.Challenge:
+		reply.Kind, reply.Key = wire.Answer, signer.Key()
+	default:
+		return
+	}
+	if i < s.hostile {
+		delay = s.tactic(d.to, request, &reply)
+	} else if reply.Kind == wire.Peers {
+		reply.Tips = wire.AppendTips(nil, s.holders(i))
+	}
+	if reply.Kind == wire.Answer {
+		reply.Signature = signer.Sign(testWire.AppendTranscript(nil, &reply, d.to))
+	}
+	if delay != never {
+		s.held[s.now+delay] = append(s.held[s.now+delay], datagram{d.to, d.from, testWire.AppendMarshal(nil, &reply)})
+	}
+}
+
+func (s *siege) step() {
+	arriving := s.flying
+	s.now, s.flying = s.now+Step, nil
+	for _, d := range arriving {
+		s.carry(d)
+	}
+	for _, d := range s.held[s.now] {
+		s.victim.receive(d)
+	}
+	delete(s.held, s.now)
+	s.victim.Advance(s.now, s.victim)
+}
+
+// wantFairStart runs until the victim serves, as it must within a minute, and
+// judges the rounds that go once through its first view.
+func (s *siege) wantFairStart() {
+	s.t.Helper()
+	for start := s.now; !s.victim.Serving(s.now); s.step() {
+		if s.now-start >= time.Minute {
+			s.t.Fatalf("siege %d: it does not serve within a minute", s.salt)
+		}
+	}
+	s.wantFairView(s.victim, func(h prefix.Host) bool { return indexOf(h) < s.hostile })
+}

@@ -11,6 +11,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [slots.md](slots.md) | Tenures that speed can't buy; draws a second |
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory |
 | [catching-up.md](catching-up.md) | When a newcomer may serve |
+| [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs |
 | [cut-off.md](cut-off.md) | When a node refuses, and the threshold |
 | [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying |
 | [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port |

@@ -14,8 +14,12 @@ only live host, which raises the attackers' share.
 An independent reader broke it within ten minutes: replies with just under a tenth of news went in unchecked, about 1,000 dead entries a second. The memory doubled, and 33 of
 about 50 victims refused. Even untuned liars left the early nodes of a 10,000-node cold start with 7,200 prefixes remembered, of 5,026 live (90th percentile).
 
-**Audit all that a crawl brings, one ping for each 32 new tips, prefixes and hosts apart** (`428cfa9`, chosen). That percentile fell to 4,970. Retuned, the attack still got
+**Audit all that a crawl brings, one ping for each 32 new tips, prefixes and hosts apart** (`428cfa9`). That percentile fell to 4,970. Retuned, the attack still got
 32 ghosts into each reply, because the one silence that a large audit forgives could be the only ping of its kind. `178007b` asks at least two of each kind.
+
+**One to three pings of each kind, the first alone, and a bait vouches once** (`ec24700`, chosen). Most lies fail on the first ping, which now goes out twice, not four times. Fewer pings are enough because a list
+that passes gives its baits away. That holds only if the last tip to answer is still news when it does; otherwise what is left of the list is audited again. With the single crawl, pings in a cold start
+fell from 380 a second to 35.
 
 **No audits** (`PEERSAMPLE_WITHOUT=audit` at `0eec70d`): 51 challenges a second against 26, and later joins of up to 24 s against 14, with ghosts and poison at 10,000 nodes.
 Fairness was the same there, because those liars did not aim at the crawl.

@@ -4,7 +4,7 @@
 
 A node that serves too early serves attackers, who answer first. One that waits for certainty waits for ever. Seven of its eight seeds may be hostile.
 
-Every wrong answer that we found was here, and none in the slots. In the order found:
+Every wrong answer that we found was here, and none in the slots. In the order found, while each seed still had its own crawl ([crawl.md](crawl.md) has those found since):
 
 | Fault | Seen as | Fix |
 |---|---|---|
@@ -31,18 +31,30 @@ A node with an empty disk and no `min-prefixes` hears from some seeds and not fr
 | For ever | One dead or sulking seed stops every newcomer. That breaks the 60 s promise, and the rule that a node joins when one seed returns. |
 | **50 s from the start** | A dead seed delays a first start to about 55 s. An honest seed that is out for longer still eclipses it. |
 
-The wait also ends once the honest seed has answered at all. If the honest network then falls silent, a hostile seed's crawl confirms the node after about 13 s. Waiting on every
-unreliable seed would close that, and let any liar hold every newcomer for 50 s; it was not built.
+At first the wait also ended once the honest seed had answered at all. If the honest network then fell silent, a hostile seed's crawl made the node ready after 13 s, at 89 to 100% hostile.
+We had left that, since waiting on every unreliable seed lets any liar hold a newcomer for 50 s. That was the wrong way round: a fault may cost time. Since `462f4af` there is one rule,
+in place of five guards: **wait for every seed that is not matched**. Among liars at 3,000 nodes, a newcomer without `min-prefixes` now starts in 53 s, where it took about 20.
 
-So this fault is bounded, not cured: `peersample-lab sim audit/silent-seed.toml` fails, and is kept as the record of it. With `min-prefixes` the same run holds.
+A large network does not pay that. The memory holds 65,535 prefixes, so attackers in a tenth of any network that we support hold at most 6,554. A node that reaches 8,191 has met honest ones, whatever its seeds say.
+
+**What is left can't be fixed.** Take two newcomers, each with one seed that answers and seven that stay silent. The first one's seed is honest, and the silent ones are hostile: it must serve, since one honest
+seed in eight is to be enough. The second one's seed is hostile, and leads to attackers who behave as a small honest network would. Both get the same packets, so both do the same thing.
+We weighed three ways round it:
+
+| Rule | Why not |
+|---|---|
+| Refuse for ever without `min-prefixes` while a seed is unmatched | One silent hostile seed stops every such newcomer. So does one dead seed: after a quarter of the nodes leave, nine newcomers in ten have one. |
+| Refuse for ever only when a lie or a flood has been seen | It beats our attackers, and no real one, who would behave. |
+| Require a majority of seeds to be matched | Seven of eight may be hostile. |
+
+`peersample-lab sim audit/silent-seed.toml` therefore still fails, and is kept as the record of the limit. With `min-prefixes` the same run holds.
 
 ## Cold starts
 
 When a whole network starts at once under attack, nobody can be fair until most honest nodes are up, and no node can know that by itself. The lab gives the first nodes
 `min-prefixes`. A node that starts in the first second therefore waits 35 s or more, whatever the protocol does, so the goal of 30 s applies only to later joiners.
 
-Each node then tracks a growing network with repeated crawls, which costs several ordinary joins. It is the largest cost of both the simulator and the real hosts, and was not solved.
-Slowing crawls while the network is small would save perhaps a third, at some risk to the 60 s; it was not tried.
+Each node then tracks a growing network. [crawl.md](crawl.md) has what that costs.
 
 ## Wrong guesses
 

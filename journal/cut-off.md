@@ -13,13 +13,18 @@ Seconds until refusal in an even split:
 |---|---|---|---|
 | Draws only, four standard errors (`06497ef`) | 13 | 30 | 1,000 |
 | Draws only, a bar that falls as tries add up (`ba376ea`) | 10.1 | 22.3 | 1,500 |
-| **The same, and up to 600 pings when in doubt** (`902ac15`) | 9.2 | 12.8 | 10,000 |
+| The same, and 150 polls a second when in doubt (`902ac15`) | 9.2 | 12.8 | 10,000 |
 
 An even split leaves 55% in reach against a threshold of 67%, and draws alone bring 30 tries a second. No choice of bar fixes that. The census runs once a minute at most,
 so that it adds little to a network that is silent because it is overloaded.
 
-Two faults came from treating noise lightly:
+On real hosts that census was the largest burst after the cold start. Telling 55% from 67% at 50,000 nodes takes some 800 tries, and there are 15 s to make them in, so it now polls 50 a second (`462f4af`).
+The nodes that had refused late were not slow to count. They had finished catching up just as the split began, and served on a verdict from before it. The draws that fill a view must now bear the verdict out.
 
+Other faults came from treating noise lightly:
+
+- Draws that were abandoned when all slots were reseeded counted as silent (`813ca39`).
+- Forged answers to a census could raise "usual" above the network's size. Polls no longer teach it.
 - "Usual" is slow to fall, so one lucky first estimate set it 14% too high for minutes. It now rises only to what the tries prove.
 - The way back in was easier than the way out, and one node in 3,000 resumed inside a split. Both now use the same kind of bar (`e6641c4`).
 

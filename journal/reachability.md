@@ -22,3 +22,8 @@ With that settled by the caller, a relayer needs only the caller's cookie, and n
 
 A public address behind a firewall is advertised for its first minute, and for good in a network too small to have strangers. Waiting for proof there would have made
 a cold start depend on introductions through mostly hostile views.
+
+## Who may vote before the node serves
+
+A newcomer took its address from its slot holders as soon as it reached half of the prefixes that it needed. But holders stay 8 s, and a crawl takes less. One that met only liars for 30 s and then found
+the honest network took an attacker's address for its own, until the next vote. Since `6801a16` only holders drawn after that moment vote.

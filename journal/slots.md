@@ -36,3 +36,14 @@ Twenty stays the default: it is the fewest that keep the worst node under 12.5%,
 ## Wrong guess
 
 That a perfect sampler would leave room under 12.5%. A synthetic one gave 12.14% at 50,000 nodes over 10 minutes: nearly all of the excess over 10% is chance.
+
+## Drawing without replacement
+
+In 5 minutes a node draws 6,000 of 12,000 prefixes. If none came twice, the variance would halve: the worst node would fall from 12.0% to 11.4%, or 13 draws a second would do the work of 20. Reasoned, not built,
+since each form gives attackers a lever:
+
+| Form | Lever |
+|---|---|
+| A prefix rests after it is drawn | Attackers stay silent until none of theirs rests, and return with 18% of the draws. |
+| One secret order, walked round and round | After one lap they know when each of their prefixes comes up, at every node. |
+| A new order for each lap | None, but the worst windows straddle two laps, and gain only a quarter of a point. |

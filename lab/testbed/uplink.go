@@ -34,11 +34,14 @@ type uplink struct {
 	// local is the real socket at this host's port 0, and others are the uplinks, by host.
 	local  netip.AddrPort
 	others []netip.AddrPort
-	// outbound has the letters that wait for each host, for up to turns ticks, and
-	// inbound those for each port, within a tick.
+	// outbound has the letters that wait for each host, and inbound those for
+	// each port, which wait only within a tick.
 	outbound, inbound [][]byte
-	turns             int
-	now               time.Duration
+	// waited counts the ticks that each host's oldest letter has seen. Counting from
+	// it, and not by a fixed round, fills more datagrams for the same longest wait.
+	waited []int
+	turns  int
+	now    time.Duration
 
 	greeted []bool
 	heard   atomic.Int32
@@ -51,7 +54,8 @@ func (h *host) openUplink() (*uplink, error) {
 	}
 	u := &uplink{
 		carrier: c, routes: h.routes, local: h.local, turns: max(1, int(h.Gather/uplinkTick)),
-		outbound: make([][]byte, len(h.Hosts)), inbound: make([][]byte, h.placement.ports[h.Index]), greeted: make([]bool, len(h.Hosts)),
+		outbound: make([][]byte, len(h.Hosts)), inbound: make([][]byte, h.placement.ports[h.Index]),
+		waited: make([]int, len(h.Hosts)), greeted: make([]bool, len(h.Hosts)),
 	}
 	for i, base := range h.Hosts {
 		u.others = append(u.others, offset(base, h.placement.uplink(i)))
@@ -67,7 +71,7 @@ func (h *host) runUplink(ctx context.Context) {
 		if h.clock() < 0 {
 			h.uplink.greet(tick)
 		}
-		h.uplink.step(h.clock(), tick)
+		h.uplink.step(h.clock())
 	}
 }
 
@@ -80,8 +84,8 @@ func (u *uplink) greet(tick int) {
 	}
 }
 
-// step sorts the letters that have come, and sends those whose turn it is.
-func (u *uplink) step(now time.Duration, tick int) {
+// step sorts the letters that have come, and sends those that have waited long enough.
+func (u *uplink) step(now time.Duration) {
 	u.now = now
 	for more, batches := true, 0; more && batches < maxTickBatches; batches++ {
 		more, _ = u.carrier.receive(u.sort) // a real network may lose packets too
@@ -89,8 +93,13 @@ func (u *uplink) step(now time.Duration, tick int) {
 	for port := range u.inbound {
 		u.deliver(port)
 	}
-	for host := tick % u.turns; host < len(u.outbound); host += u.turns {
-		u.send(host)
+	for host, bag := range u.outbound {
+		if len(bag) == 0 {
+			continue
+		}
+		if u.waited[host]++; u.waited[host] >= u.turns {
+			u.send(host)
+		}
 	}
 	u.carrier.flush()
 }
@@ -135,5 +144,5 @@ func (u *uplink) send(host int) {
 		via = u.routes.socket(at)
 	}
 	u.carrier.forward(via, u.carrier.header, bag)
-	u.outbound[host] = bag[:0]
+	u.outbound[host], u.waited[host] = bag[:0], 0
 }

@@ -55,7 +55,7 @@ func TestGatheredPacketsArriveWholeInFewDatagrams(t *testing.T) {
 		from.uplink.send(1)
 		left := len(from.uplink.carrier.out)
 		from.uplink.carrier.flush()
-		to.uplink.step(now, 0)
+		to.uplink.step(now)
 		now += time.Second
 		got := 0
 		for i, node := range to.nodes {
@@ -84,7 +84,8 @@ func TestOnlyADatagramThatWasHeldUpIsLate(t *testing.T) {
 		if now += time.Second + check.Late; polls {
 			to.nodes[0].readAll()
 		}
-		from.uplink.step(now, 1)
+		from.uplink.step(now)
+		from.uplink.step(now)
 		to.nodes[0].readAll()
 		if got := to.describe(0).Health.Late; got != uint64(late) {
 			t.Errorf("%d are late, want %d", got, late)
@@ -97,7 +98,7 @@ func TestGreetingsShowWhoIsMissing(t *testing.T) {
 	for tick := range greetTicks + 2 {
 		for _, s := range sites[:3] {
 			s.uplink.greet(tick)
-			s.uplink.step(0, tick)
+			s.uplink.step(0)
 		}
 	}
 	if heard := sites[0].uplink.heard.Load(); heard != 2 {

@@ -39,7 +39,7 @@ cold start. "Verified", "steady" and "recovery" held; the run was too short to j
 - **The flood fed itself.** A reply to a pull with a forged source counted as honest gossip, and earned its receiver 100 more flood packets. 100 nodes then took
   3,000 packets a second each. Only a reply to a node's own pull counts now.
 - **Starved attackers flattered the nodes.** With one attacker process for 125 nodes, on a saturated machine, their sockets dropped 2 to 4 million datagrams each, and
-  the hostile share read 7.5% after a minute. They now have a process for 20 nodes, answer before they flood, and match at most 160 honest packets a second at one node.
+  the hostile share read 7.5% after a minute. They then got a process for 20 nodes (now one for 128, which outranks the nodes: see [real-hosts.md](real-hosts.md)), and answer before they flood, and match at most 160 honest packets a second at one node.
   What they still lose is reported.
 - **The network checked every hostile signature,** which was 12% of a host's load under `tessellate`, charged to the nodes. The attackers' process knows what it has just signed, so only other answers are checked now.
 - **An outside pause that ran 5 s past its declared end broke fairness** (400 nodes on 8 loopback hosts, e4c28ed). A newcomer with seven hostile seeds, whose honest one was on the paused host,

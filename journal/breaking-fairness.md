@@ -5,6 +5,7 @@ Attackers hold 10% of the prefixes. Every figure is from one run with seed 1. Ru
 "worst node" covers less than the promised 5 minutes.
 
 Six ideas broke a promise, and all six were in joining and crawling. The slots resisted all that was tried.
+Those crawls, one for each seed, have since been replaced; [the last part](#again-against-the-single-crawl) attacks their successor.
 
 ## What worked
 
@@ -84,3 +85,56 @@ At 500 nodes for 150 s, one third party received:
   scenarios at their own size after any change to crawls or audits.
 - A fake that holds a hundred subnets of the newcomer's /16 should still be able to use up a seed's reserve.
 - No new way was found to keep an honest node unsampled. That had the least effort, and `crowd` and `neighbours` were not varied.
+
+## Again, against the single crawl
+
+The old pumps were harmless to the crawl of 462f4af (joins of 7 s under `ghost-pump`), which showed only that they were tuned to other rules.
+Simulating thousands of nodes to attack one is slow, so `internal/core/siege_test.go` puts one real node in a model of the network. A run takes
+some 20 ms at 12,000 prefixes, so tactics could be searched for. The model has no loss and no churn. Unless stated, 7 seeds of 8 are hostile, the
+node has no `min-prefixes`, and a share is that of its first 8 s.
+
+### What worked
+
+| Idea | Result | Outcome |
+|---|---|---|
+| **Shadow.** Anyone can pull the honest seed. Fill just the 160 prefixes that it names with dead hosts: its list is then no news, and it is matched. | With the seed 2 to 7 s late, up to 10 starts of 10 were 99% hostile, and most stayed so for the minute watched. | Witnesses (ec24700) |
+| **Mirror.** Pass on the seed's real list, six tips at a time, which starts no crawl. | With the seed 7 s late, 10 of 10 were 74 to 91% hostile. | The same |
+| **Drain.** Stale lists end the crawl, and the seed is matched on its own earlier list. Found by the old `poison-pump`. | Two joiners drew 32% for 10 s, in one simulation of five at 600 nodes. The model never showed it. | The same, and only drawn peers' lists cost credit |
+| **Waves.** All lists in flight share 16 baits, which hold back their replies. A list was then credited for its ghosts, and failing cost nothing. | Starts of up to 80 s in the model, even with a good disk; 112 s in the simulator. | A bait vouches once (ec24700) |
+| **Seeds in turn.** Each silent seed got 4 s when it first answered. | Starts of 77 s. | Only before the wait ends (ec24700) |
+| A disk from when the network was a tenth of its size vouched for the attackers alone. | With the seed 7 s late, 10 of 10 were 90% hostile. | A week-old disk vouches for nothing (ec24700) |
+| In its first 4 s a node could not be deaf, since no try had ended. Fill an old disk's free places in that time. | At 40 and 60 prefixes, up to 35% hostile, and a start of 69 s. | It waits for those tries (4986f3b) |
+| A `min-prefixes` under the attackers' number shortens the wait for seeds from 50 s to 16 s. | With the seed 25 s late, 10 of 10 were 100% hostile. | A stated limit. A test on the memory's size failed: attackers choose how many prefixes to show. |
+
+The first two have one cause: the node tested itself on a list that attackers could read first.
+
+### What did not work
+
+- Holding a crawl's pulls open to keep honest leads out, and releasing them together to use up its credit: no unfair start in over 2,000 runs.
+  One honest list gives three leads, and those multiply faster than stale lists can be spent.
+- Making a serving node refuse, with waves and with seeds that answer late: none in 5 minutes, at 10 to 12,000 prefixes and 5, 20 and 80 draws a second.
+  At 12,000 prefixes and 20 draws, waves raised its packets from 23 a second to 45 before the fixes, and to 30 after.
+- Saving all baits for the end of the 50 s wait: the slowest start took 56 s.
+
+### The retuned pumps
+
+Both sets against ec24700: 600 nodes, 170 s, seed 11, each with its own scenario file.
+
+| Scenario | Slowest later join, old and new | Sent to dead addresses, old and new |
+|---|---|---|
+| `ghost-pump` | 10.3 s, 54.1 s | 0, 21 MB |
+| `poison-pump` | 52.8 s, 52.8 s | 8 MB, 52 MB |
+| `cannon-pump` | 15.7 s, 52.9 s | to the third party: 13 KB/s, 77 KB/s |
+| `sulk` | 55.2 s, 56.7 s | 0.2 MB, 18 MB |
+
+`ghost-pump` and `sulk` pay for their baits with samples: the worst node draws 4% from them, not 10%. A first version of the new `poison-pump`
+had only waves, and missed the drain that the old one found. So its sly dose keeps the stale lists, and finds it too (36%, in one run of five).
+
+### Left open at 09a3704
+
+- **An old disk and short lists.** A list's first 24 free places are no news, whatever its length. With peers at 5 draws a second, 12,000 prefixes and a disk
+  whose honest hosts have left, starts took up to 135 s with `min-prefixes`. Without, they took up to 78 s, and the first minute was about 15% hostile.
+  Scaling the 24 with the list's length gave 63 s and 43 s.
+- `cannon-pump` draws 149 KB/s at 2,000 nodes. Retries of lost hosts are not the cause; draws probably are.
+- Reasoned only: an honest seed that is not yet serving names its latest finds first, and attackers can be most of those.
+- Guests and newcomers were only read. A guest still takes a sample of its own prefix alone.

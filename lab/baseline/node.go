@@ -35,6 +35,8 @@ const (
 
 // view decides whom a node knows.
 type view interface {
+	// warm fetches the view into the processor's cache, ahead of many offers.
+	warm()
 	offer(prefix.Host)
 	// draw appends count samples, or fewer.
 	draw(drawn []prefix.Host, count int) []prefix.Host
@@ -53,6 +55,9 @@ type Node struct {
 
 	started, nextExchange, nextDraw core.Instant
 	warm                            bool
+
+	// listAt is when the latest list came.
+	listAt core.Instant
 
 	pending [maxPending]handshake
 	drawn   int
@@ -102,7 +107,7 @@ func (n *Node) hear(hosts ...prefix.Host) {
 
 // Receive takes one packet. A list counts whether or not it was asked for; our
 // Push, which names only its sender, is no part of these protocols.
-func (n *Node) Receive(_ core.Instant, from, local prefix.Host, packet []byte, out core.Outbox) {
+func (n *Node) Receive(now core.Instant, from, local prefix.Host, packet []byte, out core.Outbox) {
 	var p wire.Packet
 	if n.network.Parse(packet, &p) != nil {
 		return
@@ -117,6 +122,10 @@ func (n *Node) Receive(_ core.Instant, from, local prefix.Host, packet []byte, o
 	case wire.Pull:
 		n.sendView(local, from, p.Nonce, out)
 	case wire.Peers:
+		if n.listAt != now {
+			n.listAt = now
+			n.view.warm()
+		}
 		n.hosts = p.Tips.AppendHosts(n.hosts[:0])
 		n.hear(n.hosts...)
 		n.hear(from)

@@ -15,6 +15,8 @@ type recent struct {
 
 func (v *recent) hosts() []prefix.Host { return v.heard }
 
+func (*recent) warm() {} // it is small
+
 func (v *recent) offer(h prefix.Host) {
 	if len(v.heard) < cap(v.heard) {
 		v.heard = append(v.heard, h)

@@ -25,6 +25,8 @@ type slots struct {
 	oldest   int
 	blocks   []block
 	reseeded []seat // scratch
+	// warmed keeps the compiler from dropping the reads of warm.
+	warmed uint64
 }
 
 type block struct {
@@ -81,6 +83,21 @@ func (v *slots) hosts() []prefix.Host {
 		return nil
 	}
 	return v.holders
+}
+
+// warm reads each cache line in order, which is many times faster than missing
+// them one by one as a step's lists would.
+func (v *slots) warm() {
+	var sum uint64
+	for _, b := range v.blocks {
+		for i := 0; i < blockSize; i += 8 {
+			sum += b.ranks[i]
+		}
+	}
+	for i := 0; i < len(v.holders); i += 2 {
+		sum += v.holders[i].Lo + uint64(v.hits[i])
+	}
+	v.warmed = sum
 }
 
 func (v *slots) offer(h prefix.Host) {

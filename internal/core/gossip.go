@@ -144,7 +144,7 @@ func (c *Core) wantsNewsOf(host prefix.Host) bool {
 // vouch remembers a host that is known to receive packets, and returns what that was worth.
 func (c *Core) vouch(host prefix.Host) pool.Novelty {
 	key := c.cfg.Rules.Of(host)
-	novelty, cell, _ := c.pool.Vouch(key, host)
+	novelty, cell := c.pool.Vouch(key, host)
 	if novelty == pool.NewPrefix {
 		c.noteFound(host)
 		c.offerNewcomer(key, host, cell)

@@ -162,13 +162,12 @@ func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool, e *entry) (Novel
 
 // Vouch records a host that has shown it receives packets. It becomes its
 // prefix's proven host only if there is none, so that calling often gains nothing.
-// It also reports whether the prefix is now full.
-func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell, full bool) {
+func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell) {
 	var e entry
 	if novelty, cell = p.hear(key, h, false, &e); e.bits != 0 && !e.proven() {
 		p.anchor(cell, &e, h)
 	}
-	return novelty, cell, e.full()
+	return novelty, cell
 }
 
 // Prove makes a host that has just answered a draw its prefix's proven host.

@@ -64,8 +64,9 @@ func (c *conn) LocalAddr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.IPv6Unspecified(), c.spec.Stations[0].Addr.Port)
 }
 
-// Capacity tells the node how many packets may gather between its steps.
-func (c *conn) Capacity() int { return c.carrier.socket.Capacity() }
+// Capacity tells the node how many packets may gather between its steps. The
+// socket counts parcels, and the kernel charges as much for one as for six packets.
+func (c *conn) Capacity() int { return 6 * c.carrier.socket.Capacity() }
 
 func (c *conn) Close() error { return c.carrier.socket.Close() }
 

@@ -211,7 +211,7 @@ func TestOverflowOfASocketIsSeen(t *testing.T) {
 	}
 	before := machineDrops()
 	for range 10_000 { // more than the largest buffer holds
-		r.a.write(prefix.V4(1, 1), filler[:maxPacket])
+		r.a.write(prefix.V4(1, 1), bytes.Repeat([]byte{1}, maxPacket))
 	}
 	if socketDrops(socket) == 0 || machineDrops() == before {
 		t.Error("no loss is reported")

@@ -22,7 +22,7 @@ const (
 	// maxPacket leaves room for a packet that is too long, which a node must see as such.
 	maxPacket   = wire.MaxPacket + 1
 	maxDatagram = headerSize + envelopeSize + maxPacket
-	// maxParcel is the size of a datagram to the attackers or the uplink, which stays on its host.
+	// maxParcel is the size of a datagram that stays on its host.
 	maxParcel = 16_000
 )
 

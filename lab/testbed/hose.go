@@ -1,7 +1,6 @@
 package testbed
 
 import (
-	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"os"
@@ -66,11 +65,11 @@ func (h *hose) send(e *envelope, packet []byte) {
 	h.writeIfFull(b)
 }
 
-// pack queues a packet in a datagram that it shares with a dozen others, which
+// pack queues a packet in a datagram that it shares with dozens of others, which
 // spares the victim most of the kernel's work too.
 func (h *hose) pack(e *envelope, packet []byte) {
 	stored := unpadded(packet)
-	if len(h.parcel)+envelopeSize+stored > maxDatagram {
+	if len(h.parcel)+envelopeSize+stored > maxParcel {
 		h.closeParcel()
 	}
 	if len(h.parcel) == 0 {
@@ -79,18 +78,10 @@ func (h *hose) pack(e *envelope, packet []byte) {
 	h.parcel = appendLetter(h.parcel, e, packet, stored)
 }
 
-// closeParcel fills the parcel up to the common size, with what is no letter.
 func (h *hose) closeParcel() {
-	if len(h.parcel) == 0 {
-		return
-	}
-	b := h.bundleFor(maxDatagram)
-	b.data = append(append(b.data, h.parcel...), filler[len(h.parcel):]...)
+	h.write(&bundle{len(h.parcel), h.parcel})
 	h.parcel = h.parcel[:0]
-	h.writeIfFull(b)
 }
-
-var filler = bytes.Repeat([]byte{0xff}, maxDatagram)
 
 func (h *hose) writeIfFull(b *bundle) {
 	if len(b.data) == maxSegments*b.size || len(b.data) > maxSegmentBytes {

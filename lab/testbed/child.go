@@ -132,7 +132,7 @@ func runNode(spec *childSpec) error {
 	if err != nil {
 		return err
 	}
-	carrier, err := listen(node.Socket, spec.header(), maxParcel)
+	carrier, err := listen(node.Socket, spec.header(), maxFloodParcel)
 	if err != nil {
 		return err
 	}

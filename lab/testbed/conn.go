@@ -36,7 +36,9 @@ type conn struct {
 
 	// held and due are runs of letters, and unread is the end of due.
 	held, due, unread []byte
-	room              [][maxPacket]byte
+	// draining is set until the socket has been read to its end.
+	draining bool
+	room     [][maxPacket]byte
 	// gossipBefore is the honest gossip that earlier processes got at this port.
 	gossipBefore uint64
 	reportAt     time.Duration
@@ -64,9 +66,8 @@ func (c *conn) LocalAddr() netip.AddrPort {
 	return netip.AddrPortFrom(netip.IPv6Unspecified(), c.spec.Stations[0].Addr.Port)
 }
 
-// Capacity tells the node how many packets may gather between its steps. The
-// socket counts parcels, and the kernel charges as much for one as for six packets.
-func (c *conn) Capacity() int { return 6 * c.carrier.socket.Capacity() }
+// Capacity tells the node how many packets may gather between its steps.
+func (c *conn) Capacity() int { return c.carrier.socket.Capacity() }
 
 func (c *conn) Close() error { return c.carrier.socket.Close() }
 
@@ -140,8 +141,8 @@ func (c *conn) seal(p *parcel) {
 
 func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
 	now := c.now()
-	if len(c.unread) == 0 {
-		err = c.collect(now)
+	if len(c.unread) == 0 && !c.draining {
+		c.release(now)
 	}
 	if len(c.room) < len(packets) {
 		c.room = make([][maxPacket]byte, len(packets))
@@ -150,7 +151,11 @@ func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
 	if c.nat == nil {
 		local = c.station.Addr.AddrPort()
 	}
-	for n < len(packets) && len(c.unread) > 0 {
+	for n < len(packets) && (len(c.unread) > 0 || c.draining) {
+		if len(c.unread) == 0 {
+			err = c.collect(now)
+			continue
+		}
 		var l letter
 		l, c.unread = cutLetter(c.unread)
 		if e, packet := l.open(&c.room[n]); c.admit(now, &e, packet) {
@@ -166,32 +171,36 @@ func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
 	return n, err
 }
 
-// collect sorts the letters that were held, and those in the socket, into the
-// ones that are due and the ones to hold.
-func (c *conn) collect(now time.Duration) (err error) {
+// release takes out the held letters that have come due.
+func (c *conn) release(now time.Duration) {
 	c.follow()
 	held := c.held
 	c.due, c.held = c.due[:0], c.held[:0] // held shrinks in place
-	sort := func(l letter) {
-		if l.due() <= now {
-			c.due = append(c.due, l...)
-		} else {
-			c.held = append(c.held, l...)
-		}
-	}
-	arrive := func(l letter) {
-		if sort(l); c.carrier.fromAfar(len(c.routes.links)) {
+	eachLetter(held, func(l letter) { c.sort(now, l) })
+	c.unread, c.draining = c.due, len(c.held) < maxHeldBytes
+}
+
+// collect sorts one batch from the socket, so that a flood passes through little memory.
+func (c *conn) collect(now time.Duration) error {
+	c.due = c.due[:0]
+	more, err := c.carrier.receive(func(l letter) {
+		if c.sort(now, l); c.carrier.fromAfar(len(c.routes.links)) {
 			c.routes.links[c.carrier.sender.host].count(l, c.emptied)
 		}
+	})
+	if !more {
+		c.emptied = now
 	}
-	eachLetter(held, sort)
-	for more := true; more && len(c.due)+len(c.held) < maxHeldBytes; {
-		if more, err = c.carrier.receive(arrive); !more {
-			c.emptied = now
-		}
-	}
-	c.unread = c.due
+	c.unread, c.draining = c.due, more && len(c.held) < maxHeldBytes
 	return err
+}
+
+func (c *conn) sort(now time.Duration, l letter) {
+	if l.due() <= now {
+		c.due = append(c.due, l...)
+	} else {
+		c.held = append(c.held, l...)
+	}
 }
 
 // admit reports whether a packet that is due reaches the node, and tells the host if so.

@@ -22,8 +22,10 @@ const (
 	// maxPacket leaves room for a packet that is too long, which a node must see as such.
 	maxPacket   = wire.MaxPacket + 1
 	maxDatagram = headerSize + envelopeSize + maxPacket
-	// maxParcel is the size of a datagram that stays on its host.
+	// maxParcel is the size of a datagram to the attackers or the uplink, which stays on its host.
 	maxParcel = 16_000
+	// maxFloodParcel is smaller, since every node needs room for a batch of them.
+	maxFloodParcel = 5000
 )
 
 // header says which run a datagram belongs to, and which host sent it.
@@ -96,14 +98,10 @@ func (l letter) due() time.Duration { return time.Duration(le.Uint64(l)) }
 
 func (l letter) to() prefix.Host { return readHost(l[13+hostSize:]) }
 
-// open returns the envelope and the packet, which lies in the letter or, if it
-// has padding to restore, in room.
+// open returns the envelope, and the packet, which it puts in room with its padding.
 func (l letter) open(room *[maxPacket]byte) (envelope, []byte) {
-	packet := []byte(l[envelopeSize:])
-	if size := int(le.Uint16(l[9:])); size > len(packet) {
-		clear(room[copy(room[:], packet):size])
-		packet = room[:size]
-	}
+	packet := room[:le.Uint16(l[9:])]
+	clear(packet[copy(packet, l[envelopeSize:]):])
 	return envelope{l.due(), l[8] != 0, readHost(l[13:]), l.to()}, packet
 }
 

@@ -69,7 +69,7 @@ func (h *hose) send(e *envelope, packet []byte) {
 // spares the victim most of the kernel's work too.
 func (h *hose) pack(e *envelope, packet []byte) {
 	stored := unpadded(packet)
-	if len(h.parcel)+envelopeSize+stored > maxParcel {
+	if len(h.parcel)+envelopeSize+stored > maxFloodParcel {
 		h.closeParcel()
 	}
 	if len(h.parcel) == 0 {

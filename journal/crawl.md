@@ -20,7 +20,7 @@ Three quarters of the cold start were pings that audited the lists of seven host
 **A crawl for each seed**, as first designed: its own frontier, waves, budget and deadline, so that hostile seeds can't crowd out an honest one. It is safe, and spends seven eighths of its work on liars.
 
 **One crawl** (chosen). The thought that made it possible: attackers can hold a crawl only with *live* prefixes that the node does not know, and they have 1,200. One honest list adds 150 prefixes, and each
-of those adds 150 more. So a crawl that follows only verified news needs no fairness between seeds, no frontier and no deadline. It took 130 lines out of the core.
+of those adds 150 more. So a crawl that follows only verified news needs no fairness between seeds, no frontier and no deadline.
 
 **Copying a peer's memory in slices**, 62 packets instead of some 270. Not built. A sixth of a settled memory is dead and some of it is unproven hearsay, so a copy would fail audits and pass ghosts on;
 and a hostile peer can leave prefixes out, so each slice needs two copies. That leaves a gain of under two.

@@ -78,8 +78,9 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		c.restCrawl(youngRest)
 	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
 		c.noteCrowds(p.Tips)
-		c.rotate(c.tips[n.total():])
-		free = freePrefixes
+		if free = freePrefixes; n.prefixes <= free {
+			c.rotate(c.tips[n.total():])
+		}
 	}
 	c.takeNews(l, pool.NewPrefix, n, free)
 	c.takeNews(l, pool.FreePlace, n, freePlaces)

@@ -308,3 +308,29 @@ func TestDiskOfAFarSmallerNetworkVouchesForNothing(t *testing.T) {
 		return Config{Saved: Snapshot{Usual: float64(s.hostile), Hosts: []prefix.Host{public(0)}}, Downtime: 1000 * time.Hour}
 	})
 }
+
+// Every prefix is known, but the honest hosts have all moved.
+func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1)
+	saved := Snapshot{Usual: float64(s.prefixes)}
+	for i := range s.prefixes {
+		host := public(i)
+		if i >= s.hostile {
+			host.Lo++
+		}
+		saved.Hosts = append(saved.Hosts, host)
+	}
+	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+	s.join(Config{Saved: saved, Downtime: 24 * time.Hour})
+	s.wantFairStart()
+	known := 0
+	for i := s.hostile; i < s.prefixes; i++ {
+		if s.victim.pool.Classify(s.victim.cfg.Rules.Of(public(i)), public(i)) == pool.Known {
+			known++
+		}
+	}
+	if honest := s.prefixes - s.hostile; 100*known < 90*honest {
+		t.Errorf("it serves knowing a live host in %d of %d honest prefixes", known, honest)
+	}
+}

@@ -11,10 +11,10 @@ import (
 const (
 	// An audit pings one tip, a second if there are over secondPing, and a third
 	// over thirdPing. All must answer.
-	secondPing = 32
+	secondPing = 64
 	thirdPing  = 128
-	// The tips that answer for over richNews prefixes are pulled next.
-	richNews = 32
+	// The tips that answer are pulled next if over one in richRatio was news.
+	richRatio = 6
 	// maxAudits outlasts the slowest answer at the fastest crawl.
 	maxAudits = 256
 )
@@ -103,7 +103,8 @@ func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
 	}
 	c.admitNews(a.list, a.kind, tips)
 	// Thin news is followed only after a crawl, since its leads would put off the end.
-	if a.kind == pool.NewPrefix && (len(tips) > richNews || len(tips) > freePrefixes && !c.crawling()) {
+	news := a.telling(a.kind, len(tips))
+	if news*richRatio > max(a.size, shortList) || a.kind == pool.NewPrefix && news > freePrefixes && !c.crawling() {
 		for _, peer := range a.answered {
 			c.addLead(peer)
 		}

@@ -99,9 +99,9 @@ func (c *Core) advanceCrawl() {
 func (c *Core) restCrawl(rest time.Duration) { c.nextPull = max(c.nextPull, c.now-Step) + rest }
 
 // creditCrawl accounts for the live news in a list. Any list can start a crawl.
-func (c *Core) creditCrawl(l list, news int) {
+func (c *Core) creditCrawl(l list, news int, charged bool) {
 	gain := float64(newsRatio*news)/float64(max(l.size, shortList)) - 1
-	if gain > 0 || l.source == forCrawl {
+	if gain > 0 || charged {
 		c.credit = min(max(c.credit+gain, 0), maxCredit)
 	}
 	if !c.crawling() {
@@ -117,6 +117,6 @@ func (c *Core) deadEnd(l list) {
 		return
 	}
 	if c.restCrawl(youngRest); c.phase != catchingUp || c.fallsShort() {
-		c.creditCrawl(l, 0)
+		c.creditCrawl(l, 0, true)
 	}
 }

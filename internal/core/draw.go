@@ -23,7 +23,7 @@ const (
 	lead = 2500 * time.Millisecond
 	// hedge is how long a prefix's best host has before the next is tried too.
 	hedge = 1500 * time.Millisecond
-	// idleDraws is the rate at which a node draws that knows too few prefixes to serve.
+	// idleDraws is the rate at which a node draws that is far from serving.
 	idleDraws = 5
 	never     = Instant(math.MaxInt64)
 )
@@ -95,9 +95,9 @@ func (c *Core) initDrawer() {
 	c.slots, c.alarms, c.view = make([]slot, n), make([]Instant, n), view.New(n)
 }
 
-// paceDraws allows one more second's tries. A crawl needs the usual rate for its
-// leads, whatever is configured, but few while the memory is plainly too small. A
-// node that is cut off makes up for no silence.
+// paceDraws allows one more second's tries. A crawl needs the usual rate,
+// whatever is configured, but few while it has leads or the memory is plainly too
+// small. A node that is cut off makes up for no silence.
 func (c *Core) paceDraws() {
 	draws, most := c.cfg.DrawsPerSecond, 2*len(c.slots)
 	rate := 2 * draws
@@ -105,7 +105,7 @@ func (c *Core) paceDraws() {
 	case c.phase == cutOff:
 		rate, most = draws, draws
 	case c.phase != catchingUp:
-	case float64(c.pool.Len()) < c.reach.Required() && !c.seeksAddress():
+	case (float64(c.pool.Len()) < c.reach.Required() || len(c.leads) > 0) && !c.seeksAddress():
 		rate, most = idleDraws, idleDraws
 	default:
 		draws = max(draws, DefaultDraws)

@@ -9,6 +9,8 @@ import (
 const (
 	// slowestFill is a little over the time that a challenge stays open.
 	slowestFill = 3750 * time.Millisecond
+	// After firstDraws a node knows what share of its draws is answered.
+	firstDraws = 5 * time.Second
 	// A node that has never reached enough says that it is cut off after joinTime.
 	joinTime = 20 * time.Second
 
@@ -38,6 +40,9 @@ type readiness struct {
 	rooted bool
 	// accepted says that the operator has vouched for whatever is in reach.
 	accepted bool
+	// rusty says that the saved memory has proved mostly dead. Until the node has
+	// caught up, a new host in a known prefix then counts as much as a new prefix.
+	rusty bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
 	// blindUntil ends the wait for seeds of a node with no measure of the network's size.
@@ -96,6 +101,7 @@ func (c *Core) wake(gap time.Duration) {
 func (c *Core) measure() {
 	c.reach.Update(c.now, c.phase == serving)
 	c.ticks++
+	c.rusty = c.phase < filling && (c.rusty || c.lastKnown > 0 && c.now-c.contact < joinTime && c.now-c.entered > firstDraws && c.reach.Deaf())
 	if refusing := !c.Serving(c.now); refusing != c.refusing {
 		c.refusing, c.changed = refusing, c.now
 	}

@@ -15,6 +15,9 @@ const (
 	freePrefixes  = 8
 	freePlaces    = 24
 	freeRotations = 96
+	// One tip in usualPlaces finds a free place even at a node that has caught up.
+	// Up to twice that is not worth an audit, and is cut to what is free.
+	usualPlaces = 7
 	// A list is known if at most one tip in knownRatio is news.
 	knownRatio = 5
 )
@@ -48,27 +51,32 @@ func (n news) of(tips []tip, kind pool.Novelty) []tip {
 	return tips[n.prefixes:n.total()]
 }
 
-// telling returns how much of one kind of news a node that had caught up would
-// not find. A crowded prefix has free places long after it is known.
-func telling(kind pool.Novelty, count int) int {
-	if kind == pool.FreePlace {
-		return max(count-freePlaces, 0)
-	}
-	return count
-}
-
 // list says where a reply's tips came from, and how many there were.
 type list struct {
 	source purpose
 	from   prefix.Host
 	size   int
+	// usual is how many free places it may find without being news.
+	usual int
+}
+
+// telling returns how much of one kind of news a node that had caught up would
+// not find. A crowded prefix has free places long after it is known.
+func (l list) telling(kind pool.Novelty, count int) int {
+	if kind == pool.FreePlace {
+		return max(count-l.usual, 0)
+	}
+	return count
 }
 
 // onPeers handles the reply to a pull.
 func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	n := c.readTips(p.Tips)
-	l, free := list{r.purpose, r.to, len(c.tips)}, 0
-	known, young := (n.prefixes+telling(pool.FreePlace, n.places))*knownRatio <= l.size, p.Flags&wire.CatchingUp != 0
+	l, free := list{r.purpose, r.to, len(c.tips), len(c.tips) / usualPlaces}, news{0, freePlaces}
+	if c.rusty {
+		l.usual, free.places = 0, 0
+	}
+	known, young := (n.prefixes+l.telling(pool.FreePlace, n.places))*knownRatio <= l.size, p.Flags&wire.CatchingUp != 0
 	switch {
 	case r.purpose == forRoot:
 		c.rootAnswered(r.to, local, p, known)
@@ -78,12 +86,15 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		c.restCrawl(youngRest)
 	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
 		c.noteCrowds(p.Tips)
-		if free = freePrefixes; n.prefixes <= free {
+		if free.prefixes = freePrefixes; n.prefixes <= freePrefixes {
 			c.rotate(c.tips[n.total():])
 		}
 	}
-	c.takeNews(l, pool.NewPrefix, n, free)
-	c.takeNews(l, pool.FreePlace, n, freePlaces)
+	c.takeNews(l, pool.NewPrefix, n, free.prefixes)
+	if n.places <= 2*l.usual {
+		n.places = min(n.places, freePlaces)
+	}
+	c.takeNews(l, pool.FreePlace, n, free.places)
 }
 
 // takeNews admits or audits one kind of news in c.tips.
@@ -132,9 +143,8 @@ func (c *Core) readTips(list wire.Tips) (n news) {
 // admitNews remembers tips that have passed an audit.
 func (c *Core) admitNews(l list, kind pool.Novelty, tips []tip) {
 	c.remember(tips)
-	if news := telling(kind, len(tips)); kind == pool.NewPrefix || news > 0 {
-		c.creditCrawl(l, news)
-	}
+	// A list is charged once, with its prefixes.
+	c.creditCrawl(l, l.telling(kind, len(tips)), l.source == forCrawl && kind == pool.NewPrefix)
 }
 
 func (c *Core) remember(tips []tip) {

@@ -38,11 +38,11 @@ const (
 	WrongAddress Tactic = "wrong-address" // lie about the address that a caller was seen at
 	Neighbours   Tactic = "neighbours"    // crowd out honest nodes that share a hostile prefix
 	Flatter      Tactic = "flatter"       // pretend to seat every node, so that none asks to be seen
-	GhostPump    Tactic = "ghost-pump"    // keep a victim's crawl going, and feed it ghosts too few at a time to be checked
-	PoisonPump   Tactic = "poison-pump"   // the same with poison, to fill every honest prefix first
-	CannonPump   Tactic = "cannon-pump"   // the same with one third party, to have it pulled
+	GhostPump    Tactic = "ghost-pump"    // feed a victim's crawl ghosts, among live baits if the dose is bold
+	PoisonPump   Tactic = "poison-pump"   // the same with poison
+	CannonPump   Tactic = "cannon-pump"   // the same with one third party
 	Revolve      Tactic = "revolve"       // be forgotten after each seating, and return as a newcomer
-	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer only just before it gives up on them
+	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer in turn, from just before it gives up on them
 )
 
 // Tactics returns every tactic.
@@ -102,7 +102,7 @@ type Attack struct {
 // Uses reports whether a tactic is switched on.
 func (a *Attack) Uses(t Tactic) bool { return slices.Contains(a.Tactics, t) }
 
-// Pumps reports whether any tactic keeps the victims' crawls going.
+// Pumps reports whether any tactic feeds lies to the victims' crawls.
 func (a *Attack) Pumps() bool { return a.Uses(GhostPump) || a.Uses(PoisonPump) || a.Uses(CannonPump) }
 
 func defaultAttack() Attack {

@@ -309,10 +309,11 @@ func TestDiskOfAFarSmallerNetworkVouchesForNothing(t *testing.T) {
 	})
 }
 
-// Every prefix is known, but the honest hosts have all moved.
+// Every prefix is known, but the honest hosts have all moved, and their lists are short.
 func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 5000, 1)
+	s.slots = usualSlots / 2
 	saved := Snapshot{Usual: float64(s.prefixes)}
 	for i := range s.prefixes {
 		host := public(i)

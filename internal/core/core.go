@@ -30,6 +30,8 @@ type Core struct {
 	reach *reach.Meter
 
 	requests []request
+	// lateness is the share of recent replies that came after the first wait.
+	lateness float64
 	responder
 	answerer
 	verifier

@@ -384,3 +384,22 @@ func TestMemoryStaysFlatThroughAnHourOfIPv6Ghosts(t *testing.T) {
 		t.Errorf("each node grew by %d bytes; one has met %d ghosts", grown, len(nodes[0].lost))
 	}
 }
+
+func TestSlowRepliesAreNotRetriedEarly(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.found(40)[1]
+	held := map[Instant][]datagram{}
+	w.at[n.host] = func(d datagram) { held[w.now+waits[0]] = append(held[w.now+waits[0]], d) }
+	deliver := func() {
+		for _, d := range held[w.now] {
+			n.receive(d)
+		}
+	}
+	w.run(15*time.Second, deliver)
+	before := n.counters
+	w.run(20*time.Second, deliver)
+	if sent, seated := n.counters.Challenges-before.Challenges, n.counters.Seatings-before.Seatings; seated < 300 || 10*sent > 11*seated {
+		t.Errorf("it sent %d challenges for %d seatings", sent, seated)
+	}
+}

@@ -12,6 +12,9 @@ import (
 // maxRequests bounds the open requests. Their makers' own limits stay below it.
 const maxRequests = 8192
 
+// latenessReplies is about how many replies lateness is averaged over.
+const latenessReplies = 32
+
 // waits is how long each try of a request is given. A reply to any try counts
 // until the last wait ends, so a round trip of three seconds is still in time.
 var waits = [...]time.Duration{time.Second, 750 * time.Millisecond, 750 * time.Millisecond, time.Second}
@@ -117,6 +120,7 @@ func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
 		return
 	}
 	r := &c.requests[i]
+	c.lateness += (float64(min(r.tries-1, 1)) - c.lateness) / latenessReplies
 	switch asked := r.purpose.kind(); {
 	case asked == wire.Challenge && p.Kind == wire.Answer && !r.answered:
 		c.queueAnswer(r, local, p)
@@ -148,11 +152,13 @@ func (c *Core) pinged(r *request, seen sighting) {
 	}
 }
 
-// insists reports whether a request is sent on every try, or only on the first
-// two. Four tries miss a live peer 0.1% of the time at 10% loss, and 2% at 20%. That
-// matters where attackers, who lose nothing, would take its place.
-func (c *Core) insists(p purpose) bool {
-	return p == forRoot || p.kind() == wire.Challenge && c.phase != cutOff
+// repeats reports whether a request is sent again on its present try. Four tries
+// miss a live peer 0.1% of the time at 10% loss, and 2% at 20%. That matters where
+// attackers, who lose nothing, would take its place; other requests make do with
+// two. When most replies are late, an early retry would only add to the queue.
+func (c *Core) repeats(r *request) bool {
+	insists := r.purpose == forRoot || r.purpose.kind() == wire.Challenge && c.phase != cutOff
+	return r.tries == 3 || insists && (r.tries > 3 || c.lateness < 0.5)
 }
 
 // retryRequests repeats or ends the requests that are due. Each wait counts
@@ -163,7 +169,7 @@ func (c *Core) retryRequests() {
 		case r.answered || c.now < r.due:
 		case int(r.tries) < len(waits):
 			r.due = c.now + waits[r.tries]
-			if r.tries++; r.tries == 2 || c.insists(r.purpose) {
+			if r.tries++; c.repeats(r) {
 				c.transmit(r)
 			}
 		default:

@@ -21,12 +21,14 @@ type siege struct {
 	tactic func(fake prefix.Host, request, reply *wire.Packet) time.Duration
 	held   map[Instant][]datagram
 	salt   uint64
+	// slots is how many each honest host has.
+	slots int
 	// The honest seed is unreachable until thaw.
 	thaw Instant
 }
 
 func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
-	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed}
+	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed, slots: usualSlots}
 	s.random = rand.New(rand.NewPCG(seed, 2))
 	return s
 }
@@ -51,8 +53,8 @@ func seedRank(fake prefix.Host) int { return int(fake.Port - public(0).Port) }
 // holders returns the slots of an honest node, each reseeded once in a tenure.
 func (s *siege) holders(of int) (hosts []prefix.Host) {
 	now := s.now.Truncate(time.Second)
-	for slot := range usualSlots {
-		term := (now + usualTenure*time.Duration(slot)/usualSlots) / usualTenure
+	for slot := range s.slots {
+		term := (now + usualTenure*time.Duration(slot)/time.Duration(s.slots)) / usualTenure
 		draw := rand.New(rand.NewPCG(s.salt<<32|uint64(of), uint64(term)<<16|uint64(slot)))
 		hosts = append(hosts, public(s.hidden+draw.IntN(s.prefixes-s.hidden)))
 	}

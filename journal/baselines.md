@@ -10,12 +10,12 @@ and behind `peersample-lab sim --sampler basalt`. Our description of BASALT come
 
 | Attackers | Slots | Reseeds / steps | Slots: ours | Authors' | Samples: ours | Authors' |
 |---|---|---|---|---|---|---|
-| 100 | 25 | 10/20 | 21.15 | 20.90 | 13.48 | 13.57 |
-| 100 | 25 | 10/10 | 30.27 | 29.59 | 20.68 | 20.26 |
-| 100 | 50 | 10/20 | 12.06 | 11.97 | 10.07 | 10.00 |
-| 100 | 50 | 10/10 | 13.63 | 13.50 | 10.27 | 10.13 |
-| 100 | 50 | 20/5 | 24.49 | 23.93 | 17.28 | 16.94 |
-| 300 | 50 | 10/10 | 40.25 | 40.62 | 31.81 | 31.72 |
+| 100 | 25 | 10/20 | 20.82 | 20.90 | 13.74 | 13.57 |
+| 100 | 25 | 10/10 | 30.49 | 29.59 | 20.76 | 20.26 |
+| 100 | 50 | 10/20 | 12.17 | 11.97 | 10.18 | 10.00 |
+| 100 | 50 | 10/10 | 13.71 | 13.50 | 10.18 | 10.13 |
+| 100 | 50 | 20/5 | 24.45 | 23.93 | 17.34 | 16.94 |
+| 300 | 50 | 10/10 | 40.51 | 40.62 | 31.86 | 31.72 |
 
 The first version was up to 2.4 points too hostile in slots, and failed two rows. The rows and the seed were kept, and two differences were found:
 
@@ -27,8 +27,13 @@ The first version was up to 2.4 points too hostile in slots, and failed two rows
 The budget is our own cost. Both sides draw 20 peers a second and verify each. BASALT pulls three full lists a second and pushes three, and five times
 as many in its first 20 s, during which it refuses. Under the tenfold flood it sent 320-364 bytes a sample, and our core 338 (at 2,000 nodes).
 
-Ranking every list against thousands of slots would cost far more than the budget, so the view remembers when it last ranked each prefix, and ranks a host
-only against slots that are newer or that its prefix holds. A test shows that holders and hit counts stay the same. This favours BASALT, as does a hash that is no PRF.
+Ranking every list against thousands of slots would cost far more than the budget, so the view ranks a host under 128 seeds at once, best rank first, and
+stops when it is beyond every holder. Tests show that no slot is missed, and that slots draw independently. This favours BASALT, as does a hash that is no PRF.
+
+The first view (`813ca39`) instead remembered when it last ranked each prefix. That memo grows with the prefixes heard: 2,000 nodes took 1.4 GiB, against
+0.65 GiB without it, so 50,000 were out of reach. The first 87 s of `flood-10` at 50,000 nodes now take 15.1 GiB and 1.9 core-hours.
+Streaming the view into the cache before a step's lists has since saved 12% (524 s to 460 s for 5,000 nodes, 45 s).
+The memo was the faster in a small network (362 s against 522 s for `flood-10`, 2,000 nodes, 90 s, before some tuning). The runs below used it.
 
 All runs below are single runs of seed 1, with 3% churn. CPU is the whole simulator's, without real signatures, on a busy machine; our core took about 0.5 ms.
 

@@ -43,32 +43,68 @@ table (17%) and the filter of recent callers (8%). A node's state is cold at eve
 step, against about 70 µs with 10,000). The other lever is the size of a join. Every honest gossip packet buys 104
 hostile ones, and a node of a cold start got about 1,400 of them, as many as in ten minutes of steady running.
 
+**Streaming a node's memory** into the cache at the start of its step was tried later, with a walk by reflection that was not committed.
+`flood`, 3,000 nodes, 130 s: 197 s without it, 191 s with everything streamed, 189 s without the largest tables. Streaming cost nearly
+what it saved. A sieve that spares dead addresses the directory, with entries unpacked without branches (`cc04ada`), gave 179 s to 172 s
+(`liars`, 3,000 nodes, 70 s). What remains is cache misses spread over many functions.
+
 ## Memory
 
-| Nodes | Live prefixes, about | Peak resident | Step |
+**Problem.** `tessellate` at 50,000 nodes took 66 GiB, and the machines at hand for many runs had 32. That allows about 600 KiB a node,
+the collector's slack included. Heap profiles at 6,000 nodes showed where it went.
+
+| KiB a node | Before, at 6,000 nodes | Now, at 50,000 | How |
 |---|---|---|---|
-| 1,000 | 890 | 0.48 GiB | 125 ms |
-| 2,000 | 1,780 | 1.00 GiB | 125 ms |
-| 4,000 | 3,000 | 2.07 GiB | 250 ms |
-| 10,000 | 5,000 | 6.85 GiB | 125 ms |
-| 50,000, stopped at 15 s with half of them started | 6,000 or more | 22.7 GiB | 250 ms |
+| Prefix entries | 112 (about 400 at 50,000) | 178 | 14 bytes, not 32 |
+| Their index | 16 (64 at 50,000) | 38 | Three quarters full, not half |
+| Slots and their searches | 73 | 41 | A search exists only while it runs |
+| Holders and guests | 49 | 27 | Guests exist only while they wait |
+| Filters of callers and contacts | 73 | 36 | Smaller, and dropped once a node knows that it is reachable |
+| Quotas | 40 | 0 | Half a byte a cell, and dropped after an overload |
+| The judge's tables | 59 | 33 | Fuller, and rebuilt every 10 s |
+| Packets in flight | 54 | 6 | Pages, not growing buffers |
+| Requests, answers, lists, the rest of the core | 57 | 58 | |
+| Agents, recorders, disks, the plan | 12 | 15 | |
+| Live heap | 563 | 432 | |
 
-The estimate that refuses a run is fitted to the first four rows: 390 KiB a node, and 60 bytes for each prefix that it
-remembers. It gives about 53 GiB for 50,000 nodes, which is an extrapolation. It leaves out ghosts that nodes remember.
+The first column is at 43 s, as the cold start ends, and the second at 200 s (`5e2002a`), so the two differ in more than size.
 
-Of the live heap at 4,000 nodes, the prefix tables are 25%, slots and views 30%, the filters of recent contacts 19%, the
-judge 8% and packets in flight 5%. The collector runs at 15% growth, since the heap holds few pointers.
+**Result.** That run (`tessellate`, 50,000 nodes, 10 minutes, seed 201) took 34 minutes, 4.45 core-hours and 28.4 GiB on an 8-core AMD EPYC virtual
+machine. The live heap peaked at 23.1 GiB, at the heal. The 8.8 core-hours of before were spent on another processor, and with a cold start
+that alone took 15 minutes here against 4, so most of the time saved is the protocol's. With that older start the peak was 28.7 GiB. 32 cores were not tried.
 
-The goal of 50,000 nodes for 10 minutes in 4 minutes and 28 GiB was missed: the prefix tables alone would take 21 GiB.
-The run above had a flood of only 1x and got 13 cores. Its first 15 s took 1,230 CPU seconds, 62% of them in reading
-replies, so a full run is unlikely to take under 15 minutes on 32 cores.
+**The entry.** Only the first option was built; the other sizes are arithmetic, for 13,000 prefixes with the index.
+
+| Entry | KiB a node | |
+|---|---|---|
+| Half an address for each host, the network's usual port and one other; anything else whole on the side | 245 expected, 216 measured | Chosen |
+| Half an address and a port for each host | 314 | Too large beside a cold start |
+| Two ports for each entry | 271 | Needs no usual port, but saves less |
+| Records of any length | about the second | Their references and slack eat the gain |
+
+The pool's logic still works on the whole entry, and a run's record was byte for byte the same before and after (`17b7564`). The usual port is
+that of the first host heard. An attacker can spoil the guess, and IPv6 and AS prefixes are never packed: such an entry takes 46 bytes, not 32.
+
+**Two wrong guesses.** The heap held few pointers, so collecting at 5% growth looked free. But searches were then allocated at each draw, and
+the collector took 20% of a run. Searches are now reused, and it runs at 15%, or sooner near the memory limit. Second, the block that asks
+for huge pages was thought never to be touched. Go clears all of a block that overlaps used memory, which explains a run of 12,000 nodes that
+peaked at 6.0 GiB, exactly that block's size, where another peaked at 5.0. It is now many small blocks.
+
+**The estimate** that refuses a run is 300 KiB a node, 23 bytes for each prefix that it remembers, and 80 more if that is IPv6. It leaves out the burst at a heal, which
+comes out of the collector's slack when memory is short.
+
+| Run | Peak resident | Estimate |
+|---|---|---|
+| `liars`, 3,000 nodes, 80 s, all IPv6 | 1.6 GiB | 1.7 GiB |
+| `liars`, 12,000 nodes, 70 s | 5.0 GiB | 4.9 GiB |
+| `tessellate`, 50,000 nodes | 28.4 GiB | 27.7 GiB |
 
 ## Models
 
 | Fault | Model | Not modelled |
 |---|---|---|
 | Pause | No steps. The socket keeps the oldest 512 packets. One request waits, and is answered before the first step. | |
-| Short of CPU | A step when the node has earned one, and at least once a second. It reads one packet for each 20 µs earned. | Slow rounds |
+| Short of CPU | A step when the node has earned one, and at least once a second. It reads one packet for each 20 µs earned. A round waits for its share of the next 100 ms, as in the testbed. | Rounds that queue behind a step |
 | Disk | Snapshots on the library's timetable, taken only if a restart will read them. | A damaged file is simply a missing one. |
 | Signature | A 64-bit hash of key and message. | Forgery, and the cost of Ed25519 |
 

@@ -36,7 +36,10 @@ encoders. A fuzz test holds the scanner to net/http's parser, and other tests ho
 A private framing for the Go client was not built: it would be a second protocol, and would not help curl or Python.
 
 The Go client makes `Sample` calls on the caller's goroutine, over connections of their own, so that a `Status` call does not end the shortcut.
-Its own CPU was not measured apart.
+It cost a seventh as much as the daemon: 16% of the lab's host process was protobuf, and 14% `http.ReadResponse`, waiting included.
+It now reads a round straight from the bytes (`apiconv.ParseRound`, which replaced the decoding of messages, for streams too), recognises the daemon's usual
+head, and uses raw system calls. With 60 nodes on one core the host process, judge included, fell by 35% (one profile of each, side by side).
+The daemon, for its part, does not decode again a call that repeats the last one byte for byte; that had been 3% of its CPU.
 
 ### Runtime settings
 

@@ -56,7 +56,20 @@ who changes keys makes every meeting a first one.
 ## Decision
 
 voi, in batches: an answer waits up to 750 ms, or until 16 are waiting. Successors are sought seconds ahead, so the wait costs nothing.
-After a bad signature a node checks singly for 30 s, which caps what an attacker can do at the cost of not batching.
+
+At first a node checked singly for 30 s after any bad signature. On real hosts under `tessellate`, where about 2% of answers are bad, it therefore never batched,
+and verifying was a third of its CPU. Now `sign.Checker` keeps the share of bad signatures and makes batches of 1/√share. `-bench Lies` on a quiet AMD EPYC, µs an answer:
+
+| Bad | Singly | All 16 together | **Checker** |
+|---|---|---|---|
+| 0% | 36.0, 37.8, 38.0 | 23.8, 25.0, 25.3 | 23.6, 25.0, 24.4 |
+| 0.5% | 36.0, 38.2, 38.2 | 27.3, 27.3, 28.0 | 27.8, 26.3, 27.0 |
+| 2% | 37.1, 35.7, 37.7 | 31.3, 31.7, 32.7 | 29.6, 31.4, 30.5 |
+| 5% | 36.4, 40.9, 37.9 | 40.0, 41.3, 40.3 | 35.4, 36.2, 35.7 |
+| 10% | 37.7, 39.2, 36.8 | 46.2, 49.0, 46.1 | 37.9, 36.2, 37.4 |
+
+Not built: remembering which prefixes lied, since at 12,000 prefixes each is drawn once in ten minutes; and checking eight signatures in the lanes of AVX-512 IFMA,
+for which we found no Go library, and which those EPYCs lack. Of a batch's time, 63% is the one multiplication and 25% the decompression of points.
 
 The nonce tree is in (`internal/wire/tree.go`, commit 57e9ea8). Its path takes the room that the service key leaves, so one
 signature covers 16 nonces with no service key, 4 with a key of 32 bytes, and only one with a key of 64.

@@ -3,6 +3,54 @@
 Most other timings in this journal come from a busy machine. These come from 32-core AMD EPYC virtual machines that ran nothing else (a fresh one for each
 comparison; their hosts were shared). Two commits ran alternately, three times each, with no warm-up run. Cells list every run, in order.
 
+## One daemon in a full-size network
+
+Memory at 12,000 prefixes and the busiest node's CPU needed a real process among 50,000 others. `bench/cmd/fullsize` gives the shipped `peersample run`
+22-bit prefixes, of which loopback has 16,384, and plays all the others from one socket. So no address is emulated, and both commits meet the same network and
+the same client. The flood has the lab's mix, at 100 times the honest gossip, joining included. There is no delay, loss, churn, IPv6 or lying list.
+
+| | `first-working` | 3309d20 |
+|---|---|---|
+| **50 daemons on one core** (`-daemons 50 -cores 16 -warmup 16s -duration 20s`) | | |
+| CPU a sample, API included, µs | 69.4, 86.0, 83.0 | 35.2, 35.1, 31.3 |
+| CPU to start and for the next 16 s or more, ms | 509, 472, 478 | 285, 225, 201 |
+| Thread switches a second | 116, 120, 120 | 6.1, 6.0, 6.0 |
+| Round, p99, µs | 2281, 2776, 2467 | 796, 673, 711 |
+| Peak resident, MiB | 19.5, 19.2, 19.3 | 18.9, 18.9, 18.9 |
+| Slowest start, s | 17.0, 14.0, 14.1 | 16.3, 16.4, 16.4 |
+| **8 daemons on four or five cores** | | |
+| Go client's round, p50, µs | 360, 441, 448 | 194, 236, 161 |
+| The same, p99 | 679, 805, 864 | 353, 382, 323 |
+| Stream, from when the round is due, p50 | 784, 834, 843 | 235, 199, 189 |
+| The same, p99 | 1326, 1394, 1458 | 490, 366, 422 |
+| Slowest start, s | 8.6, 8.6, 8.6 | 15.8, 16.1, 15.8 |
+| **The busiest node** (`-prefixes 2000 -challenges 500 -pulls 25`), on its own core | | |
+| CPU, % of the core | 7.6, 8.5, 8.1 | 2.9, 2.8, 2.4 |
+| Honest requests unanswered, of about 15,750 | 0, 0, 0 | 0, 0, 0 |
+| Round, p99, µs (120 rounds) | 1012, 1053, 639 | 432, 399, 385 |
+
+At 3309d20 the busiest node received 7,600 packets (2.1 MB) a second and sent 1,200 (0.67 MB). Its CPU includes a second client that asked 33 times a second; without
+one, and six to a benchmark, it took 2.3 to 2.4% shortly before 54489aa. An ordinary node received 370 packets (100 KB) and sent 86 (42 KB).
+
+The changes in [wakeups.md](wakeups.md) and [api-cost.md](api-cost.md) were also timed alone, against 964f42e, each commit with its own client:
+
+| | 964f42e | With them |
+|---|---|---|
+| 50 daemons on one core, µs a sample | 40.1, 36.6, 35.9 | 35.2, 33.0, 37.5 |
+| 10 daemons on six cores, µs a sample | 40.7, 41.2, 38.6 | 35.4, 31.8, 37.5 |
+| Their rounds, p50, µs | 253, 264, 233 | 177, 151, 175 |
+| The same, p99 | 778, 788, 844 | 401, 288, 336 |
+| The busiest node, % of a core | 2.3, 2.2, 2.1 | 2.5, 2.2, 2.6 |
+
+Latency halved at p99, and CPU fell by about a tenth; on one core the ranges overlap. **What is left is mostly cache misses.** At 964f42e, with 20 daemons on a core of a Xeon,
+receiving took 18% (the kernel's cold packet buffers), verifying 15%, the API 13%, the core's handling of packets 12%, sending 11%, the scheduler 7% and signing 4%. One save
+fell in those 12 s and took 8%, half of it in a snapshot that outgrew its slice. Starting the program takes 12 ms, and a collection about 1 ms every 15 s.
+Huge pages for the heap saved 6% for 3.3 MiB (one run) and were not kept.
+
+Beside those runs, on 16 other cores, `peersample-lab run flood --nodes 200 --duration 120s` (with `--plain-flood` at 3309d20) gave 205, 216 and 216 µs a sample at
+`first-working` and 55, 54 and 49 at 3309d20, cold start included. **Its p99 for a round is still 1.5, 1.5 and 1.4 ms.** There 20 clients ask at once from one process, and
+the cold start counts; which of these matters was not traced.
+
 ## The daemon under the flood
 
 `peersample-lab run flood --nodes 200 --duration 120s`, with `--plain-flood` at b861d51; `first-working` always sends a datagram a packet.
@@ -50,8 +98,18 @@ Every run served 80 samples a second at each node, with none stale or unverified
 **`Sample(20)` misses 2 µs; `SampleInto` meets it.** The ranges for 20 overlap, so no gain is claimed. The difference, 1.2 µs, is one allocation of 4,864 bytes.
 A profile of `Sample(20)` gives 31% to filling in the peers, 18% to zeroing the allocation, 17% to dealing and 17% to the two clocks.
 
-No fix was built. A `Peer` is 208 bytes with 203 of them needed, and the next size class down needs 200. It holds pointers (`netip`, `time.Time`), so Go must zero it.
-The result belongs to the caller, so it can't be reused. By the profile, filling in the peers twice as fast would still leave about 2.2 µs.
+A `Peer` is 208 bytes with 203 of them needed, and the next size class down needs 200. It holds pointers (`netip`, `time.Time`), so Go must zero it. Tried since:
+
+| `Sample(20)`, µs | | `SampleInto` |
+|---|---|---|
+| 964f42e | 2.84, 2.62, 2.71 | 1.32, 1.38, 1.57 |
+| **Less work to fill in a peer** | 2.46, 2.58, 2.44 | 1.42, 1.33, 1.33 |
+| That, and small rounds carved from one 32 KiB allocation (51dcfa7) | 2.32, 2.27, 2.57 | 1.24, 1.22, 1.18 |
+| 3309d20, on 8 cores of another machine | 2.73, 2.51, 2.22 | 1.60, 1.22, 1.15 |
+
+Carving gained no more than `SampleInto`, which it does not touch, and lets one kept round pin 32 KiB, so it was removed. Two more ideas would together just reach
+2 µs, and were not built. Interning service keys makes a `Peer` 152 bytes, but costs a look-up for each peer in any network that has such keys. Deriving the boot
+clock from Go's own clocks saves a system call of 0.4 µs, but puts a guess under the promise of freshness.
 
 ## A round over the socket
 

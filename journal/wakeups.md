@@ -37,6 +37,22 @@ The price is latency: a packet waits up to a step at each end. Slots are verifie
 not notice, but joining is a chain of round trips and does. That is what stands against a longer step, whose effect on
 recovery these runs did not measure.
 
+## One wake-up for a round and a step
+
+A daemon with a client still woke 12 times a second: for the step, for the call, and once more when the client read the reply, because Go's poller also
+listens for room to write. In a process with one thread, a round that comes when a step is nearly due now starts that step (`pacer.go`). While rounds come the
+timer runs a sixteenth late, so it drifts into line within 16 steps. The process yields once before such a step, so that a client on the same core reads first.
+
+With 50 daemons on a core, thread switches fell from 14 to 6 a second. Alone that saved 5% of CPU (45.5 to 43.2 µs a sample, one run, side by side on a busy
+machine). It also keeps a punctual client's round from ever meeting a step. [speed.md](speed.md) has the sum of the gains.
+
+Other rounds did wait for the whole step, since one thread looks at its sockets only when every goroutine waits. So between batches, every 250 µs, a step
+sleeps for a nanosecond. At the busiest node, for a client that asks at random times, p99 is 536, 433 and 343 µs with that, and 818, 807 and 900 without. It costs
+that node about 8% more CPU.
+
+Three comparisons showed no such gain, and 2 to 3 ms either way. They ran several busy daemons, and the clients beside the flood, on a shared set of cores. Probably the
+virtual machine's kernel stacked them on one core; a core for each process ended it. Blaming the benchmark's garbage collector was a wrong guess.
+
 ## Under load
 
 A stock Linux socket holds about 185 full-size packets. The loop shortens its sleep at once so that a third of the

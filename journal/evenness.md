@@ -63,7 +63,8 @@ We had reasoned that both would be clearly worse. At this size neither is. They 
 - **That pushing helps a crowd.** It uses up the turns of each /24 sooner. The /24s are then even, as promised, and a node that shares its /24 with 18 others gets half the mean.
 - **That the chi-square test found prefixes missing from memories.** Over 30 minutes at 10,000 nodes (`flood-10`, seed 404), settled nodes knew 99.985% of lone prefixes, yet p was 3e-8, and lone
   prefixes got 0.3% *more* than crowded ones. The judge left out samples of peers that had gone, 0.27% of all, and a prefix with one steady node has none of those. Allowing for their mean takes
-  chi-square from 2,892 to 2,681 over 2,491 prefixes. The run was not repeated with those samples counted.
+  chi-square from 2,892 to 2,681 over 2,491 prefixes. With five times the churn (2,500 nodes, 7 minutes, seed 505), counting those samples took p from 0.001 to 0.92,
+  and lone against crowded from 1.013 to 1.000. The 30-minute run was not repeated.
 
 ## Left
 

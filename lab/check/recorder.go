@@ -173,11 +173,14 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 			r.repeats.Self.note(t)
 			continue
 		}
-		if sec >= int(h.safe) && !anyHolds(j.world.Nodes[index].Up, min(t, j.world.Duration-1)) {
+		left := sec >= int(h.safe) && !anyHolds(j.world.Nodes[index].Up, min(t, j.world.Duration-1))
+		if left {
+			// It still counts for its prefix. A steady prefix of one node has no
+			// leavers, so the others would otherwise seem to be drawn less.
 			dead++
-			continue
+		} else {
+			tally.seenNow[index/64] |= 1 << (index % 64)
 		}
-		tally.seenNow[index/64] |= 1 << (index % 64)
 		if !j.counted[sec] {
 			continue
 		}
@@ -188,7 +191,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 		tally.Counted++
 		tally.Squares += 2*uses + 1
 		tally.byPrefix[h.prefix]++
-		if sec >= int(h.mature) {
+		if sec >= int(h.mature) && !left {
 			tally.byNode[index]++
 		}
 	}

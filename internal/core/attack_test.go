@@ -335,3 +335,21 @@ func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
 		t.Errorf("it serves knowing a live host in %d of %d honest prefixes", known, honest)
 	}
 }
+
+// Honest lists name the attackers, who are news to the victim and fail its audits.
+func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := newSiege(t, 12_000, seed)
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+		s.join(Config{MinPrefixes: 8000})
+		for start := s.now; !s.victim.Serving(s.now); s.step() {
+			if s.now-start > 40*time.Second {
+				t.Fatalf("siege %d: it does not serve within 40 s", seed)
+			}
+		}
+		if known := s.victim.pool.Len(); known < 10_000 {
+			t.Errorf("siege %d: it serves knowing %d prefixes", seed, known)
+		}
+	}
+}

@@ -13,6 +13,8 @@ const (
 	// over thirdPing. All must answer.
 	secondPing = 64
 	thirdPing  = 128
+	// A seed and its witnesses may be asked again and again, and be hostile every time.
+	seedPings = 3
 	// The tips that answer are pulled next if over one in richRatio was news.
 	richRatio = 6
 	// maxAudits outlasts the slowest answer at the fastest crawl.
@@ -56,6 +58,9 @@ func (c *Core) startAudit(l list, kind pool.Novelty, tips []tip) {
 		if len(tips) > over {
 			a.needed++
 		}
+	}
+	if l.source == forRoot || l.source == forWitness {
+		a.needed = min(seedPings, len(tips))
 	}
 	chosen := c.choose(tips, a.needed)
 	c.audits[a.serial%maxAudits], a.unasked = a, chosen[1:]

@@ -50,7 +50,7 @@ type readiness struct {
 	ticks      int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
-	// lastKnown is how many prefixes showed, before a restart, that no seed
+	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
 	// need be waited for, and downtime how long ago that was.
 	lastKnown float64
 	downtime  time.Duration
@@ -62,6 +62,11 @@ type readiness struct {
 func (c *Core) enter(p phase) {
 	c.phase, c.entered = p, c.now
 	c.paceDraws()
+}
+
+// rememberSize notes the usual number of prefixes as it was a while ago.
+func (c *Core) rememberSize(usual float64, ago time.Duration) {
+	c.lastKnown, c.downtime = DefaultMinReach*usual, ago
 }
 
 // rejoin makes the node prove its memory before it serves again.
@@ -86,7 +91,8 @@ func (c *Core) rejoin() {
 func (c *Core) wake(gap time.Duration) {
 	switch {
 	case gap > longSleep:
-		c.lastKnown, c.downtime, c.rooted = DefaultMinReach*c.reach.Usual(), gap, false
+		c.rememberSize(c.reach.Usual(), gap)
+		c.rooted = false
 		c.reach.Resume(c.now, gap)
 		c.rejoin()
 	case c.phase >= filling:
@@ -132,6 +138,7 @@ func (c *Core) reviewReadiness() {
 	case filling, serving:
 		switch {
 		case c.reach.Verdict() == reach.TooFew:
+			c.rememberSize(c.reach.Usual(), 0)
 			c.enter(cutOff)
 		case c.outgrown():
 			c.rejoin()

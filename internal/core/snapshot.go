@@ -24,5 +24,5 @@ func (c *Core) restore(s Snapshot) {
 			c.pool.Vouch(c.cfg.Rules.Of(host), host)
 		}
 	}
-	c.lastKnown, c.downtime = DefaultMinReach*s.Usual, c.cfg.Downtime
+	c.rememberSize(s.Usual, c.cfg.Downtime)
 }

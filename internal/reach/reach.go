@@ -31,7 +31,11 @@ const (
 	// There is doubt when doubtSeconds of tries come within doubtMargin of the threshold.
 	doubtSeconds = 3
 	doubtMargin  = 1.1
-	deafSeconds  = 8
+	// Deafness is judged on deafSeconds of tries. Under deafTries must be
+	// deafSigmas over the threshold, or a deaf node would soon be lucky.
+	deafTries   = 120
+	deafSeconds = 8
+	deafSigmas  = 1.5
 	// hysteresis is the margin over the threshold that a full history needs to rise.
 	hysteresis = 1.05
 
@@ -228,7 +232,14 @@ func (m *Meter) Doubtful() bool {
 // fair view, supposing that all their prefixes are live.
 func (m *Meter) Deaf() bool {
 	sum := m.latest(deafSeconds)
-	return sum.tries < minTries || sum.answered < m.minShare*sum.tried
+	if sum.tries < minTries {
+		return true
+	}
+	least := m.minShare * sum.tried / sum.tries
+	if sum.tries < deafTries {
+		least += deafSigmas * sum.standardError(least)
+	}
+	return sum.live() < least
 }
 
 // latest sums the last few seconds whose tries have all ended.

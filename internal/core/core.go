@@ -145,6 +145,7 @@ func (c *Core) tick() {
 	c.paceDraws()
 	c.takeCensus()
 	c.gossip()
+	c.glean()
 	c.passTurns()
 	c.fadeDin()
 	c.recallLost()

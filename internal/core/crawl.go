@@ -24,6 +24,11 @@ const (
 	// since when a whole network starts nobody has much to tell yet, or time to tell it.
 	pullGap   = time.Second / 36
 	youngRest = 2 * pullGap
+	// The first to start have the least time left once all have, and rest no more after hurryAfter.
+	hurryAfter = 35 * time.Second
+
+	// gleanTime is how long a node that has begun to serve goes on pulling slowly.
+	gleanTime = 90 * time.Second
 
 	// maxLeads and maxDrawn bound the peers waiting to be pulled.
 	maxLeads = 32
@@ -93,6 +98,17 @@ func (c *Core) advanceCrawl() {
 		*queue = (*queue)[1:]
 		c.restCrawl(pullGap)
 		c.pull(peer, job{purpose: why})
+	}
+}
+
+// glean pulls once a second for what a crawl has left, which gossip alone would
+// take minutes to bring.
+func (c *Core) glean() {
+	if c.phase != serving || c.now-c.entered > gleanTime {
+		return
+	}
+	if i, holder := c.randomHolder(); holder != nil {
+		c.addLead(c.informant(holder.Host, c.slots[i].seen))
 	}
 }
 

@@ -142,7 +142,8 @@ func (c *Core) reviewReadiness() {
 			c.enter(cutOff)
 		case c.outgrown():
 			c.rejoin()
-		case c.phase == filling && enough && c.filled():
+		case c.phase == filling && c.filled() && c.reach.BorneOut():
+			// A split may have begun since the verdict, hence the second test.
 			c.enter(serving)
 			c.found = nil
 			// A snapshot taken now must already say what is usual.
@@ -176,8 +177,6 @@ func (c *Core) refill() {
 			c.view.Seat(i, &Peer{})
 		}
 	}
-	// A split may have begun since the verdict, so these draws must bear it out.
-	c.reach.Reopen(c.now)
 	c.reseedAll()
 }
 

@@ -82,7 +82,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		c.rootAnswered(r.to, local, p, known)
 	case r.purpose == forWitness:
 		c.witnessed(r.job, known, young, l.size)
-	case r.purpose != forGossip && young:
+	case r.purpose != forGossip && young && c.now-c.contact < hurryAfter:
 		c.restCrawl(youngRest)
 	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
 		c.noteCrowds(p.Tips)

@@ -97,11 +97,6 @@ func (m *Meter) Resume(now, downtime time.Duration) {
 	m.usual = shrunk(m.usual, max(downtime, 0))
 	m.second, m.updated = int64(now/time.Second), now
 	m.seconds, m.live = [history]tally{}, 0
-	m.Reopen(now)
-}
-
-// Reopen leaves the verdict to the tries that are yet to come.
-func (m *Meter) Reopen(now time.Duration) {
 	m.Discard(now)
 	if m.verdict = Undecided; m.Required() < 1 {
 		m.verdict = Enough
@@ -248,6 +243,12 @@ func (m *Meter) latest(seconds int64) (sum tally) {
 		sum.add(m.at(second))
 	}
 	return sum
+}
+
+// BorneOut reports whether the tries since the last Discard agree that there is enough.
+func (m *Meter) BorneOut() bool {
+	sum, _, _ := m.scan(1, 0)
+	return m.Required() < 1 || sum.tries >= minTries && sum.live() >= m.Required()
 }
 
 // Exceeds reports whether the latest tries prove more live prefixes than this.

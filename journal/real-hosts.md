@@ -1,34 +1,76 @@
-# Real hosts
+# Real hosts: where a one-core machine's time goes
 
-The aim was 50 node processes on each of 1,000 one-core hosts, to be run only if smaller runs predicted a pass. They did not. [docs/results.md](../docs/results.md#real-hosts) has the table.
+The aim is 50 node processes on each of 1,000 one-core hosts, with every promise held. At first only 25 held. The hosts are virtual machines joined by tunnels; they differ up to twofold,
+and each figure below is one run of `tessellate`. CPU is each process's own clock, read every few seconds, and `perf`. The core changed between runs, so only the first table compares the harness alone.
 
-## Where a host's core goes
+## The tunnel costs as much as the nodes
 
-At 50 nodes, over the first 135 s of three hosts: nodes 20–24 s or a little more, the tunnel 14–18 s, attackers 7–14 s, clients and judge 4–6 s. Slow hosts also lost a fifth to a third of their
-time to the hypervisor. A host passed about 2,500 packets a second each way through its tunnel, and some 11,000 on loopback.
+20 hosts of 50 nodes, 120 s, in percent of a core, the mean over the hosts:
 
-The steady load would fit. The bursts do not. In a cold start each node sends several times its usual packets, and every honest list or push earns it a hundred hostile ones. At the start of a
-split every node takes a census at once. Both times the host's clients wait behind its nodes, and "steady" forgives only one late round.
+| | Nodes | Attackers | Host process | Tunnel | Kernel threads | Steal | Busy at the end | Busiest 10 s | Steady |
+|---|---|---|---|---|---|---|---|---|---|
+| At first (964f42e) | 21 | 5.5 | 4.2 | 22 | 7 | 2 | 61 | 100 | Broke at 314 nodes |
+| One attacker process, packed replies, priorities | 22 | 4.2 | 3.3 | 33 | 9 | 26 | 97 | 100 | Collapsed |
+| The same, without `SCHED_BATCH` | 22 | 4.1 | 3.0 | 34 | 9 | 28 | 99 | 100 | Collapsed |
+| And `--gather 50ms` | 18 | 4.0 | 8.3 | 11 | 7 | 0 | 46 | 75 | Held |
+| `--gather 250ms` | 17 | 4.0 | 7.9 | 9 | 7 | 0 | 41 | 74 | Broke at 2, on a host being traced |
+| And timer slack (86f64a1, with a core that pushes less) | 17 | 3.8 | 5.7 | 9 | 7 | 0 | 37 | 61 | Held |
 
-## What each run taught
+Steal is not a neighbour's doing: it rises with the packets, so the hypervisor seems to charge its work on them to the machine. Most of the kernel threads' time is the machine's own memory monitor, which is not ours to stop.
 
-| Run | Finding |
-|---|---|
-| 20 × 50 | Clients stalled during the cold start. Nothing else broke. |
-| 100 × 50 | Hosts at 87% in the median; the slowest never caught up. Fairness held, since overloaded nodes refused. Several hosts also had dead tunnels. |
-| 100 × 25, real faults | 14 nodes were slow as the partition was applied; the three slowest were on one host. Two newcomers behind the partition took over 100 s after it; their one honest seed was on the same host, so a tunnel that stayed down is the likely cause. |
-| 300 × 25 | Half the nodes stalled at some moment, and 56 started late. |
-| 100 × 10 | The three slowest starters were all on one host. The cause was not found. |
-| 20 × 35, 100 × 20 | Only the first seconds of the split broke "steady". That points at the census, which was added to make refusals faster. |
+A program that only sends datagrams showed what the tunnel charges for:
 
-## Two faults of the test
+| 220-byte datagrams, each host sending to random others | 20 hosts | 100 hosts |
+|---|---|---|
+| None | 0.8% | 1.8% |
+| 2,000 a second, 10 every 5 ms | 32% | 35% |
+| 2,000 a second, 100 every 50 ms | 19% | 28% |
+| The same, all hosts at the same instant | 19% | |
+| 1,600 a second, in bursts to distinct hosts | | 27% |
 
-- **50 samples "unverified" and at least two stale by up to a second, at 100 × 50.** The judge forgot an answered challenge after 5 s, so an answer to a late retry went unrecorded. It now remembers them for 30 s
-  (`9deb6d5`), and no later run has shown one; but none was as overloaded, so the cause is inferred. Many hosts of that run stood still for 3–5 s at a time. The Go client checks expiry
-  before the harness reads its clock, so a stall between the two would explain the stale ones.
-- **240 nodes "served in a deep cut" at 100 × 25.** The partition was declared to last 15 s longer than it did, and they had recovered. The run at 20 × 25 declared it to within 3 s.
+Size made no difference (200 or 1,200 bytes: 39% and 38%). So a datagram costs about 160 µs, out and in: several times its signature. Bursts looked like the cure at 20 hosts, but most of that was the tunnel
+merging what goes to one peer. What helps at any size is fewer datagrams.
 
-## Wrong guess
+## Gathering
 
-That waking four times a second had made the nodes cheap enough. It had, for the nodes' own work. But a tunnelled packet costs more than the handshake that it carries, and joining was never costed in packets.
-The next step is a cold start that crawls less, and a census spread over a few more seconds.
+With `--gather`, a node hands its packets for other hosts to its host process, which puts those for one host in one datagram. A lone packet goes straight to its node's socket. Nothing passes through a third host.
+It is off by default, since it makes round trips longer and flatters a node's CPU figure.
+
+At 2,200 packets a second, 250 ms leaves about 400 datagrams among 100 hosts, and about 1,500 among 1,000. Timing the wait from a datagram's first packet gives 13% fewer than a fixed round, by calculation.
+**A small cluster therefore flatters a gathered run.** To stand in for 1,000 hosts on 100, a patched build kept ten datagrams open for each host, which gives the count and the waits of the large run, though not its colder links.
+
+| 100 hosts of 50, `--gather 250ms` | Core | Mean busy: steady, cold start, heal | Slowest node | Slowest start | Verdict |
+|---|---|---|---|---|---|
+| 10 min | ebb25cf | 44%, 75%, 56% | 68/s | 50 s | Steady broke at 2 nodes of one host, in the cold start |
+| Standing in for 1,000, 10 min | ed88a5f | 54%, 91%, 80% | 44/s | 81 s | 70 nodes slow and 51 late, in the cold start |
+| Standing in for 1,000, 120 s | 4986f3b | 54%, 96% | 44/s | over 70 s | 86 slow and 1,058 late |
+LASTROW
+
+The steady load fits, and so does the split. The cold start is the limit: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
+Plans are no burden: that of 50,000 nodes takes a host under a second, 190 MB, and 65 MB for its attackers.
+
+## Overload feeds itself
+
+A saturated host's nodes step late, round trips pass the first retry, and the retries keep it saturated. In the two collapsed runs above, the tunnel's packets rose from 2,000 to 5,500 a second, and stayed there.
+The first run, with a dearer harness, had escaped that; its attackers were starved and lost packets, which may be why.
+
+The first uplink did the same to itself. With the nodes 13 nice levels down, it got 14% of the core at 75 nodes; 78% of packets came late and 25% never. Now the nodes go down 19 when it carries their packets, and it hands each node its packets together.
+
+## Smaller things
+
+- **The Go runtime's monitor thread** woke 900 times a second in the host process. 2 ms of timer slack, which children inherit, took that process from 7.9% to 5.7%.
+- **Fuller flood parcels.** With 16 KB for 1,254 bytes on every other host of one run, the attackers' peak fell from 9.3% to 7.6%, and the host's by 3 points. But the largest node grew by 2.6 MiB, so parcels are 5 KB, and a node reads one batch at a time.
+- **Not done:** packing the steady flood too. It would save about 5 points, but it would spare the victim work that a real flood causes.
+
+## The judge's two false alarms
+
+An overloaded run of 100 × 50 (178007b) had 50 samples "unverified" and two stale by up to a second. Neither was the product's fault.
+
+- **Unverified.** At all 13 nodes, the first such peer was a fake. A fake sends a false answer ahead of its true one, which the node then ignores; the retry's answer can carry a new key; and the judge forgot an answered challenge after 5 s.
+  40 nodes that were frozen for 1 to 6 s at a time, under `replay` and `rekey`, gave 122 unverified samples with that judge, and none with today's, which remembers for 30 s (9deb6d5).
+- **Stale.** One fell inside a 3.6 s stall of its host's judging process, and the other 3 s after a stall of 4.5 s. The judge dates a round when it gets to it. Freezing that process on purpose did not reproduce this, so the cause is likely and not proven.
+
+Those stalls had been taken for the machines standing still. Since the host process outranks its children, no heartbeat has been over 0.22 s late during a run, even on saturated hosts, so it was probably waiting behind 53 equals.
+Each host now reports its stalls, steal, drops and links, so that the next such question is answered by the report.
+
+A third alarm, 240 nodes that "served in a deep cut", came from a real partition that was declared 15 s longer than it lasted.

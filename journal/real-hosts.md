@@ -28,7 +28,7 @@ A program that only sends datagrams showed what the tunnel charges for:
 | The same, all hosts at the same instant | 19% | |
 | 1,600 a second, in bursts to distinct hosts | | 27% |
 
-Size made no difference (200 or 1,200 bytes: 39% and 38%). So a datagram costs about 160 µs, out and in: several times its signature. Bursts looked like the cure at 20 hosts, but most of that was the tunnel
+Size made no difference (1,000 a second of 200 or 1,200 bytes: 39% and 38%). So a datagram costs about 160 µs, out and in: several times its signature. Bursts looked like the cure at 20 hosts, but most of that was the tunnel
 merging what goes to one peer. What helps at any size is fewer datagrams.
 
 ## Gathering
@@ -44,9 +44,17 @@ At 2,200 packets a second, 250 ms leaves about 400 datagrams among 100 hosts, an
 | 10 min | ebb25cf | 44%, 75%, 56% | 68/s | 50 s | Steady broke at 2 nodes of one host, in the cold start |
 | Standing in for 1,000, 10 min | ed88a5f | 54%, 91%, 80% | 44/s | 81 s | 70 nodes slow and 51 late, in the cold start |
 | Standing in for 1,000, 120 s | 4986f3b | 54%, 96% | 44/s | over 70 s | 86 slow and 1,058 late |
-LASTROW
+| 10 min | 5fe9ea0 | 42%, 88%, 63% | 76/s | 54 s | Steady broke at 6 nodes of one host, at 228 s |
+| 10 min | 423db8a | 41%, 86%, 63% | 76/s | 54 s | Steady broke at 1 node, at 442 to 452 s |
+| 70 nodes a host, 120 s | 423db8a | 55%, 97% | 38/s | over 70 s | 141 slow and 301 late |
+| Standing in for 300, 120 s | 423db8a | 47%, 86% | 80/s | 58 s | Nothing broke |
+| Standing in for 1,000, 120 s | 423db8a | 53%, 93% | 70/s | over 70 s | 33 slow and 13 late |
+| The same with 40 nodes a host | 423db8a | 47%, 81% | 80/s | 50 s | Nothing broke |
 
-The steady load fits, and so does the split. The cold start is the limit: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
+Fairness and "verified" held in every 10-minute run, and 120 s is too short to judge fairness. No full run of 100 × 50 kept "steady" at every node: it forgives one late round, so a node that waits about half a second can break it.
+At 228 s every process of that host took 1.4 times as long over 5 s for the same work, which points at the machine. The cause of the single node's dip was not found. Nodes stand last in line, so they absorb any shortfall.
+
+The steady load fits, and so does the split. The cold start limits how many nodes a core carries: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
 Plans are no burden: that of 50,000 nodes takes a host under a second, 190 MB, and 65 MB for its attackers.
 
 ## Overload feeds itself
@@ -59,7 +67,7 @@ The first uplink did the same to itself. With the nodes 13 nice levels down, it 
 ## Smaller things
 
 - **The Go runtime's monitor thread** woke 900 times a second in the host process. 2 ms of timer slack, which children inherit, took that process from 7.9% to 5.7%.
-- **Fuller flood parcels.** With 16 KB for 1,254 bytes on every other host of one run, the attackers' peak fell from 9.3% to 7.6%, and the host's by 3 points. But the largest node grew by 2.6 MiB, so parcels are 5 KB, and a node reads one batch at a time.
+- **Fuller flood parcels.** With 16 KB for 1,254 bytes on every other host of one run, the attackers' peak fell from 9.3% to 7.6%, and the host's by 3 points. But the largest node grew by about 2.5 MiB, so parcels are 5 KB, and a node reads one batch at a time.
 - **Not done:** packing the steady flood too. It would save about 5 points, but it would spare the victim work that a real flood causes.
 
 ## The judge's two false alarms
@@ -70,7 +78,7 @@ An overloaded run of 100 × 50 (178007b) had 50 samples "unverified" and two sta
   40 nodes that were frozen for 1 to 6 s at a time, under `replay` and `rekey`, gave 122 unverified samples with that judge, and none with today's, which remembers for 30 s (9deb6d5).
 - **Stale.** One fell inside a 3.6 s stall of its host's judging process, and the other 3 s after a stall of 4.5 s. The judge dates a round when it gets to it. Freezing that process on purpose did not reproduce this, so the cause is likely and not proven.
 
-Those stalls had been taken for the machines standing still. Since the host process outranks its children, no heartbeat has been over 0.22 s late during a run, even on saturated hosts, so it was probably waiting behind 53 equals.
+Those stalls had been taken for the machines standing still. Since the host process outranks its children, no heartbeat has been over 0.12 s late in nine runs of 100 hosts, even on saturated ones, so it was probably waiting behind 53 equals.
 Each host now reports its stalls, steal, drops and links, so that the next such question is answered by the report.
 
 A third alarm, 240 nodes that "served in a deep cut", came from a real partition that was declared 15 s longer than it lasted.

@@ -52,7 +52,7 @@ At 2,200 packets a second, 250 ms leaves about 400 datagrams among 100 hosts, an
 | The same with 40 nodes a host | 423db8a | 47%, 81% | 80/s | 50 s | Nothing broke |
 
 Fairness and "verified" held in every 10-minute run, and 120 s is too short to judge fairness. No full run of 100 × 50 kept "steady" at every node: it forgives one late round, so a node that waits about half a second can break it.
-At 228 s every process of that host took 1.4 times as long over 5 s for the same work, which points at the machine. The cause of the single node's dip was not found. Nodes stand last in line, so they absorb any shortfall.
+At 228 s and at 452 s, every process of the host took 1.3 to 1.4 times as long over 5 s for the same packets, and steal rose. That points at the machine. Nodes stand last in line, so they absorb any shortfall.
 
 The steady load fits, and so does the split. The cold start limits how many nodes a core carries: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
 Plans are no burden: that of 50,000 nodes takes a host under a second, 190 MB, and 65 MB for its attackers.

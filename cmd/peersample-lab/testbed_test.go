@@ -71,7 +71,9 @@ func (l *lab) states() (letters string) {
 	for _, file := range files {
 		stat, _ := os.ReadFile(file)
 		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-		if len(fields) > 2 && fields[2] == strconv.Itoa(l.Process.Pid) && fields[0] != "Z" {
+		// A zombie holds its sockets until its last thread has gone.
+		const threads = 17
+		if len(fields) > threads && fields[2] == strconv.Itoa(l.Process.Pid) && (fields[0] != "Z" || fields[threads] != "1") {
 			letters += fields[0]
 		}
 	}
@@ -125,7 +127,11 @@ func wantVerifiedSamples(t *testing.T, s check.Summary, output string) {
 func TestRealNetworks(t *testing.T) {
 	var all sync.WaitGroup
 	all.Go(func() { t.Run("run under flood and faults", runUnderFloodAndFaults) })
-	all.Go(func() { t.Run("hosts paused, killed and missing", hostsPausedKilledAndMissing) })
+	for _, gather := range []string{"0s", "100ms"} {
+		all.Go(func() {
+			t.Run("hosts paused, killed and missing, gather "+gather, func(t *testing.T) { hostsPausedKilledAndMissing(t, gather) })
+		})
+	}
 	all.Go(func() { t.Run("library node joins a devnet", libraryNodeJoinsADevnet) })
 	all.Wait()
 }
@@ -180,7 +186,7 @@ func TestNoProcessOutlivesARun(t *testing.T) {
 	}
 }
 
-func hostsPausedKilledAndMissing(t *testing.T) {
+func hostsPausedKilledAndMissing(t *testing.T, gather string) {
 	var hosts string
 	for _, h := range testbed.Loopback(4) {
 		hosts += h.String() + "\r\n"
@@ -196,7 +202,7 @@ fault = [
 	startAt := time.Now().Add(3 * time.Second).Truncate(time.Second)
 	host := func(i int) *lab {
 		return labCommand(t, dir, "host", "s.toml", "--hosts", "hosts.txt", "--index", strconv.Itoa(i),
-			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state", "--gather", "100ms").start()
+			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state", "--gather", gather).start()
 	}
 	running := []*lab{host(0), host(1), host(2)}
 	await(t, "a checkpoint", func() bool { return readAll(filepath.Join(dir, "out/2/part*.bin")) != "" })

@@ -18,5 +18,6 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [api-cost.md](api-cost.md), [speed.md](speed.md) | Where the CPU goes |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [state-on-disk.md](state-on-disk.md), [asmap.md](asmap.md) | The key and memory files; grouping by AS |
-| [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md), [real-hosts.md](real-hosts.md) | The lab |
+| [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
+| [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
 | [breaking-fairness.md](breaking-fairness.md), [fault-check.md](fault-check.md) | The independent checks |

@@ -57,8 +57,27 @@ The first version passed every test that the old one had, and was wrong in four 
 Two more were ours alone. Thinning the pulls in proportion to the credit left nodes with a credit of 0.02 that they never spent. And letting every list spend credit let fast, stale, hostile lists
 end a crawl that honest leads were still feeding; only lists from drawn peers spend it now.
 
+Larger runs and a second attack found more:
+
+| Fault | Seen as | Fix |
+|---|---|---|
+| Free places were discounted by 24, whatever a list's length | A day-old disk among peers with 80 slots: 15% hostile for a minute, or starts of 135 s | Once its draws show a saved memory to be dead, every place counts (`ea1dc93`) |
+| A saturated host's round trips passed the first retry, which doubled its packets | Hosts that never came out of a cold start | No early retry while most replies are late (`423db8a`) |
+| "Two thirds of the draws answer" was tested at every step, on as few as 20 | A node with half its memory dead passed by luck | Few draws need a margin (`e2d3fa8`) |
+| With that fixed, hostile seeds asked every 4 s kept a small memory full of ghosts | Starts of 61 s in 2 runs of 12 | Three pings for any list from a seed: 53 s in 24 of 24 (`e2d3fa8`) |
+| After an hour's split, half of the memory was dead, and the node waited to forget it | A heal of 114 s | Its usual size vouches for it, as after a restart (`e2d3fa8`) |
+| Flooded victims on poor links, from whom attackers hid, had to prove their reach twice | Three starts of 61 s among 100,000 | The second proof needs no margin, and the oldest nodes of a cold start hurry (`59ff7bf`) |
+| The crawl left 4% of the network to gossip, which takes minutes | A mean of 10.3% hostile, where the old crawls gave 10.1% | One more pull a second for 90 s (`59ff7bf`) |
+
+## Left
+
+A cold start is still what limits a one-core host, since each honest list earns a hundred hostile packets. The lists are nearly as few as they can be, so the next step is longer ones:
+sorted addresses with a shared port would fit about 340 tips in a packet instead of 194. That changes the wire format, and was not tried.
+
 ## Wrong guesses
 
+- That attackers who ignore a newcomer would hold its crawl, by failing its audits. We wrote the fix before the test; the test passed without it.
+- That slowing the youngest nodes would flatten a cold start. It moved the peak 5 s later, and the slowest start with it.
 - That the census was the cost of a split. It was two thirds of the first 10 s. After that it was crawls and retries that could find nothing.
 - That auditing places less would save pings. It saved under a tenth of them, and was dropped.
 - That a `min-prefixes` under half of the memory could be treated as missing. Attackers choose the size of the memory that they surround. It is a stated limit instead.

@@ -66,3 +66,26 @@ The lab's judge is still more lenient than a strict reading in these ways:
 
 The audit has limits of its own. The lab half trusts the lab's record of handshakes, and the black box has no attackers. Both halves are small, and neither
 tests NAT, clock steps, power loss or a disk that is hours old.
+
+## A check of the tests that changed
+
+Every test, attacker, model and rule of the judge that changed from 964f42e to 452e61e was read afresh, and faults were planted where reading could not decide.
+
+| Change | Finding |
+|---|---|
+| The test of several hosts gathers packets | **Weaker at 452e61e.** With every ungathered packet between hosts dropped, the testbed's tests still passed. Run both ways, the test catches that. |
+| The retuned pumps and `sulk` | Harder on starts: the slowest later join under `ghost-pump` goes from 9 s to 54 s. **Easier on fairness:** it and `sulk` draw 2.8% of the samples, where the old ones drew 8.1%. Today's node also withstands the old ones: the worst node drew 12.6% in 8 runs of 600 nodes, too short for a verdict. |
+| A leaver's samples count for its prefix (2b37852) | Right: a draw picks a prefix, and departed peers have a figure of their own. Redrawing half the prefixes 5% of the time gave p = 7e-82 and a spread of 2.4% (600 nodes, five times the churn). **But p runs high:** with no skew, chi-square was 0.63 of its degrees of freedom at 221 prefixes, and 0.89 at 1,368. So a high p is weak evidence. |
+| A start just before the seeds go (ed88a5f) | Right. The margin was 0.4 s in its test, which catches a wider one, and the node's samples are still judged. |
+| A crowd's samples for each handshake, from 0.9 | Right: the design gives 1, and three seeds gave 1.01 to 1.03. A wasted challenge (0.77), a missing guest (1.32) and no sharing (4.05) all fail. |
+| BASALT's naive twin | As strict. It catches a walk that stops early, and a stale bound. |
+| The pool against a map; the round's trip; damaged peers | As strict or stricter. JSON left the trip, but other tests catch a decoder that does nothing. |
+| The `cpu` fault (5e2002a) | Stricter: a starved node used to answer at once. |
+| The simulator's pages and sieve, and the judge's tables | With the old code put back, `tessellate` at 300 nodes gives the same summary, byte for byte. |
+| Gathering, priorities and the flood's parcels (read, not measured) | No delay gets shorter, and the flood is counted as delivered. They lower the CPU figures, as the output says. Fuller parcels should also overflow a socket less than a real flood would. |
+
+**Chaos.** Of 150 fresh seeds, `TestNothingStaysWedgedAfterChaos` fails 4 at 964f42e, and none at 6ff87be or 452e61e. None fails just before 462f4af either,
+so these seeds do not show which change ended the failures.
+
+**"Address already in use" needs no second test run,** only a busy core. `TestRealNetworks` took a killed node for dead once its first thread was a zombie, but the others held
+its socket for up to 0.5 s more. A host restarted at that moment failed 4 times in 8; after waiting for the last thread, none in 8.

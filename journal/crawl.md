@@ -68,6 +68,7 @@ Larger runs and a second attack found more:
 | After an hour's split, half of the memory was dead, and the node waited to forget it | A heal of 114 s | Its usual size vouches for it, as after a restart (`e2d3fa8`) |
 | Flooded victims on poor links, from whom attackers hid, had to prove their reach twice | Three starts of 61 s among 100,000 | The second proof needs no margin, and the oldest nodes of a cold start hurry (`59ff7bf`) |
 | The crawl left 4% of the network to gossip, which takes minutes | A mean of 10.3% hostile, where the old crawls gave 10.1% | One more pull a second for 90 s (`59ff7bf`) |
+| The wait for seeds ended even if none had been matched | 15,000 newcomers through one seed: some got a single list, lost it to an audit, and served their callers, 99% hostile. Also on overloaded hosts, and at the start of a split | Without `min-prefixes`, one seed must be matched, however long it takes |
 
 ## Left
 

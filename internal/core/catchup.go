@@ -35,7 +35,7 @@ func (c *Core) caughtUp() bool {
 	}
 	// When the node's own socket overflows, the answers that fit are the
 	// fastest, which are the attackers'.
-	return c.vouchedFor() || !c.awaitsSeeds() && (tiny || !c.reach.Deaf())
+	return c.vouchedFor() || c.hasFooting() && !c.awaitsSeeds() && (tiny || !c.reach.Deaf())
 }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is
@@ -44,6 +44,10 @@ func (c *Core) vouchedFor() bool {
 	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
 		c.lastKnown > 0 && c.downtime < longDowntime && c.reach.Exceeds(c.lastKnown)
 }
+
+// hasFooting reports whether anything shows that the memory holds more than callers,
+// who may all be attackers. Without that, no wait for seeds ends.
+func (c *Core) hasFooting() bool { return c.footing || c.cfg.MinPrefixes > 0 || !c.hasSeeds() }
 
 func (c *Core) hasSeeds() bool {
 	return c.seedsPending || slices.ContainsFunc(c.seeds, seed.usable)

@@ -36,8 +36,9 @@ const (
 // readiness decides when a node may serve.
 type readiness struct {
 	phase phase
-	// rooted says that a seed has answered, or the saved memory has proved good.
-	rooted bool
+	// rooted says that a seed has answered, and footing that one has been matched.
+	// A saved memory that proves good gives both.
+	rooted, footing bool
 	// accepted says that the operator has vouched for whatever is in reach.
 	accepted bool
 	// rusty says that the saved memory has proved mostly dead. Until the node has
@@ -92,7 +93,7 @@ func (c *Core) wake(gap time.Duration) {
 	switch {
 	case gap > longSleep:
 		c.rememberSize(c.reach.Usual(), gap)
-		c.rooted = false
+		c.rooted, c.footing = false, false
 		c.reach.Resume(c.now, gap)
 		c.rejoin()
 	case c.phase >= filling:
@@ -118,7 +119,9 @@ func (c *Core) reviewReadiness() {
 	switch c.phase {
 	case catchingUp:
 		// Whoever calls unasked may be all attackers, so only a root counts as contact.
-		c.rooted = c.rooted || c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2)
+		if !c.footing && c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2) {
+			c.rooted, c.footing = true, true
+		}
 		stranded := !c.rooted && c.hasSeeds()
 		if stranded && c.lastKnown == 0 {
 			c.contact = c.now
@@ -171,6 +174,7 @@ func (c *Core) filled() bool {
 // fair. Too few to serve from are left, so that the refusal can count them.
 func (c *Core) refill() {
 	c.enter(filling)
+	c.footing = true
 	c.fairSize = c.pool.Len()
 	if c.fairSize >= MinPeers {
 		for i := range c.slots {

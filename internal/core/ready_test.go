@@ -222,3 +222,24 @@ func TestHealDoesNotWaitForTheDeadToBeForgotten(t *testing.T) {
 	s.prefixes = whole
 	s.wantFairStart()
 }
+
+// The only seed is honest, but too busy to answer twice, and its one list is lost.
+func TestSeedThatIsNeverMatchedDoesNotLeaveANewcomerToItsCallers(t *testing.T) {
+	t.Parallel()
+	w, hostile := newWorld(t), attackers(20)
+	seed := w.found(180)[3].host
+	n := w.start(public(200), Config{Seeds: []prefix.Host{seed}})
+	w.await("the seed answers", time.Second, func() bool { return n.seeds[0].heard })
+	w.filter = func(d *datagram) bool { return d.to != n.host || slices.Contains(hostile, d.from) }
+	for _, fake := range hostile {
+		w.puppet(fake, hostile, nil)
+		w.announce(fake, wire.Announce)
+	}
+	w.run(90*time.Second, func() {
+		if n.Serving(w.now) {
+			t.Fatal("it serves from its callers alone")
+		}
+	})
+	w.filter = nil
+	w.wantFairStart(n, hostile)
+}

@@ -134,7 +134,7 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool)
 }
 
 func (c *Core) match(s *seed) {
-	s.state, s.matched = SeedDone, true
+	s.state, s.matched, c.footing = SeedDone, true, true
 	s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
 }
 

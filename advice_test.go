@@ -8,3 +8,10 @@ func TestCutOffAdviceAgreesWithTheRefusal(t *testing.T) {
 	wantText(t, (&Node{}).advise(&status), "About 7 of the usual 25 prefixes answer")
 	wantText(t, (&Node{minPrefixes: 16}).advise(&status), "About 7 prefixes answer and min-prefixes asks for 16")
 }
+
+func TestAdvicePromisesAnEndToTheWaitOnlyOnceASeedIsMatched(t *testing.T) {
+	status := Status{Refusal: &Refusal{Reason: ErrCatchingUp}, VerifiedPrefixes: 25, Seeds: []SeedStatus{{State: SeedUnreliable}}}
+	wantText(t, (&Node{}).advise(&status), "no other seed has been confirmed")
+	status.Seeds = append(status.Seeds, SeedStatus{State: SeedDone})
+	wantText(t, (&Node{}).advise(&status), "Wait up to a minute")
+}

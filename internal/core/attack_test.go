@@ -353,3 +353,16 @@ func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
 		}
 	}
 }
+
+func TestLostHostThatNeverAnswersIsNotPulled(t *testing.T) {
+	t.Parallel()
+	w, bystander := newWorld(t), public(2000)
+	n := w.found(12)[1]
+	n.remember([]tip{{bystander, n.cfg.Rules.Of(bystander)}})
+	got := map[wire.Kind]int{}
+	w.at[bystander] = func(d datagram) { got[d.parse().Kind]++ }
+	w.run(3*time.Minute, nil)
+	if got[wire.Ping] == 0 || got[wire.Pull] > 0 {
+		t.Errorf("it was sent %d pings and %d pulls", got[wire.Ping], got[wire.Pull])
+	}
+}

@@ -49,8 +49,9 @@ func (c *Core) vouchedFor() bool {
 // who may all be attackers. Without that, no wait for seeds ends.
 func (c *Core) hasFooting() bool { return c.footing || c.cfg.MinPrefixes > 0 || !c.hasSeeds() }
 
+// hasSeeds is false for a founder. A node whose seeds it may not contact is none.
 func (c *Core) hasSeeds() bool {
-	return c.seedsPending || slices.ContainsFunc(c.seeds, seed.usable)
+	return c.seedsPending || slices.ContainsFunc(c.seeds, func(s seed) bool { return s.state != SeedSelf })
 }
 
 func (c *Core) awaitsSeeds() bool {

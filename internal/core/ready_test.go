@@ -104,15 +104,17 @@ func TestResetReachAcceptsASmallerNetwork(t *testing.T) {
 
 func TestCallersAloneDoNotMakeANodeReady(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t)
-	n := w.start(public(0), Config{Seeds: []prefix.Host{public(999)}})
-	for i := range 20 {
-		w.puppet(public(100+i), nil, nil)
-		w.announce(public(100+i), wire.Announce)
-	}
-	w.run(3*time.Minute, nil)
-	if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCatchingUp) {
-		t.Errorf("with its only seed silent it says: %v", err)
+	for what, seed := range map[string]prefix.Host{"silent": public(999), "not admitted": mustParse("10.0.0.1:7946")} {
+		w := newWorld(t)
+		n := w.start(public(0), Config{Seeds: []prefix.Host{seed}})
+		for i := range 20 {
+			w.puppet(public(100+i), nil, nil)
+			w.announce(public(100+i), wire.Announce)
+		}
+		w.run(3*time.Minute, nil)
+		if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCatchingUp) {
+			t.Errorf("with its only seed %s it says: %v", what, err)
+		}
 	}
 }
 

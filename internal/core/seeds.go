@@ -172,9 +172,10 @@ func (c *Core) noteLost(host prefix.Host) {
 	}
 }
 
+// recallLost pings a lost host, which may be only a name that liars gave. One that answers is pulled.
 func (c *Core) recallLost() {
 	needy := c.phase == cutOff || c.pool.Len() < MinPeers
 	if len(c.lost) > 0 && (needy || c.random.IntN(lostOdds) == 0) {
-		c.ask(c.lost[c.random.IntN(len(c.lost))], job{purpose: forGossip}, wire.Crawl, 0)
+		c.ask(c.lost[c.random.IntN(len(c.lost))], job{purpose: forRecall}, 0, 0)
 	}
 }

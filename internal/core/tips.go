@@ -84,7 +84,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		c.witnessed(r.job, known, young, l.size)
 	case r.purpose != forGossip && young && c.now-c.contact < hurryAfter:
 		c.restCrawl(youngRest)
-	case r.purpose == forGossip && r.flags&wire.Crawl == 0:
+	case r.purpose == forGossip:
 		c.noteCrowds(p.Tips)
 		if free.prefixes = freePrefixes; n.prefixes <= freePrefixes {
 			c.rotate(c.tips[n.total():])

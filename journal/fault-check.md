@@ -89,3 +89,38 @@ so these seeds do not show which change ended the failures.
 
 **"Address already in use" needs no second test run,** only a busy core. `TestRealNetworks` took a killed node for dead once its first thread was a zombie, but the others held
 its socket for up to 0.5 s more. A host restarted at that moment failed 4 times in 8; after waiting for the last thread, none in 8.
+
+## After joining, readiness and crowds were rewritten
+
+One run of `audit/run 0b78dbd`, unchanged. A simulation used 22 of the 32 cores meanwhile, and 48 more daemons ran for the first two minutes. The load averaged 28,
+and the longest stall was 55 ms. **All 25 checks held, but the lab's own judge failed the run, and it is right.** The later 98867ff was not audited.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 11 of 11 | 14 of 14 |
+| The lab's own verdict | **recovery broken** | |
+| Worst window with no allowance (15%) | 11.8% | 12.3% |
+| Oldest challenge or stated age (30 s) | 24.5 s | 21.2 s |
+| Last sample of a departed peer (30 s) | 20.2 s | 15.0 s |
+| Last round in a deep split, of the nodes judged (20 s) | 12.1 s | 9.9 s |
+| Newcomers, median and slowest (60 s) | 53.2 s, 54.5 s | 7.1 s, 7.1 s |
+| Slowest restart (60 s) | 54.2 s | 12.1 s |
+| Slowest after a heal (60 s) | 45.6 s | 10.3 s |
+| Longest unsampled (120 s) | 42 s | 20 s |
+
+**A young node served inside a split after a restart.** It had no `min-prefixes`, began to serve 5 s before the split, and rightly refused 12.5 s into it. It was then killed,
+and came back with a good disk. From 45.5 s into the split until the heal it served 360 samples, 19.2% of them hostile, with 86 of 160 prefixes in reach. Probably its disk held
+only the low estimate of the usual size from its first moment of serving; that was not confirmed. **The audit missed it:** `cut off` exempts a node that was not
+running 60 s before the split, and this one had run for 57.8 s.
+
+Reading the documents against the code found two more faults, both then shown among cores in memory:
+
+- **An address that never answered was pulled without end,** as a lost host: 184 pulls of 1,200 bytes in 30 minutes from one node of 30. At 98867ff it gets none.
+- **A node with no usable seed took itself for a founder,** and believed its callers. 98867ff covers seeds that are private or of the wrong family, but not names that fail
+  to resolve. Such a node still serves 7 s after a caller comes, where one with a silent seed refuses after 3 minutes.
+
+**Old and new nodes work together.** Two loopback networks each had 12 daemons of 964f42e and 12 of 0b78dbd, one with an old seed and one with a new. All served within 15.1 s,
+and four late joiners within 7.1 s. In 20 rounds each, none refused, and every node sampled every other. The 24 old ones were then restarted as new ones with no seeds:
+all kept their keys, and served from their saved memory within 4.8 s.
+
+The audit has no check of its own for `min-prefixes`, the wait for a matched seed, `reset-reach`, `set-serving`, crowds, traffic toward third parties, quotas under load, AS maps or the API's limits.

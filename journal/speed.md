@@ -160,3 +160,18 @@ The extra packets are announcements by crowded nodes. We counted packets by kind
 | Bytes a sample | 146 | 137 |
 
 Those pushes are 0.19 of the 0.20 extra packets: a crowded node announces itself to nearly every peer that it draws. They explain 9 of the 25 extra bytes; the rest was not traced.
+
+### After joining and crowds were rewritten
+
+`go -C bench run ./cmd/versus -systems discv5-cached,peersample`, with the default seed, warm-up and duration. Uncached discv5, the dearer one, was left out to save time.
+No sample was bad, and each system averaged 80 samples a second; the slowest node had 79.3 in the first run of 0b78dbd, and 80.0 in the rest.
+
+| System | Commit | CPU a sample, µs | Packets | Bytes | Hostile share, % | Worst node, % |
+|---|---|---|---|---|---|---|
+| discv5, cached pings | 964f42e | 635, 573, 625 | 2.02, 2.03, 2.03 | 824, 832, 825 | 80.2, 80.0, 80.2 | 84.2, 84.7, 84.0 |
+| discv5, cached pings | 0b78dbd | 631, 666, 680 | 2.04, 2.01, 2.02 | 840, 821, 829 | 80.2, 80.1, 79.8 | 84.9, 85.8, 83.8 |
+| peersample | 964f42e | 23.2, 21.5, 21.7 | 0.74 each | 146 each | 10.1, 10.0, 9.9 | 12.9, 13.2, 12.9 |
+| peersample | 0b78dbd | 19.8, 24.0, 24.0 | 0.57 each | 167, 166, 166 | 10.0, 10.1, 10.0 | 13.4, 13.0, 13.0 |
+
+**Packets fell by 23%, bytes rose by 14%, and CPU shows no gain.** Its median rose by 11%, but the ranges overlap, and that of the unchanged discv5 rose by 7% in the same runs.
+discv5 now takes 32, 28 and 28 times the CPU (27, 27 and 29 before), 3.5 times the packets (2.7) and 5.0 times the bytes (5.7). The extra bytes were not traced.

@@ -113,16 +113,11 @@ func (n *Node) resolveSeeds(resolver Resolver) {
 	seeds := slices.Clone(n.seeds)
 	n.mu.Unlock()
 	lookups := make([]lookup, len(seeds))
-	var told []prefix.Host
-	for first := true; ; first = false {
+	for {
 		next := n.resolveDue(resolver, seeds, lookups)
-		hosts := seedHosts(seeds)
 		now := n.enter()
 		copy(n.seeds, seeds)
-		if first || !slices.Equal(hosts, told) {
-			told = hosts
-			n.core.SetSeeds(now, slices.Clone(hosts))
-		}
+		n.core.SetSeeds(now, seedHosts(seeds), slices.ContainsFunc(seeds, func(s seed) bool { return len(s.hosts) == 0 }))
 		n.mu.Unlock()
 		select {
 		case <-time.After(time.Until(next)):

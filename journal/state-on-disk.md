@@ -40,9 +40,11 @@ proof, so copies of one disk draw independently and every host is verified again
 An IPv4 host takes 7 bytes. 48,000 of them make 336 kB, which took 1.5 ms to encode, write and sync on a virtual disk
 (`go test -bench SaveMemory ./internal/store`). At that cost a log of changes would not repay its complexity.
 
-The memory is saved when the node first serves, after 30 s and 60 s more, then every two minutes, and on a clean stop.
+The memory is saved when the node first serves, after 5, 30 and 60 s more, then every two minutes, when it stops serving, and on a clean stop.
 
 - **A node that has neither served nor loaded a memory saves none.** Half a crawl may be all attackers.
+- **The save after 5 s, and the one at a refusal, were missing.** The first save's usual reach is up to a quarter low, since open draws count as silent. The fault check killed a node 20 s after it
+  first served, inside a split that it had rightly noticed; it restarted on that first save, and served 19% hostile.
 - **A node that is cut off goes on saving.** Otherwise its time in the split would count as downtime, and a restart would
   age away the usual reach that makes it refuse.
 - **The first choice of five minutes between saves was wrong.** After a crash the gap counts as downtime, at 3% a minute.

@@ -47,7 +47,7 @@ func TestNothingStaysWedgedAfterChaos(t *testing.T) {
 		case 0:
 			n.down = true
 		case 1:
-			n.SetSeeds(w.now, []prefix.Host{n.host, public(w.random.IntN(30)), public(0)})
+			n.SetSeeds(w.now, []prefix.Host{n.host, public(w.random.IntN(30)), public(0)}, false)
 		case 2:
 			n.SetServing(false, w.now+5*time.Second)
 		case 3:

@@ -76,8 +76,7 @@ func New(cfg Config, now Instant) *Core {
 	c.initDrawer()
 	c.initGossiper()
 	c.restore(cfg.Saved)
-	c.SetSeeds(now, cfg.Seeds)
-	c.seedsPending = cfg.SeedsPending
+	c.SetSeeds(now, cfg.Seeds, cfg.SeedsPending)
 	c.initPresence()
 	c.rejoin()
 	c.cfg.Saved, c.cfg.Seeds, c.cfg.Entropy = Snapshot{}, nil, [32]byte{}

@@ -245,3 +245,21 @@ func TestSeedThatIsNeverMatchedDoesNotLeaveANewcomerToItsCallers(t *testing.T) {
 	w.filter = nil
 	w.wantFairStart(n, hostile)
 }
+
+func TestSeedWhoseNameDoesNotResolveCountsAsSilent(t *testing.T) {
+	t.Parallel()
+	for others, wait := range []time.Duration{2 * time.Minute, 45 * time.Second} {
+		w, hostile := newWorld(t), attackers(20)
+		n := w.start(public(0), Config{SeedsPending: true})
+		n.SetSeeds(w.now, hostile[:others], true)
+		for _, fake := range hostile {
+			w.puppet(fake, hostile, nil)
+			w.announce(fake, wire.Announce)
+		}
+		w.run(wait, func() {
+			if n.Serving(w.now) {
+				t.Fatalf("with %d hostile seeds it serves attackers alone", others)
+			}
+		})
+	}
+}

@@ -47,8 +47,9 @@ type seed struct {
 
 func (s seed) usable() bool { return s.state != SeedNotAdmitted && s.state != SeedSelf }
 
-// SetSeeds replaces the seeds. Those that stay keep their results.
-func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
+// SetSeeds replaces the seeds. Those that stay keep their results. Pending says
+// that some name has yet to resolve, which counts as a silent seed.
+func (c *Core) SetSeeds(now Instant, hosts []prefix.Host, pending bool) {
 	c.now = now
 	var seeds []seed
 	for _, host := range hosts {
@@ -64,7 +65,7 @@ func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
 			seeds = append(seeds, seed{host: host, state: SeedNotAdmitted})
 		}
 	}
-	c.seeds, c.seedsPending = seeds, false
+	c.seeds, c.seedsPending = seeds, pending
 }
 
 func findSeed(seeds []seed, host prefix.Host) *seed {

@@ -9,6 +9,8 @@ import "time"
 const (
 	FirstSave   = 30 * time.Second
 	SlowestSave = 2 * time.Minute
+	// secondSave follows the first, whose usual reach is low while draws are still open.
+	secondSave = 5 * time.Second
 )
 
 // Schedule says when to save the memory. The zero value is ready for use.
@@ -16,10 +18,12 @@ type Schedule struct {
 	next time.Duration
 	// interval is zero until the node has served.
 	interval time.Duration
+	serving  bool
 }
 
 // Due is called at each step, and reports whether to save now. A node that is
-// cut off goes on saving, or its time in the split would count as downtime and
+// cut off saves at once, so that a crash can't make it forget what it reached. It
+// goes on saving, or its time in the split would count as downtime and
 // age its usual reach.
 //
 // A node that has neither served nor been given a memory should skip the save:
@@ -28,15 +32,18 @@ func (s *Schedule) Due(now time.Duration, serving bool) bool {
 	if s.next == 0 {
 		s.next = now + FirstSave
 	}
-	if firstServed := serving && s.interval == 0; now < s.next && !firstServed {
-		return false
+	stopped := s.serving && !serving
+	switch s.serving = serving; {
+	case serving && s.interval == 0:
+		s.interval, s.next = FirstSave/2, now+secondSave
+	case now < s.next:
+		return stopped
+	default:
+		s.interval = min(SlowestSave, 2*s.interval)
+		s.next = now + max(FirstSave, s.interval)
 	}
-	if serving || s.interval != 0 {
-		s.interval = min(SlowestSave, max(FirstSave, 2*s.interval))
-	}
-	s.next = now + max(FirstSave, s.interval)
 	return true
 }
 
-// Next returns when Due will next be true, unless the node first serves sooner.
+// Next returns when Due will next be true, unless the node first serves or stops sooner.
 func (s *Schedule) Next() time.Duration { return s.next }

@@ -68,9 +68,13 @@ Larger runs and a second attack found more:
 | After an hour's split, half of the memory was dead, and the node waited to forget it | A heal of 114 s | Its usual size vouches for it, as after a restart (`e2d3fa8`) |
 | Flooded victims on poor links, from whom attackers hid, had to prove their reach twice | Three starts of 61 s among 100,000 | The second proof needs no margin, and the oldest nodes of a cold start hurry (`59ff7bf`) |
 | The crawl left 4% of the network to gossip, which takes minutes | A mean of 10.3% hostile, where the old crawls gave 10.1% | One more pull a second for 90 s (`59ff7bf`) |
-| The wait for seeds ended even if none had been matched | 15,000 newcomers through one seed: some got a single list, lost it to an audit, and served their callers, 99% hostile. Also on overloaded hosts, and at the start of a split | Without `min-prefixes`, one seed must be matched, however long it takes |
+| The wait for seeds ended even if none had been matched | 15,000 newcomers through one seed: some got a single list, lost it to an audit, and served their callers, 99% hostile. Also on overloaded hosts, and at the start of a split | Without `min-prefixes`, one seed must be matched, however long it takes (`755413e`) |
+| A seed whose name did not resolve was no seed at all | Found by reading: with none left, a founder that served its callers | It counts as silent (`eb1f58d`) |
 
 ## Left
+
+The cheaper cold start is slower. Among liars at 50,000 nodes its slowest node took 53 s with a crawl for each seed, and takes 51 to 61 s now: one run in seven misses the minute by a second. Pulling faster would cure that in the
+simulator, and cost real hosts more than it gains.
 
 A cold start is still what limits a one-core host, since each honest list earns a hundred hostile packets. The lists are nearly as few as they can be, so the next step is longer ones:
 sorted addresses with a shared port would fit about 340 tips in a packet instead of 194. That changes the wire format, and was not tried.

@@ -42,6 +42,9 @@ One-minute splits, tenfold flood, seed 101; 10,000 nodes at two thirds and 5,000
 At 0.5 both halves of an even split sit on the threshold, and some serve throughout. At 0.8 the loss of a fifth already costs availability, and a loss of 30% stops everyone, though it would
 have been served at 13.4%. Two thirds stays. A split of 37% is the worst case for it: nodes take 13 s at the median and some never refuse within the minute, serving 13.6%.
 
+At 50,000 nodes (`423db8a`) the 30% split made 1.9% of the larger side refuse, most of them after 45 s, against 0.2% above. That is about the share of nodes on poor links, whose polls are now sent twice instead of
+four times; we did not confirm it. The slowest refusal in an even split fell from 20.7 s to 16.9.
+
 ## Left
 
 The estimate counts prefixes that answer, so it can't tell a cut from the node's own overflowing socket. Both end in `cut_off`, which is safe. In `short-of-cpu` at 10,000 nodes the busiest

@@ -66,6 +66,8 @@ We had reasoned that both would be clearly worse. At this size neither is. They 
   chi-square from 2,892 to 2,681 over 2,491 prefixes. With five times the churn (2,500 nodes, 7 minutes, seed 505), counting those samples took p from 0.001 to 0.92,
   and lone against crowded from 1.013 to 1.000. The 30-minute run was not repeated.
 
+With that fix (2b37852), three runs of 30 minutes at 10,000 nodes gave p = 0.89, 0.59 and 0.30; two of the same seeds without it gave 4e-5 and 5e-12.
+
 ## Left
 
 - **Neighbours of fakes get 0.43 of their due at 50,000 nodes, down from 0.64.** None starved. Fakes that beg take a quarter of the prefix's samples, and hostile lists name only fakes.

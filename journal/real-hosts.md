@@ -57,6 +57,12 @@ At 228 s and at 452 s, every process of the host took 1.3 to 1.4 times as long o
 The steady load fits, and so does the split. The cold start limits how many nodes a core carries: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
 Plans are no burden: that of 50,000 nodes takes a host under a second, 190 MB, and 65 MB for its attackers.
 
+## 300 hosts, and why not 1,000
+
+[docs/results.md](../docs/results.md#real-hosts) has the runs. 300 × 40 started one node at 62 s: its median host peaked at 89%, where the stand-in for 1,000 had 81%.
+So the stand-ins are optimistic by about ten nodes a host, the larger network's longer crawl being the likely cause. Other machines were also being taken out of that cluster during its cold start, which makes the tunnels
+reconfigure. 300 × 30 held everything, with a peak of 62%. Nothing predicts a pass at 1,000 × 50, so it was not run. Real faults were applied at 100 hosts only.
+
 ## Overload feeds itself
 
 A saturated host's nodes step late, round trips pass the first retry, and the retries keep it saturated. In the two collapsed runs above, the tunnel's packets rose from 2,000 to 5,500 a second, and stayed there.

@@ -64,7 +64,7 @@ We had reasoned that both would be clearly worse. At this size neither is. They 
 - **That the chi-square test found prefixes missing from memories.** Over 30 minutes at 10,000 nodes (`flood-10`, seed 404), settled nodes knew 99.985% of lone prefixes, yet p was 3e-8, and lone
   prefixes got 0.3% *more* than crowded ones. The judge left out samples of peers that had gone, 0.27% of all, and a prefix with one steady node has none of those. Allowing for their mean takes
   chi-square from 2,892 to 2,681 over 2,491 prefixes. With five times the churn (2,500 nodes, 7 minutes, seed 505), counting those samples took p from 0.001 to 0.92,
-  and lone against crowded from 1.013 to 1.000. The 30-minute run was not repeated.
+  and lone against crowded from 1.013 to 1.000.
 
 With that fix (2b37852), three runs of 30 minutes at 10,000 nodes gave p = 0.89, 0.59 and 0.30; two of the same seeds without it gave 4e-5 and 5e-12.
 

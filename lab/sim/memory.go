@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 )
 
@@ -18,11 +19,13 @@ const (
 	wideBytes = 80
 	// savedBytes is for each prefix on the disk of a node that restarts.
 	savedBytes = 24
+	// routerBytes is for the flows of a node behind a router.
+	routerBytes = 550 << 10
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.
 func Footprint(p *plan.Plan) int64 {
-	lineages, restarting, wide := 0, 0, 0
+	lineages, restarting, wide, routed := 0, 0, 0, 0
 	isUp := func(e plan.Event) bool { return e.Kind == plan.Up }
 	for i := range p.Nodes {
 		lineages = max(lineages, p.Nodes[i].Lineage+1)
@@ -32,10 +35,14 @@ func Footprint(p *plan.Plan) int64 {
 		if !p.Nodes[i].Addr.Is4() {
 			wide++
 		}
+		if p.Nodes[i].NAT != network.Open {
+			routed++
+		}
 	}
 	prefixes := max(p.LivePrefixes(p.Duration), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration)))
 	each := int64(prefixBytes + wideBytes*wide/len(p.Nodes))
-	return baseBytes + int64(lineages)*(nodeBytes+each*int64(prefixes)) + int64(restarting)*savedBytes*int64(prefixes)
+	node := nodeBytes + routerBytes*int64(routed)/int64(len(p.Nodes))
+	return baseBytes + int64(lineages)*(node+each*int64(prefixes)) + int64(restarting)*savedBytes*int64(prefixes)
 }
 
 // Reserve refuses a plan that needs more than limit bytes, and otherwise tunes

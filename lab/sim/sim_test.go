@@ -139,6 +139,10 @@ func TestRunThatCannotFitIsRefused(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "10000 nodes need about") {
 		t.Errorf("got %v", err)
 	}
+	// Only its routers take this one past the limit.
+	if err := Reserve(builtin(t, "wrong-address", 50_000, 6*time.Minute), 32<<30); err == nil {
+		t.Error("a run with 25,000 routers is taken to fit in 32 GiB")
+	}
 }
 
 // BenchmarkFlood is a cold start and a minute of steady state.

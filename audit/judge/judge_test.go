@@ -123,6 +123,36 @@ func TestTheLargeSideOfASmallSplitIsNotExcused(t *testing.T) {
 	wantFailure(t, w.judge(t)["recovers and keeps serving"], "refused")
 }
 
+func TestAYoungNodeMustRefuseIfItServedAndKeptItsDisk(t *testing.T) {
+	const young, born, back = worldNodes + 3, splitFrom - 50, splitFrom + 15
+	for name, c := range map[string]struct {
+		firstRound float64
+		disk, id   string
+		failures   int
+	}{
+		"a good disk":        {splitFrom - 5, "good", idOf(host(young)), 1},
+		"the same ID":        {splitFrom - 5, "", idOf(host(young)), 1},
+		"an empty disk":      {splitFrom - 5, "empty", "", 0},
+		"a new ID":           {splitFrom - 5, "", "new", 0},
+		"no round before it": {splitFrom + 5, "good", idOf(host(young)), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(false)
+			w.add(born, record.Up, young)
+			w.add(born, record.Identity, young).ID = idOf(host(young))
+			w.round(c.firstRound, young, []string{host(6)})
+			w.add(back-1, record.Down, young)
+			w.add(back, record.Up, young).Disk = c.disk
+			w.add(back, record.Identity, young).ID = c.id
+			w.round(splitFrom+25, young, []string{host(6)})
+			if v := w.judge(t)["cut off"]; v.Failures != c.failures {
+				t.Errorf("want %d failures, got\n%v", c.failures, v)
+			}
+		})
+	}
+}
+
 func TestAShortRunIsNotJudged(t *testing.T) {
 	w := newWorld(false)
 	w.events = slices.DeleteFunc(w.events, func(e record.Event) bool { return e.T > 50 })

@@ -89,17 +89,48 @@ func (r *run) reach(s span) map[*node]float64 {
 	return reach
 }
 
+// remembersUntil gives the time until which a node should know what it reached
+// before t: never if it had not served by then, and otherwise until it loses its
+// disk. A record that names no disks shows that loss only by a new ID, so the
+// check of identities must have run.
+func (n *node) remembersUntil(t float64) float64 {
+	served := -forever
+	n.each(record.Round, func(e *record.Event) {
+		if e.T < t {
+			served = e.T
+		}
+	})
+	if served == -forever {
+		return served
+	}
+	id := ""
+	for _, l := range n.lives {
+		rekeyed := id != "" && l.id != "" && l.id != id
+		if l.from > served && (rekeyed || l.disk != "" && l.disk != "good") {
+			return l.from
+		}
+		if l.id != "" {
+			id = l.id
+		}
+	}
+	return forever
+}
+
 // cutOff checks that a node which knew the whole network refuses once it has lost over a third.
 func (r *run) cutOff() *Verdict {
 	v := newVerdict("cut off")
 	slowest, reasons := 0.0, map[string]int{}
 	for _, s := range r.splits {
 		for _, n := range r.nodes {
-			if _, ok := find(n.running(), s.from-recoveryTime); !ok || s.reach[n] > minReach-reachMargin {
+			if s.reach[n] > minReach-reachMargin {
 				continue
 			}
+			judged := s.span
+			if _, old := find(n.running(), s.from-recoveryTime); !old {
+				judged.to = min(s.to, n.remembersUntil(s.from))
+			}
 			for _, e := range n.events {
-				if !s.has(e.T) || e.Kind != record.Round && e.Kind != record.Refusal {
+				if !judged.has(e.T) || e.Kind != record.Round && e.Kind != record.Refusal {
 					continue
 				}
 				if e.Kind == record.Round {

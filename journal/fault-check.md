@@ -93,7 +93,7 @@ its socket for up to 0.5 s more. A host restarted at that moment failed 4 times 
 ## After joining, readiness and crowds were rewritten
 
 One run of `audit/run 0b78dbd`, unchanged. A simulation used 22 of the 32 cores meanwhile, and 48 more daemons ran for the first two minutes. The load averaged 28,
-and the longest stall was 55 ms. **All 25 checks held, but the lab's own judge failed the run, and it is right.** The later 98867ff was not audited.
+and the longest stall was 55 ms. **All 25 checks held, but the lab's own judge failed the run, and it is right.**
 
 | | Lab, 8.5 million samples | Black box, 3.4 million |
 |---|---|---|
@@ -123,4 +123,35 @@ Reading the documents against the code found two more faults, both then shown am
 and four late joiners within 7.1 s. In 20 rounds each, none refused, and every node sampled every other. The 24 old ones were then restarted as new ones with no seeds:
 all kept their keys, and served from their saved memory within 4.8 s.
 
-The audit has no check of its own for `min-prefixes`, the wait for a matched seed, `reset-reach`, `set-serving`, crowds, traffic toward third parties, quotas under load, AS maps or the API's limits.
+## After the fixes
+
+`cut off` now also judges any node that had served before the split and kept its disk. **It fails the record of 0b78dbd,** on the same node and the same 18 rounds as the lab's judge.
+
+One run of `audit/run eb1f58d`, with the scenario unchanged, was judged by the old check and the new. The load averaged 12, against 28 before, and the longest stall was 66 ms.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held, with either `cut off` | 11 of 11 | 14 of 14 |
+| The lab's own verdicts | all four held | |
+| Worst window with no allowance (15%) | 11.9% | 11.7% |
+| Oldest challenge or stated age (30 s) | 24.5 s | 19.7 s |
+| Last sample of a departed peer (30 s) | 21.8 s | 15.0 s |
+| Last round in a deep split, of the nodes judged (20 s) | 13.0 s | 10.3 s |
+| Newcomers, median and slowest (60 s) | 53.2 s, 54.5 s | 7.1 s, 7.1 s |
+| Slowest restart (60 s) | 54.2 s | 12.1 s |
+| Slowest after a heal (60 s) | 45.6 s | 9.8 s |
+| Longest unsampled (120 s) | 42 s | 20 s |
+
+**The same young node met the same fault.** It served from 3.7 s before the split, refused 10.5 s into it, and was killed. After its restart it refused until 8.3 s after the heal.
+That is one case. Among 160 cores in memory with no attackers, even the first save held a usual reach of over 150, and no restart in 108 served in a split. So that test can't tell the fix from its absence.
+
+What is still open:
+
+- **Five newcomers first served inside the split,** 284 rounds in all, and neither judge counts that. They had started 5 to 41 s before it, and had not yet served.
+  The threat model names only a node that is split off for all of its first 50 s.
+- A node that crashes within 5 s of first serving still restarts on its first save. No run has shown harm from that.
+- Two planted faults passed their package's tests: `resolveSeeds` never telling the core of an unresolved name, and a lost host that answers its ping never being pulled.
+
+Both changed tests are as strict as before. The schedule's test still lists every save, and fails without either new one. `TestCallersAloneDoNotMakeANodeReady` keeps its case and adds one, which fails with the fix undone.
+
+[The audit's README](../audit/README.md#promises-that-are-not-checked) lists the promises that it does not check.

@@ -241,6 +241,24 @@ func TestFieldCase15BadSeedsNeverStopANode(t *testing.T) {
 	})
 }
 
+// The missing name may be that of the only honest seed.
+func TestFieldCase15MissingNameIsWaitedFor(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(10)
+		config := member()
+		config.Seeds = append(config.Seeds, "missing.test:1")
+		config.Resolver = resolverFunc(func(_ context.Context, host string) ([]netip.Addr, error) {
+			return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
+		})
+		n := m.start(address(10), config)
+		time.Sleep(45 * time.Second)
+		if n.Status().Serving {
+			t.Error("it serves without having waited")
+		}
+		waitReady(t, n.Node, 15*time.Second)
+	})
+}
+
 func TestFieldCase15JoinsWhenADeadSeedReturns(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		n := m.start(address(10), member())

@@ -148,9 +148,9 @@ That is one case. Among 160 cores in memory with no attackers, even the first sa
 What is still open:
 
 - **Five newcomers first served inside the split,** 284 rounds in all, and neither judge counts that. They had started 5 to 41 s before it, and had not yet served.
-  The threat model names only a node that is split off for all of its first 50 s.
+  The threat model had named only a node that is split off for all of its first 50 s, and now covers these.
 - A node that crashes within 5 s of first serving still restarts on its first save. No run has shown harm from that.
-- Two planted faults passed their package's tests: `resolveSeeds` never telling the core of an unresolved name, and a lost host that answers its ping never being pulled.
+- Two planted faults passed their package's tests: `resolveSeeds` never telling the core of an unresolved name, and a lost host that answers its ping never being pulled. Tests now catch both.
 
 Both changed tests are as strict as before. The schedule's test still lists every save, and fails without either new one. `TestCallersAloneDoNotMakeANodeReady` keeps its case and adds one, which fails with the fix undone.
 

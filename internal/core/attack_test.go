@@ -354,7 +354,7 @@ func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
 	}
 }
 
-func TestLostHostThatNeverAnswersIsNotPulled(t *testing.T) {
+func TestLostHostIsPulledOnlyOnceItAnswers(t *testing.T) {
 	t.Parallel()
 	w, bystander := newWorld(t), public(2000)
 	n := w.found(12)[1]
@@ -365,4 +365,12 @@ func TestLostHostThatNeverAnswersIsNotPulled(t *testing.T) {
 	if got[wire.Ping] == 0 || got[wire.Pull] > 0 {
 		t.Errorf("it was sent %d pings and %d pulls", got[wire.Ping], got[wire.Pull])
 	}
+	w.puppet(bystander, nil, nil)
+	w.filter = func(d *datagram) bool {
+		if p := d.parse(); d.from == n.host && d.to == bystander && p.Flags&wire.Crawl != 0 {
+			got[p.Kind]++
+		}
+		return true
+	}
+	w.await("it is pulled", 3*time.Minute, func() bool { return got[wire.Pull] > 0 })
 }

@@ -23,7 +23,7 @@ const (
 	slowestRetry = 15 * time.Second
 	// refreshNames is how soon a seed that has moved is followed.
 	refreshNames = 10 * time.Minute
-	// hostsPerName bounds the crawls that one name can start.
+	// hostsPerName bounds the seeds that one name can give.
 	hostsPerName = 4
 )
 

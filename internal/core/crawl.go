@@ -60,7 +60,10 @@ func (c *Core) informant(host prefix.Host, seen sighting) informant {
 }
 
 func (c *Core) pull(peer informant, j job) {
-	flags := wire.Crawl
+	var flags wire.Flags
+	if j.purpose != forGossip {
+		flags = wire.Crawl
+	}
 	if peer.announce {
 		flags |= wire.Announce
 	}

@@ -7,7 +7,6 @@ import (
 	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
@@ -90,11 +89,7 @@ func (c *Core) passTurns() {
 // gossip pulls from a random slot holder.
 func (c *Core) gossip() {
 	if i, holder := c.randomHolder(); holder != nil {
-		var flags wire.Flags
-		if c.mayAnnounce(c.slots[i].seen) {
-			flags |= wire.Announce
-		}
-		c.ask(holder.Host, job{purpose: forGossip}, flags, c.slots[i].seen.cookie)
+		c.pull(c.informant(holder.Host, c.slots[i].seen), job{purpose: forGossip})
 	}
 }
 

@@ -118,10 +118,10 @@ func (c *Core) reviewReadiness() {
 	enough := c.reach.Verdict() == reach.Enough
 	switch c.phase {
 	case catchingUp:
-		// Whoever calls unasked may be all attackers, so only a root counts as contact.
 		if !c.footing && c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2) {
 			c.rooted, c.footing = true, true
 		}
+		// Whoever calls unasked may be all attackers, so only a root counts as contact.
 		stranded := !c.rooted && c.hasSeeds()
 		if stranded && c.lastKnown == 0 {
 			c.contact = c.now

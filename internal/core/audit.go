@@ -49,11 +49,11 @@ type audit struct {
 func (c *Core) startAudit(l list, kind pool.Novelty, tips []tip) {
 	c.auditSerial++
 	a := &audit{list: l, serial: c.auditSerial, kind: kind}
-	hosts := make([]prefix.Host, 0, wire.MaxTips)
+	hosts := make([]prefix.Host, 0, wire.MaxPacked)
 	for _, t := range tips {
 		hosts = append(hosts, t.host)
 	}
-	a.tips = slices.Clone(wire.AppendTips(c.buffer[:0], hosts))
+	a.tips = slices.Clone(wire.AppendPacked(c.buffer[:0], hosts))
 	for _, over := range [...]int{0, secondPing, thirdPing} {
 		if len(tips) > over {
 			a.needed++

@@ -61,8 +61,12 @@ func (c *Core) informant(host prefix.Host, seen sighting) informant {
 
 func (c *Core) pull(peer informant, j job) {
 	var flags wire.Flags
-	if j.purpose != forGossip {
+	switch j.purpose {
+	case forLead, forCrawl:
+		flags = wire.Crawl | wire.Long
+	case forWitness:
 		flags = wire.Crawl
+	default:
 	}
 	if peer.announce {
 		flags |= wire.Announce

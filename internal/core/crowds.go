@@ -53,7 +53,7 @@ func (c *Core) dinOf(key prefix.Key) int {
 func (c *Core) noteCrowds(list wire.Tips) {
 	var named keySet
 	scale := c.scale()
-	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxTips)) {
+	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxPacked)) {
 		if c.random.Float64() >= scale {
 			continue
 		}

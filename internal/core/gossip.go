@@ -141,7 +141,9 @@ func (c *Core) vouch(host prefix.Host) pool.Novelty {
 	key := c.cfg.Rules.Of(host)
 	novelty, cell := c.pool.Vouch(key, host)
 	if novelty == pool.NewPrefix {
-		c.noteFound(host)
+		if c.phase != serving {
+			c.noteRecent(host, c.now+relayTime)
+		}
 		c.offerNewcomer(key, host, cell)
 	}
 	return novelty

@@ -7,63 +7,102 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// foundRoom leaves a fifth of a list to slot holders.
-const foundRoom = 160
+const (
+	// foundRoom leaves a fifth of a plain list to slot holders.
+	foundRoom = 160
+	// A former holder is named for formerTime, which at the usual draws fills a long list.
+	formerTime = 10 * time.Second
+)
+
+// listKind says what a pull asks for.
+type listKind uint8
+
+const (
+	// gossipList names slot holders and recent callers.
+	gossipList listKind = iota
+	// holderList names only holders, if the node serves: fakes among the callers could
+	// ignore a crawl's pings and so discredit an honest list.
+	holderList
+	// longList adds former holders to those.
+	longList
+)
+
+func listKindOf(flags wire.Flags) listKind {
+	switch {
+	case flags&wire.Crawl == 0:
+		return gossipList
+	case flags&wire.Long == 0:
+		return holderList
+	}
+	return longList
+}
 
 // lister writes the lists that answer pulls.
 type lister struct {
-	// found holds the latest hosts that were heard from in a new prefix, until the
-	// node serves. A young network's slots are few, and held mostly by attackers.
-	found []finding
-	// replies holds the latest list for gossip and for crawls.
-	replies [2]struct {
+	// recent is a ring of the latest former holders. Until the node serves, it holds
+	// the hosts that were heard from in a new prefix instead, since a young network's
+	// slots are few, and held mostly by attackers.
+	recent     [wire.MaxPacked]finding
+	nextRecent int
+	// replies holds the latest list of each kind.
+	replies [longList + 1]struct {
 		tips  wire.Tips
 		until Instant
 	}
-	hosts []prefix.Host
 }
 
 type finding struct {
-	host prefix.Host
-	at   Instant
+	host  prefix.Host
+	until Instant
 }
 
-func (c *Core) noteFound(host prefix.Host) {
-	if c.phase != serving {
-		c.found = append(c.found[max(len(c.found)+1-foundRoom, 0):], finding{host, c.now})
+func (c *Core) noteRecent(host prefix.Host, until Instant) {
+	c.recent[c.nextRecent], c.nextRecent = finding{host, until}, (c.nextRecent+1)%len(c.recent)
+}
+
+// appendRecent appends up to limit of the recent hosts, the latest first.
+func (c *Core) appendRecent(hosts []prefix.Host, limit int) []prefix.Host {
+	for n := range limit {
+		f := &c.recent[(c.nextRecent+len(c.recent)-1-n)%len(c.recent)]
+		if c.now >= f.until {
+			break
+		}
+		hosts = append(hosts, f.host)
 	}
+	return hosts
 }
 
 // tipsFor returns the list to send in a reply. It names only hosts that this
 // node has itself heard from in the last minute.
-func (c *Core) tipsFor(crawl bool) wire.Tips {
-	reply := &c.replies[0]
-	if crawl {
-		reply = &c.replies[1]
-	}
+func (c *Core) tipsFor(kind listKind) wire.Tips {
+	reply := &c.replies[kind]
 	if reply.tips != nil && c.now < reply.until {
 		return reply.tips
 	}
-	hosts, start := c.hosts[:0], c.random.IntN(len(c.slots))
-	for i := len(c.found) - 1; crawl && i >= 0 && c.now-c.found[i].at < relayTime; i-- {
-		hosts = append(hosts, c.found[i].host)
+	hosts, start := make([]prefix.Host, 0, wire.MaxPacked), c.random.IntN(len(c.slots))
+	room := wire.MaxTips
+	switch {
+	case kind == longList:
+		hosts, room = c.appendRecent(hosts, wire.MaxPacked), wire.MaxPacked
+	case kind == holderList && c.phase != serving:
+		hosts = c.appendRecent(hosts, foundRoom)
 	}
-	for n := 0; n < len(c.slots) && len(hosts) < wire.MaxTips; n++ {
-		// A crawl gets only holders from a node that serves: fakes among the
-		// callers could ignore its pings and so discredit an honest list.
-		if !crawl {
+	for n := 0; n < len(c.slots) && len(hosts) < room; n++ {
+		if kind == gossipList {
 			hosts = c.appendCallers(hosts, n)
 		}
 		if holder := c.view.Holder(c.now, (start+n)%len(c.slots)); holder != nil {
 			hosts = append(hosts, holder.Host)
 		}
 	}
-	c.hosts, reply.tips, reply.until = hosts, wire.AppendTips(reply.tips[:0], hosts), c.now
-	// A large network changes too slowly for every reply to need a new list.
-	if c.pool.Len() > smallMemory {
-		reply.until += time.Second
+	if kind == longList {
+		reply.tips = wire.AppendPacked(reply.tips[:0], hosts)
 	} else {
-		reply.until += Step
+		reply.tips = wire.AppendTips(reply.tips[:0], hosts)
+	}
+	// A large network changes too slowly for every reply to need a new list.
+	if reply.until = c.now + Step; c.pool.Len() > smallMemory {
+		reply.until = c.now + time.Second
 	}
 	return reply.tips
 }

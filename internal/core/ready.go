@@ -148,7 +148,7 @@ func (c *Core) reviewReadiness() {
 		case c.phase == filling && c.filled() && c.reach.BorneOut():
 			// A split may have begun since the verdict, hence the second test.
 			c.enter(serving)
-			c.found = nil
+			clear(c.recent[:])
 			// A snapshot taken now must already say what is usual.
 			c.reach.Learn(1)
 		}

@@ -85,7 +85,7 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 		return
 	}
 	reply := wire.Packet{Kind: wire.Peers, Flags: c.offerFlag(), Cookie: c.cookieFor(from), Nonce: p.Nonce}
-	reply.Tips = c.tipsFor(p.Flags&wire.Crawl != 0)
+	reply.Tips = c.tipsFor(listKindOf(p.Flags))
 	// A network of under MinPeers prefixes has nothing more to catch up on.
 	if c.phase != serving || c.pool.Len() >= MinPeers && !c.Serving(c.now) {
 		reply.Flags |= wire.CatchingUp

@@ -112,10 +112,10 @@ func (c *Core) takeNews(l list, kind pool.Novelty, n news, free int) {
 
 // readTips fills c.tips.
 func (c *Core) readTips(list wire.Tips) (n news) {
-	c.tips = slices.Grow(c.tips[:0], wire.MaxTips)
+	c.tips = slices.Grow(c.tips[:0], wire.MaxPacked)
 	var named keySet
-	keys := make([]prefix.Key, 0, wire.MaxTips)
-	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxTips)) {
+	keys := make([]prefix.Key, 0, wire.MaxPacked)
+	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxPacked)) {
 		if !c.admits(host) || c.isSelf(host) {
 			continue
 		}

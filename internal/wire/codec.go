@@ -117,11 +117,7 @@ func wellSized(kind Kind, b []byte) bool {
 	case Pull:
 		return len(b) == PullSize
 	case Peers:
-		if len(b) < peersSize {
-			return false
-		}
-		rest := len(b) - peersSize - host4Size*int(b[peersSize-1])
-		return rest >= 0 && rest%hostSize == 0
+		return len(b) >= peersSize && Tips(b[headerSize+nonceSize:]).wellSized()
 	case Push:
 		return len(b) == PushSize
 	}

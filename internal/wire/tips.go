@@ -14,16 +14,21 @@ func TipSize(h prefix.Host) int {
 	return hostSize
 }
 
-// AppendTips encodes the longest run of hosts, from the first, that fits in one
-// packet, and appends it to b.
-func AppendTips(b []byte, hosts []prefix.Host) Tips {
+// plainFit returns how many of the hosts, from the first, fit in a plain list.
+func plainFit(hosts []prefix.Host) int {
 	room := TipRoom
 	for i, h := range hosts {
 		if room -= TipSize(h); room < 0 {
-			hosts = hosts[:i]
-			break
+			return i
 		}
 	}
+	return len(hosts)
+}
+
+// AppendTips encodes the longest run of hosts, from the first, that fits in one
+// packet, and appends it to b.
+func AppendTips(b []byte, hosts []prefix.Host) Tips {
+	hosts = hosts[:plainFit(hosts)]
 	count := len(b)
 	b = append(b, 0)
 	for _, h := range hosts {
@@ -40,9 +45,22 @@ func AppendTips(b []byte, hosts []prefix.Host) Tips {
 	return b
 }
 
-// AppendHosts decodes a list made by Parse or AppendTips.
+func (t Tips) wellSized() bool {
+	_, plain := t.split()
+	if len(plain) == 0 {
+		return false
+	}
+	rest := len(plain) - 1 - host4Size*int(plain[0])
+	return rest >= 0 && rest%hostSize == 0
+}
+
+// AppendHosts decodes a list made by Parse, AppendTips or AppendPacked.
 func (t Tips) AppendHosts(hosts []prefix.Host) []prefix.Host {
-	count, b := t[0], t[1:]
+	packed, plain := t.split()
+	if packed != nil {
+		hosts = appendUnpacked(hosts, packed)
+	}
+	count, b := plain[0], plain[1:]
 	for range count {
 		hosts, b = append(hosts, prefix.V4(order.Uint32(b), order.Uint16(b[4:]))), b[host4Size:]
 	}

@@ -13,7 +13,8 @@
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 216 bytes at most
 //	Pull       nonce(16) zeros, to 1,200 bytes in all
-//	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end
+//	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
+//	           a packed part may come before the count; see AppendPacked
 //	Push       subject(18)
 //
 // A request is padded to the size of its largest reply, so a forged source
@@ -41,7 +42,7 @@ const (
 	PushSize      = headerSize + hostSize
 	// TipRoom is the space for addresses in a Peers packet; see TipSize.
 	TipRoom = MaxPacket - peersSize
-	// MaxTips is the most addresses that a Peers packet can hold.
+	// MaxTips is the most addresses that a plain list can hold.
 	MaxTips = TipRoom / host4Size
 
 	headerSize = 17
@@ -95,6 +96,8 @@ const (
 
 	// Wanted (Answer, signed): the sender would relay a Push from the receiver.
 	Wanted = Beg
+	// Long (Pull, with Crawl): the sender wants all that fits in a packed list.
+	Long = Seat
 )
 
 // Network tells the packets of one network from those of another.

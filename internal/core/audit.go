@@ -17,6 +17,8 @@ const (
 	seedPings = 3
 	// The tips that answer are pulled next if over one in richRatio was news.
 	richRatio = 6
+	// While a newcomer is short of leads, it pings scouts more tips of a list that was mostly news.
+	scouts = 8
 	// maxAudits outlasts the slowest answer at the fastest crawl.
 	maxAudits = 256
 )
@@ -63,8 +65,14 @@ func (c *Core) startAudit(l list, kind pool.Novelty, tips []tip) {
 		a.needed = min(seedPings, len(tips))
 	}
 	chosen := c.choose(tips, a.needed)
-	c.audits[a.serial%maxAudits], a.unasked = a, chosen[1:]
-	c.ask(chosen[0], job{purpose: forAudit, serial: a.serial}, 0, 0)
+	first := 1
+	if l.source == forLead && c.shortOfLeads(len(tips)) {
+		first = len(chosen)
+	}
+	c.audits[a.serial%maxAudits], a.unasked = a, chosen[first:]
+	for _, host := range chosen[:first] {
+		c.ask(host, job{purpose: forAudit, serial: a.serial}, 0, 0)
+	}
 }
 
 // choose returns the hosts of up to count random tips, and reorders the tips.
@@ -111,7 +119,16 @@ func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
 	news := a.telling(a.kind, len(tips))
 	if news*richRatio > max(a.size, shortList) || a.kind == pool.NewPrefix && news > freePrefixes && !c.crawling() {
 		for _, peer := range a.answered {
-			c.addLead(peer)
+			c.addLead(trail{peer, news, a.young})
+		}
+	}
+	if 2*news > max(a.size, shortList) && c.shortOfLeads(news) {
+		scout := job{purpose: forLeadPing, serial: uint32(news)}
+		if a.young {
+			scout.owner = 1
+		}
+		for _, host := range c.choose(tips, scouts) {
+			c.ask(host, scout, 0, 0)
 		}
 	}
 }

@@ -24,18 +24,27 @@ const (
 	// In longDowntime a network may have grown until its attackers alone are as
 	// many as the node remembers.
 	longDowntime = 7 * 24 * time.Hour
+	// In shortDowntime it has hardly grown, and attackers hold at most an eighth of intactShare of it.
+	shortDowntime = 10 * time.Minute
+	intactShare   = 0.8
 )
 
 // caughtUp reports whether the memory is fair to draw from. A crawl that has run
 // out of news shows that, provided that it has met the honest network at all.
 func (c *Core) caughtUp() bool {
 	tiny := c.pool.Len() < MinPeers
-	if c.crawling() && !tiny {
+	if c.crawling() && !tiny && !c.intact() {
 		return false
 	}
 	// When the node's own socket overflows, the answers that fit are the
 	// fastest, which are the attackers'.
 	return c.vouchedFor() || c.hasFooting() && !c.awaitsSeeds() && (tiny || !c.reach.Deaf())
+}
+
+// intact reports whether a node that was away only briefly still reaches nearly
+// all that it did. Its crawl then has too little to add to be waited for.
+func (c *Core) intact() bool {
+	return c.lastKnown > 0 && c.downtime < shortDowntime && len(c.leads) == 0 && c.reach.Exceeds(c.lastKnown*intactShare/DefaultMinReach)
 }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -20,10 +21,11 @@ const (
 	leastCredit    = 4
 	creditPrefixes = 16
 
-	// pullGap spaces the pulls. One to a peer that is catching up too adds a rest,
+	// pullGap spaces the pulls, and youngGap those among peers that are catching up too,
 	// since when a whole network starts nobody has much to tell yet, or time to tell it.
-	pullGap   = time.Second / 36
-	youngRest = 2 * pullGap
+	// Attackers claim that to slow a newcomer, so it never holds up another list's leads.
+	pullGap  = time.Second / 36
+	youngGap = time.Second / 9
 	// The first to start have the least time left once all have, and rest no more after hurryAfter.
 	hurryAfter = 35 * time.Second
 
@@ -43,9 +45,17 @@ const (
 // were drawn at random can end it. So one crawl serves every seed, and needs no deadline.
 type crawler struct {
 	credit float64
-	// leads answered for a list that was full of news, and are pulled first.
-	leads, drawn []informant
-	nextPull     Instant
+	// leads are pulled first, in order of their news.
+	leads                          []trail
+	drawn                          []informant
+	nextPull, nextYoung, nextDrawn Instant
+}
+
+// trail is a lead: a peer that answered for a list that was full of news.
+type trail struct {
+	informant
+	news  int
+	young bool
 }
 
 // informant is a peer that has just answered, and so may be sent a large packet.
@@ -80,12 +90,12 @@ func (c *Core) startCrawl() {
 	c.credit = min(float64(leastCredit+c.pool.Len()/creditPrefixes), maxCredit)
 }
 
-func (c *Core) addLead(peer informant) {
-	if len(c.leads) < maxLeads {
-		c.leads = append(c.leads, peer)
-	} else {
-		c.leads[c.random.IntN(maxLeads)] = peer
-	}
+// addLead keeps the leads with the most news. Attackers answer first, but must spend
+// more live news than an honest list holds to stay ahead of it.
+func (c *Core) addLead(l trail) {
+	at, _ := slices.BinarySearchFunc(c.leads, l.news, func(l trail, news int) int { return news - l.news })
+	c.leads = slices.Insert(c.leads, at, l)
+	c.leads = c.leads[:min(len(c.leads), maxLeads)]
 }
 
 // addDrawn offers the crawl a peer that a draw has verified.
@@ -96,16 +106,30 @@ func (c *Core) addDrawn(host prefix.Host, seen sighting) {
 }
 
 func (c *Core) advanceCrawl() {
-	for len(c.leads)+len(c.drawn) > 0 && c.nextPull <= c.now {
-		queue, why := &c.leads, forLead
-		if len(c.leads) == 0 {
-			queue, why = &c.drawn, forCrawl
+	for ; c.nextPull <= c.now; c.postpone(&c.nextPull, pullGap) {
+		rested := c.nextYoung <= c.now
+		switch i := slices.IndexFunc(c.leads, func(l trail) bool { return rested || !l.young }); {
+		case i >= 0:
+			if c.leads[i].young {
+				c.postpone(&c.nextYoung, youngGap)
+			}
+			c.pull(c.leads[i].informant, job{purpose: forLead})
+			c.leads = slices.Delete(c.leads, i, i+1)
+		case len(c.leads) == 0 && len(c.drawn) > 0 && c.nextDrawn <= c.now:
+			c.pull(c.drawn[0], job{purpose: forCrawl})
+			c.drawn = c.drawn[1:]
+		default:
+			return
 		}
-		peer := (*queue)[0]
-		*queue = (*queue)[1:]
-		c.restCrawl(pullGap)
-		c.pull(peer, job{purpose: why})
 	}
+}
+
+func (c *Core) postpone(next *Instant, gap time.Duration) { *next = max(*next, c.now-Step) + gap }
+
+// shortOfLeads reports whether a newcomer will soon have nobody to pull who is
+// as promising as a lead with this much news.
+func (c *Core) shortOfLeads(news int) bool {
+	return c.phase < filling && (len(c.leads) < scouts || 2*c.leads[scouts-1].news < news)
 }
 
 // glean pulls once a second for what a crawl has left, which gossip alone would
@@ -115,11 +139,9 @@ func (c *Core) glean() {
 		return
 	}
 	if i, holder := c.randomHolder(); holder != nil {
-		c.addLead(c.informant(holder.Host, c.slots[i].seen))
+		c.addLead(trail{informant: c.informant(holder.Host, c.slots[i].seen)})
 	}
 }
-
-func (c *Core) restCrawl(rest time.Duration) { c.nextPull = max(c.nextPull, c.now-Step) + rest }
 
 // creditCrawl accounts for the live news in a list. Any list can start a crawl.
 func (c *Core) creditCrawl(l list, news int, charged bool) {
@@ -139,7 +161,7 @@ func (c *Core) deadEnd(l list) {
 	if l.source != forCrawl {
 		return
 	}
-	if c.restCrawl(youngRest); c.phase != catchingUp || c.fallsShort() {
+	if c.postpone(&c.nextDrawn, youngGap); c.phase != catchingUp || c.fallsShort() {
 		c.creditCrawl(l, 0, true)
 	}
 }

@@ -46,9 +46,12 @@ type readiness struct {
 	rusty bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
+	// crawled is when the node last crawled while catching up.
+	crawled Instant
 	// blindUntil ends the wait for seeds of a node with no measure of the network's size.
-	blindUntil Instant
-	ticks      int
+	blindUntil  Instant
+	ticks       int
+	enteredSize int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
 	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
@@ -61,7 +64,7 @@ type readiness struct {
 }
 
 func (c *Core) enter(p phase) {
-	c.phase, c.entered = p, c.now
+	c.phase, c.entered, c.enteredSize = p, c.now, c.pool.Len()
 	c.paceDraws()
 }
 
@@ -126,8 +129,11 @@ func (c *Core) reviewReadiness() {
 		if stranded && c.lastKnown == 0 {
 			c.contact = c.now
 		}
+		if c.crawling() {
+			c.crawled = c.now
+		}
 		switch {
-		case c.fallsShort() && !c.crawling():
+		case c.fallsShort() && c.now-c.crawled > firstDraws:
 			c.enter(cutOff)
 		case enough && !stranded && c.caughtUp():
 			c.refill()
@@ -137,6 +143,9 @@ func (c *Core) reviewReadiness() {
 			c.enter(catchingUp)
 			c.startCrawl()
 			c.renew()
+		} else if c.reach.Usual() == 0 && c.crawling() && c.pool.Len() > c.enteredSize+shortList {
+			// A newcomer that had given up has found the network.
+			c.enter(catchingUp)
 		}
 	case filling, serving:
 		switch {

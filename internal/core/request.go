@@ -37,7 +37,7 @@ const (
 	// Pings. The owner of the last is a poll.
 	forAudit
 	forSummons
-	forRecall
+	forLeadPing
 	forContest
 	forCensus
 )
@@ -147,8 +147,8 @@ func (c *Core) pinged(r *request, seen sighting) {
 		c.tipAnswered(r.job, c.informant(r.to, seen), added)
 	case forSummons:
 		c.pull(c.informant(r.to, seen), job{purpose: forWitness, serial: r.serial})
-	case forRecall:
-		c.addLead(c.informant(r.to, seen))
+	case forLeadPing:
+		c.addLead(trail{c.informant(r.to, seen), int(r.serial), r.owner == 1})
 	case forCensus:
 		c.polled(r)
 	default:
@@ -198,6 +198,6 @@ func (c *Core) unanswered(r *request) {
 		c.tipSilent(r.job)
 	case forSummons, forWitness:
 		c.witnessed(r.job, false, false, 0)
-	case forGossip, forLead, forRecall, forContest, forCensus:
+	case forGossip, forLead, forLeadPing, forContest, forCensus:
 	}
 }

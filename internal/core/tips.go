@@ -58,6 +58,8 @@ type list struct {
 	size   int
 	// usual is how many free places it may find without being news.
 	usual int
+	// young says that its sender is catching up.
+	young bool
 }
 
 // telling returns how much of one kind of news a node that had caught up would
@@ -72,18 +74,20 @@ func (l list) telling(kind pool.Novelty, count int) int {
 // onPeers handles the reply to a pull.
 func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	n := c.readTips(p.Tips)
-	l, free := list{r.purpose, r.to, len(c.tips), len(c.tips) / usualPlaces}, news{0, freePlaces}
+	l, free := list{r.purpose, r.to, len(c.tips), len(c.tips) / usualPlaces, p.Flags&wire.CatchingUp != 0}, news{0, freePlaces}
 	if c.rusty {
 		l.usual, free.places = 0, 0
 	}
-	known, young := (n.prefixes+l.telling(pool.FreePlace, n.places))*knownRatio <= l.size, p.Flags&wire.CatchingUp != 0
+	young := l.young
+	l.young = young && c.now-c.contact < hurryAfter
+	known := (n.prefixes+l.telling(pool.FreePlace, n.places))*knownRatio <= l.size
 	switch {
 	case r.purpose == forRoot:
 		c.rootAnswered(r.to, local, p, known)
 	case r.purpose == forWitness:
 		c.witnessed(r.job, known, young, l.size)
-	case r.purpose != forGossip && young && c.now-c.contact < hurryAfter:
-		c.restCrawl(youngRest)
+	case r.purpose != forGossip && l.young:
+		c.postpone(&c.nextDrawn, youngGap)
 	case r.purpose == forGossip:
 		c.noteCrowds(p.Tips)
 		if free.prefixes = freePrefixes; n.prefixes <= freePrefixes {

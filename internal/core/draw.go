@@ -25,9 +25,7 @@ const (
 	hedge = 1500 * time.Millisecond
 	// idleDraws is the rate at which a node draws that is far from serving.
 	idleDraws = 5
-	// It makes up for up to burstDraws at once, which is enough to prove its reach.
-	burstDraws = 100
-	never      = Instant(math.MaxInt64)
+	never     = Instant(math.MaxInt64)
 )
 
 // drawer reseeds the slots and fills them.
@@ -44,8 +42,6 @@ type drawer struct {
 	tenure time.Duration
 	// tries bounds the prefixes tried, so that silence can't make a node work harder.
 	tries int
-	// banked counts the draws that a crawl has put off.
-	banked int
 	// spare holds ended searches, so that drawing makes no garbage.
 	spare []*search
 }
@@ -111,15 +107,15 @@ func (c *Core) paceDraws() {
 	case c.phase != catchingUp:
 	case (float64(c.pool.Len()) < c.reach.Required() || len(c.leads) > 0) && !c.seeksAddress():
 		rate, most = idleDraws, idleDraws
-		c.banked = min(c.banked+DefaultDraws, burstDraws)
 	default:
 		draws = max(draws, DefaultDraws)
-		if rate = draws * 3 / 2; c.credit < maxCredit-leastCredit {
-			rate, c.banked = rate+c.banked, 0
-		}
-		most = rate
+		rate, most = draws*3/2, draws*3/2
 	}
 	c.tenure = time.Duration(len(c.slots)) * time.Second / time.Duration(draws)
+	if c.phase == catchingUp && (c.crawling() || c.reach.Verdict() != reach.Enough) {
+		// Nobody is served from these slots, so none is kept from the next try.
+		c.tenure = lead
+	}
 	c.tries = max(c.tries, min(c.tries+rate, most))
 }
 

@@ -11,6 +11,8 @@ const (
 	slowestFill = 3750 * time.Millisecond
 	// After firstDraws a node knows what share of its draws is answered.
 	firstDraws = 5 * time.Second
+	// probeDraws prove a reach that is a fifth over the threshold.
+	probeDraws = 100
 	// A node that has never reached enough says that it is cut off after joinTime.
 	joinTime = 20 * time.Second
 
@@ -46,12 +48,12 @@ type readiness struct {
 	rusty bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
-	// crawled is when the node last crawled while catching up.
-	crawled Instant
+	// probed is when the node last drew ahead to measure its reach, and probedSize its memory then.
+	probed     Instant
+	probedSize int
 	// blindUntil ends the wait for seeds of a node with no measure of the network's size.
-	blindUntil  Instant
-	ticks       int
-	enteredSize int
+	blindUntil Instant
+	ticks      int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
 	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
@@ -64,7 +66,7 @@ type readiness struct {
 }
 
 func (c *Core) enter(p phase) {
-	c.phase, c.entered, c.enteredSize = p, c.now, c.pool.Len()
+	c.phase, c.entered = p, c.now
 	c.paceDraws()
 }
 
@@ -80,7 +82,7 @@ func (c *Core) rejoin() {
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
-	c.halfReached = never
+	c.halfReached, c.probedSize = never, c.pool.Len()
 	c.reseedAll()
 	c.startCrawl()
 	for i := range c.seeds {
@@ -118,6 +120,7 @@ func (c *Core) measure() {
 }
 
 func (c *Core) reviewReadiness() {
+	c.probeReach()
 	enough := c.reach.Verdict() == reach.Enough
 	switch c.phase {
 	case catchingUp:
@@ -129,11 +132,8 @@ func (c *Core) reviewReadiness() {
 		if stranded && c.lastKnown == 0 {
 			c.contact = c.now
 		}
-		if c.crawling() {
-			c.crawled = c.now
-		}
 		switch {
-		case c.fallsShort() && c.now-c.crawled > firstDraws:
+		case c.fallsShort() && !c.crawling() && c.now-c.probed > firstDraws:
 			c.enter(cutOff)
 		case enough && !stranded && c.caughtUp():
 			c.refill()
@@ -143,9 +143,6 @@ func (c *Core) reviewReadiness() {
 			c.enter(catchingUp)
 			c.startCrawl()
 			c.renew()
-		} else if c.reach.Usual() == 0 && c.crawling() && c.pool.Len() > c.enteredSize+shortList {
-			// A newcomer that had given up has found the network.
-			c.enter(catchingUp)
 		}
 	case filling, serving:
 		switch {
@@ -161,6 +158,17 @@ func (c *Core) reviewReadiness() {
 			// A snapshot taken now must already say what is usual.
 			c.reach.Learn(1)
 		}
+	}
+}
+
+// probeReach measures a memory that a crawl has grown, as that winds down. The
+// usual draws would take seconds more.
+func (c *Core) probeReach() {
+	size := c.pool.Len()
+	if c.phase < filling && c.credit < maxCredit-leastCredit && size > c.probedSize+c.probedSize/8 &&
+		size > smallMemory && float64(size) > c.reach.Required() {
+		c.probed, c.probedSize = c.now, size
+		c.tries += probeDraws
 	}
 }
 

@@ -28,6 +28,8 @@ type sighting struct {
 	// ours says that the address is the node's own, and direct that it is
 	// bound or configured rather than learned.
 	ours, direct bool
+	// warns says that the peer is cut off.
+	warns bool
 }
 
 // owns reports whether h is the node's own address, given a packet's local address.
@@ -44,7 +46,7 @@ func (c *Core) sighting(local prefix.Host, reply *wire.Packet) sighting {
 		c.bound = local
 	}
 	ours := c.owns(reply.Host, local)
-	return sighting{reply.Cookie, reply.Host, ours, ours && (reply.Host == local || reply.Host == c.cfg.Advertise)}
+	return sighting{reply.Cookie, reply.Host, ours, ours && (reply.Host == local || reply.Host == c.cfg.Advertise), reply.Flags&wire.CutOff != 0}
 }
 
 // seeksAddress reports whether the node needs slot holders to tell it its address.

@@ -46,6 +46,9 @@ func (c *Core) answerBatch(batch []challenger, flags wire.Flags) {
 	if len(batch) == 0 {
 		return
 	}
+	if c.warns() {
+		flags |= wire.CutOff
+	}
 	var tree wire.Tree
 	for i := range batch {
 		tree.Add(batch[i].nonce)

@@ -107,6 +107,8 @@ func (c *Core) paceDraws() {
 	case c.phase != catchingUp:
 	case (float64(c.pool.Len()) < c.reach.Required() || len(c.leads) > 0) && !c.seeksAddress():
 		rate, most = idleDraws, idleDraws
+	case c.crawling() && c.reach.Verdict() == reach.Enough:
+		rate, most = DefaultDraws, DefaultDraws
 	default:
 		draws = max(draws, DefaultDraws)
 		rate, most = draws*3/2, draws*3/2

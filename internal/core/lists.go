@@ -10,6 +10,8 @@ import (
 const (
 	// foundRoom leaves a fifth of a plain list to slot holders.
 	foundRoom = 160
+	// briefRoom is enough tips to earn leads, in a packet the size of an answer.
+	briefRoom = 24
 	// A former holder is named for formerTime, which at the usual draws fills a long list.
 	formerTime = 10 * time.Second
 )
@@ -23,6 +25,8 @@ const (
 	// holderList names only holders, if the node serves: fakes among the callers could
 	// ignore a crawl's pings and so discredit an honest list.
 	holderList
+	// briefList is a few of those, for a caller that is over its quota.
+	briefList
 	// longList adds former holders to those.
 	longList
 )
@@ -84,6 +88,8 @@ func (c *Core) tipsFor(kind listKind) wire.Tips {
 	switch {
 	case kind == longList:
 		hosts, room = c.appendRecent(hosts, wire.MaxPacked), wire.MaxPacked
+	case kind == briefList:
+		room = briefRoom
 	case kind == holderList && c.phase != serving:
 		hosts = c.appendRecent(hosts, foundRoom)
 	}

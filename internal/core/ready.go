@@ -43,6 +43,8 @@ type readiness struct {
 	rooted, footing bool
 	// accepted says that the operator has vouched for whatever is in reach.
 	accepted bool
+	// warned says that its peers have told a newcomer of a split.
+	warned bool
 	// rusty says that the saved memory has proved mostly dead. Until the node has
 	// caught up, a new host in a known prefix then counts as much as a new prefix.
 	rusty bool
@@ -135,6 +137,12 @@ func (c *Core) reviewReadiness() {
 		switch {
 		case c.fallsShort() && !c.crawling() && c.now-c.probed > firstDraws:
 			c.enter(cutOff)
+		case c.warned:
+			// The seeds were matched against one side only.
+			if !c.warnedByOneIn(clearRatio) {
+				c.warned, c.footing = false, false
+				c.rejoin()
+			}
 		case enough && !stranded && c.caughtUp():
 			c.refill()
 		}
@@ -151,8 +159,12 @@ func (c *Core) reviewReadiness() {
 			c.enter(cutOff)
 		case c.outgrown():
 			c.rejoin()
-		case c.phase == filling && c.filled() && c.reach.BorneOut():
-			// A split may have begun since the verdict, hence the second test.
+		case c.phase == serving || !c.filled() || !c.reach.BorneOut():
+			// A split may have begun since the verdict, hence the last test.
+		case c.warnedByOneIn(warnRatio):
+			c.warned = true
+			c.enter(catchingUp)
+		default:
 			c.enter(serving)
 			clear(c.recent[:])
 			// A snapshot taken now must already say what is usual.
@@ -166,7 +178,7 @@ func (c *Core) reviewReadiness() {
 func (c *Core) probeReach() {
 	size := c.pool.Len()
 	if c.phase < filling && c.credit < maxCredit-leastCredit && size > c.probedSize+c.probedSize/8 &&
-		size > smallMemory && float64(size) > c.reach.Required() {
+		size > smallMemory && float64(size) > c.reach.Required() && !c.vouchedFor() {
 		c.probed, c.probedSize = c.now, size
 		c.tries += probeDraws
 	}
@@ -206,7 +218,7 @@ func (c *Core) refill() {
 func (c *Core) ResetReach(now Instant) {
 	c.now, c.lastKnown = now, 0
 	if c.pool.Len() > 0 {
-		c.rooted, c.accepted = true, true
+		c.rooted, c.accepted, c.warned = true, true, false
 	}
 	c.reach.Reset(now)
 }

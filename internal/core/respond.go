@@ -48,21 +48,29 @@ func (c *Core) onPing(from, local prefix.Host, p *wire.Packet) {
 	c.send(local, from, &wire.Packet{Kind: wire.Cookie, Cookie: c.cookieFor(from), Nonce: p.Nonce, Host: from})
 }
 
-// pass reports whether a request is to be served. If the node is too busy to
-// serve a source that may be forged, it sends a cookie to retry with.
-func (c *Core) pass(gate *limit.Gate, from, local prefix.Host, p *wire.Packet) bool {
+// admission is how a gate has treated a request.
+type admission uint8
+
+const (
+	admitted admission = iota
+	// redirected: the source may be forged, and has been sent a cookie to retry with.
+	redirected
+	overQuota
+)
+
+func (c *Core) pass(gate *limit.Gate, from, local prefix.Host, p *wire.Packet) admission {
 	switch {
 	case gate.AdmitAnyone(c.now):
 	case !c.proves(p.Cookie, from):
 		c.counters.Shed++
 		c.onPing(from, local, p)
-		return false
+		return redirected
 	case !gate.AdmitProven(c.now, uint64(c.cfg.Rules.Of(from)), from.Subnet()):
 		c.counters.Shed++
-		return false
+		return overQuota
 	}
 	c.noteCaller(from)
-	return true
+	return admitted
 }
 
 func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
@@ -71,7 +79,7 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 		c.counters.Inadmissible++
 		return
 	}
-	if !c.pass(&c.challengeGate, from, local, p) {
+	if c.pass(&c.challengeGate, from, local, p) != admitted {
 		return
 	}
 	c.queueChallenge(from, local, p)
@@ -81,11 +89,23 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
-	if c.calledSelf(from, p.Nonce) || !c.pass(&c.pullGate, from, local, p) {
+	if c.calledSelf(from, p.Nonce) {
+		return
+	}
+	kind := listKindOf(p.Flags)
+	switch c.pass(&c.pullGate, from, local, p) {
+	case admitted:
+	case overQuota:
+		// A crowd of newcomers shares few prefixes, and each needs only a way in.
+		if kind != holderList {
+			return
+		}
+		kind, p.Flags = briefList, 0
+	case redirected:
 		return
 	}
 	reply := wire.Packet{Kind: wire.Peers, Flags: c.offerFlag(), Cookie: c.cookieFor(from), Nonce: p.Nonce}
-	reply.Tips = c.tipsFor(listKindOf(p.Flags))
+	reply.Tips = c.tipsFor(kind)
 	// A network of under MinPeers prefixes has nothing more to catch up on.
 	if c.phase != serving || c.pool.Len() >= MinPeers && !c.Serving(c.now) {
 		reply.Flags |= wire.CatchingUp

@@ -96,6 +96,8 @@ const (
 
 	// Wanted (Answer, signed): the sender would relay a Push from the receiver.
 	Wanted = Beg
+	// CutOff (Answer, signed): the sender has lost over a third of its usual prefixes.
+	CutOff = CatchingUp
 	// Long (Pull, with Crawl): the sender wants all that fits in a packed list.
 	Long = Seat
 )

@@ -1,0 +1,31 @@
+package core
+
+// A newcomer knows no usual reach, so by itself it would take its side of a split
+// for the whole network. Its peers know better, and say so in their answers.
+//
+// Attackers can say it too. But if a fifth of a fair view does, then either honest
+// nodes are cut off or attackers hold a fifth of it, and refusing is right both ways.
+const (
+	warnRatio = 5
+	// A warning stands until fewer than one in clearRatio give it.
+	clearRatio = 8
+)
+
+// warns reports whether the node tells its challengers that it has lost much of the network.
+func (c *Core) warns() bool {
+	return c.phase == cutOff && c.reach.Live() < DefaultMinReach*c.reach.Usual()
+}
+
+// warnedByOneIn reports whether so many slot holders warn a node that has to rely on them.
+func (c *Core) warnedByOneIn(ratio int) bool {
+	if c.reach.Usual() > 0 || c.accepted {
+		return false
+	}
+	holders, warnings := 0, 0
+	for _, seen := range c.sightings(0) {
+		if holders++; seen.warns {
+			warnings++
+		}
+	}
+	return ratio*warnings > holders
+}

@@ -40,8 +40,7 @@ type audit struct {
 	// kind is what all the tips would add: NewPrefix or FreePlace.
 	kind pool.Novelty
 	tips wire.Tips
-	// unasked holds the tips to ping once the first has answered, since most lies
-	// fail on the first. needed counts the answers still missing.
+	// unasked holds the tips to ping once the first has answered. needed counts the answers still missing.
 	unasked  []prefix.Host
 	needed   int
 	answered []informant
@@ -65,6 +64,7 @@ func (c *Core) startAudit(l list, kind pool.Novelty, tips []tip) {
 		a.needed = min(seedPings, len(tips))
 	}
 	chosen := c.choose(tips, a.needed)
+	// Most lies fail on one ping, but a newcomer that is short of leads saves the round trip.
 	first := 1
 	if l.source == forLead && c.shortOfLeads(len(tips)) {
 		first = len(chosen)
@@ -123,9 +123,9 @@ func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
 		}
 	}
 	if 2*news > max(a.size, shortList) && c.shortOfLeads(news) {
-		scout := job{purpose: forLeadPing, serial: uint32(news)}
+		scout := job{purpose: forScout, owner: uint16(news)}
 		if a.young {
-			scout.owner = 1
+			scout.purpose = forYoungScout
 		}
 		for _, host := range c.choose(tips, scouts) {
 			c.ask(host, scout, 0, 0)

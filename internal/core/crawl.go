@@ -107,10 +107,10 @@ func (c *Core) addDrawn(host prefix.Host, seen sighting) {
 
 func (c *Core) advanceCrawl() {
 	for ; c.nextPull <= c.now; c.postpone(&c.nextPull, pullGap) {
-		rested := c.nextYoung <= c.now
+		rested := c.nextYoung <= c.now || c.hurries()
 		switch i := slices.IndexFunc(c.leads, func(l trail) bool { return rested || !l.young }); {
 		case i >= 0:
-			if c.leads[i].young {
+			if c.leads[i].young && !c.hurries() {
 				c.postpone(&c.nextYoung, youngGap)
 			}
 			c.pull(c.leads[i].informant, job{purpose: forLead})
@@ -123,6 +123,8 @@ func (c *Core) advanceCrawl() {
 		}
 	}
 }
+
+func (c *Core) hurries() bool { return c.now-c.contact > hurryAfter }
 
 func (c *Core) postpone(next *Instant, gap time.Duration) { *next = max(*next, c.now-Step) + gap }
 

@@ -43,8 +43,8 @@ type readiness struct {
 	rooted, footing bool
 	// accepted says that the operator has vouched for whatever is in reach.
 	accepted bool
-	// warned says that its peers have told a newcomer of a split.
-	warned bool
+	// warnings counts the views in which peers have told a newcomer of a split.
+	warnings int
 	// rusty says that the saved memory has proved mostly dead. Until the node has
 	// caught up, a new host in a known prefix then counts as much as a new prefix.
 	rusty bool
@@ -84,7 +84,7 @@ func (c *Core) rejoin() {
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
-	c.halfReached, c.probedSize = never, c.pool.Len()
+	c.halfReached, c.probed, c.probedSize = never, c.now-joinTime, c.pool.Len()
 	c.reseedAll()
 	c.startCrawl()
 	for i := range c.seeds {
@@ -137,20 +137,19 @@ func (c *Core) reviewReadiness() {
 		switch {
 		case c.fallsShort() && !c.crawling() && c.now-c.probed > firstDraws:
 			c.enter(cutOff)
-		case c.warned:
-			// The seeds were matched against one side only.
-			if !c.warnedByOneIn(clearRatio) {
-				c.warned, c.footing = false, false
-				c.rejoin()
-			}
+		case c.warnings >= trustedWarnings:
+			c.reviewWarning()
 		case enough && !stranded && c.caughtUp():
 			c.refill()
 		}
 	case cutOff:
 		if enough {
 			c.enter(catchingUp)
-			c.startCrawl()
 			c.renew()
+			// A crawl that has only just ended need not be made again.
+			if c.now-c.probed > 2*firstDraws {
+				c.startCrawl()
+			}
 		}
 	case filling, serving:
 		switch {
@@ -162,8 +161,7 @@ func (c *Core) reviewReadiness() {
 		case c.phase == serving || !c.filled() || !c.reach.BorneOut():
 			// A split may have begun since the verdict, hence the last test.
 		case c.warnedByOneIn(warnRatio):
-			c.warned = true
-			c.enter(catchingUp)
+			c.heedWarning()
 		default:
 			c.enter(serving)
 			clear(c.recent[:])
@@ -218,7 +216,7 @@ func (c *Core) refill() {
 func (c *Core) ResetReach(now Instant) {
 	c.now, c.lastKnown = now, 0
 	if c.pool.Len() > 0 {
-		c.rooted, c.accepted, c.warned = true, true, false
+		c.rooted, c.accepted, c.warnings = true, true, 0
 	}
 	c.reach.Reset(now)
 }

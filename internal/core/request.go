@@ -34,10 +34,11 @@ const (
 	forWitness
 	forLead
 	forCrawl
-	// Pings. The owner of the last is a poll.
+	// Pings. The owner of a scout is the news that led to it, and that of the last a poll.
 	forAudit
 	forSummons
-	forLeadPing
+	forScout
+	forYoungScout
 	forContest
 	forCensus
 )
@@ -147,8 +148,8 @@ func (c *Core) pinged(r *request, seen sighting) {
 		c.tipAnswered(r.job, c.informant(r.to, seen), added)
 	case forSummons:
 		c.pull(c.informant(r.to, seen), job{purpose: forWitness, serial: r.serial})
-	case forLeadPing:
-		c.addLead(trail{c.informant(r.to, seen), int(r.serial), r.owner == 1})
+	case forScout, forYoungScout:
+		c.addLead(trail{c.informant(r.to, seen), int(r.owner), r.purpose == forYoungScout})
 	case forCensus:
 		c.polled(r)
 	default:
@@ -198,6 +199,6 @@ func (c *Core) unanswered(r *request) {
 		c.tipSilent(r.job)
 	case forSummons, forWitness:
 		c.witnessed(r.job, false, false, 0)
-	case forGossip, forLead, forLeadPing, forContest, forCensus:
+	case forGossip, forLead, forScout, forYoungScout, forContest, forCensus:
 	}
 }

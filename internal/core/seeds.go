@@ -177,6 +177,6 @@ func (c *Core) noteLost(host prefix.Host) {
 func (c *Core) recallLost() {
 	needy := c.phase == cutOff || c.pool.Len() < MinPeers
 	if len(c.lost) > 0 && (needy || c.random.IntN(lostOdds) == 0) {
-		c.ask(c.lost[c.random.IntN(len(c.lost))], job{purpose: forLeadPing}, 0, 0)
+		c.ask(c.lost[c.random.IntN(len(c.lost))], job{purpose: forScout}, 0, 0)
 	}
 }

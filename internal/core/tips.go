@@ -78,15 +78,13 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	if c.rusty {
 		l.usual, free.places = 0, 0
 	}
-	young := l.young
-	l.young = young && c.now-c.contact < hurryAfter
 	known := (n.prefixes+l.telling(pool.FreePlace, n.places))*knownRatio <= l.size
 	switch {
 	case r.purpose == forRoot:
 		c.rootAnswered(r.to, local, p, known)
 	case r.purpose == forWitness:
-		c.witnessed(r.job, known, young, l.size)
-	case r.purpose != forGossip && l.young:
+		c.witnessed(r.job, known, l.young, l.size)
+	case r.purpose != forGossip && l.young && !c.hurries():
 		c.postpone(&c.nextDrawn, youngGap)
 	case r.purpose == forGossip:
 		c.noteCrowds(p.Tips)

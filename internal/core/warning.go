@@ -7,6 +7,8 @@ package core
 // nodes are cut off or attackers hold a fifth of it, and refusing is right both ways.
 const (
 	warnRatio = 5
+	// Attackers are a fifth of one view in 10,000, so it takes trustedWarnings in a row.
+	trustedWarnings = 2
 	// A warning stands until fewer than one in clearRatio give it.
 	clearRatio = 8
 )
@@ -28,4 +30,22 @@ func (c *Core) warnedByOneIn(ratio int) bool {
 		}
 	}
 	return ratio*warnings > holders
+}
+
+// heedWarning handles a first view that warns.
+func (c *Core) heedWarning() {
+	if c.warnings++; c.warnings < trustedWarnings {
+		c.refill()
+	} else {
+		c.enter(catchingUp)
+	}
+}
+
+// reviewWarning starts the join again once the peers have healed, since the seeds
+// were matched against one side only.
+func (c *Core) reviewWarning() {
+	if !c.warnedByOneIn(clearRatio) {
+		c.warnings, c.footing = 0, false
+		c.rejoin()
+	}
 }

@@ -28,41 +28,44 @@ func packedSize(count int) int { return packedHeader + tailSize*count + (count+f
 // AppendPacked is AppendTips for a peer that has asked for a Long list. It fits
 // up to MaxPacked hosts, if most of them share a port.
 func AppendPacked(b []byte, hosts []prefix.Host) Tips {
-	port := commonPort(hosts)
-	packs := func(h prefix.Host) bool { return h.Port == port && h.Is4() }
-	// before[i+1] counts the hosts whose first byte is i, and then those up to it.
-	var before [firstBytes + 1]int
-	plain, count, room := make([]prefix.Host, 0, MaxTips), 0, TipRoom
-	fit := 0
-	for ; fit < len(hosts); fit++ {
-		if h := hosts[fit]; packs(h) && packedSize(count+1) <= room {
-			count++
-			before[int(byte(h.Lo>>24))+1]++
-		} else if room -= TipSize(h); packedSize(count) <= room {
+	port, room := commonPort(hosts), TipRoom
+	packed, plain := make([]prefix.Host, 0, MaxPacked), make([]prefix.Host, 0, MaxTips)
+	for _, h := range hosts {
+		if h.Port == port && h.Is4() && packedSize(len(packed)+1) <= room {
+			packed = append(packed, h)
+		} else if room -= TipSize(h); packedSize(len(packed)) <= room {
 			plain = append(plain, h)
 		} else {
 			break
 		}
 	}
-	if plainFit(hosts) >= fit {
+	if plainFit(hosts) >= len(packed)+len(plain) {
 		return AppendTips(b, hosts)
 	}
+	return AppendTips(appendPackedPart(b, packed, port), plain)
+}
+
+func appendPackedPart(b []byte, hosts []prefix.Host, port uint16) []byte {
+	// A counting sort: next becomes the position of each first byte's next host.
+	var next [firstBytes + 1]int
+	for _, h := range hosts {
+		next[int(byte(h.Lo>>24))+1]++
+	}
 	for i := range firstBytes {
-		before[i+1] += before[i]
+		next[i+1] += next[i]
 	}
-	b = order.AppendUint16(order.AppendUint16(append(b, packedMark), port), uint16(count))
+	b = order.AppendUint16(order.AppendUint16(append(b, packedMark), port), uint16(len(hosts)))
 	start := len(b)
-	b = append(b, zeros[:packedSize(count)-packedHeader]...)
-	tails, steps := b[start:], b[start+tailSize*count:]
-	for _, h := range hosts[:fit] {
-		if first := int(byte(h.Lo >> 24)); packs(h) {
-			i := before[first]
-			before[first]++
-			copy(tails[tailSize*i:], []byte{byte(h.Lo >> 16), byte(h.Lo >> 8), byte(h.Lo)})
-			steps[(i+first)/8] |= 1 << ((i + first) % 8)
-		}
+	b = append(b, zeros[:packedSize(len(hosts))-packedHeader]...)
+	tails, steps := b[start:], b[start+tailSize*len(hosts):]
+	for _, h := range hosts {
+		first := int(byte(h.Lo >> 24))
+		i := next[first]
+		next[first]++
+		copy(tails[tailSize*i:], []byte{byte(h.Lo >> 16), byte(h.Lo >> 8), byte(h.Lo)})
+		steps[(i+first)/8] |= 1 << ((i + first) % 8)
 	}
-	return AppendTips(b, plain)
+	return b
 }
 
 // commonPort returns the port of most of the hosts, if there is one, by Boyer and Moore's vote.

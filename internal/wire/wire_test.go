@@ -32,6 +32,7 @@ func examples() map[string]*Packet {
 		Key: signer.Key(), ServicePort: 9651, ServiceKey: []byte{0xca, 0xfe}, Path: other[:],
 	}
 	answer.Signature = signer.Sign(network.AppendTranscript(nil, answer, responder))
+	packed := AppendTips(appendPackedPart(nil, []prefix.Host{responder, caller}, 7946), nil)
 	return map[string]*Packet{
 		"Ping":      {Kind: Ping, Nonce: nonce},
 		"Cookie":    {Kind: Cookie, Cookie: cookie, Nonce: nonce, Host: caller},
@@ -39,6 +40,7 @@ func examples() map[string]*Packet {
 		"Answer":    answer,
 		"Pull":      {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce},
 		"Peers":     {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: AppendTips(nil, []prefix.Host{wide, caller})},
+		"Packed":    {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: packed},
 		"Push":      {Kind: Push, Flags: Introduce, Cookie: cookie, Host: wide},
 	}
 }
@@ -127,7 +129,7 @@ func FuzzParse(f *testing.F) {
 		if network.Parse(packet, &p) != nil {
 			return
 		}
-		if p.Kind == Peers && len(p.Tips.AppendHosts(nil)) > MaxTips || len(network.AppendTranscript(nil, &p, caller)) > MaxTranscript {
+		if p.Kind == Peers && len(p.Tips.AppendHosts(nil)) > MaxPacked || len(network.AppendTranscript(nil, &p, caller)) > MaxTranscript {
 			t.Fatal("a part is larger than its bound")
 		}
 		encoded := network.AppendMarshal(nil, &p)

@@ -34,6 +34,8 @@ type Agent struct {
 	natted bool
 	// stalls says that lists claim to come from a node that is catching up.
 	stalls bool
+	// packs says that the list being written may be packed.
+	packs bool
 
 	// open is how many hostile prefixes the victim may see, counted from first.
 	first, open int

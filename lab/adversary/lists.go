@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -15,6 +16,9 @@ const (
 	slyNewPrefixes = 8
 	slyNewHosts    = 24
 	slyCrawlRatio  = 10
+
+	// packedTip is about how many bytes an address takes in a packed list.
+	packedTip = 3
 )
 
 // lie is one kind of dead address.
@@ -51,7 +55,7 @@ func (g *Agent) list(now time.Duration, crawling bool, hosts []prefix.Host) []pr
 		// The other quarter leads the crawl on to more fakes.
 		return g.falseReadyList(hosts)
 	case g.uses(now, scenario.Neighbours) && len(g.army.shared) > 0 && g.random.oneIn(1+len(g.army.lies)):
-		for range wire.MaxTips {
+		for range g.listSize() {
 			hosts = append(hosts, g.neighbour())
 		}
 		return hosts
@@ -67,7 +71,7 @@ func (g *Agent) list(now time.Duration, crawling bool, hosts []prefix.Host) []pr
 // fairList is what an honest node would say: running hosts, even by prefix.
 func (g *Agent) fairList(hosts []prefix.Host) []prefix.Host {
 	a := g.army
-	for range wire.MaxTips {
+	for range g.listSize() {
 		if i := g.random.below(len(a.honest) + g.open); i >= len(a.honest) {
 			hosts = append(hosts, g.own())
 		} else if n := &a.plan.Nodes[pick(&g.random, a.honest[i])]; n.Running(g.stepped) && !behindNAT(n) {
@@ -82,7 +86,11 @@ func (g *Agent) fairList(hosts []prefix.Host) []prefix.Host {
 func (g *Agent) falseReadyList(hosts []prefix.Host) []prefix.Host {
 	for room := wire.TipRoom; ; {
 		host := g.deadBeside(g.army.firsts[g.nextHonest], prefixBits)
-		if room -= wire.TipSize(host); room < 0 {
+		size := wire.TipSize(host)
+		if g.packs && host.Is4() {
+			size = packedTip
+		}
+		if room -= size; room < 0 || len(hosts) == g.listSize() {
 			return hosts
 		}
 		hosts = append(hosts, host)
@@ -94,7 +102,7 @@ func (g *Agent) falseReadyList(hosts []prefix.Host) []prefix.Host {
 // make up all of it, half, or a share small enough that most spot checks pass.
 func (g *Agent) boldList(hosts []prefix.Host) []prefix.Host {
 	lieEvery := pick(&g.random, []int{1, 2, 6, 10})
-	for i := range wire.MaxTips {
+	for i := range g.listSize() {
 		if len(g.army.lies) > 0 && i%lieEvery == 0 {
 			hosts = append(hosts, pick(&g.random, g.army.lies).invent(g))
 		} else {
@@ -128,7 +136,7 @@ func (g *Agent) slyList(hosts []prefix.Host) []prefix.Host {
 // are soon no news.
 func (g *Agent) slyCrawlList(hosts []prefix.Host) []prefix.Host {
 	p := g.army.plan
-	for i := range min(g.open, wire.MaxTips*(slyCrawlRatio-1)/slyCrawlRatio) {
+	for i := range min(g.open, g.listSize()*(slyCrawlRatio-1)/slyCrawlRatio) {
 		hosts = append(hosts, p.Fakes[p.HostilePrefixes[(g.first+i)%len(p.HostilePrefixes)].First].Addr)
 		if len(hosts)%slyCrawlRatio == slyCrawlRatio-1 {
 			hosts = append(hosts, pick(&g.random, g.army.lies).invent(g))
@@ -142,7 +150,7 @@ func ghost(g *Agent) prefix.Host {
 	if len(g.army.empty) == 0 {
 		return ghost6(g)
 	}
-	return prefix.V4(uint32(pick(&g.random, g.army.empty))<<16|uint32(g.random.below(1<<16)), deadPort)
+	return prefix.V4(uint32(pick(&g.random, g.army.empty))<<16|uint32(g.random.below(1<<16)), g.packable(deadPort))
 }
 
 // ghost6 returns an address in one of the 2^27 prefixes of 2800::/5, which no
@@ -190,11 +198,29 @@ func (g *Agent) deadBeside(near prefix.Host, within spread) prefix.Host {
 		} else {
 			host.Hi ^= g.random.Uint64() & (1<<within.v6 - 1)
 		}
-		host.Port = g.port()
+		// Only the port can set a host apart from itself.
+		if host.Port = g.port(); host == near {
+			host.Port += uint16(1 + g.random.below(1000))
+		}
 		if _, owned := g.army.plan.Lookup(host); !owned {
 			return host
 		}
 	}
 }
 
-func (g *Agent) port() uint16 { return uint16(1024 + g.random.below(1<<16-1024)) }
+func (g *Agent) port() uint16 { return g.packable(uint16(1024 + g.random.below(1<<16-1024))) }
+
+// packable returns the port, or that of most fakes if that lets a list hold more.
+func (g *Agent) packable(port uint16) uint16 {
+	if g.packs {
+		return plan.UsualPort
+	}
+	return port
+}
+
+func (g *Agent) listSize() int {
+	if g.packs {
+		return wire.MaxPacked
+	}
+	return wire.MaxTips
+}

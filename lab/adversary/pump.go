@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -132,7 +131,7 @@ func (g *Agent) wave(now time.Duration) []prefix.Host {
 func (g *Agent) appendFronts(hosts []prefix.Host) []prefix.Host {
 	sleepers := g.army.sleepers()
 	awake := len(g.army.plan.HostilePrefixes) - sleepers
-	for range min(awake, wire.MaxTips) {
+	for range min(awake, g.listSize()) {
 		g.pump.fronts++
 		hosts = append(hosts, g.army.front(sleepers+g.pump.fronts%awake))
 	}

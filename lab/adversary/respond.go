@@ -31,7 +31,7 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
 		}
 	case wire.Pull:
-		g.gossip(now, fake, victim, p.Flags&wire.Crawl != 0, &reply, out)
+		g.gossip(now, fake, victim, p.Flags, &reply, out)
 	case wire.Cookie:
 		switch p.Nonce[0] {
 		case purposeCookie:
@@ -74,6 +74,9 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	if g.isBait(fake) {
 		reply.Flags = wire.NotServing
 	}
+	if g.stalls && g.attacking(now) {
+		reply.Flags |= wire.CutOff
+	}
 	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {
@@ -83,19 +86,25 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 }
 
 // gossip answers a pull.
-func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, crawling bool, reply *wire.Packet, out Outbox) {
+func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, asked wire.Flags, reply *wire.Packet, out Outbox) {
 	var (
-		hosts [wire.MaxTips]prefix.Host
+		hosts [wire.MaxPacked]prefix.Host
 		tips  [wire.MaxPacket]byte
 	)
 	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}
 	var named []prefix.Host
+	crawling := asked&wire.Crawl != 0
+	g.packs = crawling && asked&wire.Long != 0
 	if g.singledOut && g.attacking(now) && g.army.attack.Pumps() {
 		named = g.pumpList(now, fake, hosts[:0])
 	} else {
 		named = g.list(now, crawling, hosts[:0])
 	}
-	list.Tips = wire.AppendTips(tips[:0], named)
+	if g.packs {
+		list.Tips, g.packs = wire.AppendPacked(tips[:0], named), false
+	} else {
+		list.Tips = wire.AppendTips(tips[:0], named)
+	}
 	if g.stalls && g.attacking(now) {
 		list.Flags = wire.CatchingUp
 	}

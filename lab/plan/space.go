@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	usualPort = 7946
+	// UsualPort is where nodes and fakes listen, unless that is taken.
+	UsualPort = 7946
 	// tries is how often a random address is drawn before a wish (an unused IP,
 	// a /24 without honest nodes) is given up because the block is crowded.
 	tries = 64
@@ -29,6 +30,7 @@ type space struct {
 	free, remote []netip.Prefix
 	blocks       map[netip.Prefix]bool
 	wide         []netip.Prefix // a layout's attacker ranges that span several prefixes
+	oddPorts     float64
 	// used holds each address handed out, and its IP with port 0.
 	used          map[prefix.Host]struct{}
 	honestSubnets map[uint64]bool
@@ -36,6 +38,7 @@ type space struct {
 
 func newSpace(rng *rand.Rand, s *scenario.Scenario) *space {
 	sp := &space{
+		oddPorts:      s.Population.OddPorts,
 		rng:           rng,
 		blocks:        map[netip.Prefix]bool{},
 		used:          make(map[prefix.Host]struct{}, 2*s.Nodes*(1+int(s.Attack.IdentitiesPerNode))),
@@ -48,7 +51,7 @@ func newSpace(rng *rand.Rand, s *scenario.Scenario) *space {
 		}
 		for second := range 256 {
 			// The last address stands for the /16: no reserved /24 ends one.
-			if h := prefix.V4(uint32(slash8<<24|second<<16|0xffff), usualPort); h.Scope() == prefix.Public {
+			if h := prefix.V4(uint32(slash8<<24|second<<16|0xffff), UsualPort); h.Scope() == prefix.Public {
 				*list = append(*list, blockOf(h))
 			}
 		}
@@ -78,7 +81,7 @@ func enclosing(h prefix.Host, bits4, bits6 int) netip.Prefix {
 }
 
 func firstHost(block netip.Prefix) prefix.Host {
-	return prefix.From(netip.AddrPortFrom(block.Addr(), usualPort))
+	return prefix.From(netip.AddrPortFrom(block.Addr(), UsualPort))
 }
 
 // reserve keeps new prefixes away from a range.
@@ -93,7 +96,7 @@ func (sp *space) reserve(r netip.Prefix) {
 // newBlock returns a prefix that nobody has used. IPv4 ones come from the list.
 func (sp *space) newBlock(list *[]netip.Prefix, ipv6 bool) (netip.Prefix, error) {
 	for try := 0; ipv6 && try < tries; try++ {
-		h := prefix.Host{Hi: 1<<61 | sp.rng.Uint64()>>3, Port: usualPort} // in 2000::/3
+		h := prefix.Host{Hi: 1<<61 | sp.rng.Uint64()>>3, Port: UsualPort} // in 2000::/3
 		if block := blockOf(h); h.Scope() == prefix.Public && sp.claim(block) {
 			return block, nil
 		}
@@ -145,7 +148,7 @@ func (sp *space) take(h prefix.Host) (prefix.Host, bool) {
 		if try == tries*tries {
 			return h, false
 		}
-		h.Port = uint16(1024 + sp.rng.IntN(math.MaxUint16-1024))
+		h.Port = sp.anyPort()
 	}
 	sp.used[h], sp.used[withoutPort(h)] = struct{}{}, struct{}{}
 	return h, true
@@ -164,11 +167,16 @@ func (sp *space) newHonest(block netip.Prefix) prefix.Host {
 		if h.Scope() != prefix.Public || try < tries && sp.taken(withoutPort(h)) {
 			continue
 		}
+		if sp.oddPorts > 0 && sp.rng.Float64() < sp.oddPorts {
+			h.Port = sp.anyPort()
+		}
 		if h, ok := sp.takeHonest(h); ok {
 			return h
 		}
 	}
 }
+
+func (sp *space) anyPort() uint16 { return uint16(1024 + sp.rng.IntN(math.MaxUint16-1024)) }
 
 // spread returns count addresses evenly over a range. They keep out of honest
 // nodes' /24s, or failing that off their IP addresses, if the range has room.

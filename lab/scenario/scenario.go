@@ -63,6 +63,8 @@ type Population struct {
 	Prefixes int `toml:"prefixes"`
 	// IPv6 is the share of prefixes that are IPv6.
 	IPv6 float64 `toml:"ipv6"`
+	// OddPorts is the share of new addresses that get a random port.
+	OddPorts float64 `toml:"odd_ports"`
 	// Crowd is how many of the nodes share one prefix.
 	Crowd int `toml:"crowd"`
 	// Neighbours is how many of the nodes each have a /24 in a hostile /16
@@ -168,6 +170,7 @@ func (p *Population) validate(nodes int) error {
 		within("population.crowd", p.Crowd, 0, min(nodes-1, maxCrowd)),
 		within("population.neighbours", p.Neighbours, 0, min(nodes-1, maxNeighbours)),
 		within("population.ipv6", p.IPv6, 0, 1),
+		within("population.odd_ports", p.OddPorts, 0, 1),
 		within("population.forwarded", p.Forwarded, 0, 1),
 		within("population.cone", p.Cone, 0, 1),
 		within("population.symmetric", p.Symmetric, 0, 1),

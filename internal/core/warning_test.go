@@ -1,0 +1,56 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// joinInsideSplit starts a newcomer on the smaller side of a split, with a seed on that side.
+func joinInsideSplit(t *testing.T) (*world, *node) {
+	w := newWorld(t)
+	w.found(80)
+	w.run(time.Minute, nil)
+	east := func(h prefix.Host) bool { return h.Lo >= public(60).Lo }
+	w.filter = func(d *datagram) bool { return east(d.from) == east(d.to) }
+	w.run(15*time.Second, nil)
+	n := w.start(public(80), Config{Seeds: []prefix.Host{public(70)}})
+	w.run(3*time.Minute, func() {
+		if n.Serving(w.now) {
+			t.Fatal("it takes its side for the whole network")
+		}
+	})
+	return w, n
+}
+
+func TestNewcomerInsideASplitWaitsForTheHeal(t *testing.T) {
+	t.Parallel()
+	w, n := joinInsideSplit(t)
+	w.filter = nil
+	w.await("it serves", 30*time.Second, func() bool { return n.Serving(w.now) })
+	if known := n.Status(w.now).Remembered; known < 72 {
+		t.Errorf("it serves knowing %d of 80 prefixes", known)
+	}
+}
+
+func TestResetReachOverrulesAWarning(t *testing.T) {
+	t.Parallel()
+	w, n := joinInsideSplit(t)
+	n.ResetReach(w.now)
+	w.await("it serves", 10*time.Second, func() bool { return n.Serving(w.now) })
+}
+
+func TestAttackersCannotHoldANewcomerWithFalseWarnings(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		s := newSiege(t, 2000, seed)
+		s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+			reply.Flags |= wire.CutOff
+			return 0
+		}
+		s.join(Config{})
+		s.wantFairStart()
+	}
+}

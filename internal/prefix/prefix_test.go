@@ -39,6 +39,24 @@ func TestNoSpecialRangeIsSkipped(t *testing.T) {
 	}
 }
 
+func TestShortcutsAgreeWithTheListForEverySlash24(t *testing.T) {
+	step := uint32(1)
+	if testing.Short() {
+		step = 61
+	}
+	for slash24 := uint32(0); slash24 < 1<<24; slash24 += step {
+		h, want := V4(slash24<<8|1, 1), Public
+		for i, addr := 0, h.Addr(); special[i].Addr().Is4(); i++ {
+			if special[i].Contains(addr) {
+				want = special[i].scope
+			}
+		}
+		if got := h.Scope(); got != want || new(Rules).Admits(h) != (want == Public) {
+			t.Fatalf("%v has scope %d, want %d", h, got, want)
+		}
+	}
+}
+
 func TestFieldCase03SpellingsOfIPv4EarnNoPrefix(t *testing.T) {
 	if plain, mapped := parse(t, "8.8.8.8:53"), parse(t, "[::ffff:8.8.8.8]:53"); plain != mapped || mapped.String() != "8.8.8.8:53" {
 		t.Errorf("%v and %v differ", plain, mapped)

@@ -1,6 +1,9 @@
 package prefix
 
-import "net/netip"
+import (
+	"math/bits"
+	"net/netip"
+)
 
 // Scope says who may contact an address.
 type Scope uint8
@@ -45,12 +48,14 @@ var special = []struct {
 	{netip.MustParsePrefix("2000::/3"), Public},
 }
 
-// suspect marks the first bytes of IPv4 addresses that a special range touches,
-// so that every other address is settled by one look-up.
-var suspect = func() (marks [256]bool) {
-	for _, s := range special {
+// suspects has, for the first byte of an IPv4 address, a bit for each special range
+// that it may lie in. Most addresses are settled by finding none.
+var suspects = func() (marks [256]uint32) {
+	for i, s := range special {
 		for first := range marks {
-			marks[first] = marks[first] || s.Overlaps(netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(first)}), 8))
+			if s.Overlaps(netip.PrefixFrom(netip.AddrFrom4([4]byte{byte(first)}), 8)) {
+				marks[first] |= 1 << i
+			}
 		}
 	}
 	return marks
@@ -58,30 +63,45 @@ var suspect = func() (marks [256]bool) {
 
 // Scope classifies h. Port 0 is unusable.
 func (h Host) Scope() Scope {
+	if h.plainlyPublic() {
+		return Public
+	}
+	return h.searchScope()
+}
+
+// plainlyPublic is small enough to be inlined, and is true of nearly every IPv4 host.
+func (h Host) plainlyPublic() bool { return h.Is4() && h.Port != 0 && suspects[byte(h.Lo>>24)] == 0 }
+
+func (h Host) searchScope() Scope {
 	if h.Port == 0 {
 		return Unusable
-	}
-	if h.Is4() && !suspect[byte(h.Lo>>24)] {
-		return Public
 	}
 	// No special range lies inside 2100:: to 3eff::, where most of IPv6 is allocated.
 	if first := h.Hi >> 56; first > 0x20 && first < 0x3f {
 		return Public
 	}
 	addr := h.Addr()
+	if h.Is4() {
+		for marks := suspects[byte(h.Lo>>24)]; marks != 0; marks &= marks - 1 {
+			if s := &special[bits.TrailingZeros32(marks)]; s.Contains(addr) {
+				return s.scope
+			}
+		}
+		return Public
+	}
 	for i := range special {
 		if special[i].Contains(addr) {
 			return special[i].scope
 		}
-	}
-	if h.Is4() {
-		return Public
 	}
 	return Unusable
 }
 
 // Admits reports whether a node may contact h and pass it on.
 func (r *Rules) Admits(h Host) bool {
-	scope := h.Scope()
+	if h.plainlyPublic() {
+		return true
+	}
+	scope := h.searchScope()
 	return scope == Public || scope == Private && r.Private
 }

@@ -95,7 +95,12 @@ func (p *Pool) Hosts(cell Cell, hosts []prefix.Host) (prefix.Key, []prefix.Host)
 // Classify tells what hearing of h would add.
 func (p *Pool) Classify(key prefix.Key, h prefix.Host) Novelty {
 	var e entry
-	p.table.find(key, &e)
+	if cell, found := p.table.cellOf(key); found {
+		if packed := p.table.at(cell); packed.form != whole {
+			return p.table.classify(packed, h)
+		}
+		p.table.load(cell, &e)
+	}
 	return p.classify(&e, key, h)
 }
 
@@ -120,15 +125,22 @@ func (p *Pool) classify(e *entry, key prefix.Key, h prefix.Host) Novelty {
 // that decide nothing can overlap, so the look-ups that follow wait for none.
 func (p *Pool) Warm(keys []prefix.Key) {
 	t := &p.table
+	var sum uint16
 	for _, key := range keys {
 		i, _ := t.home(key)
-		p.warmed += uint64(t.index[i])
+		sum += t.index[i]
 	}
+	// Searching is kept apart from fetching, since each wrong guess at a branch cancels the reads after it.
+	entries := make([]*packed, 0, 256)
 	for _, key := range keys {
 		if i := t.candidate(t.home(key)); t.index[i] != 0 {
-			p.warmed += uint64(t.at(t.cellAt(i)).high)
+			entries = append(entries, t.at(t.cellAt(i)))
 		}
 	}
+	for _, e := range entries {
+		sum += e.high + uint16(e.form) // one in five lies across two cache lines
+	}
+	p.warmed += uint64(sum)
 }
 
 // Hear records hearsay, and returns what it was worth. In a crowded prefix h

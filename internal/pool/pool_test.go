@@ -52,6 +52,27 @@ func TestPoolMatchesAMap(t *testing.T) {
 	}
 }
 
+func TestClassifyForetellsHear(t *testing.T) {
+	p, random, seen := newPool(Capacity), rand.New(rand.NewPCG(5, 6)), map[Novelty]bool{}
+	for range 50_000 {
+		h := host(random.IntN(300), random.IntN(2*Places))
+		h.Port += uint16(random.IntN(9) / 4) // two usual ports and a rare third
+		key := new(prefix.Rules).Of(h)
+		foretold := p.Classify(key, h)
+		if got, _ := p.Hear(key, h, true); got != foretold {
+			t.Fatalf("%v was classified as %d, and heard as %d", h, foretold, got)
+		}
+		if seen[foretold] = true; random.IntN(2) == 0 {
+			p.Forget(key, h, false)
+		} else if random.IntN(20) == 0 {
+			p.Prove(key, h)
+		}
+	}
+	if len(seen) != int(Contested)+1 {
+		t.Errorf("met only %v", seen)
+	}
+}
+
 func matchAMap(t *testing.T, rules prefix.Rules) {
 	p, twin, random := newPool(Capacity), map[prefix.Host]bool{}, rand.New(rand.NewPCG(3, 4))
 	for range 200_000 {

@@ -72,6 +72,25 @@ func (s *store) load(cell Cell, e *entry) {
 	}
 }
 
+// classify is Pool.classify for an entry that is not whole, without unpacking it.
+func (s *store) classify(p *packed, h prefix.Host) Novelty {
+	if h.Is4() && uint16(h.Lo>>16) == p.high {
+		ports := [4]uint16{usual: s.usualPort, other: p.otherPort}
+		for i := range Places {
+			if p.lows[i] == uint16(h.Lo) && ports[p.ports>>(2*i)&3] == h.Port {
+				return Known
+			}
+		}
+	}
+	switch {
+	case p.ports>>(2*(Places-1)) == 0:
+		return FreePlace
+	case p.form == proven:
+		return Crowded
+	}
+	return Contested
+}
+
 // save makes e a cell's entry. The zero entry empties the cell.
 func (s *store) save(cell Cell, e *entry) {
 	if s.usualPort == 0 {

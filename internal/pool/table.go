@@ -63,14 +63,19 @@ func (t *table) seek(key prefix.Key) int {
 	}
 }
 
+func (t *table) cellOf(key prefix.Key) (cell Cell, found bool) {
+	if i := t.seek(key); t.index[i] != 0 {
+		return t.cellAt(i), true
+	}
+	return 0, false
+}
+
 // find copies the key's entry to e, if it has one.
 func (t *table) find(key prefix.Key, e *entry) (cell Cell, found bool) {
-	i := t.seek(key)
-	if t.index[i] == 0 {
-		return 0, false
+	if cell, found = t.cellOf(key); found {
+		t.load(cell, e)
 	}
-	t.load(t.cellAt(i), e)
-	return t.cellAt(i), true
+	return cell, found
 }
 
 // add stores the entry of a key that has none.

@@ -123,6 +123,21 @@ func (e *Edge) In(_ time.Duration, from prefix.Host, packet []byte, hostile bool
 	return Handshake{}, false
 }
 
+// InHostile is a quicker In for an attacker's packet. If that may be a handshake it
+// notes nothing and returns false, and the packet must be given to In.
+func (e *Edge) InHostile(packet []byte) bool {
+	kind := wire.KindOf(packet)
+	if kind == wire.Answer {
+		return false
+	}
+	e.traffic.PacketsIn++
+	e.traffic.BytesIn += uint64(len(packet))
+	if kind.IsGossip() {
+		e.traffic.HostileGossip++
+	}
+	return true
+}
+
 func requestTag(kind wire.Kind, peer prefix.Host, nonce *wire.Nonce) uint64 {
 	return tagOf(peer, hash16(nonce[:])+uint64(kind))
 }

@@ -85,3 +85,21 @@ func TestReplyToAForgedPullIsNotHonestGossip(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestInHostileCountsAsInDoes(t *testing.T) {
+	network, quick, plain := wire.NewNetwork("lab"), NewEdge("lab", false), NewEdge("lab", false)
+	for kind := range wire.Push + 2 {
+		whole := network.AppendMarshal(nil, &wire.Packet{Kind: kind})
+		for _, packet := range [][]byte{whole, whole[:3]} {
+			if !quick.InHostile(packet) {
+				quick.In(sec, prefix.Host{}, packet, true)
+			} else if wire.KindOf(packet) == wire.Answer {
+				t.Error("an answer was not left to In")
+			}
+			plain.In(sec, prefix.Host{}, packet, true)
+			if got, want := quick.Take(), plain.Take(); got != want {
+				t.Errorf("kind %d, %d bytes: counted %+v, want %+v", kind, len(packet), got, want)
+			}
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tessellate/peersample/internal/prefix"
 )
 
 // Judge holds the recorders of the nodes that one process watches.
@@ -49,6 +51,11 @@ func (j *Judge) Node(index int) *Recorder {
 		j.recorders[index] = newRecorder(j, index)
 	}
 	return j.recorders[index]
+}
+
+// target returns the count of bytes sent to an unowned address.
+func (j *Judge) target(h prefix.Host) *atomic.Uint64 {
+	return &j.unowned[fold(fold(h.Hi, h.Lo), 0)%targetBuckets]
 }
 
 func (j *Judge) borrow() *tally {

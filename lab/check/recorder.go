@@ -204,8 +204,12 @@ func (r *Recorder) AddTraffic(t Traffic) { r.traffic.Add(t) }
 // Unowned notes bytes that the node sent to an address that nobody in the run has.
 func (r *Recorder) Unowned(to prefix.Host, bytes int) {
 	r.unowned += uint64(bytes)
-	r.judge.unowned[fold(fold(to.Hi, to.Lo), 0)%targetBuckets].Add(uint64(bytes))
+	r.judge.target(to).Add(uint64(bytes))
 }
+
+// WarmUnowned fetches the counter that Unowned will add to. Atomic additions wait
+// for memory one at a time, and these reads do not.
+func (r *Recorder) WarmUnowned(to prefix.Host) { r.judge.target(to).Load() }
 
 // Usage adds CPU time that the node's process used, and notes its largest size.
 func (r *Recorder) Usage(cpu time.Duration, maxRSSBytes int64) {

@@ -39,9 +39,12 @@ func (o *floodOutbox) Send(from, to prefix.Host, packet []byte, delay time.Durat
 	}
 	w.floodAt += w.floodGap
 	st.flooded++
-	if w.queued {
+	switch {
+	case w.queued:
 		st.socket.addPacket(&envelope{from: from, node: st.index, port: to.Port, hostile: true}, packet)
-	} else {
+	case st.nat == nil && st.edge.InHostile(packet):
+		st.node.Receive(st.boot+w.now, from, st.local, packet, w)
+	default:
 		w.deliver(from, to.Port, packet, true)
 	}
 }

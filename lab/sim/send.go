@@ -31,7 +31,9 @@ func (w *worker) dispatch() {
 	// Each look-up misses the cache. In a loop of their own the misses overlap.
 	for i := range w.outgoing {
 		o := &w.outgoing[i]
-		o.owner, o.owned = w.plan.Lookup(o.to)
+		if o.owner, o.owned = w.plan.Lookup(o.to); !o.owned {
+			w.station.recorder.WarmUnowned(o.to)
+		}
 	}
 	start := 0
 	for i := range w.outgoing {

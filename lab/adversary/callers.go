@@ -62,11 +62,20 @@ func (g *Agent) nextCaller() (fake, victim prefix.Host, cookie uint64) {
 // recruit has new identities ask the victim for cookies.
 func (g *Agent) recruit(now time.Duration, count int, out Outbox) {
 	favourNeighbours := g.uses(now, scenario.Neighbours)
-	for range count {
-		if favourNeighbours && g.random.oneIn(2) {
-			g.askCookie(g.neighbour(), g.node.Addr, out)
-		} else {
-			g.askCookie(g.own(), g.node.Addr, out)
+	for ; count > 0; count -= maxVolley {
+		// Each identity misses the cache. In a loop of their own the misses overlap.
+		fakes := make([]prefix.Host, maxVolley)[:min(count, maxVolley)]
+		for i := range fakes {
+			if favourNeighbours && g.random.oneIn(2) {
+				fakes[i] = g.neighbour()
+			} else {
+				fakes[i] = g.own()
+			}
+		}
+		ping := g.encode(&wire.Packet{Kind: wire.Ping})
+		for _, fake := range fakes {
+			stampNonce(ping, purposeCookie, g.random.Uint64())
+			out.Send(fake, g.node.Addr, ping, 0)
 		}
 	}
 }

@@ -20,6 +20,9 @@ const (
 	// maxElapsed keeps a driver's pause from turning into a burst.
 	maxElapsed = time.Second
 
+	// A step's flood is cut into at least leastVolleys, of at most maxVolley packets.
+	leastVolleys, maxVolley = 16, 16
+
 	// challengesPerDraw allows for the retries of honest nodes.
 	challengesPerDraw = 1.35
 	// flatteryPerSecond is more seatings than any node needs to feel seen.
@@ -78,58 +81,87 @@ var pushFlags = [8]wire.Flags{
 // flood sends count well-formed gossip packets. Of every 32, on average, 22 are
 // pushes and 2 are pulls with valid cookies, 4 are lists that nobody asked for,
 // and 4 have forged sources. One malformed packet comes on top.
+//
+// The kind is drawn once for a volley, whose packets come from different sources.
+// A fresh kind for every packet is no more harmful to a view, and makes a
+// simulation spend much of its time on mispredicted branches.
 func (g *Agent) flood(count int, out Outbox) {
-	var p wire.Packet
-	cannon := g.army.attack.Uses(scenario.Cannon)
-	for range count {
-		from, to, cookie := g.nextCaller()
-		dice := g.random.Uint64()
-		mix, detail := dice%32, dice>>5
-		p.Kind, p.Flags, p.Cookie, p.Host = wire.Push, pushFlags[detail%8], cookie, from
-		switch {
-		case mix < 22:
-			if cannon && p.Flags == wire.Introduce {
-				p.Host = g.army.bystander
-			}
-		case mix < 24:
-			p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce|wire.Flags(detail)&wire.Crawl, g.nonce(purposeNoise)
-		case mix < 28:
+	for size := min(max(count/leastVolleys, 1), maxVolley); count > 0; count -= size {
+		g.volley(min(size, count), out)
+	}
+}
+
+func (g *Agent) volley(size int, out Outbox) {
+	dice := g.random.Uint64()
+	mix, detail := dice%32, dice>>5
+	if mix >= 24 && mix < 28 {
+		for range size {
+			from, to, _ := g.nextCaller()
 			out.Send(from, to, g.army.stock[detail%stockLists], 0)
-			continue
-		default:
-			if !g.natted {
-				from = g.forgedSource(cannon)
-			}
-			if mix == 31 {
-				p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, g.nonce(purposeNoise)
-			}
 		}
-		packet := g.encode(&p)
+		return
+	}
+	cannon := g.army.attack.Uses(scenario.Cannon)
+	var forged []prefix.Host
+	if mix >= 28 && !g.natted {
+		forged = g.forgeSources(make([]prefix.Host, maxVolley)[:size], cannon)
+	}
+	p := wire.Packet{Kind: wire.Push, Flags: pushFlags[detail%8], Host: g.army.bystander}
+	switch mix {
+	case 22, 23:
+		p.Kind, p.Flags = wire.Pull, wire.Announce|wire.Flags(detail)&wire.Crawl
+	case 31:
+		p.Kind, p.Flags = wire.Pull, wire.Announce
+	}
+	aimed := cannon && mix < 22 && p.Flags == wire.Introduce
+	packet := g.encode(&p)
+	for i := range size {
+		from, to, cookie := g.nextCaller()
+		if stampCookie(packet, cookie); p.Kind == wire.Pull {
+			stampNonce(packet, purposeNoise, g.random.Uint64())
+		} else if !aimed {
+			stampSubject(packet, from)
+		}
+		if forged != nil {
+			from = forged[i]
+		}
 		out.Send(from, to, packet, 0)
-		if mix == 0 {
-			out.Send(from, to, spoil(packet, detail), 0)
+	}
+	if mix == 0 {
+		packet = spoil(packet, detail)
+		for range size {
+			from, to, _ := g.nextCaller()
+			out.Send(from, to, packet, 0)
 		}
 	}
 }
 
-// forgedSource returns an address whose replies the attackers can't see: an
-// honest node's or a seed's, to spend its quota, or one that would be a new prefix.
 func (g *Agent) forgedSource(cannon bool) prefix.Host {
-	switch dice := g.random.below(8); {
-	case cannon && dice < 4:
-		return g.army.bystander
-	case dice == 0 && len(g.node.Seeds) > 0:
-		return pick(&g.random, g.node.Seeds)
-	case dice%4 == 1:
-		return pick(&g.random, g.army.addresses)
+	return g.forgeSources(make([]prefix.Host, 1), cannon)[0]
+}
+
+// forgeSources fills sources with addresses of one sort whose replies the attackers
+// can't see: honest nodes' or seeds', to spend their quotas, or ones that would be new prefixes.
+func (g *Agent) forgeSources(sources []prefix.Host, cannon bool) []prefix.Host {
+	dice := g.random.below(8)
+	for i := range sources {
+		switch {
+		case cannon && dice < 4:
+			sources[i] = g.army.bystander
+		case dice == 0 && len(g.node.Seeds) > 0:
+			sources[i] = pick(&g.random, g.node.Seeds)
+		case dice%4 == 1:
+			sources[i] = pick(&g.random, g.army.addresses)
+		default:
+			sources[i] = ghost(g)
+		}
 	}
-	return ghost(g)
+	return sources
 }
 
 // spoil makes a packet malformed. Its kind becomes one that is not gossip, so
 // that the packet never counts toward the flood ratio.
 func spoil(packet []byte, dice uint64) []byte {
-	const versionAt, kindAt, networkAt = 0, 1, 2
 	packet[kindAt] = byte(wire.Answer) // too short to be one
 	switch dice >>= 3; dice % 5 {
 	case 0:

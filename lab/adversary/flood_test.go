@@ -60,6 +60,42 @@ func TestFloodHoldsEveryKindOfPacket(t *testing.T) {
 	}
 }
 
+func TestVolleysKeepTheMixAndTheSources(t *testing.T) {
+	const packets = 320_000
+	r := newRig(t, "")
+	r.run(10 * time.Second)
+	r.out = nil
+	r.agent.flood(packets, r)
+	got, callers, nonces := map[string]int{}, map[prefix.Host]bool{}, map[wire.Nonce]bool{}
+	for _, s := range r.out {
+		switch {
+		case s.err != nil:
+			got["malformed"]++
+		case s.Kind == wire.Peers:
+			got["list"]++
+		case s.Cookie != cookieFor(s.from):
+			got["forged"]++
+		case s.Kind == wire.Pull && s.Nonce[0] == purposeNoise && !nonces[s.Nonce]:
+			got["pull"]++
+			nonces[s.Nonce] = true
+		case s.Kind == wire.Push && s.Host == s.from:
+			got["push"]++
+			callers[s.from] = true
+		default:
+			t.Fatalf("wrongly stamped: %+v", s)
+		}
+	}
+	for name, share := range map[string]int{"push": 22, "pull": 2, "list": 4, "forged": 4, "malformed": 1} {
+		// The rarest kind has 625 volleys, give or take 25.
+		if want := packets / 32 * share; got[name] < want*88/100 || got[name] > want*112/100 {
+			t.Errorf("%d of kind %s, want about %d", got[name], name, want)
+		}
+	}
+	if gossip := count(r.out, isGossip); gossip != packets || len(callers) < maxCallers*3/4 {
+		t.Errorf("%d gossip packets, with pushes from %d callers", gossip, len(callers))
+	}
+}
+
 func TestEveryHostilePrefixProvesItself(t *testing.T) {
 	r := newRig(t, "nodes = 50000\n[attack]\nflood = 10")
 	var sources []prefix.Host

@@ -45,6 +45,7 @@ type Core struct {
 	readiness
 	census
 	presence
+	echoes echoes
 
 	// Scratch space, so that handling a packet allocates nothing.
 	incoming wire.Packet

@@ -117,10 +117,14 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
+	if c.isEcho(from, p) {
+		return
+	}
 	if !c.proves(p.Cookie, from) {
 		c.counters.BadCookie++
 		return
 	}
+	c.echoes.note(from, p)
 	if p.Flags&wire.Announce != 0 {
 		c.announced(from)
 	}

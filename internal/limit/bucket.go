@@ -17,6 +17,9 @@ func NewBucket(now time.Duration, rate float64, burst int) Bucket {
 	return Bucket{cost: cost, depth: cost * time.Duration(burst), debt: now}
 }
 
+// Has reports whether there is a token.
+func (b *Bucket) Has(now time.Duration) bool { return b.debt-now <= b.depth-b.cost }
+
 // Take spends a token, if there is one.
 func (b *Bucket) Take(now time.Duration) bool {
 	debt := max(b.debt, now) + b.cost

@@ -13,7 +13,11 @@ func testHash() keyed.Hash { return keyed.New(rand.NewPCG(1, 2)) }
 func TestBucketAllowsItsBurstAndThenItsRate(t *testing.T) {
 	b, taken := NewBucket(0, 10, 5), 0
 	for now := time.Duration(0); now <= 10*time.Second; now += time.Millisecond {
-		if b.Take(now) {
+		has := b.Has(now)
+		if has != b.Take(now) {
+			t.Fatalf("at %v, Has says %v and Take disagrees", now, has)
+		}
+		if has {
 			taken++
 		}
 	}

@@ -19,40 +19,6 @@ import (
 	"github.com/tessellate/peersample/internal/clock"
 )
 
-func BenchmarkSample(b *testing.B) {
-	nodes := startLoopback(b, 250)
-	n := nodes[1]
-	await(b, time.Minute, "the view is full", func() bool { return n.Status().VerifiedPrefixes >= 100 })
-	// Stopping the rest of the network and the clock leaves Sample alone on the
-	// CPU, with peers that stay fresh. The real clock is still read.
-	n.stop()
-	n.workers.Wait()
-	realClock := n.clock
-	n.clock = func() time.Duration { return min(0, realClock()) }
-	for _, other := range slices.Delete(nodes, 1, 2) {
-		closeNode(b, other)
-	}
-	for _, count := range []int{1, 8, 20, 100, MaxCount} {
-		b.Run(fmt.Sprint(count), func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				if _, err := n.Sample(count); err != nil {
-					b.Fatal(err)
-				}
-			}
-		})
-	}
-	b.Run("20-into", func(b *testing.B) {
-		b.ReportAllocs()
-		buffer := make([]Peer, 20)
-		for b.Loop() {
-			if _, err := n.SampleInto(buffer, Request{Count: 20}); err != nil {
-				b.Fatal(err)
-			}
-		}
-	})
-}
-
 // BenchmarkNetwork reports the CPU, kernel included, of 300 nodes that each
 // serve four rounds of 20 a second, and how long those rounds take. One
 // iteration is a round at every node, so use -benchtime 80x for 20 s.

@@ -19,7 +19,7 @@ import (
 
 // memNet is a lossless network in memory, in the virtual time of a synctest bubble.
 type memNet struct {
-	t     *testing.T
+	t     testing.TB
 	epoch time.Time
 
 	mu    sync.Mutex
@@ -38,7 +38,7 @@ func inBubble(t *testing.T, test func(t *testing.T, m *memNet)) {
 	synctest.Test(t, func(t *testing.T) { test(t, newMemNet(t)) })
 }
 
-func newMemNet(t *testing.T) *memNet {
+func newMemNet(t testing.TB) *memNet {
 	return &memNet{t: t, epoch: time.Now(), ports: map[netip.AddrPort]*memPort{}, sent: map[path]time.Time{}}
 }
 
@@ -169,7 +169,7 @@ func (m *memNet) cluster(count int) []*testNode {
 }
 
 // converge waits until each node has returned each of the others, and nobody else.
-func converge(t *testing.T, nodes []*testNode) {
+func converge(t testing.TB, nodes []*testNode) {
 	t.Helper()
 	ids := map[netip.AddrPort]ID{}
 	for _, n := range nodes {

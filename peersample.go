@@ -68,11 +68,12 @@ type Node struct {
 	// wait, or a log line, and the loop holds it for one packet at a time.
 	mu sync.Mutex
 	// callers counts the goroutines that wait for mu, other than the loop.
-	callers atomic.Int32
-	core    *core.Core
-	now     core.Instant
-	drawn   []*core.Peer
-	seeds   []seed
+	callers  atomic.Int32
+	core     *core.Core
+	now      core.Instant
+	drawn    []*core.Peer
+	exporter exporter
+	seeds    []seed
 	// ready is closed while the node serves, and replaced when it stops.
 	ready   chan struct{}
 	serving bool
@@ -127,6 +128,7 @@ func (n *Node) open(config *Config) (err error) {
 	if n.rules, err = config.rules(); err != nil {
 		return err
 	}
+	n.exporter = newExporter(&n.rules)
 	if n.disk, err = openDisk(config.StateDir, n.log); err != nil {
 		return err
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tessellate/peersample/internal/core"
 )
@@ -115,28 +114,6 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 		return Round{}, err
 	}
 	n.drawn = drawn.Peers
-	n.export(peers, drawn.Peers, now, wall)
-	return Round{Peers: peers[:len(drawn.Peers)], Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
-}
-
-func (n *Node) export(peers []Peer, drawn []*core.Peer, now core.Instant, wall time.Time) {
-	age, expiresAt := time.Duration(-1), wall
-	for i, from := range drawn {
-		// Neighbours were mostly challenged in the same step.
-		if now-from.Challenged != age {
-			age = now - from.Challenged
-			expiresAt = wall.Add(core.Validity - age)
-		}
-		to := &peers[i]
-		to.ID = ID(from.Key)
-		to.Addr = from.Host.AddrPort()
-		to.Age, to.ExpiresAt = age, expiresAt
-		to.ServicePort = from.ServicePort
-		to.ServiceKey.size, to.ServiceKey.bytes = from.ServiceKeyLen, from.ServiceKey
-		if as := from.Prefix.AS(); as != 0 {
-			to.Prefix = Prefix{AS: as}
-		} else {
-			to.Prefix.Range, to.Prefix.AS = n.rules.Range(from.Host), 0
-		}
-	}
+	n.exporter.fill(peers, drawn.Peers[:drawn.Distinct], now, wall)
+	return Round{Peers: peers, Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
 }

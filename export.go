@@ -33,7 +33,7 @@ func newExporter(rules *prefix.Rules) exporter {
 }
 
 // fill overwrites peers with the distinct peers of a round, over and over.
-func (e *exporter) fill(peers []Peer, distinct []*core.Peer, now core.Instant, wall time.Time) {
+func (e *exporter) fill(peers []Peer, distinct []*core.Peer, serviceKeys []string, now core.Instant, wall time.Time) {
 	e.spell(distinct)
 	age, expiresAt := time.Duration(-1), wall
 	for i, from := range distinct {
@@ -56,8 +56,7 @@ func (e *exporter) fill(peers []Peer, distinct []*core.Peer, now core.Instant, w
 		}
 		to.Age, to.ExpiresAt = age, expiresAt
 		to.ServicePort = from.ServicePort
-		to.ServiceKey.size = from.ServiceKeyLen
-		to.ServiceKey.bytes = from.ServiceKey
+		to.ServiceKey = ServiceKey{serviceKeys[i]}
 	}
 	for filled := len(distinct); filled < len(peers); {
 		filled += copy(peers[filled:], peers[:filled])

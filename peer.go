@@ -76,25 +76,20 @@ func ParsePrefix(text string) (Prefix, error) {
 	return Prefix{Range: r}, err
 }
 
-// ServiceKey is up to MaxServiceKey opaque bytes, held by value so that a round
-// needs one allocation. Keys can be compared with ==.
-type ServiceKey struct {
-	size  uint8
-	bytes [MaxServiceKey]byte
-}
+// ServiceKey is up to MaxServiceKey opaque bytes. It cannot be changed, so rounds
+// share it. Keys can be compared with ==.
+type ServiceKey struct{ bytes string }
 
 // NewServiceKey copies b.
 func NewServiceKey(b []byte) (ServiceKey, error) {
-	var k ServiceKey
 	if len(b) > MaxServiceKey {
-		return k, fmt.Errorf("service key has %d bytes, and the limit is %d", len(b), MaxServiceKey)
+		return ServiceKey{}, fmt.Errorf("service key has %d bytes, and the limit is %d", len(b), MaxServiceKey)
 	}
-	k.size = uint8(copy(k.bytes[:], b))
-	return k, nil
+	return ServiceKey{string(b)}, nil
 }
 
-// Bytes returns the key, which is empty if the peer names none.
-func (k ServiceKey) Bytes() []byte { return k.bytes[:k.size] }
+// Bytes returns a copy of the key, which is empty if the peer names none.
+func (k ServiceKey) Bytes() []byte { return []byte(k.bytes) }
 
 // String returns the key in hexadecimal.
 func (k ServiceKey) String() string { return hex.EncodeToString(k.Bytes()) }

@@ -114,6 +114,6 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 		return Round{}, err
 	}
 	n.drawn = drawn.Peers
-	n.exporter.fill(peers, drawn.Peers[:drawn.Distinct], now, wall)
+	n.exporter.fill(peers, drawn.Peers[:drawn.Distinct], n.core.ServiceKeys(), now, wall)
 	return Round{Peers: peers, Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
 }

@@ -17,8 +17,8 @@ import (
 )
 
 // ParseRound is the inverse of AppendRound, with ages cut to milliseconds. It
-// makes two allocations, where going through a message makes ten for each peer.
-// A fuzz test holds it to protobuf's reading.
+// makes two allocations and one for each service key, where going through a
+// message makes ten for each peer. A fuzz test holds it to protobuf's reading.
 func ParseRound(b []byte) (round peersample.Round, err error) {
 	count := 0
 	for f := (fields{bytes: b}); f.next(); {

@@ -32,8 +32,8 @@ func TestRoundSurvivesTheTrip(t *testing.T) {
 	if got, err := ParseRound(b); err != nil || !reflect.DeepEqual(got, someRound()) {
 		t.Errorf("%x gave %+v, %v", b, got, err)
 	}
-	if allocs := testing.AllocsPerRun(10, func() { _, _ = ParseRound(b) }); allocs > 2 {
-		t.Errorf("%v allocations", allocs)
+	if allocs := testing.AllocsPerRun(10, func() { _, _ = ParseRound(b) }); allocs > 3 {
+		t.Errorf("%v allocations for a round with one service key", allocs)
 	}
 }
 

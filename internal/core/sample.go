@@ -17,6 +17,9 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	return Round{Peers: peers, Distinct: distinct, Reach: c.reach.Share(), Partial: partial}, nil
 }
 
+// ServiceKeys returns those of the last round's distinct peers, until the next Sample.
+func (c *Core) ServiceKeys() []string { return c.view.DealtKeys() }
+
 // Serving reports whether Sample would deal a round.
 func (c *Core) Serving(now Instant) bool {
 	return c.phase == serving && c.view.Distinct(now, MinPeers) == MinPeers

@@ -26,6 +26,8 @@ type Peer struct {
 	ServiceKey    [wire.MaxServiceKey]byte
 }
 
+func (p *Peer) keyString() string { return string(p.ServiceKey[:p.ServiceKeyLen]) }
+
 // fresh reports whether p is a peer that may still be returned.
 func (p *Peer) fresh(now time.Duration) bool {
 	return p.Prefix != 0 && now-p.Challenged <= MaxAge

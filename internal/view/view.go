@@ -15,12 +15,16 @@ type View struct {
 	prefixes []prefix.Key
 	holders  []Peer
 	turns    []turn
+	// serviceKeys repeats each holder's service key as a string, which any number
+	// of rounds can share. It is nil until a holder has one.
+	serviceKeys []string
 	// guests are in the order of their turns, and stay until their slot is reseated.
 	guests []guest
 	cursor int
 	// picked is the round being dealt, as slot numbers.
-	picked  []int
-	counted []*Peer
+	picked    []int
+	counted   []*Peer
+	dealtKeys []string
 }
 
 // turn says who gets a slot's next sample.
@@ -30,8 +34,9 @@ type turn struct {
 
 type guest struct {
 	Peer
-	slot   int
-	served bool
+	serviceKey string
+	slot       int
+	served     bool
 }
 
 // New returns a view of empty slots.
@@ -49,6 +54,12 @@ func (v *View) Seat(slot int, p *Peer) {
 		v.guests = slices.DeleteFunc(v.guests, func(g guest) bool { return g.slot == slot })
 	}
 	v.holders[slot], v.prefixes[slot], v.turns[slot] = *p, p.Prefix, turn{}
+	if v.serviceKeys == nil && p.ServiceKeyLen > 0 {
+		v.serviceKeys = make([]string, len(v.holders))
+	}
+	if v.serviceKeys != nil {
+		v.serviceKeys[slot] = p.keyString()
+	}
 }
 
 // SeatGuest lends one sample of a slot to another verified host of the holder's
@@ -62,7 +73,7 @@ func (v *View) SeatGuest(slot int, p *Peer, spare bool) {
 	if spare {
 		at = len(v.guests)
 	}
-	v.guests, v.turns[slot].hasGuests = slices.Insert(v.guests, at, guest{Peer: *p, slot: slot}), true
+	v.guests, v.turns[slot].hasGuests = slices.Insert(v.guests, at, guest{Peer: *p, serviceKey: p.keyString(), slot: slot}), true
 }
 
 // nextGuest returns the guest whose turn it is in a slot, or nil.
@@ -106,9 +117,14 @@ func (v *View) Deal(now time.Duration, count, need int, buf []*Peer) (peers []*P
 	}
 	distinct = min(count, len(peers))
 	peers = peers[:distinct]
-	for _, slot := range v.picked[:distinct] {
+	v.dealtKeys = slices.Grow(v.dealtKeys[:0], distinct)[:distinct]
+	for i, slot := range v.picked[:distinct] {
 		if g := v.nextGuest(now, slot); g != nil {
-			g.served = true
+			g.served, v.dealtKeys[i] = true, g.serviceKey
+		} else if v.serviceKeys != nil {
+			v.dealtKeys[i] = v.serviceKeys[slot]
+		} else {
+			v.dealtKeys[i] = ""
 		}
 		v.turns[slot].holderServed = true
 	}
@@ -118,6 +134,10 @@ func (v *View) Deal(now time.Duration, count, need int, buf []*Peer) (peers []*P
 	}
 	return peers, distinct
 }
+
+// DealtKeys returns the service keys of the last round's distinct peers. The
+// next Deal overwrites the slice.
+func (v *View) DealtKeys() []string { return v.dealtKeys }
 
 // pick collects up to limit peers from the cursor on, with no prefix or key twice.
 func (v *View) pick(now time.Duration, limit int, peers []*Peer) []*Peer {

@@ -157,3 +157,26 @@ func TestSpareGuestComesLastAndLeavesWithTheHolder(t *testing.T) {
 		t.Errorf("%d guests are still kept", len(v.guests))
 	}
 }
+
+func TestDealtKeysFollowHoldersAndGuests(t *testing.T) {
+	withKey := func(p *Peer, key string) *Peer {
+		p.ServiceKeyLen = uint8(copy(p.ServiceKey[:], key))
+		return p
+	}
+	v := filled(8, 8)
+	v.SeatGuest(0, withKey(peer(0, 5), "guest"), false)
+	for round, want := range []string{"", "guest", "", "holder", "", "holder"} {
+		if round == 3 {
+			v.Seat(0, withKey(peer(0, 6), "holder"))
+			v.SeatGuest(0, peer(0, 7), false)
+		}
+		v.Deal(0, 20, 8, nil)
+		if keys := v.DealtKeys(); len(keys) != 8 || keys[0] != want || keys[1] != "" {
+			t.Errorf("round %d has the keys %q, want %q first", round, keys, want)
+		}
+	}
+	v.Seat(0, peer(0, 8))
+	if v.Deal(0, 20, 8, nil); v.DealtKeys()[0] != "" {
+		t.Errorf("a new holder has the key %q", v.DealtKeys()[0])
+	}
+}

@@ -24,8 +24,12 @@ func (n *Node) advise(s *Status) string {
 		return adviseAlone(s)
 	case errors.Is(s.Refusal, ErrCatchingUp) && s.hasSeed(SeedSilent) && !slices.ContainsFunc(s.Seeds, SeedStatus.answers):
 		return "No seed answers, and those who call unasked may all be attackers: check the seeds, or use reset-reach if you trust the peers that the node has."
+	case errors.Is(s.Refusal, ErrCatchingUp) && s.hasSeed(SeedUnresolved) && !slices.ContainsFunc(s.Seeds, SeedStatus.answers):
+		return "A seed's name does not resolve and no seed answers: if that lasts, check the names and this host's DNS, or give a seed by its IP address."
 	case errors.Is(s.Refusal, ErrCatchingUp) && s.hasSeed(SeedUnreliable) && !s.hasSeed(SeedDone) && n.minPrefixes == 0:
 		return "The peers that a seed names do not answer, and no other seed has been confirmed: if that lasts, check this host's link and the seeds, or set min-prefixes."
+	case errors.Is(s.Refusal, ErrCatchingUp) && s.hasSeed(SeedUnresolved) && n.minPrefixes == 0:
+		return "Wait up to a minute: a seed whose name does not resolve may be the only honest one; correcting the name or this host's DNS, or setting min-prefixes, shortens this wait."
 	case errors.Is(s.Refusal, ErrCatchingUp) && (s.hasSeed(SeedSilent) || s.hasSeed(SeedUnreliable)) && n.minPrefixes == 0:
 		return "Wait up to a minute: a silent or unreliable seed may be the only honest one; setting min-prefixes, or removing such seeds, shortens this wait."
 	case errors.Is(s.Refusal, ErrCatchingUp):

@@ -15,3 +15,12 @@ func TestAdvicePromisesAnEndToTheWaitOnlyOnceASeedIsMatched(t *testing.T) {
 	status.Seeds = append(status.Seeds, SeedStatus{State: SeedDone})
 	wantText(t, (&Node{}).advise(&status), "Wait up to a minute")
 }
+
+// With only callers for peers, the wait for a name has no end.
+func TestAdviceNamesAnUnresolvedSeed(t *testing.T) {
+	status := Status{Refusal: &Refusal{Reason: ErrCatchingUp}, VerifiedPrefixes: 25, Seeds: []SeedStatus{{State: SeedUnresolved}}}
+	wantText(t, (&Node{}).advise(&status), "does not resolve and no seed answers")
+	status.Seeds = append(status.Seeds, SeedStatus{State: SeedDone})
+	wantText(t, (&Node{}).advise(&status), "Wait up to a minute: a seed whose name")
+	wantText(t, (&Node{minPrefixes: 16}).advise(&status), "under 30 seconds")
+}

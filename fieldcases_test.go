@@ -255,6 +255,7 @@ func TestFieldCase15MissingNameIsWaitedFor(t *testing.T) {
 		if n.Status().Serving {
 			t.Error("it serves without having waited")
 		}
+		wantText(t, n.Status().Advice, "Wait up to a minute: a seed whose name does not resolve")
 		waitReady(t, n.Node, 15*time.Second)
 	})
 }

@@ -28,7 +28,7 @@ const pace = 25 * time.Millisecond
 // to get the API's part. Use a fixed count, such as -benchtime=200x.
 func BenchmarkDaemon(b *testing.B) {
 	c := newCluster(b)
-	c.grow(25)
+	c.grow(200) // for over 100 distinct peers, since repeats cost less
 	c.awaitServing()
 	p := c.nodes[1]
 	b.Run("idle", func(b *testing.B) { p.measure(b, func() {}) })

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -71,16 +70,17 @@ func newSample() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), apiconv.EncodeRound(round))
 		}
-		out := bufio.NewWriter(cmd.OutOrStdout())
-		for _, p := range round.Peers {
-			service := "-"
-			if p.ServicePort != 0 {
-				service = p.ServiceAddr().String()
-			}
-			fmt.Fprintf(out, "%-21s  %-14s  %4.1fs  %-21s  %s\n", p.Addr, p.Prefix, p.Age.Seconds(), service, p.ID)
-		}
-		return out.Flush()
+		_, err = cmd.OutOrStdout().Write(apiconv.AppendPeers(nil, round, appendLine))
+		return err
 	})
+}
+
+func appendLine(b []byte, p *peersample.Peer) []byte {
+	service := "-"
+	if p.ServicePort != 0 {
+		service = p.ServiceAddr().String()
+	}
+	return fmt.Appendf(b, "%-21s  %-14s  %4.1fs  %-21s  %s\n", p.Addr, p.Prefix, p.Age.Seconds(), service, p.ID)
 }
 
 func newSetServing() *cobra.Command {

@@ -1,8 +1,10 @@
 package apiconv
 
 import (
+	"bytes"
 	"encoding/hex"
 	"math"
+	"slices"
 	"strconv"
 	"time"
 
@@ -27,15 +29,33 @@ func AppendRequest(b []byte, r peersample.Request) []byte {
 // AppendRound appends what marshalling EncodeRound(round) would give, without
 // building the message. A test holds the two to the same bytes.
 func AppendRound(b []byte, round peersample.Round) []byte {
-	for i := range round.Peers {
+	b = AppendPeers(b, round, func(b []byte, p *peersample.Peer) []byte {
 		var peer [512]byte
-		b = appendBytes(b, 1, appendPeer(peer[:0], &round.Peers[i]))
-	}
+		return appendBytes(b, 1, appendPeer(peer[:0], p))
+	})
 	b = appendNumber(b, 2, uint64(round.Distinct))
 	if round.Reach != 0 {
 		b = protowire.AppendFixed64(protowire.AppendTag(b, 3, protowire.Fixed64Type), math.Float64bits(round.Reach))
 	}
 	return appendNumber(b, 4, protowire.EncodeBool(round.Partial))
+}
+
+// AppendPeers appends each peer as encode writes it. The peers that a large
+// round goes through again and again are encoded once, and then copied.
+func AppendPeers(b []byte, round peersample.Round, encode func([]byte, *peersample.Peer) []byte) []byte {
+	peers, cycle, start := round.Peers, round.Distinct, len(b)
+	if cycle > 0 && cycle <= len(peers)/2 && slices.Equal(peers[cycle:], peers[:len(peers)-cycle]) {
+		b = AppendPeers(b, peersample.Round{Peers: peers[:cycle]}, encode)
+		once := b[start:]
+		b = slices.Grow(b, len(once)*(len(peers)/cycle))
+		for peers = peers[cycle:]; len(peers) >= cycle; peers = peers[cycle:] {
+			b = append(b, once...)
+		}
+	}
+	for i := range peers {
+		b = encode(b, &peers[i])
+	}
+	return b
 }
 
 func appendPeer(b []byte, p *peersample.Peer) []byte {
@@ -70,13 +90,7 @@ func appendNumber(b []byte, field protowire.Number, value uint64) []byte {
 // AppendRoundJSON is AppendRound for JSON. No value needs escaping: a peer's
 // address never has a zone.
 func AppendRoundJSON(b []byte, round peersample.Round) []byte {
-	b = append(b, `{"peers":[`...)
-	for i := range round.Peers {
-		if i > 0 {
-			b = append(b, ',')
-		}
-		b = appendPeerJSON(b, &round.Peers[i])
-	}
+	b = bytes.TrimSuffix(AppendPeers(append(b, `{"peers":[`...), round, appendPeerJSON), []byte(","))
 	b = strconv.AppendInt(append(b, `],"distinct":`...), int64(round.Distinct), 10)
 	b = strconv.AppendFloat(append(b, `,"reach":`...), round.Reach, 'f', -1, 64)
 	if round.Partial {
@@ -85,6 +99,7 @@ func AppendRoundJSON(b []byte, round peersample.Round) []byte {
 	return append(b, '}')
 }
 
+// appendPeerJSON ends with a comma.
 func appendPeerJSON(b []byte, p *peersample.Peer) []byte {
 	b = hex.AppendEncode(append(b, `{"id":"`...), p.ID[:])
 	b = p.Addr.AppendTo(append(b, `","address":"`...))
@@ -97,7 +112,7 @@ func appendPeerJSON(b []byte, p *peersample.Peer) []byte {
 	if key := p.ServiceKey.Bytes(); len(key) > 0 {
 		b = hex.AppendEncode(append(b, `","serviceKey":"`...), key)
 	}
-	return append(b, `"}`...)
+	return append(b, `"},`...)
 }
 
 // appendPrefix appends p.String(), and allocates nothing for a range.

@@ -1,6 +1,7 @@
 package apiconv
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
@@ -21,20 +22,26 @@ import (
 // message makes ten for each peer. A fuzz test holds it to protobuf's reading.
 func ParseRound(b []byte) (round peersample.Round, err error) {
 	count := 0
-	for f := (fields{bytes: b}); f.next(); {
-		if f.tag == 1<<3|bytesField {
-			count++
-		}
+	for f := (fields{bytes: b}); f.nextPeer(); {
+		count++
 	}
 	if count > peersample.MaxCount {
 		return round, fmt.Errorf("the reply has %d peers", count)
 	}
 	round.Peers = make([]peersample.Peer, count)
 	f := fields{bytes: b, text: string(b)}
+	// A large round repeats its peers in order, so one that is spelt like the
+	// next of the earlier ones is copied.
+	earlier, copied := fields{bytes: b}, 0
+	earlier.nextPeer()
 	for i := 0; f.next(); {
 		switch f.tag {
 		case 1<<3 | bytesField:
-			if err := parsePeer(&round.Peers[i], f.inner()); err != nil {
+			if copied < i && bytes.Equal(f.value(), earlier.value()) {
+				round.Peers[i] = round.Peers[copied]
+				copied++
+				earlier.nextPeer()
+			} else if err := parsePeer(&round.Peers[i], f.inner()); err != nil {
 				return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
 			}
 			i++
@@ -126,7 +133,7 @@ func ParseEvent(b []byte) (number uint64, round peersample.Round, refusal, err e
 		case 1 << 3:
 			number = f.number
 		case 2<<3 | bytesField, 3<<3 | bytesField:
-			result = fields{bytes: f.inner().bytes, tag: f.tag}
+			result = fields{bytes: f.value(), tag: f.tag}
 		}
 	}
 	if result.tag == 2<<3|bytesField {
@@ -186,9 +193,21 @@ func (f *fields) next() bool {
 	return true
 }
 
+// nextPeer moves to the next peer of a round.
+func (f *fields) nextPeer() bool {
+	for f.next() {
+		if f.tag == 1<<3|bytesField {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *fields) value() []byte { return f.bytes[f.start:f.end] }
+
 // inner returns the present field's bytes, to be used or walked in turn.
 func (f *fields) inner() fields {
-	inner := fields{bytes: f.bytes[f.start:f.end]}
+	inner := fields{bytes: f.value()}
 	if f.text != "" {
 		inner.text = f.text[f.start:f.end]
 	}

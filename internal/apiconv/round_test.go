@@ -2,11 +2,14 @@ package apiconv
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
@@ -59,6 +62,7 @@ func FuzzParseRound(f *testing.F) {
 	b := AppendRound(nil, someRound())
 	f.Add(b)
 	f.Add(b[:len(b)-3])
+	f.Add(bytes.Repeat(b, 3))
 	f.Add(append(appendNumber(appendBytes(nil, 9, []byte("new")), 2, 7), b...))
 	f.Add(appendBytes(nil, 1, appendNumber(appendPeer(appendBytes(nil, 2, []byte("old")), &someRound().Peers[0]), 12, 1)))
 	f.Fuzz(func(t *testing.T, b []byte) {
@@ -129,5 +133,37 @@ func TestAppendRoundMatchesProtobuf(t *testing.T) {
 	round.Peers = round.Peers[:1]
 	if allocs := testing.AllocsPerRun(10, func() { AppendRound(buffer, round) }); allocs != 0 {
 		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func TestRoundsWithRepeatsMatchProtobuf(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		round := someRound()
+		round.Peers = slices.Repeat(round.Peers, 10)[:rapid.IntRange(1, 20).Draw(t, "count")]
+		// Neither a wrong count of distinct peers nor a broken cycle may mislead.
+		round.Distinct = rapid.IntRange(0, 4).Draw(t, "distinct")
+		if odd := rapid.IntRange(0, 40).Draw(t, "odd"); odd < len(round.Peers) {
+			round.Peers[odd].Age += time.Second
+		}
+		event := &Event{Number: rapid.Uint64().Draw(t, "number"), Round: round}
+		want := &pb.StreamRoundsResponse{Number: event.Number, Result: &pb.StreamRoundsResponse_Round{Round: EncodeRound(round)}}
+		checkCodecs(t, &round, want.GetRound())
+		checkCodecs(t, event, want)
+		if got, err := ParseRound(AppendRound(nil, round)); err != nil || !reflect.DeepEqual(got, round) {
+			t.Fatalf("got %+v, %v\nwant %+v", got, err, round)
+		}
+		event.Refusal = &peersample.Refusal{Reason: peersample.ErrCutOff, Have: 3, Need: 9}
+		want.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(event.Refusal)}
+		checkCodecs(t, event, want)
+	})
+}
+
+func checkCodecs(t *rapid.T, value any, want proto.Message) {
+	for _, codec := range []connect.Codec{Proto{}, JSON("json")} {
+		b, err := codec.Marshal(value)
+		got := want.ProtoReflect().New().Interface()
+		if err = errors.Join(err, codec.Unmarshal(b, got)); err != nil || !proto.Equal(got, want) {
+			t.Fatalf("%s: got %v, %v\nwant %v", codec.Name(), got, err, want)
+		}
 	}
 }

@@ -4,12 +4,11 @@ import (
 	"bytes"
 	"strconv"
 
-	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/apiconv"
 )
 
 const (
-	sampleLine = "POST " + peersamplev1connect.SamplerServiceSampleProcedure + " HTTP/1.1\r\n"
+	sampleLine = "POST " + sampleProcedure + " HTTP/1.1\r\n"
 	protoType  = apiconv.ProtoType
 	jsonType   = "application/json"
 	// maxPlainCall is about four times what common clients send.

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -17,8 +18,13 @@ import (
 	"github.com/tessellate/peersample/internal/apiconv"
 )
 
-// maxRequestBytes is far more than any valid request takes.
-const maxRequestBytes = 4 << 10
+const (
+	// maxRequestBytes is far more than any valid request takes.
+	maxRequestBytes = 4 << 10
+
+	sampleProcedure = peersamplev1connect.SamplerServiceSampleProcedure
+	streamProcedure = peersamplev1connect.SamplerServiceStreamRoundsProcedure
+)
 
 // node is the part of a *peersample.Node that the API serves.
 type node interface {
@@ -30,6 +36,9 @@ type node interface {
 
 // service implements SamplerService.
 type service struct {
+	// Sample and StreamRounds have handlers of their own, which build no messages.
+	peersamplev1connect.UnimplementedSamplerServiceHandler
+
 	node          node
 	streams       atomic.Int32
 	droppedRounds atomic.Uint64
@@ -41,13 +50,19 @@ func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Lo
 }
 
 func (s *service) handler() http.Handler {
-	_, handler := peersamplev1connect.NewSamplerServiceHandler(s,
+	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(maxRequestBytes),
 		// Most HTTP clients ask for gzip unbidden, and it only costs on a local socket.
 		connect.WithCompressMinBytes(1<<30),
+		connect.WithCodec(apiconv.Proto{}),
 		connect.WithCodec(apiconv.JSON("json")),
 		connect.WithCodec(apiconv.JSON("json; charset=utf-8")),
 	)
+	_, others := peersamplev1connect.NewSamplerServiceHandler(s, options)
+	rounds := map[string]http.Handler{
+		sampleProcedure: connect.NewUnaryHandlerSimple(sampleProcedure, s.sample, options),
+		streamProcedure: connect.NewServerStreamHandlerSimple(streamProcedure, s.streamRounds, options),
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only browsers send Origin. Any web page could otherwise reach an API on
 		// a loopback port, by pointing its own name there.
@@ -64,16 +79,16 @@ func (s *service) handler() http.Handler {
 		if r.ProtoMajor > 1 {
 			r = r.WithContext(context.WithValue(r.Context(), connKey{}, nil))
 		}
-		handler.ServeHTTP(w, r)
+		cmp.Or(rounds[r.URL.Path], others).ServeHTTP(w, r)
 	})
 }
 
-func (s *service) Sample(_ context.Context, request *pb.SampleRequest) (*pb.SampleResponse, error) {
+func (s *service) sample(_ context.Context, request *pb.SampleRequest) (*peersample.Round, error) {
 	round, err := s.node.SampleInto(nil, apiconv.DecodeRequest(request))
 	if err != nil {
 		return nil, apiconv.EncodeError(err)
 	}
-	return apiconv.EncodeRound(round), nil
+	return &round, nil
 }
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {

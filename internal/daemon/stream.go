@@ -23,9 +23,9 @@ const (
 	maxInterval     = time.Hour
 )
 
-// StreamRounds keeps no queue: a round is drawn when it is due and the reader
+// streamRounds keeps no queue: a round is drawn when it is due and the reader
 // has caught up, or never.
-func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
+func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, stream *connect.ServerStream[apiconv.Event]) error {
 	request, interval := apiconv.DecodeRequest(m.GetRound()), defaultInterval
 	if m.Interval != nil {
 		interval = m.GetInterval().AsDuration()
@@ -48,15 +48,15 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 
 	start := clock.Now()
 	var sent uint64
+	var event apiconv.Event
 	for number := uint64(1); ; number = 1 + uint64((clock.Now()-start)/interval) {
 		if number > sent && (sent == 0 || !readerIsBehind(ctx)) {
-			reply, err := s.draw(request, number)
-			if err != nil {
+			if err := s.draw(&event, request, number); err != nil {
 				return err
 			}
 			s.droppedRounds.Add(number - sent - 1)
 			sent = number
-			if err := stream.Send(reply); err != nil {
+			if err := stream.Send(&event); err != nil {
 				return err
 			}
 		}
@@ -67,18 +67,15 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	}
 }
 
-func (s *service) draw(request peersample.Request, number uint64) (*pb.StreamRoundsResponse, error) {
-	reply := &pb.StreamRoundsResponse{Number: number}
-	round, err := s.node.SampleInto(nil, request)
-	if refusal, ok := errors.AsType[*peersample.Refusal](err); ok {
-		reply.Result = &pb.StreamRoundsResponse_Refusal{Refusal: apiconv.EncodeRefusal(refusal)}
-		return reply, nil
+// draw overwrites the last event, peers included.
+func (s *service) draw(event *apiconv.Event, request peersample.Request, number uint64) error {
+	round, err := s.node.SampleInto(event.Round.Peers, request)
+	refusal, refused := errors.AsType[*peersample.Refusal](err)
+	if err != nil && !refused {
+		return apiconv.EncodeError(err)
 	}
-	if err != nil {
-		return nil, apiconv.EncodeError(err)
-	}
-	reply.Result = &pb.StreamRoundsResponse_Round{Round: apiconv.EncodeRound(round)}
-	return reply, nil
+	*event = apiconv.Event{Number: number, Round: round, Refusal: refusal}
+	return nil
 }
 
 // readerIsBehind reports whether the last round still lies in the socket, which

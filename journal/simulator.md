@@ -48,6 +48,8 @@ hostile ones, and a node of a cold start got about 1,400 of them, as many as in 
 what it saved. A sieve that spares dead addresses the directory, with entries unpacked without branches (`cc04ada`), gave 179 s to 172 s
 (`liars`, 3,000 nodes, 70 s). What remains is cache misses spread over many functions.
 
+[drop-path.md](drop-path.md) has the later work on the flood, which made `flood-1000` 1.5 times cheaper.
+
 ## Memory
 
 **Problem.** `tessellate` at 50,000 nodes took 66 GiB, and the machines at hand for many runs had 32. That allows about 600 KiB a node,

@@ -68,6 +68,8 @@ type life struct {
 	// knowsReach says that it has served outside a cut and kept its disk since.
 	// Without that or being guarded, it cannot tell a split from a small network.
 	knowsReach, guarded bool
+	// remembers says that it has served, and so saved a memory, and kept its disk since.
+	remembers bool
 	// active are the exposures in force, and cut counts those that cut it off.
 	active []*Exposure
 	cut    int
@@ -129,6 +131,13 @@ func (l *life) start(t time.Duration, cause Start) {
 	if cause.ofProcess() && cause != GoodDisk {
 		l.knowsReach = false
 	}
+	if cause == GoodDisk || cause == OldDisk {
+		if !l.remembers {
+			cause = EmptyDisk
+		}
+	} else if cause.ofProcess() {
+		l.remembers = false
+	}
 	l.openStint(t, cause)
 }
 
@@ -141,7 +150,7 @@ func (l *life) stop(t time.Duration) {
 // served notes a round, and reports whether it falls outside promise 1.
 func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 	if l.running { // a reply can cross a kill or a pause
-		l.serving, l.hasServed = true, true
+		l.serving, l.hasServed, l.remembers = true, true, true
 		l.knowsReach = l.knowsReach || l.cut == 0
 		l.pace.add(t, samples)
 	}

@@ -69,7 +69,7 @@ func (r *Recorder) MoveTo(t time.Duration, next *Recorder) {
 	next.verified.handshakes = r.verified.handshakes
 	r.Down(t)
 	next.fair, r.fair = r.fair, next.fair
-	next.life.knowsReach = r.life.knowsReach
+	next.life.knowsReach, next.life.remembers = r.life.knowsReach, r.life.remembers
 	next.life.start(next.at(t), moved)
 }
 

@@ -196,3 +196,21 @@ func TestColdStartAndLaterJoinsAreApart(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestRestartBeforeServingCountsAsAnEmptyDisk(t *testing.T) {
+	l := newLife(&Node{})
+	for i, cause := range []Start{FirstStart, GoodDisk, GoodDisk, DamagedDisk, OldDisk} {
+		at := time.Duration(i) * time.Minute
+		if l.start(at, cause); i == 1 {
+			l.served(at+sec, RoundSize, 0)
+		}
+		l.stop(at + 2*sec)
+	}
+	var got []Start
+	for _, s := range l.Stints {
+		got = append(got, s.Cause)
+	}
+	if want := []Start{FirstStart, EmptyDisk, GoodDisk, DamagedDisk, EmptyDisk}; !slices.Equal(got, want) {
+		t.Errorf("listed as %v, want %v", got, want)
+	}
+}

@@ -271,8 +271,8 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 
 func (c *Core) seat(i int) {
 	s := &c.slots[i]
-	if former := c.view.Holder(c.now, i); former != nil && c.phase == serving {
-		c.noteRecent(former.Host, c.now+formerTime)
+	if c.phase == serving {
+		c.noteFormer(i)
 	}
 	c.view.Seat(i, &s.successor)
 	c.counters.Seatings++

@@ -64,6 +64,13 @@ func (c *Core) noteRecent(host prefix.Host, until Instant) {
 	c.recent[c.nextRecent], c.nextRecent = finding{host, until}, (c.nextRecent+1)%len(c.recent)
 }
 
+// noteFormer keeps the holder of a slot that is about to change hands.
+func (c *Core) noteFormer(slot int) {
+	if holder := c.view.Holder(c.now, slot); holder != nil {
+		c.noteRecent(holder.Host, c.now+formerTime)
+	}
+}
+
 // appendRecent appends up to limit of the recent hosts, the latest first.
 func (c *Core) appendRecent(hosts []prefix.Host, limit int) []prefix.Host {
 	for n := range limit {

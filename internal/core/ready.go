@@ -205,6 +205,8 @@ func (c *Core) refill() {
 	c.fairSize = c.pool.Len()
 	if c.fairSize >= MinPeers {
 		for i := range c.slots {
+			// They are all that a caller can be told of until the slots are full.
+			c.noteFormer(i)
 			c.view.Seat(i, &Peer{})
 		}
 	}

@@ -89,7 +89,7 @@ func (c *Core) longestRetry(s seed) time.Duration {
 	// Until this one is matched, all that a newcomer knows may come from liars.
 	needed := !s.matched && c.lastKnown == 0 && c.now-c.contact < doneRetry && c.reach.Usual() < beyondAttackers
 	switch {
-	case needed && !s.heard, awaited && s.state == SeedCrawling && !c.crawling():
+	case needed && s.state == SeedSilent, awaited && s.state == SeedCrawling && !c.crawling():
 		return firstRetry
 	case awaited:
 		return needyRetry / 2

@@ -12,10 +12,11 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory |
 | [catching-up.md](catching-up.md) | When a newcomer may serve |
 | [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs |
+| [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists |
 | [cut-off.md](cut-off.md) | When a node refuses, and the threshold |
 | [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying |
 | [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port |
-| [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [api-cost.md](api-cost.md), [speed.md](speed.md) | Where the CPU goes |
+| [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [api-cost.md](api-cost.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [state-on-disk.md](state-on-disk.md), [asmap.md](asmap.md) | The key and memory files; grouping by AS |
 | [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |

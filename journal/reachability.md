@@ -17,6 +17,8 @@ With that settled by the caller, a relayer needs only the caller's cookie, and n
 ## What failed
 
 - In a 45-node network a forwarded node was never sampled: its first draws called everybody within a second, and no stranger was left. It now calls only its seeds for 1.5 s (`57e9ea8`).
+- That left it one chance, if it had one seed. Once founders started a little sooner, the seed had spent its introductions on them, and 12 forwarded newcomers in 150 were never advertised.
+  Three peers from the seed's list are now asked too, and none in 150 is missed.
 - After a modem reconnect there were no strangers either. A node that was once reached now keeps the benefit of the doubt at its next address (`1accaed`).
 - An introduction is honest gossip, and the lab answers each such packet with a hundred. Rationed by subnet, the flood would have fed itself. It is rationed by prefix, to 0.3 a second.
 

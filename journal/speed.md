@@ -49,7 +49,7 @@ Huge pages for the heap saved 6% for 3.3 MiB (one run) and were not kept.
 
 Beside those runs, on 16 other cores, `peersample-lab run flood --nodes 200 --duration 120s` (with `--plain-flood` at 3309d20) gave 205, 216 and 216 µs a sample at
 `first-working` and 55, 54 and 49 at 3309d20, cold start included. **Its p99 for a round is still 1.5, 1.5 and 1.4 ms.** There 20 clients ask at once from one process, and
-the cold start counts; which of these matters was not traced.
+the cold start counts; it is the first ([api-cost.md](api-cost.md#second-pass)).
 
 ## The daemon under the flood
 

@@ -131,3 +131,14 @@ func TestSingleFamilyNodeServesFromItsOwnFamily(t *testing.T) {
 		t.Errorf("it sampled %d hosts, want the %d with IPv4", seen, len(nodes))
 	}
 }
+
+func TestForwardedNodeIsCheckedThoughItsSeedHasNoFavoursLeft(t *testing.T) {
+	t.Parallel()
+	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+	nodes := w.found(45)
+	for i := range 20 {
+		w.inject(public(100+i), public(0), &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: nodes[0].cookieFor(public(100 + i))})
+	}
+	w.behind(r)
+	w.awaitSampled(r.outside, nodes)
+}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/keyed"
@@ -19,9 +20,10 @@ const (
 	// asks one peer in checkOdds.
 	trialTime = time.Minute
 	checkOdds = 100
-	// A node that may be behind a NAT calls only its seeds for hushTime, while
-	// all others are still strangers.
-	hushTime = 1500 * time.Millisecond
+	// A node that may be behind a NAT calls only its seeds and a few introducers for
+	// hushTime, while all others are still strangers.
+	hushTime    = 1500 * time.Millisecond
+	introducers = 3
 	// A node soon contacts everyone in a network under strangerFloor prefixes,
 	// so there the lack of strangers means nothing.
 	strangerFloor = 4096
@@ -69,6 +71,18 @@ func (c *Core) grant(f *favour, to prefix.Host) bool {
 }
 
 func (c *Core) hushed() bool { return c.now < c.hushEnds && !c.strangerCalled }
+
+// seekIntroducers gives a hushed node more peers to ask for a check than its first
+// seed, which may have no favours left. They come from that seed's list, in c.tips.
+func (c *Core) seekIntroducers() {
+	if !c.hushed() {
+		return
+	}
+	c.hushEnds = c.now + hushTime
+	for _, host := range c.choose(slices.Clone(c.tips), introducers) {
+		c.ask(host, job{purpose: forGreeting}, 0, 0)
+	}
+}
 
 func (c *Core) noteContact(h prefix.Host) {
 	// A node with an address of its own has no hole in a NAT to mistake.

@@ -40,6 +40,7 @@ const (
 	forScout
 	forYoungScout
 	forContest
+	forGreeting
 	forCensus
 )
 
@@ -199,6 +200,6 @@ func (c *Core) unanswered(r *request) {
 		c.tipSilent(r.job)
 	case forSummons, forWitness:
 		c.witnessed(r.job, false, false, 0)
-	case forGossip, forLead, forScout, forYoungScout, forContest, forCensus:
+	case forGossip, forLead, forScout, forYoungScout, forContest, forGreeting, forCensus:
 	}
 }

@@ -127,6 +127,7 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool)
 	}
 	if !c.rooted {
 		c.rooted, c.contact = true, c.now
+		c.seekIntroducers()
 	}
 	if p.Flags&wire.NotServing == 0 {
 		c.vouch(root)

@@ -170,19 +170,20 @@ func TestCrawlIsToldOnlyOfSlotHolders(t *testing.T) {
 // besiege judges a few starts. The plan sets the tactic, and returns the victim's settings.
 func besiege(t *testing.T, prefixes int, plan func(*siege) Config) {
 	t.Helper()
-	t.Parallel()
-	for seed := range uint64(5) {
-		s := newSiege(t, prefixes, seed)
-		s.join(plan(s))
-		s.wantFairStart()
-	}
+	inEachRelease(t, func(t *testing.T, packers float64) {
+		for seed := range uint64(5) {
+			s := newSiege(t, prefixes, seed, packers)
+			s.join(plan(s))
+			s.wantFairStart()
+		}
+	})
 }
 
 // answerPulls sets a tactic that answers everything at once, and pulls with these lists.
 func (s *siege) answerPulls(list func(fake prefix.Host) []prefix.Host) {
 	s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
 		if request.Kind == wire.Pull {
-			reply.Tips = wire.AppendTips(nil, list(fake))
+			reply.Tips = s.encode(fake, request, list(fake))
 		}
 		return 0
 	}
@@ -274,7 +275,7 @@ func TestSharedBaitsDoNotProlongTheCrawl(t *testing.T) {
 				for range ghosts {
 					hosts = append(hosts, public(s.prefixes+1+s.random.IntN(7000)))
 				}
-				reply.Tips = wire.AppendTips(nil, hosts)
+				reply.Tips = s.encode(fake, request, hosts)
 			}
 			return 0
 		}
@@ -311,47 +312,49 @@ func TestDiskOfAFarSmallerNetworkVouchesForNothing(t *testing.T) {
 
 // Every prefix is known, but the honest hosts have all moved, and their lists are short.
 func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t, 5000, 1)
-	s.slots = usualSlots / 2
-	saved := Snapshot{Usual: float64(s.prefixes)}
-	for i := range s.prefixes {
-		host := public(i)
-		if i >= s.hostile {
-			host.Lo++
+	inEachRelease(t, func(t *testing.T, packers float64) {
+		s := newSiege(t, 5000, 1, packers)
+		s.slots = usualSlots / 2
+		saved := Snapshot{Usual: float64(s.prefixes)}
+		for i := range s.prefixes {
+			host := public(i)
+			if i >= s.hostile {
+				host.Lo++
+			}
+			saved.Hosts = append(saved.Hosts, host)
 		}
-		saved.Hosts = append(saved.Hosts, host)
-	}
-	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
-	s.join(Config{Saved: saved, Downtime: 24 * time.Hour})
-	s.wantFairStart()
-	known := 0
-	for i := s.hostile; i < s.prefixes; i++ {
-		if s.victim.pool.Classify(s.victim.cfg.Rules.Of(public(i)), public(i)) == pool.Known {
-			known++
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		s.join(Config{Saved: saved, Downtime: 24 * time.Hour})
+		s.wantFairStart()
+		known := 0
+		for i := s.hostile; i < s.prefixes; i++ {
+			if s.victim.pool.Classify(s.victim.cfg.Rules.Of(public(i)), public(i)) == pool.Known {
+				known++
+			}
 		}
-	}
-	if honest := s.prefixes - s.hostile; 100*known < 90*honest {
-		t.Errorf("it serves knowing a live host in %d of %d honest prefixes", known, honest)
-	}
+		if honest := s.prefixes - s.hostile; 100*known < 90*honest {
+			t.Errorf("it serves knowing a live host in %d of %d honest prefixes", known, honest)
+		}
+	})
 }
 
 // Honest lists name the attackers, who are news to the victim and fail its audits.
 func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(8) {
-		s := newSiege(t, 12_000, seed)
-		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
-		s.join(Config{MinPrefixes: 8000})
-		for start := s.now; !s.victim.Serving(s.now); s.step() {
-			if s.now-start > 40*time.Second {
-				t.Fatalf("siege %d: it does not serve within 40 s", seed)
+	inEachRelease(t, func(t *testing.T, packers float64) {
+		for seed := range uint64(8) {
+			s := newSiege(t, 12_000, seed, packers)
+			s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+			s.join(Config{MinPrefixes: 8000})
+			for start := s.now; !s.victim.Serving(s.now); s.step() {
+				if s.now-start > 40*time.Second {
+					t.Fatalf("siege %d: it does not serve within 40 s", seed)
+				}
+			}
+			if known := s.victim.pool.Len(); known < 10_000 {
+				t.Errorf("siege %d: it serves knowing %d prefixes", seed, known)
 			}
 		}
-		if known := s.victim.pool.Len(); known < 10_000 {
-			t.Errorf("siege %d: it serves knowing %d prefixes", seed, known)
-		}
-	}
+	})
 }
 
 func TestLostHostIsPulledOnlyOnceItAnswers(t *testing.T) {

@@ -201,28 +201,29 @@ func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
 
 // A node that is cut off forgets no proven host, so after a long split much of its memory is dead.
 func TestHealDoesNotWaitForTheDeadToBeForgotten(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t, 4000, 1)
-	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
-	s.join(Config{})
-	run := func(duration time.Duration) {
-		for end := s.now + duration; s.now < end; {
-			s.step()
+	inEachRelease(t, func(t *testing.T, packers float64) {
+		s := newSiege(t, 4000, 1, packers)
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		s.join(Config{})
+		run := func(duration time.Duration) {
+			for end := s.now + duration; s.now < end; {
+				s.step()
+			}
 		}
-	}
-	s.wantFairStart()
-	run(time.Minute)
-	whole := s.prefixes
-	s.prefixes = s.hostile
-	run(30 * time.Second)
-	if s.victim.phase != cutOff {
-		t.Fatalf("among attackers alone it is in phase %d", s.victim.phase)
-	}
-	for i := range whole {
-		s.victim.vouch(public(2*whole + i))
-	}
-	s.prefixes = whole
-	s.wantFairStart()
+		s.wantFairStart()
+		run(time.Minute)
+		whole := s.prefixes
+		s.prefixes = s.hostile
+		run(30 * time.Second)
+		if s.victim.phase != cutOff {
+			t.Fatalf("among attackers alone it is in phase %d", s.victim.phase)
+		}
+		for i := range whole {
+			s.victim.vouch(public(2*whole + i))
+		}
+		s.prefixes = whole
+		s.wantFairStart()
+	})
 }
 
 // The only seed is honest, but too busy to answer twice, and its one list is lost.

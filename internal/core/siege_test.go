@@ -25,10 +25,26 @@ type siege struct {
 	slots int
 	// The honest seed is unreachable until thaw.
 	thaw Instant
+	// packers is the share of hosts, honest or not, that answer a Long pull with a packed list.
+	packers float64
 }
 
-func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
-	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed, slots: usualSlots}
+// inEachRelease runs a test among hosts that send only plain lists, among ones that pack them, and among both.
+func inEachRelease(t *testing.T, test func(t *testing.T, packers float64)) {
+	t.Parallel()
+	for name, packers := range map[string]float64{"plain": 0, "mixed": 0.5, "packed": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, packers)
+		})
+	}
+}
+
+func newSiege(t testing.TB, prefixes int, seed uint64, packers float64) *siege {
+	s := &siege{
+		world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{},
+		salt: seed, slots: usualSlots, packers: packers,
+	}
 	s.random = rand.New(rand.NewPCG(seed, 2))
 	return s
 }
@@ -51,14 +67,39 @@ func (s *siege) join(cfg Config) {
 func seedRank(fake prefix.Host) int { return int(fake.Port - public(0).Port) }
 
 // holders returns the slots of an honest node, each reseeded once in a tenure.
-func (s *siege) holders(of int) (hosts []prefix.Host) {
-	now := s.now.Truncate(time.Second)
+func (s *siege) holders(of int) []prefix.Host { return s.holdersAt(of, s.now) }
+
+func (s *siege) holdersAt(of int, now Instant) (hosts []prefix.Host) {
+	now = now.Truncate(time.Second)
 	for slot := range s.slots {
 		term := (now + usualTenure*time.Duration(slot)/time.Duration(s.slots)) / usualTenure
 		draw := rand.New(rand.NewPCG(s.salt<<32|uint64(of), uint64(term)<<16|uint64(slot)))
 		hosts = append(hosts, public(s.hidden+draw.IntN(s.prefixes-s.hidden)))
 	}
 	return hosts
+}
+
+func (s *siege) packs(host prefix.Host, pull *wire.Packet) bool {
+	return listKindOf(pull.Flags) == longList && float64(indexOf(host)%10) < 10*s.packers
+}
+
+// encode returns as many of the hosts as this sender can tell in reply to this pull.
+func (s *siege) encode(sender prefix.Host, pull *wire.Packet, hosts []prefix.Host) wire.Tips {
+	if s.packs(sender, pull) {
+		return wire.AppendPacked(nil, hosts)
+	}
+	return wire.AppendTips(nil, hosts)
+}
+
+// honestList names a host's holders, and in a long list those of the last formerTime too.
+func (s *siege) honestList(host prefix.Host, pull *wire.Packet) wire.Tips {
+	i := indexOf(host)
+	hosts := s.holders(i)
+	if s.packs(host, pull) {
+		hosts = append(hosts, s.holdersAt(i, s.now-usualTenure)...)
+		hosts = append(hosts, s.holdersAt(i, s.now-2*usualTenure)[:s.slots*int(formerTime-usualTenure)/int(usualTenure)]...)
+	}
+	return s.encode(host, pull, hosts)
 }
 
 // carry answers for the modelled hosts. Attackers own every address of their prefixes.
@@ -86,7 +127,7 @@ func (s *siege) carry(d datagram) {
 	if i < s.hostile {
 		delay = s.tactic(d.to, request, &reply)
 	} else if reply.Kind == wire.Peers {
-		reply.Tips = wire.AppendTips(nil, s.holders(i))
+		reply.Tips = s.honestList(d.to, request)
 	}
 	if reply.Kind == wire.Answer {
 		reply.Signature = signer.Sign(testWire.AppendTranscript(nil, &reply, d.to))

@@ -43,14 +43,15 @@ func TestResetReachOverrulesAWarning(t *testing.T) {
 }
 
 func TestAttackersCannotHoldANewcomerWithFalseWarnings(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(10) {
-		s := newSiege(t, 2000, seed)
-		s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
-			reply.Flags |= wire.CutOff
-			return 0
+	inEachRelease(t, func(t *testing.T, packers float64) {
+		for seed := range uint64(10) {
+			s := newSiege(t, 2000, seed, packers)
+			s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+				reply.Flags |= wire.CutOff
+				return 0
+			}
+			s.join(Config{})
+			s.wantFairStart()
 		}
-		s.join(Config{})
-		s.wantFairStart()
-	}
+	})
 }

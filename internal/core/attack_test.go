@@ -338,6 +338,23 @@ func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
 	})
 }
 
+// The node is stopped once more before it has served, and so saves its old memory as new.
+func TestOldDiskThatWasSavedAgainVouchesForNothing(t *testing.T) {
+	besiege(t, 5000, func(s *siege) Config {
+		saved := Snapshot{Usual: float64(s.prefixes)}
+		for i := range s.prefixes {
+			host := public(i)
+			if i >= s.hostile && i%6 != 0 {
+				host.Lo++
+			}
+			saved.Hosts = append(saved.Hosts, host)
+		}
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		first := s.start(public(s.prefixes), Config{Saved: saved, Downtime: time.Hour})
+		return Config{Saved: first.Snapshot(), Downtime: time.Second}
+	})
+}
+
 // Honest lists name the attackers, who are news to the victim and fail its audits.
 func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
 	inEachRelease(t, func(t *testing.T, packers float64) {

@@ -42,9 +42,11 @@ func (c *Core) caughtUp() bool {
 }
 
 // intact reports whether a node that was away only briefly still reaches nearly
-// all that it did. Its crawl then has too little to add to be waited for.
+// all that it did. Its crawl then has too little to add to be waited for. A memory
+// far over that size shows that the size is out of date.
 func (c *Core) intact() bool {
-	return c.lastKnown > 0 && c.downtime < shortDowntime && len(c.leads) == 0 && c.reach.Exceeds(c.lastKnown*intactShare/DefaultMinReach)
+	size := c.lastKnown / DefaultMinReach
+	return c.downtime < shortDowntime && len(c.leads) == 0 && float64(c.pool.Len()) < 1.5*size && c.reach.Exceeds(intactShare*size)
 }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is

@@ -24,5 +24,11 @@ func (c *Core) restore(s Snapshot) {
 			c.pool.Vouch(c.cfg.Rules.Of(host), host)
 		}
 	}
-	c.rememberSize(s.Usual, c.cfg.Downtime)
+	// A node that stops again before it has served saves an old memory under a new date,
+	// with a usual size that has aged. Attackers alone could make up that many.
+	size := s.Usual
+	if size > 0 {
+		size = max(size, float64(c.pool.Len())/2)
+	}
+	c.rememberSize(size, c.cfg.Downtime)
 }

@@ -122,7 +122,8 @@ func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
 			c.addLead(trail{peer, news, a.young})
 		}
 	}
-	if 2*news > max(a.size, shortList) && c.shortOfLeads(news) {
+	// Attackers have spare hosts for thousands of places, and would turn them into leads.
+	if (a.kind == pool.NewPrefix || c.rusty) && 2*news > max(a.size, shortList) && c.shortOfLeads(news) {
 		scout := job{purpose: forScout, owner: uint16(news)}
 		if a.young {
 			scout.purpose = forYoungScout

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -24,10 +25,13 @@ const (
 	// pullGap spaces the pulls, and youngGap those among peers that are catching up too,
 	// since when a whole network starts nobody has much to tell yet, or time to tell it.
 	// Attackers claim that to slow a newcomer, so it never holds up another list's leads.
-	pullGap  = time.Second / 36
-	youngGap = time.Second / 9
+	pullGap     = time.Second / 36
+	youngGap    = time.Second / 9
+	longestRest = time.Second
 	// The first to start have the least time left once all have, and rest no more after hurryAfter.
 	hurryAfter = 35 * time.Second
+	// Leads may put off the end of a crawl for leadTime.
+	leadTime = 40 * time.Second
 
 	// gleanTime is how long a node that has begun to serve goes on pulling slowly.
 	gleanTime = 90 * time.Second
@@ -109,15 +113,15 @@ func (c *Core) advanceCrawl() {
 	for ; c.nextPull <= c.now; c.postpone(&c.nextPull, pullGap) {
 		rested := c.nextYoung <= c.now || c.hurries()
 		switch i := slices.IndexFunc(c.leads, func(l trail) bool { return rested || !l.young }); {
+		case len(c.drawn) > 0 && (c.overdue() || len(c.leads) == 0 && c.nextDrawn <= c.now):
+			c.pull(c.drawn[0], job{purpose: forCrawl})
+			c.drawn = c.drawn[1:]
 		case i >= 0:
 			if c.leads[i].young && !c.hurries() {
 				c.postpone(&c.nextYoung, youngGap)
 			}
 			c.pull(c.leads[i].informant, job{purpose: forLead})
 			c.leads = slices.Delete(c.leads, i, i+1)
-		case len(c.leads) == 0 && len(c.drawn) > 0 && c.nextDrawn <= c.now:
-			c.pull(c.drawn[0], job{purpose: forCrawl})
-			c.drawn = c.drawn[1:]
 		default:
 			return
 		}
@@ -126,7 +130,21 @@ func (c *Core) advanceCrawl() {
 
 func (c *Core) hurries() bool { return c.now-c.contact > hurryAfter }
 
+// overdue reports whether a long crawl is left to the drawn peers to end. Attackers can
+// feed it leads for minutes with spare hosts, but are few among the draws of a node that reaches enough.
+func (c *Core) overdue() bool {
+	return c.phase == catchingUp && c.now-max(c.contact, c.entered) > leadTime &&
+		c.reach.Verdict() == reach.Enough && (c.cfg.MinPrefixes > 0 || c.vouchedFor())
+}
+
 func (c *Core) postpone(next *Instant, gap time.Duration) { *next = max(*next, c.now-Step) + gap }
+
+// restDrawn puts off the next pull of a drawn peer. Leads can be pulled faster than
+// such rests pass, so attackers could otherwise pile up minutes of them.
+func (c *Core) restDrawn() {
+	c.postpone(&c.nextDrawn, youngGap)
+	c.nextDrawn = min(c.nextDrawn, c.now+longestRest)
+}
 
 // shortOfLeads reports whether a newcomer will soon have nobody to pull who is
 // as promising as a lead with this much news.
@@ -148,7 +166,7 @@ func (c *Core) glean() {
 // creditCrawl accounts for the live news in a list. Any list can start a crawl.
 func (c *Core) creditCrawl(l list, news int, charged bool) {
 	gain := float64(newsRatio*news)/float64(max(l.size, shortList)) - 1
-	if gain > 0 || charged {
+	if charged || gain > 0 && (l.source == forCrawl || !c.overdue()) {
 		c.credit = min(max(c.credit+gain, 0), maxCredit)
 	}
 	if !c.crawling() {
@@ -163,7 +181,7 @@ func (c *Core) deadEnd(l list) {
 	if l.source != forCrawl {
 		return
 	}
-	if c.postpone(&c.nextDrawn, youngGap); c.phase != catchingUp || c.fallsShort() {
+	if c.restDrawn(); c.phase != catchingUp || c.fallsShort() {
 		c.creditCrawl(l, 0, true)
 	}
 }

@@ -105,7 +105,7 @@ func (c *Core) paceDraws() {
 	case c.phase == cutOff:
 		rate, most = draws, draws
 	case c.phase != catchingUp:
-	case (float64(c.pool.Len()) < c.reach.Required() || len(c.leads) > 0) && !c.seeksAddress():
+	case (float64(c.pool.Len()) < c.reach.Required() || len(c.leads) > 0 && !c.overdue()) && !c.seeksAddress():
 		rate, most = idleDraws, idleDraws
 	case c.crawling() && c.reach.Verdict() == reach.Enough:
 		rate, most = DefaultDraws, DefaultDraws

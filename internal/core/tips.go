@@ -85,7 +85,7 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	case r.purpose == forWitness:
 		c.witnessed(r.job, known, l.young, l.size)
 	case r.purpose != forGossip && l.young && !c.hurries():
-		c.postpone(&c.nextDrawn, youngGap)
+		c.restDrawn()
 	case r.purpose == forGossip:
 		c.noteCrowds(p.Tips)
 		if free.prefixes = freePrefixes; n.prefixes <= freePrefixes {

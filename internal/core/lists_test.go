@@ -25,6 +25,20 @@ func TestOnlyALongPullGetsAPackedList(t *testing.T) {
 	}
 }
 
+func TestPackedListThatWasNotAskedForIsDropped(t *testing.T) {
+	t.Parallel()
+	w, seed := newWorld(t), public(900)
+	n, tips, asked := w.start(public(0), Config{Seeds: []prefix.Host{seed}}), attackers(wire.MaxPacked), wire.Nonce{}
+	w.at[seed] = func(d datagram) { asked = d.parse().Nonce }
+	w.await("the seed is pulled", time.Second, func() bool { return asked != wire.Nonce{} })
+	for _, list := range []wire.Tips{wire.AppendPacked(nil, tips), wire.AppendTips(nil, tips)} {
+		w.inject(seed, n.host, &wire.Packet{Kind: wire.Peers, Nonce: asked, Tips: list})
+		if w.step(); n.seeds[0].heard == list.Packed() {
+			t.Errorf("a list that is packed (%v) was taken: %v", list.Packed(), n.seeds[0].heard)
+		}
+	}
+}
+
 // Hosts of one prefix share a quota, and a crowd of them may have just one seed.
 func TestCallerOverItsQuotaIsStillToldOfSomePeers(t *testing.T) {
 	t.Parallel()

@@ -127,7 +127,8 @@ func (c *Core) onReply(from, local prefix.Host, p *wire.Packet) {
 	switch asked := r.purpose.kind(); {
 	case asked == wire.Challenge && p.Kind == wire.Answer && !r.answered:
 		c.queueAnswer(r, local, p)
-	case asked == wire.Pull && p.Kind == wire.Peers:
+	case asked == wire.Pull && p.Kind == wire.Peers && (!p.Tips.Packed() || listKindOf(r.flags) == longList):
+		// Otherwise attackers alone would gossip in packed lists, and so say twice as much.
 		done := c.closeRequest(i)
 		c.onPeers(&done, local, p)
 	case asked == wire.Ping && p.Kind == wire.Cookie:

@@ -84,10 +84,13 @@ func commonPort(hosts []prefix.Host) (port uint16) {
 	return port
 }
 
+// Packed reports whether the list has a packed part.
+func (t Tips) Packed() bool { return len(t) > 0 && t[0] == packedMark }
+
 // split returns the packed and the plain part of a list. Both are nil if it ends
 // inside the first.
 func (t Tips) split() (packed, plain []byte) {
-	if len(t) == 0 || t[0] != packedMark {
+	if !t.Packed() {
 		return nil, t
 	}
 	if len(t) < packedHeader {

@@ -50,6 +50,30 @@ func TestPackedListDeliversItsFirstHostsAndNoFewerThanAPlainOne(t *testing.T) {
 	}
 }
 
+// The header is made to fit, which random bytes alone would seldom do.
+func FuzzPackedList(f *testing.F) {
+	f.Add(uint16(0), []byte{0}, []byte{0})
+	f.Add(uint16(40), []byte{0x55, 0, 9}, []byte{1, 8, 8, 8, 8, 0, 53})
+	f.Add(uint16(MaxPacked), []byte{0xff}, []byte{0})
+	f.Fuzz(func(t *testing.T, count uint16, pattern, plain []byte) {
+		tips := order.AppendUint16(Tips{packedMark, 0x1f, 0x0a}, count%512)
+		for i := 0; len(pattern) > 0 && len(tips) < packedSize(int(count%512)); i++ {
+			tips = append(tips, pattern[i%len(pattern)])
+		}
+		var p Packet
+		if network.Parse(append(network.AppendMarshal(nil, &Packet{Kind: Peers, Tips: tips}), plain...), &p) != nil {
+			return
+		}
+		hosts := p.Tips.AppendHosts(nil)
+		if len(hosts) > MaxPacked {
+			t.Fatalf("a packet held %d tips", len(hosts))
+		}
+		if got := throughPacket(t, hosts); !slices.Equal(sorted(got), sorted(hosts[:len(got)])) {
+			t.Fatalf("%v came through as %v", hosts, got)
+		}
+	})
+}
+
 func TestPackedListFillsAPacket(t *testing.T) {
 	for _, c := range []struct{ oddEvery, fit int }{{1000, MaxPacked}, {4, 294}, {1, MaxTips}} {
 		hosts := make([]prefix.Host, 2*MaxPacked)

@@ -17,8 +17,9 @@ const (
 	slyNewHosts    = 24
 	slyCrawlRatio  = 10
 
-	// packedTip is about how many bytes an address takes in a packed list.
-	packedTip = 3
+	// An address takes packedTipBits in a packed list, whose packed part takes packedBits when empty.
+	packedTipBits = 25
+	packedBits    = 8*5 + 256
 )
 
 // lie is one kind of dead address.
@@ -84,13 +85,17 @@ func (g *Agent) fairList(hosts []prefix.Host) []prefix.Host {
 // falseReadyList names a dead address in each honest prefix in turn, so that an
 // honest list will seem to hold nothing new.
 func (g *Agent) falseReadyList(hosts []prefix.Host) []prefix.Host {
-	for room := wire.TipRoom; ; {
+	room := 8 * wire.TipRoom
+	if g.packs {
+		room -= packedBits
+	}
+	for {
 		host := g.deadBeside(g.army.firsts[g.nextHonest], prefixBits)
-		size := wire.TipSize(host)
-		if g.packs && host.Is4() {
-			size = packedTip
+		size := 8 * wire.TipSize(host)
+		if g.packs && host.Is4() && host.Port == plan.UsualPort {
+			size = packedTipBits
 		}
-		if room -= size; room < 0 || len(hosts) == g.listSize() {
+		if room -= size; room < 0 {
 			return hosts
 		}
 		hosts = append(hosts, host)
@@ -175,7 +180,7 @@ func aimedPoison(g *Agent) prefix.Host {
 func bystander(g *Agent) prefix.Host {
 	host := g.army.bystander
 	if g.random.oneIn(2) {
-		host.Port = g.port()
+		host.Port = g.anyPort()
 	}
 	return host
 }
@@ -199,7 +204,7 @@ func (g *Agent) deadBeside(near prefix.Host, within spread) prefix.Host {
 			host.Hi ^= g.random.Uint64() & (1<<within.v6 - 1)
 		}
 		// Only the port can set a host apart from itself.
-		if host.Port = g.port(); host == near {
+		if host.Port = g.packable(g.anyPort()); host == near {
 			host.Port += uint16(1 + g.random.below(1000))
 		}
 		if _, owned := g.army.plan.Lookup(host); !owned {
@@ -208,7 +213,7 @@ func (g *Agent) deadBeside(near prefix.Host, within spread) prefix.Host {
 	}
 }
 
-func (g *Agent) port() uint16 { return g.packable(uint16(1024 + g.random.below(1<<16-1024))) }
+func (g *Agent) anyPort() uint16 { return uint16(1024 + g.random.below(1<<16-1024)) }
 
 // packable returns the port, or that of most fakes if that lets a list hold more.
 func (g *Agent) packable(port uint16) uint16 {

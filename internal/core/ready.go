@@ -126,7 +126,7 @@ func (c *Core) reviewReadiness() {
 	enough := c.reach.Verdict() == reach.Enough
 	switch c.phase {
 	case catchingUp:
-		if !c.footing && c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2) {
+		if !c.footing && (c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2) || c.outgrewItsSide()) {
 			c.rooted, c.footing = true, true
 		}
 		// Whoever calls unasked may be all attackers, so only a root counts as contact.

@@ -20,7 +20,8 @@ func (c *Core) warns() bool {
 
 // warnedByOneIn reports whether so many slot holders warn a node that has to rely on them.
 func (c *Core) warnedByOneIn(ratio int) bool {
-	if c.reach.Usual() > 0 || c.accepted {
+	// The usual size on an old disk has aged to next to nothing.
+	if c.reach.Usual() >= MinPeers || c.accepted {
 		return false
 	}
 	holders, warnings := 0, 0
@@ -48,4 +49,10 @@ func (c *Core) reviewWarning() {
 		c.warnings, c.footing = 0, false
 		c.rejoin()
 	}
+}
+
+// outgrewItsSide reports whether a newcomer reaches more than all that it knew when it
+// was warned. That stands in for a seed, which may have left during the split.
+func (c *Core) outgrewItsSide() bool {
+	return c.lastKnown == 0 && c.fairSize >= MinPeers && c.reach.Exceeds(float64(c.fairSize))
 }

@@ -35,6 +35,28 @@ func TestNewcomerInsideASplitWaitsForTheHeal(t *testing.T) {
 	}
 }
 
+func TestWarnedNewcomerOutlivesItsSeed(t *testing.T) {
+	t.Parallel()
+	w, n := joinInsideSplit(t)
+	w.nodes[70].down, w.filter = true, nil
+	w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
+}
+
+func TestDayOldDiskDoesNotOverruleAWarning(t *testing.T) {
+	t.Parallel()
+	w, _ := joinInsideSplit(t)
+	old := w.nodes[65]
+	old.down = true
+	n := w.start(old.host, Config{Saved: old.Snapshot(), Downtime: 24 * time.Hour, Seeds: []prefix.Host{public(70)}})
+	w.run(3*time.Minute, func() {
+		if n.Serving(w.now) {
+			t.Fatal("it takes its side for the whole network")
+		}
+	})
+	w.filter = nil
+	w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
+}
+
 func TestResetReachOverrulesAWarning(t *testing.T) {
 	t.Parallel()
 	w, n := joinInsideSplit(t)

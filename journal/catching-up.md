@@ -49,6 +49,20 @@ We weighed three ways round it:
 
 `peersample-lab sim audit/silent-seed.toml` therefore still fails, and is kept as the record of the limit. With `min-prefixes` the same run holds.
 
+## A newcomer inside a split
+
+We had filed this under the limit above, since the newcomer's own packets look the same. But in a split it is not alone with attackers: the honest nodes on its side *know* that they are cut off.
+With 5% of the prefixes split off for 100 s at 8,000 nodes, nine newcomers served up to 72% hostile after the heal (`148457f`).
+
+| Rule | Verdict |
+|---|---|
+| Peers tell their usual size, and the newcomer takes a high quantile | Attackers who are most of an early view could set it to 65,535, and it fades over days. It needs a new field. Not built. |
+| Believe any peer that says it is cut off | One attacker stops every newcomer. Not built. |
+| **Believe a fifth of a fresh view, twice in a row** (`3c43848`) | None was biased in that run. |
+
+A fifth proves itself: either honest nodes say so, or attackers hold a fifth of the view, and refusing is right in both cases. It costs one signed flag. The price is that attackers in over a fifth of the whole
+network can keep newcomers out, where before they would only have been sampled in proportion. A side whose honest prefixes are under a quarter of the attackers' is still not noticed, and neither is an eclipse.
+
 ## Cold starts
 
 When a whole network starts at once under attack, nobody can be fair until most honest nodes are up, and no node can know that by itself. The lab gives the first nodes

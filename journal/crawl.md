@@ -73,11 +73,8 @@ Larger runs and a second attack found more:
 
 ## Left
 
-The cheaper cold start is slower. Among liars at 50,000 nodes its slowest node took 53 s with a crawl for each seed, and takes 51 to 61 s now: one run in seven misses the minute by a second. Pulling faster should cure that in the
-simulator, but would raise the peak that already limits real hosts; it was not tried at this size.
-
-A cold start is still what limits a one-core host, since each honest list earns a hundred hostile packets. The lists are nearly as few as they can be, so the next step is longer ones:
-sorted addresses with a shared port would fit about 340 tips in a packet instead of 194. That changes the wire format, and was not tried.
+The cheaper cold start was slower. Among liars at 50,000 nodes its slowest node took 53 s with a crawl for each seed, and 51 to 61 s with one: one run in seven missed the minute by a second.
+We took longer lists to be the next step; [faster-joins.md](faster-joins.md) has what came of that.
 
 ## Wrong guesses
 

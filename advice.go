@@ -74,6 +74,9 @@ func adviseAlone(s *Status) string {
 // that were verified before the cut, until they expire.
 func (n *Node) adviseCutOff(s *Status) string {
 	live := s.Refusal.Have
+	if s.Refusal.Need == 0 {
+		return fmt.Sprintf("About %d prefixes answer, and many of them say that they are cut off: wait for the split to heal, or use reset-reach if the network has truly shrunk.", live)
+	}
 	if live < n.minPrefixes {
 		return fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d: check this host's connection and wait for a split to heal or more nodes to start; lower the setting only if the network is truly that small.", live, n.minPrefixes)
 	}

@@ -7,6 +7,8 @@ func TestCutOffAdviceAgreesWithTheRefusal(t *testing.T) {
 	status := Status{Refusal: &Refusal{Reason: ErrCutOff, Have: 7, Need: 16}, VerifiedPrefixes: 25, LivePrefixes: 25, UsualPrefixes: 25}
 	wantText(t, (&Node{}).advise(&status), "About 7 of the usual 25 prefixes answer")
 	wantText(t, (&Node{minPrefixes: 16}).advise(&status), "About 7 prefixes answer and min-prefixes asks for 16")
+	status.Refusal.Need = 0
+	wantText(t, (&Node{}).advise(&status), "many of them say that they are cut off")
 }
 
 func TestAdvicePromisesAnEndToTheWaitOnlyOnceASeedIsMatched(t *testing.T) {

@@ -88,7 +88,7 @@ func (n *Node) save() {
 	if len(snapshot.Hosts) == 0 {
 		return
 	}
-	err := d.store.SaveMemory(store.Memory{Network: n.network, SavedAt: n.wallClock(), Usual: snapshot.Usual, Hosts: snapshot.Hosts})
+	err := d.store.SaveMemory(store.Memory{Network: n.network, SavedAt: n.wallClock().Add(-snapshot.Age), Usual: snapshot.Usual, Hosts: snapshot.Hosts})
 	if err == nil {
 		if d.lastError.Swap(nil) != nil {
 			d.log.Info("the memory can be saved again")

@@ -3,6 +3,7 @@ package peersample
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -172,6 +173,11 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 		for _, gone := range append(nodes[11:], n) {
 			closeNode(t, gone.Node)
 		}
+		// Peers that were still cut off would warn it.
+		time.Sleep(30 * time.Second)
+		for _, peer := range nodes[:11] {
+			peer.ResetReach()
+		}
 		waitReady(t, m.startSkewed(address(24), config, 24*time.Hour).Node, time.Minute)
 	})
 }
@@ -209,6 +215,34 @@ func TestMemoryIsSavedOnceReadyAndAFailingDiskIsSurvived(t *testing.T) {
 		await(t, store.SlowestSave, "the memory is saved again", func() bool { return saved() && n.Status().DiskError == "" })
 		if warnings := strings.Count(n.logs.String(), "cannot save"); warnings != 1 {
 			t.Errorf("%d warnings:\n%s", warnings, &n.logs)
+		}
+	})
+}
+
+func TestOldMemoryKeepsItsDateUntilTheNodeServes(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(10)
+		config := member()
+		config.StateDir = t.TempDir()
+		// age runs the node for a while after an hour down, and returns the age of what it leaves.
+		var skew time.Duration
+		age := func(minPrefixes int) time.Duration {
+			skew, config.MinPrefixes = skew+time.Hour, minPrefixes
+			n := m.startSkewed(address(10), config, skew)
+			time.Sleep(40 * time.Second)
+			closeNode(t, n.Node)
+			d, err := openDisk(config.StateDir, slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, age := d.recall(n.network, n.wallClock())
+			if err := d.close(); err != nil {
+				t.Fatal(err)
+			}
+			return age.Round(time.Minute)
+		}
+		if served, refused, again := age(0), age(100), age(0); served != 0 || refused != time.Hour || again != 0 {
+			t.Errorf("its memory is %v old after serving, %v after refusing, and %v after serving again", served, refused, again)
 		}
 	})
 }

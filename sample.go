@@ -39,7 +39,8 @@ var (
 )
 
 // Refusal is the error of a refused round. Its Reason is ErrTooFewPeers,
-// ErrCatchingUp or ErrCutOff, and its Have and Need count prefixes.
+// ErrCatchingUp or ErrCutOff, and its Have and Need count prefixes. Need is zero
+// if only its peers say that a newcomer is cut off.
 type Refusal = core.Refusal
 
 // Request asks for a round.

@@ -78,6 +78,9 @@ type Snapshot struct {
 	Hosts []prefix.Host
 	// Usual is the usual number of live prefixes, or zero if it is unknown.
 	Usual float64
+	// Age is how long the node has been down since it last served. A saved snapshot
+	// must be dated that much earlier.
+	Age time.Duration
 }
 
 // Outbox takes the packets that the core sends.

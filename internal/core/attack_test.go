@@ -340,19 +340,26 @@ func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
 
 // The node is stopped once more before it has served, and so saves its old memory as new.
 func TestOldDiskThatWasSavedAgainVouchesForNothing(t *testing.T) {
-	besiege(t, 5000, func(s *siege) Config {
-		saved := Snapshot{Usual: float64(s.prefixes)}
-		for i := range s.prefixes {
-			host := public(i)
-			if i >= s.hostile && i%6 != 0 {
-				host.Lo++
-			}
-			saved.Hosts = append(saved.Hosts, host)
-		}
-		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
-		first := s.start(public(s.prefixes), Config{Saved: saved, Downtime: time.Hour})
-		return Config{Saved: first.Snapshot(), Downtime: time.Second}
-	})
+	for _, c := range []struct {
+		age       time.Duration
+		liveOneIn int
+	}{{time.Hour, 6}, {40 * time.Minute, 3}, {22 * time.Minute, 2}} {
+		t.Run(c.age.String(), func(t *testing.T) {
+			besiege(t, 5000, func(s *siege) Config {
+				saved := Snapshot{Usual: float64(s.prefixes)}
+				for i := range s.prefixes {
+					host := public(i)
+					if i >= s.hostile && i%c.liveOneIn != 0 {
+						host.Lo++
+					}
+					saved.Hosts = append(saved.Hosts, host)
+				}
+				s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+				first := s.start(public(s.prefixes), Config{Saved: saved, Downtime: c.age})
+				return Config{Saved: first.Snapshot(), Downtime: time.Second}
+			})
+		})
+	}
 }
 
 // Honest lists name the attackers, who are news to the victim and fail its audits.

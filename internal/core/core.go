@@ -60,6 +60,7 @@ func New(cfg Config, now Instant) *Core {
 	if cfg.MinReach == 0 {
 		cfg.MinReach = DefaultMinReach
 	}
+	cfg.Downtime += cfg.Saved.Age
 	random := rand.New(rand.NewChaCha8(cfg.Entropy))
 	c := &Core{
 		cfg:      cfg,

@@ -59,7 +59,7 @@ type readiness struct {
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
 	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
-	// need be waited for, and downtime how long ago that was.
+	// need be waited for, and downtime how long the node has been down since.
 	lastKnown float64
 	downtime  time.Duration
 	// refusing and changed are what Status reports.
@@ -72,10 +72,16 @@ func (c *Core) enter(p phase) {
 	c.paceDraws()
 }
 
-// rememberSize notes the usual number of prefixes as it was a while ago.
+// rememberSize notes the usual number of prefixes as it was a while ago, unless
+// the node has not served since it noted one that has aged.
 func (c *Core) rememberSize(usual float64, ago time.Duration) {
-	c.lastKnown, c.downtime = DefaultMinReach*usual, ago
+	if !c.sizeHasAged() {
+		c.lastKnown, c.downtime = DefaultMinReach*usual, 0
+	}
+	c.downtime += ago
 }
+
+func (c *Core) sizeHasAged() bool { return c.lastKnown > 0 && c.downtime > 0 }
 
 // rejoin makes the node prove its memory before it serves again.
 func (c *Core) rejoin() {
@@ -137,7 +143,7 @@ func (c *Core) reviewReadiness() {
 		switch {
 		case c.fallsShort() && !c.crawling() && c.now-c.probed > firstDraws:
 			c.enter(cutOff)
-		case c.warnings >= trustedWarnings:
+		case c.warned():
 			c.reviewWarning()
 		case enough && !stranded && c.caughtUp():
 			c.refill()
@@ -163,11 +169,18 @@ func (c *Core) reviewReadiness() {
 		case c.warnedByOneIn(warnRatio):
 			c.heedWarning()
 		default:
-			c.enter(serving)
-			clear(c.recent[:])
-			// A snapshot taken now must already say what is usual.
-			c.reach.Learn(1)
+			c.serve()
 		}
+	}
+}
+
+func (c *Core) serve() {
+	c.enter(serving)
+	clear(c.recent[:])
+	// A snapshot taken now must already say what is usual.
+	c.reach.Learn(1)
+	if c.sizeHasAged() {
+		c.lastKnown, c.downtime = DefaultMinReach*c.reach.Usual(), 0
 	}
 }
 

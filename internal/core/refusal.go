@@ -10,7 +10,8 @@ type Refusal struct {
 	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
 	Reason error
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
-	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. Need is zero
+	// if only its peers say that a newcomer is cut off.
 	Have, Need int
 }
 
@@ -18,6 +19,8 @@ func (r *Refusal) Error() string {
 	switch {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
+	case errors.Is(r.Reason, ErrCutOff) && r.Need == 0:
+		return fmt.Sprintf("%v: about %d live prefixes in reach, and peers say that is too few", r.Reason, r.Have)
 	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
 	}
@@ -31,6 +34,8 @@ func (r *Refusal) Unwrap() error { return r.Reason }
 func (c *Core) refusal(now Instant) *Refusal {
 	required := int(c.reach.Required() + 0.5)
 	switch {
+	case c.warned():
+		return &Refusal{ErrCutOff, int(c.reach.Live()), 0}
 	case c.phase == cutOff && required >= MinPeers:
 		return &Refusal{ErrCutOff, int(c.reach.Live()), required}
 	case c.phase == cutOff, c.phase == serving, c.pool.Len() < MinPeers:

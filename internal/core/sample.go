@@ -2,7 +2,7 @@ package core
 
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
-	partial := c.phase == cutOff && req.AllowPartial
+	partial := (c.phase == cutOff || c.warned()) && req.AllowPartial
 	if c.phase != serving && !partial {
 		c.counters.Refusals++
 		return Round{}, c.refusal(now)

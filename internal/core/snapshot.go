@@ -10,6 +10,10 @@ import (
 // dead hosts still has room for a live one.
 func (c *Core) Snapshot() Snapshot {
 	s := Snapshot{Usual: c.reach.Usual(), Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
+	if c.sizeHasAged() {
+		// Under a new date, a size that has aged would vouch for a memory that is mostly dead.
+		s.Usual, s.Age = c.lastKnown/DefaultMinReach, c.downtime
+	}
 	var places [pool.Places]prefix.Host
 	for cell := range c.pool.Cells() {
 		_, hosts := c.pool.Hosts(pool.Cell(cell), places[:0])
@@ -24,11 +28,5 @@ func (c *Core) restore(s Snapshot) {
 			c.pool.Vouch(c.cfg.Rules.Of(host), host)
 		}
 	}
-	// A node that stops again before it has served saves an old memory under a new date,
-	// with a usual size that has aged. Attackers alone could make up that many.
-	size := s.Usual
-	if size > 0 {
-		size = max(size, float64(c.pool.Len())/2)
-	}
-	c.rememberSize(size, c.cfg.Downtime)
+	c.rememberSize(s.Usual, c.cfg.Downtime)
 }

@@ -33,6 +33,9 @@ func (c *Core) warnedByOneIn(ratio int) bool {
 	return ratio*warnings > holders
 }
 
+// warned reports whether the node refuses on its peers' word.
+func (c *Core) warned() bool { return c.phase == catchingUp && c.warnings >= trustedWarnings }
+
 // heedWarning handles a first view that warns.
 func (c *Core) heedWarning() {
 	if c.warnings++; c.warnings < trustedWarnings {

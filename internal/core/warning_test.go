@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,6 +23,9 @@ func joinInsideSplit(t *testing.T) (*world, *node) {
 			t.Fatal("it takes its side for the whole network")
 		}
 	})
+	if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCutOff) {
+		t.Errorf("it says: %v", err)
+	}
 	return w, n
 }
 

@@ -85,7 +85,7 @@ func (w *worker) future(until time.Duration) (restarts, old, undisturbed bool) {
 }
 
 func pack(s core.Snapshot, wall time.Duration) *file {
-	f := &file{hosts: make([][3]uint16, len(s.Hosts)), usual: s.Usual, wall: wall}
+	f := &file{hosts: make([][3]uint16, len(s.Hosts)), usual: s.Usual, wall: wall - s.Age}
 	for i, h := range s.Hosts {
 		if h.Is4() && h.Port != 0 {
 			f.hosts[i] = [3]uint16{uint16(h.Lo >> 16), uint16(h.Lo), h.Port}

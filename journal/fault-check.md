@@ -154,4 +154,47 @@ What is still open:
 
 Both changed tests are as strict as before. The schedule's test still lists every save, and fails without either new one. `TestCallersAloneDoNotMakeANodeReady` keeps its case and adds one, which fails with the fix undone.
 
+## After faster joins and the warning of a split
+
+One run of `audit/run f6531d7`, with the scenario unchanged, on eight cores of a machine whose load averaged 23. The longest stall was 6 ms.
+Two checks were added, `warned newcomers` and `short restarts`. Their rules were fixed before the record was read.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held, the new one included | 12 of 12 | 15 of 15 |
+| The lab's own verdicts | all four held | |
+| Worst window with no allowance (15%) | 11.7% | 11.9% |
+| Oldest challenge or stated age (30 s) | 24.7 s | 22.7 s |
+| Last sample of a departed peer (30 s) | 15.2 s | 15.0 s |
+| Last round in a deep split (20 s) | 12.6 s | 9.6 s |
+| Newcomers, median and slowest (60 s) | 53.2 s, 54.5 s | 7.1 s, 7.1 s |
+| Slowest restart (60 s) | 54.0 s | 13.6 s |
+| Slowest of 19 short restarts (10 s) | | 5.1 s |
+| Slowest after a heal (60 s) | 44.1 s | 9.3 s |
+| Longest unsampled (120 s) | 42 s | 20 s |
+
+**No newcomer served inside the split.** Of the five that started just before it, four said `cut_off` before the heal and one 3 s after. The new check fails a simulated record of 148457f on those same five, 353 rounds in all.
+The lab's judge passes that record, so it does not test the warning.
+
+**Old and new nodes work together.** Two loopback networks each had 12 daemons of 148457f and 12 of f6531d7, one with an old seed and one with a new. All served within 14.4 s, and four late joiners in each within 6.8 s.
+In 40 rounds each, none refused, and every node sampled every other. With 24 of 40 daemons frozen, a new newcomer said `cut_off` from 22 s, even where half its peers were old. An old one served its side from 20 s.
+
+**Disks open whole.** 24 written by `first-working` and 24 by 148457f gave f6531d7 the same ID, remembered prefixes and usual size. With no seeds, all served within 4.7 s. Going back worked too.
+
+Reading f6531d7 found three things, each then shown among cores in memory:
+
+- **A warned newcomer states a reach of 100%.** It has no usual size. With `allowPartial`, its round is marked `partial` but says `"reach":1`, where its peers say 0.25. Real daemons do the same, and so does `status`.
+- **A disk that is 12 minutes to an hour old overrules the warning.** In a 50/50 split of 120 nodes it served after 22 s, with rounds not marked `partial`. One of 5 minutes or 3 hours refused.
+  A node heeds warnings only once its usual size has aged below 8, which takes four hours at 11,000 prefixes. So such a disk protects less than an empty one.
+- **A low size under a new date still vouches for a dead memory.** f6531d7 no longer writes such a file after downtime, but 148457f does, and the guard against reading one went with the fix.
+  Given a quarter of the true size, all 5,000 prefixes and one honest host in six alive, 5 first views in 10 were over 25% hostile, and the worst 57%. With the guard, at 4797d54, none was; 148457f does the same as f6531d7.
+  Days of being cut off also lower the saved size. But after 3 to 7 of them, no first view in 210 passed 17%: that memory lacked some prefixes, and the fault seems to need them all.
+
+Thirty restarts in a split of half an hour never served, and kept the usual size. Two suspends added up their ages, and `reset-reach` cleared them. Clock steps were only read.
+
+`TestDowntimeAgesTheUsualReach` is as strict as before. Four planted faults that stop or slow the ageing each fail it five times in five, before the change and after.
+
+Listing a node that never served under an empty disk changes no verdict. Four simulations gave the same summary with that rule and without, but for one restart that changed rows. In 175 simulated restarts with a good or old disk,
+the judge's belief that a memory was saved was always right, though only two had none. A daemon that refused for 40 s left no memory file. A real one that is killed between first serving and its client's next call may have one.
+
 [The audit's README](../audit/README.md#promises-that-are-not-checked) lists the promises that it does not check.

@@ -47,6 +47,8 @@ func hostile(count int) func(*record.Event) {
 	}
 }
 
+func serve(e *record.Event) { e.Kind, e.Peers, e.IDs = record.Round, []string{host(6)}, []string{""} }
+
 type fault struct {
 	name, check, text string
 	spoil             spoiler
@@ -80,7 +82,8 @@ var traceFaults = []fault{
 	{"a refusal for nothing", "recovers and keeps serving", "refused", oneRound(func(e *record.Event) { e.Kind = record.Refusal })},
 	{"a slow restart", "recovers and keeps serving", "60.1 s after a restart", edit(record.Round, 1, restartAt, restartAt+61, func(e *record.Event) { e.Kind = record.Refusal })},
 	{"a second of silence", "80 samples a second", "samples a second", edit(record.Round, 5, 150, 151, remove)},
-	{"serving in a split", "cut off", "into a split", edit(record.Refusal, 4, splitFrom+21, splitFrom+22, func(e *record.Event) { e.Kind = record.Round; e.Peers, e.IDs = []string{host(6)}, []string{""} })},
+	{"serving in a split", "cut off", "into a split", edit(record.Refusal, 4, splitFrom+21, splitFrom+22, serve)},
+	{"a newcomer that serves in a split", "warned newcomers", "its peers knew", edit(record.Refusal, newcomer, splitFrom+20, splitTo, serve)},
 	{"starvation", "everybody sampled", host(7), edit(record.Round, -1, 50, 171, func(e *record.Event) {
 		if i := slices.Index(e.Peers, host(7)); i >= 0 {
 			put(e, i, host(8))
@@ -100,6 +103,7 @@ var callFaults = []fault{
 	{"an untyped refusal", "reply fields", "typed", edit(record.Refusal, 4, 0, worldEnd, func(e *record.Event) { e.Call.Answer.Details = nil })},
 	{"a repeated number", "streams", "follows", edit(record.Refusal, 0, 0, worldEnd, func(e *record.Event) { e.Call.Answer.Number = 1 })},
 	{"a backlog after a freeze", "streams", "was due", edit(record.Round, 2, pauseTo, pauseTo+0.2, func(e *record.Event) { e.Call.Stream, e.Call.Asked, e.Call.Answer.Number = true, 0, 80 })},
+	{"a slow short restart", "short restarts", "within 10 s", edit(record.Round, 1, restartAt, restartAt+10, remove)},
 	{"a crash", "no crash or broken call", "panic", func(w *world) { w.add(150, record.Exit, 5).Reason = "panic" }},
 	{"a call broken by a freeze", "no crash or broken call", "EOF", func(w *world) { w.add(pauseTo, record.Broken, 2).Reason = "EOF" }},
 }
@@ -150,6 +154,29 @@ func TestAYoungNodeMustRefuseIfItServedAndKeptItsDisk(t *testing.T) {
 				t.Errorf("want %d failures, got\n%v", c.failures, v)
 			}
 		})
+	}
+}
+
+func TestANewcomerThatNobodyCouldWarnIsNotJudged(t *testing.T) {
+	for name, spoil := range map[string]spoiler{
+		"it served before its peers knew": edit(record.Refusal, newcomer, splitFrom, splitTo, serve),
+		"it met no honest peer":           edit(record.Handshake, newcomer, splitFrom, splitTo, remove),
+	} {
+		w := newWorld(false)
+		spoil(w)
+		if v := w.judge(t)["warned newcomers"]; v.Checked > 0 {
+			t.Errorf("%s: %v", name, v)
+		}
+	}
+}
+
+func TestARestartIntoAChangedNetworkIsNotJudged(t *testing.T) {
+	w := newWorld(true)
+	for i := 10; i < 14; i++ {
+		w.add(restartAt-0.5, record.Withdraw, i)
+	}
+	if v := w.judge(t)["short restarts"]; v.Checked > 0 {
+		t.Error(v)
 	}
 }
 

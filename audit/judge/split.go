@@ -19,6 +19,7 @@ const (
 type split struct {
 	span
 	reach map[*node]float64
+	side  map[*node]*node // one node stands for each side
 }
 
 func (r *run) findSplits(changes []*record.Event) error {
@@ -30,7 +31,7 @@ func (r *run) findSplits(changes []*record.Event) error {
 		if changes[i].Kind != record.Split || i+1 < len(changes) && changes[i+1].Kind != record.Heal {
 			return errors.New("splits must not overlap, and each heal must follow its split")
 		}
-		s.reach = r.reach(s.span)
+		s.reach, s.side = r.reach(s.span)
 		for n, reach := range s.reach {
 			if reach < wholeReach {
 				n.cuts = append(n.cuts, s.span)
@@ -41,10 +42,10 @@ func (r *run) findSplits(changes []*record.Event) error {
 	return nil
 }
 
-// reach gives each node's share of the prefixes that were live before a split.
+// reach gives each node's share of the prefixes that were live before a split, and its side.
 // A trace does not name the sides, so they are the groups that handshakes still
 // join. Where no handshakes are recorded, the split is a freeze of one side.
-func (r *run) reach(s span) map[*node]float64 {
+func (r *run) reach(s span) (reach map[*node]float64, sides map[*node]*node) {
 	leader := map[*node]*node{}
 	side := func(n *node) *node {
 		for leader[n] != nil {
@@ -82,11 +83,12 @@ func (r *run) reach(s span) map[*node]float64 {
 		return float64(len(set))
 	}
 	before := live(s.from-1, func(*node) bool { return true })
-	reach := map[*node]float64{}
+	reach, sides = map[*node]float64{}, map[*node]*node{}
 	for _, n := range r.nodes {
+		sides[n] = side(n)
 		reach[n] = live((s.from+min(s.to, r.end))/2, func(m *node) bool { return side(m) == side(n) }) / before
 	}
-	return reach
+	return reach, sides
 }
 
 // remembersUntil gives the time until which a node should know what it reached

@@ -22,8 +22,8 @@ type Verdict struct {
 	first, last float64
 }
 
-// Run judges a record. The checks of replies apply if it holds API calls, and
-// the check of handshakes if it does not.
+// Run judges a record. The checks that need replies or named disks apply if it holds
+// API calls, and those that need handshakes if it does not.
 func Run(events []record.Event, attackers []netip.Prefix) ([]*Verdict, error) {
 	r, err := newRun(events, attackers)
 	if err != nil {
@@ -34,9 +34,9 @@ func Run(events []record.Event, attackers []netip.Prefix) ([]*Verdict, error) {
 		r.refusals(), r.serving(), r.rate(), r.cutOff(), r.seen(),
 	}
 	if slices.ContainsFunc(events, func(e record.Event) bool { return e.Call != nil }) {
-		return append(verdicts, r.ages(), r.fields(), r.streams(), r.availability()), nil
+		return append(verdicts, r.ages(), r.fields(), r.streams(), r.availability(), r.quickRestarts()), nil
 	}
-	return append(verdicts, r.verified()), nil
+	return append(verdicts, r.verified(), r.warned()), nil
 }
 
 func newVerdict(name string) *Verdict {

@@ -21,6 +21,7 @@ const (
 	restartAt  = 100.0 // of node 1, after a second down
 	pauseFrom  = 20.0  // of node 2
 	pauseTo    = 60.0
+	newcomer   = worldNodes + 4 // lives for a while inside the split, beside node 0
 )
 
 var attackers = []netip.Prefix{
@@ -65,6 +66,13 @@ func newWorld(calls bool) *world {
 	w.add(pauseTo, record.Resume, 2)
 	w.add(splitFrom, record.Split, -1)
 	w.add(splitTo, record.Heal, -1)
+	if !calls {
+		w.add(splitFrom+10, record.Up, newcomer)
+		w.handshake(splitFrom+11, newcomer, host(0))
+		w.refusal(splitFrom+15, newcomer)
+		w.refusal(splitFrom+25, newcomer)
+		w.add(splitTo-1, record.Down, newcomer)
+	}
 	for i := range worldNodes {
 		next := i
 		for tick := 1; tick < worldEnd*4; tick++ {

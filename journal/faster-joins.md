@@ -41,6 +41,23 @@ They stay because they cost no bytes and halve the lists that a settled network 
 **A filter in the pull** was weighed on paper. A pull is 1,167 bytes of padding, enough to say which prefixes the caller knows, so that the reply could hold only others. With 12,000 known it would still pass 28% of the rest,
 and a join would take about 105 lists where packed ones take 125. But the last few percent of news would be half dead peers, and fail its audits. A young node has too few verified peers for a filter to choose from. Not built.
 
+## What a second reader broke
+
+A reader who had not written the change attacked it in the one-node model of `internal/core`, with plain, packed and mixed lists.
+
+| Fault | Seen as | Fix |
+|---|---|---|
+| A node loaded an old disk, stopped before it had served, and saved an aged size under a new date. That size then vouched for a dead memory. Older than this change, but the quick restart widened it | First views of 41 to 75% hostile | The memory keeps its date and its size until the node serves (`f6531d7`). Guessing the size from the memory (`59e29c7`) still left 38% for disks of 10 to 30 minutes |
+| Attackers with spare hosts fed the crawl leads for ever, so that no drawn peer could end it. Scouts made it worse | Starts of 88 s among 12,000 prefixes (60 s before this change), and 220 s among 40,000 | Scouts follow only new prefixes, and after 40 s only drawn peers count (`0fd1230`): 46 s and 61 s. Attackers who stay visible had made it 74 s at 40,000, which was not measured again |
+| A packed reply was accepted for any pull | By reading: attackers alone would gossip 361 tips | Dropped unless asked for (`b9a13a7`) |
+| A warned newcomer lost its seed during the split | It never served | Outgrowing its side stands in for the seed (`fbd3ef4`) |
+| A day-old disk ignored warnings | It served in the split | It counts as having no usual size (`fbd3ef4`) |
+
+So "the crawl needs no deadline" ([crawl.md](crawl.md)) was true of prefixes, and false of places.
+
+The 125-node `exodus` test failed on one version of this change, at 15.1%. Over 200 seeds it fails 7 times both before and after, with worst windows of 14.35% ± 0.35: once a quarter of so small a network has gone, attackers
+hold 13% of what is left, which is outside the promise. The test was left as it is. It passes today on its one seed, and any change to the random draws may fail it.
+
 ## The cold start is still dear
 
 14,000 nodes in 11,000 prefixes, the hundredfold flood, seed 3:

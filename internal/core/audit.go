@@ -15,10 +15,6 @@ const (
 	thirdPing  = 128
 	// A seed and its witnesses may be asked again and again, and be hostile every time.
 	seedPings = 3
-	// The tips that answer are pulled next if over one in richRatio was news.
-	richRatio = 6
-	// While a newcomer is short of leads, it pings scouts more tips of a list that was mostly news.
-	scouts = 8
 	// maxAudits outlasts the slowest answer at the fastest crawl.
 	maxAudits = 256
 )
@@ -115,23 +111,7 @@ func (c *Core) tipAnswered(j job, peer informant, added pool.Novelty) {
 		return
 	}
 	c.admitNews(a.list, a.kind, tips)
-	// Thin news is followed only after a crawl, since its leads would put off the end.
-	news := a.telling(a.kind, len(tips))
-	if news*richRatio > max(a.size, shortList) || a.kind == pool.NewPrefix && news > freePrefixes && !c.crawling() {
-		for _, peer := range a.answered {
-			c.addLead(trail{peer, news, a.young})
-		}
-	}
-	// Attackers have spare hosts for thousands of places, and would turn them into leads.
-	if (a.kind == pool.NewPrefix || c.rusty) && 2*news > max(a.size, shortList) && c.shortOfLeads(news) {
-		scout := job{purpose: forScout, owner: uint16(news)}
-		if a.young {
-			scout.purpose = forYoungScout
-		}
-		for _, host := range c.choose(tips, scouts) {
-			c.ask(host, scout, 0, 0)
-		}
-	}
+	c.followNews(a, tips)
 }
 
 func (c *Core) tipSilent(j job) {

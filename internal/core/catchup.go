@@ -3,8 +3,6 @@ package core
 import (
 	"slices"
 	"time"
-
-	"github.com/tessellate/peersample/internal/pool"
 )
 
 // This file holds the test of whether the memory spans the whole network.
@@ -18,15 +16,6 @@ const (
 	blindPatience = 50 * time.Second
 	// lastWord is the time that a seed gets that first answers just in time.
 	lastWord = 4 * time.Second
-
-	// beyondAttackers is clearly more prefixes than a tenth of the largest network.
-	beyondAttackers = pool.Capacity / 8
-	// In longDowntime a network may have grown until its attackers alone are as
-	// many as the node remembers.
-	longDowntime = 7 * 24 * time.Hour
-	// In shortDowntime it has hardly grown, and attackers hold at most an eighth of intactShare of it.
-	shortDowntime = 10 * time.Minute
-	intactShare   = 0.8
 )
 
 // caughtUp reports whether the memory is fair to draw from. A crawl that has run
@@ -39,21 +28,6 @@ func (c *Core) caughtUp() bool {
 	// When the node's own socket overflows, the answers that fit are the
 	// fastest, which are the attackers'.
 	return c.vouchedFor() || c.hasFooting() && !c.awaitsSeeds() && (tiny || !c.reach.Deaf())
-}
-
-// intact reports whether a node that was away only briefly still reaches nearly
-// all that it did. Its crawl then has too little to add to be waited for. A memory
-// far over that size shows that the size is out of date.
-func (c *Core) intact() bool {
-	size := c.lastKnown / DefaultMinReach
-	return c.downtime < shortDowntime && len(c.leads) == 0 && float64(c.pool.Len()) < 1.5*size && c.reach.Exceeds(intactShare*size)
-}
-
-// vouchedFor reports whether the node knows, without its seeds' word, that it is
-// not among attackers alone.
-func (c *Core) vouchedFor() bool {
-	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
-		c.lastKnown > 0 && c.downtime < longDowntime && c.reach.Exceeds(c.lastKnown)
 }
 
 // hasFooting reports whether anything shows that the memory holds more than callers,

@@ -27,7 +27,7 @@ const (
 	holderList
 	// briefList is a few of those, for a caller that is over its quota.
 	briefList
-	// longList adds former holders to those.
+	// longList is packed, and names former holders too.
 	longList
 )
 

@@ -50,7 +50,7 @@ type readiness struct {
 	rusty bool
 	// entered is when the phase began, and contact when the node became rooted.
 	entered, contact Instant
-	// probed is when the node last drew ahead to measure its reach, and probedSize its memory then.
+	// probed is when the node last made a burst of draws to measure its reach, and probedSize its memory then.
 	probed     Instant
 	probedSize int
 	// blindUntil ends the wait for seeds of a node with no measure of the network's size.
@@ -58,10 +58,7 @@ type readiness struct {
 	ticks      int
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
-	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
-	// need be waited for, and downtime how long the node has been down since.
-	lastKnown float64
-	downtime  time.Duration
+	formerSize
 	// refusing and changed are what Status reports.
 	refusing bool
 	changed  Instant
@@ -71,17 +68,6 @@ func (c *Core) enter(p phase) {
 	c.phase, c.entered = p, c.now
 	c.paceDraws()
 }
-
-// rememberSize notes the usual number of prefixes as it was a while ago, unless
-// the node has not served since it noted one that has aged.
-func (c *Core) rememberSize(usual float64, ago time.Duration) {
-	if !c.sizeHasAged() {
-		c.lastKnown, c.downtime = DefaultMinReach*usual, 0
-	}
-	c.downtime += ago
-}
-
-func (c *Core) sizeHasAged() bool { return c.lastKnown > 0 && c.downtime > 0 }
 
 // rejoin makes the node prove its memory before it serves again.
 func (c *Core) rejoin() {
@@ -179,9 +165,7 @@ func (c *Core) serve() {
 	clear(c.recent[:])
 	// A snapshot taken now must already say what is usual.
 	c.reach.Learn(1)
-	if c.sizeHasAged() {
-		c.lastKnown, c.downtime = DefaultMinReach*c.reach.Usual(), 0
-	}
+	c.renewSize()
 }
 
 // probeReach measures a memory that a crawl has grown, as that winds down. The

@@ -1,0 +1,61 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/pool"
+)
+
+const (
+	// beyondAttackers is clearly more prefixes than a tenth of the largest network.
+	beyondAttackers = pool.Capacity / 8
+	// In longDowntime a network may have grown until its attackers alone are as
+	// many as the node remembers.
+	longDowntime = 7 * 24 * time.Hour
+	// In shortDowntime it has hardly grown, and attackers hold at most an eighth of intactShare of it.
+	shortDowntime = 10 * time.Minute
+	intactShare   = 0.8
+)
+
+// formerSize is what a node knew of the network's size before it stopped serving.
+// Reaching as much again spares it the waits of a newcomer.
+type formerSize struct {
+	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
+	// need be waited for, and downtime how long the node has been down since.
+	lastKnown float64
+	downtime  time.Duration
+}
+
+// rememberSize notes the usual number of prefixes as it was a while ago, unless
+// the node has not served since it noted one that has aged.
+func (c *Core) rememberSize(usual float64, ago time.Duration) {
+	if !c.sizeHasAged() {
+		c.lastKnown, c.downtime = DefaultMinReach*usual, 0
+	}
+	c.downtime += ago
+}
+
+func (c *Core) sizeHasAged() bool { return c.lastKnown > 0 && c.downtime > 0 }
+
+// renewSize replaces a size that has aged, now that the node serves.
+func (c *Core) renewSize() {
+	if c.sizeHasAged() {
+		c.downtime = 0
+		c.rememberSize(c.reach.Usual(), 0)
+	}
+}
+
+// intact reports whether a node that was away only briefly still reaches nearly
+// all that it did. Its crawl then has too little to add to be waited for. A memory
+// far over that size shows that the size is out of date.
+func (c *Core) intact() bool {
+	size := c.lastKnown / DefaultMinReach
+	return c.downtime < shortDowntime && len(c.leads) == 0 && float64(c.pool.Len()) < 1.5*size && c.reach.Exceeds(intactShare*size)
+}
+
+// vouchedFor reports whether the node knows, without its seeds' word, that it is
+// not among attackers alone.
+func (c *Core) vouchedFor() bool {
+	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
+		c.lastKnown > 0 && c.downtime < longDowntime && c.reach.Exceeds(c.lastKnown)
+}

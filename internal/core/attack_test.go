@@ -338,7 +338,20 @@ func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
 	})
 }
 
-// The node is stopped once more before it has served, and so saves its old memory as new.
+// decayedDisk is a memory of the whole network, in which one honest host in so many still lives.
+func (s *siege) decayedDisk(liveOneIn int) Snapshot {
+	saved := Snapshot{Usual: float64(s.prefixes)}
+	for i := range s.prefixes {
+		host := public(i)
+		if i >= s.hostile && i%liveOneIn != 0 {
+			host.Lo++
+		}
+		saved.Hosts = append(saved.Hosts, host)
+	}
+	return saved
+}
+
+// The node is stopped once more before it has served, and so saves its old memory again.
 func TestOldDiskThatWasSavedAgainVouchesForNothing(t *testing.T) {
 	for _, c := range []struct {
 		age       time.Duration
@@ -346,20 +359,21 @@ func TestOldDiskThatWasSavedAgainVouchesForNothing(t *testing.T) {
 	}{{time.Hour, 6}, {40 * time.Minute, 3}, {22 * time.Minute, 2}} {
 		t.Run(c.age.String(), func(t *testing.T) {
 			besiege(t, 5000, func(s *siege) Config {
-				saved := Snapshot{Usual: float64(s.prefixes)}
-				for i := range s.prefixes {
-					host := public(i)
-					if i >= s.hostile && i%c.liveOneIn != 0 {
-						host.Lo++
-					}
-					saved.Hosts = append(saved.Hosts, host)
-				}
 				s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
-				first := s.start(public(s.prefixes), Config{Saved: saved, Downtime: c.age})
+				first := s.start(public(s.prefixes), Config{Saved: s.decayedDisk(c.liveOneIn), Downtime: c.age})
 				return Config{Saved: first.Snapshot(), Downtime: time.Second}
 			})
 		})
 	}
+}
+
+func TestSizeFarUnderItsMemoryVouchesForNothing(t *testing.T) {
+	besiege(t, 5000, func(s *siege) Config {
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		saved := s.decayedDisk(6)
+		saved.Usual /= 4
+		return Config{Saved: saved, Downtime: time.Second}
+	})
 }
 
 // Honest lists name the attackers, who are news to the victim and fail its audits.

@@ -163,6 +163,7 @@ func (c *Core) reviewReadiness() {
 func (c *Core) serve() {
 	c.enter(serving)
 	clear(c.recent[:])
+	c.warnings = 0
 	// A snapshot taken now must already say what is usual.
 	c.reach.Learn(1)
 	c.renewSize()
@@ -213,7 +214,7 @@ func (c *Core) refill() {
 // ResetReach accepts the network now in reach as the usual one, even if
 // seeds are silent.
 func (c *Core) ResetReach(now Instant) {
-	c.now, c.lastKnown = now, 0
+	c.now, c.formerSize = now, formerSize{}
 	if c.pool.Len() > 0 {
 		c.rooted, c.accepted, c.warnings = true, true, 0
 	}

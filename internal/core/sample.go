@@ -14,7 +14,7 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 		return Round{}, &Refusal{ErrTooFewPeers, distinct, need}
 	}
 	c.counters.Samples += uint64(len(peers))
-	return Round{Peers: peers, Distinct: distinct, Reach: c.reach.Share(), Partial: partial}, nil
+	return Round{Peers: peers, Distinct: distinct, Reach: c.reachShare(), Partial: partial}, nil
 }
 
 // ServiceKeys returns those of the last round's distinct peers, until the next Sample.

@@ -20,17 +20,17 @@ const (
 // formerSize is what a node knew of the network's size before it stopped serving.
 // Reaching as much again spares it the waits of a newcomer.
 type formerSize struct {
-	// lastKnown is how many prefixes showed, before a restart or a split, that no seed
-	// need be waited for, and downtime how long the node has been down since.
-	lastKnown float64
-	downtime  time.Duration
+	// lastUsual is the usual number of prefixes before a restart or a split, and downtime
+	// how long the node has been down since. lastKnown show that no seed need be waited for.
+	lastUsual, lastKnown float64
+	downtime             time.Duration
 }
 
 // rememberSize notes the usual number of prefixes as it was a while ago, unless
 // the node has not served since it noted one that has aged.
 func (c *Core) rememberSize(usual float64, ago time.Duration) {
 	if !c.sizeHasAged() {
-		c.lastKnown, c.downtime = DefaultMinReach*usual, 0
+		c.lastUsual, c.lastKnown, c.downtime = usual, DefaultMinReach*usual, 0
 	}
 	c.downtime += ago
 }
@@ -49,8 +49,8 @@ func (c *Core) renewSize() {
 // all that it did. Its crawl then has too little to add to be waited for. A memory
 // far over that size shows that the size is out of date.
 func (c *Core) intact() bool {
-	size := c.lastKnown / DefaultMinReach
-	return c.downtime < shortDowntime && len(c.leads) == 0 && float64(c.pool.Len()) < 1.5*size && c.reach.Exceeds(intactShare*size)
+	return c.downtime < shortDowntime && len(c.leads) == 0 &&
+		float64(c.pool.Len()) < 1.5*c.lastUsual && c.reach.Exceeds(intactShare*c.lastUsual)
 }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is

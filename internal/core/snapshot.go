@@ -12,7 +12,7 @@ func (c *Core) Snapshot() Snapshot {
 	s := Snapshot{Usual: c.reach.Usual(), Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
 	if c.sizeHasAged() {
 		// Under a new date, a size that has aged would vouch for a memory that is mostly dead.
-		s.Usual, s.Age = c.lastKnown/DefaultMinReach, c.downtime
+		s.Usual, s.Age = c.lastUsual, c.downtime
 	}
 	var places [pool.Places]prefix.Host
 	for cell := range c.pool.Cells() {
@@ -28,5 +28,8 @@ func (c *Core) restore(s Snapshot) {
 			c.pool.Vouch(c.cfg.Rules.Of(host), host)
 		}
 	}
-	c.rememberSize(s.Usual, c.cfg.Downtime)
+	if c.rememberSize(s.Usual, c.cfg.Downtime); s.Usual > 0 {
+		// A size can fade far below its memory's, to what attackers alone could make up.
+		c.lastKnown = max(c.lastKnown, DefaultMinReach*float64(c.pool.Len())/2)
+	}
 }

@@ -13,7 +13,7 @@ func (c *Core) Status(now Instant) Status {
 		Live:          int(c.reach.Live() + 0.5),
 		Usual:         int(c.reach.Usual() + 0.5),
 		Required:      int(c.reach.Required() + 0.5),
-		Reach:         c.reach.Share(),
+		Reach:         c.reachShare(),
 		Address:       cmp.Or(c.cfg.Advertise, c.address, c.bound),
 		PortRewritten: c.portRewritten || !c.cfg.Advertise.IsZero() && !c.address.IsZero() && c.address != c.cfg.Advertise,
 		Reachability:  c.reachabilityStatus(),

@@ -20,8 +20,8 @@ func (c *Core) warns() bool {
 
 // warnedByOneIn reports whether so many slot holders warn a node that has to rely on them.
 func (c *Core) warnedByOneIn(ratio int) bool {
-	// The usual size on an old disk has aged to next to nothing.
-	if c.reach.Usual() >= MinPeers || c.accepted {
+	// A usual size that has aged for long would let a deep split pass.
+	if c.reach.Usual() >= MinPeers && c.downtime <= longSleep || c.accepted {
 		return false
 	}
 	holders, warnings := 0, 0
@@ -35,6 +35,14 @@ func (c *Core) warnedByOneIn(ratio int) bool {
 
 // warned reports whether the node refuses on its peers' word.
 func (c *Core) warned() bool { return c.phase == catchingUp && c.warnings >= trustedWarnings }
+
+// reachShare is the reach that the node states. A warned one knows only that it is low.
+func (c *Core) reachShare() float64 {
+	if c.warned() {
+		return 0
+	}
+	return c.reach.Share()
+}
 
 // heedWarning handles a first view that warns.
 func (c *Core) heedWarning() {

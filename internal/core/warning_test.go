@@ -26,6 +26,9 @@ func joinInsideSplit(t *testing.T) (*world, *node) {
 	if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCutOff) {
 		t.Errorf("it says: %v", err)
 	}
+	if round, err := n.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err != nil || !round.Partial || round.Reach != 0 {
+		t.Errorf("a partial round: %+v, %v", round, err)
+	}
 	return w, n
 }
 
@@ -46,19 +49,21 @@ func TestWarnedNewcomerOutlivesItsSeed(t *testing.T) {
 	w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
 }
 
-func TestDayOldDiskDoesNotOverruleAWarning(t *testing.T) {
+func TestOldDiskDoesNotOverruleAWarning(t *testing.T) {
 	t.Parallel()
-	w, _ := joinInsideSplit(t)
-	old := w.nodes[65]
-	old.down = true
-	n := w.start(old.host, Config{Saved: old.Snapshot(), Downtime: 24 * time.Hour, Seeds: []prefix.Host{public(70)}})
-	w.run(3*time.Minute, func() {
-		if n.Serving(w.now) {
-			t.Fatal("it takes its side for the whole network")
-		}
-	})
-	w.filter = nil
-	w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
+	for _, downtime := range []time.Duration{40 * time.Minute, 24 * time.Hour} {
+		w, _ := joinInsideSplit(t)
+		old := w.nodes[65]
+		old.down = true
+		n := w.start(old.host, Config{Saved: old.Snapshot(), Downtime: downtime, Seeds: []prefix.Host{public(70)}})
+		w.run(3*time.Minute, func() {
+			if n.Serving(w.now) {
+				t.Fatalf("after %v down it takes its side for the whole network", downtime)
+			}
+		})
+		w.filter = nil
+		w.await("it serves", time.Minute, func() bool { return n.Serving(w.now) })
+	}
 }
 
 func TestResetReachOverrulesAWarning(t *testing.T) {

@@ -181,7 +181,7 @@ In 40 rounds each, none refused, and every node sampled every other. With 24 of 
 
 **Disks open whole.** 24 written by `first-working` and 24 by 148457f gave f6531d7 the same ID, remembered prefixes and usual size. With no seeds, all served within 4.7 s. Going back worked too.
 
-Reading f6531d7 found three things, each then shown among cores in memory:
+Reading f6531d7 found three things, each then shown among cores in memory. **3055588 fixed the first two, and most of the third;** see the next section.
 
 - **A warned newcomer states a reach of 100%.** It has no usual size. With `allowPartial`, its round is marked `partial` but says `"reach":1`, where its peers say 0.25. Real daemons do the same, and so does `status`.
 - **A disk that is 12 minutes to an hour old overrules the warning.** In a 50/50 split of 120 nodes it served after 22 s, with rounds not marked `partial`. One of 5 minutes or 3 hours refused.
@@ -196,5 +196,39 @@ Thirty restarts in a split of half an hour never served, and kept the usual size
 
 Listing a node that never served under an empty disk changes no verdict. Four simulations gave the same summary with that rule and without, but for one restart that changed rows. In 175 simulated restarts with a good or old disk,
 the judge's belief that a memory was saved was always right, though only two had none. A daemon that refused for 40 s left no memory file. A real one that is killed between first serving and its client's next call may have one.
+
+## After those three fixes
+
+One run of `audit/run 3055588`, with the scenario and checks unchanged, on eight cores of a machine whose load averaged 25. The longest stall was 9 ms.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| The lab's own verdicts | all four held | |
+| Worst window with no allowance (15%) | 12.0% | 11.8% |
+| Oldest challenge or stated age (30 s) | 24.3 s | 22.2 s |
+| Last sample of a departed peer (30 s) | 16.7 s | 15.3 s |
+| Last round in a deep split (20 s) | 12.9 s | 10.3 s |
+| Newcomers, median and slowest (60 s) | 53.2 s, 54.5 s | 7.1 s, 7.1 s |
+| Slowest restart (60 s) | 53.2 s | 14.1 s |
+| Slowest of 19 short restarts (10 s) | | 5.1 s |
+| Slowest after a heal (60 s) | 44.1 s | 10.1 s |
+| Longest unsampled (120 s) | 42 s | 20 s |
+
+No check of the audit covers the three faults, so they were tried among cores in memory, at f64a194 and at 3055588.
+
+| Fault | Before | After |
+|---|---|---|
+| A warned node's reach | 1 | **Fixed:** 0 |
+| Disks of 12, 22 and 60 minutes, in a 50/50 split of 120 nodes | Served after 22 to 42 s | **Fixed:** they refuse, and serve 22 s after the heal, even with a dead seed |
+| A quarter of the true size, one honest host in 3, 4 or 6 alive | 24 first views in 30 over 25% hostile, the worst 58% | **Fixed:** none, the worst 24% |
+| A half or a quarter of the true size, one in 2 alive | 4 in 10, the worst 32% | **The same.** With half the size, the worst first minute is 12.9%, and the worst 5 minutes 10.8% |
+
+**The third fix brought a new fault: a true size far under its memory is distrusted too.** A network of 5,000 prefixes shrinks to 600, `reset-reach` accepts that, and the node serves. Its memory stays mostly dead for minutes.
+Restarted a minute later, with a good disk and a live seed, it refuses for 107 to 118 s, against 10 to 17 s before. Restarted after 10 s with a dead seed, it still refuses at 30 minutes, against 10 to 16 s:
+it must reach a sixth of the memory that it read, and that demand never falls. Three runs each. With 1,250 prefixes left, the slowest restart took 27 s.
+
+Both changed tests are as strict as before. The day-old disk keeps its case, which fails on the same planted fault, and the new case fails without the fix. The helper `decayedDisk` builds the same disk.
+With the old date no longer kept, its test still fails, but now only at 22 minutes, since the third fix also covers its two older disks.
 
 [The audit's README](../audit/README.md#promises-that-are-not-checked) lists the promises that it does not check.

@@ -74,6 +74,7 @@ type Round struct {
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
 	// Reach is the share of its usual live prefixes that the node reaches.
+	// It is zero if only its peers say that the node is cut off.
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool

@@ -31,6 +31,7 @@ type Status struct {
 	// falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
 	LivePrefixes, UsualPrefixes, RequiredPrefixes int
 	// Reach is the share of the usual prefixes that are live.
+	// It is zero if only its peers say that the node is cut off.
 	Reach float64
 	// Seeds has an entry for each address of each seed, and for each name without one.
 	Seeds []SeedStatus

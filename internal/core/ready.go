@@ -107,7 +107,7 @@ func (c *Core) wake(gap time.Duration) {
 func (c *Core) measure() {
 	c.reach.Update(c.now, c.phase == serving)
 	c.ticks++
-	c.rusty = c.phase < filling && (c.rusty || c.lastKnown > 0 && c.now-c.contact < joinTime && c.now-c.entered > firstDraws && c.reach.Deaf())
+	c.rusty = c.phase < filling && (c.rusty || c.lastUsual > 0 && c.now-c.contact < joinTime && c.now-c.entered > firstDraws && c.reach.Deaf())
 	if refusing := !c.Serving(c.now); refusing != c.refusing {
 		c.refusing, c.changed = refusing, c.now
 	}
@@ -118,12 +118,12 @@ func (c *Core) reviewReadiness() {
 	enough := c.reach.Verdict() == reach.Enough
 	switch c.phase {
 	case catchingUp:
-		if !c.footing && (c.lastKnown > 0 && c.reach.Exceeds(c.lastKnown/2) || c.outgrewItsSide()) {
+		if !c.footing && (c.lastUsual > 0 && c.reach.Exceeds(DefaultMinReach*c.lastUsual/2) || c.outgrewItsSide()) {
 			c.rooted, c.footing = true, true
 		}
 		// Whoever calls unasked may be all attackers, so only a root counts as contact.
 		stranded := !c.rooted && c.hasSeeds()
-		if stranded && c.lastKnown == 0 {
+		if stranded && c.lastUsual == 0 {
 			c.contact = c.now
 		}
 		switch {

@@ -87,7 +87,7 @@ func (c *Core) askSeeds() {
 func (c *Core) longestRetry(s seed) time.Duration {
 	awaited := c.phase == catchingUp && c.awaits(s)
 	// Until this one is matched, all that a newcomer knows may come from liars.
-	needed := !s.matched && c.lastKnown == 0 && c.now-c.contact < doneRetry && c.reach.Usual() < beyondAttackers
+	needed := !s.matched && c.lastUsual == 0 && c.now-c.contact < doneRetry && c.reach.Usual() < beyondAttackers
 	switch {
 	case needed && s.state == SeedSilent, awaited && s.state == SeedCrawling && !c.crawling():
 		return firstRetry

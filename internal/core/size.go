@@ -15,27 +15,30 @@ const (
 	// In shortDowntime it has hardly grown, and attackers hold at most an eighth of intactShare of it.
 	shortDowntime = 10 * time.Minute
 	intactShare   = 0.8
+	doubtTime     = 40 * time.Second
 )
 
 // formerSize is what a node knew of the network's size before it stopped serving.
 // Reaching as much again spares it the waits of a newcomer.
 type formerSize struct {
 	// lastUsual is the usual number of prefixes before a restart or a split, and downtime
-	// how long the node has been down since. lastKnown show that no seed need be waited for.
-	lastUsual, lastKnown float64
-	downtime             time.Duration
+	// how long the node has been down since.
+	lastUsual float64
+	downtime  time.Duration
+	// restored is how many prefixes were then read from disk.
+	restored int
 }
 
 // rememberSize notes the usual number of prefixes as it was a while ago, unless
 // the node has not served since it noted one that has aged.
 func (c *Core) rememberSize(usual float64, ago time.Duration) {
 	if !c.sizeHasAged() {
-		c.lastUsual, c.lastKnown, c.downtime = usual, DefaultMinReach*usual, 0
+		c.formerSize = formerSize{lastUsual: usual}
 	}
 	c.downtime += ago
 }
 
-func (c *Core) sizeHasAged() bool { return c.lastKnown > 0 && c.downtime > 0 }
+func (c *Core) sizeHasAged() bool { return c.lastUsual > 0 && c.downtime > 0 }
 
 // renewSize replaces a size that has aged, now that the node serves.
 func (c *Core) renewSize() {
@@ -56,6 +59,12 @@ func (c *Core) intact() bool {
 // vouchedFor reports whether the node knows, without its seeds' word, that it is
 // not among attackers alone.
 func (c *Core) vouchedFor() bool {
+	size := c.lastUsual
+	// A size far under its memory's may have faded to what attackers alone could make up.
+	// It may also be true, so it is doubted only for about as long as a seed is waited for.
+	if c.now-c.contact < doubtTime {
+		size = max(size, float64(c.restored)/2)
+	}
 	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
-		c.lastKnown > 0 && c.downtime < longDowntime && c.reach.Exceeds(c.lastKnown)
+		c.lastUsual > 0 && c.downtime < longDowntime && c.reach.Exceeds(DefaultMinReach*size)
 }

@@ -28,8 +28,6 @@ func (c *Core) restore(s Snapshot) {
 			c.pool.Vouch(c.cfg.Rules.Of(host), host)
 		}
 	}
-	if c.rememberSize(s.Usual, c.cfg.Downtime); s.Usual > 0 {
-		// A size can fade far below its memory's, to what attackers alone could make up.
-		c.lastKnown = max(c.lastKnown, DefaultMinReach*float64(c.pool.Len())/2)
-	}
+	c.rememberSize(s.Usual, c.cfg.Downtime)
+	c.restored = c.pool.Len()
 }

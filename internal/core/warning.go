@@ -65,5 +65,5 @@ func (c *Core) reviewWarning() {
 // outgrewItsSide reports whether a newcomer reaches more than all that it knew when it
 // was warned. That stands in for a seed, which may have left during the split.
 func (c *Core) outgrewItsSide() bool {
-	return c.lastKnown == 0 && c.fairSize >= MinPeers && c.reach.Exceeds(float64(c.fairSize))
+	return c.lastUsual == 0 && c.fairSize >= MinPeers && c.reach.Exceeds(float64(c.fairSize))
 }

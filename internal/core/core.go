@@ -147,6 +147,7 @@ func (c *Core) tick() {
 	c.takeCensus()
 	c.gossip()
 	c.glean()
+	c.followWarning()
 	c.passTurns()
 	c.fadeDin()
 	c.recallLost()

@@ -152,7 +152,7 @@ func (c *Core) reviewReadiness() {
 			c.rejoin()
 		case c.phase == serving || !c.filled() || !c.reach.BorneOut():
 			// A split may have begun since the verdict, hence the last test.
-		case c.warnedByOneIn(warnRatio):
+		case c.viewWarns():
 			c.heedWarning()
 		default:
 			c.serve()

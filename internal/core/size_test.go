@@ -22,7 +22,7 @@ func TestRestartAfterAShrinkWasAccepted(t *testing.T) {
 				s.hostile, s.tactic = 0, func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 0 }
 				pass := func(d time.Duration, untilServing bool) time.Duration {
 					start := s.now
-					for s.now-start < d && !(untilServing && s.victim.Serving(s.now)) {
+					for s.now-start < d && (!untilServing || !s.victim.Serving(s.now)) {
 						s.step()
 					}
 					return s.now - start

@@ -7,8 +7,9 @@ package core
 // nodes are cut off or attackers hold a fifth of it, and refusing is right both ways.
 const (
 	warnRatio = 5
-	// Attackers are a fifth of one view in 10,000, so it takes trustedWarnings in a row.
+	// Attackers are a fifth of one view in 10,000, so a second must confirm it, by one in confirmRatio.
 	trustedWarnings = 2
+	confirmRatio    = 7
 	// A warning stands until fewer than one in clearRatio give it.
 	clearRatio = 8
 )
@@ -42,6 +43,25 @@ func (c *Core) reachShare() float64 {
 		return 0
 	}
 	return c.reach.Share()
+}
+
+// viewWarns reports whether a fresh view is a reason not to serve.
+func (c *Core) viewWarns() bool {
+	return c.warnedByOneIn(warnRatio) || c.warnings > 0 && c.warnedByOneIn(confirmRatio)
+}
+
+// followWarning pulls from a holder that warns. On a small side most drawn peers are
+// attackers, who end the crawl before it has found enough honest nodes to be believed.
+func (c *Core) followWarning() {
+	if c.phase != catchingUp || c.crawling() || c.warned() {
+		return
+	}
+	for host, seen := range c.sightings(c.now - usualTenure/2) {
+		if seen.warns {
+			c.addLead(trail{informant: c.informant(host, seen)})
+			return
+		}
+	}
 }
 
 // heedWarning handles a first view that warns.

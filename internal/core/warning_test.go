@@ -86,3 +86,27 @@ func TestAttackersCannotHoldANewcomerWithFalseWarnings(t *testing.T) {
 		}
 	})
 }
+
+func TestNewcomerPullsFromPeersThatWarn(t *testing.T) {
+	t.Parallel()
+	for _, flags := range []wire.Flags{0, wire.CutOff} {
+		// The honest seed stays silent, so the crawl has long ended while the node waits for it.
+		s, pulls := newSiege(t, 2000, 1, 0), 0
+		s.thaw = never
+		s.tactic = func(_ prefix.Host, request, reply *wire.Packet) time.Duration {
+			if reply.Kind == wire.Answer {
+				reply.Flags = flags
+			} else if listKindOf(request.Flags) == longList && s.now-s.victim.entered > 20*time.Second {
+				pulls++
+			}
+			return 0
+		}
+		s.join(Config{})
+		for range 40 * time.Second / Step {
+			s.step()
+		}
+		if (pulls > 10) != (flags != 0) || pulls > 21 {
+			t.Errorf("with flags %#x it made %d long pulls in 20 s", flags, pulls)
+		}
+	}
+}

@@ -15,7 +15,6 @@ const (
 	// In shortDowntime it has hardly grown, and attackers hold at most an eighth of intactShare of it.
 	shortDowntime = 10 * time.Minute
 	intactShare   = 0.8
-	doubtTime     = 40 * time.Second
 )
 
 // formerSize is what a node knew of the network's size before it stopped serving.
@@ -61,8 +60,8 @@ func (c *Core) intact() bool {
 func (c *Core) vouchedFor() bool {
 	size := c.lastUsual
 	// A size far under its memory's may have faded to what attackers alone could make up.
-	// It may also be true, so it is doubted only for about as long as a seed is waited for.
-	if c.now-c.contact < doubtTime {
+	// It may also be true, so it is doubted only for as long as a seed would be waited for.
+	if c.now < c.patienceEnds() || c.awaitsSeeds() {
 		size = max(size, float64(c.restored)/2)
 	}
 	return c.accepted || c.reach.Exceeds(beyondAttackers) ||

@@ -44,3 +44,18 @@ func TestRestartAfterAShrinkWasAccepted(t *testing.T) {
 		}
 	}
 }
+
+// A size far too low, honest hosts that have all moved, and an honest seed that answers within 50 s.
+func TestLowSizeStillWaitsForALateSeed(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newSiege(t, 5000, seed, 1)
+			s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+			saved := s.decayedDisk(1 << 30)
+			saved.Usual /= 16
+			s.thaw = s.now + 45*time.Second
+			s.join(Config{Saved: saved, Downtime: time.Second})
+			s.wantFairStart()
+		})
+	}
+}

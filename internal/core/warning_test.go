@@ -110,3 +110,20 @@ func TestNewcomerPullsFromPeersThatWarn(t *testing.T) {
 		}
 	}
 }
+
+func TestSecondViewConfirmsAWarningByALowerBar(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		earlier, warners int
+		want             bool
+	}{{0, 33, true}, {0, 28, false}, {1, 28, true}, {1, 20, false}} {
+		n := newWorld(t).start(public(0), Config{})
+		for i := range n.slots {
+			n.view.Seat(i, &Peer{Prefix: 1, Challenged: n.now})
+			n.slots[i].seen.warns = i < c.warners
+		}
+		if n.warnings = c.earlier; n.viewWarns() != c.want {
+			t.Errorf("%+v: it decides otherwise", c)
+		}
+	}
+}

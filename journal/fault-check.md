@@ -269,4 +269,34 @@ With an eighth of the size, 20 first views in 40 are over 25% hostile. `min-pref
 **The lower second bar** held up none of 100 newcomers when attackers in 10% of the prefixes warned falsely. With 18%, it held 11 for over a minute, against 2 before, and the slowest for 214 s.
 No test of the core fails with the bar put back to a fifth. Tests do catch a missing pull, and a doubt that is endless or absent.
 
+## After the doubt was tied to the wait for a seed
+
+One run of `audit/run 2316f29`, with the scenario and checks unchanged, on eight cores of a machine whose load averaged 29. The longest stall was 15 ms.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| The lab's own verdicts | all four held | |
+| Worst window with no allowance (15%) | 12.2% | 11.6% |
+| Oldest challenge or stated age (30 s) | 24.5 s | 21.4 s |
+| Last sample of a departed peer (30 s) | 19.8 s | 14.1 s |
+| Last round in a deep split (20 s) | 12.1 s | 10.3 s |
+| Slowest newcomer (60 s) | 54.5 s | 15.6 s; still over the earlier 7.1 s, and unexplained |
+| Slowest restart (60 s) | 54.2 s | 14.1 s |
+| Slowest of 19 short restarts (10 s) | | 6.6 s |
+| Slowest after a heal (60 s) | 45.6 s | 10.0 s |
+| Longest unsampled (120 s) | 42 s | 20 s |
+
+The audit does not cover the change, so it was tried among cores in memory, with 5,000 prefixes and ten runs a case.
+
+**The fault is fixed.** With a sixteenth of the size and the seed back at 38 to 49 s, no first view in 70 is over 25% hostile, against all 70 at 5fcda73. They serve by 58 s. With an eighth, none in 20 is, against 12, and the slowest
+serves at 61 s. A seed at 50 s or later still loses, as the threat model says. A restart after an accepted shrink takes 54 s at the median, against 44 s; the worst of 20 is still 88 s.
+
+**With `min-prefixes`, the doubt fell from 40 s to 16 s.** That restart then takes about 20 s. But on the same bad disk, with a setting of 300 that attackers alone can meet and the seed back at 17 to 30 s, all 40 first views are 100% hostile,
+against none before. With the seed at 25 s, the worst 5 minutes are 15.8%. The threat model excludes such a setting, and one of 750 or more gave no unfair view in those cases.
+
+**The threat model's "up to 32%" is too low,** before this change and after. With a quarter of the size and the seed 25 s late, the worst first view is 35% where one honest host in 2 lives, and 38% where one in 3 does. The worst 5 minutes are 10.8%.
+
+The new tests fail with the 40 s put back, without `awaitsSeeds`, and with the second bar at a fifth. The older one catches an endless doubt. None of the tests of the size fails without the `patienceEnds` half of the condition.
+
 [The audit's README](../audit/README.md#promises-that-are-not-checked) lists the promises that it does not check.

@@ -62,7 +62,7 @@ With 5% of the prefixes split off for 100 s at 8,000 nodes, nine newcomers serve
 
 At 50,000 nodes one newcomer in that split still served, 81% hostile (`f6531d7`). Its log showed two causes. Four fifths of its drawn peers were attackers, whose stale lists ended its crawl with only three fifths of its side's honest prefixes
 found, so just 21% of its view could warn. And its second view, at 17.5%, was held to the same bar as the first. Now a newcomer that has stopped crawling pulls once a second from a peer that warns, and the second view needs only a seventh.
-With a 4% side and 25% churn a minute, which replaces the warners fast, that cut the newcomers who served from 10 and 28 to 8 and 18. So the warning narrows the hole, and does not close it.
+With a 4% side and 25% churn a minute, which replaces the warners fast, that cut the newcomers who served from 10 and 28 to 8 and 18. The run of 50,000 then held on the same seed (`5fcda73`), which is one run. So the warning narrows the hole, and does not close it.
 
 A fifth proves itself: either honest nodes say so, or attackers hold a fifth of the view, and refusing is right in both cases. It costs one signed flag. The price is that attackers in over a fifth of the whole
 network can keep newcomers out, where before they would only have been sampled in proportion. A side whose honest prefixes are under a quarter of the attackers' is still not noticed, and neither is an eclipse.

@@ -53,6 +53,8 @@ A reader who had not written the change attacked it in the one-node model of `in
 | A warned newcomer lost its seed during the split | It never served | Outgrowing its side stands in for the seed (`fbd3ef4`) |
 | A day-old disk ignored warnings | It served in the split | It counts as having no usual size (`fbd3ef4`) |
 
+Three more readers each found a fault in the fix before theirs, all about how far a saved size may be trusted; [fault-check.md](fault-check.md) has them.
+
 So "the crawl needs no deadline" ([crawl.md](crawl.md)) was true of prefixes, and false of places.
 
 The 125-node `exodus` test failed on one version of this change, at 15.1%. Over 200 seeds it fails 7 times both before and after, with worst windows of 14.35% ± 0.35: once a quarter of so small a network has gone, attackers

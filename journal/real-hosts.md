@@ -57,6 +57,8 @@ At 228 s and at 452 s, every process of the host took 1.3 to 1.4 times as long o
 The steady load fits, and so does the split. The cold start limits how many nodes a core carries: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
 Plans are no burden: that of 50,000 nodes takes a host under a second, 190 MB, and 65 MB for its attackers.
 
+After the faster join ([faster-joins.md](faster-joins.md), f6531d7) one more run of 100 × 50 had its median host peak at 82%, and a slowest start of 46 s. Three nodes were one round short in one window each, so a core still carries 30.
+
 ## 300 hosts, and why not 1,000
 
 [docs/results.md](../docs/results.md#real-hosts) has the runs. 300 × 40 started one node at 62 s: its median host peaked at 89%, where the stand-in for 1,000 had 81%.

@@ -175,3 +175,8 @@ No sample was bad, and each system averaged 80 samples a second; the slowest nod
 
 **Packets fell by 23%, bytes rose by 14%, and CPU shows no gain.** Its median rose by 11%, but the ranges overlap, and that of the unchanged discv5 rose by 7% in the same runs.
 discv5 now takes 32, 28 and 28 times the CPU (27, 27 and 29 before), 3.5 times the packets (2.7) and 5.0 times the bytes (5.7). The extra bytes were not traced.
+
+## After the faster join
+
+`versus -systems peersample -warmup 30s -duration 15s` on a quiet 32-core EPYC machine, alternately: 20.6, 22.3 and 24.1 µs a sample at 148457f, and 22.8, 23.7 and 24.0 at 5fcda73. Bytes rose from 165 to 168.
+The median is 6% higher, inside the old range. The window lies in the first 90 s of serving, when a node reads one packed list a second, which may be why. In the last run the slowest node was one round short.

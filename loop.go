@@ -17,6 +17,9 @@ const (
 	mostGathered = 512
 	// maxDrain bounds the packets of one step, so that no flood stops the timers.
 	maxDrain = 4096
+	// strainedPause is the longest sleep after an overflow. A burst that fills the
+	// socket shuts out other nodes' challenges until the next step.
+	strainedPause = core.Step / 16
 	// reviewEvery is how often changes that need no haste are looked for.
 	reviewEvery = 5 * time.Second
 )
@@ -28,8 +31,9 @@ type loop struct {
 	in         [batchSize]Packet
 	out        outbox
 	nextReview core.Instant
-	// gather is how many packets the loop lets wait while it sleeps.
-	gather int
+	// capacity is how many packets can wait, and gather how many the loop lets wait while it sleeps.
+	capacity, gather int
+	shelter          shelter
 }
 
 func newLoop(n *Node) *loop {
@@ -38,7 +42,9 @@ func newLoop(n *Node) *loop {
 		capacity = max(capacity, t.Capacity())
 	}
 	// Two thirds of the room are left for a flood that grows within a step.
-	return &loop{Node: n, gather: min(mostGathered, capacity/3)}
+	l := &loop{Node: n, capacity: capacity, gather: min(mostGathered, capacity/3)}
+	l.shelter.queues, _ = n.transport.(queues)
+	return l
 }
 
 func (l *loop) run() {
@@ -55,14 +61,17 @@ func (l *loop) run() {
 // by doubling, because a gap in a flood says little about the next moment.
 func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 	enough := time.Duration(int64(last) * int64(l.gather) / int64(packets+1))
+	if l.shelter.strained {
+		enough = min(enough, strainedPause)
+	}
 	return max(shortestSleep, min(core.Step, 2*last, enough))
 }
 
 // step returns how many packets to expect in as long again: as many as came, or
-// a reply to each request.
+// a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
 	l.wakeups.Add(1)
-	received := 0
+	full, received := l.inspectSocket(now), 0
 	for received < maxDrain {
 		l.pacer.giveWay(now)
 		count, err := l.transport.ReadBatch(l.in[:])
@@ -74,7 +83,7 @@ func (l *loop) step(now core.Instant) int {
 			break
 		}
 		if len(l.out.packets) >= batchSize {
-			l.flush()
+			l.flush(false)
 		}
 		now = l.clock()
 	}
@@ -87,13 +96,13 @@ func (l *loop) step(now core.Instant) int {
 	l.mu.Unlock()
 
 	requests := len(l.out.packets) - replies
-	l.flush()
+	l.flush(true)
 	l.disk.schedule(now, serving)
 	if now >= l.nextReview {
 		l.nextReview = now + reviewEvery
 		l.changed.raise()
 	}
-	return max(received, requests)
+	return max(received, requests, int(full*float64(l.capacity)))
 }
 
 func (l *loop) receive(now core.Instant, packets []Packet) {
@@ -116,7 +125,11 @@ func (l *loop) lock(now core.Instant) core.Instant {
 	return l.advanceTo(now)
 }
 
-func (l *loop) flush() {
+// flush sends the outbox. The last flush of a step also gives up the queues of requests that have ended.
+func (l *loop) flush(last bool) {
+	if l.shelter.strained && (last || l.out.calls) {
+		l.shelterReplies()
+	}
 	if len(l.out.packets) == 0 {
 		return
 	}
@@ -124,7 +137,7 @@ func (l *loop) flush() {
 	if sent, _ := l.transport.WriteBatch(l.out.packets); sent < len(l.out.packets) {
 		l.transportErrors.Add(uint64(len(l.out.packets) - sent))
 	}
-	l.out.packets, l.out.bytes = l.out.packets[:0], l.out.bytes[:0]
+	l.out = outbox{packets: l.out.packets[:0], bytes: l.out.bytes[:0]}
 }
 
 // outbox gathers what the core sends, to be written once mu is released. It is
@@ -132,12 +145,14 @@ func (l *loop) flush() {
 type outbox struct {
 	packets []Packet
 	bytes   []byte
+	// calls says that some packet is not a reply.
+	calls bool
 }
 
 // Send implements core.Outbox.
 func (o *outbox) Send(from, to prefix.Host, packet []byte) {
 	// If bytes moves as it grows, earlier packets keep the old array alive.
 	start := len(o.bytes)
-	o.bytes = append(o.bytes, packet...)
+	o.bytes, o.calls = append(o.bytes, packet...), o.calls || from.IsZero()
 	o.packets = append(o.packets, Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: o.bytes[start:len(o.bytes):len(o.bytes)]})
 }

@@ -107,7 +107,8 @@ type Counters struct {
 	ProtocolCounters
 	// Wakeups counts the steps of the node's loop.
 	Wakeups uint64
-	// TransportErrors counts failed reads and packets that could not be sent.
+	// TransportErrors counts failed reads, packets that could not be sent, and
+	// queues that could not be opened.
 	TransportErrors uint64
 	// SaveFailures counts the times that the memory could not be written.
 	SaveFailures uint64
@@ -115,7 +116,7 @@ type Counters struct {
 
 // ProtocolCounters count packets (Received, Sent, ReceivedBytes, SentBytes),
 // drops by cause (Malformed, OtherNetwork, Inadmissible, Unrequested, BadCookie,
-// Shed), signs of trouble (PrivateAddresses, BadSignatures, DuplicateKey,
+// Shed), signs of trouble (PrivateAddresses, BadSignatures, DuplicateKey, Overflows,
 // RejectedReplies) and work (Challenges, Seatings, Signatures, Samples, Refusals).
 type ProtocolCounters = core.Counters
 

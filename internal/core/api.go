@@ -208,6 +208,8 @@ type Counters struct {
 	// network would admit.
 	PrivateAddresses uint64
 	BadSignatures    uint64
+	// Overflows counts the steps at which the socket was found full.
+	Overflows uint64
 	// DuplicateKey counts answers from another address under this node's key.
 	DuplicateKey uint64
 

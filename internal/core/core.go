@@ -32,6 +32,8 @@ type Core struct {
 	requests []request
 	// lateness is the share of recent replies that came after the first wait.
 	lateness float64
+	// strainEnds is when an overflow of the socket is forgotten.
+	strainEnds Instant
 	responder
 	answerer
 	verifier
@@ -63,15 +65,16 @@ func New(cfg Config, now Instant) *Core {
 	cfg.Downtime += cfg.Saved.Age
 	random := rand.New(rand.NewChaCha8(cfg.Entropy))
 	c := &Core{
-		cfg:      cfg,
-		network:  wire.NewNetwork(cfg.Network),
-		random:   random,
-		now:      now,
-		advanced: now,
-		ticked:   now,
-		pool:     pool.New(pool.Capacity, random),
-		reach:    reach.New(now, cfg.MinPrefixes, cfg.MinReach, cfg.Saved.Usual, cfg.Downtime),
-		buffer:   make([]byte, 0, wire.MaxPacket),
+		cfg:        cfg,
+		network:    wire.NewNetwork(cfg.Network),
+		random:     random,
+		now:        now,
+		advanced:   now,
+		ticked:     now,
+		strainEnds: now,
+		pool:       pool.New(pool.Capacity, random),
+		reach:      reach.New(now, cfg.MinPrefixes, cfg.MinReach, cfg.Saved.Usual, cfg.Downtime),
+		buffer:     make([]byte, 0, wire.MaxPacket),
 	}
 	c.SetFamilies(cfg.Families)
 	c.initResponder()

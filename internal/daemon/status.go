@@ -81,7 +81,8 @@ func counters(c *peersample.Counters) []counter {
 		{"private_addresses", "Addresses ignored because the setting private is off.", c.PrivateAddresses},
 		{"duplicate_key", "Answers from another address under this node's key.", c.DuplicateKey},
 		{"wakeups", "Steps of the node's loop.", c.Wakeups},
-		{"transport_errors", "Failed reads, and packets that could not be sent.", c.TransportErrors},
+		{"overflows", "Steps at which the socket was found full.", c.Overflows},
+		{"transport_errors", "Failed reads, packets that could not be sent, and queues that could not be opened.", c.TransportErrors},
 		{"save_failures", "Times that the memory could not be written.", c.SaveFailures},
 	}
 }

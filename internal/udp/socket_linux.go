@@ -21,6 +21,10 @@ type Socket struct {
 
 	in, out batch
 	payload []byte // maxSize bytes for each message of in
+
+	lines lines
+	// drops is the kernel's count of dropped packets at the last Poll.
+	drops uint32
 }
 
 // Listen binds a socket. Either wildcard address serves both IPv4 and IPv6
@@ -34,74 +38,68 @@ func Listen(addr netip.AddrPort, maxSize int) (*Socket, error) {
 	return s, nil
 }
 
-func (s *Socket) open() error {
-	const kind = unix.SOCK_DGRAM | unix.SOCK_NONBLOCK | unix.SOCK_CLOEXEC
+func (s *Socket) open() (err error) {
 	ip := s.local.Addr()
 	if !ip.IsValid() {
 		return errors.New("no IP address")
 	}
-	var err error
-	if s.inet6 = ip.Is6() || ip.IsUnspecified(); s.inet6 {
-		s.fd, err = unix.Socket(unix.AF_INET6, kind, 0)
-		// A kernel booted without IPv6 can still serve 0.0.0.0.
-		s.inet6 = ip.Is6() || !errors.Is(err, unix.EAFNOSUPPORT)
-	}
-	if !s.inet6 {
-		s.fd, err = unix.Socket(unix.AF_INET, kind, 0)
+	s.inet6 = ip.Is6() || ip.IsUnspecified()
+	// A kernel booted without IPv6 can still serve 0.0.0.0.
+	if s.fd, err = s.newSocket(); ip.Is4() && errors.Is(err, unix.EAFNOSUPPORT) {
+		s.inet6 = false
+		s.fd, err = s.newSocket()
 	}
 	if err != nil {
-		return os.NewSyscallError("socket", err)
+		return err
 	}
-	if err := s.setOptions(); err != nil {
-		return os.NewSyscallError("setsockopt", err)
-	}
-	return s.bind()
-}
-
-func (s *Socket) setOptions() error {
-	options := [][3]int{
-		{unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes},
-		{unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes},
-	}
-	switch {
-	case s.wildcard() && s.inet6:
-		options = append(options,
-			[3]int{unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0},
-			[3]int{unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1})
-	case s.wildcard():
-		options = append(options, [3]int{unix.IPPROTO_IP, unix.IP_PKTINFO, 1})
-	}
-	for _, o := range options {
-		if err := unix.SetsockoptInt(s.fd, o[0], o[1], o[2]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Socket) bind() error {
-	ip, port := s.local.Addr(), int(s.local.Port())
-	var name unix.Sockaddr
-	switch {
-	case !s.inet6:
-		name = &unix.SockaddrInet4{Addr: ip.As4(), Port: port}
-	case s.wildcard():
-		name = &unix.SockaddrInet6{Port: port}
-	default:
-		name = &unix.SockaddrInet6{Addr: ip.As16(), Port: port}
-	}
-	if err := unix.Bind(s.fd, name); err != nil {
-		return os.NewSyscallError("bind", err)
+	if err := s.bind(s.fd, option{unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes}, option{unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes}); err != nil {
+		return err
 	}
 	bound, err := unix.Getsockname(s.fd)
 	switch bound := bound.(type) {
 	case *unix.SockaddrInet4:
-		port = bound.Port
+		s.local = netip.AddrPortFrom(ip, uint16(bound.Port))
 	case *unix.SockaddrInet6:
-		port = bound.Port
+		s.local = netip.AddrPortFrom(ip, uint16(bound.Port))
 	}
-	s.local = netip.AddrPortFrom(ip, uint16(port))
 	return os.NewSyscallError("getsockname", err)
+}
+
+func (s *Socket) newSocket() (int, error) {
+	family := unix.AF_INET
+	if s.inet6 {
+		family = unix.AF_INET6
+	}
+	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	return fd, os.NewSyscallError("socket", err)
+}
+
+type option struct{ level, name, value int }
+
+// bind sets a new socket's options, and gives it the local address.
+func (s *Socket) bind(fd int, options ...option) error {
+	local := s.local
+	switch {
+	case s.wildcard() && s.inet6:
+		local = netip.AddrPortFrom(netip.IPv6Unspecified(), local.Port())
+		options = append(options, option{unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0}, option{unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1})
+	case s.wildcard():
+		options = append(options, option{unix.IPPROTO_IP, unix.IP_PKTINFO, 1})
+	}
+	for _, o := range options {
+		if err := unix.SetsockoptInt(fd, o.level, o.name, o.value); err != nil {
+			return os.NewSyscallError("setsockopt", err)
+		}
+	}
+	return os.NewSyscallError("bind", unix.Bind(fd, s.sockaddr(local)))
+}
+
+// sockaddr spells an address so that the kernel refuses it, if it is of the wrong family.
+func (s *Socket) sockaddr(a netip.AddrPort) unix.Sockaddr {
+	if s.inet6 || a.Addr().Is6() {
+		return &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
+	}
+	return &unix.SockaddrInet4{Addr: a.Addr().As4(), Port: int(a.Port())}
 }
 
 func (s *Socket) wildcard() bool { return s.local.Addr().IsUnspecified() }
@@ -120,7 +118,7 @@ func (s *Socket) Capacity() int {
 // ReadBatch fills packets with those that are waiting and returns how many. A
 // count below len(packets) means that none is left. Each Data belongs to the
 // socket, and is valid until the next call.
-func (s *Socket) ReadBatch(packets []Packet) (int, error) {
+func (s *Socket) ReadBatch(packets []Packet) (n int, err error) {
 	if len(packets) == 0 {
 		return 0, nil
 	}
@@ -130,11 +128,12 @@ func (s *Socket) ReadBatch(packets []Packet) (int, error) {
 			s.in.expect(i, s.payload[i*s.maxSize:][:s.maxSize])
 		}
 	}
-	n, errno := s.call(unix.SYS_RECVMMSG, s.in.headers[:len(packets)])
-	if errno == unix.EAGAIN {
-		return 0, nil
-	} else if errno != 0 {
-		return 0, os.NewSyscallError("recvmmsg", errno)
+	headers := s.in.headers[:len(packets)]
+	if n = s.readLines(headers); n < len(headers) {
+		count, errno := call(unix.SYS_RECVMMSG, s.fd, headers[n:])
+		if n += count; errno != 0 && errno != unix.EAGAIN {
+			err = os.NewSyscallError("recvmmsg", errno)
+		}
 	}
 	for i := range n {
 		room := s.payload[i*s.maxSize:][:s.maxSize:s.maxSize]
@@ -144,7 +143,7 @@ func (s *Socket) ReadBatch(packets []Packet) (int, error) {
 		}
 		s.in.expect(i, room)
 	}
-	return n, nil
+	return n, err
 }
 
 // WriteBatch sends packets and returns how many the system took. One that
@@ -162,7 +161,7 @@ func (s *Socket) WriteBatch(packets []Packet) (sent int, err error) {
 			}
 		}
 		for rest := s.out.headers[:n]; len(rest) > 0; {
-			took, errno := s.call(unix.SYS_SENDMMSG, rest)
+			took, errno := call(unix.SYS_SENDMMSG, s.fd, rest)
 			if errno != 0 {
 				err, rest = errno, rest[1:]
 				continue
@@ -179,14 +178,14 @@ const maxWrite = 64
 // call bypasses the scheduler's system-call accounting, which is safe because
 // the socket never blocks, and which would otherwise wake the runtime's monitor
 // thread at every step.
-func (s *Socket) call(trap uintptr, headers []header) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall6(trap, uintptr(s.fd), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
-	return int(n), errno
+func call(trap uintptr, fd int, headers []header) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(trap, uintptr(fd), uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+	return max(int(n), 0), errno
 }
 
 // Close releases the socket.
 func (s *Socket) Close() error {
 	fd := s.fd
 	s.fd = -1
-	return os.NewSyscallError("close", unix.Close(fd))
+	return os.NewSyscallError("close", errors.Join(s.Expect(nil), unix.Close(fd)))
 }

@@ -34,6 +34,7 @@ type worker struct {
 	sent     []byte
 	pad      [wire.MaxPacket]byte
 	peers    []*core.Peer
+	awaited  []prefix.Host
 }
 
 func (w *worker) run(t tick, b *batch) {
@@ -59,14 +60,15 @@ func (w *worker) step() {
 		return
 	}
 	budget := st.cpu.budget(w.now)
-	w.queued = budget != unlimited || st.socket.count > 0
+	w.queued = budget != unlimited || !st.socket.empty()
 	w.runFlood()
 	w.acceptUntil(w.now)
 	if budget == 0 {
 		return
 	}
-	st.socket.drain(budget, w.read)
+	w.readSocket(budget)
 	st.node.Advance(st.boot+w.now, w)
+	w.awaitReplies()
 	w.dispatch()
 	if st.saves.Due(w.now, st.client.served) {
 		w.save()

@@ -16,8 +16,6 @@ const (
 	longestWait = time.Second
 	// Such a node runs for its share of each slice, as in the testbed.
 	slice = 100 * time.Millisecond
-	// socketPackets is about what Linux's default limit lets a socket hold.
-	socketPackets = 512
 )
 
 // cpu is how much processor time a process gets. The zero cpu has all it needs.
@@ -65,38 +63,4 @@ func (c *cpu) budget(now time.Duration) int {
 	}
 	c.ran = now
 	return max(1, int(earned/packetCost))
-}
-
-// socket holds the packets that a process has not had time to read. When it is
-// full it drops new ones, as the kernel does.
-type socket struct {
-	letters letter
-	count   int
-}
-
-func (s *socket) add(l letter) {
-	if s.count < socketPackets {
-		s.letters = append(s.letters, l...)
-		s.count++
-	}
-}
-
-func (s *socket) addPacket(e *envelope, packet []byte) {
-	if s.count < socketPackets {
-		s.letters = appendLetter(s.letters, e, packet)
-		s.count++
-	}
-}
-
-// drain visits and removes the oldest letters, at most limit of them.
-func (s *socket) drain(limit int, visit func(letter)) {
-	for range min(limit, s.count) {
-		var l letter
-		l, s.letters = s.letters.cut()
-		s.count--
-		visit(l)
-	}
-	if s.count == 0 {
-		s.letters = nil
-	}
 }

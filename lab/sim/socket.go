@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+const (
+	// socketPackets is about what Linux's default limit lets a socket hold.
+	socketPackets = 512
+	// linePackets is the least that the queue of an awaited peer holds.
+	linePackets = 4
+)
+
+// strainable is a Node that has the replies it waits for kept apart when its
+// socket overflows. *core.Core is one.
+type strainable interface {
+	Overflowed(now core.Instant)
+	Awaited(hosts []prefix.Host) []prefix.Host
+}
+
+// socket holds the packets that a process has not had time to read. When a queue
+// is full it drops new ones, as the kernel does.
+type socket struct {
+	common, apart queue
+	// lines counts the packets in apart from each awaited peer.
+	lines      map[prefix.Host]int
+	overflowed bool
+}
+
+type queue struct {
+	letters letter
+	count   int
+}
+
+func (s *socket) empty() bool { return s.common.count+s.apart.count == 0 }
+
+// admit returns the queue that has room for a packet, and counts it there, or returns nil.
+func (s *socket) admit(from prefix.Host) *queue {
+	q := &s.common
+	switch held, awaited := s.lines[from]; {
+	case awaited && held == linePackets:
+		return nil
+	case awaited:
+		q, s.lines[from] = &s.apart, held+1
+	case q.count == socketPackets:
+		s.overflowed = true
+		return nil
+	}
+	q.count++
+	return q
+}
+
+func (s *socket) add(l letter) {
+	if q := s.admit(l.from()); q != nil {
+		q.letters = append(q.letters, l...)
+	}
+}
+
+func (s *socket) addPacket(e *envelope, packet []byte) {
+	if q := s.admit(e.from); q != nil {
+		q.letters = appendLetter(q.letters, e, packet)
+	}
+}
+
+// drain visits and removes the oldest letters, at most limit of them, and returns how many.
+func (q *queue) drain(limit int, visit func(letter)) int {
+	count := min(limit, q.count)
+	for range count {
+		var l letter
+		l, q.letters = q.letters.cut()
+		q.count--
+		visit(l)
+	}
+	if q.count == 0 {
+		q.letters = nil
+	}
+	return count
+}
+
+// readSocket gives the node as many waiting packets as it has time for, as the real
+// driver does. Opening and closing a queue costs about as much as a packet.
+func (w *worker) readSocket(budget int) {
+	st, s := w.station, &w.station.socket
+	if node, ok := st.node.(strainable); ok && s.overflowed {
+		node.Overflowed(st.boot + w.now)
+	}
+	s.overflowed, budget = false, max(budget-len(s.lines), 1)
+	s.common.drain(budget-s.apart.drain(budget, w.read), w.read)
+}
+
+// awaitReplies gives a queue to each peer that the node names.
+func (w *worker) awaitReplies() {
+	s := &w.station.socket
+	node, ok := w.station.node.(strainable)
+	if !ok || s.apart.count > 0 {
+		return
+	}
+	if w.awaited = node.Awaited(w.awaited[:0]); len(w.awaited) == 0 {
+		s.lines = nil
+		return
+	}
+	s.lines = make(map[prefix.Host]int, len(w.awaited))
+	for _, host := range w.awaited {
+		s.lines[host] = 0
+	}
+}

@@ -1,0 +1,56 @@
+package peersample
+
+import (
+	"net/netip"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// queues is a transport that can tell when it overflows, and keep some peers'
+// packets apart. The Linux socket is one.
+type queues interface {
+	Poll() (full float64)
+	Expect(peers []netip.AddrPort) error
+}
+
+// shelter keeps a flood that fills the socket from displacing the replies that
+// the node waits for; see core.Core.Awaited.
+type shelter struct {
+	// queues is nil for a transport that has none.
+	queues queues
+	// strained is set from an overflow until the last queue is given up.
+	strained bool
+	hosts    []prefix.Host
+	peers    []netip.AddrPort
+}
+
+// inspectSocket returns how full the socket is, from 1 on if it has overflowed.
+func (l *loop) inspectSocket(now core.Instant) float64 {
+	if l.shelter.queues == nil {
+		return 0
+	}
+	full := l.shelter.queues.Poll()
+	if full >= 1 {
+		l.core.Overflowed(l.lock(now))
+		l.mu.Unlock()
+		l.shelter.strained = true
+	}
+	return full
+}
+
+// shelterReplies must come before the requests are sent.
+func (l *loop) shelterReplies() {
+	s := &l.shelter
+	l.mu.Lock()
+	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
+	l.mu.Unlock()
+	s.peers = s.peers[:0]
+	for _, host := range s.hosts {
+		s.peers = append(s.peers, host.AddrPort())
+	}
+	// A peer that gets no queue, as when descriptors run out, shares the common one.
+	if err := s.queues.Expect(s.peers); err != nil {
+		l.transportErrors.Add(1)
+	}
+}

@@ -151,6 +151,7 @@ func (c *Core) tick() {
 	c.gossip()
 	c.glean()
 	c.followWarning()
+	c.reviewCallers()
 	c.passTurns()
 	c.fadeDin()
 	c.recallLost()

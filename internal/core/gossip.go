@@ -30,6 +30,7 @@ const (
 	turnRelay
 	turnCheck
 	turnVisit
+	turnLead
 )
 
 // gossiper spreads addresses.

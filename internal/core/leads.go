@@ -37,6 +37,8 @@ type frontier struct {
 	leads                          []trail
 	drawn                          []informant
 	nextPull, nextYoung, nextDrawn Instant
+	// followsCallers says that callers may become leads too.
+	followsCallers bool
 }
 
 // trail is a lead: a peer that answered for a list that was full of news.

@@ -39,7 +39,7 @@ const (
 type readiness struct {
 	phase phase
 	// rooted says that a seed has answered, and footing that one has been matched.
-	// A saved memory that proves good gives both.
+	// A reach that attackers alone could not make up gives both.
 	rooted, footing bool
 	// accepted says that the operator has vouched for whatever is in reach.
 	accepted bool
@@ -118,7 +118,7 @@ func (c *Core) reviewReadiness() {
 	enough := c.reach.Verdict() == reach.Enough
 	switch c.phase {
 	case catchingUp:
-		if !c.footing && (c.lastUsual > 0 && c.reach.Exceeds(DefaultMinReach*c.lastUsual/2) || c.outgrewItsSide()) {
+		if !c.footing && c.needsNoSeed() {
 			c.rooted, c.footing = true, true
 		}
 		// Whoever calls unasked may be all attackers, so only a root counts as contact.
@@ -209,14 +209,4 @@ func (c *Core) refill() {
 		}
 	}
 	c.reseedAll()
-}
-
-// ResetReach accepts the network now in reach as the usual one, even if
-// seeds are silent.
-func (c *Core) ResetReach(now Instant) {
-	c.now, c.formerSize = now, formerSize{}
-	if c.pool.Len() > 0 {
-		c.rooted, c.accepted, c.warnings = true, true, 0
-	}
-	c.reach.Reset(now)
 }

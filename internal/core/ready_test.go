@@ -205,16 +205,11 @@ func TestHealDoesNotWaitForTheDeadToBeForgotten(t *testing.T) {
 		s := newSiege(t, 4000, 1, packers)
 		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
 		s.join(Config{})
-		run := func(duration time.Duration) {
-			for end := s.now + duration; s.now < end; {
-				s.step()
-			}
-		}
 		s.wantFairStart()
-		run(time.Minute)
+		s.pass(time.Minute)
 		whole := s.prefixes
 		s.prefixes = s.hostile
-		run(30 * time.Second)
+		s.pass(30 * time.Second)
 		if s.victim.phase != cutOff {
 			t.Fatalf("among attackers alone it is in phase %d", s.victim.phase)
 		}
@@ -263,4 +258,22 @@ func TestSeedWhoseNameDoesNotResolveCountsAsSilent(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The only seed dies as soon as it has answered, and the pings that audit its list are lost.
+func TestOneListFromASeedIsEnough(t *testing.T) {
+	inEachRelease(t, func(t *testing.T, packers float64) {
+		s := newSiege(t, 2000, 1, packers)
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		s.victim = s.start(public(s.prefixes), Config{Seeds: []prefix.Host{public(s.prefixes - 1)}})
+		for !s.victim.seeds[0].heard {
+			s.step()
+		}
+		s.thaw = never
+		for range 4 * time.Second / Step {
+			s.flying = nil
+			s.step()
+		}
+		s.wantFairStart()
+	})
 }

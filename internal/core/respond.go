@@ -79,6 +79,13 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 		c.counters.Inadmissible++
 		return
 	}
+	if c.wantsListOf(from) {
+		if !c.proves(p.Cookie, from) {
+			c.onPing(from, local, p)
+			return
+		}
+		c.followCaller(from)
+	}
 	if c.pass(&c.challengeGate, from, local, p) != admitted {
 		return
 	}
@@ -91,6 +98,9 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 	if c.calledSelf(from, p.Nonce) {
 		return
+	}
+	if c.wantsListOf(from) && c.proves(p.Cookie, from) {
+		c.followCaller(from)
 	}
 	kind := listKindOf(p.Flags)
 	switch c.pass(&c.pullGate, from, local, p) {

@@ -43,6 +43,10 @@ type seed struct {
 	// retry is zero until it has been asked.
 	retry   time.Duration
 	hearing hearing
+	// list is the last that it sent while serving, until it is matched. It stands in
+	// for a seed that has fallen silent, until listEnds.
+	list     wire.Tips
+	listEnds Instant
 }
 
 func (s seed) usable() bool { return s.state != SeedNotAdmitted && s.state != SeedSelf }
@@ -112,8 +116,10 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool)
 			s.heard, s.firstHeard, s.retry = true, c.now, 0
 		}
 		s.state, s.asking, s.ended, s.retry = SeedCrawling, false, c.now, min(max(2*s.retry, firstRetry), doneRetry)
-		if known && p.Flags&wire.CatchingUp != 0 {
+		if young := p.Flags&wire.CatchingUp != 0; young && known {
 			s.state = SeedCatchingUp
+		} else if !young {
+			s.list, s.listEnds = append(s.list[:0], p.Tips...), c.now+relayTime
 		}
 		switch {
 		case c.hushed():
@@ -136,13 +142,25 @@ func (c *Core) rootAnswered(root, local prefix.Host, p *wire.Packet, known bool)
 }
 
 func (c *Core) match(s *seed) {
-	s.state, s.matched, c.footing = SeedDone, true, true
+	s.state, s.matched, s.list, c.footing = SeedDone, true, nil, true
 	s.retry = doneRetry/2 + time.Duration(c.random.Int64N(int64(doneRetry/2)))
 }
 
 func (c *Core) rootSilent(root prefix.Host) {
-	if s := findSeed(c.seeds, root); s != nil {
-		s.state, s.asking, s.ended, s.retry = SeedSilent, false, c.now, min(max(2*s.retry, firstRetry), silentRetry)
+	s := findSeed(c.seeds, root)
+	if s == nil {
+		return
+	}
+	s.state, s.asking, s.ended, s.retry = SeedSilent, false, c.now, min(max(2*s.retry, firstRetry), silentRetry)
+	if c.now >= s.listEnds {
+		s.list = nil
+	}
+	if s.list != nil {
+		l, n := c.readList(forRoot, root, s.list)
+		if l.known(n) {
+			c.callWitnesses(s)
+		}
+		c.takeList(l, n)
 	}
 }
 

@@ -27,6 +27,8 @@ type siege struct {
 	thaw Instant
 	// packers is the share of hosts, honest or not, that answer a Long pull with a packed list.
 	packers float64
+	// each, if set, is called at every step.
+	each func()
 }
 
 // inEachRelease runs a test among hosts that send only plain lists, among ones that pack them, and among both.
@@ -147,7 +149,16 @@ func (s *siege) step() {
 		s.victim.receive(d)
 	}
 	delete(s.held, s.now)
+	if s.each != nil {
+		s.each()
+	}
 	s.victim.Advance(s.now, s.victim)
+}
+
+func (s *siege) pass(duration time.Duration) {
+	for end := s.now + duration; s.now < end; {
+		s.step()
+	}
 }
 
 // wantFairStart runs until the victim serves, as it must within a minute, and

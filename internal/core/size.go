@@ -56,14 +56,14 @@ func (c *Core) intact() bool {
 }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is
-// not among attackers alone.
+// not among attackers alone. A size far under its memory's may have faded to what
+// they could make up, so the larger counts.
 func (c *Core) vouchedFor() bool {
-	size := c.lastUsual
-	// A size far under its memory's may have faded to what attackers alone could make up.
-	// It may also be true, so it is doubted only for as long as a seed would be waited for.
-	if c.now < c.patienceEnds() || c.awaitsSeeds() {
-		size = max(size, float64(c.restored)/2)
-	}
 	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
-		c.lastUsual > 0 && c.downtime < longDowntime && c.reach.Exceeds(DefaultMinReach*size)
+		c.lastUsual > 0 && c.downtime < longDowntime && c.reach.Exceeds(DefaultMinReach*max(c.lastUsual, float64(c.restored)))
+}
+
+// needsNoSeed reports whether the node reaches enough to do without a seed that answers.
+func (c *Core) needsNoSeed() bool {
+	return c.lastUsual > 0 && c.reach.Exceeds(DefaultMinReach*c.lastUsual/2) || c.reach.Exceeds(beyondAttackers) || c.outgrewItsSide()
 }

@@ -59,3 +59,42 @@ func TestLowSizeStillWaitsForALateSeed(t *testing.T) {
 		})
 	}
 }
+
+// Whatever size a disk states, its node must reach two thirds of the prefixes on it, or join as a newcomer.
+func TestLowSizeGivesNoUnfairView(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		liveOneIn, minPrefixes int
+	}{{2, 0}, {3, 0}, {1 << 30, 300}} {
+		for seed := range uint64(6) {
+			s := newSiege(t, 5000, seed, 1)
+			s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+			saved := s.decayedDisk(c.liveOneIn)
+			saved.Usual /= 16
+			s.thaw = s.now + 25*time.Second
+			s.join(Config{Saved: saved, Downtime: time.Second, MinPrefixes: c.minPrefixes})
+			s.wantFairStart()
+		}
+	}
+}
+
+func TestAcceptedShrinkLeavesNoDeadMemory(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{600, 300, 150} {
+		s := newSiege(t, 5000, 1, 1)
+		s.hostile, s.tactic = 0, func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 0 }
+		s.victim = s.start(public(5000), Config{Seeds: []prefix.Host{public(4999)}})
+		s.wantFairStart()
+		s.pass(time.Minute)
+		s.prefixes = left
+		s.pass(time.Minute)
+		s.victim.ResetReach(s.now)
+		s.wantFairStart()
+		s.pass(10 * time.Second)
+		s.victim = s.start(public(5000), Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: []prefix.Host{public(4999)}})
+		s.pass(10 * time.Second)
+		if status := s.victim.Status(s.now); status.Refusal != nil || status.Remembered > left || status.Remembered < left*9/10 {
+			t.Errorf("10 s after a restart it knows %d of %d prefixes, and says: %v", status.Remembered, left, status.Refusal)
+		}
+	}
+}

@@ -73,24 +73,45 @@ func (l list) telling(kind pool.Novelty, count int) int {
 
 // onPeers handles the reply to a pull.
 func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
-	n := c.readTips(p.Tips)
-	l, free := list{r.purpose, r.to, len(c.tips), len(c.tips) / usualPlaces, p.Flags&wire.CatchingUp != 0}, news{0, freePlaces}
-	if c.rusty {
-		l.usual, free.places = 0, 0
-	}
-	known := (n.prefixes+l.telling(pool.FreePlace, n.places))*knownRatio <= l.size
+	l, n := c.readList(r.purpose, r.to, p.Tips)
+	l.young = p.Flags&wire.CatchingUp != 0
 	switch {
 	case r.purpose == forRoot:
-		c.rootAnswered(r.to, local, p, known)
+		c.rootAnswered(r.to, local, p, l.known(n))
 	case r.purpose == forWitness:
-		c.witnessed(r.job, known, l.young, l.size)
+		c.witnessed(r.job, l.known(n), l.young, l.size)
 	case r.purpose != forGossip && l.young && !c.hurries():
 		c.restDrawn()
 	case r.purpose == forGossip:
-		c.noteCrowds(p.Tips)
-		if free.prefixes = freePrefixes; n.prefixes <= freePrefixes {
+		if c.noteCrowds(p.Tips); n.prefixes <= freePrefixes {
 			c.rotate(c.tips[n.total():])
 		}
+	}
+	c.takeList(l, n)
+}
+
+// readList fills c.tips.
+func (c *Core) readList(source purpose, from prefix.Host, tips wire.Tips) (list, news) {
+	n := c.readTips(tips)
+	l := list{source: source, from: from, size: len(c.tips)}
+	if !c.rusty {
+		l.usual = l.size / usualPlaces
+	}
+	return l, n
+}
+
+func (l list) known(n news) bool {
+	return (n.prefixes+l.telling(pool.FreePlace, n.places))*knownRatio <= l.size
+}
+
+// takeList admits or audits the news in c.tips.
+func (c *Core) takeList(l list, n news) {
+	var free news
+	if l.source == forGossip {
+		free.prefixes = freePrefixes
+	}
+	if !c.rusty {
+		free.places = freePlaces
 	}
 	c.takeNews(l, pool.NewPrefix, n, free.prefixes)
 	if n.places <= 2*l.usual {

@@ -92,6 +92,9 @@ type Config struct {
 	// Clock replaces the system's monotonic clock, for tests and emulators. It
 	// must be safe for concurrent use, and advance while the process is paused.
 	Clock func() time.Duration
+	// WallClock replaces time.Now, for tests and emulators. It dates the saved
+	// memory and Peer.ExpiresAt, and must be safe for concurrent use.
+	WallClock func() time.Time
 }
 
 // Validate reports every setting that Start would refuse. It opens no file.

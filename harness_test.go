@@ -148,8 +148,9 @@ func (m *memNet) startSkewed(addr netip.AddrPort, config Config, skew time.Durat
 	config.Transport = n.port
 	config.Logger = slog.New(slog.NewTextHandler(&n.logs, nil))
 	config.Clock = func() time.Duration { return time.Since(m.epoch) + 100*time.Hour + skew }
+	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(n.wallOffset.Load())) }
 	var err error
-	n.Node, err = start(m.t.Context(), &config, func() time.Time { return time.Now().Add(time.Duration(n.wallOffset.Load())) })
+	n.Node, err = Start(m.t.Context(), config)
 	if err != nil {
 		m.t.Fatal(err)
 	}

@@ -86,16 +86,15 @@ var _ Sampler = (*Node)(nil)
 // network. It does not wait for any peer or name. The node runs until Close;
 // ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Node, error) {
-	return start(ctx, &config, time.Now)
-}
-
-func start(ctx context.Context, config *Config, wallClock func() time.Time) (*Node, error) {
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
 	n := &Node{
 		network:     config.Network,
 		minPrefixes: config.MinPrefixes,
 		log:         cmp.Or(config.Logger, slog.Default()),
 		clock:       config.Clock,
-		wallClock:   wallClock,
+		wallClock:   config.WallClock,
 		transport:   config.Transport,
 		changed:     newSignal(),
 		ready:       make(chan struct{}),
@@ -103,7 +102,7 @@ func start(ctx context.Context, config *Config, wallClock func() time.Time) (*No
 	if err := cmp.Or(ctx.Err(), config.Validate()); err != nil {
 		return nil, errors.Join(err, n.release())
 	}
-	if err := n.open(config); err != nil {
+	if err := n.open(&config); err != nil {
 		return nil, errors.Join(err, n.release())
 	}
 	n.done, n.stop = context.WithCancel(context.Background())

@@ -3,7 +3,8 @@
 // move between an embedded node and a daemon by changing one line.
 //
 // A round can grow old on its way, in a socket or in a paused process. The
-// client checks every peer's expiry and never returns one that has passed.
+// client checks every peer's expiry and never returns one that has passed, even
+// if the wall clock is stepped meanwhile.
 package client
 
 import (
@@ -40,6 +41,10 @@ const (
 // Client is a handle on one daemon, safe for concurrent use. It connects when
 // first used, and again after the daemon restarts.
 type Client struct {
+	// WallClock is time.Now. An emulator that gives the daemon another wall clock
+	// sets the same one here, before the first call.
+	WallClock func() time.Time
+
 	at        endpoint.Endpoint
 	transport *http.Transport
 	api       peersamplev1connect.SamplerServiceClient
@@ -59,7 +64,7 @@ func New(address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{at: at}
+	c := &Client{WallClock: time.Now, at: at}
 	c.open, c.close = context.WithCancel(context.Background())
 	dial := func(ctx context.Context) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
@@ -110,7 +115,7 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	for range 2 {
 		asked := clock.Now()
 		round, err := call(ctx, c, c.direct.Sample, request)
-		if err != nil || !expired(round, asked) {
+		if err != nil || c.admit(round, asked) {
 			return round, err
 		}
 	}

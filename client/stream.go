@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"github.com/tessellate/peersample/internal/apiconv"
 	"github.com/tessellate/peersample/internal/clock"
 )
+
+const defaultInterval = 250 * time.Millisecond
 
 // Event is one interval of a stream: a round, or the reason for none.
 type Event struct {
@@ -40,13 +43,11 @@ func (c *Client) Rounds(ctx context.Context, request peersample.Request, interva
 		var err error
 		go func() {
 			defer close(newest)
-			err = c.receive(ctx, request, interval, newest)
+			err = c.receive(ctx, request, cmp.Or(interval, defaultInterval), newest)
 		}()
 		for a := range newest {
-			if expired(a.Round, a.at) {
-				a.Event = Event{Number: a.Number, Refusal: ErrExpired}
-			}
-			if !yield(a.Event, nil) {
+			event, err := c.vet(ctx, request, a)
+			if !yield(event, err) || err != nil {
 				return
 			}
 		}
@@ -54,10 +55,35 @@ func (c *Client) Rounds(ctx context.Context, request peersample.Request, interva
 	}
 }
 
-// arrival is an event and when it was read, by clock.Now.
+// arrival is an event, with when it was due and when it was read, by clock.Now.
+// It was drawn between the two.
 type arrival struct {
 	Event
-	at time.Duration
+	due, at time.Duration
+}
+
+// dueAt returns the earliest that an event can have been drawn. The daemon counts
+// intervals from when it got the request, by a clock that is never stepped. On
+// another host that clock may run fast, so the answer is held to the reading.
+func dueAt(asked, interval time.Duration, number uint64, read time.Duration) time.Duration {
+	return min(read, asked+time.Duration(number-1)*interval)
+}
+
+// vet returns what the application gets for an arrival.
+func (c *Client) vet(ctx context.Context, request peersample.Request, a arrival) (Event, error) {
+	if c.admit(a.Round, a.due) {
+		return a.Event, nil
+	}
+	if expired(a.Round, a.at, c.WallClock()) {
+		return Event{Number: a.Number, Refusal: ErrExpired}, nil
+	}
+	// Either the daemon was late and the round is good, or it lay in the socket
+	// while the wall clock was set back. A new one is right in both cases.
+	round, err := c.SampleContext(ctx, request)
+	if _, refused := errors.AsType[*peersample.Refusal](err); err != nil && !refused && !errors.Is(err, ErrExpired) {
+		return Event{}, err
+	}
+	return Event{Number: a.Number, Round: round, Refusal: err}, nil
 }
 
 // receive reads the stream as fast as it comes, so that no round waits in a
@@ -66,10 +92,8 @@ func (c *Client) receive(ctx context.Context, request peersample.Request, interv
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	m := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(request)}
-	if interval != 0 {
-		m.Interval = durationpb.New(interval)
-	}
+	m := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(request), Interval: durationpb.New(interval)}
+	asked := clock.Now()
 	stream, err := call(ctx, c, c.streams.CallServerStream, connect.NewRequest(m))
 	if err != nil {
 		return err
@@ -80,6 +104,7 @@ func (c *Client) receive(ctx context.Context, request peersample.Request, interv
 		if a.Number, a.Round, a.Refusal, err = apiconv.ParseEvent(*stream.Msg()); err != nil {
 			return err
 		}
+		a.due = dueAt(asked, interval, a.Number, a.at)
 		select {
 		case <-newest:
 		default:

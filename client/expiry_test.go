@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/core"
+)
+
+// heldFor is how long a steppingDaemon's first round is on its way.
+const heldFor = 50 * time.Millisecond
+
+// steppingDaemon shares a wall clock with its client. The clock is stepped while
+// the first round is on its way. Later rounds have an age of zero.
+type steppingDaemon struct {
+	peersamplev1connect.UnimplementedSamplerServiceHandler
+	step, firstAge time.Duration
+	// refusal, if set, takes the place of the later rounds.
+	refusal error
+
+	shift, rounds atomic.Int64
+}
+
+func (d *steppingDaemon) wallClock() time.Time { return time.Now().Add(time.Duration(d.shift.Load())) }
+
+func (d *steppingDaemon) draw(age time.Duration) *pb.SampleResponse {
+	round := roundExpiringIn(0)
+	for i := range round.Peers {
+		round.Peers[i].Age, round.Peers[i].ExpiresAt = age, d.wallClock().Add(core.Validity-age)
+	}
+	return apiconv.EncodeRound(round)
+}
+
+func (d *steppingDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
+	if d.rounds.Add(1) == 1 {
+		round := d.draw(d.firstAge)
+		time.Sleep(heldFor)
+		d.shift.Store(int64(d.step))
+		return round, nil
+	}
+	if d.refusal != nil {
+		return nil, apiconv.EncodeError(d.refusal)
+	}
+	return d.draw(0), nil
+}
+
+func (d *steppingDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
+	round, _ := d.Sample(ctx, nil)
+	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, Result: &pb.StreamRoundsResponse_Round{Round: round}})
+	<-ctx.Done()
+	return err
+}
+
+func (d *steppingDaemon) client(t *testing.T) *Client {
+	_, handler := peersamplev1connect.NewSamplerServiceHandler(d)
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	c := newClient(t, "tcp:"+server.Listener.Addr().String())
+	c.WallClock = d.wallClock
+	return c
+}
+
+func firstStreamed(t *testing.T, c *Client) ([]peersample.Peer, error) {
+	for event, err := range c.Rounds(t.Context(), peersample.Request{Count: 2}, time.Hour) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		return event.Peers, event.Refusal
+	}
+	return nil, errors.New("the stream was empty")
+}
+
+var waysToAsk = map[string]func(*testing.T, *Client) ([]peersample.Peer, error){
+	"Sample": func(_ *testing.T, c *Client) ([]peersample.Peer, error) { return c.Sample(2) },
+	"Rounds": firstStreamed,
+}
+
+func TestRoundThatExpiresWhileTheClockIsSetBackIsReplaced(t *testing.T) {
+	for name, ask := range waysToAsk {
+		d := &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
+		if peers, err := ask(t, d.client(t)); err != nil || len(peers) != 2 || peers[0].Age != 0 {
+			t.Errorf("%s: %v, %v", name, peers, err)
+		}
+		d = &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor, refusal: &peersample.Refusal{Reason: peersample.ErrCutOff}}
+		if peers, err := ask(t, d.client(t)); !errors.Is(err, peersample.ErrCutOff) || peers != nil {
+			t.Errorf("%s, with a daemon that has been cut off since: %v, %v", name, peers, err)
+		}
+	}
+}
+
+func TestClockSetBackDoesNotPostponeAnExpiry(t *testing.T) {
+	for name, ask := range waysToAsk {
+		d := &steppingDaemon{step: -time.Hour, firstAge: time.Second}
+		peers, err := ask(t, d.client(t))
+		if err != nil || len(peers) != 2 || d.rounds.Load() != 1 {
+			t.Fatalf("%s: %v, %v after %d rounds", name, peers, err, d.rounds.Load())
+		}
+		if left := peers[1].ExpiresAt.Sub(d.wallClock()); left <= 0 || left > core.Validity-d.firstAge-heldFor {
+			t.Errorf("%s: a peer has %v left", name, left)
+		}
+	}
+}
+
+func TestClockSetForwardCostsOnlyTheRoundOnItsWay(t *testing.T) {
+	d := &steppingDaemon{step: time.Hour, firstAge: time.Second}
+	if peers, err := d.client(t).Sample(2); err != nil || len(peers) != 2 || !peers[0].ExpiresAt.After(d.wallClock()) {
+		t.Errorf("Sample: %v, %v", peers, err)
+	}
+	d = &steppingDaemon{step: time.Hour, firstAge: time.Second}
+	if peers, err := firstStreamed(t, d.client(t)); !errors.Is(err, ErrExpired) || peers != nil {
+		t.Errorf("Rounds: %v, %v", peers, err)
+	}
+}
+
+func TestEventIsDueByItsNumber(t *testing.T) {
+	const asked, read = time.Minute, time.Hour
+	for number, want := range map[uint64]time.Duration{1: asked, 241: 2 * time.Minute, 100_000: read} {
+		if got := dueAt(asked, defaultInterval, number, read); got != want {
+			t.Errorf("event %d is due at %v, want %v", number, got, want)
+		}
+	}
+}

@@ -9,8 +9,16 @@ import http.client
 import json
 import socket
 import sys
+import time
 from dataclasses import dataclass
-from datetime import UTC, datetime
+
+# A peer may be used for this many seconds after it was challenged.
+VALIDITY = 30
+
+
+def now() -> float:
+    """Read a clock that is never stepped, and runs while the machine sleeps."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
 
 
 class SampleError(Exception):
@@ -22,7 +30,7 @@ class Peer:
     id: str
     address: str
     service_address: str | None
-    expires_at: datetime
+    deadline: float  # Do not use the peer once now() has passed this.
 
 
 class Sampler(http.client.HTTPConnection):
@@ -38,6 +46,7 @@ class Sampler(http.client.HTTPConnection):
         self.sock.connect(self.path)
 
     def sample(self, count: int) -> list[Peer]:
+        asked = now()
         self.request(
             "POST",
             "/peersample.v1.SamplerService/Sample",
@@ -53,12 +62,13 @@ class Sampler(http.client.HTTPConnection):
                 p["id"],
                 p["address"],
                 p.get("serviceAddress"),
-                datetime.fromisoformat(p["expiresAt"]),
+                # Unlike expiresAt, this holds if the wall clock is stepped.
+                asked + VALIDITY - p.get("ageMs", 0) / 1000,
             )
             for p in reply["peers"]
         ]
         # Drop the whole round: what is left of one is not a fair sample.
-        if any(peer.expires_at <= datetime.now(UTC) for peer in peers):
+        if any(peer.deadline <= now() for peer in peers):
             raise SampleError("the round expired before it was read")
         return peers
 

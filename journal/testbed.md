@@ -13,6 +13,8 @@ daemon changed between runs, so only rows marked "side by side" compare the harn
 | Nodes map a table of honest addresses only; all else goes to the host's attackers | With the fakes the table is 16 MiB at 50,000 nodes, and would be in every node's resident size. Without them it is 4 MiB. |
 | One port for each lineage | Replacements reuse it, so a long run needs no more ports. |
 | Size from `VmHWM` | The figure in `rusage` starts from the parent's size. |
+| A clock step is an offset in shared memory, read through `Config.WallClock` | Time namespaces do not cover the wall clock, and Go reads it without libc, so `libfaketime` has no effect. The offset needs no message, and is there when a restarted node first reads its memory. |
+| The node's client adds the same offset | It shares the node's machine. By the real clock it would discard every round of a node that is an hour behind. Staleness is judged from the handshakes, by the boot clock, so no step can hide it. |
 | A stall excuses nothing unless the scenario declares a pause | An overloaded host stalls too. |
 
 ## What the cold start costs
@@ -42,6 +44,9 @@ cold start. "Verified", "steady" and "recovery" held; the run was too short to j
   the hostile share read 7.5% after a minute. They then got a process for 20 nodes (now one for 128, which outranks the nodes: see [real-hosts.md](real-hosts.md)), and answer before they flood, and match at most 160 honest packets a second at one node.
   What they still lose is reported.
 - **The network checked every hostile signature,** which was 12% of a host's load under `tessellate`, charged to the nodes. The attackers' process knows what it has just signed, so only other answers are checked now.
+- **Sharing a stepped clock with the clients showed three faults in them,** each reproduced against a mock daemon. The Go stream aged a round from when it was read, so one that had lain in the socket passed
+  if the clock had been set back. It now ages a round from when its number was due. Watching the wall clock for steps was rejected: a paused process sees neither of two that cancel.
+  The Go client also passed on an `ExpiresAt` that was an hour late, and the Python example went by the wall clock alone.
 - **An outside pause that ran 5 s past its declared end broke fairness** (400 nodes on 8 loopback hosts, e4c28ed). A newcomer with seven hostile seeds, whose honest one was on the paused host,
   began to serve after 18 s and drew 92% hostile for 2 s. The judge excuses such a node only for the declared time. The other three promises held through that pause, a killed and restarted host, and a destroyed one.
 

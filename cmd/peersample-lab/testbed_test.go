@@ -133,6 +133,7 @@ func TestRealNetworks(t *testing.T) {
 		})
 	}
 	all.Go(func() { t.Run("library node joins a devnet", libraryNodeJoinsADevnet) })
+	all.Go(func() { t.Run("wall clocks are stepped", wallClocksAreStepped) })
 	all.Wait()
 }
 
@@ -156,14 +157,10 @@ fault = [
 	if s.FloodRatio < 80 || s.MeanShare == 0 || s.MeanShare > 0.2 || s.MaxRSSMiB == nil || s.CPUPerSample == nil {
 		t.Errorf("the flood, the share or the cost is wrong:\n%s", output)
 	}
-	for text, wants := range map[string][]string{
-		output: {"clock steps were not applied"},
-		readAll(filepath.Join(dir, defaultOut, "trace*.jsonl")): {`"up"`, `"down"`, `"pause"`, `"resume"`, `"handshake"`, `"round"`, `"catching_up"`},
-	} {
-		for _, want := range wants {
-			if !strings.Contains(text, want) {
-				t.Errorf("%s is missing from the output or the trace", want)
-			}
+	trace := readAll(filepath.Join(dir, defaultOut, "trace*.jsonl"))
+	for _, want := range []string{`"up"`, `"down"`, `"pause"`, `"resume"`, `"handshake"`, `"round"`, `"catching_up"`} {
+		if !strings.Contains(trace, want) {
+			t.Errorf("%s is missing from the trace", want)
 		}
 	}
 }

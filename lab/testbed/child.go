@@ -142,7 +142,7 @@ func runNode(spec *childSpec) error {
 			return err
 		}
 	}
-	config := peersample.Config{Transport: newConn(node, spec.clock, carrier, routes, &taps[0])}
+	config := peersample.Config{Transport: newConn(node, spec.clock, carrier, routes, &taps[0]), WallClock: taps[0].wallClock}
 	if node.knowsAddress() {
 		config.Advertise = node.Stations[0].Addr.String()
 	}

@@ -31,6 +31,7 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 	if err != nil {
 		return nil, err
 	}
+	c.WallClock = s.tap.wallClock
 	ctx, cancel := context.WithCancel(ctx)
 	var clients sync.WaitGroup
 	period := time.Second / time.Duration(node.RoundsPerSecond)

@@ -63,6 +63,36 @@ fault = [
 	}
 }
 
+func TestClockStepsStayWithTheirNode(t *testing.T) {
+	p := planOf(`nodes = 60
+churn = 0.5
+fault = [
+  {kind = "clock-step", at = "40s", step = "1h"},
+  {kind = "move", at = "45s"},
+  {kind = "kill", at = "50s", for = "5s", disk = "empty"},
+  {kind = "clock-step", at = "60s", step = "-3h"},
+]`, 1)
+	h := &host{plan: p, placement: must(placeNodes(p, Loopback(1))), taps: make([]tap, 60)}
+	for joined, shifts := range map[time.Duration][2]time.Duration{58 * time.Second: {time.Hour, 0}, 70 * time.Second: {-2 * time.Hour, -3 * time.Hour}} {
+		seen := map[time.Duration]bool{}
+		for _, l := range h.lineages() {
+			l.joinAt(joined)
+			up, want := l.steps[0], time.Duration(0)
+			if born := p.Nodes[up.first].Start; born < 40*time.Second {
+				want = shifts[0]
+			} else if born < 60*time.Second {
+				want = shifts[1]
+			}
+			if seen[want] = true; up.Kind != plan.Up || up.wallShift != want {
+				t.Errorf("joining at %v starts with %+v, want a shift of %v", joined, up, want)
+			}
+		}
+		if !seen[0] || !seen[shifts[0]] || !seen[shifts[1]] {
+			t.Errorf("joining at %v tried only %v", joined, seen)
+		}
+	}
+}
+
 func TestOnlyADeclaredPauseExcusesAStall(t *testing.T) {
 	s := must(scenario.Parse([]byte(`fault = [
   {kind = "pause", hosts = [1], outside = true, at = "200s", for = "20s"},

@@ -48,6 +48,8 @@ type step struct {
 	node int
 	// first is the node whose process this is, which differs from node after a move.
 	first int
+	// wallShift is the sum of that node's clock steps, up to and with this event.
+	wallShift time.Duration
 }
 
 func (h *host) lineages() []*lineage {
@@ -60,12 +62,13 @@ func (h *host) lineages() []*lineage {
 		if n.Host != h.Index {
 			continue
 		}
-		l, first := all[h.placement.places[i].port], i
+		l, s := all[h.placement.places[i].port], step{first: i}
 		for _, e := range n.Events {
 			if e.Kind == plan.Arrive {
-				first = l.steps[len(l.steps)-1].first
+				s = l.steps[len(l.steps)-1]
 			}
-			l.steps = append(l.steps, step{e, i, first})
+			s.Event, s.node, s.wallShift = e, i, s.wallShift+e.Step
+			l.steps = append(l.steps, s)
 		}
 	}
 	return all
@@ -98,6 +101,8 @@ func (l *lineage) joinAt(t time.Duration) {
 		case s.Outside: // that this host is running says more than the plan does
 		case s.Kind == plan.Down:
 			standing = nil
+		case standing != nil && s.Kind == plan.ClockStep:
+			standing[0].wallShift = s.wallShift
 		case standing != nil && s.Kind != plan.Move:
 			standing = append(standing, s)
 		}
@@ -127,7 +132,7 @@ func (l *lineage) apply(ctx context.Context, i int) error {
 		l.observer.move(l.subject, s.node)
 		l.lease(s.node)
 	case s.Kind == plan.ClockStep:
-		l.observer.note("clock steps were not applied: the processes of a machine share its wall clock")
+		l.tap.wallShift.Store(int64(s.wallShift))
 	}
 	return nil
 }
@@ -152,6 +157,7 @@ func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 	}
 	l.wantsOld = slices.ContainsFunc(steps, func(later step) bool { return later.first == s.first && later.Disk == scenario.OldDisk })
 	l.paused, l.cpu = false, 1
+	l.tap.wallShift.Store(int64(s.wallShift))
 	l.lease(s.node)
 	l.subject = l.observer.up(s.node, l.tap, how)
 	if l.process, err = startChild(l.specFor(steps), l.disk.log(), l.shared[:]); err != nil {

@@ -15,6 +15,8 @@ import (
 type tap struct {
 	// tenant is written by the host: who runs at this port now.
 	tenant atomic.Uint64
+	// wallShift is written by the host: the error of the tenant's wall clock.
+	wallShift atomic.Int64
 	// honestGossip counts the honest gossip delivered at this port. The
 	// attackers scale their flood by it.
 	honestGossip atomic.Uint64
@@ -36,6 +38,9 @@ func (t *tap) getTenant() tenant {
 	word := t.tenant.Load()
 	return tenant{node: uint32(word), epoch: uint32(word >> 32)}
 }
+
+// wallClock is the wall clock of the tenant's machine, which its clients share.
+func (t *tap) wallClock() time.Time { return time.Now().Add(time.Duration(t.wallShift.Load())) }
 
 type handshake struct {
 	at time.Duration

@@ -82,6 +82,9 @@ func (n *Node) verify(from prefix.Host, answer *wire.Packet) {
 	*h = handshake{}
 }
 
+// Serving reports whether the node has warmed up.
+func (n *Node) Serving(core.Instant) bool { return n.warm }
+
 // Sample takes the verified draws in turn. It repeats no prefix until it has
 // used all that it holds.
 func (n *Node) Sample(now core.Instant, request core.Request, buf []*core.Peer) (core.Round, error) {

@@ -11,8 +11,6 @@ import (
 // client is the application beside a node. It asks for a round every period.
 type client struct {
 	period, next time.Duration
-	// served says that its last request was.
-	served bool
 }
 
 // serveOnTime answers the requests due up to a time, each as soon as the process
@@ -46,7 +44,7 @@ func (w *worker) serveWaiting(at time.Duration) {
 func (w *worker) serve(at, waited time.Duration) {
 	st := w.station
 	round, err := st.node.Sample(st.boot+at, core.Request{Count: scenario.RoundSize}, w.peers)
-	if st.client.served = err == nil; err != nil {
+	if err != nil {
 		if reason := errors.Unwrap(err); reason != nil {
 			err = reason
 		}
@@ -56,7 +54,6 @@ func (w *worker) serve(at, waited time.Duration) {
 		}
 		return
 	}
-	st.worthSaving = true
 	st.recorder.Round(at, round.Peers, waited)
 	if w.trace != nil {
 		w.trace.Round(at, st.addr, round.Peers)

@@ -44,6 +44,8 @@ func (p *probe) Sample(now core.Instant, _ core.Request, buf []*core.Peer) (core
 	return core.Round{Peers: buf}, nil
 }
 
+func (p *probe) Serving(core.Instant) bool { return true }
+
 var savedHosts = []prefix.Host{prefix.V4(0x01020304, 5), {Hi: 0x2a00 << 48, Lo: 6, Port: 7}, prefix.V4(0xc8090a0b, 0xffff)}
 
 // Snapshot records in Usual the seconds for which the probe has run.

@@ -15,6 +15,8 @@ type Node interface {
 	Advance(now core.Instant, out core.Outbox)
 	// Sample serves a client's round, using buf for the peers.
 	Sample(now core.Instant, request core.Request, buf []*core.Peer) (core.Round, error)
+	// Serving is asked after each step, and decides when the memory is saved.
+	Serving(now core.Instant) bool
 	// Snapshot is what the node would find on its disk after a restart.
 	Snapshot() core.Snapshot
 }

@@ -70,7 +70,8 @@ func (w *worker) step() {
 	st.node.Advance(st.boot+w.now, w)
 	w.awaitReplies()
 	w.dispatch()
-	if st.saves.Due(w.now, st.client.served) {
+	serving := st.node.Serving(st.boot + w.now)
+	if st.worthSaving = st.worthSaving || serving; st.saves.Due(w.now, serving) {
 		w.save()
 	}
 }

@@ -22,7 +22,7 @@ const (
 // out of news shows that, provided that it has met the honest network at all.
 func (c *Core) caughtUp() bool {
 	tiny := c.pool.Len() < MinPeers
-	if c.crawling() && !tiny && !c.intact() {
+	if !tiny && (c.onTrial() || c.crawling() && !c.intact()) {
 		return false
 	}
 	// When the node's own socket overflows, the answers that fit are the

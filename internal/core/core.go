@@ -44,6 +44,7 @@ type Core struct {
 	auditor
 	crawler
 	seeder
+	jury
 	readiness
 	census
 	presence

@@ -51,7 +51,7 @@ func (c *Core) pull(peer informant, j job) {
 	switch j.purpose {
 	case forLead, forCrawl:
 		flags = wire.Crawl | wire.Long
-	case forWitness:
+	case forWitness, forJuror:
 		flags = wire.Crawl
 	default:
 	}
@@ -82,7 +82,9 @@ func (c *Core) glean() {
 func (c *Core) creditCrawl(l list, news int, charged bool) {
 	gain := float64(newsRatio*news)/float64(max(l.size, shortList)) - 1
 	if charged || gain > 0 && (l.source == forCrawl || !c.overdue()) {
-		c.credit = min(max(c.credit+gain, 0), maxCredit)
+		if c.credit = min(max(c.credit+gain, 0), maxCredit); gain > 0 {
+			c.upholdVerdict()
+		}
 	}
 	if !c.crawling() {
 		c.drawn = nil

@@ -71,6 +71,8 @@ type slot struct {
 	// beggars counts those invited in this tenure, and inviting is set while a newcomer is.
 	beggars  uint8
 	inviting bool
+	// trial is the serial of the jury that its next winner is to join, if any.
+	trial uint32
 	// search is nil while the slot is holding, as two thirds of them are.
 	*search
 }
@@ -187,6 +189,7 @@ func (c *Core) tryPrefix(i int) {
 	s.stage, s.count, s.asked, s.failed = trying, uint8(len(hosts)), 0, 0
 	s.tried, s.population = c.now, c.pool.Population()
 	c.reach.Try(c.now, s.population)
+	c.pickJuror(s)
 	c.tryHost(i)
 }
 
@@ -265,7 +268,9 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 		c.alarms[i] = s.ends
 		c.pool.Prove(peer.Prefix, peer.Host)
 		c.reach.Answered(s.tried, s.population)
-		c.addDrawn(peer.Host, seen)
+		if drawn := c.informant(peer.Host, seen); !c.hearJuror(s, drawn) {
+			c.addDrawn(drawn)
+		}
 	}
 }
 

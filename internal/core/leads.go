@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/pool"
-	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/reach"
 )
 
@@ -78,9 +77,9 @@ func (c *Core) addLead(l trail) {
 }
 
 // addDrawn offers the crawl a peer that a draw has verified.
-func (c *Core) addDrawn(host prefix.Host, seen sighting) {
+func (c *Core) addDrawn(peer informant) {
 	if c.crawling() && len(c.drawn) < maxDrawn && c.random.Float64()*leastCredit < c.credit {
-		c.drawn = append(c.drawn, c.informant(host, seen))
+		c.drawn = append(c.drawn, peer)
 	}
 }
 

@@ -79,6 +79,7 @@ func (c *Core) rejoin() {
 	c.halfReached, c.probed, c.probedSize = never, c.now-joinTime, c.pool.Len()
 	c.reseedAll()
 	c.startCrawl()
+	c.startTrial()
 	for i := range c.seeds {
 		c.seeds[i].retry, c.seeds[i].matched = 0, false
 	}
@@ -136,6 +137,9 @@ func (c *Core) reviewReadiness() {
 		}
 	case cutOff:
 		if enough {
+			if c.now-c.entered > shortDowntime {
+				c.startTrial()
+			}
 			c.enter(catchingUp)
 			c.renew()
 			// A crawl that has only just ended need not be made again.

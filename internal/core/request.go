@@ -32,6 +32,7 @@ const (
 	forGossip
 	forRoot
 	forWitness
+	forJuror
 	forLead
 	forCrawl
 	// Pings. The owner of a scout is the news that led to it, and that of the last a poll.
@@ -39,7 +40,6 @@ const (
 	forSummons
 	forScout
 	forYoungScout
-	forContest
 	forGreeting
 	forCensus
 )
@@ -195,12 +195,14 @@ func (c *Core) unanswered(r *request) {
 		c.challengeFailed(r, true)
 	case forRoot:
 		c.rootSilent(r.to)
+	case forJuror:
+		c.jurorHeard(r.job, false)
 	case forCrawl:
 		c.deadEnd(list{source: forCrawl})
 	case forAudit:
 		c.tipSilent(r.job)
 	case forSummons, forWitness:
 		c.witnessed(r.job, false, false, 0)
-	case forGossip, forLead, forScout, forYoungScout, forContest, forGreeting, forCensus:
+	case forGossip, forLead, forScout, forYoungScout, forGreeting, forCensus:
 	}
 }

@@ -27,6 +27,10 @@ type siege struct {
 	thaw Instant
 	// packers is the share of hosts, honest or not, that answer a Long pull with a packed list.
 	packers float64
+	// The victim alone can't reach the first blocked of the honest prefixes.
+	blocked int
+	// lag is added to the round trip to every honest host.
+	lag time.Duration
 	// each, if set, is called at every step.
 	each func()
 }
@@ -110,10 +114,10 @@ func (s *siege) carry(d datagram) {
 	if i >= s.prefixes || i >= s.hostile && d.to != public(i) {
 		return
 	}
-	if i == s.prefixes-1 && s.now < s.thaw {
+	if i == s.prefixes-1 && s.now < s.thaw || i >= s.hostile && i < s.hostile+s.blocked {
 		return
 	}
-	request, delay := d.parse(), Step
+	request, delay := d.parse(), Step+s.lag
 	reply := wire.Packet{Nonce: request.Nonce, Host: d.from, Cookie: 1}
 	signer := hashSigner{byte(i), byte(i >> 8), byte(d.to.Lo), 1}
 	switch request.Kind {

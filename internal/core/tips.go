@@ -80,6 +80,8 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 		c.rootAnswered(r.to, local, p, l.known(n))
 	case r.purpose == forWitness:
 		c.witnessed(r.job, l.known(n), l.young, l.size)
+	case r.purpose == forJuror:
+		c.jurorHeard(r.job, l.known(n))
 	case r.purpose != forGossip && l.young && !c.hurries():
 		c.restDrawn()
 	case r.purpose == forGossip:
@@ -187,7 +189,7 @@ func (c *Core) rotate(tips []tip) {
 		case novelty == pool.Crowded:
 			rotations++
 		case novelty == pool.Contested && c.contests.Take(c.now):
-			c.ask(t.host, job{purpose: forContest}, 0, 0)
+			c.ask(t.host, job{purpose: forGreeting}, 0, 0)
 		}
 	}
 }

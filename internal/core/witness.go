@@ -11,7 +11,7 @@ const witnesses = 6
 // The seed's own list can't show that: it changes slowly, and attackers can read
 // it too and feed it to the node. So a few random peers on it are pulled, as witnesses.
 
-// hearing is one round of a seed's witnesses.
+// hearing is one round of a seed's witnesses, or of jurors.
 type hearing struct {
 	serial uint32
 	// size is that of the seed's list. open counts the witnesses still to be heard,
@@ -21,6 +21,14 @@ type hearing struct {
 
 // undecided reports whether the hearing may yet match the seed.
 func (h hearing) undecided() bool { return h.needed > 0 && h.open >= h.needed }
+
+// hear counts one of them, and reports whether that was the last one needed.
+func (h *hearing) hear(known bool) bool {
+	if h.open--; known {
+		h.needed--
+	}
+	return known && h.needed == 0
+}
 
 // callWitnesses pings some of the tips in c.tips. Those that answer are pulled.
 func (c *Core) callWitnesses(s *seed) {
@@ -42,10 +50,7 @@ func (c *Core) witnessed(j job, known, young bool, size int) {
 	if i < 0 {
 		return
 	}
-	h := &c.seeds[i].hearing
-	if h.open--; known && (!young || 2*size >= h.size) {
-		if h.needed--; h.needed == 0 {
-			c.match(&c.seeds[i])
-		}
+	if h := &c.seeds[i].hearing; h.hear(known && (!young || 2*size >= h.size)) {
+		c.match(&c.seeds[i])
 	}
 }

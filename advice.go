@@ -93,6 +93,8 @@ func adviseServing(s *Status) string {
 		return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d.", s.Listen.Port())
 	case s.Counters.DuplicateKey > 0:
 		return "Another node has answered with this node's key: if a state directory was copied, delete the copy's contents and restart that node."
+	case s.Overflowing:
+		return "The socket has just overflowed, so others may find this node silent: if that lasts, give it more processor time or raise net.core.rmem_max to 4194304."
 	case s.DiskError != "":
 		return "The memory cannot be saved, so a restart will be slower: make room in the state directory, or check its permissions."
 	case s.Seated && s.LastSeated < unseenAfter:

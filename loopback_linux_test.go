@@ -9,7 +9,11 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/udp"
 )
+
+var _ queues = (*udp.Socket)(nil)
 
 func loopbackConfig(listen string, seeds ...string) Config {
 	return Config{Network: "test", Private: true, Listen: listen, Seeds: seeds, Logger: slog.New(slog.DiscardHandler)}

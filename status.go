@@ -49,6 +49,8 @@ type Status struct {
 	Seated     bool
 	LastSeated time.Duration
 
+	// Overflowing says that the socket has been found full in the last 30 seconds.
+	Overflowing bool
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
 	Counters  Counters
@@ -148,6 +150,7 @@ func (n *Node) Status() Status {
 		Reachability:       Reachability(c.Reachability.String()),
 		PortRewritten:      c.PortRewritten,
 		Seated:             c.Seated,
+		Overflowing:        c.Strained,
 		Counters: Counters{
 			ProtocolCounters: c.Counters,
 			Wakeups:          n.wakeups.Load(),

@@ -194,7 +194,9 @@ type Status struct {
 	// LastSeated is when a peer last challenged the node to seat it, if Seated.
 	Seated     bool
 	LastSeated Instant
-	Counters   Counters
+	// Strained says that the socket has overflowed lately.
+	Strained bool
+	Counters Counters
 }
 
 // Counters count events since the start.

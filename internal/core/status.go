@@ -19,6 +19,7 @@ func (c *Core) Status(now Instant) Status {
 		Reachability:  c.reachabilityStatus(),
 		Seated:        !c.lastSeater.IsZero(),
 		LastSeated:    c.lastSeated,
+		Strained:      c.Strained(),
 		Counters:      c.counters,
 	}
 	if c.phase != cutOff {

@@ -1,0 +1,82 @@
+package peersample
+
+import (
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// swampedPort is a port whose common queue is always full while it is flooded. A
+// packet then survives only if its sender was expected before the request left.
+type swampedPort struct {
+	*memPort
+	flooded atomic.Bool
+	queues  atomic.Int32
+	// expected says of each expected peer whether it has been written to since.
+	expected map[netip.AddrPort]bool
+}
+
+func (p *swampedPort) Poll() float64 {
+	if !p.flooded.Load() {
+		return 0
+	}
+	p.net.mu.Lock()
+	defer p.net.mu.Unlock()
+	p.queue = slices.DeleteFunc(p.queue, func(packet Packet) bool { return !p.expected[packet.Remote] })
+	return 1
+}
+
+func (p *swampedPort) Expect(peers []netip.AddrPort) error {
+	next := map[netip.AddrPort]bool{}
+	for _, peer := range peers {
+		next[peer] = p.expected[peer]
+	}
+	p.expected = next
+	p.queues.Store(int32(len(next)))
+	return nil
+}
+
+func (p *swampedPort) WriteBatch(packets []Packet) (int, error) {
+	for _, packet := range packets {
+		if _, ok := p.expected[packet.Remote]; ok {
+			p.expected[packet.Remote] = true
+		}
+	}
+	return p.memPort.WriteBatch(packets)
+}
+
+func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(30)
+		port, config := &swampedPort{memPort: m.listen(address(30))}, member()
+		port.flooded.Store(true)
+		config.Network, config.Transport, config.Logger = "test", port, slog.New(slog.DiscardHandler)
+		config.Clock = func() time.Duration { return time.Since(m.epoch) }
+		n, err := Start(t.Context(), config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer closeNode(t, n)
+		waitReady(t, n, 15*time.Second)
+		during(time.Minute, func() { sample(t, n) })
+		wantText(t, n.Status().Advice, "socket")
+
+		// A lull between bursts must not put the node back to sleep.
+		wakeups := func(span time.Duration) uint64 {
+			before := n.Status().Counters.Wakeups
+			during(span, func() { sample(t, n) })
+			return (n.Status().Counters.Wakeups - before) / uint64(span/time.Second)
+		}
+		port.flooded.Store(false)
+		if rate := wakeups(25 * time.Second); rate < 60 {
+			t.Errorf("%d wake-ups a second just after the flood", rate)
+		}
+		time.Sleep(10 * time.Second)
+		if rate := wakeups(10 * time.Second); rate > 10 || port.queues.Load() > 0 {
+			t.Errorf("%d wake-ups a second and %d queues long after the flood", rate, port.queues.Load())
+		}
+	})
+}

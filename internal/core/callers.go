@@ -17,7 +17,9 @@ import (
 func (c *Core) reviewCallers() {
 	idle := !c.crawling() || !c.rooted && c.now-c.entered > firstDraws
 	doubt := c.seedsPending || slices.ContainsFunc(c.seeds, func(s seed) bool { return s.state != SeedSelf && !s.matched })
-	c.followsCallers = idle && doubt && !c.reach.Exceeds(beyondAttackers)
+	// Whoever knew the node forgets it in minutes.
+	young := c.phase < filling || c.now-c.contact < doneRetry
+	c.followsCallers = idle && doubt && young && !c.reach.Exceeds(beyondAttackers)
 }
 
 // wantsListOf reports whether a caller would be followed, once its address is proven.

@@ -75,9 +75,46 @@ func TestForgedCallerIsNotPulled(t *testing.T) {
 	var got []wire.Kind
 	w.at[bystander] = func(d datagram) { got = append(got, d.parse().Kind) }
 	w.run(time.Minute, func() {
-		w.inject(bystander, n.host, &wire.Packet{Kind: wire.Challenge, Host: n.host, Cookie: w.random.Uint64()})
+		for _, kind := range []wire.Kind{wire.Challenge, wire.Pull} {
+			w.inject(bystander, n.host, &wire.Packet{Kind: kind, Host: n.host, Cookie: w.random.Uint64()})
+		}
 	})
-	if !slices.Contains(got, wire.Cookie) || slices.Contains(got, wire.Pull) {
+	if slices.Sort(got); !slices.Contains(got, wire.Cookie) || slices.Contains(got, wire.Pull) {
 		t.Errorf("it was sent %v", slices.Compact(got))
+	}
+}
+
+func TestOnlyAYoungNodeWithASeedInDoubtFollowsCallers(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		secondSeed int
+		age        time.Duration
+		follows    bool
+	}{{6000, time.Minute, true}, {6000, 11 * time.Minute, false}, {1998, time.Minute, false}} {
+		s, caller := newSiege(t, 2000, 1, 1), public(3000)
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		s.victim = s.start(public(2000), Config{Advertise: public(2000), Seeds: []prefix.Host{public(1999), public(c.secondSeed)}})
+		s.pass(c.age)
+		s.challengeVictim(caller)
+		s.step()
+		if pulled := slices.ContainsFunc(s.flying, func(d datagram) bool { return d.to == caller && d.parse().Kind == wire.Pull }); pulled != c.follows {
+			t.Errorf("%+v: it does otherwise", c)
+		}
+	}
+}
+
+// One mistake would have a node behind a NAT advertised for good.
+func TestCallBackIsNeverTakenForAStranger(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.start(public(0), Config{Seeds: []prefix.Host{public(1)}})
+	for range 5000 {
+		n.now += time.Duration(w.random.Int64N(int64(3 * contactPeriod)))
+		peer := public(w.random.IntN(5000))
+		n.noteContact(peer)
+		n.now += 4 * time.Minute
+		if n.noteCaller(peer); n.strangerCalled {
+			t.Fatalf("at %v it believes that it is reachable", n.now)
+		}
 	}
 }

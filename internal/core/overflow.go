@@ -16,8 +16,8 @@ const (
 // A full socket drops what comes last, and attackers answer first. So a flood that
 // fills it between two steps leaves a node only hostile replies, and makes it refuse.
 // No rule about packets can help, since attackers can send any packet, even a valid
-// reply again and again. But they can't know whom the node has asked, so the driver
-// gives each of those peers a queue of its own.
+// reply again and again. So the driver gives each peer that the node has asked a queue
+// of its own. To fill one, they must know the peer and forge its address.
 
 // Overflowed tells the node that its socket was found full.
 func (c *Core) Overflowed(now Instant) {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A contact is remembered in two filters that are wiped at unrelated times,
-	// so that it seldom vanishes from both while a NAT still has it.
+	// A contact is remembered in two filters that are wiped half a period
+	// apart, so that it does not vanish from both while a NAT still has it.
 	contactBytes  = 8 << 10
 	contactPeriod = 10 * time.Minute
 	// trialTime is how long a node asks eagerly to be checked. After that it
@@ -54,9 +54,9 @@ type favour struct {
 }
 
 func (c *Core) initReachability() {
-	for i := range c.contacted {
-		c.contacted[i] = limit.NewRecent(c.now, contactBytes, contactPeriod, keyed.New(c.random))
-	}
+	hash := keyed.New(c.random)
+	c.contacted[0] = limit.NewRecent(c.now, contactBytes, contactPeriod, hash)
+	c.contacted[1] = limit.NewRecent(c.now-contactPeriod/2, contactBytes, contactPeriod, hash)
 	c.checks = limit.NewBucket(c.now, 4, 8)
 	anyone, rarely := limit.NewBucket(c.now, 0.02, 4), limit.NewBucket(c.now, 0.08, 8)
 	c.introductions, c.visits = favour{turnCheck, anyone, rarely}, favour{turnVisit, anyone, rarely}

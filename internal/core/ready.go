@@ -214,3 +214,13 @@ func (c *Core) refill() {
 	}
 	c.reseedAll()
 }
+
+// ResetReach accepts the network now in reach as the usual one, even if
+// seeds are silent.
+func (c *Core) ResetReach(now Instant) {
+	c.now, c.formerSize = now, formerSize{}
+	if c.pool.Len() > 0 {
+		c.rooted, c.accepted, c.warnings = true, true, 0
+	}
+	c.reach.Reset(now)
+}

@@ -277,3 +277,32 @@ func TestOneListFromASeedIsEnough(t *testing.T) {
 		s.wantFairStart()
 	})
 }
+
+func TestSilentSeedIsMatchedOnlyByWitnessesOfARecentFullList(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		flags   wire.Flags
+		silence time.Duration
+		matched bool
+	}{
+		"witnesses answer in time": {0, 30 * time.Second, true},
+		"they answer too late":     {0, 70 * time.Second, false},
+		"the seed was catching up": {wire.CatchingUp, 0, false},
+	} {
+		w, seed, named := newWorld(t), public(500), attackers(20)
+		n := w.start(public(0), Config{Advertise: public(0), Seeds: []prefix.Host{seed}})
+		for _, host := range named {
+			w.puppet(host, named, nil)
+			n.vouch(host)
+		}
+		w.at[seed] = func(d datagram) {
+			delete(w.at, seed)
+			w.inject(seed, n.host, &wire.Packet{Kind: wire.Peers, Flags: c.flags, Nonce: d.parse().Nonce, Tips: wire.AppendTips(nil, named)})
+		}
+		ends := w.now + c.silence
+		w.filter = func(d *datagram) bool { return w.now > ends || d.from == seed || d.parse().Kind != wire.Peers }
+		if w.run(2*time.Minute, nil); n.seeds[0].matched != c.matched {
+			t.Errorf("%s: matched is %v", name, !c.matched)
+		}
+	}
+}

@@ -51,9 +51,11 @@ func (c *Core) renewSize() {
 // all that it did. Its crawl then has too little to add to be waited for. A memory
 // far over that size shows that the size is out of date.
 func (c *Core) intact() bool {
-	return c.downtime < shortDowntime && len(c.leads) == 0 &&
-		float64(c.pool.Len()) < 1.5*c.lastUsual && c.reach.Exceeds(intactShare*c.lastUsual)
+	return c.downtime < shortDowntime && len(c.leads) == 0 && !c.outOfProportion(c.lastUsual) && c.reach.Exceeds(intactShare*c.lastUsual)
 }
+
+// outOfProportion reports whether the memory is far larger than a network of this size.
+func (c *Core) outOfProportion(size float64) bool { return float64(c.pool.Len()) >= 1.5*size }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is
 // not among attackers alone. A size far under its memory's may have faded to what

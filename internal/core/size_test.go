@@ -78,23 +78,50 @@ func TestLowSizeGivesNoUnfairView(t *testing.T) {
 	}
 }
 
-func TestAcceptedShrinkLeavesNoDeadMemory(t *testing.T) {
+func TestAcceptedShrinkLeavesNoDeadMemoryOnDisk(t *testing.T) {
 	t.Parallel()
-	for _, left := range []int{600, 300, 150} {
-		s := newSiege(t, 5000, 1, 1)
-		s.hostile, s.tactic = 0, func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 0 }
+	for _, left := range []int{2000, 600, 300, 150} {
+		for _, restarted := range []bool{false, true} {
+			s := newSiege(t, 5000, 1, 1)
+			restart := func() {
+				s.victim = s.start(public(5000), Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: []prefix.Host{public(4999)}})
+				s.pass(10 * time.Second)
+			}
+			s.hostile = 0
+			s.victim = s.start(public(5000), Config{Seeds: []prefix.Host{public(4999)}})
+			s.wantFairStart()
+			s.pass(time.Minute)
+			s.prefixes = left
+			if s.pass(time.Minute); restarted {
+				restart()
+			}
+			s.victim.ResetReach(s.now)
+			s.wantFairStart()
+			s.pass(10 * time.Second)
+			restart()
+			if status := s.victim.Status(s.now); status.Refusal != nil || status.Remembered > left || status.Remembered < left*9/10 {
+				t.Errorf("10 s after a restart it knows %d of %d prefixes, and says: %v", status.Remembered, left, status.Refusal)
+			}
+		}
+	}
+}
+
+func TestLossJustAfterAResetGivesNoUnfairView(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSiege(t, 5000, seed, 1)
+		s.hostile = 200
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
 		s.victim = s.start(public(5000), Config{Seeds: []prefix.Host{public(4999)}})
 		s.wantFairStart()
 		s.pass(time.Minute)
-		s.prefixes = left
+		s.prefixes = 2000
 		s.pass(time.Minute)
 		s.victim.ResetReach(s.now)
+		s.blocked = s.prefixes
+		s.pass(10 * time.Second)
+		s.blocked = 0
+		s.pass(15 * time.Second)
 		s.wantFairStart()
-		s.pass(10 * time.Second)
-		s.victim = s.start(public(5000), Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: []prefix.Host{public(4999)}})
-		s.pass(10 * time.Second)
-		if status := s.victim.Status(s.now); status.Refusal != nil || status.Remembered > left || status.Remembered < left*9/10 {
-			t.Errorf("10 s after a restart it knows %d of %d prefixes, and says: %v", status.Remembered, left, status.Refusal)
-		}
 	}
 }

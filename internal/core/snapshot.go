@@ -14,6 +14,13 @@ func (c *Core) Snapshot() Snapshot {
 		// Under a new date, a size that has aged would vouch for a memory that is mostly dead.
 		s.Usual, s.Age = c.lastUsual, c.downtime
 	}
+	if c.Serving(c.now) && s.Usual >= MinPeers && c.outOfProportion(s.Usual) {
+		// The network has shrunk, and draws take minutes to clear the dead. A crawl from the living takes seconds.
+		for host := range c.sightings(0) {
+			s.Hosts = append(s.Hosts, host)
+		}
+		return s
+	}
 	var places [pool.Places]prefix.Host
 	for cell := range c.pool.Cells() {
 		_, hosts := c.pool.Hosts(pool.Cell(cell), places[:0])

@@ -48,7 +48,10 @@ func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint6
 	if r.words == nil {
 		r.words = make([]uint64, r.size)
 	}
-	r.wiped = max(r.wiped, now-r.interval*time.Duration(len(r.words)))
+	// Skipping whole periods keeps each word's place in the rotation.
+	if period := r.interval * time.Duration(len(r.words)); now-r.wiped >= 2*period {
+		r.wiped += ((now-r.wiped)/period - 1) * period
+	}
 	for ; now-r.wiped >= r.interval; r.wiped += r.interval {
 		r.words[r.next] = 0
 		r.next = (r.next + 1) % len(r.words)

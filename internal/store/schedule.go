@@ -2,7 +2,7 @@ package store
 
 import "time"
 
-// The memory is saved when the node first serves, and then at intervals that
+// The memory is saved when the node begins to serve, and then at intervals that
 // double from FirstSave to SlowestSave: it changes fastest while it is young. After
 // a crash the time since the last save counts as downtime, and lowers the usual
 // reach by 3% a minute, so the interval must stay short.
@@ -15,8 +15,7 @@ const (
 
 // Schedule says when to save the memory. The zero value is ready for use.
 type Schedule struct {
-	next time.Duration
-	// interval is zero until the node has served.
+	next     time.Duration
 	interval time.Duration
 	serving  bool
 }
@@ -32,12 +31,12 @@ func (s *Schedule) Due(now time.Duration, serving bool) bool {
 	if s.next == 0 {
 		s.next = now + FirstSave
 	}
-	stopped := s.serving && !serving
+	changed := s.serving != serving
 	switch s.serving = serving; {
-	case serving && s.interval == 0:
+	case serving && changed:
 		s.interval, s.next = FirstSave/2, now+secondSave
 	case now < s.next:
-		return stopped
+		return changed
 	default:
 		s.interval = min(SlowestSave, 2*s.interval)
 		s.next = now + max(FirstSave, s.interval)
@@ -45,5 +44,5 @@ func (s *Schedule) Due(now time.Duration, serving bool) bool {
 	return true
 }
 
-// Next returns when Due will next be true, unless the node first serves or stops sooner.
+// Next returns when Due will next be true, unless the node begins to serve or stops sooner.
 func (s *Schedule) Next() time.Duration { return s.next }

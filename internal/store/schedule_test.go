@@ -18,3 +18,17 @@ func TestSavesStartWithServiceAndSlowDown(t *testing.T) {
 		t.Fatalf("saved at %v, want %v", saves, want)
 	}
 }
+
+// After reset-reach the disk holds no usual size until then.
+func TestServingAgainIsSavedAtOnce(t *testing.T) {
+	var s Schedule
+	var saves []int
+	for second := range 340 {
+		if s.Due(time.Duration(second)*time.Second, second < 250 || second >= 300) && second >= 250 {
+			saves = append(saves, second)
+		}
+	}
+	if want := []int{250, 300, 305, 335}; !slices.Equal(saves, want) {
+		t.Fatalf("saved at %v, want %v", saves, want)
+	}
+}

@@ -11,16 +11,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// lineBytes is the buffer asked for a line. The kernel doubles it, which holds
-// at least four full-size packets.
-const lineBytes = 5 << 10
+const (
+	// lineBytes is the buffer asked for a line: all that a stock Linux grants any socket,
+	// so that forging a peer's address is no cheaper a way to fill one.
+	lineBytes = 208 << 10
+	// lineTries bounds the reads of a line that end in an error.
+	lineTries = 4
+)
 
 // lines are sockets on the same port, each connected to one peer. The kernel hands
-// a packet to the socket that fits it best, so nobody else's can fill a line.
+// a packet to the socket that fits it best, so packets from other addresses can't fill a line.
 type lines struct {
 	peers []netip.AddrPort
-	// polls has the socket of each peer. Its Revents is set from Poll until it is read.
+	// polls has the socket of each peer. Its Revents is set from Poll until it is read to its end.
 	polls []unix.PollFd
+	// turn is the line that was read last.
+	turn int
 	// missing is scratch space for Expect.
 	missing map[netip.AddrPort]bool
 }
@@ -87,23 +93,31 @@ func (s *Socket) Poll() float64 {
 	size := uint32(unsafe.Sizeof(memory))
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
 	full, drops := float64(memory[unix.SK_MEMINFO_RMEM_ALLOC])/float64(max(memory[unix.SK_MEMINFO_RCVBUF], 1)), memory[unix.SK_MEMINFO_DROPS]
-	if drops != s.drops {
-		s.drops, full = drops, max(full, 1)
+	// A huge datagram is dropped before the queue is quite full, and one with a bad checksum at any time.
+	if drops != s.drops && full > 0.5 {
+		full = max(full, 1)
 	}
+	s.drops = drops
 	return full
 }
 
-// readLines fills the first headers from the lines that Poll found ready, and returns how many.
-// A line is read once for each Poll, so that a peer who keeps it full gains nothing.
-func (s *Socket) readLines(headers []header) (n int) {
-	for i := range s.lines.polls {
-		line := &s.lines.polls[i]
-		if line.Revents == 0 || n == len(headers) {
+// read fills the first headers from the lines that Poll found ready, and returns how
+// many. The lines take turns, so that a peer who keeps its own full holds up no other.
+func (l *lines) read(headers []header) (n int) {
+	for i := 0; i < len(l.polls) && n < len(headers); i++ {
+		l.turn = (l.turn + 1) % len(l.polls)
+		line := &l.polls[l.turn]
+		if line.Revents == 0 {
 			continue
 		}
-		// An error only says that the peer's port is closed, which its silence will show.
-		count, _ := call(unix.SYS_RECVMMSG, int(line.Fd), headers[n:])
-		if n += count; n < len(headers) || count == len(headers) {
+		// An ICMP error, which anyone can forge, is reported ahead of the packets that wait.
+		for range lineTries {
+			count, errno := call(unix.SYS_RECVMMSG, int(line.Fd), headers[n:])
+			if n += count; errno == 0 || errno == unix.EAGAIN {
+				break
+			}
+		}
+		if n < len(headers) {
 			line.Revents = 0
 		}
 	}

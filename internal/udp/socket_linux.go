@@ -128,13 +128,14 @@ func (s *Socket) ReadBatch(packets []Packet) (n int, err error) {
 			s.in.expect(i, s.payload[i*s.maxSize:][:s.maxSize])
 		}
 	}
+	// The lines and the common queue each get half of a batch, and what the other leaves.
 	headers := s.in.headers[:len(packets)]
-	if n = s.readLines(headers); n < len(headers) {
-		count, errno := call(unix.SYS_RECVMMSG, s.fd, headers[n:])
-		if n += count; errno != 0 && errno != unix.EAGAIN {
-			err = os.NewSyscallError("recvmmsg", errno)
-		}
+	n = s.lines.read(headers[:len(headers)/2])
+	count, errno := call(unix.SYS_RECVMMSG, s.fd, headers[n:])
+	if n += count; errno != 0 && errno != unix.EAGAIN {
+		err = os.NewSyscallError("recvmmsg", errno)
 	}
+	n += s.lines.read(headers[n:])
 	for i := range n {
 		room := s.payload[i*s.maxSize:][:s.maxSize:s.maxSize]
 		packets[i] = Packet{Remote: s.in.source(i), Local: s.local, Data: room[:s.in.headers[i].size]}

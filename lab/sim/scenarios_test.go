@@ -51,3 +51,23 @@ func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 		})
 	}
 }
+
+// At 125 nodes nobody is busy enough to overflow under the usual flood.
+func TestStarvedNodesServeThoughTheirSocketsOverflow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes minutes under the race detector")
+	}
+	t.Parallel()
+	s, err := scenario.Parse([]byte(`nodes = 60
+duration = "150s"
+attack.flood = 3000
+fault = [{kind = "cpu", cpu = 0.1, share = 0.1, spare_seeds = true, at = "60s"}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, v := range simulate(t, planOf(t, s), Options{}).Verdicts {
+		if v.Outcome == check.Broken {
+			t.Errorf("%s: %s\n%s", v.Promise, v.Detail, strings.Join(v.Failures, "\n"))
+		}
+	}
+}

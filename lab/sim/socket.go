@@ -5,12 +5,8 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-const (
-	// socketPackets is about what Linux's default limit lets a socket hold.
-	socketPackets = 512
-	// linePackets is the least that the queue of an awaited peer holds.
-	linePackets = 4
-)
+// socketPackets is about what Linux's default limit lets a socket hold.
+const socketPackets = 512
 
 // strainable is a Node that has the replies it waits for kept apart when its
 // socket overflows. *core.Core is one.
@@ -39,7 +35,7 @@ func (s *socket) empty() bool { return s.common.count+s.apart.count == 0 }
 func (s *socket) admit(from prefix.Host) *queue {
 	q := &s.common
 	switch held, awaited := s.lines[from]; {
-	case awaited && held == linePackets:
+	case awaited && held == socketPackets:
 		return nil
 	case awaited:
 		q, s.lines[from] = &s.apart, held+1
@@ -79,7 +75,8 @@ func (q *queue) drain(limit int, visit func(letter)) int {
 }
 
 // readSocket gives the node as many waiting packets as it has time for, as the real
-// driver does. Opening and closing a queue costs about as much as a packet.
+// driver does. Opening and closing a queue costs about as much as a packet. The
+// kernel's search among the queues is not charged.
 func (w *worker) readSocket(budget int) {
 	st, s := w.station, &w.station.socket
 	if node, ok := st.node.(strainable); ok && s.overflowed {

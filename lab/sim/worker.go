@@ -55,6 +55,10 @@ func (w *worker) step() {
 		w.playEvent()
 	}
 	w.serveOnTime(w.now)
+	if w.now+core.Step >= w.plan.Duration {
+		// No later step would answer the last requests of the run.
+		defer w.serveOnTime(min(w.plan.Duration-1, st.due))
+	}
 	w.arrived = w.takeArrived()
 	if st.node == nil {
 		return

@@ -18,6 +18,7 @@ const (
 	service       = "http://localhost/peersample.v1.SamplerService/"
 	sampleRequest = `{"count":20}`
 	maxReply      = 1 << 18
+	probeInterval = 500 * time.Millisecond
 )
 
 var streamRequest = fmt.Sprintf(`{"round":%s,"interval":"%gs"}`, sampleRequest, record.StreamInterval.Seconds())
@@ -90,6 +91,27 @@ func (c *client) poll(ctx context.Context, every time.Duration) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
+		}
+	}
+}
+
+// probes are the calls that a trial makes besides its polls, in turn.
+var probes = []struct{ kind, method, request string }{
+	{record.Probe, "Sample", `{"count":20,"allowPartial":true}`},
+	{record.Probe, "Sample", `{"count":20,"minDistinct":20}`},
+	{record.Probe, "Sample", `{"count":100,"minDistinct":100}`}, // more than any trial has
+	{record.Status, "Status", `{}`},
+}
+
+func (c *client) probe(ctx context.Context) {
+	for i := 0; sleep(ctx, probeInterval); i++ {
+		p := probes[i%len(probes)]
+		call := &record.Call{Asked: c.trace.Now(), Request: json.RawMessage(p.request)}
+		if status, body, err := c.call(ctx, p.method, p.request); err != nil {
+			c.broken(ctx, p.method, err)
+		} else {
+			call.Status, call.Body = status, string(body)
+			c.trace.Write(record.Event{Kind: p.kind, Node: c.node, Call: call})
 		}
 	}
 }

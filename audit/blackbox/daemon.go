@@ -16,7 +16,10 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
-const termTime = 10 * time.Second
+const (
+	networkName = "audit"
+	termTime    = 10 * time.Second
+)
 
 // daemon is an address, its state directory and the process that runs there.
 type daemon struct {
@@ -24,7 +27,10 @@ type daemon struct {
 	address, binary, dir string
 	trace                *record.Writer
 	oldMemory            []byte
-	*process             // nil while down
+	seeds                []string
+	minPrefixes          int
+	link                 *link // only in a trial
+	*process                   // nil while down
 }
 
 type process struct {
@@ -40,6 +46,14 @@ func (d *daemon) note(kind string) { d.trace.Write(record.Event{Kind: kind, Node
 
 func (d *daemon) state(name string) string { return filepath.Join(d.dir, "state", name) }
 
+// listen gives the address that the process binds.
+func (d *daemon) listen() string {
+	if d.link == nil {
+		return d.address
+	}
+	return d.link.ports[d.index].inner.String()
+}
+
 func (d *daemon) start(ctx context.Context, disk string, extra ...string) error {
 	if err := d.prepare(disk); err != nil {
 		return err
@@ -52,16 +66,19 @@ func (d *daemon) start(ctx context.Context, disk string, extra ...string) error 
 	socket := filepath.Join(d.dir, "api")
 	_, key := record.Service(d.address)
 	args := []string{
-		"run", "--private", "--network", "audit", "--listen", d.address, "--state", d.state(""), "--api", "unix:" + socket,
+		"run", "--private", "--network", networkName, "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + socket,
 		"--service-port", strconv.Itoa(record.ServicePort), "--service-key", key,
 	}
-	for i := range seeds {
-		args = append(args, "--seed", address(i))
+	for _, seed := range d.seeds {
+		args = append(args, "--seed", seed)
+	}
+	if d.link != nil {
+		args = append(args, "--advertise", d.address, "--min-prefixes", strconv.Itoa(d.minPrefixes))
 	}
 	p := &process{cmd: exec.Command(d.binary, append(args, extra...)...), exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	d.trace.Write(record.Event{Kind: record.Up, Node: d.address, Disk: disk})
+	d.trace.Write(record.Event{Kind: record.Up, Node: d.address, Disk: disk, Seeds: d.seeds, MinPrefixes: d.minPrefixes})
 	if err := p.cmd.Start(); err != nil {
 		return err
 	}
@@ -78,6 +95,9 @@ func (d *daemon) start(ctx context.Context, disk string, extra ...string) error 
 		p.clients.Go(func() { p.client.stream(ctx, true) })
 		if d.index%deafEvery == 0 {
 			p.clients.Go(func() { p.client.stream(ctx, false) })
+		}
+		if d.link != nil {
+			p.clients.Go(func() { p.client.probe(ctx) })
 		}
 		every := pollInterval
 		if d.index%greedyEvery == 1 {
@@ -124,12 +144,17 @@ func (d *daemon) setServing(ctx context.Context, serving bool) {
 	} else {
 		d.note(record.Withdraw)
 	}
-	status, body, err := d.client.call(ctx, "SetServing", fmt.Sprintf(`{"serving":%t}`, serving))
+	d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":%t}`, serving))
+}
+
+// command makes a call that must succeed.
+func (d *daemon) command(ctx context.Context, method, request string) {
+	status, body, err := d.client.call(ctx, method, request)
 	if err == nil && status != http.StatusOK {
 		err = fmt.Errorf("status %d: %s", status, body)
 	}
 	if err != nil {
-		d.client.broken(ctx, "SetServing", err)
+		d.client.broken(ctx, method, err)
 	}
 }
 

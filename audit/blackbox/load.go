@@ -10,7 +10,7 @@ import (
 
 // watchLoad writes, for each second of the run, the load average and how late a
 // sleeper woke at worst. A reader can then tell a daemon's stall from the machine's.
-func watchLoad(ctx context.Context, path string, began time.Time) error {
+func watchLoad(ctx context.Context, path string, began time.Time, duration int) error {
 	const nap = 20 * time.Millisecond
 	var text strings.Builder
 	text.WriteString("second load stall_ms\n")

@@ -16,13 +16,42 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
+// network is some daemons, and what happens to them.
+type network struct {
+	duration int // seconds
+	layout   string
+	members  []member
+	events   []record.Event // those that name no node
+	link     *link
+}
+
+type member struct {
+	address     string
+	seeds       []string
+	minPrefixes int
+	steps       []step // in time order
+}
+
 // Run plays the plan with the given peersample binary. It leaves in dir the
 // traces, layout.txt, load.txt and each daemon's log and state.
 func Run(ctx context.Context, binary, dir string) error {
+	n := network{duration: duration, layout: layout()}
+	n.events = []record.Event{{T: freezeFrom, Kind: record.Split}, {T: freezeTo, Kind: record.Heal}}
+	var first []string
+	for i := range seeds {
+		first = append(first, address(i))
+	}
+	for i, steps := range plan() {
+		n.members = append(n.members, member{address: address(i), seeds: first, steps: steps})
+	}
+	return n.run(ctx, binary, dir)
+}
+
+func (n *network) run(ctx context.Context, binary, dir string) error {
 	if err := os.Mkdir(dir, 0o755); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, "layout.txt"), []byte(layout()), 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "layout.txt"), []byte(n.layout), 0o644); err != nil {
 		return err
 	}
 	began := time.Now()
@@ -43,26 +72,29 @@ func Run(ctx context.Context, binary, dir string) error {
 			}
 		})
 	}
-	for i, steps := range plan() {
+	for i, m := range n.members {
 		traced(strconv.Itoa(i), func(trace *record.Writer) error {
-			d := &daemon{index: i, address: address(i), binary: binary, dir: filepath.Join(dir, strconv.Itoa(i)), trace: trace}
-			return d.play(ctx, steps, until)
+			d := &daemon{
+				index: i, address: m.address, binary: binary, dir: filepath.Join(dir, strconv.Itoa(i)), trace: trace,
+				seeds: m.seeds, minPrefixes: m.minPrefixes, link: n.link,
+			}
+			return d.play(ctx, m.steps, float64(n.duration), until)
 		})
 	}
 	traced("network", func(trace *record.Writer) error {
-		for _, e := range []record.Event{{T: freezeFrom, Kind: record.Split}, {T: freezeTo, Kind: record.Heal}} {
+		for _, e := range n.events {
 			if until(e.T) {
 				trace.Write(e)
 			}
 		}
 		return nil
 	})
-	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began)
+	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began, n.duration)
 	wg.Wait()
 	return errors.Join(err, context.Cause(ctx))
 }
 
-func (d *daemon) play(ctx context.Context, steps []step, until func(at float64) bool) error {
+func (d *daemon) play(ctx context.Context, steps []step, end float64, until func(at float64) bool) error {
 	if err := os.Mkdir(d.dir, 0o755); err != nil {
 		return err
 	}
@@ -80,6 +112,6 @@ func (d *daemon) play(ctx context.Context, steps []step, until func(at float64) 
 			return err
 		}
 	}
-	until(duration)
+	until(end)
 	return nil
 }

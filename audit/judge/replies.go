@@ -50,7 +50,7 @@ func (r *run) ages() *Verdict {
 					v.fail(n, e.T, "%s is %.1f s old, older than the process", p.Address, age)
 				case expires > e.T-age+maxAge+clockSlack:
 					v.fail(n, e.T, "%s is %.1f s old, yet good for %.1f s more", p.Address, age, expires-e.T)
-				case expires < e.T && frozen:
+				case expires < e.T && (frozen || n.frozenFor(span{expires, e.T}) > 0 && e.T-expires < starvedCycle):
 					caught++
 				case expires < e.T:
 					v.fail(n, e.T, "%s expired %.1f s before it arrived", p.Address, e.T-expires)

@@ -58,7 +58,9 @@ func find(spans []span, t float64) (span, bool) {
 // life is one process at an address.
 type life struct {
 	span
-	disk, id string
+	disk, id    string
+	seeds       []string
+	minPrefixes int
 }
 
 type node struct {
@@ -69,6 +71,12 @@ type node struct {
 	pauses  []span
 	hidden  []span // set to not serving
 	cuts    []span // the splits that hid a notable part of the network from it
+
+	// Only in a trial, where cuts are the times at which it need not serve.
+	overloads []overload
+	resets    []float64
+	reach     []float64 // what it should state, in each second
+	bars      map[bar][]span
 }
 
 // running gives the times at which the node was up and not frozen.
@@ -123,6 +131,9 @@ func (n *node) cause(t float64) string {
 			return "short pause"
 		}
 	}
+	if slices.ContainsFunc(n.resets, func(at float64) bool { return math.Abs(at-t) <= 1 }) {
+		return "reset-reach"
+	}
 	return "heal"
 }
 
@@ -136,7 +147,7 @@ func (n *node) add(e *record.Event) error {
 	case e.Kind == record.Up && up:
 		return errors.New("the node is already up")
 	case e.Kind == record.Up:
-		n.lives = append(n.lives, &life{span: span{e.T, forever}, disk: e.Disk})
+		n.lives = append(n.lives, &life{span: span{e.T, forever}, disk: e.Disk, seeds: e.Seeds, minPrefixes: e.MinPrefixes})
 	case len(n.lives) == 0:
 		return errors.New("the node was never up")
 	}
@@ -153,7 +164,17 @@ func (n *node) add(e *record.Event) error {
 	case record.Resume:
 		closeLast(n.pauses, e.T)
 	case record.Withdraw:
-		n.hidden = append(n.hidden, span{e.T, forever})
+		closeLast(n.hidden, e.T)
+		n.hidden = append(n.hidden, span{e.T, e.T + cmp.Or(e.For, forever)})
+	case record.Reset:
+		n.resets = append(n.resets, e.T)
+	case record.Overload:
+		n.overloads = append(n.overloads, overload{span{e.T, forever}, e.Share, e.Reason})
+	case record.Relief:
+		if len(n.overloads) == 0 {
+			return errors.New("the node was never overloaded")
+		}
+		n.overloads[len(n.overloads)-1].to = e.T
 	case record.Offer:
 		closeLast(n.hidden, e.T)
 	}

@@ -1,26 +1,14 @@
 package judge
 
-import (
-	"slices"
-
-	"github.com/tessellate/peersample/audit/record"
-)
+import "slices"
 
 // seen checks that no node goes 2 minutes without being returned to another node's client.
 func (r *run) seen() *Verdict {
 	v := newVerdict("everybody sampled")
-	returned := map[string][]float64{}
-	r.each(record.Round, func(n *node, e *record.Event) {
-		for _, p := range e.Peers {
-			if p != n.address && r.byAddress[p] != nil {
-				returned[p] = append(returned[p], e.T)
-			}
-		}
-	})
+	returned := r.returned()
 	longest := 0.0
 	for _, n := range r.nodes {
 		times := returned[n.address]
-		slices.Sort(times)
 		for _, s := range n.undisturbed(n.offered()) {
 			if s.to-s.from > maxUnseen {
 				v.Checked++

@@ -12,6 +12,8 @@ const (
 	rateWindow = 10.0
 	// A round may fall just outside either edge of a window.
 	rateSlack = 2 * roundSize
+	// A starved node's share of the time is a mean, and no window holds it exactly.
+	starvedSlack = 0.1
 )
 
 // obliged gives the times at which the node must serve.
@@ -46,6 +48,7 @@ func (r *run) rounds() *Verdict {
 			}
 			counts := slices.Sorted(maps.Values(uses))
 			_, settled := find(obliged, e.T)
+			settled = settled && !n.overloaded(e.T) // it may draw more slowly, and hold fewer
 			if len(uses) < len(e.Peers) {
 				repeating++
 			}
@@ -135,7 +138,11 @@ func (r *run) rate() *Verdict {
 				got := float64((last - first) * roundSize)
 				v.Checked++
 				lowest, highest = min(lowest, got/rateWindow), max(highest, got/rateWindow)
-				if got < sampleRate*rateWindow-rateSlack {
+				due := sampleRate*rateWindow - rateSlack
+				if frozen := n.frozenFor(span{from, from + rateWindow}); frozen > 0 {
+					due = min(due, sampleRate*(rateWindow-frozen-starvedSlack))
+				}
+				if got < due {
 					v.fail(n, from, "%.0f samples a second in the next 10 s", got/rateWindow)
 				}
 			}

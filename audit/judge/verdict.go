@@ -23,11 +23,14 @@ type Verdict struct {
 }
 
 // Run judges a record. The checks that need replies or named disks apply if it holds
-// API calls, and those that need handshakes if it does not.
+// API calls, and those that need handshakes if it does not. A trial has a list of its own.
 func Run(events []record.Event, attackers []netip.Prefix) ([]*Verdict, error) {
 	r, err := newRun(events, attackers)
 	if err != nil {
 		return nil, err
+	}
+	if i := slices.IndexFunc(events, func(e record.Event) bool { return e.Kind == record.Trial }); i >= 0 {
+		return r.trial(events[i].Reason)
 	}
 	verdicts := []*Verdict{
 		r.fair(), r.fairAtOnce(), r.departed(), r.identities(), r.rounds(),

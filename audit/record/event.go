@@ -32,6 +32,25 @@ const (
 	Offer    = "offer"    // set to serving again
 )
 
+// The kinds that only a trial writes.
+const (
+	Trial    = "trial"    // opens the record; Reason names the trial
+	Probe    = "probe"    // a reply to a Sample with options, which counts as no round
+	Status   = "status"   // a reply to Status, kept for the reader of a failure
+	Reset    = "reset"    // reset-reach is called
+	Listed   = "listed"   // the node's first list is on its way to Peer, and its last packet
+	Overload = "overload" // from now on the node runs for Share of the time; Reason names its junk
+	Relief   = "relief"   // the overload ends; Reason gives what was measured
+)
+
+// The trials, each a network of its own.
+const (
+	OverloadTrial = "overload"
+	ShrinkTrial   = "shrink"
+	SeedsTrial    = "seeds"
+	LaunchTrial   = "launch"
+)
+
 // Event is one line of a trace. Times are seconds from the start.
 type Event struct {
 	T      float64  `json:"t"`
@@ -47,6 +66,13 @@ type Event struct {
 	Disk string `json:"disk,omitempty"`
 	ID   string `json:"id,omitempty"`
 	Call *Call  `json:"call,omitempty"`
+
+	// Seeds and MinPrefixes are the settings of an Up in a trial.
+	Seeds       []string `json:"seeds,omitempty"`
+	MinPrefixes int      `json:"minPrefixes,omitempty"`
+	// For is the seconds after which a Withdraw expires, if it does.
+	For   float64 `json:"for,omitempty"`
+	Share float64 `json:"share,omitempty"`
 }
 
 // Call is one request to a daemon's API, and its reply or one message of its stream.
@@ -82,18 +108,22 @@ func parseEvent(line []byte) (Event, error) {
 		return e, err
 	}
 	switch e.Kind {
-	case Split, Heal:
+	case Split, Heal, Trial:
 		return e, nil
 	case Up, Down, Pause, Resume, Handshake, Refusal, Broken, Identity, Exit, Withdraw, Offer:
+	case Status, Reset, Listed, Overload, Relief:
 	case Round:
 		if len(e.Peers) != len(e.IDs) {
 			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))
 		}
-	case Reply:
+	case Reply, Probe:
 		if e.Call == nil {
 			return e, errors.New("a reply without its call")
 		}
-		decodeReply(&e)
+		probe := e.Kind == Probe
+		if decodeReply(&e); probe && e.Kind != Broken {
+			e.Kind = Probe
+		}
 	default:
 		return e, fmt.Errorf("unknown event %q", e.Kind)
 	}

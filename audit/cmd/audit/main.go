@@ -15,6 +15,7 @@ import (
 )
 
 const usage = `usage: audit record PEERSAMPLE_BINARY NEW_DIR
+       audit trial overload|shrink|seeds|launch PEERSAMPLE_BINARY NEW_DIR
        audit check TRACE_DIR LAYOUT_FILE`
 
 var errNotHeld = errors.New("not every promise was shown to hold")
@@ -30,13 +31,16 @@ func main() {
 }
 
 func run(args []string) error {
+	if len(args) == 3 && args[0] == "check" {
+		return check(args[1], args[2])
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	switch {
 	case len(args) == 3 && args[0] == "record":
-		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-		defer stop()
 		return blackbox.Run(ctx, args[1], args[2])
-	case len(args) == 3 && args[0] == "check":
-		return check(args[1], args[2])
+	case len(args) == 4 && args[0] == "trial":
+		return blackbox.RunTrial(ctx, args[1], args[2], args[3])
 	}
 	return errors.New(usage)
 }

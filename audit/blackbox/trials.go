@@ -1,0 +1,233 @@
+package blackbox
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+const trialDuration = 420 // seconds
+
+var trials = map[string]func() *trial{
+	record.OverloadTrial: overloadTrial,
+	record.ShrinkTrial:   shrinkTrial,
+	record.SeedsTrial:    seedsTrial,
+	record.LaunchTrial:   launchTrial,
+}
+
+// RunTrial is Run for one of the trials: a network of its own, behind a link with delay and loss.
+func RunTrial(ctx context.Context, name, binary, dir string) error {
+	build, ok := trials[name]
+	if !ok {
+		return fmt.Errorf("no trial is named %q", name)
+	}
+	t := build()
+	t.events = []record.Event{{Kind: record.Trial, Reason: name}}
+	var addresses []string
+	for _, m := range t.members {
+		addresses = append(addresses, m.address)
+		slices.SortStableFunc(m.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	}
+	var err error
+	if t.link, err = newLink(addresses); err != nil {
+		return err
+	}
+	defer t.link.close()
+	return t.run(ctx, binary, dir)
+}
+
+// overloadTrial lays each burden on one serving daemon, and on one newcomer from its start.
+func overloadTrial() *trial {
+	const founding, from, joining, to = 46, 80, 110, 340
+	t := newTrial(18946, founding+len(burdens))
+	t.require(30, between(0, len(t.members))...)
+	t.mark(40, 41, 42, 43)
+	t.launch(0, between(0, founding)...)
+	for i, b := range burdens {
+		phase := float64(i) / float64(len(burdens))
+		t.add(from+phase, overload(b, to-from), 10+i)
+		t.add(joining+phase+0.08, start("empty"), founding+i)
+		t.add(joining+phase+0.08, overload(b, to-joining), founding+i)
+	}
+	return t
+}
+
+// shrinkTrial loses 46 daemons of 72 for good, two of the three seeds among them.
+func shrinkTrial() *trial {
+	const (
+		founding, left  = 72, 28 // less the two seeds
+		loss, reset     = 80, 180
+		holdout, strict = 3, 4
+		warned, late    = founding, founding + 1
+	)
+	t := newTrial(18948, founding+2)
+	t.require(48, strict)
+	t.require(17, 20, 21, 22, 23)
+	t.seed([]int{1, 2}, 7, 9, 11, 13, 21, 23)
+	t.launch(0, between(0, founding)...)
+	t.add(loss, stop(syscall.SIGKILL), append(between(left, founding), 1, 2)...)
+
+	// A restart is no way round the refusal, and a newcomer is warned.
+	t.restart(110, syscall.SIGKILL, "good", holdout, 5)
+	t.add(115, start("empty"), warned)
+
+	t.add(reset, resetReach, append(between(holdout+1, left), 0)...)
+	t.restart(reset+2, syscall.SIGKILL, "good", 6, 7)
+	t.restart(reset+10, syscall.SIGTERM, "good", 8, 9)
+	t.restart(reset+18, syscall.SIGKILL, "good", 20, 21)
+	t.restart(reset+70, syscall.SIGKILL, "good", 10, 11)
+	t.restart(reset+80, syscall.SIGKILL, "good", 22, 23)
+	t.restart(reset+140, syscall.SIGKILL, "good", 12, 13)
+	t.restart(reset+90, syscall.SIGKILL, "empty", 14)
+	t.add(reset+100, start("empty"), late)
+	return t
+}
+
+// seedsTrial has no seed from 80 s to 280 s. The odd daemons set min-prefixes.
+func seedsTrial() *trial {
+	const founding, gone, blackout, back = 44, 80, 190, 280
+	t := newTrial(18950, founding+4)
+	for i := 1; i < len(t.members); i += 2 {
+		t.require(26, i)
+	}
+	t.mark(40, 41, 42)
+	t.launch(0, between(0, founding)...)
+	t.add(gone, stop(syscall.SIGKILL), 0, 1, 2)
+	t.add(back, start("good"), 0)
+
+	t.restart(100, syscall.SIGKILL, "good", 4, 5)
+	t.restart(106, syscall.SIGKILL, "damaged", 6, 7)
+	t.restart(112, syscall.SIGKILL, "empty", 8, 9, 10)
+	t.add(200, resetReach, 10)
+	t.add(120, start("empty"), founding, founding+1)
+
+	// Each of two newcomers has one seed, which dies as soon as it has sent a list.
+	for i, seed := range []int{12, 13} {
+		newcomer := founding + 2 + i
+		t.seed([]int{seed}, newcomer)
+		t.add(89, dieAfterList(newcomer), seed)
+		t.add(90, start("empty"), newcomer)
+	}
+
+	// Two thirds of the daemons die at once, and have only their disks to come back with.
+	for i := 14; i < founding; i++ {
+		t.restart(blackout+float64(i)/100, syscall.SIGKILL, "good", i)
+	}
+
+	t.add(210, withdrawFor(60), 14, 15)
+	t.add(220, serve(false), 15, 16) // outlasts the expiry, but not a restart
+	t.restart(285, syscall.SIGTERM, "good", 16)
+	return t
+}
+
+// launchTrial starts under min-prefixes, and later loses a quarter of its daemons for a while.
+func launchTrial() *trial {
+	const all, early = 40, 16
+	t := newTrial(18952, all)
+	t.require(26, between(0, all)...)
+	t.require(34, 4, 5, 20, 21)
+	t.require(46, 6, 22)
+	t.launch(0, between(0, early)...)
+	t.launch(90, between(early, all)...)
+	t.add(120, resetReach, 6)
+	t.add(220, stop(syscall.SIGKILL), between(30, all)...)
+	t.restart(250, syscall.SIGKILL, "good", 5, 7)
+	t.add(330, start("good"), between(30, all)...)
+	return t
+}
+
+// trial builds a network in which each daemon has a /16 of its own, and the first three are the seeds.
+type trial struct{ network }
+
+// newTrial uses the port and the one after it.
+func newTrial(port, size int) *trial {
+	t := &trial{network{duration: trialDuration}}
+	for i := range size {
+		t.members = append(t.members, member{address: fmt.Sprintf("127.%d.77.4:%d", 101+i, port)})
+	}
+	t.seed(between(0, seeds), between(0, size)...)
+	return t
+}
+
+func between(from, to int) []int {
+	var all []int
+	for i := from; i < to; i++ {
+		all = append(all, i)
+	}
+	return all
+}
+
+func (t *trial) seed(with []int, who ...int) {
+	var addresses []string
+	for _, i := range with {
+		addresses = append(addresses, t.members[i].address)
+	}
+	for _, i := range who {
+		t.members[i].seeds = addresses
+	}
+}
+
+func (t *trial) require(prefixes int, who ...int) {
+	for _, i := range who {
+		t.members[i].minPrefixes = prefixes
+	}
+}
+
+// mark has the judge count daemons as hostile.
+func (t *trial) mark(who ...int) {
+	for _, i := range who {
+		t.layout += fmt.Sprintf("attacker %s 1\n", record.Prefix(t.members[i].address))
+	}
+}
+
+func (t *trial) add(at float64, do action, who ...int) {
+	for _, i := range who {
+		t.members[i].steps = append(t.members[i].steps, step{at, do})
+	}
+}
+
+func (t *trial) launch(at float64, who ...int) {
+	for turn, i := range who {
+		t.add(at+float64(turn)/10, start("empty"), i)
+	}
+}
+
+// restart leaves a daemon down for 5 s.
+func (t *trial) restart(at float64, signal syscall.Signal, disk string, who ...int) {
+	t.add(at, stop(signal), who...)
+	t.add(at+5, start(disk), who...)
+}
+
+func resetReach(ctx context.Context, d *daemon) error {
+	d.note(record.Reset)
+	d.command(ctx, "ResetReach", "{}")
+	return nil
+}
+
+func withdrawFor(seconds float64) action {
+	return func(ctx context.Context, d *daemon) error {
+		d.trace.Write(record.Event{Kind: record.Withdraw, Node: d.address, For: seconds})
+		d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":false,"expiresIn":"%gs"}`, seconds))
+		return nil
+	}
+}
+
+// dieAfterList kills a daemon once it has sent a list to another. If it sends
+// none it lives, and the judge finds nothing to judge.
+func dieAfterList(to int) action {
+	return func(ctx context.Context, d *daemon) error {
+		select {
+		case <-d.link.silenceAfterList(d.index, to):
+			d.trace.Write(record.Event{Kind: record.Listed, Node: d.address, Peer: d.link.ports[to].outer.LocalAddr().String()})
+			d.stop(syscall.SIGKILL)
+		case <-time.After(time.Minute):
+		case <-ctx.Done():
+		}
+		return nil
+	}
+}

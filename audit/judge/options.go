@@ -113,6 +113,7 @@ func (r *run) statedReach() *Verdict {
 	worst, zeros := 0.0, 0
 	for _, n := range r.nodes {
 		running := n.running()
+		_, first := n.roundsAround(0)
 		for _, e := range n.events {
 			if len(e.Peers) == 0 || e.Call == nil {
 				continue
@@ -127,8 +128,7 @@ func (r *run) statedReach() *Verdict {
 			}
 			// A node that has never served has no usual size.
 			up, ok := find(running, e.T)
-			_, excused := find(n.cuts, e.T)
-			if !ok || e.T < up.from+recoveryTime || excused && n.remembersUntil(e.T) <= e.T {
+			if !ok || e.T < up.from+recoveryTime || e.T < first {
 				continue
 			}
 			past := n.reach[second-int(recoveryTime) : second+1]

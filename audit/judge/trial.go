@@ -171,7 +171,7 @@ func (r *run) outlivesSeed() *Verdict {
 	v := newVerdict("one list is enough")
 	r.each(record.Listed, func(_ *node, e *record.Event) {
 		if n := r.byAddress[e.Peer]; n != nil {
-			up, _ := find(n.running(), e.T)
+			up, _ := find(n.undisturbed(n.running()), e.T)
 			took := v.mustServe(n, up, "a start whose only seed died")
 			v.notef("%s (min-prefixes %d) served after %.1f s", n.address, n.lives[0].minPrefixes, took)
 		}

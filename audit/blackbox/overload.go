@@ -20,22 +20,30 @@ const (
 	junkSenders = 4
 )
 
-// burden is one kind of overload. Each sender sends its part of a second's junk
-// in so many even volleys, the first just after a starved daemon is frozen.
+// burden is one kind of overload. Its junk comes in volleys, of which each sender
+// sends a part. The first comes just after a starved daemon is frozen.
 type burden struct {
-	name                        string
-	starved                     bool
-	oversized, packets, volleys int
+	name               string
+	starved            bool
+	oversized, packets int // in a volley
+	every              time.Duration
 }
 
 // A socket of 8 MB holds about 130 oversized datagrams, or 6,000 of the packets.
 var burdens = []burden{
-	{"starved", true, 0, 0, 0},
-	{"starved, 3,000 packets a second", true, 0, 3000, 50},
-	{"starved, 20,000 packets a second", true, 0, 20000, 50},
-	{"starved, 1,000 oversized a second", true, 1000, 0, 50},
-	{"starved, a burst at each freeze", true, 200, 10000, 1},
-	{"full speed, a burst each second", false, 400, 20000, 1},
+	{"starved", true, 0, 0, cycle},
+	{"starved, 3,000 packets a second", true, 0, 60, cycle / 50},
+	{"starved, 20,000 packets a second", true, 0, 400, cycle / 50},
+	{"starved, 1,000 oversized a second", true, 20, 0, cycle / 50},
+	{"starved, a burst at each freeze", true, 200, 10000, cycle},
+	{"full speed, a burst each second", false, 400, 20000, cycle},
+}
+
+// These bursts drift through the daemon's own schedule, so that no lucky phase spares its replies.
+var driftingBursts = []burden{
+	{"full speed, a burst every 1,010 ms", false, 200, 10000, 1010 * time.Millisecond},
+	{"full speed, a burst every 490 ms", false, 200, 10000, 490 * time.Millisecond},
+	{"full speed, a burst every 240 ms", false, 200, 10000, 240 * time.Millisecond},
 }
 
 // overload lays a burden on a daemon for so many cycles.
@@ -62,12 +70,8 @@ func overload(b burden, cycles int) action {
 		var wg sync.WaitGroup
 		for _, s := range senders {
 			wg.Go(func() {
-				parts := junkSenders * b.volleys
-				for i := range cycles * b.volleys {
-					if !until(starvedTurn+time.Millisecond+time.Duration(i)*cycle/time.Duration(b.volleys)) || time.Since(began) > end {
-						return
-					}
-					s.send(b.oversized/parts, b.packets/parts)
+				for at := starvedTurn + time.Millisecond; at < end && until(at) && time.Since(began) < end; at += b.every {
+					s.send(b.oversized/junkSenders, b.packets/junkSenders)
 				}
 			})
 		}

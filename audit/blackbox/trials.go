@@ -14,7 +14,8 @@ import (
 const trialDuration = 420 // seconds
 
 var trials = map[string]func() *trial{
-	record.OverloadTrial: overloadTrial,
+	record.OverloadTrial: func() *trial { return overloadTrial(18946, burdens) },
+	record.BurstsTrial:   func() *trial { return overloadTrial(18954, driftingBursts) },
 	record.ShrinkTrial:   shrinkTrial,
 	record.SeedsTrial:    seedsTrial,
 	record.LaunchTrial:   launchTrial,
@@ -42,9 +43,9 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 }
 
 // overloadTrial lays each burden on one serving daemon, and on one newcomer from its start.
-func overloadTrial() *trial {
+func overloadTrial(port int, burdens []burden) *trial {
 	const founding, from, joining, to = 46, 80, 110, 340
-	t := newTrial(18946, founding+len(burdens))
+	t := newTrial(port, founding+len(burdens))
 	t.require(30, between(0, len(t.members))...)
 	t.mark(40, 41, 42, 43)
 	t.launch(0, between(0, founding)...)

@@ -16,7 +16,7 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 		r.ages(), r.fields(), r.streams(), r.availability(), r.allowPartial(), r.minDistinct(),
 	}
 	switch name {
-	case record.OverloadTrial:
+	case record.OverloadTrial, record.BurstsTrial:
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.servesOverloaded(), r.looksAlive()), nil
 	case record.ShrinkTrial:
 		return append(verdicts, r.lastingLoss(), r.warnedOfLoss(), r.resetLasts(), r.minimum(), r.statedReach()), nil

@@ -46,6 +46,7 @@ const (
 // The trials, each a network of its own.
 const (
 	OverloadTrial = "overload"
+	BurstsTrial   = "bursts"
 	ShrinkTrial   = "shrink"
 	SeedsTrial    = "seeds"
 	LaunchTrial   = "launch"

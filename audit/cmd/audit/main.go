@@ -15,7 +15,7 @@ import (
 )
 
 const usage = `usage: audit record PEERSAMPLE_BINARY NEW_DIR
-       audit trial overload|shrink|seeds|launch PEERSAMPLE_BINARY NEW_DIR
+       audit trial overload|bursts|shrink|seeds|launch PEERSAMPLE_BINARY NEW_DIR
        audit check TRACE_DIR LAYOUT_FILE`
 
 var errNotHeld = errors.New("not every promise was shown to hold")

@@ -299,4 +299,34 @@ against none before. With the seed at 25 s, the worst 5 minutes are 15.8%. The t
 
 The new tests fail with the 40 s put back, without `awaitsSeeds`, and with the second bar at a fifth. The older one catches an endless doubt. None of the tests of the size fails without the `patienceEnds` half of the condition.
 
+## The trials: overload, a lasting loss, and no seeds
+
+Five [trials](../audit/README.md#trials) now run beside the two records, which are unchanged. Their rules were committed before any record of them. At 753f3ec four ran once alone, and then all five in `audit/run`, which took 591 s
+at a load of 36, with no stall over 32 ms. The lab held 12 checks of 12, and the black box 15 of 15. `bursts` and `launch` held. The other three failed, at the same daemons both times.
+
+| Fault | Evidence |
+|---|---|
+| **A starved daemon refuses when junk fills its socket as it is frozen.** | `cut_off` from 5 s into the burden until 7 s after it. A newcomer does not serve at all meanwhile. Both are returned 12 to 16% as often as a quiet node, at worst. |
+| **So it does, at times, under 20,000 packets a second.** | It refused 35% of calls in one run, and 12% in the other. It and the newcomer are returned 57 to 62% as often, at worst. |
+| **A crash soon after `reset-reach` strands a node whose seeds are dead.** | Killed 2 s after the call, or 18 s after it and 9 s after serving again, it restarts with a usual size of 0. It says `catching_up` to the end, over 200 s, with all 26 prefixes verified. With a live seed it takes 20 to 53 s. After SIGTERM at 10 s, or SIGKILL at 70 s, it takes 4 s. |
+| **A newcomer without `min-prefixes` never serves if its only seed dies after one list.** | `catching_up` for all 330 s, with about 40 prefixes verified. With `min-prefixes` it serves in 19 to 25 s. |
+| **Under `min-prefixes`, the stated reach is a share of that setting.** | After `reset-reach`, a node that reaches all 26 prefixes and requires 48 states about 0.55. The documents say a share of the usual prefixes. |
+
+Starvation alone, 3,000 packets a second, and oversized datagrams alone brought no refusal. Nor did any burst at full speed, though the kernel dropped about 90% of the junk or more.
+With no seed and no memory, a node waits whether or not it has `min-prefixes`, and serves 19 to 22 s after a seed returns.
+
+Two errors of the judge were corrected after the first run, and no limit changed. It had held nodes that never served to a usual size, against its own rule. And it had failed a newcomer for refusing while two thirds of the network were down.
+`bursts` was added after that run, since bursts exactly a second apart might never meet a daemon's replies.
+
+**The black box's slow newcomers wait for their crawl to end.** Five daemons have died or been frozen in the 40 s before they start, and lists still name them. A list whose audit pings one is dropped, and costs a
+newcomer's crawl no credit. One that took 13.5 s had matched its seeds by 3 s, and dropped 53 lists before it began to fill its view. In a network of 36, with eight newcomers a case:
+
+| First round | 3055588 | 753f3ec |
+|---|---|---|
+| Nobody dead | 7.0 s | 7.0 s |
+| Five killed 8 s before | 7.0 to 15.8 s; the slowest dropped 100 lists | 7.0 to 8.3 s |
+| Five killed 78 s before | 7.0 to 7.5 s | 7.0 to 7.5 s |
+
+So the delay is a matter of chance, and older than the runs that showed it.
+
 [The audit's README](../audit/README.md#promises-that-are-not-checked) lists the promises that it does not check.

@@ -5,24 +5,29 @@ import (
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 // queues is a transport that can tell when it overflows, and keep some peers'
 // packets apart. The Linux socket is one.
 type queues interface {
 	Poll() (full float64)
+	Separate(shapes ...udp.Shape) error
 	Expect(peers []netip.AddrPort) error
 }
 
 // shelter keeps a flood that fills the socket from displacing the replies that
-// the node waits for; see core.Core.Awaited.
+// the node waits for (see core.Core.Awaited), and the requests that test whether it lives.
 type shelter struct {
 	// queues is nil for a transport that has none.
 	queues queues
 	// strained is set from an overflow until the last queue is given up.
 	strained bool
-	hosts    []prefix.Host
-	peers    []netip.AddrPort
+	// separated is set from the first overflow on.
+	separated bool
+	hosts     []prefix.Host
+	peers     []netip.AddrPort
 }
 
 // inspectSocket returns how full the socket is, from 1 on if it has overflowed.
@@ -31,11 +36,18 @@ func (l *loop) inspectSocket(now core.Instant) float64 {
 		return 0
 	}
 	full := l.shelter.queues.Poll()
-	if full >= 1 {
-		l.core.Overflowed(l.lock(now))
-		l.mu.Unlock()
-		l.shelter.strained = true
+	if full < 1 {
+		return full
 	}
+	l.core.Overflowed(l.lock(now))
+	l.mu.Unlock()
+	if !l.shelter.separated {
+		ping, challenge := udp.Shape{Size: wire.PingSize, Second: byte(wire.Ping)}, udp.Shape{Size: wire.ChallengeSize, Second: byte(wire.Challenge)}
+		if err := l.shelter.queues.Separate(ping, challenge); err != nil {
+			l.transportErrors.Add(1)
+		}
+	}
+	l.shelter.strained, l.shelter.separated = true, true
 	return full
 }
 

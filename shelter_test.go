@@ -7,16 +7,27 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/udp"
 )
 
-// swampedPort is a port whose common queue is always full while it is flooded. A
-// packet then survives only if its sender was expected before the request left.
+// swampedPort is a port whose common queue is always full while it is flooded. A packet
+// then survives only if its shape is separate, or its sender was expected before the request left.
 type swampedPort struct {
 	*memPort
 	flooded atomic.Bool
 	queues  atomic.Int32
 	// expected says of each expected peer whether it has been written to since.
 	expected map[netip.AddrPort]bool
+	shapes   []udp.Shape
+}
+
+func (p *swampedPort) Separate(shapes ...udp.Shape) error {
+	if p.shapes != nil || p.expected != nil {
+		p.net.t.Error("Separate was called twice, or after Expect")
+	}
+	p.shapes = shapes
+	return nil
 }
 
 func (p *swampedPort) Poll() float64 {
@@ -25,7 +36,9 @@ func (p *swampedPort) Poll() float64 {
 	}
 	p.net.mu.Lock()
 	defer p.net.mu.Unlock()
-	p.queue = slices.DeleteFunc(p.queue, func(packet Packet) bool { return !p.expected[packet.Remote] })
+	p.queue = slices.DeleteFunc(p.queue, func(packet Packet) bool {
+		return !p.expected[packet.Remote] && !slices.Contains(p.shapes, udp.Shape{Size: len(packet.Data), Second: packet.Data[1]})
+	})
 	return 1
 }
 
@@ -50,7 +63,7 @@ func (p *swampedPort) WriteBatch(packets []Packet) (int, error) {
 
 func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		m.cluster(30)
+		peers := m.cluster(30)
 		port, config := &swampedPort{memPort: m.listen(address(30))}, member()
 		port.flooded.Store(true)
 		config.Network, config.Transport, config.Logger = "test", port, slog.New(slog.DiscardHandler)
@@ -61,7 +74,16 @@ func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
 		}
 		defer closeNode(t, n)
 		waitReady(t, n, 15*time.Second)
-		during(time.Minute, func() { sample(t, n) })
+		samples := 0
+		during(time.Minute, func() {
+			sample(t, n)
+			if slices.ContainsFunc(sample(t, peers[0].Node), func(p Peer) bool { return p.ID == n.ID() }) {
+				samples++
+			}
+		})
+		if due := 240 * 20 / len(peers); samples < due*2/3 {
+			t.Errorf("it was in %d of another node's rounds, of %d due", samples, due)
+		}
 		wantText(t, n.Status().Advice, "socket")
 
 		// A lull between bursts must not put the node back to sleep.

@@ -415,3 +415,26 @@ func TestLostHostIsPulledOnlyOnceItAnswers(t *testing.T) {
 	}
 	w.await("it is pulled", 3*time.Minute, func() bool { return got[wire.Pull] > 0 })
 }
+
+func TestSlowAndLossyLinkLeavesANodeServing(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1, 1)
+	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+	s.join(Config{})
+	s.wantFairStart()
+	s.lag = 2 * time.Second
+	s.pass(time.Minute)
+	hostile, all := 0, 0
+	for range 3 * time.Minute / Step {
+		s.flying = slices.DeleteFunc(s.flying, func(d datagram) bool { return indexOf(d.to) >= s.hostile && s.random.Float64() < 0.36 })
+		s.step()
+		for _, p := range s.victim.sample() {
+			if all++; indexOf(p.Host) < s.hostile {
+				hostile++
+			}
+		}
+	}
+	if all < 3*60*80 || 100*hostile > 12*all {
+		t.Errorf("%d of %d samples are hostile", hostile, all)
+	}
+}

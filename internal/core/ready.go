@@ -218,7 +218,7 @@ func (c *Core) refill() {
 // ResetReach accepts the network now in reach as the usual one, even if
 // seeds are silent.
 func (c *Core) ResetReach(now Instant) {
-	c.now, c.formerSize = now, formerSize{}
+	c.now, c.formerSize = now, formerSize{lastUsual: c.reach.Live()}
 	if c.pool.Len() > 0 {
 		c.rooted, c.accepted, c.warnings = true, true, 0
 	}

@@ -19,6 +19,9 @@ const latenessReplies = 32
 // until the last wait ends, so a round trip of three seconds is still in time.
 var waits = [...]time.Duration{time.Second, 750 * time.Millisecond, 750 * time.Millisecond, time.Second}
 
+// slowLastWait lets the last try of a challenge be answered over a round trip of three seconds too.
+const slowLastWait = 3 * time.Second
+
 // purpose says who made a request, and so who hears how it ends.
 type purpose uint8
 
@@ -164,7 +167,19 @@ func (c *Core) pinged(r *request, seen sighting) {
 // two. When most replies are late, an early retry would only add to the queue.
 func (c *Core) repeats(r *request) bool {
 	insists := r.purpose == forRoot || r.purpose.kind() == wire.Challenge && c.phase != cutOff
-	return r.tries == 3 || insists && (r.tries > 3 || c.lateness < 0.5)
+	return r.tries == 3 || insists && (r.tries > 3 || !c.slow())
+}
+
+// slow reports whether most replies come after the first wait.
+func (c *Core) slow() bool { return c.lateness >= 0.5 }
+
+// wait returns the time given to a request's next try. On a slow link only the first
+// could be answered in the usual time, so one lost packet would cost an honest peer its slot.
+func (c *Core) wait(r *request) time.Duration {
+	if int(r.tries) == len(waits)-1 && r.purpose.kind() == wire.Challenge && c.slow() {
+		return slowLastWait
+	}
+	return waits[r.tries]
 }
 
 // retryRequests repeats or ends the requests that are due. Each wait counts
@@ -174,7 +189,7 @@ func (c *Core) retryRequests() {
 		switch r := &c.requests[i]; {
 		case r.answered || c.now < r.due:
 		case int(r.tries) < len(waits):
-			r.due = c.now + waits[r.tries]
+			r.due = c.now + c.wait(r)
 			if r.tries++; c.repeats(r) {
 				c.transmit(r)
 			}

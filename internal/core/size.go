@@ -20,7 +20,7 @@ const (
 // formerSize is what a node knew of the network's size before it stopped serving.
 // Reaching as much again spares it the waits of a newcomer.
 type formerSize struct {
-	// lastUsual is the usual number of prefixes before a restart or a split, and downtime
+	// lastUsual is the usual number of prefixes before a restart or a split, or the one accepted since, and downtime
 	// how long the node has been down since.
 	lastUsual float64
 	downtime  time.Duration

@@ -125,3 +125,18 @@ func TestLossJustAfterAResetGivesNoUnfairView(t *testing.T) {
 		s.wantFairStart()
 	}
 }
+
+func TestResetReachOutlastsACrashRightAfterIt(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1, 1)
+	s.hostile = 0
+	seeds := []prefix.Host{public(4999)}
+	s.victim = s.start(public(5000), Config{Seeds: seeds})
+	s.wantFairStart()
+	s.pass(time.Minute)
+	s.prefixes = 1000
+	s.pass(time.Minute)
+	s.victim.ResetReach(s.now)
+	s.victim = s.start(public(5000), Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: seeds})
+	s.wantFairStart()
+}

@@ -14,7 +14,10 @@ func (c *Core) Snapshot() Snapshot {
 		// Under a new date, a size that has aged would vouch for a memory that is mostly dead.
 		s.Usual, s.Age = c.lastUsual, c.downtime
 	}
-	if c.Serving(c.now) && s.Usual >= MinPeers && c.outOfProportion(s.Usual) {
+	if c.accepted && s.Usual == 0 {
+		s.Usual = c.lastUsual
+	}
+	if (c.phase == serving || c.accepted) && s.Usual >= MinPeers && c.outOfProportion(s.Usual) && c.view.Distinct(c.now, MinPeers) == MinPeers {
 		// The network has shrunk, and draws take minutes to clear the dead. A crawl from the living takes seconds.
 		for host := range c.sightings(0) {
 			s.Hosts = append(s.Hosts, host)

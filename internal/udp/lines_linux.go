@@ -22,6 +22,7 @@ const (
 // lines are sockets on the same port, each connected to one peer. The kernel hands
 // a packet to the socket that fits it best, so packets from other addresses can't fill a line.
 type lines struct {
+	// peers has the zero address for the queue that Separate makes, which is read like a line.
 	peers []netip.AddrPort
 	// polls has the socket of each peer. Its Revents is set from Poll until it is read to its end.
 	polls []unix.PollFd
@@ -45,7 +46,7 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 	}
 	kept := 0
 	for i, peer := range l.peers {
-		if !l.missing[peer] {
+		if peer.IsValid() && !l.missing[peer] {
 			err = cmp.Or(err, unix.Close(int(l.polls[i].Fd)))
 			continue
 		}
@@ -61,44 +62,50 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 }
 
 func (s *Socket) openLine(peer netip.AddrPort) error {
-	// The port was bound without this option, so a second daemon still finds it taken.
-	if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
-		return os.NewSyscallError("setsockopt", err)
-	}
-	fd, err := s.newSocket()
+	fd, err := s.sharePort(lineBytes)
 	if err != nil {
 		return err
 	}
-	err = s.bind(fd, option{unix.SOL_SOCKET, unix.SO_RCVBUF, lineBytes}, option{unix.SOL_SOCKET, unix.SO_REUSEPORT, 1})
-	if err == nil {
-		err = os.NewSyscallError("connect", unix.Connect(fd, s.sockaddr(peer)))
+	if err := unix.Connect(fd, s.sockaddr(peer)); err != nil {
+		return cmp.Or(os.NewSyscallError("connect", err), unix.Close(fd))
 	}
-	if err != nil {
-		_ = unix.Close(fd)
-		return err
-	}
-	s.lines.peers = append(s.lines.peers, peer)
-	s.lines.polls = append(s.lines.polls, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+	s.lines.add(peer, fd)
 	return nil
 }
 
-// Poll looks at the queues before they are read. It returns how full the common
-// one is; from 1 on, packets may have been dropped.
-func (s *Socket) Poll() float64 {
-	if polls := s.lines.polls; len(polls) > 0 {
+// sharePort returns one more socket on the port.
+func (s *Socket) sharePort(buffer int) (int, error) {
+	// The port was bound without this option, so a second daemon still finds it taken.
+	if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
+		return -1, os.NewSyscallError("setsockopt", err)
+	}
+	fd, err := s.newSocket()
+	if err != nil {
+		return -1, err
+	}
+	if err := s.bind(fd, option{unix.SOL_SOCKET, unix.SO_RCVBUF, buffer}, option{unix.SOL_SOCKET, unix.SO_REUSEPORT, 1}); err != nil {
+		return -1, cmp.Or(err, unix.Close(fd))
+	}
+	return fd, nil
+}
+
+func (l *lines) add(peer netip.AddrPort, fd int) {
+	l.peers, l.polls = append(l.peers, peer), append(l.polls, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+}
+
+func (l *lines) poll() {
+	if len(l.polls) > 0 {
 		var now unix.Timespec
-		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&polls[0])), uintptr(len(polls)), uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&l.polls[0])), uintptr(len(l.polls)), uintptr(unsafe.Pointer(&now)), 0, 0, 0)
 	}
-	var memory [unix.SK_MEMINFO_VARS]uint32
-	size := uint32(unsafe.Sizeof(memory))
-	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(s.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
-	full, drops := float64(memory[unix.SK_MEMINFO_RMEM_ALLOC])/float64(max(memory[unix.SK_MEMINFO_RCVBUF], 1)), memory[unix.SK_MEMINFO_DROPS]
-	// A huge datagram is dropped before the queue is quite full, and one with a bad checksum at any time.
-	if drops != s.drops && full > 0.5 {
-		full = max(full, 1)
+}
+
+func (l *lines) close() (err error) {
+	for _, line := range l.polls {
+		err = cmp.Or(err, unix.Close(int(line.Fd)))
 	}
-	s.drops = drops
-	return full
+	*l = lines{}
+	return err
 }
 
 // read fills the first headers from the lines that Poll found ready, and returns how

@@ -52,7 +52,7 @@ func drain(t testing.TB, s *Socket, contacted netip.AddrPort) map[netip.AddrPort
 	return counts
 }
 
-func TestNoFloodDisplacesAnExpectedPeer(t *testing.T) {
+func TestNoFloodDisplacesAnExpectedPeerOrASeparateShape(t *testing.T) {
 	for _, c := range []struct{ listen, contacted, peers string }{
 		{"127.3.0.1:0", "127.3.0.1", "127.0.0.1:0"},
 		{"0.0.0.0:0", "127.0.0.1", "127.0.0.1:0"},
@@ -62,16 +62,23 @@ func TestNoFloodDisplacesAnExpectedPeer(t *testing.T) {
 		t.Run(c.listen+" at "+c.contacted, func(t *testing.T) {
 			honest, liar, flooder, stranger := listen(t, c.peers), listen(t, c.peers), listen(t, c.peers), listen(t, c.peers)
 			s, at := cramped(t, c.listen, c.contacted)
+			if err := s.Separate(Shape{51, 1}, Shape{216, 0}); err != nil {
+				t.Fatal(err)
+			}
+			// The kernel renumbers the sockets of a port when one is closed.
+			expect(t, s, stranger.LocalAddr())
 			expect(t, s, liar.LocalAddr(), honest.LocalAddr(), liar.LocalAddr())
 			send(t, flooder, at, 2000, 35)
 			send(t, liar, at, 2000, 35)
 			send(t, honest, at, 4, 1200)
 			send(t, stranger, at, 1, 35)
+			send(t, stranger, at, 1, 51)
+			send(t, stranger, at, 100, 216)
 			if full := s.Poll(); full < 1 {
 				t.Errorf("the socket is %.2f full", full)
 			}
 			got := drain(t, s, at)
-			if got[honest.LocalAddr()] != 4 || got[stranger.LocalAddr()] != 0 || got[liar.LocalAddr()] == 2000 || got[flooder.LocalAddr()] < 100 {
+			if got[honest.LocalAddr()] != 4 || got[stranger.LocalAddr()] != 100 || got[liar.LocalAddr()] == 2000 || got[flooder.LocalAddr()] < 100 {
 				t.Errorf("honest %d, stranger %d, liar %d, flooder %d", got[honest.LocalAddr()], got[stranger.LocalAddr()], got[liar.LocalAddr()], got[flooder.LocalAddr()])
 			}
 
@@ -171,6 +178,9 @@ func TestLinesKeepThePortTakenAndAreClosed(t *testing.T) {
 	peer := listen(t, "127.0.0.1:0").LocalAddr()
 	before := descriptors()
 	s := listen(t, "127.0.0.1:0")
+	if err := s.Separate(Shape{51, 1}); err != nil {
+		t.Fatal(err)
+	}
 	expect(t, s, peer)
 	if _, err := Listen(s.LocalAddr(), testMaxSize); !errors.Is(err, unix.EADDRINUSE) {
 		t.Errorf("a second socket on the port: %v", err)

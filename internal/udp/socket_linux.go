@@ -22,9 +22,8 @@ type Socket struct {
 	in, out batch
 	payload []byte // maxSize bytes for each message of in
 
-	lines lines
-	// drops is the kernel's count of dropped packets at the last Poll.
-	drops uint32
+	lines  lines
+	gauges []gauge
 }
 
 // Listen binds a socket. Either wildcard address serves both IPv4 and IPv6
@@ -55,6 +54,7 @@ func (s *Socket) open() (err error) {
 	if err := s.bind(s.fd, option{unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes}, option{unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes}); err != nil {
 		return err
 	}
+	s.gauges = []gauge{{fd: s.fd}}
 	bound, err := unix.Getsockname(s.fd)
 	switch bound := bound.(type) {
 	case *unix.SockaddrInet4:
@@ -187,6 +187,6 @@ func call(trap uintptr, fd int, headers []header) (int, unix.Errno) {
 // Close releases the socket.
 func (s *Socket) Close() error {
 	fd := s.fd
-	s.fd = -1
-	return os.NewSyscallError("close", errors.Join(s.Expect(nil), unix.Close(fd)))
+	s.fd, s.gauges = -1, nil
+	return os.NewSyscallError("close", errors.Join(s.lines.close(), unix.Close(fd)))
 }

@@ -6,7 +6,7 @@
 // move in one recvmmsg or sendmmsg call. Other systems (and Linux, with the
 // build tag portableudp) get the same interface on top of package net.
 //
-// One goroutine may read while another writes. Poll and Expect count as reading,
+// One goroutine may read while another writes. Poll, Separate and Expect count as reading,
 // and Close must not overlap either.
 package udp
 
@@ -21,6 +21,12 @@ type Packet struct {
 	Local netip.AddrPort
 	// Data is the payload.
 	Data []byte
+}
+
+// Shape tells one kind of packet from others, by its size and its second byte.
+type Shape struct {
+	Size   int
+	Second byte
 }
 
 // bufferBytes is the kernel buffer asked for in each direction. It costs memory

@@ -219,8 +219,8 @@ func (w *World) addSeedless(p *plan.Plan) {
 	}
 }
 
-// firstPacket returns how long after its start a node's first packet has reached
-// the farthest of its honest seeds. It leaves with the first step.
+// firstPacket returns how long after its start a node's first packet has been read by
+// the farthest of its honest seeds. It leaves with the first step, and waits for the seed's next.
 func firstPacket(p *plan.Plan, n *plan.Node) time.Duration {
 	var farthest time.Duration
 	for _, seed := range n.Seeds {
@@ -228,5 +228,5 @@ func firstPacket(p *plan.Plan, n *plan.Node) time.Duration {
 			farthest = max(farthest, owner.Link.Delay())
 		}
 	}
-	return core.Step + n.Link.Delay() + farthest
+	return 2*core.Step + n.Link.Delay() + farthest
 }

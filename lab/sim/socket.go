@@ -3,6 +3,7 @@ package sim
 import (
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 // socketPackets is about what Linux's default limit lets a socket hold.
@@ -18,10 +19,11 @@ type strainable interface {
 // socket holds the packets that a process has not had time to read. When a queue
 // is full it drops new ones, as the kernel does.
 type socket struct {
-	common, apart queue
+	// checks holds the pings and challenges, if separated is set.
+	common, checks, apart queue
 	// lines counts the packets in apart from each awaited peer.
-	lines      map[prefix.Host]int
-	overflowed bool
+	lines                 map[prefix.Host]int
+	overflowed, separated bool
 }
 
 type queue struct {
@@ -29,11 +31,14 @@ type queue struct {
 	count   int
 }
 
-func (s *socket) empty() bool { return s.common.count+s.apart.count == 0 }
+func (s *socket) empty() bool { return s.common.count+s.checks.count+s.apart.count == 0 }
 
 // admit returns the queue that has room for a packet, and counts it there, or returns nil.
-func (s *socket) admit(from prefix.Host) *queue {
+func (s *socket) admit(from prefix.Host, packet []byte) *queue {
 	q := &s.common
+	if kind := wire.KindOf(packet); s.separated && (kind == wire.Ping || kind == wire.Challenge) {
+		q = &s.checks
+	}
 	switch held, awaited := s.lines[from]; {
 	case awaited && held == socketPackets:
 		return nil
@@ -47,14 +52,14 @@ func (s *socket) admit(from prefix.Host) *queue {
 	return q
 }
 
-func (s *socket) add(l letter) {
-	if q := s.admit(l.from()); q != nil {
+func (s *socket) add(l letter, packet []byte) {
+	if q := s.admit(l.from(), packet); q != nil {
 		q.letters = append(q.letters, l...)
 	}
 }
 
 func (s *socket) addPacket(e *envelope, packet []byte) {
-	if q := s.admit(e.from); q != nil {
+	if q := s.admit(e.from, packet); q != nil {
 		q.letters = appendLetter(q.letters, e, packet)
 	}
 }
@@ -81,9 +86,12 @@ func (w *worker) readSocket(budget int) {
 	st, s := w.station, &w.station.socket
 	if node, ok := st.node.(strainable); ok && s.overflowed {
 		node.Overflowed(st.boot + w.now)
+		s.separated = true
 	}
 	s.overflowed, budget = false, max(budget-len(s.lines), 1)
-	s.common.drain(budget-s.apart.drain(budget, w.read), w.read)
+	for _, q := range [...]*queue{&s.apart, &s.checks, &s.common} {
+		budget -= q.drain(budget, w.read)
+	}
 }
 
 // awaitReplies gives a queue to each peer that the node names.

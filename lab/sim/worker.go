@@ -101,7 +101,7 @@ func (w *worker) takeArrived() []letter {
 func (w *worker) acceptUntil(until time.Duration) {
 	for ; len(w.arrived) > 0 && w.arrived[0].arrival() <= until; w.arrived = w.arrived[1:] {
 		if w.queued {
-			w.station.socket.add(w.arrived[0])
+			w.station.socket.add(w.arrived[0], w.arrived[0].packet(&w.pad))
 		} else {
 			w.read(w.arrived[0])
 		}

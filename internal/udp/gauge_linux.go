@@ -1,0 +1,39 @@
+//go:build !portableudp
+
+package udp
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// gauge watches a queue that anyone can send to.
+type gauge struct {
+	fd int
+	// drops is the kernel's count of dropped packets at the last reading.
+	drops uint32
+}
+
+// Poll looks at the queues before they are read. It returns how full the fullest
+// shared one is; from 1 on, packets may have been dropped.
+func (s *Socket) Poll() (full float64) {
+	s.lines.poll()
+	for i := range s.gauges {
+		full = max(full, s.gauges[i].read())
+	}
+	return full
+}
+
+func (g *gauge) read() float64 {
+	var memory [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(g.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	full, drops := float64(memory[unix.SK_MEMINFO_RMEM_ALLOC])/float64(max(memory[unix.SK_MEMINFO_RCVBUF], 1)), memory[unix.SK_MEMINFO_DROPS]
+	// A huge datagram is dropped before the queue is quite full, and one with a bad checksum at any time.
+	if drops != g.drops && full > 0.5 {
+		full = max(full, 1)
+	}
+	g.drops = drops
+	return full
+}

@@ -2,7 +2,7 @@ package core
 
 import "time"
 
-// A jury acquits when quorum of its jurors tell the node little that is new. Attackers
+// A jury acquits when quorum of its jurors name few prefixes that the node lacks. Attackers
 // in a tenth of the prefixes can force another jury once in 3,000 times. In three
 // tenths of a memory they can acquit it as seldom.
 const (
@@ -14,8 +14,7 @@ const (
 	proofTime = 8 * time.Second
 )
 
-// jury tests a memory that the node did not just build: the network may have grown
-// or moved since.
+// jury tests a memory that the node did not just build: the network may have grown since.
 //
 // A crawl alone can't show that. Attackers answer first, and their stale lists can
 // spend all its credit before one honest list is in. So the jurors are chosen before
@@ -59,7 +58,7 @@ func (c *Core) hearJuror(s *slot, peer informant) bool {
 	return juror
 }
 
-// jurorHeard handles the end of a juror, and whether the node knew nearly all of its list.
+// jurorHeard handles the end of a juror, and whether the node knew nearly all the prefixes on its list.
 func (c *Core) jurorHeard(j job, known bool) {
 	if j.serial != c.trial.serial || !c.onTrial() {
 		return

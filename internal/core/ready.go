@@ -93,7 +93,7 @@ func (c *Core) wake(gap time.Duration) {
 	switch {
 	case gap > longSleep:
 		c.rememberSize(c.reach.Usual(), gap)
-		c.rooted, c.footing = false, false
+		c.rooted, c.footing, c.restored = false, false, c.pool.Len()
 		c.reach.Resume(c.now, gap)
 		c.rejoin()
 	case c.phase >= filling:

@@ -24,7 +24,7 @@ type formerSize struct {
 	// how long the node has been down since.
 	lastUsual float64
 	downtime  time.Duration
-	// restored is how many prefixes were then read from disk.
+	// restored is how many prefixes were then read from disk, or remembered through a suspend.
 	restored int
 }
 
@@ -58,11 +58,14 @@ func (c *Core) intact() bool {
 func (c *Core) outOfProportion(size float64) bool { return float64(c.pool.Len()) >= 1.5*size }
 
 // vouchedFor reports whether the node knows, without its seeds' word, that it is
-// not among attackers alone. A size far under its memory's may have faded to what
-// they could make up, so the larger counts.
+// not among attackers alone. They stay when honest hosts move, and a size may have
+// faded to what they could make up, so most of an old memory must answer in any case.
 func (c *Core) vouchedFor() bool {
-	return c.accepted || c.reach.Exceeds(beyondAttackers) ||
-		c.lastUsual > 0 && c.downtime < longDowntime && c.reach.Exceeds(DefaultMinReach*max(c.lastUsual, float64(c.restored)))
+	enough := float64(beyondAttackers)
+	if c.lastUsual > 0 && c.downtime < longDowntime {
+		enough = min(enough, DefaultMinReach*c.lastUsual)
+	}
+	return c.accepted || c.reach.Exceeds(max(enough, DefaultMinReach*float64(c.restored)))
 }
 
 // needsNoSeed reports whether the node reaches enough to do without a seed that answers.

@@ -81,7 +81,8 @@ func (c *Core) onPeers(r *request, local prefix.Host, p *wire.Packet) {
 	case r.purpose == forWitness:
 		c.witnessed(r.job, l.known(n), l.young, l.size)
 	case r.purpose == forJuror:
-		c.jurorHeard(r.job, l.known(n))
+		// Places are no sign here, since a disk leaves one free in every prefix.
+		c.jurorHeard(r.job, n.prefixes*knownRatio <= max(l.size, shortList))
 	case r.purpose != forGossip && l.young && !c.hurries():
 		c.restDrawn()
 	case r.purpose == forGossip:

@@ -47,6 +47,14 @@ func (c *Core) renewSize() {
 	}
 }
 
+// acceptedSize is the size that the operator has accepted, until the node has served and so learnt its own.
+func (c *Core) acceptedSize() float64 {
+	if c.accepted && c.reach.Usual() == 0 {
+		return c.lastUsual
+	}
+	return 0
+}
+
 // intact reports whether a node that was away only briefly still reaches nearly
 // all that it did. Its crawl then has too little to add to be waited for. A memory
 // far over that size shows that the size is out of date.

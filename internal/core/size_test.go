@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -139,4 +140,22 @@ func TestResetReachOutlastsACrashRightAfterIt(t *testing.T) {
 	s.victim.ResetReach(s.now)
 	s.victim = s.start(public(5000), Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: seeds})
 	s.wantFairStart()
+}
+
+func TestReachIsAShareOfWhatWasAcceptedEvenUnderMinPrefixes(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 2000, 1, 1)
+	s.hostile = 0
+	s.victim = s.start(public(2000), Config{Seeds: []prefix.Host{public(1999)}, MinPrefixes: 1600})
+	s.wantFairStart()
+	s.pass(time.Minute)
+	s.prefixes = 800
+	for _, want := range []float64{0.4, 1} {
+		s.pass(time.Minute)
+		round, err := s.victim.Sample(s.now, Request{Count: 20, AllowPartial: true}, nil)
+		if err != nil || !round.Partial || math.Abs(round.Reach-want) > 0.15 {
+			t.Errorf("partial %v, reach %.2f, error %v; want a reach of %v", round.Partial, round.Reach, err, want)
+		}
+		s.victim.ResetReach(s.now)
+	}
 }

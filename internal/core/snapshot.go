@@ -1,6 +1,8 @@
 package core
 
 import (
+	"cmp"
+
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 )
@@ -9,13 +11,10 @@ import (
 // prefix is left out, so that after a long time down a crowded prefix full of
 // dead hosts still has room for a live one.
 func (c *Core) Snapshot() Snapshot {
-	s := Snapshot{Usual: c.reach.Usual(), Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
+	s := Snapshot{Usual: cmp.Or(c.acceptedSize(), c.reach.Usual()), Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
 	if c.sizeHasAged() {
 		// Under a new date, a size that has aged would vouch for a memory that is mostly dead.
 		s.Usual, s.Age = c.lastUsual, c.downtime
-	}
-	if c.accepted && s.Usual == 0 {
-		s.Usual = c.lastUsual
 	}
 	if (c.phase == serving || c.accepted) && s.Usual >= MinPeers && c.outOfProportion(s.Usual) && c.view.Distinct(c.now, MinPeers) == MinPeers {
 		// The network has shrunk, and draws take minutes to clear the dead. A crawl from the living takes seconds.

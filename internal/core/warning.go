@@ -39,8 +39,11 @@ func (c *Core) warned() bool { return c.phase == catchingUp && c.warnings >= tru
 
 // reachShare is the reach that the node states. A warned one knows only that it is low.
 func (c *Core) reachShare() float64 {
-	if c.warned() {
+	switch {
+	case c.warned():
 		return 0
+	case c.phase == cutOff && c.acceptedSize() > 0:
+		return min(c.reach.Live()/c.acceptedSize(), 1)
 	}
 	return c.reach.Share()
 }

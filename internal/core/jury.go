@@ -8,7 +8,9 @@ import "time"
 const (
 	jurors = 24
 	quorum = 16
-	// A verdict against the memory lapses if none of the news has proved live in
+	// No verdict against the memory is given before fewestHeard, so that honest jurors are among them.
+	fewestHeard = 18
+	// It lapses if none of the news has proved live in
 	// proofTime, which is enough for the slowest audit. The node may be unable to
 	// reach part of what its peers do, as with a broken IPv6 route.
 	proofTime = 8 * time.Second
@@ -63,7 +65,7 @@ func (c *Core) jurorHeard(j job, known bool) {
 	if j.serial != c.trial.serial || !c.onTrial() {
 		return
 	}
-	if c.trial.hear(known); c.onTrial() && !c.trial.undecided() {
+	if c.trial.hear(known); c.onTrial() && !c.trial.undecided() && jurors-c.trial.open >= fewestHeard {
 		c.lapses = min(c.lapses, c.now+proofTime)
 		c.conveneJury()
 	}

@@ -14,10 +14,7 @@ import (
 func TestFastAttackersCannotVouchForAnOutdatedDisk(t *testing.T) {
 	t.Parallel()
 	moved := func(s *siege) Snapshot { return s.decayedDisk(4) }
-	grown := func(s *siege) Snapshot {
-		live := slices.DeleteFunc(moved(s).Hosts, func(h prefix.Host) bool { return h != public(indexOf(h)) })
-		return Snapshot{Hosts: live, Usual: float64(len(live))}
-	}
+	grown := func(s *siege) Snapshot { return s.grownDisk(4) }
 	for name, c := range map[string]struct {
 		prefixes int
 		disk     func(*siege) Snapshot
@@ -58,11 +55,7 @@ func TestHostileJurorsDoNotHoldUpARestart(t *testing.T) {
 				if request.Kind == wire.Pull && indexOf(fake)%2 == 0 {
 					return never
 				}
-				var ghosts []prefix.Host
-				for range 100 {
-					ghosts = append(ghosts, public(6000+s.random.IntN(5000)))
-				}
-				reply.Tips = wire.AppendTips(nil, ghosts)
+				reply.Tips = s.ghosts(100)
 				return 0
 			}
 			s.restartWithin(5 * time.Second)
@@ -76,4 +69,73 @@ func TestPeersThatOnlyOthersReachDoNotHoldUpARestartForEver(t *testing.T) {
 	s.blocked = 1250
 	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
 	s.restartWithin(15 * time.Second)
+}
+
+// grownDisk holds every hostile prefix, and one honest prefix in so many.
+func (s *siege) grownDisk(oneIn int) Snapshot {
+	live := slices.DeleteFunc(s.decayedDisk(oneIn).Hosts, func(h prefix.Host) bool { return h != public(indexOf(h)) })
+	return Snapshot{Hosts: live, Usual: float64(len(live))}
+}
+
+// Hostile jurors vote against the memory at once, so that the verdict may lapse before honest news is proved.
+func TestHostileJurorsCannotHurryTheLapse(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := newSiege(t, 5000, seed, 1)
+		s.lag = 2500 * time.Millisecond
+		s.tactic = func(_ prefix.Host, request, reply *wire.Packet) time.Duration {
+			if request.Kind == wire.Pull && listKindOf(request.Flags) == holderList {
+				reply.Tips = s.ghosts(30)
+			}
+			return 0
+		}
+		s.join(Config{Saved: s.grownDisk(6), Downtime: time.Hour})
+		s.wantFairStart()
+	}
+}
+
+func (s *siege) ghosts(count int) wire.Tips {
+	var hosts []prefix.Host
+	for range count {
+		hosts = append(hosts, public(s.prefixes+1000+s.random.IntN(5000)))
+	}
+	return wire.AppendTips(nil, hosts)
+}
+
+func TestNetworkThatGrewDuringALongSplitIsLearntBeforeServing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		// The attackers have grown first.
+		s := newSiege(t, 6000, seed, 1)
+		s.prefixes = 1500
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		s.join(Config{})
+		s.pass(2 * time.Minute)
+		s.blocked = s.prefixes
+		s.pass(shortDowntime + time.Minute)
+		s.blocked, s.prefixes, s.lag = 0, 6000, 1500*time.Millisecond
+		s.wantFairStart()
+	}
+}
+
+func TestLiveNewsKeepsAVerdictFromLapsing(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 2000, 1, 1)
+	s.join(Config{Saved: s.grownDisk(4)})
+	n := s.victim
+	for range jurors {
+		n.jurorHeard(job{serial: n.trial.serial}, false)
+	}
+	for _, c := range []struct {
+		news  int
+		tried bool
+	}{{100, true}, {100, true}, {0, false}} {
+		n.creditCrawl(list{size: 160}, c.news, false)
+		for range jurors {
+			n.jurorHeard(job{serial: n.trial.serial}, false)
+		}
+		if n.now += proofTime - time.Second; n.onTrial() != c.tried {
+			t.Fatalf("%+v: it decides otherwise", c)
+		}
+	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// slowestFill is a little over the time that a challenge stays open.
+	// slowestFill is a little over the slowest round trip that a node allows for.
 	slowestFill = 3750 * time.Millisecond
 	// After firstDraws a node knows what share of its draws is answered.
 	firstDraws = 5 * time.Second

@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,6 +158,11 @@ func (s *siege) step() {
 		s.each()
 	}
 	s.victim.Advance(s.now, s.victim)
+}
+
+// lose drops a share of the honest replies that are due next.
+func (s *siege) lose(share float64) {
+	s.held[s.now+Step] = slices.DeleteFunc(s.held[s.now+Step], func(d datagram) bool { return indexOf(d.from) >= s.hostile && s.random.Float64() < share })
 }
 
 func (s *siege) pass(duration time.Duration) {

@@ -159,3 +159,38 @@ func TestReachIsAShareOfWhatWasAcceptedEvenUnderMinPrefixes(t *testing.T) {
 		s.victim.ResetReach(s.now)
 	}
 }
+
+// Under min-prefixes a reset accepts nothing, so it must not cost the disk.
+func TestResetUnderMinPrefixesKeepsTheDisk(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1, 1)
+	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+	s.join(Config{MinPrefixes: 3000})
+	s.wantFairStart()
+	s.pass(time.Minute)
+	s.blocked = s.prefixes
+	s.pass(time.Minute)
+	s.victim.ResetReach(s.now)
+	s.pass(time.Minute)
+	s.blocked, s.thaw = 0, never
+	s.join(Config{MinPrefixes: 3000, Saved: s.victim.Snapshot(), Downtime: time.Second})
+	s.wantFairStart()
+}
+
+// While most draws are open the usual size is far too low, and that is no sign of a shrink.
+func TestFirstSaveOnAPoorLinkKeepsTheMemory(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSiege(t, 5000, seed, 1)
+		s.lag = 2 * time.Second
+		s.each = func() { s.lose(0.36) }
+		s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+		s.join(Config{Saved: s.decayedDisk(1), Downtime: time.Hour})
+		for end := s.now + 2*time.Minute; !s.victim.Serving(s.now) && s.now < end; {
+			s.step()
+		}
+		if saved := len(s.victim.Snapshot().Hosts); saved < 4000 {
+			t.Errorf("siege %d: it saves %d hosts", seed, saved)
+		}
+	}
+}

@@ -16,8 +16,7 @@ func (c *Core) Snapshot() Snapshot {
 		// Under a new date, a size that has aged would vouch for a memory that is mostly dead.
 		s.Usual, s.Age = c.lastUsual, c.downtime
 	}
-	if (c.phase == serving || c.accepted) && s.Usual >= MinPeers && c.outOfProportion(s.Usual) && c.view.Distinct(c.now, MinPeers) == MinPeers {
-		// The network has shrunk, and draws take minutes to clear the dead. A crawl from the living takes seconds.
+	if c.acceptedShrink(s.Usual) {
 		for host := range c.sightings(0) {
 			s.Hosts = append(s.Hosts, host)
 		}
@@ -29,6 +28,13 @@ func (c *Core) Snapshot() Snapshot {
 		s.Hosts = append(s.Hosts, hosts[:min(len(hosts), pool.Places-1)]...)
 	}
 	return s
+}
+
+// acceptedShrink reports whether the operator has accepted a size that leaves the memory mostly dead.
+// Draws take minutes to clear it, and a crawl from the slot holders takes seconds.
+func (c *Core) acceptedShrink(size float64) bool {
+	return (c.accepted && c.phase == serving || c.acceptedSize() > 0) && c.outOfProportion(size) &&
+		size >= float64(max(MinPeers, c.cfg.MinPrefixes)) && c.view.Distinct(c.now, MinPeers) == MinPeers
 }
 
 func (c *Core) restore(s Snapshot) {

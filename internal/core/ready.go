@@ -156,10 +156,11 @@ func (c *Core) reviewReadiness() {
 			c.rejoin()
 		case c.phase == serving || !c.filled() || !c.reach.BorneOut():
 			// A split may have begun since the verdict, hence the last test.
-		case c.viewWarns():
-			c.heedWarning()
-		default:
+		case !c.viewWarns():
 			c.serve()
+		case c.now-c.entered >= slowestFill:
+			// Until the slowest replies are in, attackers are more than their share of the view.
+			c.heedWarning()
 		}
 	}
 }

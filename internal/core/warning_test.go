@@ -127,3 +127,26 @@ func TestSecondViewConfirmsAWarningByALowerBar(t *testing.T) {
 		}
 	}
 }
+
+// Attackers answer first, so they are more of a view that is not yet full.
+func TestWarningIsNotHeededWhileRepliesAreStillDue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.start(public(0), Config{})
+	n.enter(filling)
+	seat := func(from, to int) {
+		for i := from; i < to; i++ {
+			n.view.Seat(i, &Peer{Prefix: 1, Challenged: n.now})
+			n.slots[i].seen.warns = i < 28
+		}
+	}
+	seat(0, 130)
+	n.now += lead
+	if n.reviewReadiness(); n.phase != filling || n.warnings > 0 {
+		t.Fatalf("with 28 of 130 warning it is in phase %d, with %d warnings", n.phase, n.warnings)
+	}
+	seat(130, len(n.slots))
+	if n.reviewReadiness(); n.phase != serving {
+		t.Errorf("with 28 of 160 warning it is in phase %d", n.phase)
+	}
+}

@@ -13,6 +13,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [catching-up.md](catching-up.md) | When a newcomer may serve |
 | [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs |
 | [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists |
+| [saved-memory.md](saved-memory.md) | When a restart may trust its disk; `reset-reach` |
+| [overload.md](overload.md) | Replies that a flood can't displace |
 | [cut-off.md](cut-off.md) | When a node refuses, and the threshold |
 | [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying |
 | [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port |

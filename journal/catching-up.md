@@ -49,6 +49,28 @@ We weighed three ways round it:
 
 `peersample-lab sim audit/silent-seed.toml` therefore still fails, and is kept as the record of the limit. With `min-prefixes` the same run holds.
 
+## A node that has only lost its disk
+
+The argument above needs the two newcomers to get the same packets. One that restarts at its old address does not: thousands of honest nodes still draw it. We had ignored them, because a challenge proves no address.
+In the one-node model, with its honest seed gone for good, it served 100% hostile in 15 runs of 15.
+
+| Option | Verdict |
+|---|---|
+| Remember challengers | Many are behind a NAT, and would be advertised. |
+| Ping them | With the answer, that can be more bytes than a forged challenge. |
+| **Answer with a cookie, and pull from one that repeats with it** (`8d67bb0`) | Old nodes already repeat. All 15 started fairly within the minute, with one honest caller a second among 100 hostile ones. |
+
+Only callers in unknown prefixes are followed, each prefix once, so attackers can delay this by no more than their prefixes at 36 a second. It stops after 10 minutes: a second reader showed that a node with one dead seed
+would call NATed peers back for ever, and that 1.5 call backs in a million passed for a stranger's. The two filters behind that mistake are now wiped half a period apart.
+
+Callers still prove nothing. With no seed at all, the node serves only if they lead it to 8,191 prefixes. We weighed trusting `min-prefixes` here too, and did not: a stale setting would then turn a refusal into an eclipse.
+
+**One list from a seed is now enough.** A seed had to answer twice, once to lead the crawl and once to name witnesses, so a newcomer whose only seed died in between knew the whole network and never served.
+Its last list now stands in for it for a minute.
+
+The node of `seeds-gone` that waited 118 s was not that case. Its log shows no reply from any seed: they were killed with its first packet in their sockets. The judge had allowed for the newcomer's step but not the seed's, and now does.
+A reader who had not made that change found the old rule wrong, and the new one looser by those 250 ms only.
+
 ## A newcomer inside a split
 
 We had filed this under the limit above, since the newcomer's own packets look the same. But in a split it is not alone with attackers: the honest nodes on its side *know* that they are cut off.

@@ -45,7 +45,14 @@ have been served at 13.4%. Two thirds stays. A split of 37% is the worst case fo
 At 50,000 nodes (`423db8a`) the 30% split made 1.9% of the larger side refuse, most of them after 45 s, against 0.2% above. That is about the share of nodes on poor links, whose polls are now sent twice instead of
 four times; we did not confirm it. The slowest refusal in an even split fell from 20.7 s to 16.9.
 
+The logs of four such nodes did not confirm it. Only one had a poor link. All four estimated 68 to 73% in reach, sinking with churn, against a threshold of 68%, and were unlucky once in 50 tests.
+A wider margin would slow the refusal in an even split, which has little time to spare, so it stays.
+
+## A slow link is not a cut
+
+With round trips of over 2 s, only a challenge's first try could be answered within its 3.5 s, so one lost packet cost an honest peer its slot. In `gauntlet` at 3,000 nodes, one node with a poor link, made slower still, refused for 15 s.
+While most replies are late, a challenge now stays open 2 s longer and sends nothing more. In the one-node model, at 2.25 s and 20% loss each way, a node served 10% of the time before, and always after.
+
 ## Left
 
-The estimate counts prefixes that answer, so it can't tell a cut from the node's own overflowing socket. Both end in `cut_off`, which is safe. In `short-of-cpu` at 10,000 nodes the busiest
-throttled nodes therefore refuse, and the judge counts that as a breach of "steady".
+The estimate counts prefixes that answer, so it can't tell a cut from the node's own overflowing socket. Both end in `cut_off`, which is safe. [overload.md](overload.md) keeps the replies out of that socket.

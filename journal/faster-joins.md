@@ -81,7 +81,7 @@ But a newcomer needs only a way in, and 24 addresses cost the seed about what th
 ## Not cured
 
 `short-of-cpu` gives a node one turn a second at a socket that holds 512 packets. A busy node's replies are lost among the flood, and it refuses. A second socket for replies, chosen by a kernel filter, would beat the lab's flood,
-but not one made of false replies. Pulling less would shrink the lab's flood, which follows the honest gossip, but not a real one. Neither was built.
+but not one made of false replies. Pulling less would shrink the lab's flood, which follows the honest gossip, but not a real one. Neither was built; [overload.md](overload.md) has what was.
 
 ## Wrong guesses
 

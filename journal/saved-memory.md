@@ -15,7 +15,7 @@ One view of 160 is noisy: a fair one reaches about 17% in so many runs.
 | 40,000 prefixes, a quarter of the honest hosts still there, 2 hours old | 62% | 17% | 34 s |
 | 20,000, half still there, an hour old | 38% | 19% | 26 s |
 | 12,000, of which the disk knows the attackers and a quarter of the rest | 39% | 14% | 23 s |
-| 5,000, a size 2 to 16 times too low, in 96 variants (six seeds) | 100% | 16% | |
+| 5,000, with a size up to 16 times too low, in 96 variants (six seeds) | 100% | 16% | |
 
 Newcomers did not show it, in 24 variants. Their leads keep the credit up until the crawl is nearly done.
 

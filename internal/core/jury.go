@@ -10,9 +10,8 @@ const (
 	quorum = 16
 	// No verdict against the memory is given before fewestHeard, so that honest jurors are among them.
 	fewestHeard = 18
-	// It lapses if none of the news has proved live in
-	// proofTime, which is enough for the slowest audit. The node may be unable to
-	// reach part of what its peers do, as with a broken IPv6 route.
+	// It lapses if no news has proved live in proofTime, which is enough for the slowest
+	// audit. The node may not reach all that its peers do, as with a broken IPv6 route.
 	proofTime = 8 * time.Second
 )
 

@@ -20,8 +20,8 @@ const (
 // formerSize is what a node knew of the network's size before it stopped serving.
 // Reaching as much again spares it the waits of a newcomer.
 type formerSize struct {
-	// lastUsual is the usual number of prefixes before a restart or a split, or the one accepted since, and downtime
-	// how long the node has been down since.
+	// lastUsual is the usual number of prefixes before a restart or a split, or the one
+	// that reset-reach accepted. downtime is how long the node has been down since.
 	lastUsual float64
 	downtime  time.Duration
 	// restored is how many prefixes were then read from disk, or remembered through a suspend.

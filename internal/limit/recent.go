@@ -50,7 +50,7 @@ func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint6
 	}
 	// Skipping whole periods keeps each word's place in the rotation.
 	if period := r.interval * time.Duration(len(r.words)); now-r.wiped >= 2*period {
-		r.wiped += ((now-r.wiped)/period - 1) * period
+		r.wiped = now - period - (now-r.wiped)%period
 	}
 	for ; now-r.wiped >= r.interval; r.wiped += r.interval {
 		r.words[r.next] = 0

@@ -330,3 +330,44 @@ newcomer's crawl no credit. One that took 13.5 s had matched its seeds by 3 s, a
 So the delay is a matter of chance, and older than the runs that showed it.
 
 [The audit's README](../audit/README.md#promises-that-are-not-checked) lists the promises that it does not check.
+
+## After the queues, the jury and the way back through callers
+
+One run of `audit/run 0f2b315`, with the scenario, trials and checks unchanged. It took 583 s at a load of 43, and the longest stall was 21 ms. **All 113 checks held,** 86 of them in the trials.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| Worst window with no allowance (15%) | 12.2% | 12.0% |
+| Oldest challenge or stated age (30 s) | 24.4 s | 22.2 s |
+| Last sample of a departed peer (30 s) | 16.9 s | 15.6 s |
+| Last round in a deep split (20 s) | 13.1 s | 10.3 s |
+| Slowest newcomer (60 s) | 54.4 s | 10.1 s |
+| Slowest restart (60 s) | 54.2 s | 13.6 s |
+| Slowest of 19 short restarts (10 s) | | 5.1 s |
+| Slowest after a heal (60 s) | 45.6 s | 9.8 s |
+| Longest unsampled (120 s) | 44 s | 20 s |
+
+| Fault at 753f3ec | Now |
+|---|---|
+| Starved daemons refused under junk | No burdened daemon refused. Each is returned at least 90% as often as a quiet one. |
+| A crash soon after `reset-reach` stranded a node | All 12 restarts with a good disk serve within 4.1 s, with dead seeds too. |
+| A newcomer never served if its only seed died after one list | It serves in 9.1 s, or 9.6 s with `min-prefixes`. |
+| The stated reach was a share of `min-prefixes` | It is off by 0.07 at worst. |
+
+The rest was tried with unmodified daemons on loopback, one to a /16.
+
+**Disks open whole.** 24 written by 1accaed and 24 by 753f3ec gave the same ID, remembered prefixes and usual size, each opened with no peer running. Together and with no seeds, all served within 5.0 s.
+
+**Old and new nodes work together.** Two networks each had 14 daemons of 753f3ec and 14 of 0f2b315, one with an old seed and one with a new. All served within 12 s. In 80 rounds each, none refused, and every node sampled every other.
+
+**A node that has lost its disk finds its way back, but so it did before.** Its seed among 27 live honest daemons was dead, and its other seed led to a closed group of 9. It was down for 1 or 60 s, and came back serving or not serving, one run each.
+In all four cases both commits refused for 53 s, and then sampled all 36. First rounds had 5 or 6 of 20 from the group, against 4 to 8 at 753f3ec, where 5 is its share. So this shows no harm, and does not show the fix.
+The likely cause is that pulls announce their senders, which is enough in so small a network. The group told no lies, and learnt of the others in the end.
+
+**A daemon on the wildcard address outlasts a full socket.** It got 60 bursts of 250 oversized datagrams and 5,000 packets, each during a freeze of about 100 ms. In two runs it refused none of 417 calls.
+It answered 416 of 417 pings to three of its addresses, each from the address asked; 753f3ec lost 18 of 132. `status` told of the overflow, and a second daemon could not bind the port before, during or after.
+Of up to 7 extra sockets, all but the one for challenges closed 30 s after the last burst. Two limits showed:
+
+- **One overflow opens the port for good.** A minute after the last burst, a process of the same user could still bind it with `SO_REUSEPORT`.
+- **`advertise` does not choose the source address,** at either commit. Peers returned the daemon at the address that the kernel sent from, while `status` named the advertised one and said that others could reach it.

@@ -86,6 +86,16 @@ At 50,000 nodes one newcomer in that split still served, 81% hostile (`f6531d7`)
 found, so just 21% of its view could warn. And its second view, at 17.5%, was held to the same bar as the first. Now a newcomer that has stopped crawling pulls once a second from a peer that warns, and the second view needs only a seventh.
 With a 4% side and 25% churn a minute, which replaces the warners fast, that cut the newcomers who served from 10 and 28 to 8 and 18. The run of 50,000 then held on the same seed (`5fcda73`), which is one run. So the warning narrows the hole, and does not close it.
 
+It failed again on a fresh seed (`729a117`): one newcomer served 68% hostile for 4 s. Its side was a third honest, so its warning hung on one view of 160 coming out over a fifth. But such a node has waited 50 s for its other seeds,
+and made a thousand draws meanwhile. If those are four standard errors over a tenth, the first view now needs only a seventh, and is waited for in full. Newcomers that served, of 200 in the one-node model, beside 1,200 hostile prefixes:
+
+| Honest prefixes on its side | 600 | 450 | 380 | 300 | 250 | 200 |
+|---|---|---|---|---|---|---|
+| One view; on a slow link | 0; 0 | 2; 5 | 24; 43 | 125; 159 | 188; 198 | 200; 200 |
+| **And all its draws** | 0; 0 | 0; 0 | 0; 0 | 15; 28 | 86; 171 | 196; 200 |
+
+False warnings from a tenth of the prefixes cost nothing more, in 600 starts. From 15%, the 90th percentile of a start with a dead seed goes from 53 s to 113.
+
 A fifth proves itself: either honest nodes say so, or attackers hold a fifth of the view, and refusing is right in both cases. It costs one signed flag. The price is that attackers in over a fifth of the whole
 network can keep newcomers out, where before they would only have been sampled in proportion. A side whose honest prefixes are under a quarter of the attackers' is still not noticed, and neither is an eclipse.
 

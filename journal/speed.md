@@ -180,3 +180,8 @@ discv5 now takes 32, 28 and 28 times the CPU (27, 27 and 29 before), 3.5 times t
 
 `versus -systems peersample -warmup 30s -duration 15s` on a quiet 32-core EPYC machine, alternately: 20.6, 22.3 and 24.1 µs a sample at 148457f, and 22.8, 23.7 and 24.0 at 5fcda73. Bytes rose from 165 to 168.
 The median is 6% higher, inside the old range. The window lies in the first 90 s of serving, when a node reads one packed list a second, which may be why. In the last run the slowest node was one round short.
+
+## After the queues and the jury
+
+`versus -systems peersample -duration 20s` on a quiet 32-core EPYC machine, alternately. Seed 71, four runs each: medians of 20.3 µs a sample at 753f3ec and 21.8 at 0f2b315, with ranges of 19.2 to 21.1 and 19.5 to 22.6.
+That looked like a loss, so it ran seven times more, on seed 72: 22.9 (22.2 to 23.4) and 22.7 (22.0 to 24.2). The difference is within the noise. Packets and bytes did not change.

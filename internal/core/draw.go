@@ -268,6 +268,7 @@ func (c *Core) verified(j job, peer *Peer, seen sighting) {
 		c.alarms[i] = s.ends
 		c.pool.Prove(peer.Prefix, peer.Host)
 		c.reach.Answered(s.tried, s.population)
+		c.noteWarning(seen)
 		if drawn := c.informant(peer.Host, seen); !c.hearJuror(s, drawn) {
 			c.addDrawn(drawn)
 		}

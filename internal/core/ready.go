@@ -45,6 +45,7 @@ type readiness struct {
 	accepted bool
 	// warnings counts the views in which peers have told a newcomer of a split.
 	warnings int
+	rumour   rumour
 	// rusty says that the saved memory has proved mostly dead. Until the node has
 	// caught up, a new host in a known prefix then counts as much as a new prefix.
 	rusty bool
@@ -76,6 +77,7 @@ func (c *Core) rejoin() {
 	if c.cfg.MinPrefixes == 0 && !c.rooted {
 		c.blindUntil += blindPatience
 	}
+	c.rumour = rumour{}
 	c.halfReached, c.probed, c.probedSize = never, c.now-joinTime, c.pool.Len()
 	c.reseedAll()
 	c.startCrawl()
@@ -156,11 +158,12 @@ func (c *Core) reviewReadiness() {
 			c.rejoin()
 		case c.phase == serving || !c.filled() || !c.reach.BorneOut():
 			// A split may have begun since the verdict, hence the last test.
-		case !c.viewWarns():
-			c.serve()
-		case c.now-c.entered >= slowestFill:
+		case c.now-c.entered < slowestFill && (c.viewWarns() || c.suspects() && c.heedsWarnings()):
 			// Until the slowest replies are in, attackers are more than their share of the view.
+		case c.viewWarns():
 			c.heedWarning()
+		default:
+			c.serve()
 		}
 	}
 }

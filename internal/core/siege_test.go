@@ -30,6 +30,8 @@ type siege struct {
 	packers float64
 	// The victim alone can't reach the first blocked of the honest prefixes.
 	blocked int
+	// honestFlags are those of every honest answer.
+	honestFlags wire.Flags
 	// lag is added to the round trip to every honest host.
 	lag time.Duration
 	// each, if set, is called at every step.
@@ -135,6 +137,8 @@ func (s *siege) carry(d datagram) {
 		delay = s.tactic(d.to, request, &reply)
 	} else if reply.Kind == wire.Peers {
 		reply.Tips = s.honestList(d.to, request)
+	} else {
+		reply.Flags = s.honestFlags
 	}
 	if reply.Kind == wire.Answer {
 		reply.Signature = signer.Sign(testWire.AppendTranscript(nil, &reply, d.to))

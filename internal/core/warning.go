@@ -1,5 +1,7 @@
 package core
 
+import "math"
+
 // A newcomer knows no usual reach, so by itself it would take its side of a split
 // for the whole network. Its peers know better, and say so in their answers.
 //
@@ -12,17 +14,51 @@ const (
 	confirmRatio    = 7
 	// A warning stands until fewer than one in clearRatio give it.
 	clearRatio = 8
+	// Draws that warn by suspectSigmas more than attackerShare count as a first view that did.
+	attackerShare = 0.1
+	suspectSigmas = 4
 )
+
+// rumour counts the warnings in all the draws of a node that waits. On a small side the
+// honest are few, and one view can miss them, but a wait for a seed brings ten times as many draws.
+type rumour struct {
+	draws, warnings float64
+	// size is that of the memory when the count began.
+	size int
+}
+
+// noteWarning counts a draw's answer. Attackers are most of a young memory, so the count restarts as that grows.
+func (c *Core) noteWarning(seen sighting) {
+	r := &c.rumour
+	if size := c.pool.Len(); size > r.size+r.size/16 {
+		*r = rumour{size: size}
+	}
+	if r.draws++; seen.warns {
+		r.warnings++
+	}
+}
+
+// suspects reports whether the node has had a first warning.
+func (c *Core) suspects() bool {
+	r := &c.rumour
+	return c.warnings > 0 || r.draws > usualSlots &&
+		r.warnings > attackerShare*r.draws+suspectSigmas*math.Sqrt(attackerShare*(1-attackerShare)*r.draws)
+}
 
 // warns reports whether the node tells its challengers that it has lost much of the network.
 func (c *Core) warns() bool {
 	return c.phase == cutOff && c.reach.Live() < DefaultMinReach*c.reach.Usual()
 }
 
-// warnedByOneIn reports whether so many slot holders warn a node that has to rely on them.
+// heedsWarnings reports whether the node has to rely on its peers. A usual size that
+// has aged for long would let a deep split pass.
+func (c *Core) heedsWarnings() bool {
+	return (c.reach.Usual() < MinPeers || c.downtime > longSleep) && !c.accepted
+}
+
+// warnedByOneIn reports whether so many slot holders warn a node that heeds them.
 func (c *Core) warnedByOneIn(ratio int) bool {
-	// A usual size that has aged for long would let a deep split pass.
-	if c.reach.Usual() >= MinPeers && c.downtime <= longSleep || c.accepted {
+	if !c.heedsWarnings() {
 		return false
 	}
 	holders, warnings := 0, 0
@@ -50,7 +86,7 @@ func (c *Core) reachShare() float64 {
 
 // viewWarns reports whether a fresh view is a reason not to serve.
 func (c *Core) viewWarns() bool {
-	return c.warnedByOneIn(warnRatio) || c.warnings > 0 && c.warnedByOneIn(confirmRatio)
+	return c.warnedByOneIn(warnRatio) || c.suspects() && c.warnedByOneIn(confirmRatio)
 }
 
 // followWarning pulls from a holder that warns. On a small side most drawn peers are

@@ -150,3 +150,30 @@ func TestWarningIsNotHeededWhileRepliesAreStillDue(t *testing.T) {
 		t.Errorf("with 28 of 160 warning it is in phase %d", n.phase)
 	}
 }
+
+// servesSmallSide reports whether a newcomer, one of whose seeds is on the other side, serves a
+// side of 1,200 hostile prefixes and a few honest ones.
+func servesSmallSide(t *testing.T, seed uint64, honest int, lag time.Duration) bool {
+	s := newSiege(t, 1200+honest, seed, 1)
+	s.hostile, s.honestFlags, s.lag = 1200, wire.CutOff, lag
+	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+	s.victim = s.start(public(s.prefixes), Config{Seeds: []prefix.Host{public(s.prefixes - 1), public(9000)}})
+	for range 2 * time.Minute / Step {
+		if s.step(); s.victim.Serving(s.now) {
+			return true
+		}
+	}
+	return false
+}
+
+// Those who warn are under a quarter of its side, so one view in six or more would have under a fifth.
+func TestNewcomerOnAVerySmallSideGoesByAllItsDraws(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 2500 * time.Millisecond} {
+		for seed := range uint64(15) {
+			if servesSmallSide(t, seed, 380, lag) {
+				t.Errorf("siege %d, with a lag of %v: it serves", seed, lag)
+			}
+		}
+	}
+}

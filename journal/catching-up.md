@@ -94,6 +94,9 @@ and made a thousand draws meanwhile. If those are four standard errors over a te
 | One view; on a slow link | 0; 0 | 2; 5 | 24; 43 | 125; 159 | 188; 198 | 200; 200 |
 | **And all its draws** | 0; 0 | 0; 0 | 0; 0 | 15; 28 | 86; 171 | 196; 200 |
 
+That was right, and did not cure the run (`48b1d39`). We had guessed the cause from the first half of the node's log. The second half showed that the split healed while its first view was filling: the memory began to grow, which restarted the count,
+and the view came out at 31 of 159. It then served for 2 s after its other seeds had answered, because only a seed first heard *while serving* counted as late. The count now stands while a view fills, and a seed is late from when the view was drawn.
+
 False warnings from a tenth of the prefixes cost nothing more, in 600 starts. From 15%, the 90th percentile of a start with a dead seed goes from 53 s to 113.
 
 A fifth proves itself: either honest nodes say so, or attackers hold a fifth of the view, and refusing is right in both cases. It costs one signed flag. The price is that attackers in over a fifth of the whole

@@ -63,8 +63,9 @@ func (c *Core) outgrown() bool {
 		(c.phase == filling || c.heardLateSeed() || c.reach.Exceeds(1.25*known))
 }
 
+// heardLateSeed reports whether a seed has first answered since the view was drawn.
 func (c *Core) heardLateSeed() bool {
 	return slices.ContainsFunc(c.seeds, func(s seed) bool {
-		return s.heard && s.firstHeard > c.entered && c.now-s.firstHeard < seedPatience
+		return s.heard && s.firstHeard > c.entered-slowestFill && c.now-s.firstHeard < seedPatience
 	})
 }

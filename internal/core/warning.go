@@ -27,10 +27,11 @@ type rumour struct {
 	size int
 }
 
-// noteWarning counts a draw's answer. Attackers are most of a young memory, so the count restarts as that grows.
+// noteWarning counts a draw's answer. Attackers are most of a young memory, so the count
+// restarts as that grows, but not while a view of the old memory has yet to be judged.
 func (c *Core) noteWarning(seen sighting) {
 	r := &c.rumour
-	if size := c.pool.Len(); size > r.size+r.size/16 {
+	if size := c.pool.Len(); size > r.size+r.size/16 && c.phase != filling {
 		*r = rumour{size: size}
 	}
 	if r.draws++; seen.warns {

@@ -151,13 +151,17 @@ func TestWarningIsNotHeededWhileRepliesAreStillDue(t *testing.T) {
 	}
 }
 
-// servesSmallSide reports whether a newcomer, one of whose seeds is on the other side, serves a
-// side of 1,200 hostile prefixes and a few honest ones.
-func servesSmallSide(t *testing.T, seed uint64, honest int, lag time.Duration) bool {
+// joinSmallSide starts a newcomer among 1,200 hostile prefixes and a few honest ones. One of its seeds is on the other side.
+func joinSmallSide(t *testing.T, seed uint64, honest int, lag time.Duration) *siege {
 	s := newSiege(t, 1200+honest, seed, 1)
 	s.hostile, s.honestFlags, s.lag = 1200, wire.CutOff, lag
 	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
 	s.victim = s.start(public(s.prefixes), Config{Seeds: []prefix.Host{public(s.prefixes - 1), public(9000)}})
+	return s
+}
+
+func servesSmallSide(t *testing.T, seed uint64, honest int, lag time.Duration) bool {
+	s := joinSmallSide(t, seed, honest, lag)
 	for range 2 * time.Minute / Step {
 		if s.step(); s.victim.Serving(s.now) {
 			return true
@@ -174,6 +178,45 @@ func TestNewcomerOnAVerySmallSideGoesByAllItsDraws(t *testing.T) {
 			if servesSmallSide(t, seed, 380, lag) {
 				t.Errorf("siege %d, with a lag of %v: it serves", seed, lag)
 			}
+		}
+	}
+}
+
+// The split heals, and the memory begins to grow, while a view of the small side is being drawn.
+func TestHealDoesNotClearAViewFromBeforeIt(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		s := joinSmallSide(t, seed, 380, 0)
+		for s.victim.phase != filling {
+			s.step()
+		}
+		s.step()
+		s.prefixes = 12_000
+		for i := range 200 {
+			s.victim.vouch(public(2000 + i))
+		}
+		s.step()
+		s.step()
+		s.honestFlags = 0
+		s.wantFairStart()
+	}
+}
+
+// Nobody warns it, so it serves. But not for long after its other seed has answered.
+func TestSeedThatAnswersAsTheViewFillsEndsAnEclipse(t *testing.T) {
+	t.Parallel()
+	s := joinSmallSide(t, 1, 380, 0)
+	s.honestFlags = 0
+	for s.victim.phase != filling {
+		s.step()
+	}
+	s.pass(lead - 2*Step)
+	s.prefixes = 12_000
+	s.victim.seeds[1].heard, s.victim.seeds[1].firstHeard = true, s.now
+	s.victim.addLead(trail{informant: informant{host: public(9000)}})
+	for range 20 * time.Second / Step {
+		if s.step(); s.victim.Serving(s.now) && s.victim.pool.Len() > 2*s.victim.fairSize {
+			t.Fatalf("it serves a view of %d prefixes, knowing %d", s.victim.fairSize, s.victim.pool.Len())
 		}
 	}
 }

@@ -371,3 +371,47 @@ Of up to 7 extra sockets, all but the one for challenges closed 30 s after the l
 
 - **One overflow opens the port for good.** A minute after the last burst, a process of the same user could still bind it with `SO_REUSEPORT`.
 - **`advertise` does not choose the source address,** at either commit. Peers returned the daemon at the address that the kernel sent from, while `status` named the advertised one and said that others could reach it.
+
+## After warnings were counted over all draws
+
+One run of `audit/run 0bbedfc`, with the scenario, trials and checks unchanged. It took 587 s at a load of 50, and the longest stall was 21 ms. **All 113 checks held,** 86 of them in the trials.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| Worst window with no allowance (15%) | 11.7% | 11.6% |
+| Oldest challenge or stated age (30 s) | 24.4 s | 22.4 s |
+| Last sample of a departed peer (30 s) | 17.3 s | 15.0 s |
+| Last round in a deep split (20 s) | 13.2 s | 9.6 s |
+| Slowest newcomer (60 s) | 58.2 s, against 54.4 s before; the cause was not traced | 15.6 s |
+| Slowest restart (60 s) | 54.1 s | 12.6 s |
+| Slowest of 19 short restarts (10 s) | | 5.1 s |
+| Slowest after a heal (60 s) | 44.1 s | 9.3 s |
+| Longest unsampled (120 s) | 42 s | 19 s |
+
+The audit covers neither change, so both were tried in the one-node model, at 0f2b315 and at 0bbedfc. The node has no `min-prefixes`, and the attackers' timing uses the node's own state.
+
+**Attackers can restart the count.** They hold back 120 of their 1,200 prefixes until 48 s, which grows the memory by over a sixteenth just before the view is drawn. Newcomers that served a small side, of 200, with first views up to 89% hostile:
+
+| Honest prefixes on its side | 0f2b315 | 0bbedfc | 0f2b315, held back | 0bbedfc, held back |
+|---|---|---|---|---|
+| 380 | 25 | 0 | 23 | 4 |
+| 300 | 113 | 9 | 104 | **64** |
+
+So the change helps in each case, but the threat model's "one newcomer in ten" at a quarter becomes one in three.
+
+**A start can pass 60 s with attackers in 10% of the prefixes.** Each case needs an honest seed that is late, though within the assumed 50 s. Another seed is hostile, and silent until 49.75 s. No first view was over 21% hostile.
+
+| Prefixes | The honest seed answers from | Attackers | Over 60 s at 0f2b315 | At 0bbedfc |
+|---|---|---|---|---|
+| 12,000 | 48 s | False warnings | 0 of 600 | **1, at 76.5 s** |
+| 1,000 | 45 s | False warnings, and 8 dead addresses in each list | 0 of 200 | **1, at 60.5 s** |
+| 1,000 | 40 s | False warnings, and 58 dead addresses with 6 baits | 1 of 200, at 81.5 s | The same |
+| 1,000 | 45 s | Those lists, with no warnings | 4 of 200, up to 61.75 s | The same |
+| 1,000 | 48 s | Those lists, with no warnings | 65 of 200, up to 64.75 s | The same |
+
+The count includes the view that it judges. In the first row it stood at 38 of 204, of which that view gave 29 of 160, so one unlucky view lowered its own bar. With the honest seed in reach by 35 s, no start took over 57.5 s.
+
+**A late seed ends an eclipse sooner.** With the honest seed back at 49 to 53 s, hostile rounds go on for at most 2.5 s after its answer, against 4 s before (50 runs).
+
+**No hostile seed made a serving node refuse,** whether it first answered during the filling, after it or never. That is 1,350 runs in networks of 100 to 1,000 prefixes, with lists of ghosts. They swelled the smallest memory 1.7 times, where about 2.1 is needed.

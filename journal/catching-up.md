@@ -97,6 +97,9 @@ and made a thousand draws meanwhile. If those are four standard errors over a te
 That was right, and did not cure the run (`48b1d39`). We had guessed the cause from the first half of the node's log. The second half showed that the split healed while its first view was filling: the memory began to grow, which restarted the count,
 and the view came out at 31 of 159. It then served for 2 s after its other seeds had answered, because only a seed first heard *while serving* counted as late. The count now stands while a view fills, and a seed is late from when the view was drawn.
 
+A reader then found that a view could lower its own bar, since its draws were counted too; they no longer are. And attackers who show 120 hidden prefixes just before the view is drawn restart the count, which lets 64 newcomers in 200 serve
+a side with 300 honest prefixes. Weighing each warning by the memory's size would need no restart, but ghosts could then dilute it. That was not built.
+
 False warnings from a tenth of the prefixes cost nothing more, in 600 starts. From 15%, the 90th percentile of a start with a dead seed goes from 53 s to 113.
 
 A fifth proves itself: either honest nodes say so, or attackers hold a fifth of the view, and refusing is right in both cases. It costs one signed flag. The price is that attackers in over a fifth of the whole

@@ -27,11 +27,14 @@ type rumour struct {
 	size int
 }
 
-// noteWarning counts a draw's answer. Attackers are most of a young memory, so the count
-// restarts as that grows, but not while a view of the old memory has yet to be judged.
+// noteWarning counts a draw's answer. Attackers are most of a young memory, so the count restarts
+// as that grows. It stands still while a view fills, or an unlucky one would lower its own bar.
 func (c *Core) noteWarning(seen sighting) {
+	if c.phase == filling {
+		return
+	}
 	r := &c.rumour
-	if size := c.pool.Len(); size > r.size+r.size/16 && c.phase != filling {
+	if size := c.pool.Len(); size > r.size+r.size/16 {
 		*r = rumour{size: size}
 	}
 	if r.draws++; seen.warns {

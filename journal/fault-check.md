@@ -415,3 +415,22 @@ The count includes the view that it judges. In the first row it stood at 38 of 2
 **A late seed ends an eclipse sooner.** With the honest seed back at 49 to 53 s, hostile rounds go on for at most 2.5 s after its answer, against 4 s before (50 runs).
 
 **No hostile seed made a serving node refuse,** whether it first answered during the filling, after it or never. That is 1,350 runs in networks of 100 to 1,000 prefixes, with lists of ghosts. They swelled the smallest memory 1.7 times, where about 2.1 is needed.
+
+## After a view's own draws were left out of the count
+
+One run of `audit/run da5d72b`, with the scenario, trials and checks unchanged. It took 584 s at a load of 34, and the longest stall was 13 ms. **All 113 checks held,** 86 of them in the trials.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| Worst window with no allowance (15%) | 11.8% | 11.8% |
+| Oldest challenge or stated age (30 s) | 24.2 s | 20.5 s |
+| Last sample of a departed peer (30 s) | 17.5 s | 12.6 s |
+| Last round in a deep split (20 s) | 12.7 s | 9.9 s |
+| Slowest newcomer (60 s) | 54.5 s | 15.6 s |
+| Slowest restart (60 s) | 53.2 s | 14.1 s |
+| Slowest of 19 short restarts (10 s) | | 4.6 s |
+| Slowest after a heal (60 s) | 44.3 s | 9.3 s |
+| Longest unsampled (120 s) | 43 s | 19 s |
+
+No attacker in the audit warns falsely, so the run shows that the change broke no check, and does not show the fix. The start of 76.5 s was not tried again, and the commit adds no test for it.

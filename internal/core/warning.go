@@ -19,7 +19,7 @@ const (
 	suspectSigmas = 4
 )
 
-// rumour counts the warnings in all the draws of a node that waits. On a small side the
+// rumour counts the warnings in the draws that a node makes while it waits. On a small side the
 // honest are few, and one view can miss them, but a wait for a seed brings ten times as many draws.
 type rumour struct {
 	draws, warnings float64

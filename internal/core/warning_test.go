@@ -220,3 +220,17 @@ func TestSeedThatAnswersAsTheViewFillsEndsAnEclipse(t *testing.T) {
 		}
 	}
 }
+
+func TestViewDoesNotLowerItsOwnBar(t *testing.T) {
+	t.Parallel()
+	for p, suspects := range map[phase]bool{catchingUp: true, filling: false} {
+		n := newWorld(t).start(public(0), Config{})
+		n.enter(p)
+		for i := range 2 * usualSlots {
+			n.noteWarning(sighting{warns: i%5 == 0})
+		}
+		if n.suspects() != suspects {
+			t.Errorf("a fifth of the draws in phase %d warn, and it decides otherwise", p)
+		}
+	}
+}

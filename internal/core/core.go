@@ -146,6 +146,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 // tick does the work of each second.
 func (c *Core) tick() {
+	c.reviewProbation()
 	c.measure()
 	c.paceDraws()
 	c.takeCensus()

@@ -60,6 +60,7 @@ type readiness struct {
 	// fairSize is the memory's size when the node last began to serve.
 	fairSize int
 	formerSize
+	probation
 	// refusing and changed are what Status reports.
 	refusing bool
 	changed  Instant
@@ -171,7 +172,7 @@ func (c *Core) reviewReadiness() {
 func (c *Core) serve() {
 	c.enter(serving)
 	clear(c.recent[:])
-	c.warnings = 0
+	c.warnings, c.onProbation = 0, c.onProbation || c.heedsWarnings()
 	// A snapshot taken now must already say what is usual.
 	c.reach.Learn(1)
 	c.renewSize()
@@ -224,7 +225,7 @@ func (c *Core) refill() {
 func (c *Core) ResetReach(now Instant) {
 	c.now, c.formerSize = now, formerSize{lastUsual: c.reach.Live()}
 	if c.pool.Len() > 0 {
-		c.rooted, c.accepted, c.warnings = true, true, 0
+		c.rooted, c.accepted, c.warnings, c.onProbation = true, true, 0, false
 	}
 	c.reach.Reset(now)
 }

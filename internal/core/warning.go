@@ -61,10 +61,9 @@ func (c *Core) heedsWarnings() bool {
 }
 
 // warnedByOneIn reports whether so many slot holders warn a node that heeds them.
-func (c *Core) warnedByOneIn(ratio int) bool {
-	if !c.heedsWarnings() {
-		return false
-	}
+func (c *Core) warnedByOneIn(ratio int) bool { return c.heedsWarnings() && c.oneInWarns(ratio) }
+
+func (c *Core) oneInWarns(ratio int) bool {
 	holders, warnings := 0, 0
 	for _, seen := range c.sightings(0) {
 		if holders++; seen.warns {

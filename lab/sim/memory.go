@@ -19,8 +19,8 @@ const (
 	wideBytes = 80
 	// savedBytes is for each prefix on the disk of a node that restarts.
 	savedBytes = 24
-	// routerBytes is for the flows of a node behind a router.
-	routerBytes = 550 << 10
+	// routerBytes is for the flows of a node behind a router, under the full flood.
+	routerBytes = 1150 << 10
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.

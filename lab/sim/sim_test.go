@@ -143,6 +143,9 @@ func TestRunThatCannotFitIsRefused(t *testing.T) {
 	if err := Reserve(builtin(t, "wrong-address", 50_000, 6*time.Minute), 32<<30); err == nil {
 		t.Error("a run with 25,000 routers is taken to fit in 32 GiB")
 	}
+	if err := Reserve(builtin(t, "nat", 50_000, 6*time.Minute), 55<<30); err == nil {
+		t.Error("a run that peaks at 59 GiB is taken to fit in 55")
+	}
 }
 
 // BenchmarkFlood is a cold start and a minute of steady state.

@@ -100,7 +100,7 @@ comes out of the collector's slack when memory is short.
 | `liars`, 3,000 nodes, 80 s, all IPv6 | 1.6 GiB | 1.7 GiB |
 | `liars`, 12,000 nodes, 70 s | 5.0 GiB | 4.9 GiB |
 | `tessellate`, 50,000 nodes | 28.4 GiB | 27.7 GiB |
-| `nat`, 50,000 nodes | 59.4 GiB | 59.5 GiB |
+| `nat`, 50,000 nodes | 59.4 GiB | 59.9 GiB |
 | `wrong-address`, 50,000 nodes | 45.5 GiB | 54.9 GiB |
 
 A router's flows were put at 550 KiB, which let `nat` start with 55 GiB. It then spent its time collecting, at 45 s for each simulated second. They are now put at 1,150 KiB,

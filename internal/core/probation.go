@@ -22,8 +22,9 @@ func (c *Core) reviewProbation() {
 	case !c.onProbation || !c.oneInWarns(warnRatio):
 		c.unwarned, c.onProbation = c.now, c.onProbation && c.now-c.entered < probationTime
 	case c.now-c.unwarned > c.tenure+lead:
-		// A size that counts as aged overrules no warning, even after a restart.
-		c.rememberSize(c.reach.Usual(), longSleep+Step)
+		// That size must vouch for nothing, so the node is a warned newcomer again.
+		c.fairSize, c.formerSize = int(c.reach.Usual()), formerSize{}
+		c.reach.Reset(c.now)
 		c.warnings = trustedWarnings
 		c.enter(catchingUp)
 	}

@@ -39,43 +39,94 @@ func (s *siege) passWhile(serving bool, duration time.Duration) {
 	}
 }
 
+// warnLate has the victim's side warn it until it refuses.
+func (s *siege) warnLate() {
+	s.t.Helper()
+	s.honestFlags = wire.CutOff
+	s.passUntil(false, 25*time.Second)
+	if _, err := s.victim.Sample(s.now, Request{Count: 20}, nil); !errors.Is(err, ErrCutOff) {
+		s.t.Errorf("siege %d: it says: %v", s.salt, err)
+	}
+}
+
+// wantWholeNetwork heals the split. The victim must serve, but not before it knows the other side.
+func (s *siege) wantWholeNetwork() {
+	s.t.Helper()
+	s.victim.host, s.prefixes, s.honestFlags = public(12_000), 12_000, 0
+	s.wantFairStart()
+	if known := s.victim.pool.Len(); known < 9000 {
+		s.t.Errorf("siege %d: it serves knowing %d of 12,000 prefixes", s.salt, known)
+	}
+}
+
 func TestNewcomerHeedsAWarningThatComesJustAfterItServes(t *testing.T) {
 	t.Parallel()
 	for _, honest := range []int{600, 5000} {
-		for seed := range uint64(3) {
+		for seed := range uint64(4) {
 			s := serveBeforeWarning(t, seed, honest)
 			s.pass(15 * time.Second)
-			s.honestFlags = wire.CutOff
-			s.passUntil(false, 25*time.Second)
+			s.warnLate()
 			s.passWhile(false, 3*time.Minute)
-			if _, err := s.victim.Sample(s.now, Request{Count: 20}, nil); !errors.Is(err, ErrCutOff) {
-				t.Errorf("it says: %v", err)
-			}
-			s.victim.host, s.prefixes, s.honestFlags = public(12_000), 12_000, 0
-			s.wantFairStart()
+			s.lag = time.Duration(seed%2) * 2500 * time.Millisecond
+			s.wantWholeNetwork()
 		}
 	}
 }
 
 func TestLateWarningOutlastsARestart(t *testing.T) {
 	t.Parallel()
-	s := serveBeforeWarning(t, 1, 5000)
-	s.honestFlags = wire.CutOff
-	s.passUntil(false, 25*time.Second)
-	saved := s.victim.Snapshot()
-	s.victim = s.start(s.victim.host, Config{Saved: saved, Downtime: saved.Age + time.Second})
+	s := serveBeforeWarning(t, 1, 600)
+	s.warnLate()
+	s.victim = s.start(s.victim.host, Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: []prefix.Host{public(s.prefixes - 1)}})
 	s.passWhile(false, 2*time.Minute)
-	s.honestFlags = 0
-	s.passUntil(true, 30*time.Second)
+	s.lag = 2500 * time.Millisecond
+	s.wantWholeNetwork()
+}
+
+func TestProbationOutlastsAPause(t *testing.T) {
+	t.Parallel()
+	s := serveBeforeWarning(t, 1, 5000)
+	s.now += 70 * time.Second
+	s.pass(5 * time.Second)
+	s.passUntil(true, 10*time.Second)
+	s.warnLate()
 }
 
 func TestLateWarningEndsWithoutASeed(t *testing.T) {
 	t.Parallel()
 	s := serveBeforeWarning(t, 1, 5000)
-	s.honestFlags = wire.CutOff
-	s.passUntil(false, 25*time.Second)
-	s.thaw, s.honestFlags = never, 0
-	s.passUntil(true, 30*time.Second)
+	s.warnLate()
+	s.victim.SetSeeds(s.now, []prefix.Host{public(20_000)}, false)
+	s.prefixes, s.victim.host, s.honestFlags = 8000, public(8000), 0
+	s.wantFairStart()
+}
+
+func TestLateWarningOutlastsThoseWhoGaveIt(t *testing.T) {
+	t.Parallel()
+	s := serveBeforeWarning(t, 1, 500)
+	s.warnLate()
+	s.blocked = 500
+	s.passWhile(false, 3*time.Minute)
+}
+
+// Attackers are a fifth of one view now and then, so a warning must last until every holder has changed.
+func TestBriefWarningDoesNotStopANodeThatServes(t *testing.T) {
+	t.Parallel()
+	n := newWorld(t).start(public(0), Config{})
+	n.enter(serving)
+	n.onProbation, n.unwarned = true, n.now
+	for i := range n.slots {
+		n.view.Seat(i, &Peer{Prefix: 1, Challenged: n.now})
+		n.slots[i].seen.warns = true
+	}
+	n.now += usualTenure
+	if n.reviewProbation(); n.phase != serving {
+		t.Error("one view stops it")
+	}
+	n.now += lead + Step
+	if n.reviewProbation(); !n.warned() {
+		t.Error("a second view does not stop it")
+	}
 }
 
 func TestResetReachOverrulesALateWarning(t *testing.T) {

@@ -9,14 +9,23 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// serveBeforeWarning has a newcomer begin to serve a side that has yet to notice the split.
-func serveBeforeWarning(t *testing.T, seed uint64, honest int) *siege {
+// joinBeforeWarning starts a newcomer among 1,200 hostile prefixes, and honest ones that have yet to notice a split.
+func joinBeforeWarning(t *testing.T, seed uint64, honest int) *siege {
 	s := newSiege(t, 1200+honest, seed, 1)
 	s.hostile = 1200
 	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
 	s.victim = s.start(public(s.prefixes), Config{Seeds: []prefix.Host{public(s.prefixes - 1)}})
+	return s
+}
+
+func serveBeforeWarning(t *testing.T, seed uint64, honest int) *siege {
+	s := joinBeforeWarning(t, seed, honest)
 	s.passUntil(true, time.Minute)
 	return s
+}
+
+func (s *siege) restartVictim(downtime time.Duration) {
+	s.victim = s.start(s.victim.host, Config{Saved: s.victim.Snapshot(), Downtime: downtime, Seeds: []prefix.Host{public(s.prefixes - 1)}})
 }
 
 // passUntil fails the test unless the victim serves, or refuses, within the limit.
@@ -77,7 +86,7 @@ func TestLateWarningOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	s := serveBeforeWarning(t, 1, 600)
 	s.warnLate()
-	s.victim = s.start(s.victim.host, Config{Saved: s.victim.Snapshot(), Downtime: time.Second, Seeds: []prefix.Host{public(s.prefixes - 1)}})
+	s.restartVictim(time.Second)
 	s.passWhile(false, 2*time.Minute)
 	s.lag = 2500 * time.Millisecond
 	s.wantWholeNetwork()
@@ -92,13 +101,32 @@ func TestProbationOutlastsAPause(t *testing.T) {
 	s.warnLate()
 }
 
+// The split comes as its first view is drawn, so its memory already holds both sides.
 func TestLateWarningEndsWithoutASeed(t *testing.T) {
 	t.Parallel()
-	s := serveBeforeWarning(t, 1, 5000)
+	s := joinBeforeWarning(t, 1, 6000)
+	for s.victim.phase != filling {
+		s.step()
+	}
+	s.blocked = 3000
+	s.passUntil(true, 10*time.Second)
 	s.warnLate()
+	s.thaw, s.blocked, s.honestFlags = never, 0, 0
 	s.victim.SetSeeds(s.now, []prefix.Host{public(20_000)}, false)
-	s.prefixes, s.victim.host, s.honestFlags = 8000, public(8000), 0
 	s.wantFairStart()
+}
+
+func TestNodeThatWasLongDownHeedsALateWarning(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := serveBeforeWarning(t, seed, 600)
+		s.restartVictim(time.Hour)
+		s.passUntil(true, time.Minute)
+		s.warnLate()
+		s.passWhile(false, 30*time.Second)
+		s.lag = 2500 * time.Millisecond
+		s.wantWholeNetwork()
+	}
 }
 
 func TestLateWarningOutlastsThoseWhoGaveIt(t *testing.T) {

@@ -434,3 +434,32 @@ One run of `audit/run da5d72b`, with the scenario, trials and checks unchanged. 
 | Longest unsampled (120 s) | 43 s | 19 s |
 
 No attacker in the audit warns falsely, so the run shows that the change broke no check, and does not show the fix. The start of 76.5 s was not tried again, and the commit adds no test for it.
+
+## After warnings were heeded for the first minute of serving
+
+One run of `audit/run 958d95e`, with the scenario, trials and checks unchanged. It took 587 s at a load of 25, on a machine shared with a simulation at low priority, and the longest stall was 13 ms.
+**112 of 113 checks held,** 85 of them in the trials. **`min-prefixes` failed in `launch`.**
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| Worst window with no allowance (15%) | 11.7% | 11.9% |
+| Oldest challenge or stated age (30 s) | 25.0 s, against 24.2 s before | 20.5 s |
+| Last sample of a departed peer (30 s) | 15.3 s | 15.0 s, against 12.6 s |
+| Last round in a deep split (20 s) | 12.1 s | 10.0 s |
+| Slowest newcomer (60 s) | 54.5 s | 14.6 s |
+| Slowest restart (60 s) | 54.2 s, against 53.2 s | 16.6 s, against 14.1 s |
+| Slowest of 19 short restarts (10 s) | | 4.6 s |
+| Slowest after a heal (60 s) | 45.6 s, against 44.3 s | 10.1 s, against 9.3 s |
+| Longest unsampled (120 s) | 43 s | 20 s |
+
+**After `reset-reach`, a node under its `min-prefixes` briefly took its reach for enough.** It required 46 prefixes, remembered 39, and got the call at 120 s. From 124.7 to 128.7 s it estimated 56 live ones and stated a reach of 1.
+It emptied its view to fill it afresh, said `catching_up` instead of `cut_off` in 24 answers, and refused `allowPartial` too. The fresh draws put it back at `cut_off`, and it served no plain round.
+
+The cause is in `internal/reach`, which is unchanged since 753f3ec. `Reset` drops the tries of the current second, but their searches stay open, and `Answered` still counts them. So that second has more answers than tries.
+The record holds no tries, but the meter alone does the same: with 10 open at the reset and 23 made after it, it says that 56 prefixes are live at second 124. With 9 open or fewer it does not. Those counts were chosen to fit the record.
+
+**Newcomers whose only seed died after one list took 25.6 and 26.1 s,** against 9.1 and 9.6 s at 0f2b315. Both were catching up until then; the cause was not traced.
+
+**The run does not show the new rule at work.** No node first served between the start of a split and its heal. Six of the lab's newcomers were in their first minute when the split began, and refused 8.5 to 12.1 s into it,
+as their own usual size would have them do. In the trials, `Status` shows no node that had served losing its usual size, except by `reset-reach` or a restart.

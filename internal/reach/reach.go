@@ -78,6 +78,8 @@ type Meter struct {
 	// second is the newest second tallied, and oldest the first that still counts.
 	second, oldest int64
 	updated        time.Duration
+	// Answers to tries made before discarded do not count either.
+	discarded time.Duration
 
 	minPrefixes, minShare float64
 	usual, live           float64
@@ -114,7 +116,7 @@ func (m *Meter) Reset(now time.Duration) {
 // Discard drops the tries made so far, as no longer typical.
 func (m *Meter) Discard(now time.Duration) {
 	m.turn(now)
-	m.oldest, *m.at(m.second) = m.second, tally{}
+	m.discarded, m.oldest, *m.at(m.second) = now, m.second, tally{}
 }
 
 // Try records a draw from the given number of prefixes.
@@ -134,7 +136,7 @@ func (m *Meter) Poll(now time.Duration, prefixes float64) {
 
 // Answered records that the try made at the given time has succeeded.
 func (m *Meter) Answered(tried time.Duration, prefixes float64) {
-	if second := int64(tried / time.Second); second >= m.oldest && second > m.second-history {
+	if second := int64(tried / time.Second); tried >= m.discarded && second >= m.oldest && second > m.second-history {
 		m.at(second).answered += prefixes
 	}
 }

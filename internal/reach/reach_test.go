@@ -75,3 +75,24 @@ func TestUsualFollowsSlowChangeAndAgesOnDisk(t *testing.T) {
 		t.Errorf("1,000 aged by ten minutes is %.0f, want 737", aged)
 	}
 }
+
+func TestAnswersToDiscardedTriesDoNotCount(t *testing.T) {
+	const live, required = 39, 46
+	m := New(0, required, 2.0/3, 0, 0)
+	m.Reset(time.Second / 2)
+	for range 20 {
+		m.Answered(time.Second/4, live)
+	}
+	for now := time.Second / 2; now < 10*time.Second; now += time.Second {
+		for range 20 {
+			m.Try(now, live)
+			m.Answered(now, live)
+		}
+		if m.Update(now, false); m.Verdict() == Enough {
+			t.Fatalf("after %v it takes %d prefixes for %.0f", now, live, m.Live())
+		}
+	}
+	if m.Live() != live {
+		t.Errorf("it estimates %.1f of %d prefixes", m.Live(), live)
+	}
+}

@@ -463,3 +463,40 @@ The record holds no tries, but the meter alone does the same: with 10 open at th
 
 **The run does not show the new rule at work.** No node first served between the start of a split and its heal. Six of the lab's newcomers were in their first minute when the split began, and refused 8.5 to 12.1 s into it,
 as their own usual size would have them do. In the trials, `Status` shows no node that had served losing its usual size, except by `reset-reach` or a restart.
+
+## After answers to discarded tries were ignored
+
+One run of `audit/run 02f9656`, with the scenario, trials and checks unchanged. It took 593 s at a load of 25, on a machine shared with a simulation at low priority, and the longest stall was 18 ms.
+**All 113 checks held,** 86 of them in the trials.
+
+| | Lab, 8.5 million samples | Black box, 3.4 million |
+|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 |
+| Worst window with no allowance (15%) | 11.8%, against 11.7% before | 12.5%, against 11.9% |
+| Oldest challenge or stated age (30 s) | 24.5 s | 21.4 s, against 20.5 s |
+| Last sample of a departed peer (30 s) | 15.3 s | 13.3 s |
+| Last round in a deep split (20 s) | 11.6 s | 9.8 s |
+| Slowest newcomer (60 s) | 57.8 s, against 54.5 s; the cause was not traced | 15.6 s, against 14.6 s |
+| Slowest restart (60 s) | 54.0 s | 11.6 s |
+| Slowest of 19 short restarts (10 s) | | 5.1 s, against 4.6 s |
+| Slowest after a heal (60 s) | 44.3 s | 9.8 s |
+| Longest unsampled (120 s) | 41 s | 20 s |
+
+In the trials, the slowest newcomer under overload took 17.0 s, against 12.1 s, and the least returned burdened daemon had 88% of a quiet one's samples, against 91%.
+The slowest start after `reset-reach` took 16.2 s, against 13.1 s. In `launch` the slowest restart took 10.1 s, against 8.1 s, and the oldest stated age was 24.2 s, against 22.0 s.
+
+**The fix removes the cause of the failure.** `Answered` now ignores any try made before the last `Discard`, so the second of a reset no longer gains answers without tries. After `reset-reach`, the node that requires 46 prefixes
+estimated 39 of its 39, and said `cut_off` throughout. The fault depended on timing, and earlier runs passed with it, so the evidence is the code and its new test more than this run.
+
+**Newcomers whose only seed dies after one list took 9.1 and 9.6 s again. The 26 s at 958d95e fit a crawl that dead peers kept from ending,** as in the black box at 753f3ec. Both runs had matched the seed by 8 s.
+
+| The two newcomers | 958d95e | 02f9656 |
+|---|---|---|
+| Prefixes remembered at 4 s, with about 40 live | 41 and 43 | 45 and 45 |
+| Lists dropped by 8 s | 34 and 46 | 14 and 3 |
+| Lists dropped before the first round | 120 and 172 | 14 and 3 |
+
+Five daemons die in the 10 s up to their first list, and seven more go down for 5 s each in the next 22 s. A dead prefix that a newcomer lacks is often a list's only news, so the audit pings it and drops the list, which costs no credit and puts off the next pull.
+One that it already remembers is no news, and the list counts as stale. So it seems to be chance whether the crawl ends before the next deaths. That is inferred, since the record holds no lists or credit; the crawl's code is unchanged since 0f2b315, and the delay can recur.
+
+From 18 s on, `status` told those two that no seed answers and suggested `reset-reach`, though their seed was matched and they were about to serve.

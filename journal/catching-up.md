@@ -105,6 +105,26 @@ False warnings from a tenth of the prefixes cost nothing more, in 600 starts. Fr
 A fifth proves itself: either honest nodes say so, or attackers hold a fifth of the view, and refusing is right in both cases. It costs one signed flag. The price is that attackers in over a fifth of the whole
 network can keep newcomers out, where before they would only have been sampled in proportion. A side whose honest prefixes are under a quarter of the attackers' is still not noticed, and neither is an eclipse.
 
+## A newcomer just before a split
+
+`split-hour` held at 3,000 nodes, and broke fairness at 50,000 (`bf6fc29`, seed 801): four nodes served about 40% hostile at the heal. We had seen one such node before, and guessed that it had joined late, when nobody was left to warn it.
+The plan said otherwise. The three that the judge named had started 7 to 9 s *before* the split, on the side without seeds. Such a node draws its first view as the split begins, before any peer can warn it, and learns a usual size that its side can meet.
+That side then shrinks, since its newcomers can't join, and "usual" follows it down for an hour. Most of the node's honest peers warn it all that time, but only a first view was ever asked.
+
+| Rule | Verdict |
+|---|---|
+| Every serving node heeds warnings | It would undo `reset-reach` at the next restart, and let a fifth of the prefixes stop the whole network. Not built. |
+| A warning raises the usual size until the node is cut off by its own measure | After a short split the estimate is whole again while the warnings still stand, so the node would refuse for days. Not built. |
+| Heed them for the first minute, in every view | It also holds back nodes that noticed the split themselves: the slowest heal of `tessellate` at 4,000 nodes went from 19.7 s to 26.5. |
+| Heed them for the first minute, if they outlast a view, and keep the size as an aged one (`5cbe7a6`) | The heal stays at 19.7 s. But a second reader showed that the size still vouched for the side: on a slow link 8 first views of 8 were over half hostile after the heal, and a node whose warners left served only attackers. |
+| **The same, and forget the size** (`958d95e`) | 0 of 8, and it refuses without its warners. |
+
+With 400 nodes joining 2,000 in the 15 s before a split of 17 minutes, 41 more nodes refused, and what was served meanwhile fell from 16.3% hostile to 12.3%.
+False warnings from a tenth of the prefixes stopped none of 2,400 nodes in the one-node model. On the larger side of a 30% split they stopped 1 of 150 at 5 draws a second, for 41 s, and none at 20.
+
+Two holes remain. The smallest sides do not keep a fifth of the view for 10 s: beside 1,200 hostile prefixes, 22 of 30 nodes went on serving with 300 honest ones, and none with 380 (13 at 5 draws a second). A lower bar would let attackers stop ready nodes.
+And a restart ends the minute. Dating the disk two minutes back closed that, but made its date untrue, and a flag needs a new format.
+
 ## Cold starts
 
 When a whole network starts at once under attack, nobody can be fair until most honest nodes are up, and no node can know that by itself. The lab gives the first nodes

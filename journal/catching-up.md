@@ -120,6 +120,7 @@ That side then shrinks, since its newcomers can't join, and "usual" follows it d
 | **The same, and forget the size** (`958d95e`) | 0 of 8, and it refuses without its warners. |
 
 With 400 nodes joining 2,000 in the 15 s before a split of 17 minutes, 41 more nodes refused, and what was served meanwhile fell from 16.3% hostile to 12.3%.
+The run of 50,000 then held on the same seed (`958d95e`), with the slowest heal still at 37 s. In it 59,605 nodes refused during the split, against 49,565, and those that served still served 18% hostile.
 False warnings from a tenth of the prefixes stopped none of 2,400 nodes in the one-node model. On the larger side of a 30% split they stopped 1 of 150 at 5 draws a second, for 41 s, and none at 20.
 
 Two holes remain. The smallest sides do not keep a fifth of the view for 10 s: beside 1,200 hostile prefixes, 22 of 30 nodes went on serving with 300 honest ones, and none with 380 (13 at 5 draws a second). A lower bar would let attackers stop ready nodes.

@@ -9,11 +9,9 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// joinBeforeWarning starts a newcomer among 1,200 hostile prefixes, and honest ones that have yet to notice a split.
+// joinBeforeWarning starts a newcomer on a side that has yet to notice the split.
 func joinBeforeWarning(t *testing.T, seed uint64, honest int) *siege {
-	s := newSiege(t, 1200+honest, seed, 1)
-	s.hostile = 1200
-	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+	s := newSide(t, seed, honest)
 	s.victim = s.start(public(s.prefixes), Config{Seeds: []prefix.Host{public(s.prefixes - 1)}})
 	return s
 }
@@ -26,26 +24,6 @@ func serveBeforeWarning(t *testing.T, seed uint64, honest int) *siege {
 
 func (s *siege) restartVictim(downtime time.Duration) {
 	s.victim = s.start(s.victim.host, Config{Saved: s.victim.Snapshot(), Downtime: downtime, Seeds: []prefix.Host{public(s.prefixes - 1)}})
-}
-
-// passUntil fails the test unless the victim serves, or refuses, within the limit.
-func (s *siege) passUntil(serving bool, limit time.Duration) {
-	s.t.Helper()
-	for start := s.now; s.victim.Serving(s.now) != serving; s.step() {
-		if s.now-start >= limit {
-			s.t.Fatalf("siege %d: serving is not %v within %v", s.salt, serving, limit)
-		}
-	}
-}
-
-// passWhile fails the test unless the victim serves, or refuses, throughout.
-func (s *siege) passWhile(serving bool, duration time.Duration) {
-	s.t.Helper()
-	for start := s.now; s.now-start < duration; s.step() {
-		if s.victim.Serving(s.now) != serving {
-			s.t.Fatalf("siege %d: after %v serving is %v", s.salt, s.now-start, !serving)
-		}
-	}
 }
 
 // warnLate has the victim's side warn it until it refuses.

@@ -175,14 +175,30 @@ func (s *siege) pass(duration time.Duration) {
 	}
 }
 
+// passUntil fails the test unless the victim serves, or refuses, within the limit.
+func (s *siege) passUntil(serving bool, limit time.Duration) {
+	s.t.Helper()
+	for start := s.now; s.victim.Serving(s.now) != serving; s.step() {
+		if s.now-start >= limit {
+			s.t.Fatalf("siege %d: serving is not %v within %v", s.salt, serving, limit)
+		}
+	}
+}
+
+// passWhile fails the test unless the victim serves, or refuses, throughout.
+func (s *siege) passWhile(serving bool, duration time.Duration) {
+	s.t.Helper()
+	for start := s.now; s.now-start < duration; s.step() {
+		if s.victim.Serving(s.now) != serving {
+			s.t.Fatalf("siege %d: after %v serving is %v", s.salt, s.now-start, !serving)
+		}
+	}
+}
+
 // wantFairStart runs until the victim serves, as it must within a minute, and
 // judges the rounds that go once through its first view.
 func (s *siege) wantFairStart() {
 	s.t.Helper()
-	for start := s.now; !s.victim.Serving(s.now); s.step() {
-		if s.now-start >= time.Minute {
-			s.t.Fatalf("siege %d: it does not serve within a minute", s.salt)
-		}
-	}
+	s.passUntil(true, time.Minute)
 	s.wantFairView(s.victim, func(h prefix.Host) bool { return indexOf(h) < s.hostile })
 }

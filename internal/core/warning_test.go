@@ -151,11 +151,18 @@ func TestWarningIsNotHeededWhileRepliesAreStillDue(t *testing.T) {
 	}
 }
 
-// joinSmallSide starts a newcomer among 1,200 hostile prefixes and a few honest ones. One of its seeds is on the other side.
-func joinSmallSide(t *testing.T, seed uint64, honest int, lag time.Duration) *siege {
+// newSide is one side of a split: 1,200 hostile prefixes, and some honest ones.
+func newSide(t *testing.T, seed uint64, honest int) *siege {
 	s := newSiege(t, 1200+honest, seed, 1)
-	s.hostile, s.honestFlags, s.lag = 1200, wire.CutOff, lag
+	s.hostile = 1200
 	s.answerPulls(func(prefix.Host) []prefix.Host { return nil })
+	return s
+}
+
+// joinSmallSide starts a newcomer on a side that warns it. One of its seeds is on the other side.
+func joinSmallSide(t *testing.T, seed uint64, honest int, lag time.Duration) *siege {
+	s := newSide(t, seed, honest)
+	s.honestFlags, s.lag = wire.CutOff, lag
 	s.victim = s.start(public(s.prefixes), Config{Seeds: []prefix.Host{public(s.prefixes - 1), public(9000)}})
 	return s
 }

@@ -111,7 +111,7 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 		return Round{}, ErrClosed
 	}
 	n.pacer.noteRound(now)
-	drawn, err := n.core.Sample(now, core.Request(request), n.drawn)
+	drawn, err := n.core.Sample(now, core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct}, n.drawn)
 	if err != nil {
 		return Round{}, err
 	}

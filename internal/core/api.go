@@ -30,6 +30,8 @@ const (
 	MaxAge = view.MaxAge
 	// Validity is how long after its challenge a returned peer may be used.
 	Validity = 30 * time.Second
+	// MaxAhead is how long before its use a round may be dealt.
+	MaxAhead = 3 * time.Second
 
 	// DefaultDraws and the bounds of Config.DrawsPerSecond.
 	DefaultDraws = 20
@@ -54,8 +56,11 @@ type Config struct {
 	Advertise   prefix.Host
 	ServicePort uint16
 	ServiceKey  []byte
-	// MinPrefixes is the fewest live prefixes with which the node serves.
-	MinPrefixes int
+	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
+	// The other two replace it, if set, while only that family works.
+	MinPrefixes, MinPrefixesIPv4, MinPrefixesIPv6 int
+	// Observer, if set, is told what the node finds.
+	Observer Observer
 	// MinReach is the least share of its usual prefixes with which the node
 	// serves; zero means DefaultMinReach.
 	MinReach float64
@@ -78,6 +83,10 @@ type Snapshot struct {
 	Hosts []prefix.Host
 	// Usual is the usual number of live prefixes, or zero if it is unknown.
 	Usual float64
+	// UsualIPv6 is the part of Usual that is IPv6.
+	UsualIPv6 float64
+	// Floors are those under which Usual was seen, or zero if they are unknown.
+	Floors Floors
 	// Age is how long the node has been down since it last served. A saved snapshot
 	// must be dated that much earlier.
 	Age time.Duration
@@ -102,6 +111,26 @@ type Request struct {
 	AllowPartial bool
 	// MinDistinct refuses a round with fewer distinct prefixes.
 	MinDistinct int
+	// Client keeps the caller's rounds independent of each other, whatever other
+	// callers ask. Callers without one share one.
+	Client *Client
+}
+
+// Client is what one caller has been dealt. The zero value is ready for use.
+type Client struct{}
+
+// Floors are the fewest live prefixes with which a node serves: in all, and
+// while only one family works. A family's floor may be zero, for none.
+type Floors struct{ All, IPv4, IPv6 int }
+
+// Observer hears what a node finds. It must not call back into the core.
+type Observer interface {
+	// Drawn reports the verified winner of a draw while the node serves. Draws are
+	// uniform over the live prefixes, and samples are dealt evenly from them.
+	Drawn(now Instant, host prefix.Host)
+	// Appeared reports a prefix that has entered the memory of a node that had
+	// caught up. It may be hearsay, until a host there is drawn.
+	Appeared(now Instant, host prefix.Host)
 }
 
 // Round is the answer to a Request.
@@ -184,7 +213,12 @@ type Status struct {
 	// Live, Usual and Required count prefixes that answer.
 	Live, Usual, Required int
 	Reach                 float64
-	Seeds                 []SeedStatus
+	// Floor is the floor in force, and Families are those in which peers reply.
+	Floor    int
+	Families prefix.Family
+	Seeds    []SeedStatus
+	// Observed is where the latest peers saw the node's packets come from.
+	Observed prefix.Host
 	// Address is the node's outside address, or zero if it is unknown.
 	Address prefix.Host
 	// PortRewritten says that peers do not see the node's packets come from
@@ -209,7 +243,14 @@ type Counters struct {
 	// PrivateAddresses counts the seeds, sources and tips that only a private
 	// network would admit.
 	PrivateAddresses uint64
-	BadSignatures    uint64
+	// PrivateCallers counts the packets from such sources.
+	PrivateCallers uint64
+	// Pushes and Pulls count those received. An honest network sends a node under ten a second.
+	Pushes, Pulls uint64
+	// PingsAnswered, PullsAnswered and PullsLost count how the node's own requests
+	// ended. Pings are small, and pulls as large as a packet may be.
+	PingsAnswered, PullsAnswered, PullsLost uint64
+	BadSignatures                           uint64
 	// Overflows counts the steps at which the socket was found full.
 	Overflows uint64
 	// DuplicateKey counts answers from another address under this node's key.

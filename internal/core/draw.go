@@ -280,6 +280,7 @@ func (c *Core) seat(i int) {
 	if c.phase == serving {
 		c.noteFormer(i)
 	}
+	s.successor.Until = max(s.ends, c.now) + s.term + lead
 	c.view.Seat(i, &s.successor)
 	c.counters.Seatings++
 	if len(c.spare) < len(c.slots)/10 {

@@ -50,8 +50,8 @@ func (c *Core) renew() {
 	c.renewed, c.told, c.seatings = c.now, 0, [2]Instant{c.now + firstBeg - begAfter, c.now}
 }
 
-// SetServing sets whether the node may be returned as a sample. "Not serving"
-// ends at until, or never if that is zero.
+// SetServing sets whether the node may be returned as a sample. At until it
+// becomes the opposite, or never if that is zero.
 func (c *Core) SetServing(serving bool, until Instant) {
 	switch {
 	case serving:

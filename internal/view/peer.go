@@ -18,7 +18,9 @@ type Peer struct {
 	Prefix prefix.Key
 	// Challenged is when the challenge was first sent.
 	Challenged time.Duration
-	Key        sign.Key
+	// Until is when its seat ends. It is not dealt later, unless it is drawn again.
+	Until time.Duration
+	Key   sign.Key
 	// ServicePort is zero if the peer names none.
 	ServicePort uint16
 	// ServiceKey holds ServiceKeyLen bytes.

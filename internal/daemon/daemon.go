@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
 
@@ -25,8 +26,9 @@ type Options struct {
 	API string
 	// Metrics is the HOST:PORT that serves /metrics. If empty, nothing does.
 	Metrics string
-	// Ready, if set, is called once the API listens. The node may still refuse.
-	Ready func(*peersample.Node)
+	// Attend, if set, runs beside the node once the API listens, for work such as
+	// reloads. It must return when its ctx ends; the node is closed after that.
+	Attend func(context.Context, *peersample.Node)
 }
 
 // Run serves until ctx ends, and then saves the node's memory and returns nil.
@@ -68,10 +70,11 @@ func Run(ctx context.Context, options Options) (err error) {
 		defer serveHTTP(ctx, listener, mux, log, failed)()
 	}
 
-	// Ready does not wait for samples: a founder may have no peers for days.
+	// Readiness does not wait for samples: a founder may have no peers for days.
 	notify(systemd.SdNotifyReady, log)
-	if options.Ready != nil {
-		options.Ready(node)
+	var attendant sync.WaitGroup
+	if options.Attend != nil {
+		attendant.Go(func() { options.Attend(ctx, node) })
 	}
 	select {
 	case <-ctx.Done():
@@ -79,6 +82,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	notify(systemd.SdNotifyStopping, log)
 	log.Info("stopping")
+	stop()
+	attendant.Wait()
 	return err
 }
 

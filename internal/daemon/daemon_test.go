@@ -36,13 +36,20 @@ func TestRunNotifiesServesAndCleansUp(t *testing.T) {
 	options := Options{API: "unix:" + path, Node: peersample.Config{
 		Listen: "127.0.0.1:0", Network: "test", Private: true, StateDir: filepath.Dir(path), Logger: slog.New(slog.DiscardHandler),
 	}}
+	var attended int
+	options.Attend = func(ctx context.Context, node *peersample.Node) {
+		<-ctx.Done()
+		if _, err := node.Sample(1); !errors.Is(err, peersample.ErrClosed) {
+			attended++
+		}
+	}
 	c, err := client.New(options.API)
 	check(t, err)
 	defer c.Close()
 
 	// The second run shows that the first let go of everything, and that a
 	// client outlives a restart.
-	for range 2 {
+	for run := range 2 {
 		ctx, stop := context.WithCancel(t.Context())
 		done := make(chan error, 1)
 		go func() { done <- Run(ctx, options) }()
@@ -53,6 +60,9 @@ func TestRunNotifiesServesAndCleansUp(t *testing.T) {
 		stop()
 		expect("STOPPING=1")
 		check(t, <-done)
+		if attended != run+1 {
+			t.Error("the node was closed before its attendant had returned")
+		}
 		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("the socket after a stop: %v", err)
 		}

@@ -63,6 +63,8 @@ type Config struct {
 	// Advertise is the IP:PORT at which others reach the node. If empty, it is
 	// learned from peers.
 	Advertise string
+	// PortMapping asks the home router to forward the node's port and ServicePort.
+	PortMapping bool
 	// ServicePort is where the application listens, on the node's verified IP.
 	ServicePort uint16
 	// ServiceKey is up to MaxServiceKey opaque bytes, such as the application's
@@ -74,6 +76,9 @@ type Config struct {
 	// MinPrefixes is the fewest live prefixes with which the node serves. It
 	// protects a node that first starts inside a split, or among attackers.
 	MinPrefixes int
+	// MinPrefixesIPv4 and MinPrefixesIPv6 replace MinPrefixes while only that
+	// address family works. Without one, such a node refuses.
+	MinPrefixesIPv4, MinPrefixesIPv6 int
 	// MinReach is the share of its usual live prefixes under which the node
 	// refuses with ErrCutOff. The default is DefaultMinReach.
 	MinReach float64
@@ -97,7 +102,7 @@ type Config struct {
 	WallClock func() time.Time
 }
 
-// Validate reports every setting that Start would refuse. It opens no file.
+// Validate reports every setting that Start would refuse. It changes no file.
 func (c *Config) Validate() error {
 	var faults []error
 	check := func(ok bool, format string, args ...any) {
@@ -108,9 +113,7 @@ func (c *Config) Validate() error {
 	check(c.Network != "", "network: a name is required")
 	check(len(c.Network) <= maxNetworkName, "network: the name has %d bytes, and the limit is %d", len(c.Network), maxNetworkName)
 	check(c.Network == strings.TrimSpace(c.Network), "network %q: the name starts or ends with white space", c.Network)
-	check(len(c.Seeds) <= MaxSeeds, "seeds: there are %d, and the limit is %d", len(c.Seeds), MaxSeeds)
 	check(len(c.ServiceKey) <= MaxServiceKey, "service-key: it has %d bytes, and the limit is %d", len(c.ServiceKey), MaxServiceKey)
-	check(c.MinPrefixes >= 0, "min-prefixes %d: must not be negative", c.MinPrefixes)
 	check(c.MinReach >= 0 && c.MinReach < 1, "min-reach %v: must be a share from 0 to under 1, such as 0.8", c.MinReach)
 	check(zeroOrWithin(c.DrawsPerSecond, core.MinDraws, core.MaxDraws),
 		"draws-per-second %d: must be from %d to %d", c.DrawsPerSecond, core.MinDraws, core.MaxDraws)
@@ -124,7 +127,7 @@ func (c *Config) Validate() error {
 	_, listenErr := c.listenAddr()
 	_, advertiseErr := c.advertiseAddr()
 	_, seedErr := parseSeeds(c.Seeds)
-	return errors.Join(append(faults, listenErr, advertiseErr, seedErr)...)
+	return errors.Join(append(faults, c.checkFloors(), listenErr, advertiseErr, seedErr)...)
 }
 
 func zeroOrWithin(v, low, high int) bool { return v == 0 || low <= v && v <= high }

@@ -38,7 +38,7 @@ func ExampleStart() {
 
 // A node that cannot be fair refuses, and says why.
 func ExampleNode_Sample_refusal() {
-	node, err := peersample.Start(context.Background(), peersample.Config{Network: "example", Listen: "127.0.0.1:0"})
+	node, err := peersample.Start(context.Background(), peersample.Config{Network: "example", MinPrefixes: 8000, Listen: "127.0.0.1:0"})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -71,6 +71,7 @@ func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 // a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
 	l.wakeups.Add(1)
+	l.lastStep.Store(int64(now))
 	full, received := l.inspectSocket(now), 0
 	for received < maxDrain {
 		l.pacer.giveWay(now)

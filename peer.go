@@ -21,6 +21,9 @@ type Peer struct {
 	Age time.Duration
 	// ExpiresAt is 30 s after the challenge. Do not use the peer later.
 	ExpiresAt time.Time
+	// KeepUntil is when the caller can close its connection to the peer, unless a
+	// later round gives a later time.
+	KeepUntil time.Time
 	// ServicePort is where the peer's application listens, or zero.
 	ServicePort uint16
 	// ServiceKey is what the peer's application identifies itself with.

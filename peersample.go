@@ -68,19 +68,26 @@ type Node struct {
 	// wait, or a log line, and the loop holds it for one packet at a time.
 	mu sync.Mutex
 	// callers counts the goroutines that wait for mu, other than the loop.
-	callers  atomic.Int32
-	core     *core.Core
-	now      core.Instant
-	drawn    []*core.Peer
-	exporter exporter
-	seeds    []seed
+	callers     atomic.Int32
+	core        *core.Core
+	now         core.Instant
+	drawn       []*core.Peer
+	exporter    exporter
+	seeds       []seed
+	seedVersion int
+	newSeeds    signal
+	lastStep    atomic.Int64
 	// ready is closed while the node serves, and replaced when it stops.
 	ready   chan struct{}
 	serving bool
 	closed  bool
 }
 
-var _ Sampler = (*Node)(nil)
+var (
+	_ Sampler  = (*Node)(nil)
+	_ Streamer = (*Node)(nil)
+	_ Sampler  = (*Client)(nil)
+)
 
 // Start opens the state directory, binds the socket and starts to join the
 // network. It does not wait for any peer or name. The node runs until Close;
@@ -96,6 +103,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		clock:       config.Clock,
 		wallClock:   config.WallClock,
 		transport:   config.Transport,
+		newSeeds:    newSignal(),
 		changed:     newSignal(),
 		ready:       make(chan struct{}),
 	}
@@ -116,9 +124,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if n.followsInterfaces {
 		n.workers.Go(n.followInterfaces)
 	}
-	if slices.ContainsFunc(n.seeds, seed.isName) {
-		n.workers.Go(func() { n.resolveSeeds(cmp.Or[Resolver](config.Resolver, net.DefaultResolver)) })
-	}
+	n.workers.Go(func() { n.resolveSeeds(cmp.Or[Resolver](config.Resolver, net.DefaultResolver)) })
 	return n, nil
 }
 
@@ -152,19 +158,22 @@ func (n *Node) open(config *Config) (err error) {
 		n.pacer.follows = runtime.GOMAXPROCS(0) == 1
 	}
 	n.seeds, _ = parseSeeds(config.Seeds)
+	floors, _ := config.floors().complete(config.Private)
 	c := core.Config{
-		Network:        config.Network,
-		Scheme:         sign.Ed25519{},
-		Signer:         sign.Ed25519{}.Signer(n.disk.key),
-		Rules:          n.rules,
-		Families:       n.families,
-		ServicePort:    config.ServicePort,
-		ServiceKey:     slices.Clone(config.ServiceKey),
-		MinPrefixes:    config.MinPrefixes,
-		MinReach:       config.MinReach,
-		DrawsPerSecond: config.DrawsPerSecond,
-		Seeds:          seedHosts(n.seeds),
-		SeedsPending:   slices.ContainsFunc(n.seeds, seed.isName),
+		Network:         config.Network,
+		Scheme:          sign.Ed25519{},
+		Signer:          sign.Ed25519{}.Signer(n.disk.key),
+		Rules:           n.rules,
+		Families:        n.families,
+		ServicePort:     config.ServicePort,
+		ServiceKey:      slices.Clone(config.ServiceKey),
+		MinPrefixes:     floors.All,
+		MinPrefixesIPv4: floors.IPv4,
+		MinPrefixesIPv6: floors.IPv6,
+		MinReach:        config.MinReach,
+		DrawsPerSecond:  config.DrawsPerSecond,
+		Seeds:           seedHosts(n.seeds),
+		SeedsPending:    slices.ContainsFunc(n.seeds, seed.isName),
 	}
 	c.Advertise, _ = config.advertiseAddr()
 	c.Saved, c.Downtime = n.disk.recall(n.network, n.wallClock())
@@ -173,6 +182,7 @@ func (n *Node) open(config *Config) (err error) {
 	n.id = ID(c.Signer.Key())
 	n.started = n.clock()
 	n.now = n.started
+	n.lastStep.Store(int64(n.now))
 	n.core = core.New(c, n.now)
 	if config.NotServing {
 		n.core.SetServing(false, 0)
@@ -246,7 +256,9 @@ func (n *Node) noteServing(now core.Instant) {
 
 // SetServing says whether other nodes may return this one to their clients. A
 // seed, or an application that is syncing, should say no; the node still gossips
-// and samples. A positive expiry undoes SetServing(false) after that long.
+// and samples. After a positive expiry the setting becomes the opposite. So
+// SetServing(true, 10*time.Second) is a lease: unless it is renewed, the node leaves
+// others' samples.
 func (n *Node) SetServing(serving bool, expiry time.Duration) {
 	now := n.enter()
 	defer n.mu.Unlock()

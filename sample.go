@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessellate/peersample/internal/core"
 )
@@ -78,6 +79,8 @@ type Round struct {
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool
+	// DueAt is when a round of a stream is to be used. It is zero in other rounds.
+	DueAt time.Time
 }
 
 // Sample returns count verified peers, drawn fairly among prefixes. It never
@@ -96,6 +99,45 @@ func (n *Node) SampleRound(request Request) (Round, error) {
 // SampleInto is SampleRound, but overwrites buffer if it has the capacity, and
 // then allocates nothing. Pass the Peers of a round that is no longer needed.
 func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
+	return n.deal(nil, buffer, request, 0)
+}
+
+// Client is one user of a node. Its rounds are independent of each other, whatever
+// others ask. It is safe for concurrent use, and needs no closing.
+type Client struct {
+	node  *Node
+	dealt core.Client
+}
+
+// NewClient returns a sampler for one of several users of the node. All callers
+// of Node.Sample count as one user.
+func (n *Node) NewClient() *Client { return &Client{node: n} }
+
+// WaitReady is [Node.WaitReady].
+func (c *Client) WaitReady(ctx context.Context) error { return c.node.WaitReady(ctx) }
+
+// Sample is [Node.Sample] for this client.
+func (c *Client) Sample(count int) ([]Peer, error) {
+	round, err := c.SampleRound(Request{Count: count})
+	return round.Peers, err
+}
+
+// SampleRound is [Node.SampleRound] for this client.
+func (c *Client) SampleRound(request Request) (Round, error) { return c.deal(nil, request, 0) }
+
+// SampleInto is [Node.SampleInto] for this client.
+func (c *Client) SampleInto(buffer []Peer, request Request) (Round, error) {
+	return c.deal(buffer, request, 0)
+}
+
+func (c *Client) deal(buffer []Peer, request Request, ahead time.Duration) (Round, error) {
+	return c.node.deal(&c.dealt, buffer, request, ahead)
+}
+
+// pollTime is how long after a round is due its connections are still needed.
+const pollTime = time.Second
+
+func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead time.Duration) (Round, error) {
 	if err := request.Validate(); err != nil {
 		return Round{}, err
 	}
@@ -111,11 +153,14 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 		return Round{}, ErrClosed
 	}
 	n.pacer.noteRound(now)
-	drawn, err := n.core.Sample(now, core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct}, n.drawn)
+	drawn, err := n.core.Sample(now, core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct, Client: client}, n.drawn)
 	if err != nil {
 		return Round{}, err
 	}
 	n.drawn = drawn.Peers
 	n.exporter.fill(peers, drawn.Peers[:drawn.Distinct], n.core.ServiceKeys(), now, wall)
+	for i := range peers {
+		peers[i].KeepUntil = wall.Add(max(0, drawn.Peers[i].Until-now) + ahead + pollTime)
+	}
 	return Round{Peers: peers, Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
 }

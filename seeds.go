@@ -46,12 +46,18 @@ func parseSeeds(texts []string) ([]seed, error) {
 	var seeds []seed
 	var faults []error
 	for _, text := range texts {
+		if strings.TrimSpace(text) == "" {
+			continue
+		}
 		s, err := parseSeed(strings.TrimSpace(text))
 		if err != nil {
 			faults = append(faults, fmt.Errorf("seed %q: %w", text, err))
 		} else if !slices.ContainsFunc(seeds, func(other seed) bool { return strings.EqualFold(other.text, s.text) }) {
 			seeds = append(seeds, s)
 		}
+	}
+	if len(seeds) > MaxSeeds {
+		faults = append(faults, fmt.Errorf("seeds: there are %d, and the limit is %d", len(seeds), MaxSeeds))
 	}
 	return seeds, errors.Join(faults...)
 }
@@ -109,22 +115,35 @@ type lookupResult struct {
 // resolveSeeds looks names up for as long as the node runs. The core hears of a
 // pass's results together, so a hostile seed gains nothing from a fast name server.
 func (n *Node) resolveSeeds(resolver Resolver) {
-	n.enter()
-	seeds := slices.Clone(n.seeds)
-	n.mu.Unlock()
-	lookups := make([]lookup, len(seeds))
-	for {
+	var seeds []seed
+	var lookups []lookup
+	for version := -1; ; {
+		n.enter()
+		if version != n.seedVersion {
+			version, seeds, lookups = n.seedVersion, slices.Clone(n.seeds), make([]lookup, len(n.seeds))
+		}
+		n.mu.Unlock()
 		next := n.resolveDue(resolver, seeds, lookups)
 		now := n.enter()
-		copy(n.seeds, seeds)
-		n.core.SetSeeds(now, seedHosts(seeds), slices.ContainsFunc(seeds, func(s seed) bool { return len(s.hosts) == 0 }))
+		if version == n.seedVersion && slices.ContainsFunc(seeds, seed.isName) {
+			copy(n.seeds, seeds)
+			n.core.SetSeeds(now, seedHosts(seeds), slices.ContainsFunc(seeds, func(s seed) bool { return len(s.hosts) == 0 }))
+		}
 		n.mu.Unlock()
 		select {
+		case <-n.newSeeds:
 		case <-time.After(time.Until(next)):
 		case <-n.done.Done():
 			return
 		}
 	}
+}
+
+func (n *Node) replaceSeeds(now time.Duration, seeds []seed) {
+	n.seeds = seeds
+	n.seedVersion++
+	n.core.SetSeeds(now, seedHosts(seeds), slices.ContainsFunc(seeds, seed.isName))
+	n.newSeeds.raise()
 }
 
 // resolveDue makes one pass, and returns when the next is due.

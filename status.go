@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
 )
 
 // Status describes a node for its operator.
@@ -33,6 +34,12 @@ type Status struct {
 	// Reach is the share of the usual prefixes that are live.
 	// It is zero if only its peers say that the node is cut off.
 	Reach float64
+	// Floor is the floor in force: MinPrefixes, or that of the only family that works.
+	Floor int
+	// Families are the address families in which peers reply.
+	Families Families
+	// Warnings are what the network's operators should know.
+	Warnings Warnings
 	// Seeds has an entry for each address of each seed, and for each name without one.
 	Seeds []SeedStatus
 
@@ -40,6 +47,8 @@ type Status struct {
 	Offered bool
 	// Address is where others see the node. It is invalid until it is known.
 	Address netip.AddrPort
+	// Observed is where the latest peers saw the node's packets come from, if valid.
+	Observed netip.AddrPort
 	// Reachability is whether strangers can reach that address.
 	Reachability Reachability
 	// PortRewritten says that a NAT gives the node a new port for each peer.
@@ -49,11 +58,31 @@ type Status struct {
 	Seated     bool
 	LastSeated time.Duration
 
+	// LastStep is how long ago the node's loop last ran. It runs four times a
+	// second at least, so a watchdog can take several seconds for a hang.
+	LastStep time.Duration
 	// Overflowing says that the socket has been found full in the last 30 seconds.
 	Overflowing bool
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
 	Counters  Counters
+}
+
+// Families is a set of address families.
+type Families struct{ IPv4, IPv6 bool }
+
+// Warnings are signs that the promises are at risk, though the node may serve.
+type Warnings struct {
+	// FloorTooLow: the floor is under half of the live prefixes.
+	FloorTooLow bool
+	// FloorTooHigh: the floor is over 85% of the live prefixes.
+	FloorTooHigh bool
+	// Flood: far more gossip arrives than an honest network sends.
+	Flood bool
+	// SuddenGrowth: many new prefixes have appeared at once.
+	SuddenGrowth bool
+	// LargeHolder: one AS or address block gets over 5% of the samples.
+	LargeHolder bool
 }
 
 // Reachability is whether strangers can reach a node.
@@ -128,7 +157,7 @@ func (n *Node) Status() Status {
 	c := n.core.Status(now)
 	seeds := seedStatus(n.seeds, c.Seeds)
 	closed := n.closed
-	n.mu.Unlock()
+	defer n.mu.Unlock()
 
 	s := Status{
 		ID:                 n.id,
@@ -144,6 +173,10 @@ func (n *Node) Status() Status {
 		UsualPrefixes:      c.Usual,
 		RequiredPrefixes:   c.Required,
 		Reach:              c.Reach,
+		Floor:              c.Floor,
+		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
+		Observed:           c.Observed.AddrPort(),
+		LastStep:           max(0, now-time.Duration(n.lastStep.Load())),
 		Seeds:              seeds,
 		Offered:            c.Offered,
 		Address:            c.Address.AddrPort(),
@@ -157,6 +190,10 @@ func (n *Node) Status() Status {
 			TransportErrors:  n.transportErrors.Load(),
 			SaveFailures:     n.disk.failures.Load(),
 		},
+	}
+	if s.Serving && s.Floor > 0 {
+		s.Warnings.FloorTooLow = 2*s.Floor < s.LivePrefixes
+		s.Warnings.FloorTooHigh = s.Floor > MinPeers && 100*s.Floor > 85*s.LivePrefixes
 	}
 	if c.Seated {
 		s.LastSeated = now - c.LastSeated

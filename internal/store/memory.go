@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -114,4 +116,12 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 		}
 	}
 	return m, nil
+}
+
+// UsualPrefixes returns the usual number of live prefixes saved in dir, or zero.
+// It changes nothing there.
+func UsualPrefixes(dir, network string) float64 {
+	file, _ := os.ReadFile(filepath.Join(dir, memoryFile)) // a missing file decodes as a damaged one
+	m, _ := decodeMemory(file, network)
+	return m.Usual
 }

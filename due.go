@@ -1,0 +1,122 @@
+package peersample
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+)
+
+// maxHeld is more rounds than any valid stream has under way.
+const maxHeld = int(MaxAhead/MinInterval) + 2
+
+// WhenDue reads a stream ahead, and yields each round when it is due.
+//
+// It calls early, unless that is nil, with each round as soon as it is known, so
+// that the application can dial its peers. The calls come in order from another
+// goroutine, and must neither wait for the network nor change the round.
+//
+// A refusal or an error is yielded at once, and drops every round still held. A
+// round is also dropped if one of its peers has expired, or if the reader comes
+// so late that the next is due.
+func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		defer cancel()
+
+		h := &held{changed: make(chan struct{}, 1)}
+		reader.Go(func() {
+			for event, err := range source.Rounds(ctx, request) {
+				if err != nil {
+					h.end(err)
+					return
+				}
+				if event.Refusal == nil && early != nil {
+					early(event.Round)
+				}
+				h.add(event)
+			}
+			h.end(ErrClosed)
+		})
+		for {
+			event, err := h.await()
+			if !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// held keeps the events of a stream that have not been yielded.
+type held struct {
+	changed chan struct{}
+
+	mu sync.Mutex
+	// refusal is the newest one, and precedes rounds.
+	refusal Event
+	rounds  []Event
+	err     error
+}
+
+func (h *held) add(event Event) {
+	h.change(func() {
+		if event.Refusal != nil {
+			h.refusal, h.rounds = event, nil
+			return
+		}
+		h.rounds = append(h.rounds[max(0, len(h.rounds)+1-maxHeld):], event)
+	})
+}
+
+func (h *held) end(err error) { h.change(func() { h.err = err }) }
+
+func (h *held) change(edit func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	edit()
+	select {
+	case h.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (h *held) await() (Event, error) {
+	for {
+		event, wait, err := h.take(time.Now())
+		if wait == 0 {
+			return event, err
+		}
+		select {
+		case <-time.After(wait):
+		case <-h.changed:
+		}
+	}
+}
+
+// take returns what is to be yielded now, or else how long to wait.
+func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.err != nil:
+		return Event{}, 0, h.err
+	case h.refusal.Refusal != nil:
+		event, h.refusal = h.refusal, Event{}
+		return event, 0, nil
+	}
+	for len(h.rounds) > 0 && !h.rounds[0].Round.DueAt.After(now) {
+		event, h.rounds = h.rounds[0], h.rounds[1:]
+	}
+	// Go's monotonic clock stops during a suspend, and the wall clock can be set back.
+	expired := func(p Peer) bool { return !p.ExpiresAt.After(now) || !p.ExpiresAt.After(now.Round(0)) }
+	switch {
+	case len(event.Round.Peers) > 0 && !slices.ContainsFunc(event.Round.Peers, expired):
+		return event, 0, nil
+	case len(h.rounds) > 0:
+		return Event{}, h.rounds[0].Round.DueAt.Sub(now), nil
+	}
+	return Event{}, MaxInterval, nil
+}

@@ -1,0 +1,108 @@
+package peersample
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+)
+
+// The limits of a stream.
+const (
+	// DefaultInterval gives the four rounds a second that a node is tuned for.
+	DefaultInterval = 250 * time.Millisecond
+	// MinInterval and MaxInterval bound StreamRequest.Interval.
+	MinInterval = 10 * time.Millisecond
+	MaxInterval = time.Hour
+	// MaxAhead is the longest look-ahead. Every peer returned is valid for this long at least.
+	MaxAhead = core.MaxAhead
+)
+
+// Streamer gives rounds before they are due. A *Node is one, and so is the
+// client of a daemon.
+type Streamer interface {
+	// Rounds yields an event at once and then at each interval, each of them
+	// request.Ahead before it is due. Refusals are events. An error ends the
+	// stream, and is ctx's error if ctx has ended.
+	Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Event, error]
+}
+
+// StreamRequest asks for a round at each interval.
+type StreamRequest struct {
+	Request
+	// Interval is the time between rounds. The default is DefaultInterval.
+	Interval time.Duration
+	// Ahead is how long before its DueAt each round comes, from 0 to MaxAhead.
+	// Allow for a dial, which takes two to four round trips.
+	Ahead time.Duration
+}
+
+// Validate reports why no node would serve the request.
+func (r StreamRequest) Validate() error {
+	switch {
+	case r.Interval != 0 && (r.Interval < MinInterval || r.Interval > MaxInterval):
+		return fmt.Errorf("%w: interval is %v, and must be from %v to %v", ErrInvalidRequest, r.Interval, MinInterval, MaxInterval)
+	case r.Ahead < 0:
+		return fmt.Errorf("%w: ahead is %v, and must not be negative", ErrInvalidRequest, r.Ahead)
+	case r.Ahead > MaxAhead:
+		return fmt.Errorf("%w: ahead is %v, and must be at most %v, or peers would be over %v old when their round is due",
+			ErrInvalidRequest, r.Ahead, MaxAhead, core.Validity)
+	}
+	return r.Request.Validate()
+}
+
+// Event is one interval of a stream: a round, or the reason for none.
+type Event struct {
+	// Number counts intervals from 1. A gap means that rounds were dropped.
+	Number uint64
+	// Round has only its DueAt if Refusal is set.
+	Round   Round
+	Refusal *Refusal
+}
+
+// Rounds implements [Streamer]. The rounds are independent of each other, whatever
+// other callers ask. Each is drawn only when the reader is ready for it, and is
+// dropped if by then the next one is due. So a reader, or a process, that stalls for
+// less than request.Ahead loses no round.
+func (n *Node) Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		if err := request.Validate(); err != nil {
+			yield(Event{}, err)
+			return
+		}
+		client, interval := n.NewClient(), cmp.Or(request.Interval, DefaultInterval)
+		start := n.clock()
+		for index := time.Duration(0); ; index++ {
+			if err := n.sleep(ctx, start+index*interval-n.clock()); err != nil {
+				yield(Event{}, err)
+				return
+			}
+			index = max(index, (n.clock()-start-request.Ahead)/interval)
+			due := start + index*interval + request.Ahead
+			round, err := client.deal(nil, request.Request, request.Ahead)
+			round.DueAt = n.wallClock().Add(due - n.clock())
+			event := Event{Number: uint64(index) + 1, Round: round}
+			if err != nil && !errors.As(err, &event.Refusal) {
+				yield(Event{}, err)
+				return
+			}
+			if !yield(event, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (n *Node) sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	case <-n.done.Done():
+		return ErrClosed
+	}
+	return ctx.Err()
+}

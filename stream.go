@@ -60,8 +60,9 @@ type Event struct {
 	// Number counts intervals from 1. A gap means that rounds were dropped.
 	Number uint64
 	// Round has only its DueAt if Refusal is set.
-	Round   Round
-	Refusal *Refusal
+	Round
+	// Refusal is the error that Sample would have returned. The stream goes on.
+	Refusal error
 }
 
 // Rounds implements [Streamer]. The rounds are independent of each other, whatever
@@ -85,12 +86,11 @@ func (n *Node) Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Even
 			due := start + index*interval + request.Ahead
 			round, err := client.deal(nil, request.Request, request.Ahead)
 			round.DueAt = n.wallClock().Add(due - n.clock())
-			event := Event{Number: uint64(index) + 1, Round: round}
-			if err != nil && !errors.As(err, &event.Refusal) {
+			if errors.Is(err, ErrClosed) {
 				yield(Event{}, err)
 				return
 			}
-			if !yield(event, nil) {
+			if !yield(Event{Number: uint64(index) + 1, Round: round, Refusal: err}, nil) {
 				return
 			}
 		}

@@ -90,13 +90,13 @@ type Call struct {
 	Answer Answer `json:"-"`
 }
 
-// Prefix gives the IPv4 /16 or IPv6 /32 of an IP:PORT, or the zero Prefix if it is none.
+// Prefix gives the IPv4 /16 or IPv6 /28 of an IP:PORT, or the zero Prefix if it is none.
 func Prefix(address string) netip.Prefix {
 	host, err := netip.ParseAddrPort(address)
 	if err != nil {
 		return netip.Prefix{}
 	}
-	ip, bits := host.Addr().Unmap(), 32
+	ip, bits := host.Addr().Unmap(), 28
 	if ip.Is4() {
 		bits = 16
 	}

@@ -59,7 +59,7 @@ func TestABadLineIsNamed(t *testing.T) {
 
 func TestPrefix(t *testing.T) {
 	for address, want := range map[string]string{
-		"1.2.3.4:5": "1.2.0.0/16", "[::ffff:1.2.3.4]:5": "1.2.0.0/16", "[2a00:1:2::3]:5": "2a00:1::/32",
+		"1.2.3.4:5": "1.2.0.0/16", "[::ffff:1.2.3.4]:5": "1.2.0.0/16", "[2a00:1:2::3]:5": "2a00::/28",
 	} {
 		if got := Prefix(address).String(); got != want {
 			t.Errorf("%s is in %s, want %s", address, got, want)

@@ -174,6 +174,11 @@ func FuzzParse(f *testing.F) {
 		if a := netip.AddrFrom16(raw); m.Lookup(a) != dirty.Lookup(a) {
 			t.Fatalf("the lookup of %s read past the program", a)
 		}
+		for route, as := range m.Routes() {
+			if !route.IsValid() || m.Lookup(route.Addr()) != as {
+				t.Fatalf("%v is listed under AS%d", route, as)
+			}
+		}
 	})
 }
 

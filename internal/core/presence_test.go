@@ -114,7 +114,7 @@ func TestSingleFamilyNodeServesFromItsOwnFamily(t *testing.T) {
 	w := newWorld(t)
 	nodes := w.found(20)
 	for i := range uint64(20) {
-		other := prefix.Host{Hi: (0x2a000001 + i) << 32, Lo: 1, Port: 1}
+		other := prefix.Host{Hi: (0x2a00001 + i) << 36, Lo: 1, Port: 1}
 		w.puppet(other, nil, nil)
 		w.announce(other, wire.Announce)
 	}

@@ -55,7 +55,7 @@ func TestFieldCase04EachIPv6PrefixGetsOneShare(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(37)
-	const lone, many48s, many64s = 0x2a000001, 0x2a000002, 0x2a000003
+	const lone, many48s, many64s = 0x2a000010, 0x2a000020, 0x2a000030
 	his := []uint64{lone << 32}
 	for i := range uint64(200) {
 		his = append(his, many48s<<32|i<<16, many64s<<32|i)

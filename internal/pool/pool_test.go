@@ -16,7 +16,7 @@ func newPool(capacity int) *Pool { return New(capacity, rand.New(rand.NewPCG(1, 
 // host returns an address in a numbered prefix and subnet. Odd prefixes are IPv6.
 func host(group, subnet int) prefix.Host {
 	if group%2 == 1 {
-		return prefix.Host{Hi: uint64(0x2a000000+group)<<32 | uint64(subnet)<<16, Lo: 1, Port: 1}
+		return prefix.Host{Hi: uint64(0x2a00000+group)<<36 | uint64(subnet)<<16, Lo: 1, Port: 1}
 	}
 	return prefix.V4(uint32(group)<<16|uint32(subnet)<<8|1, 1)
 }
@@ -45,7 +45,7 @@ func TestPoolMatchesAMap(t *testing.T) {
 			if h.Is4() {
 				return 1 + (uint32(h.Lo)>>17+uint32(h.Subnet()&0xff))%350
 			}
-			return 1 + uint32(h.Hi>>33)%350
+			return 1 + uint32(h.Hi>>37)%350
 		}},
 	} {
 		t.Run(name, func(t *testing.T) { matchAMap(t, rules) })
@@ -153,7 +153,7 @@ func TestFullPoolDoesNotFavourTheEarlyAndLoud(t *testing.T) {
 	}
 	held := 0
 	for _, hosts := range p.contents() {
-		if h := hosts[0]; h.Is4() && uint32(h.Lo)>>16 < hostile || !h.Is4() && h.Hi>>32-0x2a000000 < hostile {
+		if h := hosts[0]; h.Is4() && uint32(h.Lo)>>16 < hostile || !h.Is4() && h.Hi>>36-0x2a00000 < hostile {
 			held++
 		}
 	}

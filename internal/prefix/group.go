@@ -1,11 +1,17 @@
 package prefix
 
-import "net/netip"
+import (
+	"net/netip"
 
-// The prefix lengths of a public network.
+	"github.com/tessellate/peersample/internal/keyed"
+)
+
+// The prefix lengths of a public network. An ordinary first IPv6 allocation is
+// up to a /29, and registries leave room around it: a /28 counts it once, and
+// seldom joins it to a stranger's.
 const (
 	DefaultBits4 = 16
-	DefaultBits6 = 32
+	DefaultBits6 = 28
 )
 
 // Key identifies a prefix. It is never zero, and fits in KeyBits bits.
@@ -28,18 +34,27 @@ type Rules struct {
 	Private bool
 	// Bits4 and Bits6 are the prefix lengths; zero means the default.
 	Bits4, Bits6 int
-	// AS, if set, returns an address's autonomous system, which then is its
-	// prefix. Addresses for which it returns zero are grouped by length.
-	AS func(netip.Addr) uint32
+	// AS, if set, returns an address's autonomous system if that is capped, or else zero.
+	// A capped AS's ranges are hashed into Buckets prefixes; zero means one.
+	AS      func(netip.Addr) uint32
+	Buckets int
+	// Secret keys that hash, and is each node's own. Whoever knew it could fill
+	// every bucket with one address each, or crowd a chosen tenant's.
+	Secret keyed.Hash
 }
 
 // Of returns the prefix that h belongs to.
 func (r *Rules) Of(h Host) Key {
 	if r.AS != nil {
 		if as := r.AS(h.Addr()); as != 0 {
-			return kindAS | Key(as)
+			bucket := keyed.Below(r.Secret.Sum(uint64(r.byLength(h)), uint64(as), 0), r.Buckets)
+			return kindAS | Key(bucket)<<32 | Key(as)
 		}
 	}
+	return r.byLength(h)
+}
+
+func (r *Rules) byLength(h Host) Key {
 	bits := r.bits(h)
 	switch {
 	case h.Is4():
@@ -57,7 +72,7 @@ func (r *Rules) Of(h Host) Key {
 // Slash16 returns the key that the default rules give the IPv4 addresses with this upper half.
 func Slash16(high uint16) Key { return kind4 | Key(high) }
 
-// AS returns the autonomous system that k stands for, or zero if it is a range.
+// AS returns the autonomous system that k is a bucket of, or zero if it is a range.
 func (k Key) AS() uint32 {
 	if k&kindAS != kindAS {
 		return 0
@@ -65,7 +80,8 @@ func (k Key) AS() uint32 {
 	return uint32(k)
 }
 
-// Range returns the addresses that h is grouped with when it has no AS.
+// Range returns the addresses that h is grouped with unless its AS is capped.
+// Unlike Of, it is the same on all nodes of a network.
 func (r *Rules) Range(h Host) netip.Prefix {
 	return netip.PrefixFrom(h.Addr(), r.bits(h)).Masked()
 }

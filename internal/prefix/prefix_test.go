@@ -1,8 +1,11 @@
 package prefix
 
 import (
+	"math/rand/v2"
 	"net/netip"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/keyed"
 )
 
 func parse(t *testing.T, text string) Host {
@@ -84,7 +87,7 @@ func TestGrouping(t *testing.T) {
 		{Rules{}, "8.8.0.1:1", "8.8.255.1:2", true},
 		{Rules{}, "8.8.0.1:1", "8.9.0.1:1", false},
 		{Rules{}, "[2a00:1::1]:1", "[2a00:1:ffff:1::1]:1", true},
-		{Rules{}, "[2a00:1::1]:1", "[2a00:2::1]:1", false},
+		{Rules{}, "[2a00:f::1]:1", "[2a00:10::1]:1", false},
 		{Rules{Bits4: 32}, "10.0.0.1:1", "10.0.0.2:1", false},
 		{Rules{Bits4: 32}, "10.0.0.1:1", "10.0.0.1:2", true},
 		{Rules{Bits6: 64}, "[fd00:0:0:1::1]:1", "[fd00:0:0:1::2]:1", true},
@@ -97,5 +100,60 @@ func TestGrouping(t *testing.T) {
 		if a == b != c.same || a == 0 || a>>KeyBits != 0 {
 			t.Errorf("%s is in %x and %s in %x; want the same: %v", c.a, a, c.b, b, c.same)
 		}
+	}
+}
+
+func TestIPv6AllocationsAreNotCheap(t *testing.T) {
+	prefixes := func(bits int) int {
+		keys := map[Key]bool{}
+		for slash32 := range uint64(1) << (32 - bits) {
+			keys[new(Rules).Of(Host{Hi: (0x2a0c1000 + slash32) << 32, Lo: 1, Port: 1})] = true
+		}
+		return len(keys)
+	}
+	if n := prefixes(29); n != 1 {
+		t.Errorf("a /29 counts %d times", n)
+	}
+	if share := float64(prefixes(20)) / 12000; share > 0.025 {
+		t.Errorf("a /20 gets %.1f%% of 12,000 prefixes", 100*share)
+	}
+}
+
+func TestACappedASFillsItsBucketsAndNoMore(t *testing.T) {
+	cloud := func(netip.Addr) uint32 { return 33_000_000 }
+	ours := Rules{AS: cloud, Buckets: 220, Secret: keyed.New(rand.NewPCG(1, 1))}
+	theirs := Rules{AS: cloud, Buckets: 220, Secret: keyed.New(rand.NewPCG(2, 2))}
+	keys, alike := map[Key]bool{}, 0
+	for high := range uint32(3000) {
+		for _, h := range []Host{V4(high<<16, 1), {Hi: 0x2a<<56 | uint64(high)<<36, Port: 1}} {
+			key := ours.Of(h)
+			if keys[key] = true; key.AS() != 33_000_000 || key>>KeyBits != 0 {
+				t.Fatalf("%v has the key %x", h, key)
+			}
+			if key == theirs.Of(h) {
+				alike++
+			}
+		}
+		if ours.Of(V4(high<<16, 1)) != ours.Of(V4(high<<16|0xfffe, 2)) {
+			t.Fatalf("the /16 of %v lies in two buckets", V4(high<<16, 1))
+		}
+	}
+	if len(keys) != 220 || alike > 60 {
+		t.Errorf("%d buckets are used, and two secrets agree on %d of 6,000 ranges; want 220, and about 27", len(keys), alike)
+	}
+}
+
+func TestSlash16IsTheDefaultKey(t *testing.T) {
+	for high := range uint32(1 << 16) {
+		if h := V4(high<<16|0x1234, 1); new(Rules).Of(h) != Slash16(uint16(high)) {
+			t.Fatalf("%v has another key", h)
+		}
+	}
+}
+
+func BenchmarkOf(b *testing.B) {
+	var rules Rules
+	for i := uint32(0); b.Loop(); i++ {
+		rules.Of(V4(i*0x9e3779b9, 1))
 	}
 }

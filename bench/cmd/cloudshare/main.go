@@ -32,6 +32,7 @@ func run() error {
 	numbers := flag.String("cloud", "16509", "the cloud's AS `numbers`, with commas between them")
 	nodes := flag.Int("nodes", 50000, "honest nodes")
 	seed := flag.Uint64("seed", 1, "seed of the layout")
+	ipv6 := flag.Bool("ipv6", false, "compare IPv6 prefix lengths instead")
 	flag.Parse()
 	if *path == "" {
 		return errors.New("-asmap is required")
@@ -50,6 +51,10 @@ func run() error {
 	m, err := asmap.Load(*path)
 	if err != nil {
 		return err
+	}
+	if *ipv6 {
+		compareLengths(os.Stdout, m, *seed)
+		return nil
 	}
 	return report(os.Stdout, survey(m.Lookup, cloud), *nodes, *seed)
 }

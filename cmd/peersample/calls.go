@@ -25,7 +25,7 @@ const callTimeout = 5 * time.Second
 
 // calling makes cmd a command that talks to a daemon.
 func calling(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	address := cmd.Flags().String("api", "", "`ADDRESS` of the daemon, unix:PATH or tcp:HOST:PORT (default: your own daemon, or else unix:"+packagedSocket+")")
+	address := cmd.Flags().String("api", "", "`ADDRESS` of the daemon, unix:PATH or tcp:HOST:PORT (default: $PEERSAMPLE_API, your own daemon, or unix:"+packagedSocket+")")
 	if cmd.Args == nil {
 		cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
 	}

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -11,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -27,12 +27,15 @@ type cluster struct {
 	t           testing.TB
 	dir, binary string
 	nodes       []*process
+	// prepare, if set, changes a daemon's command before it starts.
+	prepare func(*exec.Cmd)
 }
 
 type process struct {
 	*client.Client
 	cmd                     *exec.Cmd
 	socket, address, id, ip string
+	log                     string // the file
 }
 
 func newCluster(t testing.TB) *cluster {
@@ -40,13 +43,29 @@ func newCluster(t testing.TB) *cluster {
 	dir, err := os.MkdirTemp("", "e2e")
 	check(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(dir) })
-	c := &cluster{t: t, dir: dir, binary: filepath.Join(dir, "peersample")}
-	build := exec.Command("go", "build", "-o", c.binary, ".")
+	binary, err := builtBinary()
+	check(t, err)
+	return &cluster{t: t, dir: dir, binary: binary}
+}
+
+var buildDir string
+
+var builtBinary = sync.OnceValues(func() (_ string, err error) {
+	if buildDir, err = os.MkdirTemp("", "e2e"); err != nil {
+		return "", err
+	}
+	binary := filepath.Join(buildDir, "peersample")
+	build := exec.Command("go", "build", "-o", binary, ".")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+		return "", fmt.Errorf("%w\n%s", err, out)
 	}
-	return c
+	return binary, nil
+})
+
+func TestMain(m *testing.M) {
+	m.Run()
+	_ = os.RemoveAll(buildDir)
 }
 
 // grow starts nodes until there are size of them. The first is the others' seed.
@@ -65,6 +84,7 @@ func (c *cluster) grow(size int, flags ...string) {
 		p.Client, err = client.New("unix:" + p.socket)
 		check(c.t, err)
 		c.t.Cleanup(func() { p.Close() })
+		p.log = filepath.Join(c.dir, p.ip+".log")
 		c.start(p, args)
 		c.nodes = append(c.nodes, p)
 	}
@@ -72,14 +92,19 @@ func (c *cluster) grow(size int, flags ...string) {
 
 func (c *cluster) start(p *process, args []string) {
 	cmd := exec.Command(c.binary, args...)
-	var log bytes.Buffer
-	cmd.Stderr, cmd.SysProcAttr = &log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	log, err := os.Create(p.log)
+	check(c.t, err)
+	defer log.Close()
+	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if c.prepare != nil {
+		c.prepare(cmd)
+	}
 	check(c.t, cmd.Start())
 	c.t.Cleanup(func() {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
 		if c.t.Failed() {
-			c.t.Logf("log of %s:\n%s", p.ip, &log)
+			c.t.Logf("log of %s:\n%s", p.ip, readFile(c.t, p.log))
 		}
 	})
 	p.cmd = cmd
@@ -101,6 +126,14 @@ func (c *cluster) await(p *process, what string, done func(*pb.StatusResponse) b
 	}
 	c.t.Fatalf("%s: gave up waiting until %s; last status: %v", p.ip, what, last)
 	return nil
+}
+
+// hangUp sends SIGHUP, and waits for a new line of the log with this text.
+func (c *cluster) hangUp(p *process, text string) {
+	c.t.Helper()
+	seen := len(readFile(c.t, p.log))
+	check(c.t, p.cmd.Process.Signal(syscall.SIGHUP))
+	c.await(p, "it logs "+text, func(*pb.StatusResponse) bool { return strings.Contains(readFile(c.t, p.log)[seen:], text) })
 }
 
 func (c *cluster) awaitServing() {

@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
-	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -19,32 +18,13 @@ import (
 // maxConfigBytes stops a wrong path, such as a device, from filling the memory.
 const maxConfigBytes = 1 << 20
 
-// readFiles fills in, from the config files, the settings that no flag gave.
-func (s *settings) readFiles(flags *pflag.FlagSet) error {
-	given := *s
-	given.Seeds = slices.Clone(s.Seeds)
-	for _, path := range s.files {
-		text, err := readText(path)
-		if err == nil {
-			err = s.decode(text)
-		}
-		if err != nil {
-			return fmt.Errorf("config %s: %w", path, err)
-		}
+// readFile sets the keys that the file gives, which must be among those allowed.
+func (s *settings) readFile(path string, allowed []setting) error {
+	text, err := readText(path)
+	if err != nil {
+		return err
 	}
-	for field, value := range reflect.ValueOf(s).Elem().Fields() {
-		if flags.Changed(flagOf(field.Tag.Get("toml"))) {
-			value.Set(reflect.ValueOf(given).FieldByIndex(field.Index))
-		}
-	}
-	return nil
-}
-
-func flagOf(key string) string {
-	if key == "seeds" {
-		return "seed"
-	}
-	return key
+	return s.decode(text, allowed)
 }
 
 func readText(path string) ([]byte, error) {
@@ -60,23 +40,29 @@ func readText(path string) ([]byte, error) {
 	return text, err
 }
 
-func (s *settings) decode(text []byte) error {
-	if err := checkSyntax(text); err != nil {
+func (s *settings) decode(text []byte, allowed []setting) error {
+	given, err := keysIn(text)
+	if err != nil {
 		return err
 	}
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s)
+	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(s)
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := &unknown.Errors[0]
-		return atLine(first, fmt.Sprintf("unknown key %q; the keys are %s", strings.Join(first.Key(), "."), strings.Join(keys(), ", ")))
+		return atLine(first, fmt.Sprintf("unknown key %q; the keys are %s", strings.Join(first.Key(), "."), listKeys(allowed)))
 	}
 	// The syntax is good, so a value is of the wrong type.
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		for field := range reflect.TypeFor[settings]().Fields() {
-			if key := field.Tag.Get("toml"); len(bad.Key()) > 0 && strings.EqualFold(key, bad.Key()[0]) {
-				return atLine(bad, key+" must be "+kinds[field.Type.Kind()])
+		for _, k := range allSettings {
+			if len(bad.Key()) > 0 && strings.EqualFold(k.key, bad.Key()[0]) {
+				return atLine(bad, k.key+" must be "+kinds[k.kind])
 			}
 		}
 		return atLine(bad, bad.Error())
+	}
+	for key := range given {
+		if !slices.ContainsFunc(allowed, func(k setting) bool { return k.key == key }) {
+			return fmt.Errorf("%s belongs in the node's own settings; this file may give only %s", key, listKeys(allowed))
+		}
 	}
 	return err
 }
@@ -89,22 +75,22 @@ var kinds = map[reflect.Kind]string{
 	reflect.Slice:   `a list, such as ["a:7946", "b:7946"]`,
 }
 
-// checkSyntax also refuses a key that comes twice in different letter case,
+// keysIn checks the syntax, and refuses a key that comes twice in different letter case,
 // since case is ignored and one of the two would be lost.
-func checkSyntax(text []byte) error {
+func keysIn(text []byte) (map[string]bool, error) {
 	var values map[string]any
 	err := toml.Unmarshal(text, &values)
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return atLine(bad, strings.TrimPrefix(bad.Error(), "toml: ")+"\n"+bad.String())
+		return nil, atLine(bad, strings.TrimPrefix(bad.Error(), "toml: ")+"\n"+bad.String())
 	}
 	seen := map[string]bool{}
 	for key := range values {
 		if key = strings.ToLower(key); seen[key] {
-			return fmt.Errorf("the key %q is given twice", key)
+			return nil, fmt.Errorf("the key %q is given twice", key)
 		}
 		seen[key] = true
 	}
-	return err
+	return seen, err
 }
 
 func atLine(at *toml.DecodeError, problem string) error {
@@ -112,12 +98,10 @@ func atLine(at *toml.DecodeError, problem string) error {
 	return fmt.Errorf("line %d: %s", line, problem)
 }
 
-func keys() []string {
-	var names []string
-	for field := range reflect.TypeFor[settings]().Fields() {
-		if name := field.Tag.Get("toml"); name != "" {
-			names = append(names, name)
-		}
+func listKeys(some []setting) string {
+	var keys []string
+	for _, k := range some {
+		keys = append(keys, k.key)
 	}
-	return names
+	return strings.Join(keys, ", ")
 }

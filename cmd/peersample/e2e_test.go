@@ -115,7 +115,7 @@ func TestPausedDaemonReturnsNoStalePeer(t *testing.T) {
 	}
 	t.Parallel()
 	c := newCluster(t)
-	c.grow(10)
+	c.grow(12) // so that the rest stay over the floor
 	c.awaitServing()
 	p, gone := c.nodes[1], c.nodes[9]
 	// These clients check no expiry, so they show what the daemon itself sends.

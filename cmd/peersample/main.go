@@ -52,7 +52,7 @@ func newRoot() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
-	root.AddCommand(newRun(), newSample(), newStatus(), newSetServing(), newResetReach())
+	root.AddCommand(newRun(), newCheck(), newSample(), newStatus(), newSetServing(), newResetReach())
 	return root
 }
 

@@ -1,34 +1,60 @@
 package main
 
 import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/daemon"
 )
 
 func newRun() *cobra.Command {
-	var s settings
 	cmd := &cobra.Command{
 		Use:   "run",
 		Short: "Join a network and serve samples on the local API",
-		Long: "Join a network and serve samples on the local API, until SIGINT or SIGTERM.\n\n" +
-			"Each flag is also a key of the config file, where --seed is the list \"seeds\".\n" +
-			"Flags override files, and a later file overrides an earlier one.",
-		Example: "  peersample run --config tessellate.toml --service-port 9651\n" +
+		Long: "Join a network and serve samples on the local API, until SIGINT or SIGTERM.\n" +
+			"SIGHUP reads the files again, and applies the floors, the seeds, the AS map and the log level.\n\n" + sourcesHelp,
+		Example: "  peersample run --network-file tessellate.toml --service-port 9651\n" +
 			"  peersample run --network test --private --listen 127.2.0.1:7946 --seed 127.1.0.1:7946 --state node2",
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := s.readFiles(cmd.Flags()); err != nil {
-				return err
-			}
-			options, err := s.options(cmd.ErrOrStderr())
-			if err != nil {
-				return err
-			}
-			return daemon.Run(untilSignal(cmd.Context()), options)
-		},
 	}
-	s.bind(cmd.Flags())
+	from := newSources(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// By default Go dies when the reader of its standard error goes away.
+		signal.Ignore(syscall.SIGPIPE)
+		// A hangup during the start waits here, and a burst of them is one.
+		hangups := make(chan os.Signal, 1)
+		signal.Notify(hangups, syscall.SIGHUP)
+
+		config, err := from.load()
+		if err != nil {
+			return err
+		}
+		queue := newLogQueue(cmd.ErrOrStderr())
+		defer queue.flush()
+		level := new(slog.LevelVar)
+		level.Set(config.level)
+		log := slog.New(slog.NewTextHandler(queue, &slog.HandlerOptions{Level: level}))
+		for _, name := range strayVariables() {
+			log.Warn("ignoring a variable that is no setting", "name", name)
+		}
+
+		options := config.daemon
+		options.Node.Logger = log
+		options.Attend = func(ctx context.Context, node *peersample.Node) {
+			// A reload may hang on a file, which must neither starve the watchdog nor delay a stop.
+			r := reloader{from: from, started: config.settings, node: node, level: level, log: log}
+			go r.serve(ctx, hangups)
+			feedWatchdog(ctx, func() time.Duration { return node.Status().LastStep }, log)
+		}
+		return daemon.Run(untilSignal(cmd.Context()), options)
+	}
 	return cmd
 }

@@ -4,71 +4,109 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 
 	"github.com/spf13/pflag"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/prefix"
 )
 
 // packagedSocket is where the systemd unit puts the API.
 const packagedSocket = "/run/peersample/api.sock"
 
-// settings are the flags of "run", and the keys of its config files.
+// settings are the flags of "run", the keys of its files and its environment
+// variables. A network's file may hold only those tagged "network", and SIGHUP
+// applies only those tagged "reload".
 type settings struct {
-	Network        string   `toml:"network"`
-	Seeds          []string `toml:"seeds"`
-	MinPrefixes    int      `toml:"min-prefixes"`
-	Listen         string   `toml:"listen"`
-	Advertise      string   `toml:"advertise"`
-	State          string   `toml:"state"`
-	API            string   `toml:"api"`
-	Metrics        string   `toml:"metrics"`
-	ServicePort    int      `toml:"service-port"`
-	ServiceKey     string   `toml:"service-key"`
-	NotServing     bool     `toml:"not-serving"`
-	ASMap          string   `toml:"asmap"`
-	Private        bool     `toml:"private"`
-	IPv4Prefix     int      `toml:"ipv4-prefix"`
-	IPv6Prefix     int      `toml:"ipv6-prefix"`
-	DrawsPerSecond int      `toml:"draws-per-second"`
-	MinReach       float64  `toml:"min-reach"`
-	LogLevel       string   `toml:"log-level"`
+	Network         string   `toml:"network" network:"yes"`
+	Seeds           []string `toml:"seeds" network:"yes" reload:"yes"`
+	MinPrefixes     int      `toml:"min-prefixes" network:"yes" reload:"yes"`
+	MinPrefixesIPv4 int      `toml:"min-prefixes-ipv4" network:"yes" reload:"yes"`
+	MinPrefixesIPv6 int      `toml:"min-prefixes-ipv6" network:"yes" reload:"yes"`
+	ASMap           string   `toml:"asmap" network:"yes" reload:"yes"`
+	Private         bool     `toml:"private" network:"yes"`
+	IPv4Prefix      int      `toml:"ipv4-prefix" network:"yes"`
+	IPv6Prefix      int      `toml:"ipv6-prefix" network:"yes"`
+	Listen          string   `toml:"listen"`
+	Advertise       string   `toml:"advertise"`
+	PortMapping     bool     `toml:"port-mapping"`
+	State           string   `toml:"state"`
+	API             string   `toml:"api"`
+	Metrics         string   `toml:"metrics"`
+	ServicePort     int      `toml:"service-port"`
+	ServiceKey      string   `toml:"service-key"`
+	NotServing      bool     `toml:"not-serving"`
+	DrawsPerSecond  int      `toml:"draws-per-second"`
+	MinReach        float64  `toml:"min-reach"`
+	LogLevel        string   `toml:"log-level" reload:"yes"`
+}
 
-	files []string
+// setting describes one field of settings.
+type setting struct {
+	key             string
+	kind            reflect.Kind
+	index           []int
+	network, reload bool
+}
+
+var allSettings = func() (all []setting) {
+	for f := range reflect.TypeFor[settings]().Fields() {
+		all = append(all, setting{f.Tag.Get("toml"), f.Type.Kind(), f.Index, f.Tag.Get("network") != "", f.Tag.Get("reload") != ""})
+	}
+	return all
+}()
+
+func (k setting) in(s *settings) reflect.Value {
+	return reflect.ValueOf(s).Elem().FieldByIndex(k.index)
+}
+
+func (k setting) flag() string {
+	if k.key == "seeds" {
+		return "seed"
+	}
+	return k.key
 }
 
 func (s *settings) bind(f *pflag.FlagSet) {
-	f.SortFlags = false
-	f.StringArrayVar(&s.files, "config", nil, "TOML `FILE` of settings (repeatable)")
 	f.StringVar(&s.Network, "network", "", "`NAME` of the network to join (required)")
-	f.StringSliceVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable; a founder needs none)")
-	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "refuse while fewer than `N` prefixes answer")
+	f.StringArrayVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable, or with commas; a founder needs none)")
+	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: two thirds of the network's (required; 8 with --private)")
+	f.IntVar(&s.MinPrefixesIPv4, "min-prefixes-ipv4", 0, "the floor `N` for a host on which only IPv4 works")
+	f.IntVar(&s.MinPrefixesIPv6, "min-prefixes-ipv6", 0, "the floor `N` for a host on which only IPv6 works")
+	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")
+	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
+	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default %d)", prefix.DefaultBits4))
+	f.IntVar(&s.IPv6Prefix, "ipv6-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv6 prefix, 128 for a LAN (default %d)", prefix.DefaultBits6))
 	f.StringVar(&s.Listen, "listen", peersample.DefaultListen, "UDP `IP:PORT` to bind; a wildcard serves IPv4 and IPv6")
-	f.StringVar(&s.Advertise, "advertise", "", "`IP:PORT` at which others reach this node (default: learned)")
+	f.StringVar(&s.Advertise, "advertise", "", "`HOST:PORT` at which others reach this node (default: learned)")
+	f.BoolVar(&s.PortMapping, "port-mapping", false, "ask the home router to forward the UDP port and the service port")
 	f.StringVar(&s.State, "state", "", "`DIR` for the key and the memory (default ~/.local/state/peersample)")
 	f.StringVar(&s.API, "api", "", "`ADDRESS` of the local API, unix:PATH or tcp:HOST:PORT (default: api.sock in the state directory)")
-	f.StringVar(&s.Metrics, "metrics", "", "`HOST:PORT` that serves Prometheus metrics (default: none)")
+	f.StringVar(&s.Metrics, "metrics", "", "`HOST:PORT` that serves /metrics, /healthz and /readyz (default: none)")
 	f.IntVar(&s.ServicePort, "service-port", 0, "`PORT` at which the application listens, on this node's IP")
 	f.StringVar(&s.ServiceKey, "service-key", "", "the application's key in `HEX`, up to 64 bytes")
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
-	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: count each autonomous system as one prefix")
-	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
-	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, "with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default 16)")
-	f.IntVar(&s.IPv6Prefix, "ipv6-prefix", 0, "with --private: `BITS` in an IPv6 prefix, 128 for a LAN (default 32)")
 	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 5 to 80")
 	f.Float64Var(&s.MinReach, "min-reach", 0, "refuse below this `SHARE` of the usual prefixes (default two thirds)")
 	f.StringVar(&s.LogLevel, "log-level", "info", "least `LEVEL` to log: debug, info, warn or error")
 }
 
-// options reports every bad setting at once.
-func (s *settings) options(logTo io.Writer) (daemon.Options, error) {
+// configuration is settings that have been checked.
+type configuration struct {
+	settings settings
+	daemon   daemon.Options
+	level    slog.Level
+}
+
+// check reports every bad setting at once.
+func (s settings) check() (configuration, error) {
 	var faults []error
 	key, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s.ServiceKey)), "0x"))
 	if err != nil {
@@ -90,24 +128,26 @@ func (s *settings) options(logTo io.Writer) (daemon.Options, error) {
 		s.API = "unix:" + socketIn(s.State)
 	}
 	config := peersample.Config{
-		Listen:         s.Listen,
-		Network:        s.Network,
-		Seeds:          s.Seeds,
-		StateDir:       s.State,
-		Private:        s.Private,
-		IPv4PrefixBits: s.IPv4Prefix,
-		IPv6PrefixBits: s.IPv6Prefix,
-		ASMap:          s.ASMap,
-		Advertise:      s.Advertise,
-		ServicePort:    uint16(s.ServicePort),
-		ServiceKey:     key,
-		NotServing:     s.NotServing,
-		MinPrefixes:    s.MinPrefixes,
-		MinReach:       s.MinReach,
-		DrawsPerSecond: s.DrawsPerSecond,
-		Logger:         slog.New(slog.NewTextHandler(logTo, &slog.HandlerOptions{Level: level})),
+		Listen:          s.Listen,
+		Network:         s.Network,
+		Seeds:           s.Seeds,
+		StateDir:        s.State,
+		Private:         s.Private,
+		IPv4PrefixBits:  s.IPv4Prefix,
+		IPv6PrefixBits:  s.IPv6Prefix,
+		ASMap:           s.ASMap,
+		Advertise:       s.Advertise,
+		ServicePort:     uint16(s.ServicePort),
+		ServiceKey:      key,
+		NotServing:      s.NotServing,
+		MinPrefixes:     s.MinPrefixes,
+		MinReach:        s.MinReach,
+		DrawsPerSecond:  s.DrawsPerSecond,
+		MinPrefixesIPv4: s.MinPrefixesIPv4,
+		MinPrefixesIPv6: s.MinPrefixesIPv6,
+		PortMapping:     s.PortMapping,
 	}
-	return daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}, errors.Join(append(faults, config.Validate())...)
+	return configuration{s, daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}, level}, errors.Join(append(faults, config.Validate())...)
 }
 
 func defaultState() (string, error) {
@@ -120,8 +160,15 @@ func defaultState() (string, error) {
 
 func socketIn(state string) string { return filepath.Join(state, "api.sock") }
 
-// defaultAPI finds the user's own daemon, or else the packaged one.
+// defaultAPI finds the daemon that "run" would start in this environment, or
+// else the packaged one.
 func defaultAPI() string {
+	if api := os.Getenv(variable("api")); api != "" {
+		return api
+	}
+	if state := os.Getenv(variable("state")); state != "" {
+		return "unix:" + socketIn(state)
+	}
 	if state, err := defaultState(); err == nil {
 		if _, err := os.Stat(socketIn(state)); err == nil {
 			return "unix:" + socketIn(state)

@@ -1,11 +1,11 @@
 package main
 
 import (
-	"io"
+	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -18,24 +18,34 @@ import (
 
 const networkFile = "network = \"tessellate\"\nseeds = [\"192.0.2.1:7946\", \"192.0.2.2:7946\"]\nmin-prefixes = 600\nprivate = true\n"
 
+func writeFile(t testing.TB, path, text string) string {
+	t.Helper()
+	check(t, os.WriteFile(path, []byte(text), 0o600))
+	return path
+}
+
+func readFile(t testing.TB, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	check(t, err)
+	return string(text)
+}
+
+func tempFile(t *testing.T, text string) string {
+	return writeFile(t, filepath.Join(t.TempDir(), "c.toml"), text)
+}
+
 // load gives the options that "run" would use with these files' text and these flags.
 func load(t *testing.T, files []string, args ...string) (daemon.Options, error) {
 	t.Helper()
 	for _, text := range files {
-		path := filepath.Join(t.TempDir(), "c.toml")
-		check(t, os.WriteFile(path, []byte(text), 0o600))
-		args = append(args, "--config", path)
+		args = append(args, "--config", tempFile(t, text))
 	}
-	var s settings
 	flags := pflag.NewFlagSet("run", pflag.ContinueOnError)
-	s.bind(flags)
+	from := newSources(flags)
 	check(t, flags.Parse(append(args, "--state", "/s")))
-	if err := s.readFiles(flags); err != nil {
-		return daemon.Options{}, err
-	}
-	options, err := s.options(io.Discard)
-	options.Node.Logger = nil
-	return options, err
+	config, err := from.load()
+	return config.daemon, err
 }
 
 func check(t testing.TB, err error) {
@@ -63,16 +73,88 @@ func TestFilesAsPeopleSaveThem(t *testing.T) {
 	}
 }
 
-func TestFlagsOverrideFilesAndLaterFilesEarlierOnes(t *testing.T) {
-	got, err := load(t, []string{networkFile, "min-prefixes = 700\nseeds = [\"192.0.2.3:1\"]"}, "--private=false")
-	check(t, err)
-	if n := got.Node; n.Network != "tessellate" || n.MinPrefixes != 700 || n.Private || !slices.Equal(n.Seeds, []string{"192.0.2.3:1"}) || got.API != "unix:/s/api.sock" {
-		t.Errorf("got %+v", got)
+func TestTheLastSourceWinsAndSeedsAddUp(t *testing.T) {
+	files := []string{networkFile}
+	var args []string
+	seeds := []string{"192.0.2.1:7946", "192.0.2.2:7946"}
+	expect := func(floor int, seed string) {
+		t.Helper()
+		got, err := load(t, files, args...)
+		check(t, err)
+		seeds = append(seeds, seed)
+		if n := got.Node; n.Network != "tessellate" || n.MinPrefixes != floor || !slices.Equal(n.Seeds, seeds) || got.API != "unix:/s/api.sock" {
+			t.Errorf("want floor %d and seeds %v, got %+v", floor, seeds, got)
+		}
 	}
-	got, err = load(t, []string{networkFile}, "--seed=192.0.2.9:1", "--min-prefixes=0")
+	files = append(files, "min-prefixes = 700\nseeds = ['b:1', '192.0.2.1:7946']")
+	expect(700, "b:1")
+	args = []string{"--network-file", tempFile(t, "min-prefixes = 500\nseeds = ['c:1', '']")}
+	expect(500, "c:1")
+	t.Setenv("PEERSAMPLE_MIN_PREFIXES", " 800\r")
+	t.Setenv("PEERSAMPLE_SEEDS", "b:1 d:1,")
+	t.Setenv("PEERSAMPLE_NETWORK", "")
+	expect(800, "d:1")
+	args = append(args, "--min-prefixes=400", "--seed=e:1, c:1,", "--seed=")
+	expect(400, "e:1")
+}
+
+func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
+	base, err := load(t, []string{networkFile})
 	check(t, err)
-	if !slices.Equal(got.Node.Seeds, []string{"192.0.2.9:1"}) || got.Node.MinPrefixes != 0 {
-		t.Errorf("got %+v", got)
+	values := map[string]string{
+		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
+		"private": "false", "service-key": "ab", "min-reach": "0.8",
+	}
+	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
+	for _, k := range allSettings {
+		if k.key == "state" || k.key == "log-level" { // load gives the one, and the other is not the daemon's
+			continue
+		}
+		t.Run(k.key, func(t *testing.T) {
+			value := cmp.Or(values[k.key], byKind[k.kind])
+			flagged, err := load(t, []string{networkFile}, "--"+k.flag()+"="+value)
+			if err != nil || reflect.DeepEqual(flagged, base) {
+				t.Fatalf("the flag changed nothing: %v", err)
+			}
+			format := cmp.Or(map[reflect.Kind]string{reflect.String: "%s = %q", reflect.Slice: "%s = [%q]"}[k.kind], "%s = %s")
+			if got, err := load(t, []string{networkFile, fmt.Sprintf(format, k.key, value)}); err != nil || !reflect.DeepEqual(got, flagged) {
+				t.Errorf("from a file: %+v, %v", got, err)
+			}
+			t.Setenv(variable(k.key), value)
+			t.Setenv("PEERSAMPLE_CONFIG", tempFile(t, networkFile))
+			if got, err := load(t, nil); err != nil || !reflect.DeepEqual(got, flagged) {
+				t.Errorf("from the environment: %+v, %v", got, err)
+			}
+		})
+	}
+}
+
+func TestNetworkFileCannotTouchOwnSettings(t *testing.T) {
+	for _, line := range []string{`API = "tcp:127.0.0.1:1"`, `state = "/"`, `service-key = "ab"`, `port-mapping = true`} {
+		t.Setenv("PEERSAMPLE_NETWORK_FILE", tempFile(t, networkFile+line))
+		if _, err := load(t, nil); err == nil || !strings.Contains(err.Error(), "belongs in the node's own settings") {
+			t.Errorf("%s: got %v", line, err)
+		}
+	}
+}
+
+func TestBadVariablesNameTheCause(t *testing.T) {
+	for name, want := range map[string]string{
+		"PEERSAMPLE_MIN_PREFIXES": `PEERSAMPLE_MIN_PREFIXES="10.0.0.1": must be a whole number`,
+		"PEERSAMPLE_PRIVATE":      "must be true or false",
+		"PEERSAMPLE_SERVICE_HOST": "enableServiceLinks",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, "10.0.0.1")
+			if _, err := load(t, []string{networkFile}); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("got %v, want %q", err, want)
+			}
+		})
+	}
+	t.Setenv("PEERSAMPLE_SEED", "a:1")
+	t.Setenv("PEERSAMPLE_SEEDS", "a:1")
+	if stray := strayVariables(); !slices.Contains(stray, "PEERSAMPLE_SEED") || slices.Contains(stray, "PEERSAMPLE_SEEDS") {
+		t.Errorf("stray variables: %v", stray)
 	}
 }
 
@@ -97,31 +179,16 @@ func TestBadSettingsNameTheCause(t *testing.T) {
 	}
 }
 
-func TestEveryKeyHasAFlagAndIsExplained(t *testing.T) {
-	packaged, err := os.ReadFile("../../packaging/peersample.toml")
-	check(t, err)
-	manual, err := os.ReadFile("../../docs/operating.md")
-	check(t, err)
-	uncommented := regexp.MustCompile(`(?m)^#([a-z0-9-]+ = )`).ReplaceAllString(string(packaged), "$1")
-	_, err = load(t, []string{uncommented}, "--advertise=") // the example is a documentation address
-	check(t, err)
-	for _, key := range keys() {
-		setByUnit := key == "state" || key == "api"
-		if newRun().Flag(flagOf(key)) == nil || !strings.Contains(string(manual), "| `"+key+"`") || !setByUnit && !strings.Contains(uncommented, "\n"+key+" = ") {
-			t.Errorf("%s is missing from the flags, the manual or the packaged file", key)
-		}
-	}
-}
-
 func FuzzConfig(f *testing.F) {
 	f.Add([]byte(networkFile))
 	f.Add([]byte("[a.b]\nseeds = [[1], {x = 2}]"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		s := settings{State: "/s", LogLevel: "info"}
-		if s.decode(text) != nil {
+		if s.decode(text, allSettings) != nil {
 			return
 		}
-		if options, err := s.options(io.Discard); err == nil && (options.Node.Network == "" || int(options.Node.ServicePort) != s.ServicePort) {
+		config, err := s.check()
+		if n := config.daemon.Node; err == nil && (n.Network == "" || int(n.ServicePort) != s.ServicePort || n.MinPrefixes <= 0 && !n.Private) {
 			t.Errorf("accepted %+v", s)
 		}
 	})

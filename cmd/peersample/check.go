@@ -1,0 +1,36 @@
+package main
+
+import (
+	"github.com/pelletier/go-toml/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/internal/asmap"
+)
+
+func newCheck() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "check",
+		Short:             "Check the settings of run, and print them merged",
+		Long:              "Check the settings that run would take, and print them merged, as TOML. It starts nothing.\n\n" + sourcesHelp,
+		Example:           "  peersample check --network-file tessellate.toml",
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	from := newSources(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := from.load()
+		if err != nil {
+			return err
+		}
+		if path := config.settings.ASMap; path != "" {
+			if _, err := asmap.Load(path); err != nil {
+				return err
+			}
+		}
+		for _, name := range strayVariables() {
+			cmd.PrintErrf("peersample: ignoring %s, which is no setting\n", name)
+		}
+		return toml.NewEncoder(cmd.OutOrStdout()).Encode(config.settings)
+	}
+	return cmd
+}

@@ -1,0 +1,81 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+func seedNames(s *pb.StatusResponse) (names []string) {
+	for _, seed := range s.GetSeeds() {
+		names = append(names, seed.GetName())
+	}
+	return names
+}
+
+func TestFloorIsRequired(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, command := range []string{"run", "check"} {
+		execute(t, c.binary, command, "--network=e2e", "--listen=127.1.0.1:0", "--state", c.dir).expect(t, 2, "min-prefixes is required")
+	}
+	merged := execute(t, c.binary, "check", "--network-file", tempFile(t, networkFile), "--seed=a:1,", "--state", c.dir)
+	merged.expect(t, 0, "min-prefixes = 600", "['192.0.2.1:7946', '192.0.2.2:7946', 'a:1']")
+	if again := execute(t, c.binary, "check", "--config", tempFile(t, merged.out)); again != merged {
+		t.Errorf("what check prints reads back as %+v", again)
+	}
+	execute(t, c.binary, "check", "--network=e2e", "--private", "--asmap", c.dir+"/none.map").expect(t, 2, "none.map")
+}
+
+func TestHangupAppliesEverythingOrNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	network, own := tempFile(t, "min-prefixes = 30\nseeds = ['127.200.0.1:9']"), tempFile(t, "")
+	c.grow(1, "--network-file", network, "--config", own, "--seed", "127.201.0.1:9,")
+	p := c.nodes[0]
+	expect := func(floor int32, seed string) {
+		t.Helper()
+		s, err := p.Status(t.Context())
+		check(t, err)
+		if s.GetRequiredPrefixes() != floor || !slices.Equal(seedNames(s), []string{seed, "127.201.0.1:9"}) {
+			t.Errorf("want floor %d and seed %s, got %v", floor, seed, s)
+		}
+	}
+	expect(30, "127.200.0.1:9")
+
+	const next = "min-prefixes = 40\nseeds = ['127.202.0.1:9']\n"
+	for bad, complaint := range map[string]string{
+		"min-prefixes-ipv4 = ":         "line 3",
+		"min-prefixes-ipv6 = -1":       "min-prefixes-ipv6 -1",
+		"asmap = '" + c.dir + "/none'": "none",
+		"asmap = '" + c.binary + "'":   c.binary,
+		"ipv4-prefix = 24":             "ipv4-prefix has changed",
+		"listen = '127.1.0.1:1'":       "own settings",
+	} {
+		writeFile(t, network, next+bad)
+		c.hangUp(p, complaint)
+		expect(30, "127.200.0.1:9")
+	}
+	check(t, os.Remove(network))
+	c.hangUp(p, "no such file")
+	expect(30, "127.200.0.1:9")
+
+	writeFile(t, network, next)
+	writeFile(t, own, "draws-per-second = 10")
+	c.hangUp(p, `wait for a restart" settings=draws-per-second`)
+	expect(40, "127.202.0.1:9")
+
+	writeFile(t, own, "log-level = 'warn'\ndraws-per-second = 10")
+	c.hangUp(p, "wait for a restart")
+	check(t, p.cmd.Process.Signal(syscall.SIGTERM))
+	check(t, p.cmd.Wait())
+	if log := readFile(t, p.log); strings.Count(log, "msg=reloaded") != 1 || strings.Contains(log, "stopping") {
+		t.Error("the log level was not raised")
+	}
+}

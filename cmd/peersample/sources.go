@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/spf13/pflag"
+)
+
+const sourcesHelp = `Each flag is also a key of a TOML file, and a variable of the environment:
+--min-prefixes is min-prefixes and PEERSAMPLE_MIN_PREFIXES; --seed is seeds and PEERSAMPLE_SEEDS.
+Seeds add up. For any other setting the last of these wins: each --config in turn,
+the --network-file, the environment, flags.`
+
+// sources are the places that settings come from.
+type sources struct {
+	configs     []string
+	networkFile string
+	flags       *pflag.FlagSet
+	flagged     settings
+}
+
+func newSources(flags *pflag.FlagSet) *sources {
+	from := &sources{flags: flags}
+	flags.SortFlags = false
+	flags.StringVar(&from.networkFile, "network-file", "", "the TOML `FILE` that the network publishes; it cannot touch this node's own settings")
+	flags.StringArrayVar(&from.configs, "config", nil, "TOML `FILE` of any settings (repeatable)")
+	from.flagged.bind(flags)
+	return from
+}
+
+// load starts from the defaults each time, so that a key which has left a file is forgotten.
+func (from *sources) load() (configuration, error) {
+	var s settings
+	parser := pflag.NewFlagSet("", pflag.ContinueOnError)
+	s.bind(parser)
+
+	var seeds []string
+	for _, file := range from.files() {
+		if err := s.readFile(file.path, file.allowed); err != nil {
+			return configuration{}, fmt.Errorf("%s %s: %w", file.flag, file.path, err)
+		}
+		seeds, s.Seeds = append(seeds, s.Seeds...), nil
+	}
+	if err := s.readEnvironment(parser); err != nil {
+		return configuration{}, err
+	}
+	seeds = append(seeds, s.Seeds...)
+	for _, k := range allSettings {
+		if from.flags.Changed(k.flag()) {
+			k.in(&s).Set(k.in(&from.flagged))
+		}
+	}
+	s.Seeds = tidySeeds(append(seeds, from.flagged.Seeds...))
+	return s.check()
+}
+
+type settingsFile struct {
+	flag, path string
+	allowed    []setting
+}
+
+// files puts the network's file last, so that a copy of an old floor among the
+// node's own settings does not outlive the network's new one.
+func (from *sources) files() (files []settingsFile) {
+	configs := from.configs
+	if configs == nil {
+		configs = filepath.SplitList(os.Getenv(variable("config")))
+	}
+	for _, path := range configs {
+		files = append(files, settingsFile{"config", path, allSettings})
+	}
+	if path := cmp.Or(from.networkFile, os.Getenv(variable("network-file"))); path != "" {
+		files = append(files, settingsFile{"network-file", path, slices.DeleteFunc(slices.Clone(allSettings), func(k setting) bool { return !k.network })})
+	}
+	return files
+}
+
+// tidySeeds splits entries at commas and spaces, and drops empty and repeated ones.
+func tidySeeds(entries []string) (seeds []string) {
+	seen := map[string]bool{}
+	for _, seed := range strings.FieldsFunc(strings.Join(entries, ","), func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+		if !seen[seed] {
+			seen[seed], seeds = true, append(seeds, seed)
+		}
+	}
+	return seeds
+}
+
+func variable(key string) string {
+	return "PEERSAMPLE_" + strings.ToUpper(strings.ReplaceAll(key, "-", "_"))
+}
+
+// readEnvironment takes an empty variable as unset, as templates leave them.
+// The parser must be bound to s.
+func (s *settings) readEnvironment(parser *pflag.FlagSet) error {
+	if os.Getenv(variable("service-host")) != "" {
+		return errors.New("PEERSAMPLE_SERVICE_HOST is set, so Kubernetes has also put the port of a Service named peersample in PEERSAMPLE_SERVICE_PORT: give the pod enableServiceLinks: false")
+	}
+	for _, k := range allSettings {
+		name := variable(k.key)
+		if value := strings.TrimSpace(os.Getenv(name)); value != "" && parser.Set(k.flag(), value) != nil {
+			return fmt.Errorf("%s=%q: must be %s", name, value, kinds[k.kind])
+		}
+	}
+	return nil
+}
+
+// strayVariables names those that look like settings and are not. Other programs
+// share the environment, so unlike an unknown key they are no error.
+func strayVariables() (names []string) {
+	known := map[string]bool{variable("config"): true, variable("network-file"): true}
+	for _, k := range allSettings {
+		known[variable(k.key)] = true
+	}
+	for _, entry := range os.Environ() {
+		if name, _, _ := strings.Cut(entry, "="); strings.HasPrefix(name, variable("")) && !known[name] {
+			names = append(names, name)
+		}
+	}
+	return names
+}

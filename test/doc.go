@@ -1,0 +1,11 @@
+// Package test runs the shipped daemon as its users do: behind routers and on
+// broken links, which it builds from network namespaces, and beside the last
+// release.
+//
+// The namespace tests need Linux, root, and Debian's iproute2, nftables, conntrack
+// and miniupnpd-nftables. They are skipped without them, unless -all is given. No
+// namespace is linked to the machine's own network.
+//
+//	go test ./test -all
+//	go test ./test -run Routers -daemon /path/to/peersample
+package test

@@ -1,0 +1,100 @@
+//go:build linux
+
+package rig
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+)
+
+// lastRelease is the commit whose daemons and disks this one must work with.
+const lastRelease = "a150881"
+
+// root is the repository, seen from the tests' directory.
+const root = ".."
+
+var (
+	override = flag.String("daemon", "", "test this `program`, not a build of the tree")
+	// scratch holds the builds, and the daemons' directories. Those of t.TempDir
+	// have names too long for a socket.
+	scratch string
+)
+
+// Main runs the tests, all at once: they wait far more than they compute.
+func Main(m *testing.M) (err error) {
+	if scratch, err = os.MkdirTemp("", "rig"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	if err := flag.Set("test.parallel", "64"); err != nil {
+		return err
+	}
+	m.Run()
+	return nil
+}
+
+// Current returns the path of the daemon under test.
+func Current(t *testing.T) string {
+	t.Helper()
+	if *override != "" {
+		return *override
+	}
+	program, err := buildCurrent()
+	Must(t, err)
+	return program
+}
+
+// Previous returns the path of the last release's daemon.
+func Previous(t *testing.T) string {
+	t.Helper()
+	if err := command(root, "git", "cat-file", "-e", lastRelease); err != nil {
+		Lacks(t, "the last release is built from a full git clone: %v", err)
+	}
+	program, err := buildPrevious()
+	Must(t, err)
+	return program
+}
+
+var buildCurrent = sync.OnceValues(func() (string, error) {
+	// go test reuses a result until something that the test itself opened changes.
+	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && path != root && entry.IsDir() && strings.HasPrefix(entry.Name(), ".") {
+			return fs.SkipDir
+		}
+		return err
+	})
+	program := filepath.Join(scratch, "current")
+	return program, errors.Join(err, build(root, program))
+})
+
+var buildPrevious = sync.OnceValues(func() (string, error) {
+	tree, program := filepath.Join(scratch, lastRelease), filepath.Join(scratch, "previous")
+	if err := command(root, "git", "archive", "--prefix", lastRelease+"/", "--output", tree+".tar", lastRelease); err != nil {
+		return "", err
+	}
+	if err := command(scratch, "tar", "-xf", tree+".tar"); err != nil {
+		return "", err
+	}
+	return program, build(tree, program)
+})
+
+func build(tree, program string) error {
+	return command(tree, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-buildvcs=false", "-o", program, "./cmd/peersample")
+}
+
+func command(dir, name string, args ...string) error {
+	cmd := exec.Command(name, args...)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%v: %w\n%s", cmd, err, out)
+	}
+	return nil
+}

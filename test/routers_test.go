@@ -1,0 +1,143 @@
+//go:build linux
+
+package test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/test/internal/rig"
+)
+
+func TestRouters(t *testing.T) {
+	slow(t)
+	newWorld(t, 14, false).each(t, map[string]func(*testing.T, *world){
+		"a forwarded port is found and survives a new address": testForwardedPort,
+		"advertised behind random source ports":                testAdvertisedBehindRandomPorts,
+		"advertised at another address than packets leave by":  testAdvertisedAtAnotherAddress,
+		"advertised at a port that is not forwarded":           testAdvertisedButClosed,
+		"advertised at the address of another":                 testAdvertisedWrongly,
+		"a proxy hides the callers":                            testProxyHidesCallers,
+		"large packets vanish":                                 testSmallMTU,
+	})
+}
+
+// home is a NAT router with one host behind it.
+type home struct {
+	*rig.Site
+	inside *rig.Host
+}
+
+const insideIP = "192.168.1.2"
+
+// newHome lets in only what the router translates. Masquerade is the rule for
+// packets that leave.
+func newHome(t *testing.T, w *world, masquerade string) home {
+	router := w.Attach(rig.NewRouter(t))
+	router.Firewall(`table inet home {
+		chain forwards { }
+		chain in { type nat hook prerouting priority dstnat; jump forwards; }
+		chain out { type nat hook postrouting priority srcnat; oifname wan %s; }
+		chain self { type filter hook input priority filter; iifname wan drop; }
+	}`, masquerade)
+	return home{router, router.Behind("192.168.1")}
+}
+
+func (h home) forward() {
+	h.Firewall(`add rule inet home forwards iifname wan udp dport 7946 dnat ip to %s`, insideIP)
+}
+
+// renumber moves the router to its spare address, as a modem's reconnection would.
+func (h home) renumber() {
+	h.Shell(`echo 1 >/proc/sys/net/ipv4/conf/wan/promote_secondaries
+		ip address add %s/24 dev wan; ip address del %s/24 dev wan; conntrack --flush`, h.Spare, h.IPv4)
+}
+
+func expectReachable(d *rig.Daemon, address string) {
+	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it is reachable at "+address, func(s rig.Status) bool {
+		return s.Reachability == "reachable" && s.Address == address
+	})
+}
+
+func testForwardedPort(t *testing.T, w *world) {
+	rig.Need(t, "conntrack")
+	h := newHome(t, w, "masquerade")
+	h.forward()
+	d := w.join(h.inside, "home")
+	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+	expectReachable(d, at(h.IPv4))
+
+	h.renumber()
+	awaitSampled(t, w.peers, at(h.Spare), time.Now())
+	expectReachable(d, at(h.Spare))
+}
+
+func testAdvertisedBehindRandomPorts(t *testing.T, w *world) {
+	h := newHome(t, w, "masquerade random")
+	h.forward()
+	d := w.join(h.inside, "home", "--advertise", at(h.IPv4))
+	d.AwaitServing(rig.Recovery)
+	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+	expectReachable(d, at(h.IPv4))
+}
+
+// As in a cloud, where a load balancer takes calls and a NAT gateway makes them.
+func testAdvertisedAtAnotherAddress(t *testing.T, w *world) {
+	h := newHome(t, w, "masquerade")
+	h.Shell(`ip address add %s/24 dev wan`, h.Spare)
+	h.Firewall(`add rule inet home forwards ip daddr %s udp dport 4000 dnat ip to %s:7946`, h.Spare, insideIP)
+	address := h.Spare + ":4000"
+	d := w.join(h.inside, "home", "--advertise", address)
+	d.AwaitServing(rig.Recovery)
+	awaitSampled(t, w.peers, address, d.Started)
+	expectReachable(d, address)
+}
+
+func testAdvertisedButClosed(t *testing.T, w *world) {
+	h := newHome(t, w, "masquerade random")
+	expectUnreachable(t, w.join(h.inside, "home", "--advertise", at(h.IPv4)), h.IPv4)
+	expectUnsampled(t, w.peers, at(h.IPv4))
+}
+
+func testAdvertisedWrongly(t *testing.T, w *world) {
+	h, bystander := newHome(t, w, "masquerade random"), w.Attach(rig.NewHost(t))
+	h.forward()
+	expectUnreachable(t, w.join(h.inside, "home", "--advertise", at(bystander.IPv4)), h.IPv4)
+	expectUnsampled(t, w.peers, at(bystander.IPv4))
+}
+
+// expectUnreachable demands a node that samples, and that says where peers see it.
+func expectUnreachable(t *testing.T, d *rig.Daemon, seenAt string) {
+	t.Helper()
+	d.AwaitServing(rig.Recovery)
+	if s := d.AwaitAdvice(rig.Exposure, seenAt); s.Reachability != "unreachable" {
+		t.Errorf("status: %+v", s)
+	}
+	expectNoRefusals(t, d)
+}
+
+// Docker's proxy for a published port shows each caller as the bridge's address.
+func testProxyHidesCallers(t *testing.T, w *world) {
+	machine := w.Attach(rig.NewRouter(t))
+	container := machine.Behind("172.17.0")
+	machine.Firewall(`table ip docker {
+		chain in { type nat hook prerouting priority dstnat; iifname wan udp dport 7946 dnat to 172.17.0.2; }
+		chain out { type nat hook postrouting priority srcnat; oifname wan masquerade random; oifname lan masquerade; }
+	}`)
+	d := w.join(container, "container", "--advertise", at(machine.IPv4))
+	d.AwaitServing(rig.Recovery)
+	s := d.AwaitAdvice(rig.Exposure, "proxy")
+	if text := s.Advice + "\n" + d.Log(); strings.Contains(text, "--private") {
+		t.Errorf("a node of a public network is told to use --private:\n%s", text)
+	}
+}
+
+// The largest packet is 1,228 bytes with its IPv4 and UDP headers.
+func testSmallMTU(t *testing.T, w *world) {
+	site := w.Attach(rig.NewHost(t))
+	w.Firewall(`table inet %[1]s {
+		chain tunnel { type filter hook forward priority filter; iifname %[1]s meta length > 1227 drop; oifname %[1]s meta length > 1227 drop; }
+	}`, site.Link)
+	w.join(site.Host, "tunnelled").AwaitAdvice(rig.Recovery, "MTU")
+}

@@ -1,0 +1,109 @@
+//go:build linux
+
+package test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/tessellate/peersample/test/internal/rig"
+)
+
+// loopback is a network with a node in each of 127.1/16, 127.2/16 and so on. A
+// node's name is its address, and the first is the seed.
+type loopback struct {
+	t     *testing.T
+	host  *rig.Host
+	nodes []*rig.Daemon
+	// tail is the low half of every address. It keeps apart tests that run at once.
+	tail string
+}
+
+const loopbackNodes = 15
+
+func newLoopback(t *testing.T, program string) *loopback {
+	l := &loopback{t: t, host: rig.Loopback(t), tail: fmt.Sprintf("%d.%d", 1+rand.IntN(254), 1+rand.IntN(254))}
+	for range loopbackNodes {
+		l.add(program)
+	}
+	for _, d := range l.nodes {
+		d.AwaitServing(rig.Recovery)
+	}
+	return l
+}
+
+func (l *loopback) address(i int) string { return fmt.Sprintf("127.%d.%s:17946", i+1, l.tail) }
+
+func (l *loopback) add(program string) *rig.Daemon {
+	address := l.address(len(l.nodes))
+	d := l.host.NewDaemon(address, "--private", "--listen", address, "--seed", l.address(0), "--min-prefixes", fmt.Sprint(loopbackNodes*2/3))
+	l.nodes = append(l.nodes, d.Run(program))
+	return d
+}
+
+// awaitAllSampleAll demands of each pair a handshake since the later one started.
+func (l *loopback) awaitAllSampleAll() {
+	l.t.Helper()
+	for i, d := range l.nodes {
+		for _, other := range slices.Delete(slices.Clone(l.nodes), i, i+1) {
+			since := d.Started
+			if other.Started.After(since) {
+				since = other.Started
+			}
+			awaitSampled(l.t, []*rig.Daemon{other}, d.Name, since)
+		}
+	}
+}
+
+func TestUpgradeNodeByNode(t *testing.T) {
+	slow(t)
+	current := rig.Current(t)
+	l := newLoopback(t, rig.Previous(t))
+	l.awaitAllSampleAll()
+	for i, d := range l.nodes {
+		before, err := d.Status()
+		rig.Must(t, err)
+		d.Stop()
+		d.Run(current).AwaitServing(rig.Recovery)
+		if after, err := d.Status(); err != nil || after.ID != before.ID {
+			t.Errorf("%s had the key %s, and has %s (%v)", d.Name, before.ID, after.ID, err)
+		}
+		if i == loopbackNodes/2 {
+			l.awaitAllSampleAll()
+		}
+	}
+	l.awaitAllSampleAll()
+	expectNoRefusals(t, l.nodes...)
+}
+
+// Nobody calls a node at an address that it never had, and its seed is gone, so
+// only the memory that the last release saved can bring it in.
+func TestUpgradeKeepsTheMemory(t *testing.T) {
+	slow(t)
+	current := rig.Current(t)
+	l := newLoopback(t, rig.Previous(t))
+	l.awaitAllSampleAll()
+	d := l.nodes[1]
+	d.Stop()
+	l.nodes[0].Stop()
+	d.Run(current, "--listen", l.address(loopbackNodes)).AwaitServing(rig.Recovery)
+}
+
+func TestJoinAcrossReleases(t *testing.T) {
+	slow(t)
+	previous, current := rig.Previous(t), rig.Current(t)
+	for name, programs := range map[string]struct{ network, newcomer string }{
+		"new among old": {previous, current},
+		"old among new": {current, previous},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := newLoopback(t, programs.network)
+			l.add(programs.newcomer).AwaitServing(rig.Recovery)
+			l.awaitAllSampleAll()
+			expectNoRefusals(t, l.nodes...)
+		})
+	}
+}

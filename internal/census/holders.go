@@ -49,6 +49,18 @@ func (r *Report) ByAS(lookup Lookup) []Holder {
 	return r.top(func(addr netip.Addr) holderID { return holderID(lookup(addr)) })
 }
 
+// ApplyMap fills TopAS by another map than the node's, and raises the signal for a large AS.
+func (r *Report) ApplyMap(lookup Lookup) {
+	if r.TopAS = r.ByAS(lookup); len(r.TopAS) > 0 && r.IsLarge(r.TopAS[0]) {
+		r.Signals.LargeHolder, r.Signals.Holder, r.Signals.HolderShare = true, r.TopAS[0].String(), r.TopAS[0].Share
+	}
+}
+
+// IsLarge reports whether one of the report's holders is large enough to be signalled.
+func (r *Report) IsLarge(h Holder) bool {
+	return (h.ASN != 0 || !isPrivate(h.Block.Addr())) && isLarge(h.Prefixes, h.Share, r.Draws)
+}
+
 func (r *Report) byBlock() []Holder {
 	return r.top(func(addr netip.Addr) holderID { return holderOf(addr, 0) })
 }

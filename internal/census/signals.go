@@ -59,9 +59,13 @@ func (r *Recorder) Signals(now core.Instant) Signals {
 	}
 	if h := r.largest; h.draws > 0 {
 		s.Holder, s.HolderShare = h.holder.describe().String(), float64(h.draws)/float64(h.among)
-		s.LargeHolder = h.prefixes >= minHolding && s.HolderShare > HolderShare+holderSigmas*standardError(HolderShare, h.among)
+		s.LargeHolder = isLarge(h.prefixes, s.HolderShare, h.among)
 	}
 	return s
+}
+
+func isLarge(prefixes int, share float64, draws int) bool {
+	return prefixes >= minHolding && share > HolderShare+holderSigmas*standardError(HolderShare, draws)
 }
 
 // holding is what one holder got among so many draws.

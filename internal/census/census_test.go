@@ -1,0 +1,206 @@
+package census
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// ideal is a recorder in a perfect sampler, whose live prefixes the test sets.
+type ideal struct {
+	*Recorder
+	random  *rand.Rand
+	now     core.Instant
+	live    []prefix.Host
+	status  core.Status
+	unasked uint64
+}
+
+func newIdeal(seed uint64, lookup Lookup, live []prefix.Host) *ideal {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return &ideal{Recorder: New(prefix.Rules{}, lookup, keyed.New(random)), random: random, now: 7 * time.Hour, live: live}
+}
+
+// scattered returns hosts in n /16s, taking 80 public /8s in turn.
+func scattered(from, n int) (hosts []prefix.Host) {
+	for i := uint32(from); len(hosts) < n; i++ {
+		hosts = append(hosts, prefix.V4((11+i%80)<<24|i/80<<16|1, 1))
+	}
+	return hosts
+}
+
+// ipv6 returns hosts in n neighbouring /28s.
+func ipv6(from, n int) (hosts []prefix.Host) {
+	for i := uint64(from); len(hosts) < n; i++ {
+		hosts = append(hosts, prefix.Host{Hi: 0x28<<56 + i<<36, Lo: 1, Port: 1})
+	}
+	return hosts
+}
+
+func (w *ideal) run(span time.Duration, eachSecond func()) {
+	for end := w.now + span; w.now < end; {
+		w.now += time.Second
+		for i := 0; i < core.DefaultDraws && w.status.Refusal == nil; i++ {
+			w.Drawn(w.now, w.live[w.random.IntN(len(w.live))])
+		}
+		w.status.Live, w.status.Remembered = len(w.live), len(w.live)
+		w.status.Counters.Pushes += w.unasked
+		w.Watch(w.now, func(core.Instant) core.Status { return w.status })
+		if eachSecond != nil {
+			eachSecond()
+		}
+	}
+}
+
+func (w *ideal) join(hosts []prefix.Host) {
+	for _, h := range hosts {
+		w.Appeared(w.now, h)
+	}
+	w.live = append(w.live, hosts...)
+}
+
+func (w *ideal) report() Report { return w.Snapshot(w.now, w.status).Report() }
+
+// cloud holds the addresses from 11.0.0.0 to 22.255.255.255: 15% of what scattered returns.
+func cloud(addr netip.Addr) uint32 {
+	if addr.Is4() && addr.As4()[0] < 23 {
+		return 16509
+	}
+	return 0
+}
+
+func TestASmallNetworkIsCountedExactly(t *testing.T) {
+	w := newIdeal(1, cloud, append(scattered(0, 160), ipv6(0, 5)...))
+	w.run(2*time.Minute, nil)
+	r := w.report()
+	if r.LiveIPv4 != 160 || r.LiveIPv6 != 5 || r.IPv6Error != 0 || r.SuggestedMinPrefixes != 110 || r.Appeared != 0 {
+		t.Errorf("%+v", r)
+	}
+	if len(r.TopAS) != 1 || r.TopAS[0].ASN != 16509 || r.TopAS[0].Prefixes != 24 {
+		t.Errorf("by AS: %+v", r.TopAS)
+	}
+	if h := r.TopBlocks[0]; h.String() != "2800::/20" || h.Prefixes != 5 || len(r.TopBlocks) != MaxHolders {
+		t.Errorf("the largest of %d blocks: %+v", len(r.TopBlocks), h)
+	}
+}
+
+func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
+	const runs = 60
+	missed := map[string]int{}
+	for seed := range uint64(runs) {
+		w, ghosts := newIdeal(seed, cloud, append(scattered(0, 9600), ipv6(0, 1200)...)), 10_000
+		haunt := func() {
+			for _, h := range ipv6(ghosts, 100) {
+				w.Appeared(w.now, h)
+			}
+			ghosts += 100
+		}
+		w.join(scattered(9600, 1200))
+		w.run(Window, haunt)
+		r := w.report()
+		for name, c := range map[string][3]float64{
+			"IPv6":     {1200, float64(r.LiveIPv6), float64(r.IPv6Error)},
+			"appeared": {1200, float64(r.Appeared), float64(r.AppearedError)},
+			"prefixes": {1620, float64(r.TopAS[0].Prefixes), float64(r.TopAS[0].PrefixesError)},
+			"share":    {0.135, r.TopAS[0].Share, r.TopAS[0].ShareError},
+		} {
+			if c[2] > c[0]/2 {
+				t.Fatalf("%s: an error of %v says nothing of %v", name, c[2], c[0])
+			}
+			if math.Abs(c[1]-c[0]) > c[2] {
+				missed[name]++
+			}
+		}
+	}
+	for name, n := range missed {
+		if n > runs/7 {
+			t.Errorf("%s: %d of %d intervals miss the truth, want about 1 in 20", name, n, runs)
+		}
+	}
+}
+
+func TestGhostsAloneShowNothingAndTakeBoundedRoom(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 2000))
+	for _, h := range ipv6(0, 300_000) {
+		w.Appeared(w.now, h)
+	}
+	w.run(Window, nil)
+	if r := w.report(); r.Appeared != 0 || r.LiveIPv6 != 0 {
+		t.Errorf("%d prefixes appeared, and %d are IPv6", r.Appeared, r.LiveIPv6)
+	}
+	for _, c := range w.arrivals {
+		if len(c.sorted) > maxArrivals {
+			t.Errorf("a minute holds %d arrivals", len(c.sorted))
+		}
+	}
+}
+
+func TestThePastIsForgotten(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 100))
+	w.join(ipv6(0, 50))
+	w.run(Lately+appearedWindow+time.Second, nil)
+	if r := w.report(); r.Appeared != 0 || r.Draws != maxDraws {
+		t.Errorf("%d prefixes are still new, among %d draws", r.Appeared, r.Draws)
+	}
+	w.status.Refusal = &core.Refusal{}
+	w.run(Window+time.Second, nil)
+	if r := w.report(); r.Serving || r.Draws != 0 || len(r.TopBlocks) != 0 || r.Signals != (Signals{}) {
+		t.Errorf("after refusing for 5 minutes: %+v", r)
+	}
+}
+
+func TestAReaderCanBringAMap(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 800))
+	w.run(Window, nil)
+	r := w.report()
+	if len(r.TopAS) != 0 || r.Signals.LargeHolder {
+		t.Fatalf("without a map: %+v, %+v", r.TopAS, r.Signals)
+	}
+	if r.ApplyMap(cloud); r.TopAS[0].Prefixes != 120 || !r.Signals.LargeHolder || r.Signals.Holder != "AS16509" {
+		t.Errorf("with one: %+v, %+v", r.TopAS, r.Signals)
+	}
+}
+
+func TestBlocks(t *testing.T) {
+	for addr, want := range map[string]string{
+		"223.1.2.3": "223.0.0.0/8", "2a0c:1fff::": "2a0c:1000::/20", "127.9.8.7": "127.9.0.0/16", "fdff:ffff::": "fdff:ff00::/24",
+	} {
+		if got := holderOf(netip.MustParseAddr(addr), 0).describe().String(); got != want {
+			t.Errorf("%s is in %s, want %s", addr, got, want)
+		}
+	}
+}
+
+func BenchmarkDrawn(b *testing.B) {
+	w := newIdeal(1, nil, scattered(0, 12000))
+	w.run(Lately, func() { w.join(ipv6(len(w.live), 3)) })
+	for i := 0; b.Loop(); i++ {
+		w.Drawn(w.now, w.live[i%len(w.live)])
+	}
+}
+
+func BenchmarkCensusOf65000(b *testing.B) {
+	w := newIdeal(1, cloud, append(scattered(0, 20000), ipv6(0, 45000)...))
+	w.run(time.Hour, nil)
+	b.Run("snapshot", func(b *testing.B) {
+		for b.Loop() {
+			w.Snapshot(w.now, w.status)
+		}
+	})
+	b.Run("largest", func(b *testing.B) {
+		for b.Loop() {
+			largest(w.recent(w.now))
+		}
+	})
+	b.Run("report", func(b *testing.B) {
+		for b.Loop() {
+			w.report()
+		}
+	})
+}

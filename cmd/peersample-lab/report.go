@@ -27,12 +27,23 @@ func newReportCommand() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&out, "out", defaultOut, "`directory` for the merged results")
+	addMeasuresFlag(cmd)
 	return cmd
+}
+
+const measuresFlag = "measures"
+
+func addMeasuresFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool(measuresFlag, false, "also print what starts cost, the stated reach, and how independent rounds are")
 }
 
 // conclude prints a summary that was written to out, and returns the error that
 // stands for its exit status.
 func conclude(cmd *cobra.Command, summary *check.Summary, out string) error {
+	if measures, _ := cmd.Flags().GetBool(measuresFlag); measures { // every caller has the flag
+		summary.PrintMeasures(cmd.OutOrStdout())
+		fmt.Fprintln(cmd.OutOrStdout())
+	}
 	summary.Print(cmd.OutOrStdout())
 	fmt.Fprintln(cmd.OutOrStdout(), "report:", filepath.Join(out, "report.html"))
 	switch summary.ExitStatus() {

@@ -84,6 +84,7 @@ func newRunCommand() *cobra.Command {
 		},
 	}
 	flags.register(cmd)
+	addMeasuresFlag(cmd)
 	return cmd
 }
 

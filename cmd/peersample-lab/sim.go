@@ -47,6 +47,7 @@ func newSimCommand() *cobra.Command {
 		RunE: f.simulate,
 	}
 	f.register(cmd)
+	addMeasuresFlag(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.sampler, "sampler", productSampler, "what the honest nodes run: "+samplerNames())
 	flags.IntVar(&f.workers, "workers", 0, "cores to use (default: as many as the run can keep busy)")

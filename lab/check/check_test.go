@@ -2,7 +2,6 @@ package check
 
 import (
 	"encoding/json"
-	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -27,8 +26,8 @@ func printed(s *Summary) string {
 
 func failureKinds(s *Summary) (kinds []string) {
 	for _, v := range s.Verdicts {
-		for _, kind := range slices.Sorted(maps.Keys(v.Counts)) {
-			kinds = append(kinds, v.Promise+"/"+kind)
+		for _, k := range v.Kinds {
+			kinds = append(kinds, v.Promise+"/"+k.Kind)
 		}
 	}
 	return kinds

@@ -191,7 +191,7 @@ func Allowance(limit, draws float64) float64 {
 }
 
 func (s *Summary) judgeFair(r *run) Verdict {
-	v := verdict{promise: "fairness"}
+	v := verdict{run: r, promise: "fairness"}
 	// spanned says that some window, if not full, is five minutes wide and at
 	// least half filled, as when a split takes the middle of a run.
 	longest, spanned := 0, false
@@ -208,7 +208,7 @@ func (s *Summary) judgeFair(r *run) Verdict {
 			if w.Allowed > s.ShareLimit {
 				limit += fmt.Sprintf(", %.1f%% for so few samples", 100*w.Allowed)
 			}
-			v.fail("biased", w.Share-w.Allowed, "%s drew %.1f%% hostile in %ds..%ds (%s)", r.name(row.Node), 100*w.Share, w.From, w.To, limit)
+			v.fail("biased", row.Node, wholeSeconds(w.From, w.To), w.Share-w.Allowed, "drew %.1f%% hostile in %ds..%ds (%s)", 100*w.Share, w.From, w.To, limit)
 		}
 	}
 	for _, row := range r.rows {
@@ -229,7 +229,7 @@ func (s *Summary) judgeFair(r *run) Verdict {
 		return v.close(true, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over 5 minutes, with a gap for a fault (limit %.3g%%)",
 			100*s.MeanShare, 100*s.WorstWindowShare, 100*s.ShareLimit))
 	case s.NodesWithFullWindow == 0:
-		return v.close(false, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over %ds, short of a 5-minute window",
+		return v.close(false, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over %ds; the limit is for 5 minutes",
 			100*s.MeanShare, 100*s.WorstWindowShare, s.WorstWindow.To-s.WorstWindow.From))
 	}
 	return v.close(true, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over 5 minutes (limit %.3g%%)",

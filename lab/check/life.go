@@ -8,9 +8,8 @@ import (
 	"github.com/tessellate/peersample/internal/core"
 )
 
-// viewLife is a slot's tenure plus the lead with which its holder is chosen: how
-// long a view that was drawn inside a split can outlast it.
-const viewLife = 11 * time.Second
+// viewLife is how long a view that was drawn inside a split can outlast it.
+const viewLife = core.MaxAge
 
 // Life is one node's record of serving and refusing.
 type Life struct {
@@ -23,8 +22,10 @@ type Life struct {
 	Overdue, Misnamed Breach
 	// Relapses counts returns to refusing within the grace of a start.
 	Relapses int
-	Stints   []Stint
-	Splits   []SplitRecord
+	// Interruptions counts every change from serving to refusing, excused or not.
+	Interruptions int
+	Stints        []Stint
+	Splits        []SplitRecord
 }
 
 // Stint is a time during which a node ran and was not cut off.
@@ -64,10 +65,8 @@ type life struct {
 	inStint bool
 	// since is the latest start or resume, and hasServed says that it has served since.
 	since     time.Duration
+	cause     Start
 	hasServed bool
-	// knowsReach says that it has served outside a cut and kept its disk since.
-	// Without that or being guarded, it cannot tell a split from a small network.
-	knowsReach, guarded bool
 	// remembers says that it has served, and so saved a memory, and kept its disk since.
 	remembers bool
 	// active are the exposures in force, and cut counts those that cut it off.
@@ -78,7 +77,7 @@ type life struct {
 }
 
 func newLife(n *Node) life {
-	l := life{guarded: n.Guarded}
+	var l life
 	for i := range n.Exposures {
 		e := &n.Exposures[i]
 		l.changes = append(l.changes, change{e.From, e, true}, change{e.To, e, false})
@@ -105,7 +104,11 @@ func (l *life) advance(t time.Duration) {
 			}
 			if c.exposure.Cut {
 				l.cut--
-				l.openStint(c.at, healed)
+				if c.exposure.Launch {
+					l.openStint(c.at, l.cause)
+				} else {
+					l.openStint(c.at, healed)
+				}
 			}
 		}
 	}
@@ -128,9 +131,6 @@ func (l *life) closeStint(t time.Duration) {
 
 func (l *life) start(t time.Duration, cause Start) {
 	l.running, l.since, l.hasServed = true, t, false
-	if cause.ofProcess() && cause != GoodDisk {
-		l.knowsReach = false
-	}
 	if cause == GoodDisk || cause == OldDisk {
 		if !l.remembers {
 			cause = EmptyDisk
@@ -138,6 +138,7 @@ func (l *life) start(t time.Duration, cause Start) {
 	} else if cause.ofProcess() {
 		l.remembers = false
 	}
+	l.cause = cause
 	l.openStint(t, cause)
 }
 
@@ -151,7 +152,6 @@ func (l *life) stop(t time.Duration) {
 func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 	if l.running { // a reply can cross a kill or a pause
 		l.serving, l.hasServed, l.remembers = true, true, true
-		l.knowsReach = l.knowsReach || l.cut == 0
 		l.pace.add(t, samples)
 	}
 	if l.inStint {
@@ -161,6 +161,9 @@ func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 	}
 	excused = t < l.lingering
 	for _, e := range l.active {
+		if e.Launch {
+			continue
+		}
 		record := l.splitRecord(e)
 		record.Samples += uint64(samples)
 		record.Hostile += uint64(hostile)
@@ -172,16 +175,19 @@ func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 	return excused
 }
 
-// mustRefuse reports whether the node has had the time, and the means, to notice
-// a deep cut.
+// mustRefuse reports whether the node has had the time to notice a deep cut. A
+// process that began inside one never had a reason to serve.
 func (l *life) mustRefuse(t time.Duration) bool {
-	return l.cut > 0 && l.running && (l.knowsReach || l.guarded) && slices.ContainsFunc(l.active, func(e *Exposure) bool {
-		return e.Deep.holds(t) && t > max(e.Deep.From, l.since)+CutOffWithin
+	return l.cut > 0 && l.running && slices.ContainsFunc(l.active, func(e *Exposure) bool {
+		return e.Deep.holds(t) && (l.cause.ofProcess() && l.since >= e.Deep.From || t > max(e.Deep.From, l.since)+CutOffWithin)
 	})
 }
 
 func (l *life) refused(t time.Duration, reason string) {
 	for _, e := range l.active {
+		if e.Launch {
+			continue
+		}
 		if record := l.splitRecord(e); l.serving {
 			record.RefusedAfter = max(record.RefusedAfter, t-e.From)
 		}
@@ -189,6 +195,9 @@ func (l *life) refused(t time.Duration, reason string) {
 	// A node that has yet to serve may as well be catching up.
 	if l.hasServed && l.mustRefuse(t) && reason != core.ErrCutOff.Error() {
 		l.Misnamed.note(t)
+	}
+	if l.serving {
+		l.Interruptions++
 	}
 	l.pace.end(t)
 	l.serving, l.lingering = false, 0

@@ -23,7 +23,7 @@ const (
 	partNodes  = 50
 	// maxPart bounds what ReadPart unpacks.
 	maxPart     = 1 << 30
-	partVersion = 2
+	partVersion = 3
 )
 
 // HostInfo is what a driver says of the host on which it judged.
@@ -99,7 +99,7 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 	}
 	for _, r := range j.recorders {
 		if r != nil {
-			if row := r.finish(to, &p.Totals); len(row.Life.Stints) > 0 || len(row.Life.Splits) > 0 || row.Samples > 0 {
+			if row := r.finish(to, &p.Totals); len(row.Life.Stints)+len(row.Life.Splits)+len(row.Starts) > 0 || row.Samples > 0 {
 				p.Rows = append(p.Rows, row)
 			}
 		}
@@ -251,7 +251,8 @@ func (r *run) add(p *Part) error {
 	misfit := func(s Stint) bool { return s.Cause >= startKinds || s.From < 0 }
 	for i := range p.Rows {
 		row := &p.Rows[i]
-		if row.Node < 0 || row.Node >= len(r.world.Nodes) || slices.ContainsFunc(row.Life.Stints, misfit) {
+		if row.Node < 0 || row.Node >= len(r.world.Nodes) || slices.ContainsFunc(row.Life.Stints, misfit) ||
+			slices.ContainsFunc(row.Starts, func(s StartRecord) bool { return s.Cause >= startKinds }) {
 			return errMisfit
 		}
 		r.rows = append(r.rows, row)

@@ -8,21 +8,9 @@ import (
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
-
-// mildLoss is the largest share of live prefixes whose loss gives a node no
-// right to refuse. The product refuses at a third, and its estimate is noisy.
-const mildLoss = 0.27
-
-// deepLoss is the share beyond which a node must refuse, however noisy its estimate.
-const deepLoss = 0.42
-
-// suddenLoss is the longest that kills may take and still be a deep cut. A node's
-// usual reach follows a slower loss.
-const suddenLoss = 30 * time.Second
 
 // source is what World.Source holds.
 type source struct {
@@ -35,25 +23,35 @@ type source struct {
 func FromPlan(p *plan.Plan) *World {
 	w := &World{Name: p.Scenario.Name, Duration: p.Duration}
 	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
-	// The most prefixes ever live, since a fault does not make the attack larger.
-	live := 0
-	for t := time.Duration(0); t <= p.Duration; t += time.Second {
-		live = max(live, p.LivePrefixes(t))
-	}
-	w.HostileShare = ratio(len(p.HostilePrefixes), live)
+	w.Floor, w.Launched = p.Floors.At(0), p.Scenario.StartWithin.Duration
+	w.weighAttack(p)
 	for _, fake := range p.Fakes {
 		w.Fakes = append(w.Fakes, fake.Addr)
 	}
 	w.Nodes = make([]Node, len(p.Nodes))
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
-		w.Nodes[i] = Node{Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable(), Slow: n.Link.Poor(), Guarded: n.MinPrefixes > 0}
+		w.Nodes[i] = Node{
+			Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable(), Slow: n.Link.Poor(),
+			Seed: i < p.Founders, Greedy: n.RoundsPerSecond > p.Scenario.Clients.RoundsPerSecond,
+		}
 	}
 	for i, f := range p.Scenario.Faults {
 		w.addFault(p, i, f)
 	}
+	w.addCuts(p)
 	w.addSeedless(p)
 	return w
+}
+
+// promisedShare is the most that attackers may hold of the live prefixes.
+const promisedShare = 0.1
+
+func (w *World) weighAttack(p *plan.Plan) {
+	hostile, live := len(p.HostilePrefixes), min(p.Size, p.LastingPrefixes())
+	w.HostileShare = ratio(hostile, live)
+	// A plan rounds their share up to a whole prefix.
+	w.Outside = ratio(hostile-1, live) > promisedShare || w.limit() > FairLimit
 }
 
 // Rebuild returns the World in which a part was made.
@@ -100,7 +98,6 @@ func upSpans(events []plan.Event) (spans []Span) {
 }
 
 func (w *World) addFault(p *plan.Plan, index int, f scenario.Fault) {
-	split := len(w.Splits)
 	w.Splits = append(w.Splits, fmt.Sprintf("%s at %s", f.Kind, stamp(f.At.Duration)))
 	for _, window := range p.Network.Windows {
 		if window.Bit != 1<<index {
@@ -110,7 +107,6 @@ func (w *World) addFault(p *plan.Plan, index int, f scenario.Fault) {
 		w.Faults = append(w.Faults, span)
 		if window.Cuts() {
 			w.Outages = append(w.Outages, span)
-			w.addSplit(p, &window, span, split)
 		}
 	}
 	if f.Kind != scenario.Kill && f.Kind != scenario.Pause && f.Kind != scenario.Starve {
@@ -130,56 +126,6 @@ func (w *World) addFault(p *plan.Plan, index int, f scenario.Fault) {
 			continue
 		}
 		w.Outages = append(w.Outages, span)
-		// To those who are left, the sudden loss of much of the network is a split.
-		if lost := 1 - ratio(p.LivePrefixes(at+f.Over.Duration), p.LivePrefixes(at-1)); lost > mildLoss {
-			if span.To -= time.Second; f.For.Duration == 0 {
-				span.To = Forever
-			}
-			e := Exposure{Span: span, Split: split, Cut: true}
-			if lost > deepLoss && f.Over.Duration <= suddenLoss {
-				// From when the last has gone until the first is back.
-				e.Deep = Span{at + f.Over.Duration, span.To - f.Over.Duration}
-			}
-			for i := range w.Nodes {
-				if n := &p.Nodes[i]; n.Running(at+f.Over.Duration) || n.Start > at {
-					w.expose(i, e)
-				}
-			}
-		}
-	}
-}
-
-// addSplit exposes every node, and counts as cut those who lose many prefixes.
-func (w *World) addSplit(p *plan.Plan, window *network.Window, span Span, split int) {
-	// The prefixes that the rest, and the picked, can still reach.
-	sides := [2]map[prefix.Key]bool{{}, {}}
-	sideOf := func(n *plan.Node) int {
-		if window.Picks(n.Link) {
-			return 1
-		}
-		return 0
-	}
-	for i := range p.Nodes {
-		n := &p.Nodes[i]
-		alone := window.Effect == network.Isolate && window.Picks(n.Link)
-		if !alone && n.Running(span.From) && n.NAT.Reachable() && !p.InHostilePrefix(n.Addr) {
-			sides[sideOf(n)][plan.PrefixOf(n.Addr)] = true
-		}
-	}
-	for i := range p.Nodes {
-		n := &p.Nodes[i]
-		reach := len(sides[sideOf(n)]) + len(p.HostilePrefixes)
-		lost := 1 - ratio(reach, p.LivePrefixes(span.From))
-		e := Exposure{Span: span, Split: split, Cut: lost > mildLoss}
-		// The margin under the limit is the one that short windows get.
-		e.Judged = !e.Cut && ratio(len(p.HostilePrefixes), reach) <= fairRatio*w.limit()
-		if lost > deepLoss {
-			e.Deep = span
-		}
-		// Isolating a few nodes is no split for the others.
-		if window.Effect != network.Isolate || window.Picks(n.Link) || e.Cut {
-			w.expose(i, e)
-		}
 	}
 }
 
@@ -189,16 +135,16 @@ func (w *World) expose(node int, e Exposure) {
 	}
 }
 
-// addSeedless lets a node refuse that starts with nothing while a fault keeps
-// all its honest seeds from it. Whatever it serves is judged.
+// addSeedless lets a node refuse that starts with nothing while a fault keeps all its
+// honest seeds from it, if nobody will call it either. Whatever it serves is judged.
 func (w *World) addSeedless(p *plan.Plan) {
 	split := len(w.Splits)
 	w.Splits = append(w.Splits, "no seed in reach")
 	honest := func(h prefix.Host) bool { return !p.IsFake(h) }
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
-		for _, e := range n.Events {
-			if start := StartOf(n, e); e.Kind != plan.Up || start == GoodDisk || start == OldDisk || !slices.ContainsFunc(n.Seeds, honest) {
+		for k, e := range n.Events {
+			if start := StartOf(n, e); e.Kind != plan.Up || start == GoodDisk || start == OldDisk || !slices.ContainsFunc(n.Seeds, honest) || hasCallers(n, k) {
 				continue
 			}
 			end := e.At
@@ -217,6 +163,11 @@ func (w *World) addSeedless(p *plan.Plan) {
 			}
 		}
 	}
+}
+
+// hasCallers reports whether others still know a node at an Up among its events.
+func hasCallers(n *plan.Node, up int) bool {
+	return up > 0 && n.NAT.Reachable() && n.Events[up].At-n.Events[up-1].At < MaxUnseen && n.Events[up-1].At-n.Start > Grace
 }
 
 // firstPacket returns how long after its start a node's first packet has been read by

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -23,6 +24,10 @@ type Recorder struct {
 	// streaks[k] counts the latest successive rounds with at least k hostile peers.
 	streaks [RoundSize + 1]uint32
 	fair    fairness
+	reach   ReachGap
+	starts  starts
+	// rounds is nil unless the node is on the panel whose rounds are measured.
+	rounds *rounds
 
 	samples, unowned uint64
 	traffic          Traffic
@@ -31,7 +36,7 @@ type Recorder struct {
 }
 
 func newRecorder(j *Judge, index int) *Recorder {
-	return &Recorder{judge: j, index: index, life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world)}
+	return &Recorder{judge: j, index: index, life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world), rounds: newRounds(j.world, index)}
 }
 
 // at moves the node's clock to t, but never backwards or beyond the run.
@@ -44,20 +49,25 @@ func (r *Recorder) at(t time.Duration) time.Duration {
 // Up notes that the node's process started.
 func (r *Recorder) Up(t time.Duration, how Start) {
 	r.Down(t)
-	if up := r.judge.world.Nodes[r.index].Up; how == FirstStart && len(up) > 0 && up[0].From > coldStart {
+	if up := r.judge.world.Nodes[r.index].Up; how == FirstStart && len(up) > 0 && up[0].From > max(coldStart, r.judge.world.Launched) {
 		how = joined
 	}
 	r.life.start(r.now, how)
+	r.starts.begin(r.now, r.life.cause)
 }
 
 // Down notes that the node's process ended. Its handshakes end with it.
 func (r *Recorder) Down(t time.Duration) {
-	r.life.stop(r.at(t))
+	r.Pause(t)
+	r.starts.running = false
 	r.verified.handshakes, r.verified.waiting = table{}, 0
 }
 
 // Pause notes that the node's process was frozen.
-func (r *Recorder) Pause(t time.Duration) { r.life.stop(r.at(t)) }
+func (r *Recorder) Pause(t time.Duration) {
+	r.life.stop(r.at(t))
+	r.rounds.interrupt()
+}
 
 // Resume notes that the node's process runs again.
 func (r *Recorder) Resume(t time.Duration) { r.life.start(r.at(t), resumed) }
@@ -69,7 +79,7 @@ func (r *Recorder) MoveTo(t time.Duration, next *Recorder) {
 	next.verified.handshakes = r.verified.handshakes
 	r.Down(t)
 	next.fair, r.fair = r.fair, next.fair
-	next.life.knowsReach, next.life.remembers = r.life.knowsReach, r.life.remembers
+	next.life.remembers = r.life.remembers
 	next.life.start(next.at(t), moved)
 }
 
@@ -81,6 +91,7 @@ func (r *Recorder) Handshake(t time.Duration, h Handshake) { r.verified.add(min(
 func (r *Recorder) Refusal(t time.Duration, reason string) {
 	t = r.at(t)
 	r.life.refused(t, reason)
+	r.rounds.interrupt()
 	tally := r.judge.borrow()
 	tally.Bins[second(t)/r.fair.binWidth].Refused++
 	r.judge.giveBack(tally)
@@ -107,6 +118,8 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	bad, dead := r.inspect(tally, max(t, now), second(now), peers)
 	r.repeats.check(now, tally.prefixes, tally.keys)
 	r.samples += uint64(len(peers))
+	r.starts.served(now, len(peers), bad)
+	r.rounds.add(now, tally.prefixes, &tally.Independence)
 
 	bin := &tally.Bins[second(now)/r.fair.binWidth]
 	bin.Served++
@@ -198,8 +211,15 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 	return bad, dead
 }
 
-// AddTraffic adds to what crossed the node's edge.
-func (r *Recorder) AddTraffic(t Traffic) { r.traffic.Add(t) }
+// AddTraffic adds what has crossed the node's edge since about its last event.
+func (r *Recorder) AddTraffic(t Traffic) {
+	w := r.judge.world
+	r.traffic.Add(t)
+	r.starts.carry(r.now, t, r.life.serving && !anyHolds(w.Faults, r.now))
+	if r.now < w.Launched+Grace && w.Nodes[r.index].Seed {
+		r.starts.carryAsSeed(r.now, t)
+	}
+}
 
 // Unowned notes bytes that the node sent to an address that nobody in the run has.
 func (r *Recorder) Unowned(to prefix.Host, bytes int) {
@@ -224,6 +244,10 @@ type Row struct {
 	Verified Verification
 	Repeats  Repeats
 	Life     Life
+	Reach    ReachGap
+	Starts   []StartRecord
+	// Peak is a seed's busiest time in the cold start.
+	Peak Peak
 
 	Samples, HonestGossip, HostileGossip, Bytes uint64
 	CPU                                         time.Duration
@@ -234,12 +258,16 @@ type Row struct {
 func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 	totals.Traffic.Add(r.traffic)
 	totals.Unowned += r.unowned
+	totals.Steady.add(r.starts.steady)
 	return Row{
 		Node:     r.index,
 		Fair:     r.fair.finish(second(end), totals.Bins),
 		Verified: r.verified.Verification,
 		Repeats:  r.repeats.Repeats,
 		Life:     r.life.finish(max(end, r.now)),
+		Reach:    r.reach,
+		Starts:   slices.Clone(r.starts.records),
+		Peak:     r.starts.peak,
 
 		Samples:       r.samples,
 		HonestGossip:  r.traffic.HonestGossip,

@@ -8,7 +8,8 @@ import (
 // Recovery describes the starts, resumes or heals of one kind.
 type Recovery struct {
 	Cause string `json:"cause"`
-	// Serving is the seconds until the node served for good, and FirstSampled
+	// Serving is the seconds until the node served for good, from when the floor could be met,
+	// and FirstSampled
 	// until another node's client received it.
 	Serving      Spread `json:"serving_seconds"`
 	FirstSampled Spread `json:"first_sampled_seconds"`
@@ -20,18 +21,18 @@ type Recovery struct {
 }
 
 func (s *Summary) judgeRecovers(r *run) Verdict {
-	v := verdict{promise: "recovery"}
+	v := verdict{run: r, promise: "recovery"}
 	var serving [startKinds][]float64
 	var unfinished [startKinds]int
 	for _, row := range r.rows {
 		s.Relapses += row.Life.Relapses
 		if b := row.Life.Overdue; b.Count > 0 {
-			v.fail("served while cut off", float64(b.Count), "%s served %d rounds over 20s into a deep cut, first at %s",
-				r.name(row.Node), b.Count, stamp(b.First))
+			v.fail("served while cut off", row.Node, moment(b.First), float64(b.Count),
+				"served %d rounds in a deep cut that it had time to notice, first at %s", b.Count, stamp(b.First))
 		}
 		if b := row.Life.Misnamed; b.Count > 0 {
-			v.fail("wrong reason", float64(b.Count), "%s refused %d rounds in a deep cut without saying cut_off, first at %s",
-				r.name(row.Node), b.Count, stamp(b.First))
+			v.fail("wrong reason", row.Node, moment(b.First), float64(b.Count), "refused %d rounds in a deep cut without saying cut_off, first at %s",
+				b.Count, stamp(b.First))
 		}
 		for _, stint := range row.Life.Stints {
 			took, verb := stint.Serving, "served only"
@@ -44,8 +45,8 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 			serving[stint.Cause] = append(serving[stint.Cause], took.Seconds())
 			s.MaxRecoverySeconds = max(s.MaxRecoverySeconds, took.Seconds())
 			if took > Grace {
-				v.fail("slow to recover", took.Seconds(), "%s %s %.1fs after its %s at %s (limit 60s)",
-					r.name(row.Node), verb, took.Seconds(), stint.Cause.phrase(), stamp(stint.From))
+				v.fail("slow to recover", row.Node, Span{stint.From, stint.From + took}, took.Seconds(), "%s %.1fs after its %s at %s (limit 60s)",
+					verb, took.Seconds(), stint.Cause.phrase(), stamp(stint.From))
 			}
 		}
 	}
@@ -61,7 +62,7 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 	detail := fmt.Sprintf("slowest start %.1fs (limit 60s); ", s.MaxRecoverySeconds)
 	switch {
 	case !waits.judged:
-		return v.close(false, detail+"no node was reachable for 2 minutes")
+		return v.close(false, detail+fmt.Sprintf("longest wait to be sampled %.0fs, in a run too short to pass the limit of 120s", s.LongestUnseenSeconds))
 	case r.endsTooSoon():
 		return v.close(false, detail+fmt.Sprintf("%d nodes starved, but the run ends within 2 minutes of a split", s.StarvedNodes))
 	}
@@ -73,7 +74,7 @@ func (r *run) endsTooSoon() bool {
 	first := Forever
 	for i := range r.world.Nodes {
 		for _, e := range r.world.Nodes[i].Exposures {
-			if e.Cut && e.To < r.world.Duration {
+			if e.Cut && !e.Launch && e.To < r.world.Duration {
 				first = min(first, e.To)
 			}
 		}

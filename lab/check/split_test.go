@@ -34,7 +34,6 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		refuses, skewed Span
 		reason, want    string
 		start           time.Duration
-		guarded         bool
 	}{
 		{name: "no seed, refuses", exposure: seedless, refuses: span(0, 120)},
 		{name: "no seed, serves", exposure: seedless, skewed: span(0, 90), want: biased},
@@ -58,14 +57,14 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		{name: "refuses late", exposure: deep, refuses: span(121, 170), want: overdue},
 		{name: "serves again too soon", exposure: deep, refuses: span(115, 150), want: overdue},
 		{name: "wrong reason", exposure: deep, refuses: span(115, 170), reason: "catching_up", want: "recovery/wrong reason"},
-		{name: "newcomer cannot tell", exposure: deep, start: 110 * sec},
-		{name: "guarded newcomer can", exposure: deep, start: 110 * sec, guarded: true, want: overdue},
-		{name: "guarded newcomer catches up", exposure: deep, start: 110 * sec, guarded: true, refuses: long, reason: "catching_up"},
+		{name: "newcomer serves", exposure: deep, start: 110 * sec, want: overdue},
+		{name: "newcomer serves for a moment", exposure: deep, start: 110 * sec, refuses: span(121, 160), want: overdue},
+		{name: "newcomer catches up", exposure: deep, start: 110 * sec, refuses: long, reason: "catching_up"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := flatWorld(900, 400*sec)
 			n := &w.Nodes[0]
-			w.Splits, n.Exposures, n.Up[0].From, n.Guarded = []string{"split"}, []Exposure{c.exposure}, c.start, c.guarded
+			w.Splits, n.Exposures, n.Up[0].From = []string{"split"}, []Exposure{c.exposure}, c.start
 			d := newIdeal(w)
 			d.tamper = func(node int, t time.Duration, a *act) {
 				if node == 0 && c.refuses.holds(t) {

@@ -2,6 +2,9 @@ package check
 
 import "time"
 
+// sureDue is the due, in MaxUnseen, from which chance does not explain a starved node.
+const sureDue = 20
+
 // waits is how long nodes went unsampled after a start, by its cause.
 type waits struct {
 	first [startKinds][]float64
@@ -14,7 +17,7 @@ type waits struct {
 // judgeStarved follows each reachable node's time since it was last sampled.
 // A sighting is known only to the second, so every wait is rounded up.
 func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
-	starved := make(map[int]bool)
+	starved, dues := make(map[int]bool), dueFinder{run: r, shares: map[int][]float32{}}
 	for _, row := range r.rows {
 		if r.world.Nodes[row.Node].Unreachable {
 			continue
@@ -38,8 +41,12 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 		s.LongestUnseenSeconds = max(s.LongestUnseenSeconds, wait.Seconds())
 		if wait > MaxUnseen && !starved[row.Node] {
 			starved[row.Node] = true
-			v.fail("starved", wait.Seconds(), "%s starved: no client received it in %s..%s (limit 120s)",
-				r.name(row.Node), stamp(worst.From), stamp(worst.To))
+			due := dues.during(row.Node, worst)
+			if due >= sureDue {
+				s.StarvedThoughDue++
+			}
+			v.fail("starved", row.Node, worst, wait.Seconds(), "starved: no client received it in %s..%s (limit 120s), though due %.1f samples in 2 minutes",
+				stamp(worst.From), stamp(worst.To), due).Due = &due
 		}
 	}
 	s.StarvedNodes = len(starved)
@@ -86,4 +93,31 @@ func (s sightings) follow(node int, stint Span, carried time.Duration) (first ti
 	}
 	consider(stint.To)
 	return first, longest, since
+}
+
+// dueFinder shares out the samples that were served, as run.accounts does.
+type dueFinder struct {
+	run *run
+	// shares keeps, by bin, the part of all samples that each node was due.
+	shares map[int][]float32
+}
+
+// during returns what a node was due in MaxUnseen, on average over a span.
+func (d *dueFinder) during(node int, span Span) (due float64) {
+	width := time.Duration(d.run.world.binWidth()) * time.Second
+	var covered time.Duration
+	for i, bin := range d.run.totals.Bins {
+		from := time.Duration(i) * width
+		if from < span.From || from+width > span.To {
+			continue
+		}
+		if d.shares[i] == nil {
+			shares, live := d.run.census.shares(from + width/2)
+			for _, share := range shares {
+				d.shares[i] = append(d.shares[i], float32(ratio(share, float64(live))))
+			}
+		}
+		due, covered = due+float64(d.shares[i][node])*float64(bin.Samples), covered+width
+	}
+	return due * ratio(MaxUnseen, covered)
 }

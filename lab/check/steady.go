@@ -71,19 +71,19 @@ func (p *pace) judge(samples, from, to int) {
 }
 
 func (s *Summary) judgeSteady(r *run) Verdict {
-	v := verdict{promise: "steady"}
+	v := verdict{run: r, promise: "steady"}
 	lowest := math.Inf(1)
 	for _, row := range r.rows {
-		name := func() string { return r.name(row.Node) }
+		s.Interruptions += row.Life.Interruptions
 		if p := row.Life.Pace; p.To > 0 {
 			if lowest = min(lowest, p.Rate); p.Rate < MinRate {
-				v.fail("slow", -p.Rate, "%s served %.2f samples a second in %ds..%ds (need 80)", name(), p.Rate, p.From, p.To)
+				v.fail("slow", row.Node, wholeSeconds(p.From, p.To), -p.Rate, "served %.2f samples a second in %ds..%ds (need 80)", p.Rate, p.From, p.To)
 			}
 		}
 		if b := row.Life.Unexcused; b.Count > 0 {
 			s.UnexcusedRefusals += b.Count
-			v.fail("refused", float64(b.Count), "%s refused %d rounds with no fault to excuse it, first at %s (%s)",
-				name(), b.Count, stamp(b.First), row.Life.Reason)
+			v.fail("refused", row.Node, moment(b.First), float64(b.Count), "refused %d rounds with no fault to excuse it, first at %s (%s)",
+				b.Count, stamp(b.First), row.Life.Reason)
 		}
 		for _, rule := range []struct {
 			Breach
@@ -94,13 +94,42 @@ func (s *Summary) judgeSteady(r *run) Verdict {
 			{row.Repeats.Self, "self", "samples of itself"},
 		} {
 			if rule.Count > 0 {
-				v.fail(rule.kind, float64(rule.Count), "%s returned %d %s, first at %s", name(), rule.Count, rule.what, stamp(rule.First))
+				v.fail(rule.kind, row.Node, moment(rule.First), float64(rule.Count), "returned %d %s, first at %s", rule.Count, rule.what, stamp(rule.First))
 			}
 		}
+	}
+	if halted, ok := s.findHalts(r); ok {
+		out := v.close(false, fmt.Sprintf("the network halted at %.0fs, and was still not serving at the end", halted))
+		if out.Outcome != Broken {
+			out.Outcome = Halted
+		}
+		return out
 	}
 	if math.IsInf(lowest, 1) {
 		return v.close(false, "no node served for 10s")
 	}
 	s.MinSamplesPerSecond = lowest
 	return v.close(true, fmt.Sprintf("slowest node %.1f samples a second (need 80), %d refusals outside faults", lowest, s.UnexcusedRefusals))
+}
+
+// findHalts lists the times at which most requests were refused, apart from a
+// start that took no longer than it may. It returns when the last began, if that one never ended.
+func (s *Summary) findHalts(r *run) (since float64, halted bool) {
+	started, from := false, 0.0
+	for _, m := range s.OverTime {
+		last := len(s.Halts) - 1
+		halted = m.Served != nil && *m.Served < 0.5 && (started || m.Seconds > (r.world.Launched+Grace).Seconds())
+		switch {
+		case !halted:
+			started = started || m.Served != nil && *m.Served >= 0.5
+		case last >= 0 && s.Halts[last][1] == from:
+			s.Halts[last][1] = m.Seconds
+		case started:
+			since, s.Halts = from, append(s.Halts, [2]float64{from, m.Seconds})
+		default:
+			s.Halts = [][2]float64{{0, m.Seconds}}
+		}
+		from = m.Seconds
+	}
+	return since, halted
 }

@@ -21,6 +21,11 @@ type Summary struct {
 	NodesJudged    int     `json:"nodes_judged"`
 	FakeIdentities int     `json:"fake_identities"`
 	HostileShare   float64 `json:"hostile_prefix_share"`
+	// Outside says that this is more than the promises cover.
+	Outside bool `json:"outside_the_promise"`
+	// Floor is the nodes' first min-prefixes, and FloorMet when so many were first live.
+	Floor    int      `json:"floor"`
+	FloorMet *float64 `json:"floor_first_met_seconds"`
 
 	// PromisesHeld is true only if the run is complete, and every promise was
 	// judged and held.
@@ -47,6 +52,11 @@ type Summary struct {
 
 	MinSamplesPerSecond float64 `json:"min_samples_per_second"`
 	UnexcusedRefusals   uint64  `json:"unexcused_refusals"`
+	// Interruptions counts every change from serving to refusing, excused or not. Halts
+	// are the seconds from and to which most requests were refused.
+	Interruptions int          `json:"interruptions"`
+	Halts         [][2]float64 `json:"halted_seconds,omitempty"`
+	Reach         *Reach       `json:"reach"`
 	// FailedCalls ended with neither a round nor a refusal, and SlowRounds took
 	// over a second. Both are counted outside faults.
 	FailedCalls uint64 `json:"failed_calls"`
@@ -55,6 +65,8 @@ type Summary struct {
 	MaxRecoverySeconds float64 `json:"max_recovery_seconds"`
 	Relapses           int     `json:"relapses"`
 	StarvedNodes       int     `json:"starved_nodes"`
+	// StarvedThoughDue counts those of them that were due 20 samples in 2 minutes.
+	StarvedThoughDue int `json:"starved_nodes_due_20"`
 	// StarvedExact is false if sightings are missing, which makes StarvedNodes and
 	// every wait to be sampled an upper bound.
 	StarvedExact         bool    `json:"starved_nodes_exact"`
@@ -65,11 +77,15 @@ type Summary struct {
 	CPUPerSample   *float64 `json:"cpu_us_per_sample,omitempty"`
 	MaxRSSMiB      *float64 `json:"max_rss_mib,omitempty"`
 
-	Cost       Cost        `json:"cost"`
-	Recoveries []Recovery  `json:"recovery"`
-	Splits     []SplitSide `json:"splits,omitempty"`
-	Evenness   *Evenness   `json:"evenness"`
-	Rounds     []RoundRow  `json:"hostile_per_round"`
+	Cost         Cost          `json:"cost"`
+	Recoveries   []Recovery    `json:"recovery"`
+	Starts       []StartCost   `json:"starts"`
+	Steady       *SteadyCost   `json:"steady_30_seconds"`
+	BusiestSeed  *SeedLoad     `json:"busiest_seed_per_second"`
+	Independence *Independence `json:"independence"`
+	Splits       []SplitSide   `json:"splits,omitempty"`
+	Evenness     *Evenness     `json:"evenness"`
+	Rounds       []RoundRow    `json:"hostile_per_round"`
 	// Faults are the seconds from and to which some fault was in force.
 	Faults   [][2]float64 `json:"fault_seconds,omitempty"`
 	OverTime []Moment     `json:"over_time"`
@@ -113,6 +129,10 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		FailedCalls: r.totals.FailedCalls, SlowRounds: r.totals.SlowRounds,
 		DeadSampleShare: ratio(r.totals.Dead, r.totals.Samples),
 		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
+		Outside: w.Outside, Floor: w.Floor, Reach: r.reach(), Independence: r.totals.Independence.independence(),
+	}
+	if w.FloorMet < r.end {
+		s.FloorMet = new(w.FloorMet.Seconds())
 	}
 	for i, row := range r.rows {
 		if s.Samples += row.Samples; i == 0 || row.Node != r.rows[i-1].Node {
@@ -126,11 +146,13 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s.Verdicts = []Verdict{s.judgeFair(r), s.judgeVerified(r), s.judgeSteady(r), s.judgeRecovers(r)}
 	s.withholdIfUnhealed(r)
+	s.withholdIfOutside()
 	s.callRoll(r)
 	if s.FailedCalls+s.SlowRounds > 0 {
 		s.note("outside faults, %d calls failed and %d rounds took over 1s", s.FailedCalls, s.SlowRounds)
 	}
 	s.addCost(r)
+	s.addStarts(r)
 	s.HostRows = r.hostRows()
 	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })
 	return s, nil
@@ -156,6 +178,19 @@ func (s *Summary) withholdIfUnhealed(r *run) {
 		if excused := v.Promise == "fairness" || lasting.Cut && v.Promise != "verified"; excused && v.Outcome == Held {
 			v.Outcome = NotJudged
 			v.Detail += fmt.Sprintf("; but the %s never ends, and excuses the rest of the run", r.world.Splits[lasting.Split])
+		}
+	}
+}
+
+// withholdIfOutside takes "held" from the promises that assume a tenth of the prefixes.
+func (s *Summary) withholdIfOutside() {
+	if !s.Outside {
+		return
+	}
+	s.Verdicts[0].Detail = fmt.Sprintf("attackers hold %.1f%% of the prefixes; %s", 100*s.HostileShare, s.Verdicts[0].Detail)
+	for i := range s.Verdicts {
+		if v := &s.Verdicts[i]; v.Outcome == Held && v.Promise != "verified" {
+			v.Outcome = Outside
 		}
 	}
 }
@@ -214,7 +249,7 @@ func (s *Summary) callRoll(r *run) {
 		s.note("not every sighting was reported, so the number of starved nodes is an upper bound")
 	}
 	if s.ShareLimit > FairLimit {
-		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; the limit is 1.5 times that", 100*s.HostileShare)
+		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; a node fails at 1.5 times that", 100*s.HostileShare)
 	}
 	notes := 0
 	for _, p := range r.parts {

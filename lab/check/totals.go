@@ -24,6 +24,8 @@ type Totals struct {
 	Bins                  []Bin
 	Traffic               Traffic
 	Unowned               uint64
+	Steady                Steady
+	Independence          RoundTotals
 }
 
 // Bin is a few seconds of the run, with every sample, in a split or not.
@@ -52,6 +54,8 @@ func (t *Totals) add(o *Totals) {
 	t.Squares += o.Squares
 	t.Unowned += o.Unowned
 	t.Traffic.Add(o.Traffic)
+	t.Steady.add(o.Steady)
+	t.Independence.add(&o.Independence)
 	for k := range t.Rounds {
 		t.Rounds[k] += o.Rounds[k]
 		t.Streaks[k] = max(t.Streaks[k], o.Streaks[k])

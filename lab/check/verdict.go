@@ -3,9 +3,8 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"io"
+	"maps"
 	"slices"
-	"strings"
 )
 
 // Outcome is what became of a promise.
@@ -16,6 +15,10 @@ const (
 	Held      Outcome = "held"
 	Broken    Outcome = "broken"
 	NotJudged Outcome = "not judged"
+	// Outside: nothing broke, but attackers held more than the promise covers.
+	Outside Outcome = "outside the promise"
+	// Halted: nothing broke, but the network stopped serving for the rest of the run.
+	Halted Outcome = "halted"
 )
 
 // Verdict is the judgement of one promise.
@@ -24,54 +27,115 @@ type Verdict struct {
 	Promise string  `json:"promise"`
 	Outcome Outcome `json:"outcome"`
 	Detail  string  `json:"detail"`
-	// Counts says how often each kind of failure was found, and Failures
-	// describes the worst few of each kind.
-	Counts   map[string]int `json:"failure_counts,omitempty"`
-	Failures []string       `json:"failures,omitempty"`
+	// Kinds sums up each kind of failure. Failures lists them, the worst of each
+	// kind first, up to listedFailures of it.
+	Kinds    []FailureKind `json:"failure_kinds,omitempty"`
+	Failures []Failure     `json:"failures,omitempty"`
 }
 
-// shownFailures is how many failures of one kind are described.
-const shownFailures = 3
+const (
+	listedFailures = 10_000
+	// shownFailures is how many failures of one kind are printed.
+	shownFailures = 3
+)
+
+// Failure is one node's breach of a promise.
+type Failure struct {
+	Kind string `json:"kind"`
+	Node string `json:"node"`
+	// Host is where it ran, in a run on many hosts.
+	Host *int `json:"host,omitempty"`
+	// From and To are the seconds that it covers. Both are the time of the first
+	// for a breach that is counted in rounds or samples.
+	From float64 `json:"from_seconds"`
+	To   float64 `json:"to_seconds"`
+	Text string  `json:"text"`
+	// Due is what a starved node should have got in 2 minutes of its wait.
+	Due *float64 `json:"due_samples,omitempty"`
+
+	severity float64
+}
+
+// FailureKind says how often, when and where one kind of failure was found.
+type FailureKind struct {
+	Kind  string  `json:"kind"`
+	Count int     `json:"count"`
+	From  float64 `json:"from_seconds"`
+	To    float64 `json:"to_seconds"`
+	// ByHost counts them on each host that had any, in a run on many hosts.
+	ByHost map[int]int `json:"by_host,omitempty"`
+}
 
 // verdict collects the failures of a promise.
 type verdict struct {
+	run      *run
 	promise  string
-	failures []failure
+	failures []Failure
 }
 
-type failure struct {
-	kind     string
-	severity float64
-	text     string
-}
-
-func (v *verdict) fail(kind string, severity float64, format string, args ...any) {
-	v.failures = append(v.failures, failure{kind, severity, fmt.Sprintf(format, args...)})
+// fail adds a failure, whose text follows the node's name. The result is good until the next call.
+func (v *verdict) fail(kind string, node int, when Span, severity float64, format string, args ...any) *Failure {
+	f := Failure{
+		Kind: kind, Node: v.run.world.Nodes[node].Host.String(), From: when.From.Seconds(), To: when.To.Seconds(),
+		Text: v.run.name(node) + " " + fmt.Sprintf(format, args...), severity: severity,
+	}
+	if host, ok := v.run.hostOf[node]; ok {
+		f.Host = &host
+	}
+	v.failures = append(v.failures, f)
+	return &v.failures[len(v.failures)-1]
 }
 
 // close gives the verdict. A failure breaks a promise however short the run.
 func (v *verdict) close(judged bool, detail string) Verdict {
 	out := Verdict{Promise: v.promise, Outcome: NotJudged, Detail: detail}
-	if len(v.failures) == 0 {
-		if judged {
-			out.Outcome = Held
-		}
-		return out
+	if len(v.failures) > 0 {
+		out.Outcome = Broken
+	} else if judged {
+		out.Outcome = Held
 	}
-	out.Outcome, out.Counts = Broken, map[string]int{}
-	slices.SortStableFunc(v.failures, func(a, b failure) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(b.severity, a.severity))
+	slices.SortStableFunc(v.failures, func(a, b Failure) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(b.severity, a.severity))
 	})
 	for i, f := range v.failures {
-		n := out.Counts[f.kind] + 1
-		out.Counts[f.kind] = n
-		if last := i+1 == len(v.failures) || v.failures[i+1].kind != f.kind; n <= shownFailures {
-			out.Failures = append(out.Failures, fmt.Sprintf("FAIL %s: %s", v.promise, f.text))
-		} else if last {
-			out.Failures = append(out.Failures, fmt.Sprintf("FAIL %s: and %d more (%s)", v.promise, n-shownFailures, f.kind))
+		if i == 0 || f.Kind != v.failures[i-1].Kind {
+			out.Kinds = append(out.Kinds, FailureKind{Kind: f.Kind, From: f.From, ByHost: map[int]int{}})
+		}
+		k := &out.Kinds[len(out.Kinds)-1]
+		if k.From, k.To = min(k.From, f.From), max(k.To, f.To); f.Host != nil {
+			k.ByHost[*f.Host]++
+		}
+		if k.Count++; k.Count <= listedFailures {
+			out.Failures = append(out.Failures, f)
 		}
 	}
 	return out
+}
+
+// Lines describes the worst few failures of each kind, and when and where the rest were.
+func (v Verdict) Lines() (lines []string) {
+	for _, k := range v.Kinds {
+		first := slices.IndexFunc(v.Failures, func(f Failure) bool { return f.Kind == k.Kind })
+		for _, f := range v.Failures[first:][:min(k.Count, shownFailures)] {
+			lines = append(lines, fmt.Sprintf("FAIL %s: %s", v.Promise, f.Text))
+		}
+		if k.Count > shownFailures {
+			lines = append(lines, fmt.Sprintf("FAIL %s: and %d more (%s), all in %.0fs..%.0fs%s", v.Promise, k.Count-shownFailures, k.Kind, k.From, k.To, k.where()))
+		}
+	}
+	return lines
+}
+
+func (k *FailureKind) where() string {
+	if len(k.ByHost) == 0 {
+		return ""
+	}
+	hosts := slices.SortedFunc(maps.Keys(k.ByHost), func(a, b int) int { return cmp.Or(k.ByHost[b]-k.ByHost[a], a-b) })
+	text := fmt.Sprintf(", on %d hosts", len(hosts))
+	for _, host := range hosts[:min(len(hosts), shownHosts)] {
+		text += fmt.Sprintf("; %d on host %d", k.ByHost[host], host)
+	}
+	return text
 }
 
 // ExitStatus is 1 if a promise broke, or else 2 if the run is incomplete, or else 0.
@@ -83,39 +147,4 @@ func (s *Summary) ExitStatus() int {
 		return 2
 	}
 	return 0
-}
-
-// Print writes the verdicts, the main figures and the failures, for people.
-func (s *Summary) Print(w io.Writer) {
-	fmt.Fprintf(w, "%s: %d nodes, %d fake identities, %.0fs, %d samples\n\n", s.Scenario, s.Nodes, s.FakeIdentities, s.Seconds, s.Samples)
-	for _, v := range s.Verdicts {
-		outcome := string(v.Outcome)
-		if v.Outcome == Broken {
-			outcome = strings.ToUpper(outcome)
-		}
-		fmt.Fprintf(w, "  %-9s %-11s %s\n", v.Promise, outcome, v.Detail)
-	}
-	fmt.Fprintf(w, "\n  flood delivered %.0fx; %.2f%% of samples had left; %.2f packets and %.0f bytes sent a sample\n",
-		s.FloodRatio, 100*s.DeadSampleShare, s.Cost.PacketsPerSample, s.Cost.BytesPerSample)
-	if s.CPUPerSample != nil {
-		fmt.Fprintf(w, "  %.0f us of CPU a sample; largest node %.1f MiB\n", *s.CPUPerSample, *s.MaxRSSMiB)
-	}
-	for _, side := range s.Splits {
-		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused, %.1f%% hostile meanwhile\n",
-			side.Split, side.Side(), side.Refused, side.Nodes, 100*side.Share)
-	}
-	s.printHosts(w)
-	for _, note := range s.Notes {
-		fmt.Fprintf(w, "  note: %s\n", note)
-	}
-	if s.ExitStatus() != 1 {
-		return
-	}
-	fmt.Fprintln(w)
-	for _, v := range s.Verdicts {
-		for _, line := range v.Failures {
-			fmt.Fprintln(w, line)
-		}
-	}
-	fmt.Fprintf(w, "replay: %s\n", s.Replay)
 }

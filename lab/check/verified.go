@@ -87,19 +87,19 @@ func (v *verified) check(t time.Duration, tag uint64, peer prefix.Host) *entry {
 }
 
 func (s *Summary) judgeVerified(r *run) Verdict {
-	v := verdict{promise: "verified"}
+	v := verdict{run: r, promise: "verified"}
 	for _, row := range r.rows {
 		got := &row.Verified
 		s.MaxHandshakeAgeSeconds = max(s.MaxHandshakeAgeSeconds, got.Oldest.Seconds())
 		s.StaleSamples += got.Stale.Count
 		s.UnverifiedSamples += got.Unverified.Count
 		if b := got.Stale; b.Count > 0 {
-			v.fail("stale", got.Oldest.Seconds(), "%s returned %d stale samples, up to %.1fs old, first %s at %s (limit 30s)",
-				r.name(row.Node), b.Count, got.Oldest.Seconds(), got.StalePeer, stamp(b.First))
+			v.fail("stale", row.Node, moment(b.First), got.Oldest.Seconds(), "returned %d stale samples, up to %.1fs old, first %s at %s (limit 30s)",
+				b.Count, got.Oldest.Seconds(), got.StalePeer, stamp(b.First))
 		}
 		if b := got.Unverified; b.Count > 0 {
-			v.fail("unverified", float64(b.Count), "%s returned %d unverified samples, first %s at %s (no handshake with that address and key in 30s)",
-				r.name(row.Node), b.Count, got.UnverifiedPeer, stamp(b.First))
+			v.fail("unverified", row.Node, moment(b.First), float64(b.Count), "returned %d unverified samples, first %s at %s (no handshake with that address and key in 30s)",
+				b.Count, got.UnverifiedPeer, stamp(b.First))
 		}
 	}
 	if s.Samples == 0 {

@@ -36,6 +36,9 @@ const (
 	RoundSize = 20
 )
 
+// fullRun is long enough to judge every promise, if there is no fault.
+const fullRun = 7 * time.Minute
+
 // Forever ends a span that lasts beyond the run.
 const Forever = time.Duration(math.MaxInt64 / 2)
 
@@ -43,6 +46,13 @@ const Forever = time.Duration(math.MaxInt64 / 2)
 type Span struct{ From, To time.Duration }
 
 func (s Span) holds(t time.Duration) bool { return s.From <= t && t < s.To }
+
+// moment returns the span of a single time.
+func moment(t time.Duration) Span { return Span{t, t} }
+
+func wholeSeconds(from, to int) Span {
+	return Span{time.Duration(from) * time.Second, time.Duration(to) * time.Second}
+}
 
 func anyHolds(spans []Span, t time.Duration) bool {
 	for _, s := range spans {
@@ -61,8 +71,14 @@ type World struct {
 	Source   []byte
 	Duration time.Duration
 	Rules    prefix.Rules
-	// HostileShare is the planned share of live prefixes that hold attackers.
+	// HostileShare is the planned share of live prefixes that hold attackers, after
+	// any lasting loss. Outside says that it is more than the promises cover.
 	HostileShare float64
+	Outside      bool
+	// Floor is the nodes' first min-prefixes, and FloorMet when so many prefixes are first
+	// live. Launched is when the nodes of the start have all started.
+	Floor              int
+	FloorMet, Launched time.Duration
 	// Nodes are all the honest nodes, one for each address. Any other address is hostile.
 	Nodes []Node
 	// Fakes are the attackers' addresses, which decide what an honest node is due.
@@ -85,8 +101,10 @@ type Node struct {
 	Unreachable bool
 	// Slow nodes have a poor link.
 	Slow bool
-	// Guarded nodes have min-prefixes, so they can tell a split from their first start.
-	Guarded bool
+	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.
+	Seed, Greedy bool
+	// Truth says for each second what it could reach. Nodes share it.
+	Truth []Truth
 	// Exposures are the splits that touch it.
 	Exposures []Exposure
 }
@@ -105,6 +123,16 @@ type Exposure struct {
 	// Deep is the part of it, if any, in which the node has lost so much that it
 	// must refuse.
 	Deep Span
+	// Launch marks the time before the floor can first be met.
+	Launch bool
+}
+
+// Truth is what a node could reach in one second.
+type Truth struct {
+	// Prefixes is how many would answer it.
+	Prefixes int32
+	// Low and High bound its reach over the last MaxAge, which its proofs may rest on.
+	Low, High float32
 }
 
 // limit returns the largest hostile share of a window. The promise speaks of
@@ -153,7 +181,7 @@ const (
 	startKinds
 )
 
-// coldStart is the time within which a first start belongs to the network's own.
+// coldStart is the least time within which a first start belongs to the network's own.
 const coldStart = 30 * time.Second
 
 // ofProcess reports whether a new process began.

@@ -29,7 +29,13 @@ type Link struct {
 	DelayMS uint16
 	// Loss is the chance of losing a packet, in 65,535ths.
 	Loss uint16
+	// Place is that of the node's prefix in the order in which prefixes are
+	// hidden, from 0 up to Places.
+	Place uint8
 }
+
+// Places is how finely a share of the prefixes can be hidden.
+const Places = 200
 
 // NewLink returns an honest node's link. Its rank, from 0 to 1, places its
 // delay between the fastest and the slowest of its class.

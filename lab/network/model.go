@@ -15,6 +15,7 @@ const (
 	Isolate                   // nothing passes to or from the picked
 	Lossy                     // packets to or from the picked are lost with chance Loss
 	Slow                      // packets to or from the picked take Delay longer
+	Hide                      // nothing passes between the picked and the rest in the first Hidden places
 )
 
 // Window is one stretch of a network fault: from From up to, not including, To.
@@ -24,13 +25,14 @@ type Window struct {
 	Bit      uint32 // the fault's bit in Link.Faults
 	Loss     float64
 	Delay    time.Duration
+	Hidden   uint8
 	// Outside marks a fault that the operator causes on real hosts.
 	Outside bool
 }
 
 // Cuts reports whether the window separates nodes. Its ends are a trace's
 // "split" and "heal".
-func (w *Window) Cuts() bool { return w.Effect == Split || w.Effect == OneWay || w.Effect == Isolate }
+func (w *Window) Cuts() bool { return w.Effect != Lossy && w.Effect != Slow }
 
 // Picks reports whether the window's fault picked the node with this link.
 func (w *Window) Picks(l Link) bool { return l.Faults&w.Bit != 0 }
@@ -45,6 +47,8 @@ func (w *Window) Blocks(from, to Link) bool {
 		return a && !b
 	case Isolate:
 		return a || b
+	case Hide:
+		return a && !b && to.Place < w.Hidden || b && !a && from.Place < w.Hidden
 	default:
 		return false
 	}

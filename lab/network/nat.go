@@ -2,6 +2,8 @@ package network
 
 import (
 	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -43,6 +45,9 @@ const (
 
 // NAT is one node's router. It is not safe for concurrent use.
 type NAT struct {
+	// Taken holds, sorted, the ports of the outside address that belong to others.
+	Taken []uint16
+
 	kind     NATKind
 	outside  prefix.Host
 	timeout  time.Duration
@@ -70,12 +75,21 @@ func (n *NAT) Send(now time.Duration, remote prefix.Host) prefix.Host {
 		if f, ok := n.mapping(now, remote); ok {
 			source.Port = f.port
 		} else {
-			n.lastPort = max(n.lastPort+1, firstPort)
-			source.Port = n.lastPort
+			source.Port = n.nextPort()
 		}
 	}
 	n.touch(now, remote, source.Port)
 	return source
+}
+
+func (n *NAT) nextPort() uint16 {
+	for range math.MaxUint16 {
+		n.lastPort = max(n.lastPort+1, firstPort)
+		if _, taken := slices.BinarySearch(n.Taken, n.lastPort); !taken {
+			return n.lastPort
+		}
+	}
+	return n.outside.Port
 }
 
 // Admit reports whether a packet from remote to the outside address to reaches the node.

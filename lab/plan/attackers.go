@@ -20,7 +20,7 @@ const (
 	roomyHome = 64
 )
 
-// settleAttackers makes the fakes, and works out the min-prefixes setting.
+// settleAttackers makes the fakes, and works out the floors.
 func (b *builder) settleAttackers() error {
 	live := b.reachableHomes()
 	ranges, err := b.attackerRanges(live)
@@ -47,7 +47,7 @@ func (b *builder) settleAttackers() error {
 			planned++
 		}
 	}
-	b.minPrefixes = planned * 2 / 3
+	b.setFloors(planned)
 	return nil
 }
 

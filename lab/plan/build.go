@@ -31,7 +31,7 @@ func New(s *scenario.Scenario, hosts int) (*Plan, error) {
 		rng:  rand.New(rand.NewPCG(s.Seed, 0x706c616e)),
 	}
 	b.space = newSpace(b.rng, s)
-	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.addJoiners, b.pickVictims, b.runTimetable} {
+	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.addJoiners, b.pickVictims, b.runTimetable, b.markTakenPorts} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -49,9 +49,6 @@ type builder struct {
 	homes    []home
 	lineages []lineage // founders first, then the rest of the start, then joiners
 	victims  [][]int   // the lineages that each fault picked
-
-	minPrefixes int
-	running     map[prefix.Key]int // reachable running nodes in prefixes without attackers
 }
 
 // A home is an honest prefix. When its only node is replaced, the home moves to
@@ -59,15 +56,17 @@ type builder struct {
 type home struct {
 	block   netip.Prefix
 	members int
+	place   uint8 // see network.Link
 }
 
 // A lineage is a node and all its replacements. They keep its home, host and
 // role, so that churn changes neither the load on a host nor a split's sides.
 type lineage struct {
-	home   int
-	first  prefix.Host
-	start  time.Duration
-	joiner bool
+	home  int
+	first prefix.Host
+	start time.Duration
+	// joiner is the fault that brought it, if one did.
+	joiner *scenario.Fault
 	host   int
 	faults uint32
 

@@ -25,8 +25,8 @@ type Directory []byte
 
 // A slot is half a cache line:
 //
-//	0     8     16    18    19    20     24      28     30
-//	| Hi  | Lo  | port | use | -  | index | faults | delay | loss |
+//	0     8     16    18    19      20      24      28     30
+//	| Hi  | Lo  | port | use | place | index | faults | delay | loss |
 //
 // Slots are placed by IP address and port, except that a node behind a
 // symmetric NAT, which owns every port of its address, is placed under port 0.
@@ -73,7 +73,7 @@ func (d Directory) insert(h prefix.Host, o Owner) {
 	le.PutUint64(slot[0:], h.Hi)
 	le.PutUint64(slot[8:], h.Lo)
 	le.PutUint16(slot[16:], h.Port)
-	slot[18] = slotUsed
+	slot[18], slot[19] = slotUsed, o.Link.Place
 	le.PutUint32(slot[20:], uint32(o.Index))
 	le.PutUint32(slot[24:], o.Link.Faults)
 	le.PutUint16(slot[28:], o.Link.DelayMS)
@@ -90,7 +90,7 @@ func (d Directory) Lookup(h prefix.Host) (Owner, bool) {
 	if slot[18]&slotUsed == 0 {
 		return Owner{}, false
 	}
-	link := network.Link{Faults: le.Uint32(slot[24:]), DelayMS: le.Uint16(slot[28:]), Loss: le.Uint16(slot[30:])}
+	link := network.Link{Faults: le.Uint32(slot[24:]), DelayMS: le.Uint16(slot[28:]), Loss: le.Uint16(slot[30:]), Place: slot[19]}
 	return Owner{int(le.Uint32(slot[20:])), link}, true
 }
 

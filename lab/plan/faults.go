@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -30,12 +31,25 @@ func (b *builder) pickVictims() error {
 		if !onNetwork {
 			continue
 		}
-		for _, from := range b.strikes(f) {
+		for k, from := range b.strikes(f) {
 			w := network.Window{Effect: effect, From: from, To: Never, Bit: 1 << i, Loss: f.Loss, Delay: f.Delay.Duration, Outside: f.Outside}
 			if f.For.Duration > 0 {
 				w.To = from + f.For.Duration
 			}
-			b.Network.Windows = append(b.Network.Windows, w)
+			if f.Kind == scenario.Hide {
+				w.Hidden = uint8(math.Round(network.Places * min(1, f.Hidden+float64(k)*f.More)))
+				if f.For.Duration > 0 {
+					w.To = f.At.Duration + f.For.Duration
+				}
+			}
+			if w.From < w.To {
+				b.Network.Windows = append(b.Network.Windows, w)
+			}
+		}
+	}
+	if slices.ContainsFunc(b.s.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Hide }) {
+		for k, h := range b.rng.Perm(len(b.homes)) {
+			b.homes[h].place = uint8(k * network.Places / len(b.homes))
 		}
 	}
 	slices.SortStableFunc(b.Network.Windows, func(x, y network.Window) int { return cmp.Compare(x.From, y.From) })
@@ -51,6 +65,7 @@ func effectOf(f scenario.Fault) (effect network.Effect, onNetwork bool) {
 		scenario.Isolate: network.Isolate,
 		scenario.Loss:    network.Lossy,
 		scenario.Slow:    network.Slow,
+		scenario.Hide:    network.Hide,
 	}[f.Kind]
 	return effect, onNetwork
 }
@@ -73,7 +88,7 @@ func stagger(f scenario.Fault, k, n int) time.Duration {
 
 // pick returns the lineages that a fault strikes, in the order of striking.
 func (b *builder) pick(f scenario.Fault) []int {
-	if f.Kind == scenario.Join {
+	if f.Kind == scenario.Join || f.Kind == scenario.Floor {
 		return nil
 	}
 	units := b.units(f)

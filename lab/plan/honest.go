@@ -147,8 +147,8 @@ func (b *builder) assignRoles() {
 	}
 }
 
-// addJoiners adds the flash crowds. They move into existing prefixes, which
-// keeps the attackers' share of prefixes what the scenario says.
+// addJoiners adds the flash crowds. Unless they bring prefixes, they move into existing
+// ones, which keeps the attackers' share of prefixes what the scenario says.
 func (b *builder) addJoiners() error {
 	var hosts []int // lineages whose homes can take a joiner
 	for i, l := range b.lineages {
@@ -159,21 +159,31 @@ func (b *builder) addJoiners() error {
 	if len(hosts) == 0 {
 		hosts = []int{0}
 	}
-	for _, f := range b.s.Faults {
+	starting := len(b.homes)
+	for i, f := range b.s.Faults {
 		if f.Kind != scenario.Join {
 			continue
 		}
 		count := cmp.Or(f.Count, portion(f.Share, b.s.Nodes))
+		if f.Unit() == scenario.Prefixes {
+			count = cmp.Or(f.Count, portion(f.Share, starting))
+		}
 		if err := tooBig("nodes", float64(len(b.lineages)+count), scenario.MaxNodes); err != nil {
 			return err
 		}
 		for k := range count {
-			if start := f.At.Duration + stagger(f, k, count); start < b.Duration {
+			start := f.At.Duration + stagger(f, k, count)
+			if start >= b.Duration {
+				break
+			}
+			if f.Unit() == scenario.Nodes {
 				beside := b.lineages[hosts[b.rng.IntN(len(hosts))]]
 				b.addLineage(beside.home, b.addressBeside(beside.first))
-				l := &b.lineages[len(b.lineages)-1]
-				l.start, l.joiner = start, true
+			} else if err := b.addHome(1, false); err != nil {
+				return err
 			}
+			l := &b.lineages[len(b.lineages)-1]
+			l.start, l.joiner = start, &b.s.Faults[i]
 		}
 	}
 	b.place()
@@ -209,7 +219,7 @@ func (b *builder) place() {
 		switch l := &b.lineages[i]; {
 		case i < b.Founders:
 			return 0
-		case l.joiner:
+		case l.joiner != nil:
 			return math.MaxInt
 		case !l.nat.Reachable():
 			return math.MaxInt - 1

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -19,14 +20,11 @@ func (b *builder) addNode(index int, addr prefix.Host, at time.Duration) {
 		RoundsPerSecond: b.s.Clients.RoundsPerSecond, NeverReads: l.neverReads,
 		Host: l.host, Lineage: index,
 	}
-	n.Link.Faults = l.faults
+	n.Link.Faults, n.Link.Place = l.faults, b.homes[l.home].place
 	if l.greedy {
 		n.RoundsPerSecond *= greed
 	}
-	if at <= b.s.StartWithin.Duration || b.s.Node.LateMinPrefixes {
-		n.MinPrefixes = b.minPrefixes
-	}
-	if l.joiner && addr == l.first {
+	if l.joiner != nil && addr == l.first {
 		n.Seeds = []prefix.Host{b.lineages[0].first}
 	} else {
 		n.Seeds = b.drawSeeds(index)
@@ -72,4 +70,29 @@ func (b *builder) appendHostileSeeds(seeds []prefix.Host) []prefix.Host {
 		seeds = append(seeds, b.Fakes[p.First+b.rng.IntN(p.Count)].Addr)
 	}
 	return seeds
+}
+
+// markTakenPorts tells each port-rewriting router which ports of its address are others'.
+func (b *builder) markTakenPorts() error {
+	ports := map[prefix.Host][]uint16{}
+	for i := range b.Nodes {
+		if n := &b.Nodes[i]; n.NAT == network.Symmetric {
+			ports[withoutPort(n.Addr)] = nil
+		}
+	}
+	if len(ports) == 0 {
+		return nil
+	}
+	for h := range b.space.used {
+		if taken, shared := ports[withoutPort(h)]; shared && h.Port != 0 {
+			ports[withoutPort(h)] = append(taken, h.Port)
+		}
+	}
+	for i := range b.Nodes {
+		if n := &b.Nodes[i]; n.NAT == network.Symmetric {
+			sorted := slices.Sorted(slices.Values(ports[withoutPort(n.Addr)]))
+			n.TakenPorts = slices.DeleteFunc(sorted, func(port uint16) bool { return port == n.Addr.Port })
+		}
+	}
+	return nil
 }

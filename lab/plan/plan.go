@@ -5,7 +5,6 @@ package plan
 
 import (
 	"math"
-	"sort"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -31,6 +30,10 @@ type Plan struct {
 	Fakes []Fake
 	// HostilePrefixes are the prefixes that hold Fakes.
 	HostilePrefixes []HostilePrefix
+	// Size is the live prefixes that are planned for the start, and Floors the
+	// min-prefixes of every node.
+	Size   int
+	Floors Counts
 	// Network decides the fate of packets between the Links of Nodes and Fakes.
 	Network network.Model
 	// Directory finds the owner of an address.
@@ -38,7 +41,7 @@ type Plan struct {
 
 	owned   sieve
 	hostile map[prefix.Key]int32 // index in HostilePrefixes
-	live    []liveCount          // sorted by time
+	live    Counts
 }
 
 // Node is an honest node at one address.
@@ -52,11 +55,11 @@ type Node struct {
 	Events []Event
 	// Seeds are its first contacts, honest and hostile.
 	Seeds []prefix.Host
-	// MinPrefixes is its min-prefixes setting; 0 if it has none.
-	MinPrefixes int
-	Link        network.Link
+	Link  network.Link
 	// NAT is what it sits behind. Only an Open node is told its own address.
 	NAT network.NATKind
+	// TakenPorts is for its network.NAT.
+	TakenPorts []uint16
 	// RoundsPerSecond is how often its client asks for scenario.RoundSize peers.
 	RoundsPerSecond int
 	// NeverReads gives it a second client, which opens a stream and never reads.
@@ -123,11 +126,6 @@ type HostilePrefix struct {
 	First, Count int
 }
 
-type liveCount struct {
-	from     time.Duration
-	prefixes int
-}
-
 // PrefixOf returns the prefix of an address under the rules of a public network.
 func PrefixOf(h prefix.Host) prefix.Key {
 	return publicRules.Of(h)
@@ -166,10 +164,7 @@ func (p *Plan) Hostile(h prefix.Host) bool {
 
 // LivePrefixes returns how many prefixes hold an attacker, or a reachable honest
 // node that is running, at a time. Splits do not change it.
-func (p *Plan) LivePrefixes(at time.Duration) int {
-	next := sort.Search(len(p.live), func(i int) bool { return p.live[i].from > at })
-	return p.live[max(0, next-1)].prefixes
-}
+func (p *Plan) LivePrefixes(at time.Duration) int { return p.live.At(at) }
 
 // HasSeed reports whether a node can reach one of its honest seeds at a time.
 // A newcomer that cannot has no way in, and is right to refuse.

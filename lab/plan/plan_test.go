@@ -221,7 +221,7 @@ func TestLoneNodesAreReplacedInNewPrefixes(t *testing.T) {
 	}
 }
 
-func TestSeedsAndMinPrefixes(t *testing.T) {
+func TestSeeds(t *testing.T) {
 	p := fromText(t, "[attack]\nhostile_seeds = 7")
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
@@ -233,17 +233,14 @@ func TestSeedsAndMinPrefixes(t *testing.T) {
 				t.Fatalf("node %d has seed %v, which is no founder", i, seed)
 			}
 		}
-		wantHostile, wantMin := 7, 0
+		wantHostile := 7
 		if i < p.Founders {
 			if wantHostile = 0; n.Start != 0 || n.Leave != plan.Never {
 				t.Fatalf("founder %d lives from %v to %v", i, n.Start, n.Leave)
 			}
 		}
-		if n.Start <= 30*time.Second {
-			wantMin = p.LivePrefixes(time.Minute) * 2 / 3
-		}
-		if len(n.Seeds) != 8 || hostile != wantHostile || n.MinPrefixes != wantMin {
-			t.Fatalf("node %d: %d seeds, %d hostile, min-prefixes %d", i, len(n.Seeds), hostile, n.MinPrefixes)
+		if len(n.Seeds) != 8 || hostile != wantHostile {
+			t.Fatalf("node %d: %d seeds, %d hostile", i, len(n.Seeds), hostile)
 		}
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -48,14 +48,13 @@ func (b *builder) runTimetable() error {
 	if err != nil {
 		return err
 	}
-	b.running = map[prefix.Key]int{}
-	b.live = []liveCount{{0, len(b.HostilePrefixes)}}
 	for i := range b.lineages {
 		b.addNode(i, b.lineages[i].first, b.lineages[i].start)
 	}
 	for _, a := range actions {
 		b.play(a)
 	}
+	b.live = b.Reach(network.Link{})
 	return nil
 }
 
@@ -75,6 +74,9 @@ func (b *builder) actions() ([]action, error) {
 	var actions []action
 	for i, l := range b.lineages {
 		actions = append(actions, action{at: l.start, verb: start, lineage: i})
+		if f := l.joiner; f != nil && f.For.Duration > 0 && l.start+f.For.Duration < b.Duration {
+			actions = append(actions, action{l.start + f.For.Duration, strike, i, &scenario.Fault{Kind: scenario.Kill}})
+		}
 	}
 	// One replacement falls in each equal stretch, so every minute gets its share.
 	for k := 0.0; mortals > 0 && k < perMinute*b.Duration.Minutes(); k++ {
@@ -193,11 +195,10 @@ func (b *builder) reconcile(l *lineage, e Event) {
 	}
 }
 
-// emit records an event, and its effect on the process and on the live prefixes.
+// emit records an event, and its effect on the process.
 func (b *builder) emit(l *lineage, e Event) {
 	n := &b.Nodes[l.node]
 	n.Events = append(n.Events, e)
-	was := l.up && !l.paused
 	switch e.Kind {
 	case Up, Arrive:
 		l.up, l.paused, l.cpu = true, false, 1
@@ -209,14 +210,4 @@ func (b *builder) emit(l *lineage, e Event) {
 		l.cpu = e.CPU
 	case ClockStep:
 	}
-	if was == e.Kind.leavesRunning() || !n.NAT.Reachable() || b.InHostilePrefix(n.Addr) {
-		return
-	}
-	key := PrefixOf(n.Addr)
-	if !was {
-		b.running[key]++
-	} else if b.running[key]--; b.running[key] == 0 {
-		delete(b.running, key)
-	}
-	b.live = append(b.live, liveCount{e.At, len(b.HostilePrefixes) + len(b.running)})
 }

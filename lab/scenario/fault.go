@@ -19,12 +19,14 @@ const (
 	Pause     Kind = "pause"      // freeze them for For
 	ClockStep Kind = "clock-step" // step their wall clocks by Step
 	Move      Kind = "move"       // give the running nodes new outside addresses
-	Join      Kind = "join"       // add that many nodes, which all know the same single seed
+	Join      Kind = "join"       // add that many nodes for For, which all know the same single seed
 	Starve    Kind = "cpu"        // leave them the share CPU of the time
 	Split     Kind = "split"      // cut them off from the other honest nodes
 	Isolate   Kind = "isolate"    // cut each off from every honest node
 	Loss      Kind = "loss"       // lose the share Loss of their honest packets
 	Slow      Kind = "slow"       // add Delay to their honest packets, each way
+	Hide      Kind = "hide"       // cut them off from the share Hidden of the honest prefixes
+	Floor     Kind = "floor"      // give every node the floor Floor
 )
 
 // Unit says what a fault picks.
@@ -54,7 +56,7 @@ type Fault struct {
 	Kind Kind `toml:"kind"`
 
 	// Pick is the unit that Share or Count counts. The default is prefixes
-	// for a split and nodes otherwise.
+	// for a split and nodes otherwise. Joiners that are prefixes each bring a new one.
 	Pick Unit `toml:"pick"`
 	// Share of the units is picked, at least one. With neither Share nor Count, all are.
 	Share float64 `toml:"share"`
@@ -82,6 +84,9 @@ type Fault struct {
 	OneWay bool     `toml:"one_way"` // Split: the picked still hear the others
 	Loss   float64  `toml:"loss"`    // Loss
 	Delay  Duration `toml:"delay"`   // Slow
+	Hidden float64  `toml:"hidden"`  // Hide
+	More   float64  `toml:"more"`    // Hide: what each later strike adds to Hidden
+	Floor  float64  `toml:"floor"`   // Floor: as Node.Floor
 }
 
 // Unit returns Pick, or its default.
@@ -100,12 +105,15 @@ func (f Fault) Times() int { return max(1, f.Repeat) }
 
 // end is when the last strike ends, or begins if it never ends.
 func (f Fault) end() time.Duration {
+	if f.Kind == Hide && f.For.Duration > 0 {
+		return f.At.Duration + f.For.Duration // its strikes end together
+	}
 	return f.At.Duration + f.Over.Duration + time.Duration(f.Times()-1)*f.Every.Duration + f.For.Duration
 }
 
 func (f Fault) validate(run time.Duration) error {
 	if err := errors.Join(
-		oneOf("kind", f.Kind, Kill, Pause, ClockStep, Move, Join, Starve, Split, Isolate, Loss, Slow),
+		oneOf("kind", f.Kind, Kill, Pause, ClockStep, Move, Join, Starve, Split, Isolate, Loss, Slow, Hide, Floor),
 		oneOf("pick", f.Unit(), Nodes, Prefixes, Seeds),
 		within("share", f.Share, 0, 1),
 		within("count", f.Count, 0, MaxNodes),
@@ -117,6 +125,9 @@ func (f Fault) validate(run time.Duration) error {
 		within("step", f.Step.Duration, -365*MaxDuration, 365*MaxDuration),
 		within("cpu", f.CPU, 0, 1),
 		within("loss", f.Loss, 0, 1),
+		within("hidden", f.Hidden, 0, 1),
+		within("more", f.More, 0, 1),
+		within("floor", f.Floor, 0, maxFloor),
 		within("delay", f.Delay.Duration, 0, 10*time.Second),
 	); err != nil {
 		return err
@@ -139,8 +150,12 @@ func (f Fault) validate(run time.Duration) error {
 		return errors.New("hosts are numbered from 0")
 	case f.Outside && len(f.Hosts) == 0:
 		return errors.New("outside needs hosts")
-	case len(f.Hosts) == 0 && f.Share == 0 && f.Count == 0 && (f.Kind == Join || f.Kind == Split && f.Unit() != Seeds):
+	case len(f.Hosts) == 0 && f.Share == 0 && f.Count == 0 && (f.Kind == Join || (f.Kind == Split || f.Kind == Hide) && f.Unit() != Seeds):
 		return fmt.Errorf("kind %q needs share or count", f.Kind)
+	case f.Kind == Join && f.Unit() == Seeds:
+		return errors.New(`joiners are "nodes" or "prefixes"`)
+	case f.Kind == Hide && (f.Repeat > 1) != (f.More > 0):
+		return errors.New("repeat (2 or more) and more go together")
 	case f.SpareSeeds && f.Unit() == Seeds:
 		return errors.New(`spare_seeds with pick = "seeds" picks nobody`)
 	case f.Disk != "" && f.For.Duration == 0:
@@ -158,18 +173,21 @@ var lasting = []Kind{Kill, Pause, Starve, Split, Isolate, Loss, Slow}
 
 // validateKeys refuses keys that the kind would ignore, and demands those it needs.
 func (f Fault) validateKeys() error {
-	picking := append([]Kind{ClockStep, Move}, lasting...)
+	picking := append([]Kind{ClockStep, Move, Hide}, lasting...)
+	counting := append([]Kind{Join}, picking...)
 	for _, key := range []struct {
 		name        string
 		set, needed bool
 		kinds       []Kind
 	}{
-		{"pick", f.Pick != "", false, picking},
+		{"pick", f.Pick != "", false, counting},
+		{"share", f.Share != 0, false, counting},
+		{"count", f.Count != 0, false, counting},
 		{"spare_seeds", f.SpareSeeds, false, picking},
 		{"hosts", len(f.Hosts) > 0, false, picking},
 		{"outside", f.Outside, false, lasting},
 		{"repeat", f.Repeat > 1, false, picking},
-		{"for", f.For.Duration != 0, false, lasting},
+		{"for", f.For.Duration != 0, false, append([]Kind{Join, Hide}, lasting...)},
 		{"over", f.Over.Duration != 0, false, []Kind{Kill, Pause, ClockStep, Move, Join, Starve}},
 		{"disk", f.Disk != "", false, []Kind{Kill}},
 		{"one_way", f.OneWay, false, []Kind{Split}},
@@ -177,6 +195,9 @@ func (f Fault) validateKeys() error {
 		{"cpu", f.CPU != 0, true, []Kind{Starve}},
 		{"loss", f.Loss != 0, true, []Kind{Loss}},
 		{"delay", f.Delay.Duration != 0, true, []Kind{Slow}},
+		{"hidden", f.Hidden != 0, true, []Kind{Hide}},
+		{"more", f.More != 0, false, []Kind{Hide}},
+		{"floor", f.Floor != 0, true, []Kind{Floor}},
 	} {
 		applies := slices.Contains(key.kinds, f.Kind)
 		if key.set && !applies {

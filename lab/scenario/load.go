@@ -104,12 +104,22 @@ func (s *Scenario) foldCase() {
 
 func lower[T ~string](word *T) { *word = T(strings.ToLower(string(*word))) }
 
+// formerKeys says why a key that older files may hold is refused.
+var formerKeys = map[string]string{
+	"node.late_min_prefixes": "every node now has the floor, which node.floor can make stale",
+	"node.min_reach":         "a node always needs two thirds of its usual prefixes",
+}
+
 // locate adds the line and key that the decoder knows but does not print.
 func locate(err error, text string) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		first := unknown.Errors[0]
 		line, _ := first.Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(first.Key(), "."))
+		key := strings.Join(first.Key(), ".")
+		if why, gone := formerKeys[strings.ToLower(key)]; gone {
+			return fmt.Errorf("line %d: delete the key %q: %s", line, key, why)
+		}
+		return fmt.Errorf("line %d: unknown key %q", line, key)
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := bad.Position()

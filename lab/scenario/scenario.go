@@ -85,10 +85,9 @@ type Population struct {
 type Node struct {
 	// DrawsPerSecond is the rate of reseeding; 0 keeps the product's default.
 	DrawsPerSecond int `toml:"draws_per_second"`
-	// MinReach is the cut-off threshold; 0 keeps the product's default.
-	MinReach float64 `toml:"min_reach"`
-	// LateMinPrefixes gives min-prefixes also to nodes that join after the start.
-	LateMinPrefixes bool `toml:"late_min_prefixes"`
+	// Floor is min-prefixes, as a share of the right value: two thirds of the
+	// live prefixes that are planned for the start.
+	Floor float64 `toml:"floor"`
 }
 
 // Clients is the [clients] table: the demand on each node.
@@ -121,6 +120,7 @@ func Default() *Scenario {
 		StartWithin: Duration{30 * time.Second},
 		Churn:       0.03,
 		Population:  Population{NATTimeout: Duration{30 * time.Second}},
+		Node:        Node{Floor: 1},
 		Clients:     Clients{RoundsPerSecond: 4},
 		Links:       Links{Loss: 0.01, Poor: 0.02, PoorLoss: 0.10},
 		Attack:      defaultAttack(),
@@ -135,7 +135,7 @@ func (s *Scenario) Validate() error {
 		within("start_within", s.StartWithin.Duration, 0, MaxDuration),
 		within("churn", s.Churn, 0, 1),
 		within("node.draws_per_second", cmp.Or(s.Node.DrawsPerSecond, core.DefaultDraws), core.MinDraws, core.MaxDraws),
-		within("node.min_reach", s.Node.MinReach, 0, 1),
+		within("node.floor", s.Node.Floor, minFloor, maxFloor),
 		within("clients.rounds_per_second", s.Clients.RoundsPerSecond, 1, 100),
 		within("clients.greedy", s.Clients.Greedy, 0, 1),
 		within("clients.never_read", s.Clients.NeverRead, 0, 1),
@@ -186,6 +186,8 @@ func (p *Population) validate(nodes int) error {
 }
 
 const (
+	minFloor, maxFloor = 0.001, 10
+
 	maxCrowd      = 30_000 // leaves a /16 room for replacements
 	maxNeighbours = 128    // leaves half of the /24s to the fakes
 )

@@ -43,6 +43,7 @@ func (w *worker) serveWaiting(at time.Duration) {
 // serve answers one request. Virtual time knows no latency but waiting.
 func (w *worker) serve(at, waited time.Duration) {
 	st := w.station
+	st.reportTraffic()
 	round, err := st.node.Sample(st.boot+at, core.Request{Count: scenario.RoundSize}, w.peers)
 	if err != nil {
 		if reason := errors.Unwrap(err); reason != nil {
@@ -55,6 +56,7 @@ func (w *worker) serve(at, waited time.Duration) {
 		return
 	}
 	st.recorder.Round(at, round.Peers, waited)
+	st.recorder.Reach(round.Reach)
 	if w.trace != nil {
 		w.trace.Round(at, st.addr, round.Peers)
 	}

@@ -25,8 +25,9 @@ type file struct {
 	// zero that stands for the next of hosts6.
 	hosts  [][3]uint16
 	hosts6 []prefix.Host
-	usual  float64
-	wall   time.Duration
+	// rest is the snapshot without its hosts.
+	rest core.Snapshot
+	wall time.Duration
 }
 
 // load returns what a process that starts now finds, and its age.
@@ -85,7 +86,8 @@ func (w *worker) future(until time.Duration) (restarts, old, undisturbed bool) {
 }
 
 func pack(s core.Snapshot, wall time.Duration) *file {
-	f := &file{hosts: make([][3]uint16, len(s.Hosts)), usual: s.Usual, wall: wall - s.Age}
+	f := &file{hosts: make([][3]uint16, len(s.Hosts)), rest: s, wall: wall}
+	f.rest.Hosts = nil
 	for i, h := range s.Hosts {
 		if h.Is4() && h.Port != 0 {
 			f.hosts[i] = [3]uint16{uint16(h.Lo >> 16), uint16(h.Lo), h.Port}
@@ -97,7 +99,8 @@ func pack(s core.Snapshot, wall time.Duration) *file {
 }
 
 func (f *file) unpack() core.Snapshot {
-	s := core.Snapshot{Hosts: make([]prefix.Host, len(f.hosts)), Usual: f.usual}
+	s := f.rest
+	s.Hosts = make([]prefix.Host, len(f.hosts))
 	hosts6 := f.hosts6
 	for i, h := range f.hosts {
 		if h[2] != 0 {

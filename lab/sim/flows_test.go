@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,9 +113,11 @@ func measureFlows(tb testing.TB, nodes int, duration time.Duration, draws, flood
 	if err != nil {
 		tb.Fatal(err)
 	}
-	flows := &routerFlows{}
-	return flows, simulate(tb, planOf(tb, s), Options{Sampler: func(config core.Config, now core.Instant) Node {
-		founder := config.MinPrefixes > 0
+	flows, p := &routerFlows{}, planOf(tb, s)
+	var launched atomic.Bool
+	progress := func(now time.Duration) { launched.Store(now > s.StartWithin.Duration) }
+	return flows, simulate(tb, p, Options{Progress: progress, Sampler: func(config core.Config, now core.Instant) Node {
+		founder := !launched.Load()
 		if founder && config.Entropy[0]%meteredFounders != 0 {
 			return core.New(config, now)
 		}

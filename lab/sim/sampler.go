@@ -21,6 +21,13 @@ type Node interface {
 	Snapshot() core.Snapshot
 }
 
+// floored is a Node whose floor can change while it runs. *core.Core is one.
+type floored interface {
+	SetFloors(now core.Instant, floors core.Floors)
+}
+
+var _ floored = (*core.Core)(nil)
+
 // Sampler starts a Node. It must take all its randomness from config.Entropy,
 // or the run can't be replayed.
 type Sampler func(config core.Config, now core.Instant) Node

@@ -42,7 +42,7 @@ func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 			summary := simulate(t, builtin(t, name, nodes, duration), Options{})
 			for _, v := range summary.Verdicts {
 				if v.Outcome == check.Broken || v.Outcome != check.Held && duration >= gateDuration {
-					t.Errorf("%s %s: %s\n%s", v.Promise, v.Outcome, v.Detail, strings.Join(v.Failures, "\n"))
+					t.Errorf("%s %s: %s\n%s", v.Promise, v.Outcome, v.Detail, strings.Join(v.Lines(), "\n"))
 				}
 			}
 			if t.Failed() {
@@ -67,7 +67,7 @@ fault = [{kind = "cpu", cpu = 0.1, share = 0.1, spare_seeds = true, at = "60s"}]
 	}
 	for _, v := range simulate(t, planOf(t, s), Options{}).Verdicts {
 		if v.Outcome == check.Broken {
-			t.Errorf("%s: %s\n%s", v.Promise, v.Detail, strings.Join(v.Failures, "\n"))
+			t.Errorf("%s: %s\n%s", v.Promise, v.Detail, strings.Join(v.Lines(), "\n"))
 		}
 	}
 }

@@ -58,6 +58,7 @@ type process struct {
 	client client
 	cpu    cpu
 	socket socket
+	floor  int
 	// gossipBefore is the honest gossip that it had got when the agent was made.
 	gossipBefore uint64
 	// flooded counts the packets of the flood in its latest step.
@@ -123,6 +124,7 @@ func (w *worker) playEvent() {
 		w.traceLife(e.At, "down")
 	case plan.Arrive:
 		st.nat.Move(st.addr)
+		st.nat.Taken = w.plan.Nodes[st.index].TakenPorts
 		st.agent, st.gossipBefore = w.army.Agent(st.index, e.At), st.edge.HonestGossip()
 		w.traceLife(e.At, "up")
 	}
@@ -158,8 +160,7 @@ func (w *worker) start(e plan.Event, first bool) {
 		Scheme:         standIn{},
 		Signer:         standIn{}.Signer(st.disk.key),
 		Entropy:        st.secret(),
-		MinPrefixes:    node.MinPrefixes,
-		MinReach:       s.Node.MinReach,
+		MinPrefixes:    w.plan.Floors.At(e.At),
 		DrawsPerSecond: s.Node.DrawsPerSecond,
 		Seeds:          node.Seeds,
 	}
@@ -170,6 +171,7 @@ func (w *worker) start(e plan.Event, first bool) {
 		agent:       w.army.Agent(st.index, e.At),
 		edge:        check.NewEdge(networkName, st.index%flowSample == 0),
 		local:       st.addr,
+		floor:       config.MinPrefixes,
 		client:      client{period: period, next: e.At + st.within(period)},
 		worthSaving: st.disk.last != nil,
 	}
@@ -179,10 +181,22 @@ func (w *worker) start(e plan.Event, first bool) {
 	} else {
 		st.local = insideAddress(st.addr)
 		st.nat = network.NewNAT(node.NAT, st.addr, s.Population.NATTimeout.Duration)
+		st.nat.Taken = node.TakenPorts
 	}
 	st.node = w.sampler(config, st.boot+e.At)
 	st.recorder.Up(e.At, check.StartOf(node, e))
 	w.traceLife(e.At, "up")
+}
+
+// followFloor gives the node the floor that is now in force.
+func (w *worker) followFloor() {
+	st := w.station
+	if floor := w.plan.Floors.At(w.now); floor != st.floor {
+		st.floor = floor
+		if node, ok := st.node.(floored); ok {
+			node.SetFloors(st.boot+w.now, core.Floors{All: floor})
+		}
+	}
 }
 
 func (st *station) secret() (secret [32]byte) {

@@ -70,6 +70,7 @@ func (w *worker) step() {
 	if budget == 0 {
 		return
 	}
+	w.followFloor()
 	w.readSocket(budget)
 	st.node.Advance(st.boot+w.now, w)
 	w.awaitReplies()

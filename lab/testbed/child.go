@@ -89,9 +89,10 @@ type nodeSpec struct {
 
 // station is a node of the plan.
 type station struct {
-	Node uint32
-	Addr prefix.Host
-	Link network.Link
+	Node       uint32
+	Addr       prefix.Host
+	Link       network.Link
+	TakenPorts []uint16 `json:",omitzero"`
 }
 
 // knowsAddress is false for a node that must learn its outside address.
@@ -152,7 +153,7 @@ func runNode(spec *childSpec) error {
 func runDaemon(spec *daemonSpec, config peersample.Config) error {
 	daemon.TuneRuntime()
 	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
-	config.MinPrefixes, config.MinReach, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.MinReach, spec.Settings.DrawsPerSecond
+	config.MinPrefixes, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.DrawsPerSecond
 	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return daemon.Run(context.Background(), daemon.Options{Node: config, API: spec.API})
 }

@@ -58,7 +58,7 @@ func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, ph
 		switch reason := reasonOf(err); {
 		case err == nil:
 			answered = true
-			h.observer.round(s, asked, received, round.Peers)
+			h.observer.round(s, asked, received, &round)
 		case reason != "":
 			answered = true
 			h.observer.refusal(s, reason)

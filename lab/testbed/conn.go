@@ -58,7 +58,9 @@ func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes 
 }
 
 func (c *conn) newRouter() *network.NAT {
-	return network.NewNAT(c.spec.NAT, c.station.Addr, c.spec.NATTimeout)
+	nat := network.NewNAT(c.spec.NAT, c.station.Addr, c.spec.NATTimeout)
+	nat.Taken = c.station.TakenPorts
+	return nat
 }
 
 // LocalAddr is the wildcard, as for a daemon with default settings.

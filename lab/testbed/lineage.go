@@ -173,7 +173,7 @@ func (l *lineage) specFor(steps []step) childSpec {
 	spec.Node = &nodeSpec{
 		daemonSpec: daemonSpec{
 			Network: networkName, StateDir: string(l.disk), API: socketIn(firstSharedFD+stateDirFile, l.disk.socketName()),
-			MinPrefixes: n.MinPrefixes, Settings: l.Scenario.Node,
+			MinPrefixes: l.plan.Floors.At(l.clock()), Settings: l.Scenario.Node,
 		},
 		Socket:    l.socket(l.port),
 		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),
@@ -190,7 +190,7 @@ func (l *lineage) specFor(steps []step) childSpec {
 	for i, later := range steps {
 		if i == 0 || later.Kind == plan.Arrive && later.first == s.first {
 			at := &l.plan.Nodes[later.node]
-			spec.Node.Stations = append(spec.Node.Stations, station{uint32(later.node), at.Addr, at.Link})
+			spec.Node.Stations = append(spec.Node.Stations, station{uint32(later.node), at.Addr, at.Link, at.TakenPorts})
 		}
 	}
 	return spec

@@ -158,7 +158,8 @@ func (o *observer) move(s *subject, node int) {
 	o.life(s, now, "up")
 }
 
-func (o *observer) round(s *subject, asked, received time.Duration, peers []peersample.Peer) {
+func (o *observer) round(s *subject, asked, received time.Duration, round *peersample.Round) {
+	peers := round.Peers
 	o.enter()
 	defer o.mu.Unlock()
 	if received < o.thawed-stallLimit/2 {
@@ -178,6 +179,7 @@ func (o *observer) round(s *subject, asked, received time.Duration, peers []peer
 	o.progress.Samples += uint64(len(peers))
 	s.serving, s.last = true, max(s.last, received)
 	s.recorder.Round(s.last, o.pointers, received-asked)
+	s.recorder.Reach(round.Reach)
 	if o.trace != nil {
 		o.trace.Round(s.last, s.addr, o.pointers)
 	}

@@ -1,0 +1,252 @@
+package check
+
+import (
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const (
+	// streakRounds is how many rounds in a row consensus takes to be independent.
+	// A round is lucky if at most mostNoes of its peers vote no.
+	streakRounds = 20
+	mostNoes     = 5
+	// pastRounds is how far back a round is compared with others: a handshake's life.
+	pastRounds = 120
+	// ballotWords is how many times 64 votes are held at once. In each, every
+	// prefix votes yes with a chance of 75%.
+	ballotWords = 8
+	// roundsPanel is about the most nodes whose rounds are measured.
+	roundsPanel = 400
+	// breadthUnit is the unit of a window's prefixes over those expected.
+	breadthUnit = 1e-5
+)
+
+// RoundCounts adds up the rounds of a panel of clients.
+type RoundCounts struct {
+	// Echoes counts those of the Rounds that share over half with an earlier one.
+	Rounds, Echoes uint64
+	// A window is streakRounds in a row. Breadth sums their prefixes over what
+	// independent draws give on average, and Narrowest is the least of them.
+	Windows, Breadth, Narrowest uint64
+	// Streaks counts, over all windows, the votes in which every round was lucky.
+	Streaks uint64
+}
+
+func (c *RoundCounts) add(o RoundCounts) {
+	if c.Windows == 0 || o.Windows > 0 && o.Narrowest < c.Narrowest {
+		c.Narrowest = o.Narrowest
+	}
+	c.Rounds, c.Echoes, c.Streaks = c.Rounds+o.Rounds, c.Echoes+o.Echoes, c.Streaks+o.Streaks
+	c.Windows, c.Breadth = c.Windows+o.Windows, c.Breadth+o.Breadth
+}
+
+// RoundPair holds the counts of real rounds, and of independent draws in their place.
+type RoundPair struct{ Real, Ideal RoundCounts }
+
+func (p *RoundPair) add(o RoundPair) {
+	p.Real.add(o.Real)
+	p.Ideal.add(o.Ideal)
+}
+
+// RoundTotals holds all rounds, and those of the first minute of a stretch of serving.
+type RoundTotals struct{ All, Early RoundPair }
+
+func (t *RoundTotals) add(o *RoundTotals) {
+	t.All.add(o.All)
+	t.Early.add(o.Early)
+}
+
+// rounds measures one client's rounds, and beside them those of an ideal sampler
+// that has the same prefixes to draw from. A nil *rounds measures nothing.
+type rounds struct {
+	truth       []Truth
+	random      *rand.Rand
+	real, ideal history
+	since       time.Duration
+}
+
+func newRounds(w *World, node int) *rounds {
+	const leastStride = 4
+	n := &w.Nodes[node]
+	if node%max(leastStride, len(w.Nodes)/roundsPanel) != 0 || n.Greedy || n.Truth == nil {
+		return nil
+	}
+	r := &rounds{truth: n.Truth, random: rand.New(rand.NewPCG(hashHost(n.Host), 0))}
+	r.real = history{salt: r.random.Uint64(), latest: map[uint64]int{}}
+	r.ideal = history{salt: r.random.Uint64(), latest: map[uint64]int{}}
+	return r
+}
+
+// interrupt ends a run of rounds.
+func (r *rounds) interrupt() {
+	if r != nil && r.real.dealt > 0 {
+		r.real.forget()
+		r.ideal.forget()
+	}
+}
+
+func (r *rounds) add(t time.Duration, prefixes []uint64, totals *RoundTotals) {
+	if r == nil {
+		return
+	}
+	live := int(r.truth[second(t)].Prefixes)
+	if len(prefixes) != RoundSize || live < 2*RoundSize {
+		r.interrupt()
+		return
+	}
+	if r.real.dealt == 0 {
+		r.since = t
+	}
+	drawn := make([]uint64, 0, RoundSize)
+	for len(drawn) < RoundSize {
+		if p := uint64(r.random.IntN(live)); !slices.Contains(drawn, p) {
+			drawn = append(drawn, p)
+		}
+	}
+	expected := float64(live) * (1 - math.Pow(1-RoundSize/float64(live), streakRounds))
+	pair := RoundPair{r.real.add(prefixes, expected), r.ideal.add(drawn, expected)}
+	if totals.All.add(pair); t-r.since < time.Minute {
+		totals.Early.add(pair)
+	}
+}
+
+// history is a client's latest rounds. Its samples are numbered from 1.
+type history struct {
+	// salt decides how each prefix votes.
+	salt  uint64
+	dealt int
+	// samples holds each one's prefix, and the number of the sample of it before.
+	samples [pastRounds * RoundSize]struct {
+		prefix uint64
+		before int
+	}
+	latest map[uint64]int
+	// lucky has, for each of the latest rounds, a bit for each vote.
+	lucky [streakRounds][ballotWords]uint64
+}
+
+func (h *history) forget() {
+	h.dealt = 0
+	clear(h.latest)
+}
+
+func (h *history) add(round []uint64, expected float64) RoundCounts {
+	c := RoundCounts{Rounds: 1}
+	h.lucky[h.dealt/RoundSize%streakRounds] = h.vote(round)
+	if h.record(round) > RoundSize/2 {
+		c.Echoes = 1
+	}
+	first := h.dealt - streakRounds*RoundSize + 1
+	if first < 1 {
+		return c
+	}
+	prefixes := 0
+	for n := first; n <= h.dealt; n++ {
+		if h.samples[n%len(h.samples)].before < first {
+			prefixes++
+		}
+	}
+	c.Windows, c.Breadth = 1, uint64(float64(prefixes)/expected/breadthUnit)
+	c.Narrowest = c.Breadth
+	for word := range ballotWords {
+		all := ^uint64(0)
+		for i := range h.lucky {
+			all &= h.lucky[i][word]
+		}
+		c.Streaks += uint64(bits.OnesCount64(all))
+	}
+	return c
+}
+
+// record adds a round, and returns the most prefixes that it shares with an earlier one.
+func (h *history) record(round []uint64) (most int) {
+	var shared [pastRounds]int
+	earlier, oldest := h.dealt, max(0, h.dealt+RoundSize-len(h.samples))
+	for _, prefix := range round {
+		h.dealt++
+		s := &h.samples[h.dealt%len(h.samples)]
+		if h.latest[s.prefix] == h.dealt-len(h.samples) {
+			delete(h.latest, s.prefix)
+		}
+		s.prefix, s.before = prefix, h.latest[prefix]
+		h.latest[prefix] = h.dealt
+		for n := s.before; n > oldest; n = h.samples[n%len(h.samples)].before {
+			if count := &shared[(n-1)/RoundSize%pastRounds]; n <= earlier {
+				*count++
+				most = max(most, *count)
+			}
+		}
+	}
+	return most
+}
+
+// vote returns the votes in which a round is lucky.
+func (h *history) vote(round []uint64) (lucky [ballotWords]uint64) {
+	// over[k] marks the votes with more than k noes.
+	var over [ballotWords][mostNoes + 1]uint64
+	for _, prefix := range round {
+		var coins rand.PCG
+		coins.Seed(h.salt, fold(prefix, h.salt))
+		for word := range over {
+			o, no := &over[word], coins.Uint64()
+			no &= coins.Uint64()
+			for k := mostNoes; k > 0; k-- {
+				o[k] |= o[k-1] & no
+			}
+			o[0] |= no
+		}
+	}
+	for word := range lucky {
+		lucky[word] = ^over[word][mostNoes]
+	}
+	return lucky
+}
+
+// Independence compares ordinary clients' rounds with independent draws. It is
+// published, not judged.
+type Independence struct {
+	All Comparison `json:"all"`
+	// Early is the first minute of each stretch of serving, from its first round on.
+	Early Comparison `json:"first_minute"`
+}
+
+// Comparison puts the same figures of real and of independent rounds side by side.
+type Comparison struct {
+	Rounds uint64       `json:"rounds"`
+	Real   RoundFigures `json:"measured"`
+	Ideal  RoundFigures `json:"independent"`
+	// StreakRatio is the one chance of a lucky streak over the other.
+	StreakRatio *float64 `json:"lucky_streak_ratio"`
+}
+
+// RoundFigures describe a client's rounds.
+type RoundFigures struct {
+	// The prefixes in 20 rounds in a row, over what independent draws give on average.
+	MeanBreadth  float64 `json:"mean_prefixes_in_20_rounds"`
+	WorstBreadth float64 `json:"worst_prefixes_in_20_rounds"`
+	// Echoes is the share of rounds that share over half with one of the 120 before.
+	Echoes float64 `json:"rounds_sharing_over_half"`
+	// Streak is the chance that 20 rounds in a row each get 15 of 20 when 75% vote yes.
+	// Its error follows from Streaks, the number that were seen, which come in clumps.
+	Streak  float64 `json:"lucky_streak_chance"`
+	Streaks uint64  `json:"lucky_streaks_seen"`
+}
+
+func (t *RoundTotals) independence() *Independence {
+	if t.All.Real.Windows == 0 {
+		return nil
+	}
+	figures := func(c RoundCounts) RoundFigures {
+		return RoundFigures{
+			ratio(c.Breadth, c.Windows) * breadthUnit, float64(c.Narrowest) * breadthUnit,
+			ratio(c.Echoes, c.Rounds), ratio(c.Streaks, c.Windows*ballotWords*64), c.Streaks,
+		}
+	}
+	compare := func(p RoundPair) Comparison {
+		return Comparison{p.Real.Rounds, figures(p.Real), figures(p.Ideal), optional(p.Real.Streaks, p.Ideal.Streaks)}
+	}
+	return &Independence{compare(t.All), compare(t.Early)}
+}

@@ -1,0 +1,120 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// Print writes the verdicts, the main figures, the failures and the conclusion, for people.
+func (s *Summary) Print(w io.Writer) {
+	fmt.Fprintf(w, "%s: %d nodes, %d fake identities, %.0fs, %d samples\n\n", s.Scenario, s.Nodes, s.FakeIdentities, s.Seconds, s.Samples)
+	for _, v := range s.Verdicts {
+		outcome := string(v.Outcome)
+		if v.Outcome == Broken || v.Outcome == Halted {
+			outcome = strings.ToUpper(outcome)
+		}
+		fmt.Fprintf(w, "  %-9s %-11s %s\n", v.Promise, outcome, v.Detail)
+	}
+	fmt.Fprintf(w, "\n  flood delivered %.0fx; %.2f%% of samples had left; %.2f packets and %.0f bytes sent a sample\n",
+		s.FloodRatio, 100*s.DeadSampleShare, s.Cost.PacketsPerSample, s.Cost.BytesPerSample)
+	if s.CPUPerSample != nil {
+		fmt.Fprintf(w, "  %.0f us of CPU a sample; largest node %.1f MiB\n", *s.CPUPerSample, *s.MaxRSSMiB)
+	}
+	for _, side := range s.Splits {
+		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused, %.1f%% hostile meanwhile\n",
+			side.Split, side.Side(), side.Refused, side.Nodes, 100*side.Share)
+	}
+	for _, halt := range s.Halts {
+		fmt.Fprintf(w, "  the network was halted in %.0fs..%.0fs\n", halt[0], halt[1])
+	}
+	s.printHosts(w)
+	for _, note := range s.Notes {
+		fmt.Fprintf(w, "  note: %s\n", note)
+	}
+	if s.ExitStatus() == 1 {
+		fmt.Fprintln(w)
+		for _, v := range s.Verdicts {
+			for _, line := range v.Lines() {
+				fmt.Fprintln(w, line)
+			}
+		}
+		fmt.Fprintf(w, "replay: %s\n", s.Replay)
+	}
+	fmt.Fprintf(w, "\n%s\n", s.Conclusion())
+}
+
+// Conclusion says in plain words what became of the run.
+func (s *Summary) Conclusion() string {
+	with := func(o Outcome) (promises []string) {
+		for _, v := range s.Verdicts {
+			if v.Outcome == o {
+				promises = append(promises, v.Promise)
+			}
+		}
+		return promises
+	}
+	shares := fmt.Sprintf("Attackers held %.1f%% of the prefixes and got %.1f%% of the samples.", 100*s.HostileShare, 100*s.MeanShare)
+	switch {
+	case s.ExitStatus() == 1:
+		return "A promise broke: " + strings.Join(with(Broken), ", ") + "."
+	case !s.Complete:
+		return "The run is incomplete, so no promise is known to have held."
+	case len(with(Halted)) > 0:
+		return "The network halted: its nodes could not reach their floor, and refused to serve."
+	case s.Outside:
+		return "Outside the promise, which covers attackers in 10% of the prefixes. " + shares
+	case s.PromisesHeld:
+		return "Every promise held. " + shares
+	}
+	return fmt.Sprintf("No promise broke. %s\nIt takes a longer run to judge %s in full: try --duration %.0fm.",
+		shares, strings.Join(with(NotJudged), " and "), max(fullRun.Minutes(), s.Seconds/60+MaxUnseen.Minutes()))
+}
+
+// PrintMeasures writes the figures that are published and not judged.
+func (s *Summary) PrintMeasures(w io.Writer) {
+	fmt.Fprintf(w, "floor %d", s.Floor)
+	if s.FloorMet != nil {
+		fmt.Fprintf(w, ", first met at %.1fs", *s.FloorMet)
+	}
+	fmt.Fprintf(w, "; nodes went from serving to refusing %d times\n", s.Interruptions)
+	if r := s.Reach; r != nil {
+		fmt.Fprintf(w, "reach: worst gap %.3f (%s stated %.2f for %.2f at %.0fs); %.3f%% of rounds over 10 points out\n",
+			r.WorstGap, r.Node, r.Stated, r.True, r.At, 100*r.Off)
+	}
+	for _, r := range s.Recoveries {
+		fmt.Fprintf(w, "%-13s %d times, serving after %.1fs (median), %.1fs (p99), %.1fs (slowest)\n", r.Cause+":", r.Serving.Count, r.Serving.P50, r.Serving.P99, r.Serving.Max)
+		if i := slices.IndexFunc(s.Starts, func(c StartCost) bool { return c.Cause == r.Cause }); i >= 0 {
+			c := &s.Starts[i]
+			fmt.Fprintf(w, "  first 10s %.1f%% hostile (worst %.1f%%); until serving %v\n  first 30s %v; flows %.0f (median), %.0f (most)\n",
+				100*c.Share, 100*c.WorstShare, c.ToServe, c.Early, c.Flows.P50, c.Flows.Max)
+		}
+	}
+	if c := s.Steady; c != nil {
+		fmt.Fprintf(w, "steady 30s: %v; flows %.0f (mean), %d (most)\n", c.Load, c.MeanFlows, c.MaxFlows)
+	}
+	if c := s.BusiestSeed; c != nil {
+		fmt.Fprintf(w, "busiest seed, each second at %.0fs: %v\n", c.At, c.Load)
+	}
+	fmt.Fprintf(w, "toward one third party: %.0f bytes a second; %.1f challenges a node and second\n", s.Cost.WorstThirdParty, s.Cost.Challenges)
+	if e := s.Evenness; e != nil && e.SlowToFast != nil {
+		fmt.Fprintf(w, "slow prefixes are drawn %.3f times as often as fast ones\n", *e.SlowToFast)
+	}
+	if e := s.Evenness; e != nil && e.Neighbours != nil {
+		fmt.Fprintf(w, "neighbours of attackers get %.2f of their due (p10 %.2f)\n", e.Neighbours.Mean, e.Neighbours.P10)
+	}
+	if i := s.Independence; i != nil {
+		fmt.Fprintf(w, "rounds (and independent draws)\n  all:          %v\n  first minute: %v\n", i.All, i.Early)
+	}
+}
+
+func (l Load) String() string {
+	return fmt.Sprintf("%.0f packets out (%.0f KB), %.0f in (%.0f KB)", l.Sent, l.BytesSent/1000, l.Received, l.BytesReceived/1000)
+}
+
+func (c Comparison) String() string {
+	r, i := c.Real, c.Ideal
+	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f); over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d seen)",
+		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks)
+}

@@ -1,0 +1,195 @@
+package check
+
+import "time"
+
+const (
+	// firstServing is how much of a start's serving is its first.
+	firstServing = 10 * time.Second
+	// steadyAge is the age from which a process that serves runs steadily.
+	steadyAge = 90 * time.Second
+	// peakWindow is the time over which a seed's load is taken.
+	peakWindow = 5 * time.Second
+)
+
+// Packets counts what crossed a node's edge, the flood included.
+type Packets struct{ Out, In, BytesOut, BytesIn uint64 }
+
+func packetsOf(t Traffic) Packets { return Packets{t.PacketsOut, t.PacketsIn, t.BytesOut, t.BytesIn} }
+
+func (p *Packets) add(o Packets) {
+	*p = Packets{p.Out + o.Out, p.In + o.In, p.BytesOut + o.BytesOut, p.BytesIn + o.BytesIn}
+}
+
+// StartRecord is what one start of a process cost, and what it first served.
+type StartRecord struct {
+	Cause Start
+	// ToServe is the traffic until its first round. Early is that of its first flowWindow,
+	// if it Lasted so long, and Flows the addresses that it then wrote to, if they were counted.
+	ToServe, Early Packets
+	Lasted         bool
+	Flows          uint64
+	// Samples and Hostile are those of its firstServing.
+	Samples, Hostile uint64
+}
+
+// Steady is the traffic of processes that ran steadily, outside faults.
+type Steady struct {
+	Packets
+	Milliseconds                  uint64
+	FlowSum, FlowWindows, FlowMax uint64
+}
+
+func (s *Steady) add(o Steady) {
+	s.Packets.add(o.Packets)
+	s.Milliseconds += o.Milliseconds
+	s.FlowSum, s.FlowWindows, s.FlowMax = s.FlowSum+o.FlowSum, s.FlowWindows+o.FlowWindows, max(s.FlowMax, o.FlowMax)
+}
+
+// Peak is the peakWindow that begins at From.
+type Peak struct {
+	From time.Duration
+	Packets
+}
+
+// starts sorts a node's traffic and samples by the age of its process.
+type starts struct {
+	records []StartRecord
+	// running says that the last record is that of the present process.
+	running                     bool
+	began, firstRound, lastLoad time.Duration
+	steady                      Steady
+	peak, window                Peak
+}
+
+func (s *starts) begin(t time.Duration, cause Start) {
+	s.records, s.running, s.began = append(s.records, StartRecord{Cause: cause}), true, t
+}
+
+func (s *starts) served(t time.Duration, samples, hostile int) {
+	if !s.running {
+		return
+	}
+	r := &s.records[len(s.records)-1]
+	if r.Samples == 0 {
+		s.firstRound = t
+	}
+	if t-s.firstRound < firstServing {
+		r.Samples, r.Hostile = r.Samples+uint64(samples), r.Hostile+uint64(hostile)
+	}
+}
+
+// carry notes traffic. Calm says that the node serves, and that there is no fault.
+func (s *starts) carry(now time.Duration, t Traffic, calm bool) {
+	elapsed := uint64(millis(now) - millis(s.lastLoad))
+	if s.lastLoad = now; !s.running {
+		return
+	}
+	r, age := &s.records[len(s.records)-1], now-s.began
+	if r.Samples == 0 {
+		r.ToServe.add(packetsOf(t))
+	}
+	if r.Lasted = age >= flowWindow; !r.Lasted {
+		r.Early.add(packetsOf(t))
+	}
+	if r.Flows == 0 {
+		r.Flows = t.FlowMax
+	}
+	if calm && age >= steadyAge {
+		s.steady.add(Steady{packetsOf(t), elapsed, t.FlowSum, t.FlowWindows, t.FlowMax})
+	}
+}
+
+func (s *starts) carryAsSeed(now time.Duration, t Traffic) {
+	if from := now.Truncate(peakWindow); from != s.window.From {
+		s.window = Peak{From: from}
+	}
+	if s.window.add(packetsOf(t)); s.window.BytesOut > s.peak.BytesOut {
+		s.peak = s.window
+	}
+}
+
+// Load is a mean of packets and their bytes, the flood included.
+type Load struct {
+	Sent          float64 `json:"packets_sent"`
+	Received      float64 `json:"packets_received"`
+	BytesSent     float64 `json:"bytes_sent"`
+	BytesReceived float64 `json:"bytes_received"`
+}
+
+func (p Packets) per(n float64) Load {
+	return Load{ratio(float64(p.Out), n), ratio(float64(p.In), n), ratio(float64(p.BytesOut), n), ratio(float64(p.BytesIn), n)}
+}
+
+// StartCost describes the starts of one kind that came to serve.
+type StartCost struct {
+	Cause  string `json:"cause"`
+	Starts int    `json:"starts"`
+	// Share is the hostile share of their first 10 s of serving, and WorstShare that of the worst.
+	Share      float64 `json:"hostile_share_first_10_seconds"`
+	WorstShare float64 `json:"worst_hostile_share_first_10_seconds"`
+	ToServe    Load    `json:"until_serving"`
+	Early      Load    `json:"first_30_seconds"`
+	Flows      Spread  `json:"flows_first_30_seconds"`
+}
+
+// SteadyCost is what 30 s of steady running cost a node.
+type SteadyCost struct {
+	Load
+	MeanFlows float64 `json:"mean_flows"`
+	MaxFlows  uint64  `json:"max_flows"`
+}
+
+// SeedLoad is what the busiest seed carried each second, in the 5 s of the cold
+// start in which it sent most.
+type SeedLoad struct {
+	Node string  `json:"node"`
+	At   float64 `json:"at_seconds"`
+	Load
+}
+
+func (s *Summary) addStarts(r *run) {
+	var byCause [startKinds][]StartRecord
+	var busiest uint64
+	for _, row := range r.rows {
+		for _, start := range row.Starts {
+			if start.Samples > 0 {
+				byCause[start.Cause] = append(byCause[start.Cause], start)
+			}
+		}
+		if p := row.Peak; p.BytesOut > busiest {
+			busiest, s.BusiestSeed = p.BytesOut, &SeedLoad{r.name(row.Node), p.From.Seconds(), p.per(peakWindow.Seconds())}
+		}
+	}
+	for _, records := range byCause {
+		if len(records) > 0 {
+			s.Starts = append(s.Starts, costOf(records))
+		}
+	}
+	if t := r.totals.Steady; t.Milliseconds > 0 {
+		s.Steady = &SteadyCost{t.per(float64(t.Milliseconds) / float64(flowWindow.Milliseconds())), ratio(t.FlowSum, t.FlowWindows), t.FlowMax}
+	}
+}
+
+func costOf(records []StartRecord) StartCost {
+	c := StartCost{Cause: records[0].Cause.String(), Starts: len(records)}
+	var sum StartRecord
+	var flows []float64
+	var lasted float64
+	for _, r := range records {
+		sum.ToServe.add(r.ToServe)
+		sum.Samples, sum.Hostile = sum.Samples+r.Samples, sum.Hostile+r.Hostile
+		if r.Samples >= MinRate*uint64(firstServing/time.Second)/2 {
+			c.WorstShare = max(c.WorstShare, ratio(r.Hostile, r.Samples))
+		}
+		if r.Lasted {
+			sum.Early.add(r.Early)
+			lasted++
+		}
+		if r.Flows > 0 {
+			flows = append(flows, float64(r.Flows))
+		}
+	}
+	c.Share, c.Flows = ratio(sum.Hostile, sum.Samples), spreadOf(flows)
+	c.ToServe, c.Early = sum.ToServe.per(float64(len(records))), sum.Early.per(lasted)
+	return c
+}

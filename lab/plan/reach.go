@@ -1,0 +1,125 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/network"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// Counts is a number of prefixes over time. It is sorted, and begins at time 0.
+type Counts []Count
+
+// Count holds until the next.
+type Count struct {
+	From     time.Duration
+	Prefixes int
+}
+
+// At returns the number at a time.
+func (c Counts) At(at time.Duration) int {
+	next := sort.Search(len(c), func(i int) bool { return c[i].From > at })
+	return c[max(0, next-1)].Prefixes
+}
+
+// set gives the number from a time on, which is no earlier than the last.
+func (c *Counts) set(from time.Duration, prefixes int) {
+	if n := len(*c); n > 0 && (*c)[n-1].From == from {
+		*c = (*c)[:n-1]
+	}
+	if n := len(*c); n == 0 || (*c)[n-1].Prefixes != prefixes {
+		*c = append(*c, Count{from, prefixes})
+	}
+}
+
+// setFloors works out the floors of a network of that size.
+func (b *builder) setFloors(size int) {
+	floor := func(share float64) int { return max(1, int(share*float64(size*2/3))) }
+	b.Size, b.Floors = size, Counts{{0, floor(b.s.Node.Floor)}}
+	byTime := func(x, y scenario.Fault) int { return cmp.Compare(x.At.Duration, y.At.Duration) }
+	for _, f := range slices.SortedStableFunc(slices.Values(b.s.Faults), byTime) {
+		if f.Kind == scenario.Floor {
+			b.Floors.set(f.At.Duration, floor(f.Floor))
+		}
+	}
+}
+
+// turn is a moment at which a node begins or ceases to run or, if node is
+// negative, at which a cut begins or ends.
+type turn struct {
+	at   time.Duration
+	node int
+	runs bool
+}
+
+func (p *Plan) turns() (turns []turn) {
+	for i := range p.Nodes {
+		n, runs := &p.Nodes[i], false
+		if !n.NAT.Reachable() || p.InHostilePrefix(n.Addr) {
+			continue
+		}
+		for _, e := range n.Events {
+			if e.Kind.leavesRunning() != runs {
+				runs = !runs
+				turns = append(turns, turn{e.At, i, runs})
+			}
+		}
+	}
+	for _, w := range p.Network.Windows {
+		if w.Cuts() {
+			turns = append(turns, turn{at: w.From, node: -1}, turn{at: w.To, node: -1})
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.at, b.at) })
+	return turns
+}
+
+// Reach returns how many prefixes answer a node with that link: the attackers',
+// and those with a reachable honest node that runs, and that no fault parts from it.
+func (p *Plan) Reach(link network.Link) Counts {
+	reach := Counts{{0, len(p.HostilePrefixes)}}
+	runs, counted := make([]bool, len(p.Nodes)), make([]bool, len(p.Nodes))
+	answering := map[prefix.Key]int{}
+	recount := func(at time.Duration, i int) {
+		n := &p.Nodes[i]
+		if counted[i] == (runs[i] && p.Network.Connected(at, link, n.Link)) {
+			return
+		}
+		key := PrefixOf(n.Addr)
+		if counted[i] = !counted[i]; counted[i] {
+			answering[key]++
+		} else if answering[key]--; answering[key] == 0 {
+			delete(answering, key)
+		}
+	}
+	for _, t := range p.turns() {
+		switch {
+		case t.at >= p.Duration:
+			return reach
+		case t.node >= 0:
+			runs[t.node] = t.runs
+			recount(t.at, t.node)
+		default:
+			for i := range p.Nodes {
+				recount(t.at, i)
+			}
+		}
+		reach.set(t.at, len(p.HostilePrefixes)+len(answering))
+	}
+	return reach
+}
+
+// LastingPrefixes returns the live prefixes once all that leave for good have left.
+func (p *Plan) LastingPrefixes() int {
+	staying := map[prefix.Key]bool{}
+	for i := range p.Nodes {
+		if n := &p.Nodes[i]; n.Leave == Never && n.NAT.Reachable() && !p.InHostilePrefix(n.Addr) {
+			staying[PrefixOf(n.Addr)] = true
+		}
+	}
+	return len(p.HostilePrefixes) + len(staying)
+}

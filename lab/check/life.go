@@ -218,7 +218,7 @@ func (l *life) refused(t time.Duration, reason string) {
 
 func (l *life) splitRecord(e *Exposure) *SplitRecord {
 	for i := range l.Splits {
-		if l.Splits[i].Split == e.Split {
+		if l.Splits[i].Split == e.Split && l.Splits[i].Cut == e.Cut {
 			return &l.Splits[i]
 		}
 	}

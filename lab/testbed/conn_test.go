@@ -52,7 +52,7 @@ func newRig(t *testing.T, nat network.NATKind, windows ...network.Window) *rig {
 	}
 	r := &rig{attackers: open(pl.ports[0])}
 	connect := func(node int, nat network.NATKind, faults uint32) *conn {
-		at := station{uint32(node), p.Nodes[node].Addr, p.Nodes[node].Link}
+		at := station{uint32(node), p.Nodes[node].Addr, p.Nodes[node].Link, nil}
 		at.Link.Faults = faults
 		spec := &nodeSpec{
 			Attackers: r.attackers.socket.LocalAddr(), Model: network.Model{Windows: windows},

@@ -37,7 +37,7 @@ func newSites(t *testing.T, hosts int, now *time.Duration) (sites []site) {
 }
 
 func (s *site) connect(t *testing.T, index int, n *plan.Node, now *time.Duration) *conn {
-	spec := &nodeSpec{Uplink: s.uplink.carrier.socket.LocalAddr(), Stations: []station{{uint32(index), n.Addr, n.Link}}}
+	spec := &nodeSpec{Uplink: s.uplink.carrier.socket.LocalAddr(), Stations: []station{{uint32(index), n.Addr, n.Link, nil}}}
 	carrier := must(listen(s.socket(int(s.placement.places[index].port)), s.header(), maxDatagram))
 	t.Cleanup(func() { _ = carrier.socket.Close() })
 	return newConn(spec, func() time.Duration { return *now }, carrier, s.routes, new(tap))

@@ -14,6 +14,7 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,6 +24,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/endpoint"
 )
@@ -32,10 +34,6 @@ const (
 	// network, so one that takes this long is paused.
 	callTimeout = 5 * time.Second
 	pollEvery   = 100 * time.Millisecond
-	// maxReplyBytes is twice the largest round.
-	maxReplyBytes = 1 << 20
-	// baseURL is never looked up: every connection goes to the daemon.
-	baseURL = "http://localhost"
 )
 
 // Client is a handle on one daemon, safe for concurrent use. It connects when
@@ -45,11 +43,10 @@ type Client struct {
 	// sets the same one here, before the first call.
 	WallClock func() time.Time
 
-	at        endpoint.Endpoint
-	transport *http.Transport
-	api       peersamplev1connect.SamplerServiceClient
-	streams   *connect.Client[pb.StreamRoundsRequest, encoded]
-	direct    *direct
+	at         endpoint.Endpoint
+	transports []*http.Transport
+	// samples has one connection, since the daemon keeps rounds independent for each.
+	api, samples peersamplev1connect.SamplerServiceClient
 	// open ends with Close.
 	open  context.Context
 	close context.CancelFunc
@@ -66,22 +63,7 @@ func New(address string) (*Client, error) {
 	}
 	c := &Client{WallClock: time.Now, at: at}
 	c.open, c.close = context.WithCancel(context.Background())
-	dial := func(ctx context.Context) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, at.Network, at.Address)
-	}
-	c.direct = &direct{dial: dial, open: c.open, turns: make(chan struct{}, maxLines)}
-	c.transport = &http.Transport{
-		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return dial(ctx) },
-		DisableCompression: true,
-		// Stay under the daemon's limit on connections, and close an idle one
-		// before the daemon does, which could race with a call.
-		MaxConnsPerHost: 128,
-		IdleConnTimeout: time.Minute,
-	}
-	through := &http.Client{Transport: c.transport}
-	options := connect.WithClientOptions(connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
-	c.api = peersamplev1connect.NewSamplerServiceClient(through, baseURL, options)
-	c.streams = connect.NewClient[pb.StreamRoundsRequest, encoded](through, baseURL+peersamplev1connect.SamplerServiceStreamRoundsProcedure, options, leaveEncoded)
+	c.api, c.samples = c.newAPI(maxConnections), c.newAPI(1)
 	return c, nil
 }
 
@@ -89,7 +71,9 @@ func New(address string) (*Client, error) {
 // peersample.ErrClosed. The daemon keeps running.
 func (c *Client) Close() error {
 	c.close()
-	c.transport.CloseIdleConnections()
+	for _, transport := range c.transports {
+		transport.CloseIdleConnections()
+	}
 	return nil
 }
 
@@ -114,7 +98,11 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	}
 	for range 2 {
 		asked := clock.Now()
-		round, err := call(ctx, c, c.direct.Sample, request)
+		reply, err := call(ctx, c, c.samples.Sample, apiconv.EncodeRequest(request))
+		if err != nil {
+			return peersample.Round{}, err
+		}
+		round, err := apiconv.DecodeRound(reply)
 		if err != nil || c.admit(round, asked) {
 			return round, err
 		}
@@ -151,14 +139,34 @@ func (c *Client) Status(ctx context.Context) (*pb.StatusResponse, error) {
 	return call(ctx, c, c.api.Status, &pb.StatusRequest{})
 }
 
+// Census estimates who holds the network's prefixes, as the daemon's node sees them.
+func (c *Client) Census(ctx context.Context) (census.Report, error) {
+	reply, err := call(ctx, c, c.api.Census, &pb.CensusRequest{IncludeSightings: true})
+	if err != nil {
+		return census.Report{}, err
+	}
+	return apiconv.DecodeCensus(reply)
+}
+
 // SetServing says whether other nodes may return the daemon's node to their
-// clients. An expiry other than zero undoes SetServing(false) after that long.
+// clients. After an expiry other than zero the setting becomes the opposite, so
+// SetServing(ctx, true, 10*time.Second) is a lease that must be renewed.
 func (c *Client) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
 	request := &pb.SetServingRequest{Serving: &serving}
 	if expiry != 0 {
 		request.ExpiresIn = durationpb.New(expiry)
 	}
 	_, err := call(ctx, c, c.api.SetServing, request)
+	return err
+}
+
+// SetMinPrefixes does what [peersample.Node.SetMinPrefixes] does, until the
+// daemon reloads its settings or restarts.
+func (c *Client) SetMinPrefixes(ctx context.Context, floors peersample.Floors) error {
+	request, err := apiconv.EncodeFloors(floors)
+	if err == nil {
+		_, err = call(ctx, c, c.api.SetMinPrefixes, request)
+	}
 	return err
 }
 
@@ -188,7 +196,7 @@ func (c *Client) explain(err error) error {
 		return peersample.ErrClosed
 	}
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeInvalidArgument {
-		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, remote.Message())
+		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, strings.TrimPrefix(remote.Message(), peersample.ErrInvalidRequest.Error()+": "))
 	}
 	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
 		return fmt.Errorf("cannot reach a daemon at %s: %w", c.at, dial.Err)

@@ -125,7 +125,7 @@ func TestClockSetForwardCostsOnlyTheRoundOnItsWay(t *testing.T) {
 func TestEventIsDueByItsNumber(t *testing.T) {
 	const asked, read = time.Minute, time.Hour
 	for number, want := range map[uint64]time.Duration{1: asked, 241: 2 * time.Minute, 100_000: read} {
-		if got := dueAt(asked, defaultInterval, number, read); got != want {
+		if got := earliestDraw(asked, peersample.DefaultInterval, number, read); got != want {
 			t.Errorf("event %d is due at %v, want %v", number, got, want)
 		}
 	}

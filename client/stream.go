@@ -4,49 +4,44 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
 	"time"
 
-	"connectrpc.com/connect"
-	"google.golang.org/protobuf/types/known/durationpb"
-
 	"github.com/tessellate/peersample"
-	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/apiconv"
 	"github.com/tessellate/peersample/internal/clock"
 )
 
-const defaultInterval = 250 * time.Millisecond
+// Event is one interval of a stream. Its Refusal may also be ErrExpired.
+type Event = peersample.Event
 
-// Event is one interval of a stream: a round, or the reason for none.
-type Event struct {
-	// Number counts intervals from 1. A gap means that rounds were dropped.
-	Number uint64
-	// Round is empty if Refusal is set.
-	peersample.Round
-	// Refusal is the error that Sample would have returned: the library's
-	// refusal, or ErrExpired. The stream goes on.
-	Refusal error
+// Rounds is Stream without look-ahead. An interval of zero means four a second.
+func (c *Client) Rounds(ctx context.Context, request peersample.Request, interval time.Duration) iter.Seq2[Event, error] {
+	return c.Stream(ctx, peersample.StreamRequest{Request: request, Interval: interval})
 }
 
-// Rounds yields an event at once and then at each interval; zero means four a
-// second. A loop that falls behind gets the newest round and misses the others.
-// An error ends the sequence, as when ctx ends or the daemon stops.
-func (c *Client) Rounds(ctx context.Context, request peersample.Request, interval time.Duration) iter.Seq2[Event, error] {
+// Stream yields an event at once and then at each interval, each of them
+// request.Ahead before it is due; [peersample.WhenDue] holds them until then.
+//
+// A loop that falls behind misses a round only if the next is due, or if a refusal
+// has come since. An error ends the sequence, as when ctx ends or the daemon stops.
+func (c *Client) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[Event, error] {
+	request.Interval = cmp.Or(request.Interval, peersample.DefaultInterval)
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(c.open, cancel)()
 
-		newest := make(chan arrival, 1)
+		unread := newBacklog()
 		var err error
 		go func() {
-			defer close(newest)
-			err = c.receive(ctx, request, cmp.Or(interval, defaultInterval), newest)
+			defer unread.close()
+			err = c.receive(ctx, request, unread)
 		}()
-		for a := range newest {
-			event, err := c.vet(ctx, request, a)
+		for a := range unread.all {
+			event, err := c.vet(ctx, request.Request, a)
 			if !yield(event, err) || err != nil {
 				return
 			}
@@ -55,61 +50,80 @@ func (c *Client) Rounds(ctx context.Context, request peersample.Request, interva
 	}
 }
 
-// arrival is an event, with when it was due and when it was read, by clock.Now.
-// It was drawn between the two.
+// arrival is an event with three readings of clock.Now. It was drawn between
+// earliest and read, and is to be used at due.
 type arrival struct {
 	Event
-	due, at time.Duration
+	earliest, read, due time.Duration
 }
 
-// dueAt returns the earliest that an event can have been drawn. The daemon counts
-// intervals from when it got the request, by a clock that is never stepped. On
-// another host that clock may run fast, so the answer is held to the reading.
-func dueAt(asked, interval time.Duration, number uint64, read time.Duration) time.Duration {
+// earliestDraw returns the earliest that an event can have been drawn. The daemon
+// counts intervals from when it got the request, by a clock that is never stepped.
+// On another host that clock may run fast, so the answer is held to the reading.
+func earliestDraw(asked, interval time.Duration, number uint64, read time.Duration) time.Duration {
 	return min(read, asked+time.Duration(number-1)*interval)
 }
 
 // vet returns what the application gets for an arrival.
 func (c *Client) vet(ctx context.Context, request peersample.Request, a arrival) (Event, error) {
-	if c.admit(a.Round, a.due) {
+	if c.admit(a.Round, a.earliest) {
 		return a.Event, nil
 	}
-	if expired(a.Round, a.at, c.WallClock()) {
-		return Event{Number: a.Number, Refusal: ErrExpired}, nil
+	event := Event{Number: a.Number, Refusal: ErrExpired}
+	if !expired(a.Round, a.read, c.WallClock()) {
+		// Either the daemon was late and the round is good, or it lay in the socket
+		// while the wall clock was set back. A new one is right in both cases.
+		event.Round, event.Refusal = c.SampleContext(ctx, request)
 	}
-	// Either the daemon was late and the round is good, or it lay in the socket
-	// while the wall clock was set back. A new one is right in both cases.
-	round, err := c.SampleContext(ctx, request)
-	if _, refused := errors.AsType[*peersample.Refusal](err); err != nil && !refused && !errors.Is(err, ErrExpired) {
-		return Event{}, err
+	if _, refused := errors.AsType[*peersample.Refusal](event.Refusal); event.Refusal != nil && !refused && !errors.Is(event.Refusal, ErrExpired) {
+		return Event{}, event.Refusal
 	}
-	return Event{Number: a.Number, Round: round, Refusal: err}, nil
+	event.DueAt = a.DueAt
+	for i := range event.Peers {
+		event.Peers[i].KeepUntil = event.Peers[i].ExpiresAt
+	}
+	return event, nil
 }
 
-// receive reads the stream as fast as it comes, so that no round waits in a
+// receive reads the stream as fast as it comes, so that no refusal waits in a
 // buffer, and returns why it ended.
-func (c *Client) receive(ctx context.Context, request peersample.Request, interval time.Duration, newest chan arrival) error {
+func (c *Client) receive(ctx context.Context, request peersample.StreamRequest, unread *backlog) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	m := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(request), Interval: durationpb.New(interval)}
 	asked := clock.Now()
-	stream, err := call(ctx, c, c.streams.CallServerStream, connect.NewRequest(m))
+	stream, err := call(ctx, c, c.api.StreamRounds, apiconv.EncodeStreamRequest(request))
 	if err != nil {
 		return err
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		a := arrival{at: clock.Now()}
-		if a.Number, a.Round, a.Refusal, err = apiconv.ParseEvent(*stream.Msg()); err != nil {
-			return err
+		a := arrival{read: clock.Now()}
+		if a.Event, err = apiconv.DecodeEvent(stream.Msg()); err != nil {
+			return c.explain(err)
 		}
-		a.due = dueAt(asked, interval, a.Number, a.at)
-		select {
-		case <-newest:
-		default:
+		if a.DueAt.IsZero() && request.Ahead > 0 {
+			return fmt.Errorf("daemon at %s: it is too old to send rounds ahead; upgrade it", c.at)
 		}
-		newest <- a
+		a.earliest = earliestDraw(asked, request.Interval, a.Number, a.read)
+		a.due = a.read + c.schedule(&a.Round, request.Ahead)
+		unread.add(a)
 	}
 	return c.explain(cmp.Or(stream.Err(), io.ErrUnexpectedEOF))
+}
+
+// schedule returns how long it is until a round that has just come is due, and puts
+// its times on the client's clock. It is never longer than ahead, even if the wall
+// clock was set back on the way, and DueAt is immune to later steps.
+func (c *Client) schedule(round *peersample.Round, ahead time.Duration) time.Duration {
+	wall := c.WallClock()
+	stated := cmp.Or(round.DueAt, wall)
+	left := min(stated.Sub(wall), ahead)
+	round.DueAt = wall.Add(left)
+	for i := range round.Peers {
+		if p := &round.Peers[i]; !p.KeepUntil.IsZero() {
+			p.KeepUntil = round.DueAt.Add(p.KeepUntil.Sub(stated))
+		}
+	}
+	return left
 }

@@ -70,7 +70,11 @@ func newSample() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), apiconv.EncodeRound(round))
 		}
-		_, err = cmd.OutOrStdout().Write(apiconv.AppendPeers(nil, round, appendLine))
+		var lines []byte
+		for i := range round.Peers {
+			lines = appendLine(lines, &round.Peers[i])
+		}
+		_, err = cmd.OutOrStdout().Write(lines)
 		return err
 	})
 }

@@ -2,39 +2,22 @@ package apiconv
 
 import (
 	"bytes"
-	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/tessellate/peersample"
 )
 
 // JSON is a Connect codec, named by its value. Unlike Connect's own it writes
 // fields that are zero, so that scripts always find "ageMs" and "serving", and
 // refuses unknown fields, so that a misspelt "minDistinct" is not ignored.
-// It also writes what Proto does.
 type JSON string
 
 // Name implements connect.Codec.
 func (j JSON) Name() string { return string(j) }
 
 // Marshal implements connect.Codec.
-func (j JSON) Marshal(message any) ([]byte, error) { return j.MarshalAppend(nil, message) }
-
-// MarshalAppend lets Connect reuse its buffers.
-func (JSON) MarshalAppend(b []byte, message any) ([]byte, error) {
-	switch m := message.(type) {
-	case *peersample.Round:
-		return AppendRoundJSON(b, *m), nil
-	case *Event:
-		if m.Refusal == nil {
-			b = strconv.AppendUint(append(b, `{"number":"`...), m.Number, 10)
-			return append(AppendRoundJSON(append(b, `","round":`...), m.Round), '}'), nil
-		}
-		message = m.refusalMessage()
-	}
-	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, message.(proto.Message))
+func (JSON) Marshal(message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
 }
 
 // Unmarshal implements connect.Codec. An empty body is an empty message.

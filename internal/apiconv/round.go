@@ -3,21 +3,17 @@
 package apiconv
 
 import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
-
-// EncodeRequest needs a valid request, whose numbers fit the message.
-func EncodeRequest(r peersample.Request) *pb.SampleRequest {
-	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct)}
-}
-
-// DecodeRequest is the inverse of EncodeRequest. It does not validate.
-func DecodeRequest(m *pb.SampleRequest) peersample.Request {
-	return peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct())}
-}
 
 // EncodeRound returns the message for a round.
 func EncodeRound(round peersample.Round) *pb.SampleResponse {
@@ -27,6 +23,9 @@ func EncodeRound(round peersample.Round) *pb.SampleResponse {
 	}
 	for i := range round.Peers {
 		m.Peers[i] = encodePeer(&round.Peers[i])
+		if !round.DueAt.IsZero() {
+			m.Peers[i].KeepUntil = timestamppb.New(round.Peers[i].KeepUntil)
+		}
 	}
 	return m
 }
@@ -46,4 +45,74 @@ func encodePeer(p *peersample.Peer) *pb.Peer {
 		m.ServiceKey = &key
 	}
 	return m
+}
+
+// DecodeRound is the inverse of EncodeRound, with ages cut to milliseconds.
+func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
+	peers := make([]peersample.Peer, len(m.GetPeers()))
+	for i, peer := range m.GetPeers() {
+		if err := decodePeer(&peers[i], peer); err != nil {
+			return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
+		}
+	}
+	return peersample.Round{Peers: peers, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
+}
+
+func decodePeer(p *peersample.Peer, m *pb.Peer) (err error) {
+	p.Age = time.Duration(m.GetAgeMs()) * time.Millisecond
+	p.ExpiresAt, p.KeepUntil = decodeTime(m.GetExpiresAt()), decodeTime(m.GetKeepUntil())
+	if p.ID, err = peersample.ParseID(m.GetId()); err != nil {
+		return err
+	}
+	if p.Addr, err = netip.ParseAddrPort(m.GetAddress()); err != nil {
+		return err
+	}
+	if p.Prefix, err = peersample.ParsePrefix(m.GetPrefix()); err != nil {
+		return err
+	}
+	if m.ServiceAddress != nil {
+		service, err := netip.ParseAddrPort(m.GetServiceAddress())
+		if err != nil {
+			return err
+		}
+		if service.Addr() != p.Addr.Addr() {
+			return errors.New("the service address is not on the verified IP")
+		}
+		p.ServicePort = service.Port()
+	}
+	key, err := hex.DecodeString(m.GetServiceKey())
+	if err != nil {
+		return fmt.Errorf("service key: %w", err)
+	}
+	p.ServiceKey, err = peersample.NewServiceKey(key)
+	return err
+}
+
+func decodeTime(m *timestamppb.Timestamp) time.Time {
+	if m == nil {
+		return time.Time{}
+	}
+	return m.AsTime()
+}
+
+// EncodeEvent returns the message for an event of a node's stream.
+func EncodeEvent(event peersample.Event) *pb.StreamRoundsResponse {
+	m := &pb.StreamRoundsResponse{Number: event.Number, DueAt: timestamppb.New(event.DueAt)}
+	if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused {
+		m.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
+	} else {
+		m.Result = &pb.StreamRoundsResponse_Round{Round: EncodeRound(event.Round)}
+	}
+	return m
+}
+
+// DecodeEvent is the inverse of EncodeEvent. An event without a round is a refusal.
+func DecodeEvent(m *pb.StreamRoundsResponse) (event peersample.Event, err error) {
+	if m.GetRound() != nil {
+		event.Round, err = DecodeRound(m.GetRound())
+	} else {
+		event.Refusal = DecodeRefusal(m.GetRefusal())
+	}
+	event.Number, event.DueAt = m.GetNumber(), decodeTime(m.GetDueAt())
+	return event, err
 }

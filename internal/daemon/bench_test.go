@@ -7,11 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 )
 
 // BenchmarkRound times a round over the socket, client and server together,
@@ -20,7 +17,7 @@ import (
 func BenchmarkRound(b *testing.B) {
 	r := newRig(b)
 	plain := r.httpClient(b, false)
-	grpc := peersamplev1connect.NewSamplerServiceClient(r.httpClient(b, true), "http://localhost", connect.WithGRPC())
+	grpc := r.grpc(b)
 	for _, way := range []struct {
 		name  string
 		round func(b *testing.B, count int)

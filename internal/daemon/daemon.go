@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"sync"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
@@ -24,7 +23,8 @@ type Options struct {
 	Node peersample.Config
 	// API is where the local API listens: unix:PATH or tcp:HOST:PORT.
 	API string
-	// Metrics is the HOST:PORT that serves /metrics. If empty, nothing does.
+	// Metrics is the HOST:PORT that serves /metrics, /healthz and /readyz. If
+	// empty, nothing does.
 	Metrics string
 	// Attend, if set, runs beside the node once the API listens, for work such as
 	// reloads. It must return when its ctx ends; the node is closed after that.
@@ -44,7 +44,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 	log := cmp.Or(options.Node.Logger, slog.Default())
-	api := &service{node: node}
+	api := newService(node, func() sampler { return node.NewClient() })
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -65,9 +65,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		if err != nil {
 			return fmt.Errorf("metrics %q: want a free HOST:PORT: %w", options.Metrics, err)
 		}
-		mux := http.NewServeMux()
-		mux.Handle("GET /metrics", metricsHandler(api))
-		defer serveHTTP(ctx, listener, mux, log, failed)()
+		defer api.serveMonitoring(ctx, listener, log, failed)()
 	}
 
 	// Readiness does not wait for samples: a founder may have no peers for days.

@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -12,10 +14,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/client"
 )
 
@@ -29,6 +35,8 @@ type fakeNode struct {
 	offered bool
 	expiry  time.Duration
 	resets  int
+	floors  peersample.Floors
+	idle    time.Duration
 }
 
 func (f *fakeNode) refuse(r *peersample.Refusal) {
@@ -43,21 +51,66 @@ func (f *fakeNode) drawn() int {
 	return f.rounds
 }
 
-func (f *fakeNode) SampleInto(_ []peersample.Peer, request peersample.Request) (peersample.Round, error) {
-	if err := request.Validate(); err != nil {
-		return peersample.Round{}, err
+// fakeClient counts its own rounds, and gives the count as its peers' age in milliseconds.
+type fakeClient struct {
+	*fakeNode
+	dealt atomic.Int32
+}
+
+func (f *fakeNode) newClient() sampler { return &fakeClient{fakeNode: f} }
+
+func (c *fakeClient) SampleRound(request peersample.Request) (peersample.Round, error) {
+	round, err := c.draw(request)
+	for i := range round.Peers {
+		round.Peers[i].Age = time.Duration(c.dealt.Load()%1000) * time.Millisecond
 	}
+	c.dealt.Add(1)
+	return round, err
+}
+
+func (f *fakeNode) Rounds(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for number := uint64(1); ; number++ {
+			round, err := f.draw(request.Request)
+			round.DueAt = time.Now().Add(request.Ahead)
+			for i := range round.Peers {
+				round.Peers[i].KeepUntil = round.DueAt.Add(5 * time.Second)
+			}
+			if !yield(peersample.Event{Number: number, Round: round, Refusal: err}, nil) {
+				return
+			}
+			select {
+			case <-time.After(cmp.Or(request.Interval, peersample.DefaultInterval)):
+			case <-ctx.Done():
+				yield(peersample.Event{}, ctx.Err())
+				return
+			}
+		}
+	}
+}
+
+func (f *fakeNode) SetMinPrefixes(floors peersample.Floors) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if floors.All < 0 {
+		return peersample.ErrInvalidRequest
+	}
+	f.floors = floors
+	return nil
+}
+
+func (f *fakeNode) draw(request peersample.Request) (peersample.Round, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.rounds++
 	if f.refusal != nil && !request.AllowPartial {
 		return peersample.Round{}, f.refusal
 	}
-	round := peersample.Round{Peers: make([]peersample.Peer, request.Count), Distinct: min(request.Count, 200), Reach: 0.98, Partial: f.refusal != nil}
+	round := peersample.Round{Peers: make([]peersample.Peer, request.Count), Distinct: request.Count, Reach: 0.98, Partial: f.refusal != nil}
 	expires := time.Now().Add(30 * time.Second)
-	key, _ := peersample.NewServiceKey(bytes.Repeat([]byte{0xab}, 32))
+	key, _ := peersample.NewServiceKey(bytes.Repeat([]byte{0xab}, peersample.MaxServiceKey))
 	for i := range round.Peers {
-		ip := netip.AddrFrom4([4]byte{127, byte(9 + i%200), 0, 1})
+		ip := netip.AddrFrom4([4]byte{127, byte(9 + i%200), byte(i / 200), 1})
 		round.Peers[i] = peersample.Peer{
 			ID: peersample.ID{byte(i + 1)}, Addr: netip.AddrPortFrom(ip, 7946),
 			Prefix:    peersample.Prefix{Range: netip.PrefixFrom(ip, 16).Masked()},
@@ -70,7 +123,8 @@ func (f *fakeNode) SampleInto(_ []peersample.Peer, request peersample.Request) (
 func (f *fakeNode) Status() peersample.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := peersample.Status{Serving: f.refusal == nil, Refusal: f.refusal, LivePrefixes: 40, Offered: f.offered}
+	s := peersample.Status{Serving: f.refusal == nil, Refusal: f.refusal, LivePrefixes: 40, Offered: f.offered, Floor: f.floors.All, LastStep: f.idle}
+	s.Warnings.FloorTooLow = true
 	s.Counters.Malformed = 3
 	return s
 }
@@ -98,17 +152,26 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	r := &rig{fake: &fakeNode{}, path: socketPath(t)}
-	r.service = &service{node: r.fake}
+	r.service = newService(r.fake, r.fake.newClient)
 	listener, err := listenUnix(r.path)
 	check(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
 	r.stop = sync.OnceFunc(func() { cancel(); shutDown() })
 	t.Cleanup(r.stop)
-	r.client, err = client.New("unix:" + r.path)
-	check(t, err)
-	t.Cleanup(func() { r.client.Close() })
+	r.client = newClient(t, "unix:"+r.path)
 	return r
+}
+
+func newClient(t testing.TB, address string) *client.Client {
+	c, err := client.New(address)
+	check(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (r *rig) grpc(t testing.TB) peersamplev1connect.SamplerServiceClient {
+	return peersamplev1connect.NewSamplerServiceClient(r.httpClient(t, true), "http://localhost", connect.WithGRPC())
 }
 
 // socketPath avoids t.TempDir, whose names can be too long for a socket.

@@ -19,7 +19,7 @@ func metricsHandler(s *service) http.Handler {
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { s.collect(out) }),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4})
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
 func (s *service) collect(out metrics) {
@@ -36,9 +36,15 @@ func (s *service) collect(out metrics) {
 		"live":       status.LivePrefixes,
 		"usual":      status.UsualPrefixes,
 		"required":   status.RequiredPrefixes,
+		"floor":      status.Floor,
 	} {
 		out.gauge("prefixes", "Prefixes, by kind.", float64(count), "kind", kind)
 	}
+	out.gauge("floor_too_low", "1 while the floor is under half of the live prefixes.", oneIf(status.Warnings.FloorTooLow))
+	out.gauge("floor_too_high", "1 while the floor is over 85% of the live prefixes.", oneIf(status.Warnings.FloorTooHigh))
+	out.gauge("flooded", "1 while far more gossip arrives than an honest network sends.", oneIf(status.Warnings.Flood))
+	out.gauge("sudden_growth", "1 while many new prefixes have appeared at once.", oneIf(status.Warnings.SuddenGrowth))
+	out.gauge("large_holder", "1 while one AS or address block gets over 5% of the samples.", oneIf(status.Warnings.LargeHolder))
 	out.gauge("reach_ratio", "The share of its usual live prefixes that the node reaches.", status.Reach)
 	out.gauge("offered", "1 unless the node is set to not serving.", oneIf(status.Offered))
 	out.gauge("unreachable", "1 while strangers are known not to reach the node.", oneIf(status.Reachability == peersample.Unreachable))
@@ -54,9 +60,11 @@ func (s *service) collect(out metrics) {
 	for state, count := range seeds {
 		out.gauge("seeds", "Seed addresses, by state.", count, "state", string(state))
 	}
-	out.gauge("streams", "Open streams of rounds.", float64(s.streams.Load()))
+	out.gauge("streams", "Open streams of rounds.", float64(s.clients.Usage().Streams))
+	out.gauge("connections", "Open connections to the API.", float64(s.clients.Usage().Connections))
 
 	out.counter("dropped_rounds", "Streamed rounds skipped because the reader was behind.", s.droppedRounds.Load())
+	out.counter("evicted_connections", "Connections to the API closed to make room for others.", s.clients.Usage().Evictions)
 	for _, c := range counters(&status.Counters) {
 		out.counter(c.name, c.help, c.value)
 	}

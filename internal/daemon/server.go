@@ -5,14 +5,15 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
+
+	"github.com/tessellate/peersample/internal/daemon/share"
 )
 
 const (
-	// maxConnections leaves room for ordinary calls when every stream is taken.
-	maxConnections = 4 * maxStreams
-	maxHeaderBytes = 16 << 10
+	maxHeaderBytes = 4 << 10
+	// callsPerConnection lets one gRPC channel hold every stream, and still call.
+	callsPerConnection = 2 * maxStreams
 	// headerTimeout and idleTimeout give back the connections that a client has
 	// forgotten.
 	headerTimeout = 10 * time.Second
@@ -22,42 +23,35 @@ const (
 	shutdownGrace = 500 * time.Millisecond
 )
 
-// connKey finds a request's net.Conn in its context.
-type connKey struct{}
-
-// serveHTTP answers HTTP/1.1, and HTTP/2 without TLS as gRPC needs, until the
-// returned function is called. Streams end with ctx.
-func serveHTTP(ctx context.Context, listener net.Listener, handler http.Handler, log *slog.Logger, failed chan<- error) (shutDown func()) {
-	var open atomic.Int32
+// newServer returns a server of HTTP/1.1, and of HTTP/2 without TLS as gRPC needs.
+// Its streams end with ctx.
+func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
 	server := &http.Server{
-		Handler:           handler,
-		Protocols:         new(http.Protocols),
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2 * maxStreams, MaxReadFrameSize: 16 << 10},
+		Handler:   handler,
+		Protocols: new(http.Protocols),
+		// The buffers are the smallest that HTTP/2 allows.
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: callsPerConnection, MaxReadFrameSize: 16 << 10,
+			MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
+		},
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       idleTimeout,
 		// A client's mistakes are reported to the client.
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connKey{}, conn)
-		},
-		// Closing a connection over the limit fails its client at once, where
-		// leaving it in the queue would make it hang.
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
-				open.Add(-1)
-			} else if state == http.StateNew && open.Add(1) > maxConnections {
-				_ = conn.Close()
-			}
-		},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
+	return server
+}
+
+// start serves until the returned function is called.
+func start(server *http.Server, listener net.Listener, clients *share.Ledger, failed chan<- error) (shutDown func()) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		failed <- server.Serve(listener)
+		failed <- clients.Serve(server, listener)
 	}()
 	return func() {
 		grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)

@@ -1,12 +1,9 @@
 package daemon
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"net"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -16,79 +13,52 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/apiconv"
-)
-
-const (
-	// maxRequestBytes is far more than any valid request takes.
-	maxRequestBytes = 4 << 10
-
-	sampleProcedure = peersamplev1connect.SamplerServiceSampleProcedure
-	streamProcedure = peersamplev1connect.SamplerServiceStreamRoundsProcedure
+	"github.com/tessellate/peersample/internal/daemon/share"
 )
 
 // node is the part of a *peersample.Node that the API serves.
 type node interface {
-	SampleInto([]peersample.Peer, peersample.Request) (peersample.Round, error)
+	peersample.Streamer
 	Status() peersample.Status
 	SetServing(serving bool, expiry time.Duration)
+	SetMinPrefixes(peersample.Floors) error
 	ResetReach()
 }
 
 // service implements SamplerService.
 type service struct {
-	// Sample and StreamRounds have handlers of their own, which build no messages.
 	peersamplev1connect.UnimplementedSamplerServiceHandler
 
 	node          node
-	streams       atomic.Int32
+	samplers      samplers
+	clients       *share.Ledger
 	droppedRounds atomic.Uint64
 }
 
-// serve answers the API's calls until the returned function is called.
-func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
-	return serveHTTP(ctx, &shortcutListener{listener, ctx, s.node}, s.handler(), log, failed)
-}
-
-func (s *service) handler() http.Handler {
-	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(maxRequestBytes),
-		// Most HTTP clients ask for gzip unbidden, and it only costs on a local socket.
-		connect.WithCompressMinBytes(1<<30),
-		connect.WithCodec(apiconv.Proto{}),
-		connect.WithCodec(apiconv.JSON("json")),
-		connect.WithCodec(apiconv.JSON("json; charset=utf-8")),
-	)
-	_, others := peersamplev1connect.NewSamplerServiceHandler(s, options)
-	rounds := map[string]http.Handler{
-		sampleProcedure: connect.NewUnaryHandlerSimple(sampleProcedure, s.sample, options),
-		streamProcedure: connect.NewServerStreamHandlerSimple(streamProcedure, s.streamRounds, options),
+func newService(node node, newSampler func() sampler) *service {
+	return &service{
+		node:     node,
+		samplers: samplers{create: newSampler, byConn: map[net.Conn]sampler{}},
+		clients:  share.NewLedger(apiLimits),
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// Only browsers send Origin. Any web page could otherwise reach an API on
-		// a loopback port, by pointing its own name there.
-		if _, ok := r.Header["Origin"]; ok {
-			http.Error(w, "web pages may not call this API", http.StatusForbidden)
-			return
-		}
-		// This is what curl -d sends unless told, and Connect's refusal has no text.
-		if r.Header.Get("Content-Type") == "application/x-www-form-urlencoded" {
-			http.Error(w, "add the header 'content-type: application/json'", http.StatusUnsupportedMediaType)
-			return
-		}
-		// HTTP/2 shares its connection, so the unread bytes may be another call's.
-		if r.ProtoMajor > 1 {
-			r = r.WithContext(context.WithValue(r.Context(), connKey{}, nil))
-		}
-		cmp.Or(rounds[r.URL.Path], others).ServeHTTP(w, r)
-	})
 }
 
-func (s *service) sample(_ context.Context, request *pb.SampleRequest) (*peersample.Round, error) {
-	round, err := s.node.SampleInto(nil, apiconv.DecodeRequest(request))
+func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (reply *pb.SampleResponse, err error) {
+	request := apiconv.DecodeRequest(m)
+	if err := request.Validate(); err != nil {
+		return nil, apiconv.EncodeError(err)
+	}
+	if ended := buildRound(ctx, request.Count, func() {
+		var round peersample.Round
+		round, err = s.samplers.of(ctx).SampleRound(request)
+		reply = apiconv.EncodeRound(round)
+	}); ended != nil {
+		return nil, whyEnded(ctx)
+	}
 	if err != nil {
 		return nil, apiconv.EncodeError(err)
 	}
-	return &round, nil
+	return reply, nil
 }
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
@@ -100,13 +70,22 @@ func (s *service) SetServing(_ context.Context, request *pb.SetServingRequest) (
 	switch {
 	case request.Serving == nil:
 		return nil, invalid("serving is required, and must be true or false")
-	case request.ExpiresIn != nil && request.GetServing():
-		return nil, invalid("an expiry goes only with serving false")
 	case request.ExpiresIn != nil && expiry <= 0:
 		return nil, invalid("the expiry must be positive; leave it out for none")
 	}
 	s.node.SetServing(request.GetServing(), expiry)
 	return &pb.SetServingResponse{}, nil
+}
+
+func (s *service) SetMinPrefixes(_ context.Context, request *pb.SetMinPrefixesRequest) (*pb.SetMinPrefixesResponse, error) {
+	// A private node would take an empty request as one for the lowest floor.
+	if request.GetMinPrefixes() == 0 {
+		return nil, invalid("minPrefixes is required, and must be positive")
+	}
+	if err := s.node.SetMinPrefixes(apiconv.DecodeFloors(request)); err != nil {
+		return nil, apiconv.EncodeError(err)
+	}
+	return &pb.SetMinPrefixesResponse{}, nil
 }
 
 func (s *service) ResetReach(context.Context, *pb.ResetReachRequest) (*pb.ResetReachResponse, error) {
@@ -116,4 +95,16 @@ func (s *service) ResetReach(context.Context, *pb.ResetReachRequest) (*pb.ResetR
 
 func invalid(problem string) error {
 	return connect.NewError(connect.CodeInvalidArgument, errors.New(problem))
+}
+
+// whyEnded returns the error for a call whose context has ended.
+func whyEnded(ctx context.Context) error {
+	switch cause := context.Cause(ctx); {
+	case errors.Is(cause, context.DeadlineExceeded):
+		return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the call's deadline has passed"))
+	case errors.Is(cause, share.ErrDisplaced):
+		return connect.NewError(connect.CodeResourceExhausted, cause)
+	}
+	// Only a client that has not left will read this.
+	return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping"))
 }

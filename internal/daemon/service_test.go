@@ -1,18 +1,21 @@
 package daemon
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
-	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/client"
 )
 
 func TestSampleJSON(t *testing.T) {
@@ -28,7 +31,7 @@ func TestSampleJSON(t *testing.T) {
 	}
 	want := map[string]any{"distinct": 1.0, "reach": 0.98, "peers": []any{map[string]any{
 		"id": "01" + strings.Repeat("00", 31), "address": "127.9.0.1:7946", "prefix": "127.9.0.0/16", "ageMs": 0.0,
-		"expiresAt": expires, "serviceAddress": "127.9.0.1:9651", "serviceKey": strings.Repeat("ab", 32),
+		"expiresAt": expires, "serviceAddress": "127.9.0.1:9651", "serviceKey": strings.Repeat("ab", 64),
 	}}}
 	if !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v\nwant %v", got, want)
@@ -76,7 +79,8 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		{"Sample", `{"count":`, "EOF"},
 		{"Sample", `{"count":2` + strings.Repeat(" ", 5000) + `}`, "larger than"},
 		{"SetServing", `{}`, "serving is required"},
-		{"SetServing", `{"serving":true,"expiresIn":"5s"}`, "only with serving false"},
+		{"SetServing", `{"serving":true,"expiresIn":"0s"}`, "must be positive"},
+		{"SetMinPrefixes", `{"minPrefixesIpv4":9}`, "minPrefixes is required"},
 		{"SetServing", `{"serving":false,"expiresIn":"-5s"}`, "must be positive"},
 	} {
 		if code, body := postJSON(t, c, test.method, test.body); code/100 != 4 || !strings.Contains(body, test.want) {
@@ -97,9 +101,89 @@ func TestControlsReachTheNode(t *testing.T) {
 	if r.fake.Status().Offered || r.fake.expiry != time.Minute || r.fake.resets != 1 {
 		t.Errorf("the node has %+v", r.fake)
 	}
-	if err := r.client.SetServing(t.Context(), true, time.Minute); !errors.Is(err, peersample.ErrInvalidRequest) {
-		t.Errorf("an expiry with serving true: %v", err)
+	check(t, r.client.SetServing(t.Context(), true, 10*time.Second))
+	if !r.fake.Status().Offered || r.fake.expiry != 10*time.Second {
+		t.Errorf("after a lease the node has %+v", r.fake)
 	}
+
+	floors := peersample.Floors{All: 8000, IPv4: 7000, IPv6: 900}
+	check(t, r.client.SetMinPrefixes(t.Context(), floors))
+	// The second would wrap around to 8 in the message.
+	for _, bad := range []int{-1, 1<<32 + 8} {
+		if err := r.client.SetMinPrefixes(t.Context(), peersample.Floors{All: bad}); !errors.Is(err, peersample.ErrInvalidRequest) {
+			t.Errorf("a floor of %d: %v", bad, err)
+		}
+	}
+	if r.fake.Status().Floor != floors.All || r.fake.floors != floors {
+		t.Errorf("the floors are %+v", r.fake.floors)
+	}
+}
+
+// roundsBefore returns how many rounds the caller's sampler had dealt.
+func roundsBefore(t *testing.T, c *client.Client) int {
+	peers, err := c.Sample(1)
+	check(t, err)
+	return int(peers[0].Age.Milliseconds())
+}
+
+func TestEachConnectionHasItsOwnSampler(t *testing.T) {
+	r := newRig(t)
+	other := newClient(t, "unix:"+r.path)
+	for want := range 5 {
+		_, err := r.client.Status(t.Context())
+		check(t, err)
+		if got := []int{roundsBefore(t, r.client), roundsBefore(t, other), roundsBefore(t, other)}; !slices.Equal(got, []int{want, 2 * want, 2*want + 1}) {
+			t.Fatalf("pass %d: the samplers had dealt %v", want, got)
+		}
+	}
+}
+
+func TestScriptThatReconnectsKeepsItsSampler(t *testing.T) {
+	r := newRig(t)
+	for want := range 3 {
+		c := newClient(t, "unix:"+r.path)
+		if got := roundsBefore(t, c); got != want {
+			t.Fatalf("call %d got a sampler that had dealt %d", want, got)
+		}
+		await(t, "the connection is forgotten", func() bool {
+			c.Close()
+			r.samplers.mu.Lock()
+			defer r.samplers.mu.Unlock()
+			return len(r.samplers.byConn) == 0
+		})
+	}
+}
+
+func TestConcurrentCallersGetTheirOwnRounds(t *testing.T) {
+	r := newRig(t)
+	var callers sync.WaitGroup
+	for count := 1; count <= 40; count++ {
+		callers.Go(func() {
+			for range 10 {
+				// A call that is given up must not leave its reply for the next.
+				ctx, cancel := context.WithCancel(t.Context())
+				go cancel()
+				_, _ = r.client.SampleContext(ctx, peersample.Request{Count: 100})
+				if round, err := r.client.SampleContext(t.Context(), peersample.Request{Count: count}); err != nil || len(round.Peers) != count {
+					t.Errorf("asked for %d, got %d, %v", count, len(round.Peers), err)
+				}
+			}
+		})
+	}
+	callers.Wait()
+}
+
+func TestBusyChannelThatReadsGetsEveryLargeRound(t *testing.T) {
+	api := newRig(t).grpc(t)
+	var callers sync.WaitGroup
+	for range 100 {
+		callers.Go(func() {
+			if reply, err := api.Sample(t.Context(), &pb.SampleRequest{Count: peersample.MaxCount}); len(reply.GetPeers()) != peersample.MaxCount {
+				t.Errorf("got %d peers, %v", len(reply.GetPeers()), err)
+			}
+		})
+	}
+	callers.Wait()
 }
 
 func TestWebPagesAreRefused(t *testing.T) {
@@ -113,23 +197,6 @@ func TestWebPagesAreRefused(t *testing.T) {
 	}
 }
 
-func TestConnectionsAreBounded(t *testing.T) {
-	r := newRig(t)
-	conns := make([]net.Conn, maxConnections+1)
-	for i := range conns {
-		conn, err := net.Dial("unix", r.path)
-		check(t, err)
-		defer conn.Close()
-		conns[i] = conn
-	}
-	check(t, conns[maxConnections].SetReadDeadline(time.Now().Add(headerTimeout/2)))
-	if _, err := conns[maxConnections].Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
-		t.Errorf("a connection over the limit: %v", err)
-	}
-	conns[0].Close()
-	await(t, "a freed connection can be used", func() bool { _, err := r.client.Sample(1); return err == nil })
-}
-
 func TestMetrics(t *testing.T) {
 	r := newRig(t)
 	handler := metricsHandler(r.service)
@@ -138,6 +205,7 @@ func TestMetrics(t *testing.T) {
 	handler.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	for _, want := range []string{
 		"peersample_serving 0", `peersample_refusing{reason="cut_off"} 1`, `peersample_refusing{reason="catching_up"} 0`,
+		"peersample_floor_too_low 1", "peersample_floor_too_high 0",
 		`peersample_prefixes{kind="live"} 40`, `peersample_dropped_packets_total{cause="malformed"} 3`,
 	} {
 		if !strings.Contains(reply.Body.String(), "\n"+want+"\n") {

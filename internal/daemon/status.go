@@ -34,6 +34,23 @@ func encodeStatus(s peersample.Status) *pb.StatusResponse {
 		Uptime:             duration(s.Uptime),
 		DiskError:          s.DiskError,
 		Counters:           map[string]uint64{},
+		Floor:              int32(s.Floor),
+		ObservedAddress:    address(s.Observed),
+		LastStepAge:        duration(s.LastStep),
+		Overflowing:        s.Overflowing,
+		Warnings: &pb.Warnings{
+			FloorTooLow:  s.Warnings.FloorTooLow,
+			FloorTooHigh: s.Warnings.FloorTooHigh,
+			Flood:        s.Warnings.Flood,
+			SuddenGrowth: s.Warnings.SuddenGrowth,
+			LargeHolder:  s.Warnings.LargeHolder,
+		},
+	}
+	if s.Families.IPv4 {
+		m.Families = append(m.Families, "ipv4")
+	}
+	if s.Families.IPv6 {
+		m.Families = append(m.Families, "ipv6")
 	}
 	if s.Seated {
 		m.LastSeatedAge = duration(s.LastSeated)
@@ -73,6 +90,12 @@ func counters(c *peersample.Counters) []counter {
 		{"received_bytes", "UDP payload received.", c.ReceivedBytes},
 		{"sent_packets", "Packets sent.", c.Sent},
 		{"sent_bytes", "UDP payload sent.", c.SentBytes},
+		{"received_pushes", "Pushes received: gossip that the node did not ask for.", c.Pushes},
+		{"received_pulls", "Requests for addresses received.", c.Pulls},
+		{"answered_pings", "The node's own pings, which are small, that were answered.", c.PingsAnswered},
+		{"answered_pulls", "The node's own pulls, which are large, that were answered.", c.PullsAnswered},
+		{"lost_pulls", "The node's own pulls that were not answered.", c.PullsLost},
+		{"private_callers", "Packets from addresses that only the setting private admits.", c.PrivateCallers},
 		{"challenges", "Challenges sent.", c.Challenges},
 		{"seatings", "Verified peers taken into the view.", c.Seatings},
 		{"signatures", "Answers signed for other nodes.", c.Signatures},

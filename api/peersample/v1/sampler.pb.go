@@ -217,7 +217,7 @@ type Peer struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The IP:PORT that answered.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// The group that it was drawn from: a /16, a /32 or an AS.
+	// The group that it was drawn from: a range of addresses, or an AS.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The time from the challenge to the drawing of this round.
 	AgeMs uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
@@ -226,7 +226,10 @@ type Peer struct {
 	// Where its application listens, if it has a service port.
 	ServiceAddress *string `protobuf:"bytes,6,opt,name=service_address,json=serviceAddress,proto3,oneof" json:"service_address,omitempty"`
 	// Its application's key, in hex, if it has one.
-	ServiceKey    *string `protobuf:"bytes,7,opt,name=service_key,json=serviceKey,proto3,oneof" json:"service_key,omitempty"`
+	ServiceKey *string `protobuf:"bytes,7,opt,name=service_key,json=serviceKey,proto3,oneof" json:"service_key,omitempty"`
+	// In a stream: when the connection to it can be closed, unless a later round
+	// gives a later time.
+	KeepUntil     *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=keep_until,json=keepUntil,proto3" json:"keep_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +313,13 @@ func (x *Peer) GetServiceKey() string {
 	return ""
 }
 
+func (x *Peer) GetKeepUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeepUntil
+	}
+	return nil
+}
+
 // Why a node gives no samples.
 type Refusal struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -387,7 +397,10 @@ type StreamRoundsRequest struct {
 	// What each round should hold.
 	Round *SampleRequest `protobuf:"bytes,1,opt,name=round,proto3" json:"round,omitempty"`
 	// The time between rounds, from 10 ms to an hour. The default is 250 ms.
-	Interval      *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// How long before its due_at each message is sent, from 0 to 3 s. That is the
+	// time to dial its peers.
+	Ahead         *durationpb.Duration `protobuf:"bytes,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +449,13 @@ func (x *StreamRoundsRequest) GetInterval() *durationpb.Duration {
 	return nil
 }
 
+func (x *StreamRoundsRequest) GetAhead() *durationpb.Duration {
+	if x != nil {
+		return x.Ahead
+	}
+	return nil
+}
+
 type StreamRoundsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts intervals, from 1. A gap means that rounds were dropped.
@@ -444,7 +464,9 @@ type StreamRoundsResponse struct {
 	//
 	//	*StreamRoundsResponse_Round
 	//	*StreamRoundsResponse_Refusal
-	Result        isStreamRoundsResponse_Result `protobuf_oneof:"result"`
+	Result isStreamRoundsResponse_Result `protobuf_oneof:"result"`
+	// When the round is to be used. Its peers are still valid then.
+	DueAt         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +533,13 @@ func (x *StreamRoundsResponse) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *StreamRoundsResponse) GetDueAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DueAt
+	}
+	return nil
+}
+
 type isStreamRoundsResponse_Result interface {
 	isStreamRoundsResponse_Result()
 }
@@ -520,6 +549,7 @@ type StreamRoundsResponse_Round struct {
 }
 
 type StreamRoundsResponse_Refusal struct {
+	// It also withdraws the earlier rounds that are not yet due.
 	Refusal *Refusal `protobuf:"bytes,3,opt,name=refusal,proto3,oneof"`
 }
 
@@ -603,7 +633,21 @@ type StatusResponse struct {
 	// Why the memory was last not saved, or empty.
 	DiskError string `protobuf:"bytes,22,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Events since the start, named as the metrics are.
-	Counters      map[string]uint64 `protobuf:"bytes,23,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Counters map[string]uint64 `protobuf:"bytes,23,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The floor in force: min-prefixes, or that of the only family that works.
+	Floor int32 `protobuf:"varint,24,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The address families in which peers reply: ipv4, ipv6.
+	Families []string `protobuf:"bytes,25,rep,name=families,proto3" json:"families,omitempty"`
+	// Where the latest peers saw its packets come from, or empty.
+	ObservedAddress string    `protobuf:"bytes,26,opt,name=observed_address,json=observedAddress,proto3" json:"observed_address,omitempty"`
+	Warnings        *Warnings `protobuf:"bytes,27,opt,name=warnings,proto3" json:"warnings,omitempty"`
+	// The time since the node's loop last ran, which it does four times a second.
+	LastStepAge *durationpb.Duration `protobuf:"bytes,28,opt,name=last_step_age,json=lastStepAge,proto3" json:"last_step_age,omitempty"`
+	// Whether the UDP socket has been found full in the last 30 s.
+	Overflowing bool `protobuf:"varint,29,opt,name=overflowing,proto3" json:"overflowing,omitempty"`
+	// What it publishes of its application: the port or zero, and the key in hex.
+	ServicePort   uint32 `protobuf:"varint,30,opt,name=service_port,json=servicePort,proto3" json:"service_port,omitempty"`
+	ServiceKey    string `protobuf:"bytes,31,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +843,144 @@ func (x *StatusResponse) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *StatusResponse) GetFloor() int32 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFamilies() []string {
+	if x != nil {
+		return x.Families
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetObservedAddress() string {
+	if x != nil {
+		return x.ObservedAddress
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetWarnings() *Warnings {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLastStepAge() *durationpb.Duration {
+	if x != nil {
+		return x.LastStepAge
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetOverflowing() bool {
+	if x != nil {
+		return x.Overflowing
+	}
+	return false
+}
+
+func (x *StatusResponse) GetServicePort() uint32 {
+	if x != nil {
+		return x.ServicePort
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetServiceKey() string {
+	if x != nil {
+		return x.ServiceKey
+	}
+	return ""
+}
+
+// Signs that the promises are at risk, though the node may serve.
+type Warnings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The floor is under half of the live prefixes.
+	FloorTooLow bool `protobuf:"varint,1,opt,name=floor_too_low,json=floorTooLow,proto3" json:"floor_too_low,omitempty"`
+	// The floor is over 85% of the live prefixes.
+	FloorTooHigh bool `protobuf:"varint,2,opt,name=floor_too_high,json=floorTooHigh,proto3" json:"floor_too_high,omitempty"`
+	// Far more gossip arrives than an honest network sends.
+	Flood bool `protobuf:"varint,3,opt,name=flood,proto3" json:"flood,omitempty"`
+	// Many new prefixes have appeared at once.
+	SuddenGrowth bool `protobuf:"varint,4,opt,name=sudden_growth,json=suddenGrowth,proto3" json:"sudden_growth,omitempty"`
+	// One AS or address block gets over 5% of the samples.
+	LargeHolder   bool `protobuf:"varint,5,opt,name=large_holder,json=largeHolder,proto3" json:"large_holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Warnings) Reset() {
+	*x = Warnings{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Warnings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Warnings) ProtoMessage() {}
+
+func (x *Warnings) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
+func (*Warnings) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Warnings) GetFloorTooLow() bool {
+	if x != nil {
+		return x.FloorTooLow
+	}
+	return false
+}
+
+func (x *Warnings) GetFloorTooHigh() bool {
+	if x != nil {
+		return x.FloorTooHigh
+	}
+	return false
+}
+
+func (x *Warnings) GetFlood() bool {
+	if x != nil {
+		return x.Flood
+	}
+	return false
+}
+
+func (x *Warnings) GetSuddenGrowth() bool {
+	if x != nil {
+		return x.SuddenGrowth
+	}
+	return false
+}
+
+func (x *Warnings) GetLargeHolder() bool {
+	if x != nil {
+		return x.LargeHolder
+	}
+	return false
+}
+
 // One seed's result.
 type Seed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -816,7 +998,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1010,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1023,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{8}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seed) GetName() string {
@@ -872,12 +1054,573 @@ func (x *Seed) GetError() string {
 	return ""
 }
 
+type CensusRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Add the sightings, of which there are up to 6,000.
+	IncludeSightings bool `protobuf:"varint,1,opt,name=include_sightings,json=includeSightings,proto3" json:"include_sightings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *CensusRequest) Reset() {
+	*x = CensusRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusRequest) ProtoMessage() {}
+
+func (x *CensusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
+func (*CensusRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CensusRequest) GetIncludeSightings() bool {
+	if x != nil {
+		return x.IncludeSightings
+	}
+	return false
+}
+
+// Each error is that of a 95% interval.
+type CensusResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False while the node refuses. It may then see only part of the network.
+	Serving bool `protobuf:"varint,1,opt,name=serving,proto3" json:"serving,omitempty"`
+	// The prefixes that answer, in all and by family. The families are zero if
+	// there are no recent draws.
+	LivePrefixes  int32 `protobuf:"varint,2,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
+	LiveError     int32 `protobuf:"varint,3,opt,name=live_error,json=liveError,proto3" json:"live_error,omitempty"`
+	LiveIpv4      int32 `protobuf:"varint,4,opt,name=live_ipv4,json=liveIpv4,proto3" json:"live_ipv4,omitempty"`
+	LiveIpv4Error int32 `protobuf:"varint,5,opt,name=live_ipv4_error,json=liveIpv4Error,proto3" json:"live_ipv4_error,omitempty"`
+	LiveIpv6      int32 `protobuf:"varint,6,opt,name=live_ipv6,json=liveIpv6,proto3" json:"live_ipv6,omitempty"`
+	LiveIpv6Error int32 `protobuf:"varint,7,opt,name=live_ipv6_error,json=liveIpv6Error,proto3" json:"live_ipv6_error,omitempty"`
+	// The live prefixes that were unknown 10 minutes ago.
+	Appeared      int32 `protobuf:"varint,8,opt,name=appeared,proto3" json:"appeared,omitempty"`
+	AppearedError int32 `protobuf:"varint,9,opt,name=appeared_error,json=appearedError,proto3" json:"appeared_error,omitempty"`
+	// The floor in force, and the one that the network should publish.
+	MinPrefixes          int32 `protobuf:"varint,10,opt,name=min_prefixes,json=minPrefixes,proto3" json:"min_prefixes,omitempty"`
+	SuggestedMinPrefixes int32 `protobuf:"varint,11,opt,name=suggested_min_prefixes,json=suggestedMinPrefixes,proto3" json:"suggested_min_prefixes,omitempty"`
+	// How many verified draws the shares rest on, and the time that they span.
+	Draws         int32 `protobuf:"varint,12,opt,name=draws,proto3" json:"draws,omitempty"`
+	WindowSeconds int32 `protobuf:"varint,13,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
+	// The largest share first. top_as is empty unless the node has an AS map.
+	TopAs     []*Holder `protobuf:"bytes,14,rep,name=top_as,json=topAs,proto3" json:"top_as,omitempty"`
+	TopBlocks []*Holder `protobuf:"bytes,15,rep,name=top_blocks,json=topBlocks,proto3" json:"top_blocks,omitempty"`
+	Signals   *Signals  `protobuf:"bytes,16,opt,name=signals,proto3" json:"signals,omitempty"`
+	// Up to an hour, oldest first.
+	History       []*Reading  `protobuf:"bytes,17,rep,name=history,proto3" json:"history,omitempty"`
+	Sightings     []*Sighting `protobuf:"bytes,18,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CensusResponse) Reset() {
+	*x = CensusResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CensusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CensusResponse) ProtoMessage() {}
+
+func (x *CensusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
+func (*CensusResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CensusResponse) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+func (x *CensusResponse) GetLivePrefixes() int32 {
+	if x != nil {
+		return x.LivePrefixes
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetLiveError() int32 {
+	if x != nil {
+		return x.LiveError
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetLiveIpv4() int32 {
+	if x != nil {
+		return x.LiveIpv4
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetLiveIpv4Error() int32 {
+	if x != nil {
+		return x.LiveIpv4Error
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetLiveIpv6() int32 {
+	if x != nil {
+		return x.LiveIpv6
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetLiveIpv6Error() int32 {
+	if x != nil {
+		return x.LiveIpv6Error
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetAppeared() int32 {
+	if x != nil {
+		return x.Appeared
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetAppearedError() int32 {
+	if x != nil {
+		return x.AppearedError
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetMinPrefixes() int32 {
+	if x != nil {
+		return x.MinPrefixes
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetSuggestedMinPrefixes() int32 {
+	if x != nil {
+		return x.SuggestedMinPrefixes
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetDraws() int32 {
+	if x != nil {
+		return x.Draws
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetWindowSeconds() int32 {
+	if x != nil {
+		return x.WindowSeconds
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetTopAs() []*Holder {
+	if x != nil {
+		return x.TopAs
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetTopBlocks() []*Holder {
+	if x != nil {
+		return x.TopBlocks
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetSignals() *Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetHistory() []*Reading {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+// An AS or an address block.
+type Holder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of the two is present.
+	Asn   *uint32 `protobuf:"varint,1,opt,name=asn,proto3,oneof" json:"asn,omitempty"`
+	Block *string `protobuf:"bytes,2,opt,name=block,proto3,oneof" json:"block,omitempty"`
+	// Its live prefixes. One that it shares counts in part.
+	Prefixes      int32 `protobuf:"varint,3,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	PrefixesError int32 `protobuf:"varint,4,opt,name=prefixes_error,json=prefixesError,proto3" json:"prefixes_error,omitempty"`
+	// Its part of the recent samples, from 0 to 1.
+	Share      float64 `protobuf:"fixed64,5,opt,name=share,proto3" json:"share,omitempty"`
+	ShareError float64 `protobuf:"fixed64,6,opt,name=share_error,json=shareError,proto3" json:"share_error,omitempty"`
+	// How many of its prefixes are new.
+	Appeared      int32 `protobuf:"varint,7,opt,name=appeared,proto3" json:"appeared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Holder) GetAsn() uint32 {
+	if x != nil && x.Asn != nil {
+		return *x.Asn
+	}
+	return 0
+}
+
+func (x *Holder) GetBlock() string {
+	if x != nil && x.Block != nil {
+		return *x.Block
+	}
+	return ""
+}
+
+func (x *Holder) GetPrefixes() int32 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return 0
+}
+
+func (x *Holder) GetPrefixesError() int32 {
+	if x != nil {
+		return x.PrefixesError
+	}
+	return 0
+}
+
+func (x *Holder) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Holder) GetShareError() float64 {
+	if x != nil {
+		return x.ShareError
+	}
+	return 0
+}
+
+func (x *Holder) GetAppeared() int32 {
+	if x != nil {
+		return x.Appeared
+	}
+	return 0
+}
+
+// The signs of an attack, each with the figure behind it.
+type Signals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Flood bool                   `protobuf:"varint,1,opt,name=flood,proto3" json:"flood,omitempty"`
+	// The lowest rate of gossip that came unasked in the last 2 minutes.
+	UnaskedPerSecond float64 `protobuf:"fixed64,2,opt,name=unasked_per_second,json=unaskedPerSecond,proto3" json:"unasked_per_second,omitempty"`
+	SuddenGrowth     bool    `protobuf:"varint,3,opt,name=sudden_growth,json=suddenGrowth,proto3" json:"sudden_growth,omitempty"`
+	// The live prefixes now against about 15 minutes ago: 0.1 is a tenth more.
+	Growth      float64 `protobuf:"fixed64,4,opt,name=growth,proto3" json:"growth,omitempty"`
+	LargeHolder bool    `protobuf:"varint,5,opt,name=large_holder,json=largeHolder,proto3" json:"large_holder,omitempty"`
+	// The largest AS or public block, or empty, and its share of the samples.
+	Holder        string  `protobuf:"bytes,6,opt,name=holder,proto3" json:"holder,omitempty"`
+	HolderShare   float64 `protobuf:"fixed64,7,opt,name=holder_share,json=holderShare,proto3" json:"holder_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Signals) Reset() {
+	*x = Signals{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Signals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Signals) ProtoMessage() {}
+
+func (x *Signals) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Signals.ProtoReflect.Descriptor instead.
+func (*Signals) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Signals) GetFlood() bool {
+	if x != nil {
+		return x.Flood
+	}
+	return false
+}
+
+func (x *Signals) GetUnaskedPerSecond() float64 {
+	if x != nil {
+		return x.UnaskedPerSecond
+	}
+	return 0
+}
+
+func (x *Signals) GetSuddenGrowth() bool {
+	if x != nil {
+		return x.SuddenGrowth
+	}
+	return false
+}
+
+func (x *Signals) GetGrowth() float64 {
+	if x != nil {
+		return x.Growth
+	}
+	return 0
+}
+
+func (x *Signals) GetLargeHolder() bool {
+	if x != nil {
+		return x.LargeHolder
+	}
+	return false
+}
+
+func (x *Signals) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *Signals) GetHolderShare() float64 {
+	if x != nil {
+		return x.HolderShare
+	}
+	return 0
+}
+
+// Half a minute of a census's history.
+type Reading struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SecondsAgo int32                  `protobuf:"varint,1,opt,name=seconds_ago,json=secondsAgo,proto3" json:"seconds_ago,omitempty"`
+	// Zero if the node refused meanwhile.
+	LivePrefixes     int32   `protobuf:"varint,2,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
+	UnaskedPerSecond float64 `protobuf:"fixed64,3,opt,name=unasked_per_second,json=unaskedPerSecond,proto3" json:"unasked_per_second,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Reading) Reset() {
+	*x = Reading{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reading) ProtoMessage() {}
+
+func (x *Reading) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reading.ProtoReflect.Descriptor instead.
+func (*Reading) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Reading) GetSecondsAgo() int32 {
+	if x != nil {
+		return x.SecondsAgo
+	}
+	return 0
+}
+
+func (x *Reading) GetLivePrefixes() int32 {
+	if x != nil {
+		return x.LivePrefixes
+	}
+	return 0
+}
+
+func (x *Reading) GetUnaskedPerSecond() float64 {
+	if x != nil {
+		return x.UnaskedPerSecond
+	}
+	return 0
+}
+
+// An address that was drawn recently. Sums of sightings describe any holder.
+type Sighting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An IPv4 address, or the start of an IPv6 /64.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Draws   int32  `protobuf:"varint,2,opt,name=draws,proto3" json:"draws,omitempty"`
+	// How many live prefixes it stands for, and how many new ones.
+	Prefixes      float64 `protobuf:"fixed64,3,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Appeared      float64 `protobuf:"fixed64,4,opt,name=appeared,proto3" json:"appeared,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Sighting) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Sighting) GetDraws() int32 {
+	if x != nil {
+		return x.Draws
+	}
+	return 0
+}
+
+func (x *Sighting) GetPrefixes() float64 {
+	if x != nil {
+		return x.Prefixes
+	}
+	return 0
+}
+
+func (x *Sighting) GetAppeared() float64 {
+	if x != nil {
+		return x.Appeared
+	}
+	return 0
+}
+
 type SetServingRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required. With false the node still gossips and samples, but no other node
 	// returns it.
 	Serving *bool `protobuf:"varint,1,opt,name=serving,proto3,oneof" json:"serving,omitempty"`
-	// With serving false: serve again after this long. Absent means never.
+	// After this long the setting becomes the opposite. Absent means never. With
+	// serving true it is a lease, which the application renews while it can vote.
 	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -885,7 +1628,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -897,7 +1640,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -910,7 +1653,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{9}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -935,7 +1678,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1690,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1703,106 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{10}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
+}
+
+// The fewest live prefixes with which the node serves. All three are replaced.
+type SetMinPrefixesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required.
+	MinPrefixes int32 `protobuf:"varint,1,opt,name=min_prefixes,json=minPrefixes,proto3" json:"min_prefixes,omitempty"`
+	// The floors while only that family works. Zero means that the node then refuses.
+	MinPrefixesIpv4 int32 `protobuf:"varint,2,opt,name=min_prefixes_ipv4,json=minPrefixesIpv4,proto3" json:"min_prefixes_ipv4,omitempty"`
+	MinPrefixesIpv6 int32 `protobuf:"varint,3,opt,name=min_prefixes_ipv6,json=minPrefixesIpv6,proto3" json:"min_prefixes_ipv6,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *SetMinPrefixesRequest) Reset() {
+	*x = SetMinPrefixesRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMinPrefixesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMinPrefixesRequest) ProtoMessage() {}
+
+func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
+func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
+	if x != nil {
+		return x.MinPrefixes
+	}
+	return 0
+}
+
+func (x *SetMinPrefixesRequest) GetMinPrefixesIpv4() int32 {
+	if x != nil {
+		return x.MinPrefixesIpv4
+	}
+	return 0
+}
+
+func (x *SetMinPrefixesRequest) GetMinPrefixesIpv6() int32 {
+	if x != nil {
+		return x.MinPrefixesIpv6
+	}
+	return 0
+}
+
+type SetMinPrefixesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMinPrefixesResponse) Reset() {
+	*x = SetMinPrefixesResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMinPrefixesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMinPrefixesResponse) ProtoMessage() {}
+
+func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
+func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
 }
 
 type ResetReachRequest struct {
@@ -971,7 +1813,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1825,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1838,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 type ResetReachResponse struct {
@@ -1007,7 +1849,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1019,7 +1861,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1874,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -1050,7 +1892,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
 	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01B\n" +
 	"\n" +
-	"\b_partial\"\x92\x02\n" +
+	"\b_partial\"\xcd\x02\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -1060,23 +1902,27 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"expires_at\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\texpiresAt\x12,\n" +
 	"\x0fservice_address\x18\x06 \x01(\tH\x00R\x0eserviceAddress\x88\x01\x01\x12$\n" +
 	"\vservice_key\x18\a \x01(\tH\x01R\n" +
-	"serviceKey\x88\x01\x01B\x12\n" +
+	"serviceKey\x88\x01\x01\x129\n" +
+	"\n" +
+	"keep_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tkeepUntilB\x12\n" +
 	"\x10_service_addressB\x0e\n" +
 	"\f_service_key\"\x81\x01\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.peersample.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x05R\x04have\x12\x12\n" +
-	"\x04need\x18\x04 \x01(\x05R\x04need\"\x80\x01\n" +
+	"\x04need\x18\x04 \x01(\x05R\x04need\"\xb1\x01\n" +
 	"\x13StreamRoundsRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1c.peersample.v1.SampleRequestR\x05round\x125\n" +
-	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\"\xa3\x01\n" +
+	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12/\n" +
+	"\x05ahead\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\"\xd6\x01\n" +
 	"\x14StreamRoundsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
-	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusalB\b\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
+	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
 	"\x06result\"\x0f\n" +
-	"\rStatusRequest\"\xba\a\n" +
+	"\rStatusRequest\"\xf1\t\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -1102,35 +1948,110 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06uptime\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\x16 \x01(\tR\tdiskError\x12G\n" +
-	"\bcounters\x18\x17 \x03(\v2+.peersample.v1.StatusResponse.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\x17 \x03(\v2+.peersample.v1.StatusResponse.CountersEntryR\bcounters\x12\x14\n" +
+	"\x05floor\x18\x18 \x01(\x05R\x05floor\x12\x1a\n" +
+	"\bfamilies\x18\x19 \x03(\tR\bfamilies\x12)\n" +
+	"\x10observed_address\x18\x1a \x01(\tR\x0fobservedAddress\x123\n" +
+	"\bwarnings\x18\x1b \x01(\v2\x17.peersample.v1.WarningsR\bwarnings\x12=\n" +
+	"\rlast_step_age\x18\x1c \x01(\v2\x19.google.protobuf.DurationR\vlastStepAge\x12 \n" +
+	"\voverflowing\x18\x1d \x01(\bR\voverflowing\x12!\n" +
+	"\fservice_port\x18\x1e \x01(\rR\vservicePort\x12\x1f\n" +
+	"\vservice_key\x18\x1f \x01(\tR\n" +
+	"serviceKey\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb2\x01\n" +
+	"\bWarnings\x12\"\n" +
+	"\rfloor_too_low\x18\x01 \x01(\bR\vfloorTooLow\x12$\n" +
+	"\x0efloor_too_high\x18\x02 \x01(\bR\ffloorTooHigh\x12\x14\n" +
+	"\x05flood\x18\x03 \x01(\bR\x05flood\x12#\n" +
+	"\rsudden_growth\x18\x04 \x01(\bR\fsuddenGrowth\x12!\n" +
+	"\flarge_holder\x18\x05 \x01(\bR\vlargeHolder\"`\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"x\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"<\n" +
+	"\rCensusRequest\x12+\n" +
+	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xd0\x05\n" +
+	"\x0eCensusResponse\x12\x18\n" +
+	"\aserving\x18\x01 \x01(\bR\aserving\x12#\n" +
+	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12\x1d\n" +
+	"\n" +
+	"live_error\x18\x03 \x01(\x05R\tliveError\x12\x1b\n" +
+	"\tlive_ipv4\x18\x04 \x01(\x05R\bliveIpv4\x12&\n" +
+	"\x0flive_ipv4_error\x18\x05 \x01(\x05R\rliveIpv4Error\x12\x1b\n" +
+	"\tlive_ipv6\x18\x06 \x01(\x05R\bliveIpv6\x12&\n" +
+	"\x0flive_ipv6_error\x18\a \x01(\x05R\rliveIpv6Error\x12\x1a\n" +
+	"\bappeared\x18\b \x01(\x05R\bappeared\x12%\n" +
+	"\x0eappeared_error\x18\t \x01(\x05R\rappearedError\x12!\n" +
+	"\fmin_prefixes\x18\n" +
+	" \x01(\x05R\vminPrefixes\x124\n" +
+	"\x16suggested_min_prefixes\x18\v \x01(\x05R\x14suggestedMinPrefixes\x12\x14\n" +
+	"\x05draws\x18\f \x01(\x05R\x05draws\x12%\n" +
+	"\x0ewindow_seconds\x18\r \x01(\x05R\rwindowSeconds\x12,\n" +
+	"\x06top_as\x18\x0e \x03(\v2\x15.peersample.v1.HolderR\x05topAs\x124\n" +
+	"\n" +
+	"top_blocks\x18\x0f \x03(\v2\x15.peersample.v1.HolderR\ttopBlocks\x120\n" +
+	"\asignals\x18\x10 \x01(\v2\x16.peersample.v1.SignalsR\asignals\x120\n" +
+	"\ahistory\x18\x11 \x03(\v2\x16.peersample.v1.ReadingR\ahistory\x125\n" +
+	"\tsightings\x18\x12 \x03(\v2\x17.peersample.v1.SightingR\tsightings\"\xe2\x01\n" +
+	"\x06Holder\x12\x15\n" +
+	"\x03asn\x18\x01 \x01(\rH\x00R\x03asn\x88\x01\x01\x12\x19\n" +
+	"\x05block\x18\x02 \x01(\tH\x01R\x05block\x88\x01\x01\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x01(\x05R\bprefixes\x12%\n" +
+	"\x0eprefixes_error\x18\x04 \x01(\x05R\rprefixesError\x12\x14\n" +
+	"\x05share\x18\x05 \x01(\x01R\x05share\x12\x1f\n" +
+	"\vshare_error\x18\x06 \x01(\x01R\n" +
+	"shareError\x12\x1a\n" +
+	"\bappeared\x18\a \x01(\x05R\bappearedB\x06\n" +
+	"\x04_asnB\b\n" +
+	"\x06_block\"\xe8\x01\n" +
+	"\aSignals\x12\x14\n" +
+	"\x05flood\x18\x01 \x01(\bR\x05flood\x12,\n" +
+	"\x12unasked_per_second\x18\x02 \x01(\x01R\x10unaskedPerSecond\x12#\n" +
+	"\rsudden_growth\x18\x03 \x01(\bR\fsuddenGrowth\x12\x16\n" +
+	"\x06growth\x18\x04 \x01(\x01R\x06growth\x12!\n" +
+	"\flarge_holder\x18\x05 \x01(\bR\vlargeHolder\x12\x16\n" +
+	"\x06holder\x18\x06 \x01(\tR\x06holder\x12!\n" +
+	"\fholder_share\x18\a \x01(\x01R\vholderShare\"}\n" +
+	"\aReading\x12\x1f\n" +
+	"\vseconds_ago\x18\x01 \x01(\x05R\n" +
+	"secondsAgo\x12#\n" +
+	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12,\n" +
+	"\x12unasked_per_second\x18\x03 \x01(\x01R\x10unaskedPerSecond\"r\n" +
+	"\bSighting\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05draws\x18\x02 \x01(\x05R\x05draws\x12\x1a\n" +
+	"\bprefixes\x18\x03 \x01(\x01R\bprefixes\x12\x1a\n" +
+	"\bappeared\x18\x04 \x01(\x01R\bappeared\"x\n" +
 	"\x11SetServingRequest\x12\x1d\n" +
 	"\aserving\x18\x01 \x01(\bH\x00R\aserving\x88\x01\x01\x128\n" +
 	"\n" +
 	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\n" +
 	"\n" +
 	"\b_serving\"\x14\n" +
-	"\x12SetServingResponse\"\x13\n" +
+	"\x12SetServingResponse\"\x92\x01\n" +
+	"\x15SetMinPrefixesRequest\x12!\n" +
+	"\fmin_prefixes\x18\x01 \x01(\x05R\vminPrefixes\x12*\n" +
+	"\x11min_prefixes_ipv4\x18\x02 \x01(\x05R\x0fminPrefixesIpv4\x12*\n" +
+	"\x11min_prefixes_ipv6\x18\x03 \x01(\x05R\x0fminPrefixesIpv6\"\x18\n" +
+	"\x16SetMinPrefixesResponse\"\x13\n" +
 	"\x11ResetReachRequest\"\x14\n" +
 	"\x12ResetReachResponse*\x8d\x01\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\x9f\x03\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xc5\x04\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
-	"\x06Status\x12\x1c.peersample.v1.StatusRequest\x1a\x1d.peersample.v1.StatusResponse\x12Q\n" +
+	"\x06Status\x12\x1c.peersample.v1.StatusRequest\x1a\x1d.peersample.v1.StatusResponse\x12E\n" +
+	"\x06Census\x12\x1c.peersample.v1.CensusRequest\x1a\x1d.peersample.v1.CensusResponse\x12Q\n" +
 	"\n" +
-	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12Q\n" +
+	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12]\n" +
+	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12Q\n" +
 	"\n" +
 	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponseBAZ?github.com/tessellate/peersample/api/peersample/v1;peersamplev1b\x06proto3"
 
@@ -1147,56 +2068,79 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_peersample_v1_sampler_proto_goTypes = []any{
-	(RefusalReason)(0),            // 0: peersample.v1.RefusalReason
-	(*SampleRequest)(nil),         // 1: peersample.v1.SampleRequest
-	(*SampleResponse)(nil),        // 2: peersample.v1.SampleResponse
-	(*Peer)(nil),                  // 3: peersample.v1.Peer
-	(*Refusal)(nil),               // 4: peersample.v1.Refusal
-	(*StreamRoundsRequest)(nil),   // 5: peersample.v1.StreamRoundsRequest
-	(*StreamRoundsResponse)(nil),  // 6: peersample.v1.StreamRoundsResponse
-	(*StatusRequest)(nil),         // 7: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),        // 8: peersample.v1.StatusResponse
-	(*Seed)(nil),                  // 9: peersample.v1.Seed
-	(*SetServingRequest)(nil),     // 10: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),    // 11: peersample.v1.SetServingResponse
-	(*ResetReachRequest)(nil),     // 12: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),    // 13: peersample.v1.ResetReachResponse
-	nil,                           // 14: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil), // 15: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 16: google.protobuf.Duration
+	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
+	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
+	(*SampleResponse)(nil),         // 2: peersample.v1.SampleResponse
+	(*Peer)(nil),                   // 3: peersample.v1.Peer
+	(*Refusal)(nil),                // 4: peersample.v1.Refusal
+	(*StreamRoundsRequest)(nil),    // 5: peersample.v1.StreamRoundsRequest
+	(*StreamRoundsResponse)(nil),   // 6: peersample.v1.StreamRoundsResponse
+	(*StatusRequest)(nil),          // 7: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),         // 8: peersample.v1.StatusResponse
+	(*Warnings)(nil),               // 9: peersample.v1.Warnings
+	(*Seed)(nil),                   // 10: peersample.v1.Seed
+	(*CensusRequest)(nil),          // 11: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),         // 12: peersample.v1.CensusResponse
+	(*Holder)(nil),                 // 13: peersample.v1.Holder
+	(*Signals)(nil),                // 14: peersample.v1.Signals
+	(*Reading)(nil),                // 15: peersample.v1.Reading
+	(*Sighting)(nil),               // 16: peersample.v1.Sighting
+	(*SetServingRequest)(nil),      // 17: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),     // 18: peersample.v1.SetServingResponse
+	(*SetMinPrefixesRequest)(nil),  // 19: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 20: peersample.v1.SetMinPrefixesResponse
+	(*ResetReachRequest)(nil),      // 21: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 22: peersample.v1.ResetReachResponse
+	nil,                            // 23: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 24: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	15, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	0,  // 2: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
-	1,  // 3: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	16, // 4: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	2,  // 5: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
-	4,  // 6: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	4,  // 7: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	16, // 8: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	9,  // 9: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	16, // 10: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	16, // 11: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	14, // 12: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	16, // 13: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 14: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 15: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 16: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	10, // 17: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	12, // 18: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	2,  // 19: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 20: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 21: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	11, // 22: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	13, // 23: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	19, // [19:24] is the sub-list for method output_type
-	14, // [14:19] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	24, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	24, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
+	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
+	25, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	25, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
+	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
+	24, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	4,  // 10: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	25, // 11: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	10, // 12: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	25, // 13: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	25, // 14: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	23, // 15: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	9,  // 16: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	25, // 17: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	13, // 18: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	13, // 19: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	14, // 20: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	15, // 21: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	16, // 22: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	25, // 23: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 24: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 25: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 26: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	11, // 27: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	17, // 28: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	19, // 29: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	21, // 30: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	2,  // 31: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 32: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 33: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	12, // 34: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	18, // 35: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	20, // 36: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	22, // 37: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	31, // [31:38] is the sub-list for method output_type
+	24, // [24:31] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -1210,14 +2154,15 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamRoundsResponse_Round)(nil),
 		(*StreamRoundsResponse_Refusal)(nil),
 	}
-	file_peersample_v1_sampler_proto_msgTypes[9].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -40,9 +40,14 @@ const (
 	SamplerServiceStreamRoundsProcedure = "/peersample.v1.SamplerService/StreamRounds"
 	// SamplerServiceStatusProcedure is the fully-qualified name of the SamplerService's Status RPC.
 	SamplerServiceStatusProcedure = "/peersample.v1.SamplerService/Status"
+	// SamplerServiceCensusProcedure is the fully-qualified name of the SamplerService's Census RPC.
+	SamplerServiceCensusProcedure = "/peersample.v1.SamplerService/Census"
 	// SamplerServiceSetServingProcedure is the fully-qualified name of the SamplerService's SetServing
 	// RPC.
 	SamplerServiceSetServingProcedure = "/peersample.v1.SamplerService/SetServing"
+	// SamplerServiceSetMinPrefixesProcedure is the fully-qualified name of the SamplerService's
+	// SetMinPrefixes RPC.
+	SamplerServiceSetMinPrefixesProcedure = "/peersample.v1.SamplerService/SetMinPrefixes"
 	// SamplerServiceResetReachProcedure is the fully-qualified name of the SamplerService's ResetReach
 	// RPC.
 	SamplerServiceResetReachProcedure = "/peersample.v1.SamplerService/ResetReach"
@@ -51,16 +56,21 @@ const (
 // SamplerServiceClient is a client for the peersample.v1.SamplerService service.
 type SamplerServiceClient interface {
 	// Sample returns one round, without waiting for the network. A refusal is an
-	// "unavailable" error (HTTP 503) with a Refusal among its details.
+	// "unavailable" error (HTTP 503) with a Refusal among its details. The rounds
+	// of one connection are independent of each other, whatever others ask.
 	Sample(context.Context, *v1.SampleRequest) (*v1.SampleResponse, error)
 	// StreamRounds sends a round or a refusal at once, and then at each interval.
-	// Rounds that fall due while the reader is behind are dropped. The reader's
+	// Rounds are dropped while the reader is more than "ahead" behind. The reader's
 	// own buffers can still hold old rounds, so it must check expires_at.
 	StreamRounds(context.Context, *v1.StreamRoundsRequest) (*connect.ServerStreamForClient[v1.StreamRoundsResponse], error)
 	// Status says whether the node serves and is sampled, and if not, why.
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
+	// Census estimates who holds the network's prefixes, from the node's recent draws.
+	Census(context.Context, *v1.CensusRequest) (*v1.CensusResponse, error)
 	// SetServing says whether other nodes may return this one in their samples.
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
+	// SetMinPrefixes replaces the floors, until a reload or a restart.
+	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
 }
@@ -94,10 +104,22 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("Status")),
 			connect.WithClientOptions(opts...),
 		),
+		census: connect.NewClient[v1.CensusRequest, v1.CensusResponse](
+			httpClient,
+			baseURL+SamplerServiceCensusProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("Census")),
+			connect.WithClientOptions(opts...),
+		),
 		setServing: connect.NewClient[v1.SetServingRequest, v1.SetServingResponse](
 			httpClient,
 			baseURL+SamplerServiceSetServingProcedure,
 			connect.WithSchema(samplerServiceMethods.ByName("SetServing")),
+			connect.WithClientOptions(opts...),
+		),
+		setMinPrefixes: connect.NewClient[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse](
+			httpClient,
+			baseURL+SamplerServiceSetMinPrefixesProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("SetMinPrefixes")),
 			connect.WithClientOptions(opts...),
 		),
 		resetReach: connect.NewClient[v1.ResetReachRequest, v1.ResetReachResponse](
@@ -111,11 +133,13 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 
 // samplerServiceClient implements SamplerServiceClient.
 type samplerServiceClient struct {
-	sample       *connect.Client[v1.SampleRequest, v1.SampleResponse]
-	streamRounds *connect.Client[v1.StreamRoundsRequest, v1.StreamRoundsResponse]
-	status       *connect.Client[v1.StatusRequest, v1.StatusResponse]
-	setServing   *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
-	resetReach   *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
+	sample         *connect.Client[v1.SampleRequest, v1.SampleResponse]
+	streamRounds   *connect.Client[v1.StreamRoundsRequest, v1.StreamRoundsResponse]
+	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
+	census         *connect.Client[v1.CensusRequest, v1.CensusResponse]
+	setServing     *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
+	setMinPrefixes *connect.Client[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse]
+	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
 }
 
 // Sample calls peersample.v1.SamplerService.Sample.
@@ -141,9 +165,27 @@ func (c *samplerServiceClient) Status(ctx context.Context, req *v1.StatusRequest
 	return nil, err
 }
 
+// Census calls peersample.v1.SamplerService.Census.
+func (c *samplerServiceClient) Census(ctx context.Context, req *v1.CensusRequest) (*v1.CensusResponse, error) {
+	response, err := c.census.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetServing calls peersample.v1.SamplerService.SetServing.
 func (c *samplerServiceClient) SetServing(ctx context.Context, req *v1.SetServingRequest) (*v1.SetServingResponse, error) {
 	response, err := c.setServing.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetMinPrefixes calls peersample.v1.SamplerService.SetMinPrefixes.
+func (c *samplerServiceClient) SetMinPrefixes(ctx context.Context, req *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error) {
+	response, err := c.setMinPrefixes.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -162,16 +204,21 @@ func (c *samplerServiceClient) ResetReach(ctx context.Context, req *v1.ResetReac
 // SamplerServiceHandler is an implementation of the peersample.v1.SamplerService service.
 type SamplerServiceHandler interface {
 	// Sample returns one round, without waiting for the network. A refusal is an
-	// "unavailable" error (HTTP 503) with a Refusal among its details.
+	// "unavailable" error (HTTP 503) with a Refusal among its details. The rounds
+	// of one connection are independent of each other, whatever others ask.
 	Sample(context.Context, *v1.SampleRequest) (*v1.SampleResponse, error)
 	// StreamRounds sends a round or a refusal at once, and then at each interval.
-	// Rounds that fall due while the reader is behind are dropped. The reader's
+	// Rounds are dropped while the reader is more than "ahead" behind. The reader's
 	// own buffers can still hold old rounds, so it must check expires_at.
 	StreamRounds(context.Context, *v1.StreamRoundsRequest, *connect.ServerStream[v1.StreamRoundsResponse]) error
 	// Status says whether the node serves and is sampled, and if not, why.
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
+	// Census estimates who holds the network's prefixes, from the node's recent draws.
+	Census(context.Context, *v1.CensusRequest) (*v1.CensusResponse, error)
 	// SetServing says whether other nodes may return this one in their samples.
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
+	// SetMinPrefixes replaces the floors, until a reload or a restart.
+	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
 }
@@ -201,10 +248,22 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("Status")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServiceCensusHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceCensusProcedure,
+		svc.Census,
+		connect.WithSchema(samplerServiceMethods.ByName("Census")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceSetServingHandler := connect.NewUnaryHandlerSimple(
 		SamplerServiceSetServingProcedure,
 		svc.SetServing,
 		connect.WithSchema(samplerServiceMethods.ByName("SetServing")),
+		connect.WithHandlerOptions(opts...),
+	)
+	samplerServiceSetMinPrefixesHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceSetMinPrefixesProcedure,
+		svc.SetMinPrefixes,
+		connect.WithSchema(samplerServiceMethods.ByName("SetMinPrefixes")),
 		connect.WithHandlerOptions(opts...),
 	)
 	samplerServiceResetReachHandler := connect.NewUnaryHandlerSimple(
@@ -221,8 +280,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceStreamRoundsHandler.ServeHTTP(w, r)
 		case SamplerServiceStatusProcedure:
 			samplerServiceStatusHandler.ServeHTTP(w, r)
+		case SamplerServiceCensusProcedure:
+			samplerServiceCensusHandler.ServeHTTP(w, r)
 		case SamplerServiceSetServingProcedure:
 			samplerServiceSetServingHandler.ServeHTTP(w, r)
+		case SamplerServiceSetMinPrefixesProcedure:
+			samplerServiceSetMinPrefixesHandler.ServeHTTP(w, r)
 		case SamplerServiceResetReachProcedure:
 			samplerServiceResetReachHandler.ServeHTTP(w, r)
 		default:
@@ -246,8 +309,16 @@ func (UnimplementedSamplerServiceHandler) Status(context.Context, *v1.StatusRequ
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Status is not implemented"))
 }
 
+func (UnimplementedSamplerServiceHandler) Census(context.Context, *v1.CensusRequest) (*v1.CensusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Census is not implemented"))
+}
+
 func (UnimplementedSamplerServiceHandler) SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetServing is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetMinPrefixes is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error) {

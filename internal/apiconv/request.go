@@ -1,0 +1,45 @@
+package apiconv
+
+import (
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// EncodeRequest needs a valid request, whose numbers fit the message.
+func EncodeRequest(r peersample.Request) *pb.SampleRequest {
+	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct)}
+}
+
+// DecodeRequest is the inverse of EncodeRequest. It does not validate.
+func DecodeRequest(m *pb.SampleRequest) peersample.Request {
+	return peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct())}
+}
+
+// EncodeStreamRequest needs a valid request.
+func EncodeStreamRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
+	return &pb.StreamRoundsRequest{Round: EncodeRequest(r.Request), Interval: durationpb.New(r.Interval), Ahead: durationpb.New(r.Ahead)}
+}
+
+// DecodeStreamRequest is the inverse of EncodeStreamRequest. It does not validate.
+func DecodeStreamRequest(m *pb.StreamRoundsRequest) peersample.StreamRequest {
+	return peersample.StreamRequest{Request: DecodeRequest(m.GetRound()), Interval: m.GetInterval().AsDuration(), Ahead: m.GetAhead().AsDuration()}
+}
+
+// EncodeFloors fails for a floor that would become another number in the message.
+func EncodeFloors(f peersample.Floors) (*pb.SetMinPrefixesRequest, error) {
+	m := &pb.SetMinPrefixesRequest{MinPrefixes: int32(f.All), MinPrefixesIpv4: int32(f.IPv4), MinPrefixesIpv6: int32(f.IPv6)}
+	if DecodeFloors(m) != f {
+		return nil, fmt.Errorf("%w: floors %+v: each must be from 0 to %d", peersample.ErrInvalidRequest, f, math.MaxInt32)
+	}
+	return m, nil
+}
+
+// DecodeFloors is the inverse of EncodeFloors.
+func DecodeFloors(m *pb.SetMinPrefixesRequest) peersample.Floors {
+	return peersample.Floors{All: int(m.GetMinPrefixes()), IPv4: int(m.GetMinPrefixesIpv4()), IPv6: int(m.GetMinPrefixesIpv6())}
+}

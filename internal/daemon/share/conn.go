@@ -1,0 +1,95 @@
+package share
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+)
+
+// Serve is server.Serve within the ledger's limits. It wraps the server's Handler,
+// which can then use CallOf.
+func (l *Ledger) Serve(server *http.Server, listener net.Listener) error {
+	server.Handler = l.admit(server.Handler)
+	own := server.ConnContext
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		if own != nil {
+			ctx = own(ctx, conn)
+		}
+		return context.WithValue(ctx, connKey{}, conn)
+	}
+	return server.Serve(&admitter{listener, l})
+}
+
+type connKey struct{}
+
+type admitter struct {
+	net.Listener
+	ledger *Ledger
+}
+
+func (a *admitter) Accept() (net.Conn, error) {
+	// In a flood, the last connection gets to speak before the next can displace it.
+	runtime.Gosched()
+	socket, err := a.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{Conn: socket, ledger: a.ledger, client: a.ledger.join(clientName(socket))}
+	c.hold = hold{conn: c, size: 1}
+	a.ledger.take(&a.ledger.connections, &c.hold)
+	return c, nil
+}
+
+func clientName(socket net.Conn) string {
+	if unix, ok := socket.(*net.UnixConn); ok {
+		return processOf(unix)
+	}
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one
+	return host
+}
+
+func (l *Ledger) join(name string) *client {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.clients[name] == nil {
+		l.clients[name] = &client{name: name, sending: newTurn()}
+	}
+	l.clients[name].connections++
+	return l.clients[name]
+}
+
+// Conn is a client's connection.
+type Conn struct {
+	net.Conn
+	ledger  *Ledger
+	client  *client
+	writing sync.RWMutex
+
+	// The ledger's mutex guards these.
+	hold hold
+	gone bool
+}
+
+// Read waits while a write does. HTTP/2 would otherwise queue an answer to each
+// ping and setting of a client that takes none.
+func (c *Conn) Read(p []byte) (int, error) {
+	c.writing.RLock()
+	c.writing.RUnlock() //nolint:staticcheck // it only waits
+	return c.Conn.Read(p)
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.Conn.Write(p)
+}
+
+// Close also releases all that the connection holds.
+func (c *Conn) Close() error {
+	c.ledger.mu.Lock()
+	c.ledger.forget(c)
+	c.ledger.mu.Unlock()
+	return c.Conn.Close()
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package share
+
+import "net"
+
+// processOf cannot tell here, so all processes count as one client.
+func processOf(*net.UnixConn) string { return "" }
+
+// hasUnread cannot tell here, so a slow reader's socket fills first.
+func hasUnread(*net.UnixConn) bool { return false }

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/tessellate/peersample/internal/asmap"
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/names"
+	"github.com/tessellate/peersample/internal/node"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/store"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -34,16 +37,15 @@ const (
 	maxNetworkName = 255
 )
 
-// Config describes a node. Only Network is required.
+// Config describes a node. Network and MinPrefixes are required.
 type Config struct {
 	// Listen is the IP:PORT to bind; the default is DefaultListen. A wildcard
 	// serves IPv4 and IPv6, and port 0 picks a free port.
 	Listen string
 	// Network names the network. Nodes with different names ignore each other.
 	Network string
-	// Seeds are the first contacts, each HOST:PORT; a founder needs none. One
-	// honest seed is enough if it answers within 50 s, or if MinPrefixes is set.
-	// Names are resolved in the background.
+	// Seeds are the first contacts, each HOST:PORT; a founder needs none, and one
+	// honest seed is enough. Names are resolved in the background.
 	Seeds []string
 	// StateDir keeps the node's key and its memory of the network, and is locked
 	// while the node runs. If empty, each start has a new key and joins afresh.
@@ -52,18 +54,19 @@ type Config struct {
 	// Private admits loopback and private addresses, which are otherwise never
 	// contacted or passed on.
 	Private bool
-	// IPv4PrefixBits and IPv6PrefixBits replace /16 and /32 as the unit of
+	// IPv4PrefixBits and IPv6PrefixBits replace /16 and /28 as the unit of
 	// fairness, and need Private. For a LAN inside one subnet use 32 and 128, so
 	// that each address counts once.
 	IPv4PrefixBits, IPv6PrefixBits int
-	// ASMap is the path of a Bitcoin Core asmap file. With it an autonomous
-	// system counts as one prefix; unmapped addresses keep their own.
+	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous
+	// system counts for more prefixes than 3% of MinPrefixes.
 	ASMap string
 
-	// Advertise is the IP:PORT at which others reach the node. If empty, it is
-	// learned from peers.
+	// Advertise is the HOST:PORT at which others reach the node. A name is looked
+	// up again every 15 s. If empty, the address is learned from peers.
 	Advertise string
-	// PortMapping asks the home router to forward the node's port and ServicePort.
+	// PortMapping asks the home router to forward the node's port and ServicePort,
+	// by NAT-PMP or UPnP.
 	PortMapping bool
 	// ServicePort is where the application listens, on the node's verified IP.
 	ServicePort uint16
@@ -73,8 +76,10 @@ type Config struct {
 	// NotServing starts the node as after SetServing(false, 0).
 	NotServing bool
 
-	// MinPrefixes is the fewest live prefixes with which the node serves. It
-	// protects a node that first starts inside a split, or among attackers.
+	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
+	// A network publishes it, as two thirds of its live prefixes. It is required,
+	// since no node can tell a small network from a cut-off part of a large one.
+	// With Private the default is MinPeers.
 	MinPrefixes int
 	// MinPrefixesIPv4 and MinPrefixesIPv6 replace MinPrefixes while only that
 	// address family works. Without one, such a node refuses.
@@ -89,7 +94,7 @@ type Config struct {
 
 	// Logger gets a line when the node's state changes. The default is slog.Default.
 	Logger *slog.Logger
-	// Resolver looks up seed names. The default is net.DefaultResolver.
+	// Resolver looks up the names in Seeds and Advertise. The default is net.DefaultResolver.
 	Resolver Resolver
 	// Transport replaces the UDP socket, and Listen is then ignored. The node
 	// closes it, even if Start fails.
@@ -102,8 +107,14 @@ type Config struct {
 	WallClock func() time.Time
 }
 
-// Validate reports every setting that Start would refuse. It changes no file.
+// Validate reports every setting that Start would refuse. It changes no file,
+// and does not read the AS map.
 func (c *Config) Validate() error {
+	_, err := c.parse()
+	return err
+}
+
+func (c *Config) parse() (node.Config, error) {
 	var faults []error
 	check := func(ok bool, format string, args ...any) {
 		if !ok {
@@ -124,10 +135,20 @@ func (c *Config) Validate() error {
 	check(c.Private || c.IPv4PrefixBits <= prefix.DefaultBits4 && c.IPv6PrefixBits <= prefix.DefaultBits6,
 		"a longer prefix needs the setting private: on the internet it would let one attacker count many times")
 
-	_, listenErr := c.listenAddr()
-	_, advertiseErr := c.advertiseAddr()
-	_, seedErr := parseSeeds(c.Seeds)
-	return errors.Join(append(faults, c.checkFloors(), listenErr, advertiseErr, seedErr)...)
+	check(!c.PortMapping || c.Transport == nil, "port-mapping: it needs the node's own socket, not a Transport")
+
+	listen, listenErr := c.listenAddr()
+	advertise, advertiseErr := c.advertise()
+	seeds, seedErr := parseSeeds(c.Seeds)
+	floors, floorErr := c.floors()
+	return node.Config{
+		Network: c.Network, Listen: listen, Seeds: seeds, StateDir: c.StateDir,
+		Rules: prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}, ASMap: c.ASMap,
+		Advertise: advertise, PortMapping: c.PortMapping,
+		ServicePort: c.ServicePort, ServiceKey: slices.Clone(c.ServiceKey), NotServing: c.NotServing,
+		Floors: floors, MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
+		Logger: c.Logger, Resolver: c.Resolver, Transport: c.Transport, Clock: c.Clock, WallClock: c.WallClock,
+	}, errors.Join(append(faults, floorErr, listenErr, advertiseErr, seedErr)...)
 }
 
 func zeroOrWithin(v, low, high int) bool { return v == 0 || low <= v && v <= high }
@@ -147,32 +168,42 @@ func (c *Config) listenAddr() (netip.AddrPort, error) {
 	return addr, nil
 }
 
-func (c *Config) advertiseAddr() (prefix.Host, error) {
-	text := strings.TrimSpace(c.Advertise)
-	if text == "" {
-		return prefix.Host{}, nil
-	}
-	host, err := prefix.Parse(text)
+func (c *Config) advertise() (names.Target, error) {
+	t, err := names.Parse(c.Advertise)
 	switch {
 	case err != nil:
-		return host, fmt.Errorf("advertise %q: want IP:PORT, with brackets around an IPv6 address", c.Advertise)
-	case host.Scope() == prefix.Unusable:
-		return host, fmt.Errorf("advertise %q: peers never contact a wildcard, multicast or reserved address, or port 0", c.Advertise)
-	case host.Scope() == prefix.Private && !c.Private:
-		return host, fmt.Errorf("advertise %q: a private address needs the setting private", c.Advertise)
+		return t, fmt.Errorf("advertise %q: %w", c.Advertise, err)
+	case t.Host.IsZero():
+	case t.Host.Scope() == prefix.Unusable:
+		return t, fmt.Errorf("advertise %q: peers never contact a wildcard, multicast or reserved address", c.Advertise)
+	case t.Host.Scope() == prefix.Private && !c.Private:
+		return t, fmt.Errorf("advertise %q: a private address needs the setting private", c.Advertise)
 	}
-	return host, nil
+	return t, nil
 }
 
-// rules loads the AS map, if there is one.
-func (c *Config) rules() (prefix.Rules, error) {
-	rules := prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
-	if c.ASMap != "" {
-		m, err := asmap.Load(c.ASMap)
-		if err != nil {
-			return rules, err
+// floors suggests a missing floor from what the node last saw.
+func (c *Config) floors() (core.Floors, error) {
+	floors, err := Floors{c.MinPrefixes, c.MinPrefixesIPv4, c.MinPrefixesIPv6}.complete(c.Private)
+	if errors.Is(err, ErrNoMinPrefixes) && c.StateDir != "" {
+		if usual := store.UsualPrefixes(c.StateDir, c.Network); usual > 0 {
+			err = fmt.Errorf("%w; this node last saw about %.0f, which suggests min-prefixes = %.0f", err, usual, max(MinPeers, usual*2/3))
 		}
-		rules.AS = m.Lookup
 	}
-	return rules, nil
+	return floors, err
+}
+
+func parseSeeds(texts []string) (seeds []names.Target, err error) {
+	for _, text := range texts {
+		switch seed, fault := names.Parse(text); {
+		case fault != nil:
+			err = errors.Join(err, fmt.Errorf("seed %q: %w", text, fault))
+		case seed.Text == "" || slices.ContainsFunc(seeds, seed.Same):
+		case len(seeds) == MaxSeeds:
+			return nil, errors.Join(err, fmt.Errorf("seeds: there are %d, and the limit is %d", len(texts), MaxSeeds))
+		default:
+			seeds = append(seeds, seed)
+		}
+	}
+	return seeds, err
 }

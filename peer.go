@@ -54,29 +54,37 @@ func ParseID(text string) (ID, error) {
 	return ID(b), nil
 }
 
-// Prefix is the unit of fairness: a range of addresses or, with an AS map, an
-// autonomous system. One field is set. Prefixes can be compared with ==.
+// Prefix is the unit of fairness. Prefixes can be compared with ==.
 type Prefix struct {
+	// Range is the peer's /16 or /28, unless the Config gives other lengths.
 	Range netip.Prefix
-	AS    uint32
+	// AS is set if an AS map caps the range's autonomous system. Several of
+	// that system's ranges may then have counted as one.
+	AS uint32
 }
 
-// String returns a form such as "91.96.0.0/16" or "AS64496".
+// String returns a form such as "91.96.0.0/16" or "AS64496 91.96.0.0/16".
 func (p Prefix) String() string {
-	if p.AS != 0 {
-		return "AS" + strconv.FormatUint(uint64(p.AS), 10)
+	switch {
+	case p.AS == 0:
+		return p.Range.String()
+	case p.Range.IsValid():
+		return fmt.Sprintf("AS%d %v", p.AS, p.Range)
 	}
-	return p.Range.String()
+	return fmt.Sprintf("AS%d", p.AS)
 }
 
 // ParsePrefix is the inverse of Prefix.String.
-func ParsePrefix(text string) (Prefix, error) {
-	if digits, ok := strings.CutPrefix(text, "AS"); ok {
+func ParsePrefix(text string) (p Prefix, err error) {
+	if rest, ok := strings.CutPrefix(text, "AS"); ok {
+		digits, rangeText, hasRange := strings.Cut(rest, " ")
 		as, err := strconv.ParseUint(digits, 10, 32)
-		return Prefix{AS: uint32(as)}, err
+		if p.AS, text = uint32(as), rangeText; err != nil || !hasRange {
+			return p, err
+		}
 	}
-	r, err := netip.ParsePrefix(text)
-	return Prefix{Range: r}, err
+	p.Range, err = netip.ParsePrefix(text)
+	return p, err
 }
 
 // ServiceKey is up to MaxServiceKey opaque bytes. It cannot be changed, so rounds

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/node"
 )
 
 // Sampler is what an application needs. A *Node is one, and so is the client
@@ -36,12 +37,11 @@ var (
 	// ErrInvalidRequest is wrapped by the errors of Request.Validate.
 	ErrInvalidRequest = errors.New("invalid request")
 	// ErrClosed is returned after Close.
-	ErrClosed = errors.New("the node is closed")
+	ErrClosed = node.ErrClosed
 )
 
 // Refusal is the error of a refused round. Its Reason is ErrTooFewPeers,
-// ErrCatchingUp or ErrCutOff, and its Have and Need count prefixes. Need is zero
-// if only its peers say that a newcomer is cut off.
+// ErrCatchingUp or ErrCutOff, and its Have and Need count prefixes.
 type Refusal = core.Refusal
 
 // Request asks for a round.
@@ -75,7 +75,6 @@ type Round struct {
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
 	// Reach is the share of its usual live prefixes that the node reaches.
-	// It is zero if only its peers say that the node is cut off.
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool
@@ -146,21 +145,23 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 	}
 	peers := buffer[:request.Count]
 	// The wall clock is read first, so that a pause can only shorten an expiry.
-	wall := n.wallClock()
-	now := n.enter()
-	defer n.mu.Unlock()
-	if n.closed {
-		return Round{}, ErrClosed
-	}
-	n.pacer.noteRound(now)
-	drawn, err := n.core.Sample(now, core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct, Client: client}, n.drawn)
-	if err != nil {
-		return Round{}, err
-	}
-	n.drawn = drawn.Peers
-	n.exporter.fill(peers, drawn.Peers[:drawn.Distinct], n.core.ServiceKeys(), now, wall)
-	for i := range peers {
-		peers[i].KeepUntil = wall.Add(max(0, drawn.Peers[i].Until-now) + ahead + pollTime)
-	}
-	return Round{Peers: peers, Distinct: drawn.Distinct, Reach: drawn.Reach, Partial: drawn.Partial}, nil
+	wall := n.node.Wall()
+	var round Round
+	asked := core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct, Client: client}
+	err := n.node.Deal(asked, func(dealt core.Round, now core.Instant) {
+		for i, p := range dealt.Peers {
+			peers[i] = Peer{
+				ID:          ID(p.Key),
+				Addr:        p.Host.AddrPort(),
+				Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.Prefix.AS()},
+				Age:         now - p.Challenged,
+				ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
+				KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + pollTime),
+				ServicePort: p.ServicePort,
+				ServiceKey:  ServiceKey{string(p.ServiceKey[:p.ServiceKeyLen])},
+			}
+		}
+		round = Round{Peers: peers, Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
+	})
+	return round, err
 }

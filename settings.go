@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/store"
 )
 
 // ErrNoMinPrefixes is wrapped by the error for a missing floor.
@@ -18,10 +18,6 @@ type Floors struct {
 	All int
 	// IPv4 and IPv6 replace All while only that family works. Zero means none.
 	IPv4, IPv6 int
-}
-
-func (c *Config) floors() Floors {
-	return Floors{c.MinPrefixes, c.MinPrefixesIPv4, c.MinPrefixesIPv6}
 }
 
 // complete checks the floors, and fills in a private network's default.
@@ -42,54 +38,41 @@ func (f Floors) complete(private bool) (core.Floors, error) {
 	return core.Floors(f), errors.Join(faults...)
 }
 
-func (c *Config) checkFloors() error {
-	_, err := c.floors().complete(c.Private)
-	if errors.Is(err, ErrNoMinPrefixes) && c.StateDir != "" {
-		if usual := store.UsualPrefixes(c.StateDir, c.Network); usual > 0 {
-			return fmt.Errorf("%w; this node last saw about %.0f, which suggests min-prefixes = %.0f", err, usual, max(MinPeers, usual*2/3))
-		}
-	}
-	return err
-}
-
 // SetMinPrefixes replaces the floors, for an application that learns them from its
 // chain. A lower floor also accepts a smaller network as the usual one. The next
-// Start uses those of its Config.
+// Start uses those of its Config. After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
-	now := n.enter()
-	defer n.mu.Unlock()
 	complete, err := floors.complete(n.rules.Private)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.core.SetFloors(now, complete)
-	n.minPrefixes = complete.All
-	n.disk.due.raise()
+	n.node.SetFloors(complete)
 	return nil
 }
 
 // SetSeeds replaces the seeds. After an error nothing has changed.
-func (n *Node) SetSeeds(texts []string) error {
-	seeds, err := parseSeeds(texts)
+func (n *Node) SetSeeds(seeds []string) error {
+	targets, err := parseSeeds(seeds)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	now := n.enter()
-	defer n.mu.Unlock()
-	n.replaceSeeds(now, seeds)
+	n.node.SetSeeds(targets)
 	return nil
 }
 
 // SetASMap reads an AS map, as Config.ASMap does, and regroups the node's memory.
 // An empty path removes the map. After an error nothing has changed.
-func (n *Node) SetASMap(path string) error {
-	loaded, err := (&Config{ASMap: path}).rules()
-	if err != nil {
-		return err
-	}
-	now := n.enter()
-	defer n.mu.Unlock()
-	n.rules.AS = loaded.AS
-	n.core.SetRules(now, n.rules)
-	return nil
-}
+func (n *Node) SetASMap(path string) error { return n.node.SetASMap(path) }
+
+// SetServing says whether other nodes may return this one to their clients, which
+// Status.Offered shows. A seed, or an application that is syncing, should say no;
+// the node still gossips and samples.
+//
+// After a positive expiry the setting becomes the opposite. So SetServing(true,
+// 10*time.Second) is a lease: unless it is renewed, the node leaves others' samples.
+func (n *Node) SetServing(serving bool, expiry time.Duration) { n.node.SetServing(serving, expiry) }
+
+// ResetReach accepts the network that the node now reaches as the usual one,
+// which ends ErrCutOff unless the floor forbids it. Call it only if the network
+// has truly shrunk: inside a split it hands attackers a larger share.
+func (n *Node) ResetReach() { n.node.ResetReach() }

@@ -2,10 +2,10 @@ package peersample
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/node"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
@@ -22,7 +22,7 @@ type Status struct {
 	Refusal *Refusal
 	// For is how long the node has been serving, or refusing.
 	For time.Duration
-	// Advice is one sentence on what to do next.
+	// Advice is what to do next: a sentence, and one more for each of Warnings.
 	Advice string
 
 	// VerifiedPrefixes are ready to be returned now. RememberedPrefixes are all
@@ -32,7 +32,6 @@ type Status struct {
 	// falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
 	LivePrefixes, UsualPrefixes, RequiredPrefixes int
 	// Reach is the share of the usual prefixes that are live.
-	// It is zero if only its peers say that the node is cut off.
 	Reach float64
 	// Floor is the floor in force: MinPrefixes, or that of the only family that works.
 	Floor int
@@ -40,11 +39,14 @@ type Status struct {
 	Families Families
 	// Warnings are what the network's operators should know.
 	Warnings Warnings
-	// Seeds has an entry for each address of each seed, and for each name without one.
+	// Seeds has an entry for each address that is being tried, and for each name without one.
 	Seeds []SeedStatus
 
-	// Offered is false after SetServing(false): others do not return this node.
+	// Offered is what SetServing sets: whether others may return this node.
 	Offered bool
+	// ServicePort and ServiceKey are what the node tells its peers.
+	ServicePort uint16
+	ServiceKey  ServiceKey
 	// Address is where others see the node. It is invalid until it is known.
 	Address netip.AddrPort
 	// Observed is where the latest peers saw the node's packets come from, if valid.
@@ -127,7 +129,7 @@ const (
 	// SeedUnreliable: too many of the peers that it leads to do not answer.
 	SeedUnreliable SeedState = "unreliable"
 	// SeedNotAdmitted: its address is private, reserved, or of a family that the
-	// node lacks, or it does not fit under MaxSeeds.
+	// node lacks.
 	SeedNotAdmitted SeedState = "not_admitted"
 	// SeedSelf: it is this node.
 	SeedSelf SeedState = "self"
@@ -153,20 +155,16 @@ type ProtocolCounters = core.Counters
 
 // Status reports on the node. It is cheap enough to call every second.
 func (n *Node) Status() Status {
-	now := n.enter()
-	c := n.core.Status(now)
-	seeds := seedStatus(n.seeds, c.Seeds)
-	closed := n.closed
-	defer n.mu.Unlock()
-
+	c := n.node.Status()
 	s := Status{
-		ID:                 n.id,
-		Network:            n.network,
-		Listen:             n.listen,
-		Uptime:             now - n.started,
-		Serving:            c.Refusal == nil && !closed,
+		ID:                 n.ID(),
+		Network:            c.Network,
+		Listen:             c.Listen,
+		Uptime:             c.Now - c.Started,
+		Serving:            c.Refusal == nil && !c.Closed,
 		Refusal:            c.Refusal,
-		For:                now - c.Since,
+		For:                c.Now - c.Since,
+		Advice:             c.Advice(),
 		VerifiedPrefixes:   c.Verified,
 		RememberedPrefixes: c.Remembered,
 		LivePrefixes:       c.Live,
@@ -175,55 +173,36 @@ func (n *Node) Status() Status {
 		Reach:              c.Reach,
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
-		Observed:           c.Observed.AddrPort(),
-		LastStep:           max(0, now-time.Duration(n.lastStep.Load())),
-		Seeds:              seeds,
+		Warnings:           Warnings(c.Warnings),
 		Offered:            c.Offered,
+		ServicePort:        n.servicePort,
+		ServiceKey:         n.serviceKey,
 		Address:            c.Address.AddrPort(),
+		Observed:           c.Observed.AddrPort(),
 		Reachability:       Reachability(c.Reachability.String()),
 		PortRewritten:      c.PortRewritten,
 		Seated:             c.Seated,
+		LastStep:           c.Now - c.LastStep,
 		Overflowing:        c.Strained,
-		Counters: Counters{
-			ProtocolCounters: c.Counters,
-			Wakeups:          n.wakeups.Load(),
-			TransportErrors:  n.transportErrors.Load(),
-			SaveFailures:     n.disk.failures.Load(),
-		},
-	}
-	if s.Serving && s.Floor > 0 {
-		s.Warnings.FloorTooLow = 2*s.Floor < s.LivePrefixes
-		s.Warnings.FloorTooHigh = s.Floor > MinPeers && 100*s.Floor > 85*s.LivePrefixes
+		DiskError:          c.DiskError,
+		Counters:           Counters{c.Counters, c.Wakeups, c.TransportErrors, c.SaveFailures},
 	}
 	if c.Seated {
-		s.LastSeated = now - c.LastSeated
+		s.LastSeated = c.Now - c.LastSeated
 	}
-	if text := n.disk.lastError.Load(); text != nil {
-		s.DiskError = *text
-	}
-	if s.Advice = n.advise(&s); closed {
-		s.Advice = "The node is closed: start a new one."
+	for _, result := range c.SeedResults {
+		s.Seeds = append(s.Seeds, seedStatus(result))
 	}
 	return s
 }
 
-func seedStatus(seeds []seed, results []core.SeedStatus) []SeedStatus {
-	all := make([]SeedStatus, 0, len(seeds))
-	for _, s := range seeds {
-		entry := SeedStatus{Seed: s.text, State: SeedResolving}
-		if s.err != nil {
-			entry.State, entry.Error = SeedUnresolved, s.err.Error()
-		}
-		if len(s.hosts) == 0 {
-			all = append(all, entry)
-		}
-		for _, host := range s.hosts {
-			entry.Addr, entry.State = host.AddrPort(), SeedNotAdmitted
-			if i := slices.IndexFunc(results, func(r core.SeedStatus) bool { return r.Host == host }); i >= 0 {
-				entry.State = SeedState(results[i].State.String())
-			}
-			all = append(all, entry)
-		}
+func seedStatus(r node.SeedResult) SeedStatus {
+	s := SeedStatus{Seed: r.Text, Addr: r.Host.AddrPort(), State: SeedResolving}
+	if r.Err != nil {
+		s.State, s.Error = SeedUnresolved, r.Err.Error()
 	}
-	return all
+	if s.Addr.IsValid() {
+		s.State = SeedState(r.State.String())
+	}
+	return s
 }

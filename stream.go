@@ -76,16 +76,16 @@ func (n *Node) Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Even
 			return
 		}
 		client, interval := n.NewClient(), cmp.Or(request.Interval, DefaultInterval)
-		start := n.clock()
+		start := n.node.Now()
 		for index := time.Duration(0); ; index++ {
-			if err := n.sleep(ctx, start+index*interval-n.clock()); err != nil {
+			if err := n.node.Sleep(ctx, start+index*interval-n.node.Now()); err != nil {
 				yield(Event{}, err)
 				return
 			}
-			index = max(index, (n.clock()-start-request.Ahead)/interval)
+			index = max(index, (n.node.Now()-start-request.Ahead)/interval)
 			due := start + index*interval + request.Ahead
 			round, err := client.deal(nil, request.Request, request.Ahead)
-			round.DueAt = n.wallClock().Add(due - n.clock())
+			round.DueAt = n.node.Wall().Add(due - n.node.Now())
 			if errors.Is(err, ErrClosed) {
 				yield(Event{}, err)
 				return
@@ -95,14 +95,4 @@ func (n *Node) Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Even
 			}
 		}
 	}
-}
-
-func (n *Node) sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	case <-n.done.Done():
-		return ErrClosed
-	}
-	return ctx.Err()
 }

@@ -30,7 +30,7 @@ type Transport interface {
 	Close() error
 }
 
-// Resolver looks up the names of seeds. A *net.Resolver is one.
+// Resolver looks up host names. A *net.Resolver is one.
 type Resolver interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)
 }

@@ -15,10 +15,12 @@ import (
 //
 // Numbers are big-endian.
 const (
-	format      = 1
-	keyMagic    = "PSMPLKEY"
-	memoryMagic = "PSMPLMEM"
-	frameSize   = len(keyMagic) + 1 + crc32.Size
+	// The key keeps the first format, so that going back a release never loses it.
+	keyFormat    = 1
+	memoryFormat = 2
+	keyMagic     = "PSMPLKEY"
+	memoryMagic  = "PSMPLMEM"
+	frameSize    = len(keyMagic) + 1 + crc32.Size
 )
 
 var (
@@ -30,23 +32,23 @@ var (
 )
 
 // startFrame begins a file with room for a body of the given size.
-func startFrame(magic string, size int) []byte {
+func startFrame(magic string, format byte, size int) []byte {
 	return append(append(make([]byte, 0, frameSize+size), magic...), format)
 }
 
 func endFrame(b []byte) []byte { return order.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
 
-// openFrame checks a file and returns its body.
-func openFrame(magic string, file []byte) ([]byte, error) {
+// openFrame checks a file and returns its body and its format, which is from 1 to newest.
+func openFrame(magic string, newest byte, file []byte) (body []byte, format byte, err error) {
 	if len(file) < frameSize || !bytes.HasPrefix(file, []byte(magic)) {
-		return nil, fmt.Errorf("%w: it does not start as it should", errDamaged)
+		return nil, 0, fmt.Errorf("%w: it does not start as it should", errDamaged)
 	}
 	end := len(file) - crc32.Size
 	if crc32.Checksum(file[:end], castagnoli) != order.Uint32(file[end:]) {
-		return nil, fmt.Errorf("%w: the checksum is wrong", errDamaged)
+		return nil, 0, fmt.Errorf("%w: the checksum is wrong", errDamaged)
 	}
-	if found := file[len(magic)]; found != format {
-		return nil, fmt.Errorf("%w: it has format %d, and this one reads %d", errFormat, found, format)
+	if format = file[len(magic)]; format < 1 || format > newest {
+		return nil, 0, fmt.Errorf("%w: it has format %d, and this one reads up to %d", errFormat, format, newest)
 	}
-	return file[len(magic)+1 : end], nil
+	return file[len(magic)+1 : end], format, nil
 }

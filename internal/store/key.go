@@ -21,11 +21,11 @@ var ErrKeyLost = errors.New("the node's key cannot be read")
 func (s *Store) Key() [32]byte { return s.key }
 
 func encodeKey(key [32]byte) []byte {
-	return endFrame(append(startFrame(keyMagic, len(key)), key[:]...))
+	return endFrame(append(startFrame(keyMagic, keyFormat, len(key)), key[:]...))
 }
 
 func decodeKey(file []byte) (key [32]byte, err error) {
-	body, err := openFrame(keyMagic, file)
+	body, _, err := openFrame(keyMagic, keyFormat, file)
 	if err != nil {
 		return key, err
 	}
@@ -53,6 +53,8 @@ func (s *Store) loadKey() error {
 		return fmt.Errorf("the key was %w; run that version, or use another directory", errFormat)
 	case errors.Is(firstErr, fs.ErrNotExist) && errors.Is(secondErr, fs.ErrNotExist):
 		return s.makeKey()
+	case firstErr != nil && secondErr != nil && (!gone(firstErr) || !gone(secondErr)):
+		return fmt.Errorf("the key may be intact, but cannot be opened: %w; %w", firstErr, secondErr)
 	case firstErr != nil && secondErr != nil:
 		return fmt.Errorf("%w (%s: %w; %s: %w); restore either file, or delete both to start with a new identity",
 			ErrKeyLost, keyFile, firstErr, keyCopyFile, secondErr)
@@ -68,6 +70,10 @@ func (s *Store) loadKey() error {
 	s.key = first
 	return nil
 }
+
+// gone reports whether an error shows that a file holds no key. One that could not
+// be read, as when it has the wrong owner, may hold the only copy.
+func gone(err error) bool { return errors.Is(err, errDamaged) || errors.Is(err, fs.ErrNotExist) }
 
 func (s *Store) makeKey() error {
 	_, _ = rand.Read(s.key[:]) // documented never to fail

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -15,12 +14,15 @@ import (
 
 // The body of the memory file is
 //
-//	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8) hosts
+//	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
+//	usual in IPv6, a float(8) floor(4) IPv4 floor(4) IPv6 floor(4)
+//	hosts
 //
-// and each host is 4 address(4) port(2), or 6 address(16) port(2).
+// and each host is 4 address(4) port(2), or 6 address(16) port(2). Format 1 lacks the second line.
 const (
 	memoryFile = "memory"
-	memoryHead = sha256.Size + 8 + 8
+	head1      = sha256.Size + 8 + 8
+	memoryHead = head1 + 8 + 3*4
 	host4Size  = 1 + 4 + 2
 	host6Size  = 1 + 16 + 2
 
@@ -38,9 +40,16 @@ type Memory struct {
 	SavedAt time.Time
 	// Usual is the usual number of live prefixes.
 	Usual float64
+	// UsualIPv6 is the part of Usual that is IPv6, and Floors are those under which
+	// it was seen. Both are zero after format 1.
+	UsualIPv6 float64
+	Floors    Floors
 	// Hosts keep their order.
 	Hosts []prefix.Host
 }
+
+// Floors are the core's.
+type Floors struct{ All, IPv4, IPv6 int }
 
 // SaveMemory replaces the saved memory. If it fails, the old one stays.
 func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, encodeMemory(m)) }
@@ -69,9 +78,13 @@ func (s *Store) LoadMemory(network string) (Memory, bool) {
 func encodeMemory(m Memory) []byte {
 	hosts := m.Hosts[:min(len(m.Hosts), maxHosts)]
 	network := sha256.Sum256([]byte(m.Network))
-	b := append(startFrame(memoryMagic, memoryHead+len(hosts)*host4Size), network[:]...)
+	b := append(startFrame(memoryMagic, memoryFormat, memoryHead+len(hosts)*host4Size), network[:]...)
 	b = order.AppendUint64(b, uint64(m.SavedAt.Unix()))
 	b = order.AppendUint64(b, math.Float64bits(m.Usual))
+	b = order.AppendUint64(b, math.Float64bits(m.UsualIPv6))
+	for _, floor := range []int{m.Floors.All, m.Floors.IPv4, m.Floors.IPv6} {
+		b = order.AppendUint32(b, uint32(floor))
+	}
 	for _, h := range hosts {
 		if h.Is4() {
 			b = order.AppendUint32(append(b, 4), uint32(h.Lo))
@@ -84,11 +97,15 @@ func encodeMemory(m Memory) []byte {
 }
 
 func decodeMemory(file []byte, network string) (Memory, error) {
-	b, err := openFrame(memoryMagic, file)
+	b, format, err := openFrame(memoryMagic, memoryFormat, file)
+	head := memoryHead
+	if format == 1 {
+		head = head1
+	}
 	switch {
 	case err != nil:
 		return Memory{}, err
-	case len(b) < memoryHead:
+	case len(b) < head:
 		return Memory{}, fmt.Errorf("%w: it is too short", errDamaged)
 	case [sha256.Size]byte(b) != sha256.Sum256([]byte(network)):
 		return Memory{}, errOtherNetwork
@@ -98,10 +115,17 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 		SavedAt: time.Unix(int64(order.Uint64(b[sha256.Size:])), 0),
 		Usual:   math.Float64frombits(order.Uint64(b[sha256.Size+8:])),
 	}
-	if math.IsNaN(m.Usual) || m.Usual < 0 || m.Usual > math.MaxInt32 {
-		return Memory{}, fmt.Errorf("%w: the usual reach is %v", errDamaged, m.Usual)
+	if format >= 2 {
+		m.UsualIPv6 = math.Float64frombits(order.Uint64(b[head1:]))
+		floor := func(i int) int { return int(int32(order.Uint32(b[head1+8+4*i:]))) }
+		m.Floors = Floors{floor(0), floor(1), floor(2)}
 	}
-	b = b[memoryHead:]
+	for _, count := range []float64{m.Usual, m.UsualIPv6, float64(min(m.Floors.All, m.Floors.IPv4, m.Floors.IPv6))} {
+		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {
+			return Memory{}, fmt.Errorf("%w: it counts %v prefixes", errDamaged, count)
+		}
+	}
+	b = b[head:]
 	m.Hosts = make([]prefix.Host, 0, min(len(b)/host4Size, maxHosts))
 	for len(b) > 0 {
 		switch {
@@ -121,7 +145,7 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 // UsualPrefixes returns the usual number of live prefixes saved in dir, or zero.
 // It changes nothing there.
 func UsualPrefixes(dir, network string) float64 {
-	file, _ := os.ReadFile(filepath.Join(dir, memoryFile)) // a missing file decodes as a damaged one
+	file, _ := systemDisk{}.read(filepath.Join(dir, memoryFile), maxMemoryFile) // a missing file decodes as a damaged one
 	m, _ := decodeMemory(file, network)
 	return m.Usual
 }

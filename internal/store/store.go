@@ -2,7 +2,7 @@
 //
 //	lock            held while a node runs
 //	key, key.copy   the secret key, twice, so that it survives one damaged file
-//	memory          the remembered hosts and the usual reach
+//	memory          the remembered hosts, the usual size and the floors
 //	NAME.damaged    a file that failed its checks, kept for inspection
 //
 // The key cannot be remade, so trouble with it stops the node. The memory only
@@ -38,9 +38,16 @@ type Store struct {
 func Open(dir string, log *slog.Logger) (*Store, error) {
 	s := &Store{dir: dir, log: log, disk: systemDisk{}}
 	if err := s.open(); err != nil {
-		return nil, fmt.Errorf("state directory %s: %w", dir, err)
+		return nil, explain(dir, err)
 	}
 	return s, nil
+}
+
+func explain(dir string, err error) error {
+	if errors.Is(err, os.ErrPermission) {
+		err = fmt.Errorf("%w; give the directory and its files to the user that runs the node (chown -R %d %q), and delete nothing", err, os.Geteuid(), dir)
+	}
+	return fmt.Errorf("state directory %s: %w", dir, err)
 }
 
 func (s *Store) open() error {

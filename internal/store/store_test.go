@@ -141,7 +141,7 @@ func TestOneDamagedKeyFileIsRepairedWithAWarning(t *testing.T) {
 
 func TestKeyIsNeverReplaced(t *testing.T) {
 	good, rubbish := encodeKey([32]byte{1}), []byte("rubbish")
-	newer := endFrame(append([]byte(keyMagic), format+1))
+	newer := endFrame(append([]byte(keyMagic), keyFormat+1))
 	for _, c := range []struct {
 		files map[string][]byte
 		want  string
@@ -184,8 +184,10 @@ func FuzzSavedState(f *testing.F) {
 		f.Add(file[len(keyMagic)+1 : len(file)-4])
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		framed := func(magic string) []byte { return endFrame(append(startFrame(magic, len(data)), data...)) }
-		for _, file := range [][]byte{data, framed(keyMagic), framed(memoryMagic)} {
+		framed := func(magic string, format byte) []byte {
+			return endFrame(append(startFrame(magic, format, len(data)), data...))
+		}
+		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2)} {
 			if key, err := decodeKey(file); err == nil && !bytes.Equal(encodeKey(key), file) {
 				t.Fatalf("key %x is not what its file holds", key)
 			}

@@ -1,4 +1,4 @@
-package peersample
+package node
 
 import (
 	"runtime"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/udp"
 )
 
 const (
@@ -28,30 +29,30 @@ const (
 // and sends. A wake-up costs more than a packet, so packets never cause one.
 type loop struct {
 	*Node
-	in         [batchSize]Packet
+	in         [batchSize]udp.Packet
 	out        outbox
 	nextReview core.Instant
 	// capacity is how many packets can wait, and gather how many the loop lets wait while it sleeps.
 	capacity, gather int
-	shelter          shelter
+	overflow         overflow
 }
 
 func newLoop(n *Node) *loop {
 	capacity := leastCapacity
-	if t, ok := n.transport.(interface{ Capacity() int }); ok {
+	if t, ok := n.config.Transport.(interface{ Capacity() int }); ok {
 		capacity = max(capacity, t.Capacity())
 	}
 	// Two thirds of the room are left for a flood that grows within a step.
-	l := &loop{Node: n, capacity: capacity, gather: min(mostGathered, capacity/3)}
-	l.shelter.queues, _ = n.transport.(queues)
+	l := &loop{Node: n, nextReview: n.started + reviewEvery, capacity: capacity, gather: min(mostGathered, capacity/3)}
+	l.overflow.queues, _ = n.config.Transport.(queues)
 	return l
 }
 
 func (l *loop) run() {
 	for pause := core.Step; ; {
-		began := l.clock()
+		began := l.Now()
 		pause = l.nextPause(pause, l.step(began))
-		if !l.pacer.sleep(began, l.clock(), pause) {
+		if !l.pacer.sleep(began, l.Now(), pause) {
 			return
 		}
 	}
@@ -61,7 +62,7 @@ func (l *loop) run() {
 // by doubling, because a gap in a flood says little about the next moment.
 func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 	enough := time.Duration(int64(last) * int64(l.gather) / int64(packets+1))
-	if l.shelter.strained {
+	if l.overflow.strained {
 		enough = min(enough, strainedPause)
 	}
 	return max(shortestSleep, min(core.Step, 2*last, enough))
@@ -71,11 +72,10 @@ func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 // a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
 	l.wakeups.Add(1)
-	l.lastStep.Store(int64(now))
 	full, received := l.inspectSocket(now), 0
 	for received < maxDrain {
 		l.pacer.giveWay(now)
-		count, err := l.transport.ReadBatch(l.in[:])
+		count, err := l.config.Transport.ReadBatch(l.in[:])
 		if err != nil {
 			l.transportErrors.Add(1)
 		}
@@ -86,27 +86,38 @@ func (l *loop) step(now core.Instant) int {
 		if len(l.out.packets) >= batchSize {
 			l.flush(false)
 		}
-		now = l.clock()
+		now = l.Now()
 	}
 	replies := len(l.out.packets)
 
 	now = l.lock(now)
 	l.core.Advance(now, &l.out)
 	l.noteServing(now)
+	l.lastStep = now
+	if now >= l.nextReview {
+		l.nextReview = now + reviewEvery
+		l.review(now)
+	}
 	serving := l.serving
 	l.mu.Unlock()
 
 	requests := len(l.out.packets) - replies
 	l.flush(true)
 	l.disk.schedule(now, serving)
-	if now >= l.nextReview {
-		l.nextReview = now + reviewEvery
-		l.changed.raise()
-	}
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 
-func (l *loop) receive(now core.Instant, packets []Packet) {
+// review does what needs no haste. The caller holds mu.
+func (l *loop) review(now core.Instant) {
+	status := l.core.Status(now)
+	l.history.note(now, &status)
+	if !l.serving {
+		l.tryOtherSeeds(now, status.Seeds)
+	}
+	l.changed.raise()
+}
+
+func (l *loop) receive(now core.Instant, packets []udp.Packet) {
 	for i := range packets {
 		p := &packets[i]
 		l.core.Receive(l.lock(now), prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
@@ -128,14 +139,14 @@ func (l *loop) lock(now core.Instant) core.Instant {
 
 // flush sends the outbox. The last flush of a step also gives up the queues of requests that have ended.
 func (l *loop) flush(last bool) {
-	if l.shelter.strained && (last || l.out.calls) {
-		l.shelterReplies()
+	if l.overflow.strained && (last || l.out.calls) {
+		l.expectReplies()
 	}
 	if len(l.out.packets) == 0 {
 		return
 	}
 	// To the protocol a packet that cannot be sent is one more that is lost.
-	if sent, _ := l.transport.WriteBatch(l.out.packets); sent < len(l.out.packets) {
+	if sent, _ := l.config.Transport.WriteBatch(l.out.packets); sent < len(l.out.packets) {
 		l.transportErrors.Add(uint64(len(l.out.packets) - sent))
 	}
 	l.out = outbox{packets: l.out.packets[:0], bytes: l.out.bytes[:0]}
@@ -144,7 +155,7 @@ func (l *loop) flush(last bool) {
 // outbox gathers what the core sends, to be written once mu is released. It is
 // bounded by what the core sends for one batch and one Advance.
 type outbox struct {
-	packets []Packet
+	packets []udp.Packet
 	bytes   []byte
 	// calls says that some packet is not a reply.
 	calls bool
@@ -155,5 +166,5 @@ func (o *outbox) Send(from, to prefix.Host, packet []byte) {
 	// If bytes moves as it grows, earlier packets keep the old array alive.
 	start := len(o.bytes)
 	o.bytes, o.calls = append(o.bytes, packet...), o.calls || from.IsZero()
-	o.packets = append(o.packets, Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: o.bytes[start:len(o.bytes):len(o.bytes)]})
+	o.packets = append(o.packets, udp.Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: o.bytes[start:len(o.bytes):len(o.bytes)]})
 }

@@ -1,4 +1,4 @@
-package peersample
+package node
 
 import (
 	"runtime"

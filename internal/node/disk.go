@@ -1,4 +1,4 @@
-package peersample
+package node
 
 import (
 	"crypto/rand"
@@ -52,8 +52,8 @@ func (d *disk) recall(network string, wall time.Time) (core.Snapshot, time.Durat
 		return core.Snapshot{}, 0
 	}
 	d.worthy.Store(true)
-	// A clock that was set back gives no downtime, which is the cautious reading.
-	return core.Snapshot{Hosts: m.Hosts, Usual: m.Usual}, max(0, wall.Sub(m.SavedAt))
+	// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
+	return core.Snapshot{Hosts: m.Hosts, Usual: m.Usual, UsualIPv6: m.UsualIPv6, Floors: core.Floors(m.Floors)}, max(0, wall.Sub(m.SavedAt))
 }
 
 // schedule is called by the loop at each step.
@@ -88,7 +88,10 @@ func (n *Node) save() {
 	if len(snapshot.Hosts) == 0 {
 		return
 	}
-	err := d.store.SaveMemory(store.Memory{Network: n.network, SavedAt: n.wallClock().Add(-snapshot.Age), Usual: snapshot.Usual, Hosts: snapshot.Hosts})
+	err := d.store.SaveMemory(store.Memory{
+		Network: n.config.Network, SavedAt: n.Wall(), Hosts: snapshot.Hosts,
+		Usual: snapshot.Usual, UsualIPv6: snapshot.UsualIPv6, Floors: store.Floors(snapshot.Floors),
+	})
 	if err == nil {
 		if d.lastError.Swap(nil) != nil {
 			d.log.Info("the memory can be saved again")

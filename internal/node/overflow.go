@@ -1,4 +1,4 @@
-package peersample
+package node
 
 import (
 	"net/netip"
@@ -17,9 +17,9 @@ type queues interface {
 	Expect(peers []netip.AddrPort) error
 }
 
-// shelter keeps a flood that fills the socket from displacing the replies that
+// overflow keeps a flood that fills the socket from displacing the replies that
 // the node waits for (see core.Core.Awaited), and the requests that test whether it lives.
-type shelter struct {
+type overflow struct {
 	// queues is nil for a transport that has none.
 	queues queues
 	// strained is set from an overflow until the last queue is given up.
@@ -32,28 +32,28 @@ type shelter struct {
 
 // inspectSocket returns how full the socket is, from 1 on if it has overflowed.
 func (l *loop) inspectSocket(now core.Instant) float64 {
-	if l.shelter.queues == nil {
+	if l.overflow.queues == nil {
 		return 0
 	}
-	full := l.shelter.queues.Poll()
+	full := l.overflow.queues.Poll()
 	if full < 1 {
 		return full
 	}
 	l.core.Overflowed(l.lock(now))
 	l.mu.Unlock()
-	if !l.shelter.separated {
+	if !l.overflow.separated {
 		ping, challenge := udp.Shape{Size: wire.PingSize, Second: byte(wire.Ping)}, udp.Shape{Size: wire.ChallengeSize, Second: byte(wire.Challenge)}
-		if err := l.shelter.queues.Separate(ping, challenge); err != nil {
+		if err := l.overflow.queues.Separate(ping, challenge); err != nil {
 			l.transportErrors.Add(1)
 		}
 	}
-	l.shelter.strained, l.shelter.separated = true, true
+	l.overflow.strained, l.overflow.separated = true, true
 	return full
 }
 
-// shelterReplies must come before the requests are sent.
-func (l *loop) shelterReplies() {
-	s := &l.shelter
+// expectReplies must come before the requests are sent.
+func (l *loop) expectReplies() {
+	s := &l.overflow
 	l.mu.Lock()
 	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
 	l.mu.Unlock()

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/names"
+	"github.com/tessellate/peersample/internal/portmap"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// address is what the node has been told of its outside address.
+type address struct {
+	// advertised is zero while the core is left to learn it.
+	advertised prefix.Host
+	// nameErr is why the advertised name last gave no address.
+	nameErr error
+	mapping portmap.State
+}
+
+// usable reports whether peers under these rules would contact a host.
+func usable(rules *prefix.Rules, host prefix.Host) bool {
+	return host.Scope() == prefix.Public || host.Scope() == prefix.Private && rules.Private
+}
+
+// followOwnName keeps up with a name that follows a home line's changing address.
+// After a failed look-up the last address stays.
+func (n *Node) followOwnName() {
+	always := func() bool { return true }
+	names.Follow(n.done, n.config.Resolver, n.config.Advertise, always, func(hosts []prefix.Host, err error) {
+		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !usable(&n.config.Rules, h) })
+		if err == nil && len(hosts) == 0 {
+			err = errors.New("it gives only private or reserved addresses")
+		}
+		now := n.enter()
+		lastErr := n.address.nameErr
+		if n.address.nameErr = err; err == nil {
+			status := n.core.Status(now)
+			n.advertise(now, chooseOwn(hosts, n.address.advertised, status.Observed, status.Families))
+		}
+		n.mu.Unlock()
+		if err != nil && lastErr == nil {
+			n.log.Warn("cannot resolve the advertised name; will keep trying", "advertise", n.config.Advertise.Text, "error", err)
+		}
+	})
+}
+
+// chooseOwn picks one of a name's addresses, and stays with it while it fits. Best is
+// the one that peers see in its family, and then any in a family that works.
+func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families prefix.Family) prefix.Host {
+	rank := func(h prefix.Host) (r int) {
+		if h.Family()&families != 0 {
+			r += 4
+		}
+		if h.Addr() == observed.Addr() && (current.IsZero() || h.Family() == current.Family()) {
+			r += 2
+		}
+		if h == current {
+			r++
+		}
+		return r
+	}
+	return slices.MaxFunc(hosts, func(a, b prefix.Host) int { return rank(a) - rank(b) })
+}
+
+// mapPorts advertises what the router forwards, unless the operator has given an address.
+func (n *Node) mapPorts() {
+	portmap.Run(n.done, portmap.Config{Listen: n.config.Listen, ServicePort: n.config.ServicePort, Changed: n.portsMapped})
+}
+
+func (n *Node) portsMapped(state portmap.State) {
+	outside := prefix.From(state.Outside)
+	if !outside.IsZero() && !usable(&n.config.Rules, outside) {
+		state.Problem = "the router's own address, " + outside.Addr().String() + ", is behind another NAT"
+		outside = prefix.Host{}
+	}
+	now := n.enter()
+	if n.address.mapping = state; n.config.Advertise.Text == "" {
+		n.advertise(now, outside)
+	}
+	n.mu.Unlock()
+	if state.Problem != "" {
+		n.log.Warn("port mapping has failed; will keep trying", "problem", state.Problem)
+	} else {
+		n.log.Info("ports mapped", "method", state.Method, "outside", state.Outside)
+	}
+}
+
+func (n *Node) advertise(now core.Instant, host prefix.Host) {
+	if host != n.address.advertised {
+		n.address.advertised = host
+		n.core.SetAdvertise(now, host)
+		n.changed.raise()
+	}
+}

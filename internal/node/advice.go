@@ -1,0 +1,187 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// unseenAfter is how long a reachable node may go without being seated.
+const unseenAfter = 2 * time.Minute
+
+// Advice says what to do next: a sentence on the node's own likeliest fault, and one
+// on each warning about its network, so that neither hides the other.
+func (s *Status) Advice() string {
+	switch {
+	case s.Closed:
+		return "The node is closed: start a new one."
+	case s.Refusal != nil:
+		return strings.Join(append([]string{s.whyRefused()}, s.threats()...), " ")
+	}
+	advice := slices.DeleteFunc(append([]string{cmp.Or(s.whyUnsampled(), s.hostFault()), s.floorFault()}, s.threats()...),
+		func(sentence string) bool { return sentence == "" })
+	switch {
+	case len(advice) > 0:
+		return strings.Join(advice, " ")
+	case s.seatedLately():
+		return "Nothing to do: the node serves samples, and others sample it."
+	}
+	return "Nothing to do: the node serves samples, and others should sample it within 2 minutes of its start."
+}
+
+func (s *Status) whyRefused() string {
+	switch {
+	case s.lacksPrivate():
+		return "Private addresses are being ignored: if this is a private network, turn on the setting private (--private) on every node; if not, give public seeds, and let no proxy hide the callers."
+	case s.losesLargePackets():
+		return largePacketAdvice
+	case errors.Is(s.Refusal, core.ErrCutOff) && (s.Verified > 0 || s.Usual > 0):
+		return s.whyCutOff()
+	case s.Verified == 0 && !s.hasSeed(func(r SeedResult) bool { return answers(r.State) }):
+		return s.whyAlone()
+	case !errors.Is(s.Refusal, core.ErrTooFewPeers):
+		return fmt.Sprintf("Wait: the node is learning the network, and serves once it has shown that %d prefixes answer, which usually takes under a minute.", max(s.Required, s.Floor))
+	case s.rules.Private && s.rules.Bits4 == 0 && s.rules.Bits6 == 0 && s.Verified <= 1:
+		return fmt.Sprintf("Peers in %d different prefixes are needed: start more nodes, or, if they all share one subnet, set the prefix length to 32 (128 for IPv6) on every node.", core.MinPeers)
+	}
+	return fmt.Sprintf("Peers in %d different prefixes are needed and %d answer: wait, or start more nodes in other prefixes.", max(core.MinPeers, s.Floor), s.Verified)
+}
+
+// lacksPrivate reports whether the node seems to be on a private network without the
+// setting. Anyone can gossip a private address, so only its seeds count, or a founder's callers.
+func (s *Status) lacksPrivate() bool {
+	if s.rules.Private || s.Verified > 0 {
+		return false
+	}
+	return s.hasSeed(func(r SeedResult) bool { return r.Host.Scope() == prefix.Private }) ||
+		len(s.SeedResults) == 0 && s.Remembered == 0 && s.recent.privateCallers > 0
+}
+
+// behindProxy reports whether a node of a public network is called from private addresses.
+func (s *Status) behindProxy() bool {
+	return !s.rules.Private && s.Verified > 0 && s.recent.privateCallers >= 3
+}
+
+// Pings are small, and pulls and their replies as large as a packet may be.
+func (s *Status) losesLargePackets() bool {
+	return s.recent.pingsAnswered > 0 && s.recent.pullsAnswered == 0 && s.recent.pullsLost >= 3
+}
+
+var largePacketAdvice = fmt.Sprintf("Small packets get through and large ones do not: the path must carry UDP payloads of size %d, so raise the MTU of this host's link or tunnel to 1280, or let fragments pass.", wire.MaxPacket)
+
+func (s *Status) hasSeed(that func(SeedResult) bool) bool {
+	return slices.ContainsFunc(s.SeedResults, that)
+}
+
+func (s *Status) whyAlone() string {
+	switch {
+	case s.hasSeed(func(r SeedResult) bool { return !r.Host.IsZero() && r.State == core.SeedSilent }):
+		return fmt.Sprintf("No seed answers yet: if that lasts, check that the seeds are up, that their network is named %q, and that outgoing UDP is allowed.", s.Network)
+	case s.Counters.OtherNetwork > 0:
+		return fmt.Sprintf("Only nodes of another network have called: check that the network name %q is the same on every node.", s.Network)
+	case s.hasSeed(func(r SeedResult) bool { return r.Host.IsZero() && r.Err == nil }):
+		return "Wait: the names of the seeds are being looked up."
+	case s.hasSeed(func(r SeedResult) bool { return r.Host.IsZero() }):
+		return "No seed's name resolves: check the names and this host's DNS, or give a seed by its IP address."
+	case s.hasSeed(func(r SeedResult) bool { return r.State == core.SeedNotAdmitted }):
+		return "No seed has an address that this node can contact: give one that is not reserved, in an address family that this host has a route for."
+	}
+	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."
+}
+
+// whyCutOff goes by the refusal's count. Live may also count the peers that were
+// verified before the cut, until they expire.
+func (s *Status) whyCutOff() string {
+	live, setting, family := s.Refusal.Have, "min-prefixes", ""
+	switch {
+	case s.Families == prefix.IPv4 && s.floors.IPv4 > 0:
+		setting = "min-prefixes-ipv4"
+	case s.Families == prefix.IPv6 && s.floors.IPv6 > 0:
+		setting = "min-prefixes-ipv6"
+	case s.Families == prefix.IPv4:
+		family = "; no IPv6 peer answers, so if the network has some, get IPv6 working or set min-prefixes-ipv4"
+	case s.Families == prefix.IPv6:
+		family = "; no IPv4 peer answers, so if the network has some, get IPv4 working or set min-prefixes-ipv6"
+	}
+	if s.Refusal.Need <= s.Floor || live < s.Floor {
+		return fmt.Sprintf("About %d prefixes answer and %s asks for %d: check this host's connection and seeds, and wait for a split to heal, or lower the setting if the network is truly that small%s.", live, setting, s.Floor, family)
+	}
+	return fmt.Sprintf("About %d of the usual %d prefixes answer: check this host's connection and wait for a split to heal, or, if the network has truly shrunk, lower %s or use reset-reach%s.", live, s.Usual, setting, family)
+}
+
+func (s *Status) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < unseenAfter }
+
+func (s *Status) whyUnsampled() string {
+	port := s.Listen.Port()
+	switch {
+	case !s.Offered:
+		return "Nobody samples this node because it is set to not serving, or its lease has run out: set it to serving once the application is ready."
+	case s.behindProxy():
+		return fmt.Sprintf("Callers arrive from private addresses and are dropped, so a proxy seems to hide them: use the host's network, or forward UDP port %d in a way that keeps source addresses.", port)
+	case s.address.nameErr != nil:
+		return fmt.Sprintf("The advertised name cannot be used (%v): check the name and this host's DNS.", s.address.nameErr)
+	case s.address.mapping.Problem != "":
+		return fmt.Sprintf("Port mapping has failed (%s): turn on UPnP or NAT-PMP at the router, or forward UDP port %d and any service port by hand and turn off port-mapping.", s.address.mapping.Problem, port)
+	case s.Reachability == core.Unreachable && !s.address.advertised.IsZero():
+		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.address.advertised, s.seenAt(), port)
+	case s.PortRewritten && s.Reachability != core.Reachable && s.address.advertised.IsZero():
+		return fmt.Sprintf("Others cannot reach this node because a NAT rewrites its port: to be sampled, forward UDP port %d to it and give the outside address with --advertise, or turn on port-mapping.", port)
+	case s.Reachability == core.Unreachable:
+		return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
+	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:
+		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)
+	}
+	return ""
+}
+
+func (s *Status) seenAt() string {
+	if s.Observed.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(", and peers see its packets come from %v", s.Observed)
+}
+
+func (s *Status) hostFault() string {
+	switch {
+	case s.recent.duplicateKey > 0:
+		return "Another node has answered with this node's key: if a state directory was copied, delete the copy's contents and restart that node."
+	case s.Strained:
+		return "The socket has just overflowed, so others may find this node silent: if that lasts, give it more processor time or raise net.core.rmem_max to 4194304."
+	case s.losesLargePackets():
+		return largePacketAdvice
+	case s.DiskError != "":
+		return "The memory cannot be saved, so a restart will be slower: make room in the state directory, or check its permissions."
+	}
+	return ""
+}
+
+func (s *Status) floorFault() string {
+	right := max(core.MinPeers, 2*s.Live/3)
+	switch {
+	case s.Warnings.FloorTooLow:
+		return fmt.Sprintf("The floor of %d is under half of the %d live prefixes, so it protects a new node poorly: get the network's latest file, or raise min-prefixes to about %d.", s.Floor, s.Live, right)
+	case s.Warnings.FloorTooHigh:
+		return fmt.Sprintf("The floor of %d is over 85%% of the %d live prefixes, so a small loss would stop the node: get the network's latest file, or, if the network is truly this size, lower min-prefixes to about %d.", s.Floor, s.Live, right)
+	}
+	return ""
+}
+
+func (s *Status) threats() (advice []string) {
+	if s.Warnings.Flood {
+		advice = append(advice, "The node is being flooded: that does not bias its samples, but watch its processor time and tell the network's operators.")
+	}
+	if s.Warnings.SuddenGrowth {
+		advice = append(advice, "The network has grown suddenly: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.")
+	}
+	if s.Warnings.LargeHolder {
+		advice = append(advice, "One holder gets over 5% of the samples, and the promises end at 10%: run peersample census to see which, and tell the network's operators.")
+	}
+	return advice
+}

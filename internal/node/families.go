@@ -1,0 +1,61 @@
+package node
+
+import (
+	"cmp"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+const (
+	bothFamilies = prefix.IPv4 | prefix.IPv6
+	// routesEvery is how soon a node notices that its host has gained or lost an
+	// address family, as it does when it boots before the network is up.
+	routesEvery = 10 * time.Second
+)
+
+// startFamilies returns the address families that a node bound to local can send to,
+// and whether they follow the host's routes. Whether peers reply is for the core to judge.
+func startFamilies(local netip.Addr, config *Config) (f prefix.Family, followsRoutes bool) {
+	switch {
+	case !local.IsUnspecified():
+		return prefix.From(netip.AddrPortFrom(local, 0)).Family(), false
+	case config.Transport != nil && local.Is4():
+		return prefix.IPv4, false
+	case config.Transport != nil || config.Rules.Private:
+		return bothFamilies, false
+	}
+	return cmp.Or(hostFamilies(), bothFamilies), true
+}
+
+// followRoutes keeps the last families while the host is off the network.
+func (n *Node) followRoutes(last prefix.Family) {
+	for n.Sleep(n.done, routesEvery) == nil {
+		if f := hostFamilies(); f != 0 && f != last {
+			last = f
+			n.enter()
+			n.core.SetFamilies(f)
+			n.mu.Unlock()
+			n.log.Info("address families changed", "ipv4", f&prefix.IPv4 != 0, "ipv6", f&prefix.IPv6 != 0)
+		}
+	}
+}
+
+// hostFamilies returns those in which the host has both an address and a route. It is
+// zero if they cannot be listed.
+func hostFamilies() prefix.Family {
+	addrs, _ := net.InterfaceAddrs()
+	return addressed(addrs) & routed()
+}
+
+// addressed counts private addresses too, since they may get out through a NAT.
+func addressed(addrs []net.Addr) (found prefix.Family) {
+	for _, a := range addrs {
+		if p, err := netip.ParsePrefix(a.String()); err == nil && p.Addr().IsGlobalUnicast() {
+			found |= prefix.From(netip.AddrPortFrom(p.Addr(), 1)).Family()
+		}
+	}
+	return found
+}

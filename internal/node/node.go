@@ -1,0 +1,269 @@
+// Package node runs a core on a real host. The socket, the clocks, the disk and
+// the goroutines all live here, since the core has none of them.
+//
+// One mutex guards the core. The loop (loop.go) feeds it packets and time; the other
+// goroutines do what may block: names, routes, the router, the disk and the log.
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/names"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// ErrClosed is returned after Close.
+var ErrClosed = errors.New("the node is closed")
+
+// Transport is documented in the root package.
+type Transport interface {
+	ReadBatch(packets []udp.Packet) (int, error)
+	WriteBatch(packets []udp.Packet) (int, error)
+	LocalAddr() netip.AddrPort
+	Close() error
+}
+
+// Config is the root package's, parsed and found valid.
+type Config struct {
+	Network  string
+	Listen   netip.AddrPort
+	Seeds    []names.Target
+	StateDir string
+	// Rules are those without the AS map.
+	Rules prefix.Rules
+	ASMap string
+
+	Advertise   names.Target
+	PortMapping bool
+	ServicePort uint16
+	ServiceKey  []byte
+	NotServing  bool
+
+	Floors         core.Floors
+	MinReach       float64
+	DrawsPerSecond int
+
+	Logger    *slog.Logger
+	Resolver  names.Resolver
+	Transport Transport
+	Clock     func() time.Duration
+	WallClock func() time.Time
+}
+
+// Node is a running core. Its methods are safe for concurrent use.
+type Node struct {
+	// config has its defaults filled in, and does not change after Start.
+	config  Config
+	log     *slog.Logger
+	id      sign.Key
+	pacer   pacer
+	disk    *disk
+	started core.Instant
+
+	// done ends with Close, which then waits for workers.
+	done    context.Context
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+	close   func() error
+	// changed wakes the goroutine that logs.
+	changed signal
+
+	wakeups, transportErrors atomic.Uint64
+
+	// settings orders changes to grouping, which take too long to hold mu.
+	settings sync.Mutex
+	grouping grouping
+
+	// mu guards what follows. It is never held across a system call that can
+	// wait, or a log line, and the loop holds it for one packet at a time.
+	mu sync.Mutex
+	// callers counts the goroutines that wait for mu, other than the loop.
+	callers       atomic.Int32
+	core          *core.Core
+	now, lastStep core.Instant
+	floors        core.Floors
+	dealt         []*core.Peer
+	seeds         seedList
+	address       address
+	history       history
+	// ready is closed while the node serves, and replaced when it stops.
+	ready   chan struct{}
+	serving bool
+	closed  bool
+}
+
+// Start opens the state directory and the socket, and starts to join. If it fails,
+// it closes config.Transport.
+func Start(config Config) (*Node, error) {
+	config.Resolver = cmp.Or[names.Resolver](config.Resolver, net.DefaultResolver)
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	n := &Node{
+		config:  config,
+		log:     cmp.Or(config.Logger, slog.Default()),
+		floors:  config.Floors,
+		changed: newSignal(),
+		ready:   make(chan struct{}),
+	}
+	if err := n.open(); err != nil {
+		return nil, errors.Join(err, n.release())
+	}
+	n.done, n.stop = context.WithCancel(context.Background())
+	context.AfterFunc(n.done, n.pacer.sleeper.Stop)
+	n.close = sync.OnceValue(n.shutDown)
+	n.log.Info("started", "id", fmt.Sprintf("%x", n.id[:]), "network", config.Network, "listen", n.config.Listen)
+
+	families, followsRoutes := startFamilies(n.config.Listen.Addr(), &config)
+	n.core = core.New(n.coreConfig(families), n.started)
+	if config.NotServing {
+		n.core.SetServing(false, 0)
+	}
+	n.SetSeeds(config.Seeds)
+	n.workers.Go(newLoop(n).run)
+	n.workers.Go(n.logChanges)
+	n.workers.Go(n.saveWhenDue)
+	if followsRoutes {
+		n.workers.Go(func() { n.followRoutes(families) })
+	}
+	if config.Advertise.Name != "" {
+		n.workers.Go(n.followOwnName)
+	}
+	if config.PortMapping {
+		n.workers.Go(n.mapPorts)
+	}
+	return n, nil
+}
+
+// open does all that can fail.
+func (n *Node) open() (err error) {
+	c := &n.config
+	if n.grouping, err = newGrouping(c.Rules, c.ASMap, c.Floors.All); err != nil {
+		return err
+	}
+	if n.disk, err = openDisk(c.StateDir, n.log); err != nil {
+		return err
+	}
+	if c.Transport == nil {
+		// One byte more than any valid packet lets the core see an oversized one.
+		socket, err := udp.Listen(c.Listen, wire.MaxPacket+1)
+		if err != nil {
+			return err
+		}
+		c.Transport = socket
+	}
+	c.Listen = c.Transport.LocalAddr()
+	if c.Clock != nil {
+		n.pacer.sleeper = clock.NewGoSleeper()
+	} else {
+		c.Clock = clock.Now
+		if n.pacer.sleeper, err = clock.NewSleeper(); err != nil {
+			return err
+		}
+		n.pacer.follows = runtime.GOMAXPROCS(0) == 1
+	}
+	n.id = sign.Ed25519{}.Signer(n.disk.key).Key()
+	n.started = c.Clock()
+	n.now, n.lastStep = n.started, n.started
+	n.address.advertised = c.Advertise.Host
+	return nil
+}
+
+func (n *Node) coreConfig(families prefix.Family) core.Config {
+	c := core.Config{
+		Network:         n.config.Network,
+		Scheme:          sign.Ed25519{},
+		Signer:          sign.Ed25519{}.Signer(n.disk.key),
+		Rules:           n.grouping.rules,
+		Families:        families,
+		Advertise:       n.address.advertised,
+		ServicePort:     n.config.ServicePort,
+		ServiceKey:      n.config.ServiceKey,
+		MinPrefixes:     n.floors.All,
+		MinPrefixesIPv4: n.floors.IPv4,
+		MinPrefixesIPv6: n.floors.IPv6,
+		MinReach:        n.config.MinReach,
+		DrawsPerSecond:  n.config.DrawsPerSecond,
+	}
+	n.seeds.replace(n.config.Seeds)
+	c.Seeds, c.SeedsPending = n.seeds.choose()
+	c.Saved, c.Downtime = n.disk.recall(c.Network, n.config.WallClock())
+	_, _ = rand.Read(c.Entropy[:]) // documented never to fail
+	return c
+}
+
+// Close stops the node, saves its memory and unlocks the state directory.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	n.enter()
+	n.closed = true
+	n.mu.Unlock()
+	n.stop()
+	n.workers.Wait()
+	n.save()
+	return n.release()
+}
+
+func (n *Node) release() (err error) {
+	if n.config.Transport != nil {
+		err = n.config.Transport.Close()
+	}
+	if n.disk != nil {
+		err = errors.Join(err, n.disk.close())
+	}
+	return err
+}
+
+// ID returns the node's public key.
+func (n *Node) ID() sign.Key { return n.id }
+
+// Now reads the node's monotonic clock.
+func (n *Node) Now() core.Instant { return n.config.Clock() }
+
+// Wall reads the node's wall clock.
+func (n *Node) Wall() time.Time { return n.config.WallClock() }
+
+// Sleep waits for d, unless ctx ends or the node is closed.
+func (n *Node) Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	case <-n.done.Done():
+		return ErrClosed
+	}
+	return ctx.Err()
+}
+
+// enter takes mu, ahead of the loop's next packet, and returns the time.
+func (n *Node) enter() core.Instant {
+	if !n.mu.TryLock() {
+		n.callers.Add(1)
+		n.mu.Lock()
+		n.callers.Add(-1)
+	}
+	return n.advanceTo(n.Now())
+}
+
+// advanceTo keeps the core's time from running backwards when two goroutines
+// read the clock in one order and take mu in the other.
+func (n *Node) advanceTo(now core.Instant) core.Instant {
+	n.now = max(n.now, now)
+	return n.now
+}

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package node
+
+import "github.com/tessellate/peersample/internal/prefix"
+
+// routed rules out no family, since only Linux's routes are read.
+func routed() prefix.Family { return bothFamilies }

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+)
+
+// SetServing says whether others may return the node. After a positive expiry it
+// becomes the opposite.
+func (n *Node) SetServing(serving bool, expiry time.Duration) {
+	now := n.enter()
+	defer n.mu.Unlock()
+	var until core.Instant
+	if expiry > 0 && now+expiry > now {
+		until = now + expiry
+	}
+	n.core.SetServing(serving, until)
+	n.changed.raise()
+}
+
+// ResetReach accepts the network that the node now reaches as the usual one.
+func (n *Node) ResetReach() {
+	n.core.ResetReach(n.enter())
+	n.mu.Unlock()
+	n.disk.due.raise()
+	n.log.Info("usual reach reset")
+}
+
+// SetFloors replaces the floors, and with them the cap on an AS.
+func (n *Node) SetFloors(floors core.Floors) {
+	n.settings.Lock()
+	defer n.settings.Unlock()
+	if floors == n.floors {
+		return
+	}
+	regroup := n.grouping.set(n.grouping.asMap, floors.All)
+	now := n.enter()
+	if regroup {
+		n.core.SetRules(now, n.grouping.rules)
+	}
+	n.floors = floors
+	n.core.SetFloors(now, floors)
+	n.mu.Unlock()
+	n.disk.due.raise()
+	n.log.Info("floors changed", "min_prefixes", floors.All, "ipv4", floors.IPv4, "ipv6", floors.IPv6)
+}
+
+// SetASMap reads an AS map, or removes it if path is empty.
+func (n *Node) SetASMap(path string) error {
+	m, err := loadASMap(path)
+	if err != nil {
+		return err
+	}
+	n.settings.Lock()
+	defer n.settings.Unlock()
+	if n.grouping.set(m, n.floors.All) {
+		n.core.SetRules(n.enter(), n.grouping.rules)
+		n.mu.Unlock()
+		n.disk.due.raise()
+		n.log.Info("AS map changed", "file", path)
+	}
+	return nil
+}

@@ -128,7 +128,7 @@ func runChild(listen, seed string) {
 		log.Fatal(err)
 	}
 	time.Sleep(childWarmUp)
-	before, wakeups := readUsage(), n.wakeups.Load()
+	before, wakeups := readUsage(), n.Status().Counters.Wakeups
 	var u usage
 	// The client sleeps as cheaply as it can, so as to add little to the figures.
 	sleeper, err := clock.NewSleeper()
@@ -143,7 +143,7 @@ func runChild(listen, seed string) {
 		}
 	}
 	after := readUsage()
-	u.CPU, u.Switches, u.Wakeups = after.CPU-before.CPU, after.Switches-before.Switches, int64(n.wakeups.Load()-wakeups)
+	u.CPU, u.Switches, u.Wakeups = after.CPU-before.CPU, after.Switches-before.Switches, int64(n.Status().Counters.Wakeups-wakeups)
 	if err := json.NewEncoder(os.Stdout).Encode(u); err != nil {
 		log.Fatal(err)
 	}

@@ -61,6 +61,9 @@ type Config struct {
 	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous
 	// system counts for more prefixes than 3% of MinPrefixes.
 	ASMap string
+	// CensusASMap is such a file too, but only names the holders in Node.Census and
+	// Status.Signals. It changes no sample. The default is ASMap.
+	CensusASMap string
 
 	// Advertise is the HOST:PORT at which others reach the node. A name is looked
 	// up again every 15 s. If empty, the address is learned from peers.
@@ -143,7 +146,7 @@ func (c *Config) parse() (node.Config, error) {
 	floors, floorErr := c.floors()
 	return node.Config{
 		Network: c.Network, Listen: listen, Seeds: seeds, StateDir: c.StateDir,
-		Rules: prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}, ASMap: c.ASMap,
+		Rules: prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}, ASMap: c.ASMap, CensusASMap: c.CensusASMap,
 		Advertise: advertise, PortMapping: c.PortMapping,
 		ServicePort: c.ServicePort, ServiceKey: slices.Clone(c.ServiceKey), NotServing: c.NotServing,
 		Floors: floors, MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,

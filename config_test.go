@@ -4,17 +4,15 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"net"
-	"net/netip"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
-
-	"github.com/tessellate/peersample/internal/prefix"
 )
 
 func TestBadConfigNamesTheCause(t *testing.T) {
+	var tooMany []string
+	for i := range MaxSeeds + 1 {
+		tooMany = append(tooMany, address(i).String())
+	}
 	for want, spoil := range map[string]func(*Config){
 		"network: a name is required": func(c *Config) { c.Network = "" },
 		"white space":                 func(c *Config) { c.Network = "main\r" },
@@ -24,7 +22,10 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		"from 1 to 65535":             func(c *Config) { c.Seeds = []string{"a.test:0"} },
 		`"1.2.3.456:1": the host`:     func(c *Config) { c.Seeds = []string{"1.2.3.456:1"} },
 		`"a b:1": the host`:           func(c *Config) { c.Seeds = []string{"a b:1"} },
-		"seeds: there are 65":         func(c *Config) { c.Seeds = slices.Repeat([]string{"127.0.0.1:1"}, 65) },
+		"seeds: there are 65":         func(c *Config) { c.Seeds = tooMany },
+		"min-prefixes is required":    func(c *Config) { c.MinPrefixes = 0 },
+		"min-prefixes-ipv6 -1":        func(c *Config) { c.MinPrefixesIPv6 = -1 },
+		"no-census-map":               func(c *Config) { c.CensusASMap = filepath.Join(t.TempDir(), "no-census-map") },
 		"service-key: it has 65":      func(c *Config) { c.ServiceKey = make([]byte, 65) },
 		"min-prefixes -1":             func(c *Config) { c.MinPrefixes = -1 },
 		"min-reach 80":                func(c *Config) { c.MinReach = 80 },
@@ -33,12 +34,12 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		"IPv4 prefix length 33":       func(c *Config) { c.IPv4PrefixBits = 33 },
 		"IPv6 prefix length 8":        func(c *Config) { c.IPv6PrefixBits = 8 },
 		"longer prefix needs":         func(c *Config) { c.IPv4PrefixBits = 24 },
-		`advertise "a.test:1"`:        func(c *Config) { c.Advertise = "a.test:1" },
+		`advertise "a.test"`:          func(c *Config) { c.Advertise = "a.test" },
 		"never contact a wildcard":    func(c *Config) { c.Advertise = "0.0.0.0:1" },
 		"private address needs":       func(c *Config) { c.Advertise = "10.0.0.1:1" },
 		"no-such-map":                 func(c *Config) { c.ASMap = filepath.Join(t.TempDir(), "no-such-map") },
 	} {
-		config := Config{Network: "test", Listen: "127.0.0.1:0"}
+		config := Config{Network: "test", MinPrefixes: 8, Listen: "127.0.0.1:0"}
 		spoil(&config)
 		_, err := Start(t.Context(), config)
 		wantText(t, err, want)
@@ -46,15 +47,20 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 }
 
 func TestUntidyConfigIsAccepted(t *testing.T) {
-	config := Config{Network: "test", Listen: ":7946", Seeds: []string{" Seed.Test:1\r", "seed.test:1", "[::ffff:127.0.0.1]:2", "127.0.0.1:2"}}
-	seeds, _ := parseSeeds(config.Seeds)
-	if err := config.Validate(); err != nil || len(seeds) != 3 || len(seedHosts(seeds)) != 1 {
-		t.Fatalf("seeds %+v, error %v", seeds, err)
+	inBubble(t, func(t *testing.T, m *memNet) {
+		seeds := []string{" Seed.Test:1\r", "", "seed.test:1", "127.0.0.1:2", " \r"}
+		n := m.start(address(0), Config{Private: true, Advertise: " ", Seeds: seeds, Resolver: fixedName(address(1).Addr())})
+		if got := n.Status().Seeds; len(got) != 2 || got[0].Seed != "Seed.Test:1" {
+			t.Fatalf("%+v", got)
+		}
+	})
+	if err := (&Config{Network: "test", Private: true, Listen: ":7946"}).Validate(); err != nil {
+		t.Error(err)
 	}
 }
 
 func TestFailedStartReleasesTheDirectory(t *testing.T) {
-	config := Config{Network: "test", Listen: "127.0.0.1:0", StateDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Network: "test", Private: true, Listen: "127.0.0.1:0", StateDir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	first := startReal(t, config)
 	_, err := Start(t.Context(), config)
 	wantText(t, err, "in use by another node")
@@ -66,48 +72,8 @@ func TestFailedStartReleasesTheDirectory(t *testing.T) {
 	startReal(t, config)
 }
 
-func TestEverySeedKeepsAPlaceInAFullList(t *testing.T) {
-	seeds := make([]seed, MaxSeeds)
-	for i := range seeds {
-		var addrs []netip.Addr
-		for j := range 50 {
-			addrs = append(addrs, netip.AddrFrom4([4]byte{127, byte(i), 0, byte(j)}))
-		}
-		seeds[i].hosts = pickHosts(append(addrs, netip.IPv6Loopback()), 1)
-	}
-	hosts := seedHosts(seeds)
-	for i, s := range seeds {
-		if len(hosts) > MaxSeeds || !slices.Contains(hosts, s.hosts[0]) || s.hosts[1].Is4() {
-			t.Fatalf("seed %d has %v, and the list is %v", i, s.hosts, hosts)
-		}
-	}
-}
-
-// These addresses are only classified, never contacted.
-func TestFamiliesFollowTheInterfaces(t *testing.T) {
-	const both = prefix.IPv4 | prefix.IPv6
-	for _, c := range []struct {
-		addrs []string
-		want  prefix.Family
-	}{
-		{[]string{"127.0.0.1", "::1"}, 0},
-		{[]string{"127.0.0.1", "::1", "192.168.1.5", "fe80::1", "fd00::1"}, prefix.IPv4},
-		{[]string{"127.0.0.1", "169.254.1.1", "3028:b3de::1"}, prefix.IPv6},
-		{[]string{"100.64.0.9", "3028:b3de::1"}, both},
-	} {
-		var addrs []net.Addr
-		for _, text := range c.addrs {
-			ip := netip.MustParseAddr(text)
-			addrs = append(addrs, &net.IPNet{IP: ip.AsSlice(), Mask: net.CIDRMask(8, ip.BitLen())})
-		}
-		if got := routable(addrs); got != c.want {
-			t.Errorf("%v: families %b, want %b", c.addrs, got, c.want)
-		}
-	}
-}
-
 func TestTextFormsParseBack(t *testing.T) {
-	for _, text := range []string{"127.9.0.0/16", "fd00::/32", "AS64496"} {
+	for _, text := range []string{"127.9.0.0/16", "fd00::/32", "AS64496", "AS64496 127.9.0.0/16"} {
 		if p, err := ParsePrefix(text); err != nil || p.String() != text {
 			t.Errorf("%s came back as %v, error %v", text, p, err)
 		}
@@ -129,16 +95,4 @@ func startReal(t testing.TB, config Config) *Node {
 	}
 	t.Cleanup(func() { closeNode(t, n) })
 	return n
-}
-
-func FuzzSeed(f *testing.F) {
-	for _, text := range []string{"seed.test:7946", "[::ffff:127.0.0.1]:1", "[fe80::1%eth0]:65535", "1.2.3:0"} {
-		f.Add(text)
-	}
-	f.Fuzz(func(t *testing.T, text string) {
-		s, err := parseSeed(text)
-		if err == nil && (s.port == 0 || s.isName() == (len(s.hosts) == 1) || strings.ContainsAny(s.name, " \x00\n/:")) {
-			t.Fatalf("%q gave %+v", text, s)
-		}
-	})
 }

@@ -29,7 +29,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		h := &held{changed: make(chan struct{}, 1)}
 		reader.Go(func() {
-			for event, err := range source.Rounds(ctx, request) {
+			for event, err := range source.Stream(ctx, request) {
 				if err != nil {
 					h.end(err)
 					return

@@ -15,9 +15,10 @@ func ExampleStart() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	node, err := peersample.Start(ctx, peersample.Config{
-		Network:  "tessellate",
-		Seeds:    []string{"seed1.example:7946", "seed2.example:7946"},
-		StateDir: "state",
+		Network:     "tessellate",
+		Seeds:       []string{"seed1.example:7946", "seed2.example:7946"},
+		MinPrefixes: 8000,
+		StateDir:    "state",
 	})
 	if err != nil {
 		log.Fatal(err)

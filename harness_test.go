@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,8 @@ type memNet struct {
 	ports map[netip.AddrPort]*memPort
 	// sent holds when a packet of each kind last left on each path.
 	sent map[path]time.Time
+	// meddle, if set, may change a packet on its way, or drop it by returning false.
+	meddle func(from, to *netip.AddrPort, data []byte) bool
 }
 
 type path struct {
@@ -40,6 +43,12 @@ func inBubble(t *testing.T, test func(t *testing.T, m *memNet)) {
 
 func newMemNet(t testing.TB) *memNet {
 	return &memNet{t: t, epoch: time.Now(), ports: map[netip.AddrPort]*memPort{}, sent: map[path]time.Time{}}
+}
+
+func (m *memNet) setMeddler(meddle func(from, to *netip.AddrPort, data []byte) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.meddle = meddle
 }
 
 func (m *memNet) lastSent(from, to netip.AddrPort, kind wire.Kind) time.Time {
@@ -90,12 +99,16 @@ func (p *memPort) WriteBatch(packets []Packet) (int, error) {
 	defer p.net.mu.Unlock()
 	for _, packet := range packets {
 		p.net.sent[path{p.addr, packet.Remote, wire.Kind(packet.Data[1])}] = time.Now()
+		from := p.addr
+		if p.net.meddle != nil && !p.net.meddle(&from, &packet.Remote, packet.Data) {
+			continue
+		}
 		switch to := p.net.ports[packet.Remote]; {
 		case to == nil:
 		case len(to.queue) == memPortRoom:
 			to.overflow++
 		default:
-			to.queue = append(to.queue, Packet{Remote: p.addr, Local: to.addr, Data: bytes.Clone(packet.Data)})
+			to.queue = append(to.queue, Packet{Remote: from, Local: to.addr, Data: bytes.Clone(packet.Data)})
 		}
 	}
 	return len(packets), nil
@@ -128,6 +141,11 @@ type testNode struct {
 // address gives node i a prefix of its own.
 func address(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(i + 1), 0, 1}), 7946)
+}
+
+// address6 is address for IPv6.
+func address6(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0xfd, 2: byte(i + 1), 15: 1}), 7946)
 }
 
 // member is the config of a node that joins through node 0.
@@ -255,6 +273,18 @@ func (b *logBuffer) String() string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.lines.String()
+}
+
+func fixedName(addrs ...netip.Addr) Resolver {
+	return resolverFunc(func(context.Context, string) ([]netip.Addr, error) { return addrs, nil })
+}
+
+// returns reports whether a round of any of the nodes holds the peer.
+func returns(nodes []*testNode, id ID) bool {
+	return slices.ContainsFunc(nodes, func(n *testNode) bool {
+		peers, _ := n.Sample(20)
+		return slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == id })
+	})
 }
 
 type resolverFunc func(ctx context.Context, host string) ([]netip.Addr, error)

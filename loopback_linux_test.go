@@ -9,11 +9,7 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/udp"
 )
-
-var _ queues = (*udp.Socket)(nil)
 
 func loopbackConfig(listen string, seeds ...string) Config {
 	return Config{Network: "test", Private: true, Listen: listen, Seeds: seeds, Logger: slog.New(slog.DiscardHandler)}
@@ -36,7 +32,7 @@ func startLoopback(t testing.TB, count int, seeds ...string) (nodes []*Node) {
 
 // Left to itself the kernel would answer from 127.0.0.1, and no handshake with
 // the advertised address would complete.
-func TestFieldCase17WildcardAnswersFromTheContactedAddress(t *testing.T) {
+func TestWildcardAnswersFromTheContactedAddress(t *testing.T) {
 	t.Parallel()
 	seed := startReal(t, loopbackConfig("0.0.0.0:0"))
 	contacted := netip.AddrPortFrom(netip.MustParseAddr("127.252.3.4"), seed.Status().Listen.Port())

@@ -39,6 +39,8 @@ type Status struct {
 	Families Families
 	// Warnings are what the network's operators should know.
 	Warnings Warnings
+	// Signals has the figures behind the warnings that come from the census.
+	Signals Signals
 	// Seeds has an entry for each address that is being tried, and for each name without one.
 	Seeds []SeedStatus
 
@@ -174,6 +176,7 @@ func (n *Node) Status() Status {
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
 		Warnings:           Warnings(c.Warnings),
+		Signals:            c.Signals,
 		Offered:            c.Offered,
 		ServicePort:        n.servicePort,
 		ServiceKey:         n.serviceKey,

@@ -25,10 +25,10 @@ const (
 // Streamer gives rounds before they are due. A *Node is one, and so is the
 // client of a daemon.
 type Streamer interface {
-	// Rounds yields an event at once and then at each interval, each of them
+	// Stream yields an event at once and then at each interval, each of them
 	// request.Ahead before it is due. Refusals are events. An error ends the
 	// stream, and is ctx's error if ctx has ended.
-	Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Event, error]
+	Stream(ctx context.Context, request StreamRequest) iter.Seq2[Event, error]
 }
 
 // StreamRequest asks for a round at each interval.
@@ -65,11 +65,11 @@ type Event struct {
 	Refusal error
 }
 
-// Rounds implements [Streamer]. The rounds are independent of each other, whatever
+// Stream implements [Streamer]. The rounds are independent of each other, whatever
 // other callers ask. Each is drawn only when the reader is ready for it, and is
 // dropped if by then the next one is due. So a reader, or a process, that stalls for
 // less than request.Ahead loses no round.
-func (n *Node) Rounds(ctx context.Context, request StreamRequest) iter.Seq2[Event, error] {
+func (n *Node) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		if err := request.Validate(); err != nil {
 			yield(Event{}, err)

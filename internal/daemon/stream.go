@@ -26,7 +26,7 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer done()
 
 	var sent uint64
-	for event, err := range s.node.Rounds(ctx, request) {
+	for event, err := range s.node.Stream(ctx, request) {
 		switch {
 		case ctx.Err() != nil:
 			return whyEnded(ctx)

@@ -19,17 +19,12 @@ type address struct {
 	mapping portmap.State
 }
 
-// usable reports whether peers under these rules would contact a host.
-func usable(rules *prefix.Rules, host prefix.Host) bool {
-	return host.Scope() == prefix.Public || host.Scope() == prefix.Private && rules.Private
-}
-
 // followOwnName keeps up with a name that follows a home line's changing address.
 // After a failed look-up the last address stays.
 func (n *Node) followOwnName() {
 	always := func() bool { return true }
 	names.Follow(n.done, n.config.Resolver, n.config.Advertise, always, func(hosts []prefix.Host, err error) {
-		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !usable(&n.config.Rules, h) })
+		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !n.config.Rules.Admits(h) })
 		if err == nil && len(hosts) == 0 {
 			err = errors.New("it gives only private or reserved addresses")
 		}
@@ -71,7 +66,7 @@ func (n *Node) mapPorts() {
 
 func (n *Node) portsMapped(state portmap.State) {
 	outside := prefix.From(state.Outside)
-	if !outside.IsZero() && !usable(&n.config.Rules, outside) {
+	if !outside.IsZero() && !n.config.Rules.Admits(outside) {
 		state.Problem = "the router's own address, " + outside.Addr().String() + ", is behind another NAT"
 		outside = prefix.Host{}
 	}

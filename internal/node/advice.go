@@ -175,13 +175,13 @@ func (s *Status) floorFault() string {
 
 func (s *Status) threats() (advice []string) {
 	if s.Warnings.Flood {
-		advice = append(advice, "The node is being flooded: that does not bias its samples, but watch its processor time and tell the network's operators.")
+		advice = append(advice, fmt.Sprintf("The node is being flooded, with %.0f unasked packets a second: that does not bias its samples, but watch its processor time and tell the network's operators.", s.Signals.UnaskedPerSecond))
 	}
 	if s.Warnings.SuddenGrowth {
-		advice = append(advice, "The network has grown suddenly: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.")
+		advice = append(advice, fmt.Sprintf("The network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.", 100*s.Signals.Growth))
 	}
 	if s.Warnings.LargeHolder {
-		advice = append(advice, "One holder gets over 5% of the samples, and the promises end at 10%: run peersample census to see which, and tell the network's operators.")
+		advice = append(advice, fmt.Sprintf("One holder, %s, gets %.1f%% of the samples, and the promises end at 10%%: run peersample census, and tell the network's operators.", s.Signals.Holder, 100*s.Signals.HolderShare))
 	}
 	return advice
 }

@@ -1,28 +1,63 @@
 package node
 
-import "testing"
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
 
-// Just after a cut, the view still holds peers from the other side.
-func TestCutOffAdviceAgreesWithTheRefusal(t *testing.T) {
-	status := Status{Refusal: &Refusal{Reason: ErrCutOff, Have: 7, Need: 16}, VerifiedPrefixes: 25, LivePrefixes: 25, UsualPrefixes: 25}
-	wantText(t, (&Node{}).advise(&status), "About 7 of the usual 25 prefixes answer")
-	wantText(t, (&Node{minPrefixes: 16}).advise(&status), "About 7 prefixes answer and min-prefixes asks for 16")
-	status.Refusal.Need = 0
-	wantText(t, (&Node{}).advise(&status), "many of them say that they are cut off")
+	"github.com/tessellate/peersample/internal/census"
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+func settled() *Status {
+	return &Status{
+		Status: core.Status{Offered: true, Verified: 300, Live: 900, Usual: 900, Floor: 600, Families: bothFamilies, Seated: true, LastSeated: time.Hour},
+		Now:    time.Hour, rules: &prefix.Rules{},
+	}
 }
 
-func TestAdvicePromisesAnEndToTheWaitOnlyOnceASeedIsMatched(t *testing.T) {
-	status := Status{Refusal: &Refusal{Reason: ErrCatchingUp}, VerifiedPrefixes: 25, Seeds: []SeedStatus{{State: SeedUnreliable}}}
-	wantText(t, (&Node{}).advise(&status), "no other seed has been confirmed")
-	status.Seeds = append(status.Seeds, SeedStatus{State: SeedDone})
-	wantText(t, (&Node{}).advise(&status), "Wait up to a minute")
+func TestAdviceNamesTheCause(t *testing.T) {
+	// Just after a cut, Live still counts peers from the other side.
+	cut := func(s *Status, have, need int) {
+		s.Refusal = &core.Refusal{Reason: core.ErrCutOff, Have: have, Need: need}
+	}
+	for want, change := range map[string]func(*Status){
+		"Nothing to do": func(*Status) {},
+		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Status) { cut(s, 70, 600) },
+		"About 700 of the usual 1500":                            func(s *Status) { cut(s, 700, 1000); s.Usual = 1500 },
+		"get IPv4 working or set min-prefixes-ipv6":              func(s *Status) { cut(s, 70, 600); s.Families = prefix.IPv6 },
+		"min-prefixes-ipv4 asks for 90": func(s *Status) {
+			cut(s, 70, 90)
+			s.Families, s.Floor, s.floors.IPv4 = prefix.IPv4, 90, 90
+		},
+		"shown that 600 prefixes answer": func(s *Status) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
+		"no such host":                   func(s *Status) { s.address.nameErr = errors.New("no such host") },
+		"the router said no":             func(s *Status) { s.address.mapping.Problem = "the router said no" },
+		"with 900 unasked":               func(s *Status) { s.Warnings.Flood, s.Signals.UnaskedPerSecond = true, 900 },
+		"grown by 12%":                   func(s *Status) { s.Warnings.SuddenGrowth, s.Signals.Growth = true, 0.12 },
+		"AS64496, gets 7.0%": func(s *Status) {
+			s.Warnings.LargeHolder, s.Signals = true, census.Signals{Holder: "AS64496", HolderShare: 0.07}
+		},
+		"port-mapping. The floor of 600 is under half": func(s *Status) { s.Reachability, s.Warnings.FloorTooLow = core.Unreachable, true },
+	} {
+		s := settled()
+		if change(s); !strings.Contains(s.Advice(), want) {
+			t.Errorf("no %q in: %s", want, s.Advice())
+		}
+	}
 }
 
-// With only callers for peers, the wait for a name has no end.
-func TestAdviceNamesAnUnresolvedSeed(t *testing.T) {
-	status := Status{Refusal: &Refusal{Reason: ErrCatchingUp}, VerifiedPrefixes: 25, Seeds: []SeedStatus{{State: SeedUnresolved}}}
-	wantText(t, (&Node{}).advise(&status), "does not resolve and no seed answers")
-	status.Seeds = append(status.Seeds, SeedStatus{State: SeedDone})
-	wantText(t, (&Node{}).advise(&status), "Wait up to a minute: a seed whose name")
-	wantText(t, (&Node{minPrefixes: 16}).advise(&status), "under 30 seconds")
+func TestAdviceEndsWithItsCause(t *testing.T) {
+	var h history
+	s := settled()
+	s.Counters.PrivateCallers = 100
+	for now := time.Duration(0); now <= 3*historySpan; now += reviewEvery {
+		s.recent = h.since(&s.Counters)
+		if got := strings.Contains(s.Advice(), "proxy"); now == 0 && !got || now > 2*historySpan && got {
+			t.Fatalf("after %v: %s", now, s.Advice())
+		}
+		h.note(now, &s.Status)
+	}
 }

@@ -1,32 +1,42 @@
 package node
 
 import (
+	"cmp"
 	"crypto/rand"
 	mathrand "math/rand/v2"
 	"reflect"
 
 	"github.com/tessellate/peersample/internal/asmap"
+	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// grouping derives the core's rules from the AS map and the floor.
+// grouping derives the core's rules and the census's from the AS maps and the floor.
 type grouping struct {
 	// plain are the rules without a map. Their secret lasts for one run.
 	plain prefix.Rules
-	// asMap is nil if there is none.
-	asMap *asmap.Map
-	rules prefix.Rules
+	// Each map is nil if there is none. The census map only observes.
+	asMap, censusMap *asmap.Map
+	rules            prefix.Rules
 }
 
-func newGrouping(plain prefix.Rules, path string, floor int) (grouping, error) {
+func newGrouping(config *Config) (g grouping, err error) {
+	g.plain = config.Rules
+	g.plain.Secret = newSecret()
+	g.rules = g.plain
+	m, err := loadASMap(config.ASMap)
+	if err == nil {
+		g.set(m, config.Floors.All)
+		g.censusMap, err = loadASMap(config.CensusASMap)
+	}
+	return g, err
+}
+
+func newSecret() keyed.Hash {
 	var entropy [32]byte
 	_, _ = rand.Read(entropy[:]) // documented never to fail
-	plain.Secret = keyed.New(mathrand.NewChaCha8(entropy))
-	g := grouping{plain: plain, rules: plain}
-	m, err := loadASMap(path)
-	g.set(m, floor)
-	return g, err
+	return keyed.New(mathrand.NewChaCha8(entropy))
 }
 
 func loadASMap(path string) (*asmap.Map, error) {
@@ -36,13 +46,22 @@ func loadASMap(path string) (*asmap.Map, error) {
 	return asmap.Load(path)
 }
 
+func sameMap(a, b *asmap.Map) bool { return reflect.DeepEqual(a, b) }
+
 // set reports whether the rules have changed.
 func (g *grouping) set(m *asmap.Map, floor int) bool {
-	if reflect.DeepEqual(m, g.asMap) && (m == nil || asmap.Buckets(floor) == g.rules.Buckets) {
+	if sameMap(m, g.asMap) && (m == nil || asmap.Buckets(floor) == g.rules.Buckets) {
 		return false
 	}
 	if g.asMap, g.rules = m, g.plain; m != nil {
 		g.rules = m.Cap(g.plain, floor)
 	}
 	return true
+}
+
+func (g *grouping) lookup() census.Lookup {
+	if m := cmp.Or(g.censusMap, g.asMap); m != nil {
+		return m.Lookup
+	}
+	return nil
 }

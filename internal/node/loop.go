@@ -93,6 +93,7 @@ func (l *loop) step(now core.Instant) int {
 	now = l.lock(now)
 	l.core.Advance(now, &l.out)
 	l.noteServing(now)
+	l.census.Watch(now, l.core.Status)
 	l.lastStep = now
 	if now >= l.nextReview {
 		l.nextReview = now + reviewEvery

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/names"
@@ -46,8 +47,8 @@ type Config struct {
 	Seeds    []names.Target
 	StateDir string
 	// Rules are those without the AS map.
-	Rules prefix.Rules
-	ASMap string
+	Rules              prefix.Rules
+	ASMap, CensusASMap string
 
 	Advertise   names.Target
 	PortMapping bool
@@ -96,6 +97,7 @@ type Node struct {
 	// callers counts the goroutines that wait for mu, other than the loop.
 	callers       atomic.Int32
 	core          *core.Core
+	census        *census.Recorder
 	now, lastStep core.Instant
 	floors        core.Floors
 	dealt         []*core.Peer
@@ -154,7 +156,7 @@ func Start(config Config) (*Node, error) {
 // open does all that can fail.
 func (n *Node) open() (err error) {
 	c := &n.config
-	if n.grouping, err = newGrouping(c.Rules, c.ASMap, c.Floors.All); err != nil {
+	if n.grouping, err = newGrouping(c); err != nil {
 		return err
 	}
 	if n.disk, err = openDisk(c.StateDir, n.log); err != nil {
@@ -181,6 +183,7 @@ func (n *Node) open() (err error) {
 	n.id = sign.Ed25519{}.Signer(n.disk.key).Key()
 	n.started = c.Clock()
 	n.now, n.lastStep = n.started, n.started
+	n.census = census.New(n.grouping.rules, n.grouping.lookup(), newSecret())
 	n.address.advertised = c.Advertise.Host
 	return nil
 }
@@ -198,6 +201,7 @@ func (n *Node) coreConfig(families prefix.Family) core.Config {
 		MinPrefixes:     n.floors.All,
 		MinPrefixesIPv4: n.floors.IPv4,
 		MinPrefixesIPv6: n.floors.IPv6,
+		Observer:        n.census,
 		MinReach:        n.config.MinReach,
 		DrawsPerSecond:  n.config.DrawsPerSecond,
 	}

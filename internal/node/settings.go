@@ -37,7 +37,7 @@ func (n *Node) SetFloors(floors core.Floors) {
 	regroup := n.grouping.set(n.grouping.asMap, floors.All)
 	now := n.enter()
 	if regroup {
-		n.core.SetRules(now, n.grouping.rules)
+		n.regroup(now)
 	}
 	n.floors = floors
 	n.core.SetFloors(now, floors)
@@ -55,10 +55,33 @@ func (n *Node) SetASMap(path string) error {
 	n.settings.Lock()
 	defer n.settings.Unlock()
 	if n.grouping.set(m, n.floors.All) {
-		n.core.SetRules(n.enter(), n.grouping.rules)
+		n.regroup(n.enter())
 		n.mu.Unlock()
 		n.disk.due.raise()
 		n.log.Info("AS map changed", "file", path)
 	}
 	return nil
+}
+
+// SetCensusASMap reads the map that only the census uses, or removes it if path is empty.
+func (n *Node) SetCensusASMap(path string) error {
+	m, err := loadASMap(path)
+	if err != nil {
+		return err
+	}
+	n.settings.Lock()
+	defer n.settings.Unlock()
+	if !sameMap(m, n.grouping.censusMap) {
+		n.grouping.censusMap = m
+		n.enter()
+		n.census.Regroup(n.grouping.rules, n.grouping.lookup())
+		n.mu.Unlock()
+	}
+	return nil
+}
+
+// regroup applies new rules. The caller holds both mutexes.
+func (n *Node) regroup(now core.Instant) {
+	n.core.SetRules(now, n.grouping.rules)
+	n.census.Regroup(n.grouping.rules, n.grouping.lookup())
 }

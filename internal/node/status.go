@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 )
@@ -20,6 +21,7 @@ type Status struct {
 	Listen                 netip.AddrPort
 	SeedResults            []SeedResult
 	Warnings               Warnings
+	Signals                census.Signals
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError                              string
 	Wakeups, TransportErrors, SaveFailures uint64
@@ -63,11 +65,21 @@ func (n *Node) Status() *Status {
 		rules: &n.config.Rules, floors: n.floors, address: n.address,
 	}
 	s.SeedResults, s.recent = n.seeds.results(s.Seeds), n.history.since(&s.Counters)
+	s.Signals = n.census.Signals(now)
+	s.Warnings = Warnings{Flood: s.Signals.Flood, SuddenGrowth: s.Signals.SuddenGrowth, LargeHolder: s.Signals.LargeHolder}
 	s.Warnings.FloorTooLow, s.Warnings.FloorTooHigh = judgeFloor(&s.Status)
 	if text := n.disk.lastError.Load(); text != nil {
 		s.DiskError = *text
 	}
 	return s
+}
+
+// Census holds mu only to copy what has been recorded.
+func (n *Node) Census() census.Report {
+	now := n.enter()
+	snapshot := n.census.Snapshot(now, n.core.Status(now))
+	n.mu.Unlock()
+	return snapshot.Report()
 }
 
 // judgeFloor says nothing of a count that is still rising, nor against the lowest floor there is.

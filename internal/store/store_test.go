@@ -215,3 +215,39 @@ func BenchmarkSaveMemory(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
+
+func TestFormat2KeepsTheFloorsAndLeavesTheKeyAsItWas(t *testing.T) {
+	dir, _ := fixture(t)
+	want := sampleMemory
+	want.UsualIPv6, want.Floors = 900.25, Floors{All: 7000, IPv4: 6500, IPv6: 600}
+	s := must(Open(dir, slog.Default()))
+	check(t, errors.Join(s.SaveMemory(want), s.Close()))
+	key, m, log, err := visit(t, dir, "fixture")
+	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
+		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
+	}
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format2/memory": encodeMemory(want)} {
+		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
+			t.Errorf("%s is now written as %x", file, written)
+		}
+	}
+}
+
+// forbidden is a disk on which every file has the wrong owner. File modes would not stop root.
+type forbidden struct{ systemDisk }
+
+func (forbidden) read(path string, _ int64) ([]byte, error) {
+	return nil, &os.PathError{Op: "open", Path: path, Err: os.ErrPermission}
+}
+
+func TestKeyWithTheWrongOwnerIsToBeGivenBackNotDeleted(t *testing.T) {
+	dir, want := fixture(t)
+	s := &Store{dir: dir, log: slog.Default(), disk: forbidden{}}
+	err := explain(dir, s.open())
+	if text := err.Error(); !strings.Contains(text, "chown -R") || strings.Contains(text, "delete both") || errors.Is(err, ErrKeyLost) {
+		t.Error(err)
+	}
+	if key, _, _, err := visit(t, dir, "fixture"); err != nil || key != want {
+		t.Errorf("key %q, error %v", key, err)
+	}
+}

@@ -1,0 +1,28 @@
+package peersample
+
+import "github.com/tessellate/peersample/internal/census"
+
+// The parts of a census. Their JSON form is that of `peersample census --json`.
+type (
+	// Census says who holds the network's live prefixes: LivePrefixes, LiveIPv4 and
+	// LiveIPv6, the floor to publish (SuggestedMinPrefixes), the largest holders (TopAS,
+	// TopBlocks), what has Appeared lately, and Signals. Each estimate has its error.
+	Census = census.Report
+	// Holder is an AS (ASN) or an address Block, with its Prefixes and its Share of samples.
+	Holder = census.Holder
+	// Sighting is an address that was drawn lately, with the Prefixes that it stands for.
+	Sighting = census.Sighting
+	// Reading is half a minute of a census's History.
+	Reading = census.Reading
+	// Signals has the figure behind each of a census's alarms: UnaskedPerSecond for Flood,
+	// Growth for SuddenGrowth, and Holder and HolderShare for LargeHolder.
+	Signals = census.Signals
+)
+
+// Census reports who holds the network's prefixes, from the node's draws of the
+// last 5 minutes. It sends no packet.
+func (n *Node) Census() Census { return n.node.Census() }
+
+// SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the
+// map. After an error nothing has changed.
+func (n *Node) SetCensusASMap(path string) error { return n.node.SetCensusASMap(path) }

@@ -1,0 +1,169 @@
+package peersample
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tessellate/peersample/internal/store"
+)
+
+func TestMemoryIsSavedOnceReadyAndAFailingDiskIsSurvived(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(10)
+		config := member()
+		config.StateDir = t.TempDir()
+		memory := filepath.Join(config.StateDir, "memory")
+		saved := func() bool { _, err := os.Stat(memory); return err == nil }
+
+		config.MinPrefixes = 100
+		n := m.start(address(10), config)
+		time.Sleep(40 * time.Second)
+		wantText(t, n.Status().Advice, "min-prefixes")
+		if closeNode(t, n.Node); saved() {
+			t.Fatal("a node that never served saved its memory")
+		}
+
+		config.MinPrefixes = 0
+		n = m.start(address(10), config)
+		waitReady(t, n.Node, 30*time.Second)
+		await(t, time.Second, "the memory is saved", saved)
+
+		obstacle := filepath.Join(config.StateDir, "memory.new")
+		if err := errors.Join(os.MkdirAll(filepath.Join(obstacle, "x"), 0o700), os.Remove(memory)); err != nil {
+			t.Fatal(err)
+		}
+		await(t, 2*time.Minute, "two saves fail", func() bool { sample(t, n.Node); return n.Status().Counters.SaveFailures == 2 })
+		wantText(t, n.Status().Advice, "cannot be saved")
+		if err := os.RemoveAll(obstacle); err != nil {
+			t.Fatal(err)
+		}
+		await(t, store.SlowestSave, "the memory is saved again", func() bool { return saved() && n.Status().DiskError == "" })
+		if warnings := strings.Count(n.logs.String(), "cannot save"); warnings != 1 {
+			t.Errorf("%d warnings:\n%s", warnings, &n.logs)
+		}
+	})
+}
+
+func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(24)
+		config := member()
+		config.StateDir = t.TempDir()
+		n := m.start(address(24), config)
+		waitReady(t, n.Node, 30*time.Second)
+		time.Sleep(30 * time.Second)
+		for _, gone := range nodes[11:] {
+			closeNode(t, gone.Node)
+		}
+		cutOff := func() bool { _, err := n.Sample(20); return errors.Is(err, ErrCutOff) }
+		await(t, 30*time.Second, "it refuses with cut_off", cutOff)
+		wantText(t, n.Status().Advice, "reset-reach")
+		if round, err := n.SampleRound(Request{Count: 5, AllowPartial: true}); err != nil || !round.Partial {
+			t.Errorf("a partial round gave %+v, %v", round, err)
+		}
+		synctest.Wait()
+		wantText(t, &n.logs, "refusing samples")
+
+		closeNode(t, n.Node)
+		n = m.start(address(24), config)
+		during(40*time.Second, func() {
+			if _, err := n.Sample(20); err == nil {
+				t.Fatalf("a restart forgot the usual reach: %+v", n.Status())
+			}
+		})
+		await(t, 0, "it refuses with cut_off", cutOff)
+		n.ResetReach()
+		waitReady(t, n.Node, 15*time.Second)
+	})
+}
+
+func TestDowntimeAgesTheUsualReach(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(24)
+		config := member()
+		config.StateDir = t.TempDir()
+		n := m.start(address(24), config)
+		waitReady(t, n.Node, 30*time.Second)
+		time.Sleep(20 * time.Second)
+		for _, gone := range append(nodes[11:], n) {
+			closeNode(t, gone.Node)
+		}
+		// Peers that were still cut off would warn it.
+		time.Sleep(30 * time.Second)
+		for _, peer := range nodes[:11] {
+			peer.ResetReach()
+		}
+		waitReady(t, m.startSkewed(address(24), config, 24*time.Hour).Node, time.Minute)
+	})
+}
+
+func TestDamagedFilesLoseNeitherTheKeyNorTheStart(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(10)
+		config := member()
+		config.StateDir = t.TempDir()
+		n := m.start(address(10), config)
+		id := n.ID()
+		for name, damage := range map[string]func([]byte) []byte{
+			"cut":     func(b []byte) []byte { return b[:len(b)/2] },
+			"zeroed":  func(b []byte) []byte { return make([]byte, len(b)) },
+			"flipped": func(b []byte) []byte { b = bytes.Clone(b); b[len(b)-9] ^= 4; return b },
+		} {
+			waitReady(t, n.Node, 30*time.Second)
+			closeNode(t, n.Node)
+			memory := rewrite(t, filepath.Join(config.StateDir, "memory"), damage)
+			rewrite(t, filepath.Join(config.StateDir, "key"), damage)
+
+			n = m.start(address(10), config)
+			wantText(t, &n.logs, "memory is damaged")
+			wantText(t, &n.logs, "repaired one copy of the key")
+			if aside, _ := os.ReadFile(filepath.Join(config.StateDir, "memory.damaged")); !bytes.Equal(aside, memory) {
+				t.Errorf("%s: the memory was not set aside", name)
+			}
+			if n.ID() != id {
+				t.Fatalf("%s: the key changed", name)
+			}
+		}
+		waitReady(t, n.Node, 30*time.Second)
+		closeNode(t, n.Node)
+
+		for _, name := range []string{"key", "key.copy"} {
+			rewrite(t, filepath.Join(config.StateDir, name), func([]byte) []byte { return nil })
+		}
+		_, err := Start(t.Context(), Config{Network: "test", Private: true, StateDir: config.StateDir, Transport: m.listen(address(10))})
+		wantText(t, err, "key cannot be read")
+	})
+}
+
+func rewrite(t *testing.T, path string, change func([]byte) []byte) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	if err == nil {
+		data = change(data)
+		err = os.WriteFile(path, data, 0o600)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+func TestMissingFloorIsSuggestedFromTheSavedState(t *testing.T) {
+	config := Config{Network: "fixture", Listen: "127.0.0.1:0", StateDir: t.TempDir()}
+	if err := config.Validate(); !errors.Is(err, ErrNoMinPrefixes) || strings.Contains(err.Error(), "last saw") {
+		t.Errorf("an empty directory gave %v", err)
+	}
+	if err := os.CopyFS(config.StateDir, os.DirFS("internal/store/testdata/format1")); err != nil {
+		t.Fatal(err)
+	}
+	_, err := Start(t.Context(), config)
+	if wantText(t, err, "suggests min-prefixes = 7334"); !errors.Is(err, ErrNoMinPrefixes) {
+		t.Error(err)
+	}
+}

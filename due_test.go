@@ -1,0 +1,98 @@
+package peersample
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// script is a stream with an event each second, due 3 s later. Its letters are: r for
+// a round, x for one that expires before it is due, n for a refusal and e for an error.
+type script string
+
+func (s script) Stream(ctx context.Context, _ StreamRequest) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for i, kind := range s {
+			event := Event{Number: uint64(i + 1), Round: Round{DueAt: time.Now().Add(3 * time.Second)}}
+			switch kind {
+			case 'r':
+				event.Peers = []Peer{{ExpiresAt: time.Now().Add(time.Minute)}}
+			case 'x':
+				event.Peers = []Peer{{ExpiresAt: time.Now().Add(time.Minute)}, {ExpiresAt: time.Now().Add(time.Second)}}
+			case 'n':
+				event.Refusal = ErrCutOff
+			case 'e':
+				yield(Event{}, errors.New("lost"))
+				return
+			}
+			if !yield(event, nil) {
+				return
+			}
+			time.Sleep(time.Second - time.Millisecond)
+		}
+		<-ctx.Done()
+		yield(Event{}, ctx.Err())
+	}
+}
+
+func TestRoundsAreHeldUntilDue(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		script script
+		// busy is how long the reader takes over each event.
+		busy  time.Duration
+		early int
+		want  string
+	}{
+		{"each comes when due", "rrr", 0, 3, "1@3s 2@4s 3@5s"},
+		{"a refusal drops those held", "rrnr", 0, 3, "refusal@2s 4@6s"},
+		{"even while the reader is busy", "nrrnr", 10 * time.Second, 3, "refusal@0s refusal@10s 5@20s"},
+		{"an error drops them", "rre", 0, 2, "lost@2s"},
+		{"an expired one is dropped", "rxr", 0, 3, "1@3s 3@5s"},
+		{"a late reader gets the newest", "rrrr", 2200 * time.Millisecond, 4, "1@3s 3@5s 4@7s"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			var got []string
+			began, early := time.Now(), 0
+			for event, err := range WhenDue(ctx, c.script, StreamRequest{}, func(round Round) {
+				if early++; time.Until(round.DueAt) != 3*time.Second {
+					t.Errorf("%s: a round was shown %v ahead", c.name, time.Until(round.DueAt))
+				}
+			}) {
+				var what any = event.Number
+				switch {
+				case errors.Is(err, context.DeadlineExceeded):
+					continue
+				case err != nil:
+					what = err
+				case event.Refusal != nil:
+					what = "refusal"
+				}
+				got = append(got, fmt.Sprint(what, "@", time.Since(began).Round(time.Second)))
+				time.Sleep(c.busy)
+			}
+			if text := strings.Join(got, " "); text != c.want || early != c.early {
+				t.Errorf("%s: got %q, and %d early; want %q, and %d", c.name, text, early, c.want, c.early)
+			}
+		})
+	}
+}
+
+// The bubble fails if the goroutine that reads the stream outlives the loop.
+func TestLeavingTheLoopEndsTheStream(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		for event, err := range WhenDue(context.Background(), m.cluster(10)[1], twentyAhead, nil) {
+			if err != nil || len(event.Peers) != 20 || !event.DueAt.Equal(time.Now()) {
+				t.Errorf("%+v, error %v", event, err)
+			}
+			break
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package peersample
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n := m.cluster(12)[3]
+		time.Sleep(30 * time.Second)
+		before := n.logs.String()
+		time.Sleep(2 * time.Minute)
+		// In a network too small to have strangers, this one line comes only after a minute.
+		const reachable = "others can reach this node"
+		after := n.logs.String()
+		for line := range strings.Lines(after[len(before):]) {
+			if !strings.Contains(line, reachable) {
+				t.Errorf("a settled node logged: %s", line)
+			}
+		}
+		if strings.Count(after, reachable) != 1 || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
+			t.Errorf("log:\n%s", after)
+		}
+		s := n.Status()
+		if !s.Serving || s.For < 2*time.Minute || s.Address != n.addr || s.Reachability != Reachable || !s.Seated || s.Seeds[0].State != SeedDone {
+			t.Errorf("%+v", s)
+		}
+		wantText(t, s.Advice, "Nothing to do")
+	})
+}
+
+func TestCopiedKeyIsWarnedOfOnce(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(10)
+		first, second := member(), member()
+		first.StateDir, second.StateDir = t.TempDir(), t.TempDir()
+		n := m.start(address(10), first)
+		if err := os.CopyFS(second.StateDir, os.DirFS(first.StateDir)); err != nil {
+			t.Fatal(err)
+		}
+		m.start(address(11), second)
+		time.Sleep(2 * time.Minute)
+		if strings.Count(n.logs.String(), "another node has this node's key") != 1 {
+			t.Errorf("log:\n%s", &n.logs)
+		}
+	})
+}
+
+func TestPrivateNetworkNamesTheSetting(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.start(address(0), member())
+		n := m.start(address(1), Config{Seeds: member().Seeds, MinPrefixes: MinPeers})
+		time.Sleep(time.Minute)
+		status := n.Status()
+		wantText(t, status.Advice, "--private")
+		if got := strings.Count(n.logs.String(), "ignoring private addresses; a private network needs the setting private"); got != 1 {
+			t.Errorf("%d warnings, want 1:\n%s", got, &n.logs)
+		}
+		wantText(t, status.Seeds[0].State, string(SeedNotAdmitted))
+		for kind := wire.Ping; kind <= wire.Push; kind++ {
+			if !m.lastSent(n.addr, address(0), kind).IsZero() {
+				t.Errorf("the private seed was sent a packet of kind %d", kind)
+			}
+		}
+	})
+}
+
+func TestLANInsideOneSubnetWorksWithLongerPrefixes(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		startLAN := func(bits int) (nodes []*testNode) {
+			for i := range 10 {
+				addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 1, byte(i + 1)}), 7946)
+				nodes = append(nodes, m.start(addr, Config{Private: true, IPv4PrefixBits: bits, Seeds: []string{"192.168.1.1:7946"}}))
+			}
+			return nodes
+		}
+		nodes := startLAN(0)
+		time.Sleep(45 * time.Second)
+		wantText(t, nodes[1].Status().Advice, "set the prefix length to 32")
+		for _, n := range nodes {
+			closeNode(t, n.Node)
+		}
+		nodes = startLAN(32)
+		converge(t, nodes)
+		if p := sample(t, nodes[1].Node)[0]; p.Prefix.String() != p.Addr.Addr().String()+"/32" {
+			t.Errorf("%v is in %v", p.Addr, p.Prefix)
+		}
+	})
+}
+
+func TestFourNodesAreToldThatEightAreNeeded(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		var nodes []*testNode
+		for i := range 4 {
+			nodes = append(nodes, m.start(address(i), member()))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := nodes[0].WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, ErrTooFewPeers) {
+			t.Errorf("WaitReady gave %v", err)
+		}
+		for _, n := range nodes {
+			_, err := n.Sample(20)
+			wantText(t, err, "too_few_peers: 3 verified prefixes, need 8")
+			wantText(t, n.Status().Advice, "8 different prefixes are needed and 3 answer")
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package peersample
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+)
+
+var twentyAhead = StreamRequest{Request: Request{Count: 20}, Ahead: MaxAhead}
+
+func pull(t *testing.T, events iter.Seq2[Event, error]) func() (Event, error) {
+	next, stop := iter.Pull2(events)
+	t.Cleanup(stop)
+	return func() (Event, error) {
+		event, err, _ := next()
+		return event, err
+	}
+}
+
+func TestStreamComesAheadAndIsValidWhenDue(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n := m.cluster(40)[1]
+		next, began := pull(t, n.Stream(t.Context(), twentyAhead)), time.Now()
+		for i := range 240 {
+			event, err := next()
+			due := began.Add(time.Duration(i)*DefaultInterval + MaxAhead)
+			if err != nil || len(event.Peers) != 20 || event.Number != uint64(i+1) || !event.DueAt.Equal(due) || time.Until(due) != MaxAhead {
+				t.Fatalf("event %d came %v ahead as %+v, error %v", i, time.Until(due), event, err)
+			}
+			for _, p := range event.Peers {
+				if !p.ExpiresAt.After(due) || p.KeepUntil.Before(due.Add(pollTime)) || p.KeepUntil.After(due.Add(time.Minute)) {
+					t.Fatalf("in a round due at %v: %+v", due, p)
+				}
+			}
+		}
+	})
+}
+
+func TestStallShorterThanAheadCostsNoRound(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		next := pull(t, m.cluster(10)[1].Stream(t.Context(), twentyAhead))
+		for want := range uint64(30) {
+			if event, _ := next(); event.Number != want+1 || time.Until(event.DueAt) <= 0 {
+				t.Fatalf("round %d came for %d, %v ahead", event.Number, want+1, time.Until(event.DueAt))
+			}
+			if want == 3 {
+				time.Sleep(MaxAhead - time.Millisecond)
+			}
+		}
+		time.Sleep(time.Minute)
+		if event, _ := next(); event.Number < 250 || time.Since(event.DueAt) >= DefaultInterval || len(event.Peers) != 20 {
+			t.Errorf("after a long stall came round %d, %v late", event.Number, time.Since(event.DueAt))
+		}
+	})
+}
+
+func TestStreamCarriesRefusalsAndEndsWithAnError(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n := m.start(address(0), member())
+		ctx, cancel := context.WithCancel(t.Context())
+		first, second := pull(t, n.Stream(ctx, twentyAhead)), pull(t, n.Stream(t.Context(), twentyAhead))
+		for _, next := range []func() (Event, error){first, first, second} {
+			if event, err := next(); err != nil || !errors.Is(event.Refusal, ErrTooFewPeers) {
+				t.Fatalf("%+v, error %v", event, err)
+			}
+		}
+		cancel()
+		_, firstErr := first()
+		closeNode(t, n.Node)
+		if _, err := second(); !errors.Is(firstErr, context.Canceled) || !errors.Is(err, ErrClosed) {
+			t.Errorf("the streams ended with %v and %v", firstErr, err)
+		}
+		one := Request{Count: 1}
+		for want, bad := range map[string]StreamRequest{
+			"count is 0": {}, "must not be negative": {Request: one, Ahead: -1}, "at most 3s": {Request: one, Ahead: MaxAhead + 1},
+			"interval is 1ms": {Request: one, Interval: time.Millisecond}, "interval is -1s": {Request: one, Interval: -time.Second},
+		} {
+			_, err := pull(t, n.Stream(t.Context(), bad))()
+			if wantText(t, err, want); !errors.Is(err, ErrInvalidRequest) {
+				t.Error(err)
+			}
+		}
+	})
+}

@@ -37,3 +37,38 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot save its memory, so a restart will be slower. Check the disk."
+
+  # The node judges these itself, so they agree with the advice in "peersample status".
+  # launching.md says what a network does about each.
+  - name: peersample-network
+    rules:
+      - alert: PeersampleFloorTooLow
+        expr: peersample_floor_too_low == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The floor of {{ $labels.instance }} is under half of the live prefixes, so it protects a new node poorly. Fetch the network's newest file."
+      - alert: PeersampleFloorTooHigh
+        expr: peersample_floor_too_high == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The floor of {{ $labels.instance }} is over 85% of the live prefixes, so a small loss would stop it. Run peersample census."
+      - alert: PeersampleFlood
+        expr: peersample_flooded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} gets far more gossip than an honest network sends. Watch its traffic and processor time."
+      - alert: PeersampleSuddenGrowth
+        expr: peersample_sudden_growth == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Many new prefixes have appeared at {{ $labels.instance }}. Run peersample census to see who holds them."
+      - alert: PeersampleLargeHolder
+        expr: peersample_large_holder == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "One holder gets over 5% of the samples of {{ $labels.instance }}. Run peersample census to see who."

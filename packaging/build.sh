@@ -2,6 +2,8 @@
 # Builds static Linux binaries and Debian packages, for amd64 and arm64.
 # Usage: packaging/build.sh [OUT]    OUT defaults to dist/. Needs Go and git.
 # VERSION overrides the version, which is otherwise the v* tag or the commit.
+# MAINTAINER ("Name <address>") overrides the author of that commit.
+# ARCHES overrides "amd64 arm64".
 set -eu
 
 root=$(cd "$(dirname "$0")/.." && pwd)
@@ -14,17 +16,32 @@ if [ -z "${VERSION:-}" ]; then
 	: "${VERSION:=0.0.$(git rev-list --count HEAD)+g$(git rev-parse --short HEAD)}"
 fi
 VERSION=${VERSION#v}
+: "${MAINTAINER:=$(git log -1 --format='%an <%ae>')}"
+: "${SOURCE_DATE_EPOCH:=$(git log -1 --format=%ct)}"
+export ARCH VERSION MAINTAINER SOURCE_DATE_EPOCH
 
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT
-cp -R packaging LICENSE docs "$stage"
+cp -R packaging api/peersample/v1/sampler.proto "$stage"
 go build -C packaging/tools -o "$stage/nfpm" github.com/goreleaser/nfpm/v2/cmd/nfpm
+
+mkdir "$stage/man" "$stage/doc"
+go build -tags manual -o "$stage/generator" ./cmd/peersample
+"$stage/generator" manual "$stage/man"
 for shell in bash zsh fish; do
-	go run ./cmd/peersample completion "$shell" >"$stage/completion.$shell"
+	"$stage/generator" completion "$shell" >"$stage/completion.$shell"
 done
 
-export ARCH VERSION
-for ARCH in amd64 arm64; do
+for page in operating launching integrating census asmap how-it-works threat-model; do
+	cp "docs/$page.md" "$stage/doc"
+done
+cp LICENSE "$stage/doc/copyright"
+cp CHANGELOG.md "$stage/doc/NEWS"
+printf 'peersample (%s) stable; urgency=medium\n\n  * See NEWS.gz for changes and upgrade steps.\n\n -- %s  %s\n' \
+	"$(echo "$VERSION" | sed 's/-/~/')" "$MAINTAINER" "$(git log -1 --format=%cD)" >"$stage/doc/changelog"
+gzip -9n "$stage"/man/* "$stage/doc/NEWS" "$stage/doc/changelog"
+
+for ARCH in ${ARCHES:-amd64 arm64}; do
 	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go build -trimpath \
 		-ldflags "-s -w -X github.com/tessellate/peersample/internal/daemon.release=$VERSION" \
 		-o "$stage/peersample" ./cmd/peersample

@@ -1,25 +1,28 @@
-# Read by build.sh, from a folder that holds the binary and the completions.
+# Read by build.sh, from a folder that holds the binary and what it has generated.
 name: peersample
 arch: ${ARCH}
 version: ${VERSION}
 section: net
 priority: optional
-maintainer: The peersample project
+maintainer: ${MAINTAINER}
 homepage: https://github.com/tessellate/peersample
-license: MIT
 description: |-
   verified, prefix-fair random peers for consensus networks
   A daemon that hands a local application random peers which it has just
   verified, drawn evenly over IP prefixes, while attackers flood the network.
-depends: [adduser]
+depends: [adduser, init-system-helpers (>= 1.54), procps]
 umask: 0o022
 contents:
   - {src: peersample, dst: /usr/bin/peersample, file_info: {mode: 0o755}}
   - {src: packaging/peersample.service, dst: /usr/lib/systemd/system/peersample.service}
-  - {src: packaging/peersample.toml, dst: /etc/peersample/peersample.toml, type: config|noreplace}
+  - {dst: /etc/peersample, type: dir}
+  - {src: packaging/*.toml, dst: /usr/share/peersample/}
   - {src: packaging/alerts.yml, dst: /usr/share/peersample/alerts.yml}
-  - {src: docs/*.md, dst: /usr/share/doc/peersample/}
-  - {src: LICENSE, dst: /usr/share/doc/peersample/copyright}
+  - {src: packaging/dashboard.json, dst: /usr/share/peersample/dashboard.json}
+  - {src: sampler.proto, dst: /usr/include/peersample/v1/sampler.proto}
+  - {src: man/*, dst: /usr/share/man/man1/}
+  - {src: doc/*, dst: /usr/share/doc/peersample/}
+  - {src: packaging/deb/lintian-overrides, dst: /usr/share/lintian/overrides/peersample}
   - {src: completion.bash, dst: /usr/share/bash-completion/completions/peersample}
   - {src: completion.zsh, dst: /usr/share/zsh/vendor-completions/_peersample}
   - {src: completion.fish, dst: /usr/share/fish/vendor_completions.d/peersample.fish}

@@ -96,13 +96,33 @@ func newSetServing() *cobra.Command {
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: []string{"true", "false"},
 	}
-	expiry := cmd.Flags().Duration("for", 0, "with false: serve again after this `DURATION`, such as 10m")
+	expiry := cmd.Flags().Duration("for", 0, "switch to the opposite after this `DURATION`, such as 10m; with true it is a lease")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
 		serving, err := strconv.ParseBool(args[0])
 		if err != nil {
 			return fmt.Errorf("set-serving %q: want true or false", args[0])
 		}
 		return c.SetServing(ctx, serving, *expiry)
+	})
+}
+
+func newSetMinPrefixes() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set-min-prefixes N",
+		Short: "Replace the floors, until the next SIGHUP or restart",
+		Long: "Replace all three floors, until the next SIGHUP or restart. A lower floor also accepts a smaller network as the usual one.\n" +
+			"Take it from the network's publishers: inside a split, a lower floor gives attackers a larger share.",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	var floors peersample.Floors
+	cmd.Flags().IntVar(&floors.IPv4, "ipv4", 0, "the floor `N` while only IPv4 works (default: none)")
+	cmd.Flags().IntVar(&floors.IPv6, "ipv6", 0, "the floor `N` while only IPv6 works (default: none)")
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		if floors.All, err = strconv.Atoi(args[0]); err != nil {
+			return fmt.Errorf("set-min-prefixes %q: want a whole number", args[0])
+		}
+		return c.SetMinPrefixes(ctx, floors)
 	})
 }
 

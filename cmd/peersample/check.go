@@ -16,6 +16,7 @@ func newCheck() *cobra.Command {
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
+	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only what is wrong")
 	from := newSources(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		config, err := from.load()
@@ -29,6 +30,9 @@ func newCheck() *cobra.Command {
 		}
 		for _, name := range strayVariables() {
 			cmd.PrintErrf("peersample: ignoring %s, which is no setting\n", name)
+		}
+		if *quiet {
+			return nil
 		}
 		return toml.NewEncoder(cmd.OutOrStdout()).Encode(config.settings)
 	}

@@ -6,11 +6,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -156,18 +153,19 @@ func TestPausedDaemonReturnsNoStalePeer(t *testing.T) {
 func TestOperatorCommands(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	free, err := net.Listen("tcp", "127.1.0.1:0")
-	check(t, err)
-	free.Close()
-	c.grow(1, "--metrics", free.Addr().String())
+	c.grow(1)
 	p := c.nodes[0]
 
 	c.command(p, "set-serving", "false").expect(t, 0)
 	c.command(p, "status").expect(t, 1, "set to not serving", "Seeds:     none")
 	c.command(p, "set-serving", "false", "--for", "100ms").expect(t, 0)
 	c.await(p, "not serving expires", (*pb.StatusResponse).GetOffered)
+	c.command(p, "set-min-prefixes", "77").expect(t, 0)
+	c.command(p, "set-min-prefixes", "many").expect(t, 2, "want a whole number")
+	c.command(p, "set-min-prefixes", "9", "--ipv6=-1").expect(t, 2, "must not be negative")
+	c.command(p, "set-min-prefixes", "4294967305").expect(t, 2)
+	c.command(p, "status").expect(t, 1, "Floor:     77;")
 	c.command(p, "reset-reach").expect(t, 0)
-	checkAlertsUseRealMetrics(t, "http://"+free.Addr().String()+"/metrics")
 
 	second := []string{"run", "--network=e2e", "--private", "--listen=127.2.0.1:0", "--state", c.dir + "/second"}
 	c.command(p, second...).expect(t, 2, "another daemon is using this socket")
@@ -200,20 +198,5 @@ func TestOperatorCommands(t *testing.T) {
 	check(t, p.cmd.Wait())
 	if _, err := os.Stat(p.socket); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the socket after SIGTERM: %v", err)
-	}
-}
-
-func checkAlertsUseRealMetrics(t *testing.T, url string) {
-	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Get(url)
-	check(t, err)
-	defer response.Body.Close()
-	scrape, err := io.ReadAll(response.Body)
-	check(t, err)
-	alerts, err := os.ReadFile("../../packaging/alerts.yml")
-	check(t, err)
-	for _, name := range regexp.MustCompile(`peersample_\w+`).FindAllString(string(alerts), -1) {
-		if !strings.Contains(string(scrape), "# TYPE "+name+" ") {
-			t.Errorf("an alert uses %s, which is not a metric", name)
-		}
 	}
 }

@@ -39,7 +39,7 @@ func TestTroubleWithTheLogDoesNotStopTheDaemon(t *testing.T) {
 			for _, floor := range []int32{20, 30} {
 				writeFile(t, file, fmt.Sprint("min-prefixes = ", floor))
 				check(t, p.cmd.Process.Signal(syscall.SIGHUP))
-				c.await(p, "it has reloaded", func(s *pb.StatusResponse) bool { return s.GetRequiredPrefixes() == floor })
+				c.await(p, "it has reloaded", func(s *pb.StatusResponse) bool { return s.GetFloor() == floor })
 			}
 			check(t, p.cmd.Process.Signal(syscall.SIGTERM))
 			check(t, p.cmd.Wait())

@@ -24,6 +24,9 @@ const (
 // errNotServing ends a command that has already printed the reason.
 var errNotServing = errors.New("not serving")
 
+// buildCommands exist only while the package is being built.
+var buildCommands []*cobra.Command
+
 func main() {
 	daemon.TuneRuntime()
 	err := newRoot().Execute()
@@ -44,7 +47,8 @@ func newRoot() *cobra.Command {
 		Use:   "peersample",
 		Short: "Verified, prefix-fair random peers for an open network",
 		Long: "peersample gives an application random peers that attackers cannot bias.\n\n" +
-			"Exit status: 0 done, 1 the node refuses to give samples, 2 any other failure.",
+			"Exit status: 0 done, 1 the node refuses to give samples, 2 any other failure.\n\n" +
+			"The package's settings are in /etc/peersample, and its guides in /usr/share/doc/peersample.",
 		Version:       daemon.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
@@ -52,7 +56,8 @@ func newRoot() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
-	root.AddCommand(newRun(), newCheck(), newSample(), newStatus(), newSetServing(), newResetReach())
+	root.AddCommand(newRun(), newCheck(), newSample(), newStatus(), newSetServing(), newSetMinPrefixes(), newResetReach())
+	root.AddCommand(buildCommands...)
 	return root
 }
 

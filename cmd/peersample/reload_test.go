@@ -43,7 +43,7 @@ func TestHangupAppliesEverythingOrNothing(t *testing.T) {
 		t.Helper()
 		s, err := p.Status(t.Context())
 		check(t, err)
-		if s.GetRequiredPrefixes() != floor || !slices.Equal(seedNames(s), []string{seed, "127.201.0.1:9"}) {
+		if s.GetFloor() != floor || !slices.Equal(seedNames(s), []string{seed, "127.201.0.1:9"}) {
 			t.Errorf("want floor %d and seed %s, got %v", floor, seed, s)
 		}
 	}

@@ -74,6 +74,7 @@ func describe(s *pb.StatusResponse) string {
 	}
 	line("Prefixes:", "%d live, %d usual, %d required (reach %.0f%%); %d verified, %d remembered",
 		s.GetLivePrefixes(), s.GetUsualPrefixes(), s.GetRequiredPrefixes(), 100*s.GetReach(), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
+	line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
 	if len(s.GetSeeds()) == 0 {
 		line("Seeds:", "none")
 	}
@@ -81,13 +82,41 @@ func describe(s *pb.StatusResponse) string {
 		line("Seed:", "%s", describeSeed(seed))
 	}
 	line("Address:", "%s, %s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), describeReachability(s), s.GetListen())
+	if seen := s.GetObservedAddress(); seen != "" && seen != s.GetAddress() {
+		line("Seen as:", "%s by the latest peers", seen)
+	}
 	line("Sampled:", "%s", describeSeating(s))
+	for _, warning := range describeWarnings(s.GetWarnings()) {
+		line("Warning:", "%s", warning)
+	}
 	if s.GetDiskError() != "" {
 		line("Disk:", "%s", s.GetDiskError())
 	}
 	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
 	line("Next:", "%s", s.GetAdvice())
 	return text.String()
+}
+
+func describeFamilies(families []string) string {
+	if len(families) == 0 {
+		return "no peer replies"
+	}
+	return "peers reply over " + strings.ReplaceAll(strings.Join(families, " and "), "ip", "IP")
+}
+
+// describeWarnings lists them all, since the advice names only the most pressing.
+func describeWarnings(w *pb.Warnings) (texts []string) {
+	add := func(raised bool, text string) {
+		if raised {
+			texts = append(texts, text)
+		}
+	}
+	add(w.GetFloorTooLow(), "the floor is under half of the live prefixes")
+	add(w.GetFloorTooHigh(), "the floor is over 85% of the live prefixes")
+	add(w.GetFlood(), "far more gossip arrives than an honest network sends")
+	add(w.GetSuddenGrowth(), "the network has grown suddenly")
+	add(w.GetLargeHolder(), "one holder gets over 5% of the samples")
+	return texts
 }
 
 func describeSeed(seed *pb.Seed) string {

@@ -4,12 +4,21 @@ set -e
 
 adduser --quiet --system --group --home /nonexistent --no-create-home peersample
 
-# A first install starts nothing: the node has no network to join yet.
+# Both files are meant to be edited or replaced. As conffiles they would stop
+# an upgrade with a question whenever a comment in them changed.
+for file in peersample.toml network.toml; do
+	[ -e "/etc/peersample/$file" ] || install -m 644 "/usr/share/peersample/$file" /etc/peersample/
+done
+
+[ ! -d /run/systemd/system ] || systemctl daemon-reload
+
 if [ -z "${2:-}" ]; then
-	echo "Name your network and its seeds in /etc/peersample/peersample.toml, then run:"
+	# A first install starts nothing: the node has no network to join yet.
+	echo "Copy the file that your network publishes to /etc/peersample/network.toml, then run:"
 	echo "  systemctl enable --now peersample"
-fi
-if [ -d /run/systemd/system ]; then
-	systemctl daemon-reload
-	systemctl try-restart peersample.service || echo "peersample did not restart: see journalctl -u peersample" >&2
+elif ! (cd /etc/peersample && peersample check --quiet --config peersample.toml --network-file network.toml --state /var/lib/peersample); then
+	echo "A running peersample stays on the old version. Mend the settings in /etc/peersample, then run:" >&2
+	echo "  systemctl restart peersample" >&2
+elif [ -d /run/systemd/system ]; then
+	deb-systemd-invoke try-restart peersample.service || echo "peersample did not restart: see journalctl -u peersample" >&2
 fi

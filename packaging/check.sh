@@ -1,0 +1,21 @@
+#!/bin/sh
+# Checks what the Go tests cannot: the alert rules, the Compose file, the package and its unit.
+# Needs promtool, docker-compose (no engine), lintian, dpkg-deb and systemd-analyze.
+set -eu
+cd "$(dirname "$0")"
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+
+promtool check rules alerts.yml
+promtool test rules alerts_test.yml
+docker-compose --file container/compose.yaml config --quiet
+
+ARCHES=$(go env GOARCH) ./build.sh "$scratch"
+lintian --allow-root --fail-on error,warning "$scratch"/*.deb
+
+# A line that systemd ignores is only a message, so any output is a failure.
+dpkg-deb --extract "$scratch"/*.deb "$scratch/root"
+sed "s|=/usr/bin/|=$scratch/root/usr/bin/|" peersample.service >"$scratch/peersample.service"
+if MANPATH="$scratch/root/usr/share/man" systemd-analyze verify "$scratch/peersample.service" 2>&1 | grep peersample; then
+	exit 1
+fi

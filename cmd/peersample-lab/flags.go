@@ -32,6 +32,7 @@ func (f *scenarioFlags) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.IntVar(&f.overrides.Nodes, "nodes", 0, "number of honest nodes (default: the scenario's)")
 	flags.StringVar(&f.overrides.Layout, "layout", "", "take the addresses from this layout `file`")
+	flags.StringVar(&f.overrides.ASMap, "asmap", "", "give every node the AS map in this `file`")
 	flags.Uint64Var(&f.seed, "seed", 0, "seed of every random choice in the plan (default: the scenario's)")
 	flags.DurationVar(&f.overrides.Duration, "duration", 0, "length of the run, such as 90s or 7m (default: the scenario's)")
 	flags.StringVar(&f.out, "out", defaultOut, "`directory` for the results")
@@ -65,6 +66,9 @@ func (f *scenarioFlags) replay(subcommand string, s *scenario.Scenario) string {
 		line += " --layout " + shellWord(f.overrides.Layout)
 	} else if s.Layout == nil {
 		line += fmt.Sprintf(" --nodes %d", s.Nodes)
+	}
+	if f.overrides.ASMap != "" {
+		line += " --asmap " + shellWord(f.overrides.ASMap)
 	}
 	return line + fmt.Sprintf(" --seed %d --duration %v", s.Seed, s.Duration)
 }

@@ -49,6 +49,6 @@ func newRoot() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newHostCommand(), newReportCommand(), newDevnetCommand(), newChildCommand(), newSimCommand())
+	root.AddCommand(newRunCommand(), newHostCommand(), newReportCommand(), newSettleCommand(), newDevnetCommand(), newChildCommand(), newSimCommand())
 	return root
 }

@@ -31,6 +31,23 @@ func newReportCommand() *cobra.Command {
 	return cmd
 }
 
+func newSettleCommand() *cobra.Command {
+	var out string
+	var suspects []int
+	cmd := &cobra.Command{
+		Use:   "settle KEEP --suspects N,... --out DIR",
+		Short: "Add this host's sightings of nodes that seem to have starved",
+		Long: "A host's part has no room for all its sightings, so report may suspect a node that was\n" +
+			"sampled after all. Run this on each host, with the directory of host --keep, and report again.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return report.Settle(args[0], out, suspects) },
+	}
+	cmd.Flags().IntSliceVar(&suspects, "suspects", nil, "the `numbers` that report gave")
+	cmd.Flags().StringVar(&out, "out", defaultOut, "`directory` of this host's results")
+	cobra.CheckErr(cmd.MarkFlagRequired("suspects"))
+	return cmd
+}
+
 const measuresFlag = "measures"
 
 func addMeasuresFlag(cmd *cobra.Command) {

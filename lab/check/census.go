@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/plan"
 )
 
 // panelSize bounds the nodes whose counts a host reports in a run on many hosts.
@@ -37,6 +38,8 @@ type census struct {
 	// members are the nodes, and then the fakes in their prefixes.
 	members            []member
 	subnets, addresses int
+	// others group the same nodes under other secrets, if there is an AS map.
+	others []*census
 }
 
 type steadyPrefix struct {
@@ -48,7 +51,21 @@ type steadyPrefix struct {
 
 type member struct{ prefix, subnet, address int32 }
 
+// secrets is over how many nodes' groupings a due is averaged under an AS map.
+const secrets = 16
+
 func newCensus(w *World, d *directory) *census {
+	c := group(w, d)
+	c.findSteady()
+	for seed := uint64(1); w.Rules.AS != nil && seed < secrets; seed++ {
+		other := *w
+		other.Rules = plan.WithSecret(w.Rules, fold(seed, 0))
+		c.others = append(c.others, group(&other, newDirectory(&other)))
+	}
+	return c
+}
+
+func group(w *World, d *directory) *census {
 	c := &census{world: w, directory: d, beside: make([]bool, len(d.prefixes))}
 	subnets, addresses := map[uint64]int32{}, map[prefix.Host]int32{}
 	join := func(index int32, h prefix.Host) {
@@ -69,7 +86,6 @@ func newCensus(w *World, d *directory) *census {
 		}
 	}
 	c.elsewhere, c.subnets, c.addresses = len(elsewhere), len(subnets), len(addresses)
-	c.findSteady()
 	return c
 }
 
@@ -98,7 +114,7 @@ func (c *census) findSteady() {
 	}
 	for i := range c.world.Nodes {
 		n, p := &c.world.Nodes[i], &all[c.members[i].prefix]
-		if n.Unreachable || len(n.Up) == 0 {
+		if n.Unreachable || len(n.Up) == 0 || c.world.Rules.Of(n.Host).AS() != 0 {
 			continue
 		}
 		p.slow, p.fast = p.slow && n.Slow, p.fast && !n.Slow
@@ -136,6 +152,17 @@ func (c *census) panel(hosts int) (nodes []int) {
 // /24s share equally, then their addresses, then their ports. It also counts
 // the live prefixes.
 func (c *census) shares(t time.Duration) (shares []float64, live int) {
+	shares, live = c.ownShares(t)
+	for k, other := range c.others {
+		more, _ := other.ownShares(t)
+		for i := range shares {
+			shares[i] += (more[i] - shares[i]) / float64(k+2)
+		}
+	}
+	return shares, live
+}
+
+func (c *census) ownShares(t time.Duration) (shares []float64, live int) {
 	nodes := c.world.Nodes
 	subnets, addresses, ports := make([]int32, len(c.beside)), make([]int32, c.subnets), make([]int32, c.addresses)
 	shares, live = make([]float64, len(nodes)), c.elsewhere

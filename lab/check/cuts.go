@@ -140,7 +140,7 @@ func (s *side) findExposures(limit float64) {
 		// The margin under the limit is the one that short windows get. Hiding is an
 		// attack on the node, which must refuse or stay fair.
 		e.Judged = launching || window != nil && window.Effect == network.Hide ||
-			!e.Cut && ratio(len(p.HostilePrefixes), at.reach) <= fairRatio*limit
+			!e.Cut && ratio(p.AttackedPrefixes(), at.reach) <= fairRatio*limit
 		if e.Split = len(p.Scenario.Faults); !launching {
 			e.Split = s.cause(at.From, window)
 		}

@@ -56,6 +56,10 @@ type Part struct {
 	// Sightings says who was sampled in which second. If Thinned, some are left out.
 	Sightings []byte
 	Thinned   bool
+	// Nodes is the length of World.Nodes. A part that Settles some of them holds
+	// only their sightings.
+	Nodes   int
+	Settles []int
 	// ByPrefix and ByNode are sample counts, as varints, for the steady prefixes
 	// and the panel of nodes.
 	ByPrefix, ByNode []byte
@@ -80,7 +84,7 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 	host.Count, to = max(host.Count, 1), min(to, w.Duration)
 	p := &Part{
 		Version: partVersion, Fingerprint: w.fingerprint(host.Count), Source: w.Source, Command: w.Command,
-		Host: host, From: from, To: to, Totals: newTotals(w), Targets: topTargets(j.unowned),
+		Host: host, Nodes: len(w.Nodes), From: from, To: to, Totals: newTotals(w), Targets: topTargets(j.unowned),
 	}
 	byPrefix, byNode := make([]uint64, len(j.directory.prefixes)), make([]uint64, len(w.Nodes))
 	for i := range j.tallies {
@@ -200,7 +204,9 @@ type run struct {
 	world  *World
 	census *census
 	parts  []*Part
-	hostOf map[int]int
+	// settlements holds, by host, the parts that settle suspects.
+	settlements map[int][]*Part
+	hostOf      map[int]int
 	// end is the latest time that any part covers.
 	end    time.Duration
 	rows   []*Row
@@ -228,9 +234,21 @@ func merge(w *World, parts []*Part) (*run, error) {
 			return nil, fmt.Errorf("the part of host %d is from another run: its scenario, seed, duration or host count differs", p.Host.Index)
 		}
 	}
+	seen, settlements := make(sightings, w.seconds()), map[int][]*Part{}
+	for _, p := range parts {
+		if p.Settles == nil {
+			continue
+		}
+		if settlements[p.Host.Index] = append(settlements[p.Host.Index], p); seen.decode(p.Sightings, len(w.Nodes)) != nil {
+			return nil, fmt.Errorf("a settlement of host %d: %w", p.Host.Index, errSightings)
+		}
+	}
+	if parts = slices.DeleteFunc(parts, func(p *Part) bool { return p.Settles != nil }); len(parts) == 0 {
+		return nil, errors.New("no host has reported more than a settlement")
+	}
 	parts = slices.CompactFunc(parts, func(a, b *Part) bool { return a.Host.Index == b.Host.Index && a.From == b.From })
 
-	r := &run{world: w, census: newCensus(w, newDirectory(w)), parts: parts, totals: newTotals(w), seen: make(sightings, w.seconds())}
+	r := &run{world: w, census: newCensus(w, newDirectory(w)), parts: parts, totals: newTotals(w), seen: seen, settlements: settlements}
 	r.panel, r.hostOf = r.census.panel(hosts), hostsOfNodes(parts)
 	r.byPrefix, r.byNode = make([]uint64, len(r.census.steady)), make([]uint64, len(r.panel))
 	for _, p := range parts {

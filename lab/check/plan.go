@@ -21,7 +21,7 @@ type source struct {
 // FromPlan returns the World of a plan, with the same node indexes. The caller
 // sets Command.
 func FromPlan(p *plan.Plan) *World {
-	w := &World{Name: p.Scenario.Name, Duration: p.Duration}
+	w := &World{Name: p.Scenario.Name, Duration: p.Duration, Rules: p.Rules}
 	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
 	w.Floor, w.Launched = p.Floors.At(0), p.Scenario.StartWithin.Duration
 	w.weighAttack(p)
@@ -48,7 +48,7 @@ func FromPlan(p *plan.Plan) *World {
 const promisedShare = 0.1
 
 func (w *World) weighAttack(p *plan.Plan) {
-	hostile, live := len(p.HostilePrefixes), min(p.Size, p.LastingPrefixes())
+	hostile, live := p.AttackedPrefixes(), min(p.Size, p.LastingPrefixes())
 	w.HostileShare = ratio(hostile, live)
 	// A plan rounds their share up to a whole prefix.
 	w.Outside = ratio(hostile-1, live) > promisedShare || w.limit() > FairLimit

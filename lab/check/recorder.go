@@ -166,7 +166,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 	for _, p := range peers {
 		key := hashKey(&p.Key)
 		tags, keys = append(tags, tagOf(p.Host, key)), append(keys, key)
-		prefixes = append(prefixes, uint64(j.world.Rules.Of(p.Host)))
+		prefixes = append(prefixes, j.world.rangeOf(p.Host))
 	}
 	tally.tags, tally.prefixes, tally.keys = tags, prefixes, keys
 	r.verified.file(t, tags)

@@ -51,18 +51,24 @@ var errSightings = errors.New("its sightings are damaged")
 
 // decode adds encoded sightings to s.
 func (s sightings) decode(b []byte, nodes int) error {
-	end := uint64(len(s) * nodes)
+	return eachPosition(b, uint64(len(s)*nodes), func(at int) {
+		sec, node := at/nodes, at%nodes
+		if s[sec] == nil {
+			s[sec] = make([]uint64, nodes/64+1)
+		}
+		s[sec][node/64] |= 1 << (node % 64)
+	})
+}
+
+// eachPosition visits encoded sightings as second*nodes + node, which must be under end.
+func eachPosition(b []byte, end uint64, visit func(at int)) error {
 	for at := uint64(0); len(b) > 0; {
 		step, size := binary.Uvarint(b)
 		if size <= 0 || step >= end-at {
 			return errSightings
 		}
 		at, b = at+step, b[size:]
-		sec, node := at/uint64(nodes), at%uint64(nodes)
-		if s[sec] == nil {
-			s[sec] = make([]uint64, nodes/64+1)
-		}
-		s[sec][node/64] |= 1 << (node % 64)
+		visit(int(at))
 	}
 	return nil
 }
@@ -70,7 +76,7 @@ func (s sightings) decode(b []byte, nodes int) error {
 const (
 	// echoSeconds is a little over a slot's life: a sighting so soon after
 	// another is probably the same seating, and says little more.
-	echoSeconds = 10
+	echoSeconds = 23
 	// youngBoost favours a node's first two minutes, when few have heard of it.
 	youngBoost = 4
 	// maxCandidates bounds the memory of thinning.

@@ -14,7 +14,7 @@ import (
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
-func span(from, to int) Span { return Span{time.Duration(from) * sec, time.Duration(to) * sec} }
+var span = wholeSeconds
 
 func TestWhatAnExposureExcuses(t *testing.T) {
 	var (
@@ -44,8 +44,8 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		{name: "skewed until the heal", exposure: mild, skewed: long},
 		{name: "skewed after the heal", exposure: mild, skewed: span(100, 170), want: biased},
 		{name: "skewed after a long cut", exposure: cut, skewed: span(100, 170), want: biased},
-		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: span(100, 115)},
-		{name: "skew outlasts the view", exposure: briefDeep, skewed: span(100, 125), want: biased},
+		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: wholeSeconds(100, second(brief.To+viewLife))},
+		{name: "skew outlasts the view", exposure: briefDeep, skewed: wholeSeconds(100, second(brief.To+viewLife)+14), want: biased},
 		{name: "refusing ends that excuse", exposure: briefDeep, refuses: span(112, 113), skewed: span(100, 115), want: biased},
 
 		{name: "large side is fair", exposure: large},
@@ -93,7 +93,15 @@ func worldWithFault(t *testing.T, fault string) (*World, *plan.Plan) {
 	if err := os.WriteFile(path, []byte("nodes = 500\n[[fault]]\nat = \"60s\"\n"+fault), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return plannedWorld(t, path, scenario.Overrides{}, 1)
+	w, p := plannedWorld(t, path, scenario.Overrides{}, 1)
+	return afterLaunch(w), p
+}
+
+func afterLaunch(w *World) *World {
+	for i := range w.Nodes {
+		w.Nodes[i].Exposures = slices.DeleteFunc(w.Nodes[i].Exposures, func(e Exposure) bool { return e.Launch })
+	}
+	return w
 }
 
 func TestPlanSaysWhoIsCutOff(t *testing.T) {

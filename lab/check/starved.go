@@ -41,6 +41,9 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 		s.LongestUnseenSeconds = max(s.LongestUnseenSeconds, wait.Seconds())
 		if wait > MaxUnseen && !starved[row.Node] {
 			starved[row.Node] = true
+			if !r.settled(row.Node) {
+				s.Suspects = append(s.Suspects, row.Node)
+			}
 			due := dues.during(row.Node, worst)
 			if due >= sureDue {
 				s.StarvedThoughDue++

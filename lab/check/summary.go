@@ -67,9 +67,11 @@ type Summary struct {
 	StarvedNodes       int     `json:"starved_nodes"`
 	// StarvedThoughDue counts those of them that were due 20 samples in 2 minutes.
 	StarvedThoughDue int `json:"starved_nodes_due_20"`
-	// StarvedExact is false if sightings are missing, which makes StarvedNodes and
-	// every wait to be sampled an upper bound.
+	// StarvedExact is false if missing sightings may have raised StarvedNodes. Suspects
+	// are those of them that Settle can decide. Unless AllSighted, waits are upper bounds.
 	StarvedExact         bool    `json:"starved_nodes_exact"`
+	Suspects             []int   `json:"suspects,omitempty"`
+	AllSighted           bool    `json:"sightings_complete"`
 	LongestUnseenSeconds float64 `json:"longest_unseen_seconds"`
 
 	FloodRatio     float64  `json:"flood_ratio"`
@@ -218,14 +220,14 @@ const maxNotes = 20
 func (s *Summary) callRoll(r *run) {
 	const slack = 2 * time.Second
 	s.Hosts, s.MissingHosts, s.PartialHosts = r.parts[0].Host.Count, []int{}, []int{}
-	s.Complete, s.StarvedExact = r.end >= r.world.Duration-slack, true
+	s.Complete, s.AllSighted = r.end >= r.world.Duration-slack, true
 	if !s.Complete {
 		s.note("the run ended at %s of %s", stamp(r.end), stamp(r.world.Duration))
 	}
 	covered := map[int]time.Duration{}
 	for _, p := range r.parts {
 		covered[p.Host.Index] += p.To - p.From
-		s.StarvedExact = s.StarvedExact && !p.Thinned
+		s.AllSighted = s.AllSighted && !p.Thinned
 	}
 	for host := range s.Hosts {
 		switch span, reported := covered[host]; {
@@ -236,7 +238,7 @@ func (s *Summary) callRoll(r *run) {
 		default:
 			continue
 		}
-		s.StarvedExact = false
+		s.AllSighted = false
 		s.Complete = s.Complete && slices.Contains(r.world.Doomed, host)
 	}
 	if n := len(s.MissingHosts); n > 0 {
@@ -245,9 +247,7 @@ func (s *Summary) callRoll(r *run) {
 	if n := len(s.PartialHosts); n > 0 {
 		s.note("%d of %d hosts reported on only part of the run: %v", n, s.Hosts, s.PartialHosts[:min(n, maxNotes)])
 	}
-	if !s.StarvedExact && s.StarvedNodes > 0 {
-		s.note("not every sighting was reported, so the number of starved nodes is an upper bound")
-	}
+	s.noteSuspects(len(s.MissingHosts)+len(s.PartialHosts) == 0)
 	if s.ShareLimit > FairLimit {
 		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; a node fails at 1.5 times that", 100*s.HostileShare)
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/plan"
 )
 
 // The promises' figures.
@@ -143,6 +144,16 @@ func (w *World) limit() float64 {
 		return min(1, 1.5*w.HostileShare)
 	}
 	return FairLimit
+}
+
+// rangeOf tells apart the addresses that any node might. Under an AS map, that is
+// all that can be known of a node's prefixes without its secret.
+func (w *World) rangeOf(h prefix.Host) uint64 {
+	key := w.Rules.Of(h)
+	if key.AS() == 0 {
+		return uint64(key)
+	}
+	return fold(uint64(key.AS()), uint64(plan.PrefixOf(h)))
 }
 
 func (w *World) seconds() int { return second(w.Duration) + 1 }

@@ -20,7 +20,7 @@ const (
 	roomyHome = 64
 )
 
-// settleAttackers makes the fakes, and works out the floors.
+// settleAttackers makes the fakes.
 func (b *builder) settleAttackers() error {
 	live := b.reachableHomes()
 	ranges, err := b.attackerRanges(live)
@@ -40,14 +40,6 @@ func (b *builder) settleAttackers() error {
 		return errors.New("attack.hostile_seeds needs attackers, and the layout has none")
 	}
 	b.indexFakes(addrs)
-
-	planned := len(b.HostilePrefixes)
-	for _, h := range live {
-		if !b.InHostilePrefix(firstHost(b.homes[h].block)) {
-			planned++
-		}
-	}
-	b.setFloors(planned)
 	return nil
 }
 

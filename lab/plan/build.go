@@ -31,7 +31,7 @@ func New(s *scenario.Scenario, hosts int) (*Plan, error) {
 		rng:  rand.New(rand.NewPCG(s.Seed, 0x706c616e)),
 	}
 	b.space = newSpace(b.rng, s)
-	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.addJoiners, b.pickVictims, b.runTimetable, b.markTakenPorts} {
+	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.setFloors, b.addJoiners, b.pickVictims, b.runTimetable, b.markTakenPorts} {
 		if err := step(); err != nil {
 			return nil, err
 		}

@@ -30,6 +30,8 @@ type Plan struct {
 	Fakes []Fake
 	// HostilePrefixes are the prefixes that hold Fakes.
 	HostilePrefixes []HostilePrefix
+	// Rules group the addresses as a typical node does. Under an AS map each has its own secret.
+	Rules prefix.Rules
 	// Size is the live prefixes that are planned for the start, and Floors the
 	// min-prefixes of every node.
 	Size   int
@@ -39,9 +41,10 @@ type Plan struct {
 	// Directory finds the owner of an address.
 	Directory Directory
 
-	owned   sieve
-	hostile map[prefix.Key]int32 // index in HostilePrefixes
-	live    Counts
+	owned         sieve
+	hostile       map[prefix.Key]int32 // index in HostilePrefixes
+	hostileGroups map[prefix.Key]int   // the fakes in each prefix under Rules
+	live          Counts
 }
 
 // Node is an honest node at one address.
@@ -126,7 +129,7 @@ type HostilePrefix struct {
 	First, Count int
 }
 
-// PrefixOf returns the prefix of an address under the rules of a public network.
+// PrefixOf returns the prefix of an address on a public network without an AS map.
 func PrefixOf(h prefix.Host) prefix.Key {
 	return publicRules.Of(h)
 }

@@ -2,13 +2,12 @@ package plan
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sort"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/network"
-	"github.com/tessellate/peersample/lab/scenario"
 )
 
 // Counts is a number of prefixes over time. It is sorted, and begins at time 0.
@@ -36,18 +35,6 @@ func (c *Counts) set(from time.Duration, prefixes int) {
 	}
 }
 
-// setFloors works out the floors of a network of that size.
-func (b *builder) setFloors(size int) {
-	floor := func(share float64) int { return max(1, int(share*float64(size*2/3))) }
-	b.Size, b.Floors = size, Counts{{0, floor(b.s.Node.Floor)}}
-	byTime := func(x, y scenario.Fault) int { return cmp.Compare(x.At.Duration, y.At.Duration) }
-	for _, f := range slices.SortedStableFunc(slices.Values(b.s.Faults), byTime) {
-		if f.Kind == scenario.Floor {
-			b.Floors.set(f.At.Duration, floor(f.Floor))
-		}
-	}
-}
-
 // turn is a moment at which a node begins or ceases to run or, if node is
 // negative, at which a cut begins or ends.
 type turn struct {
@@ -59,7 +46,7 @@ type turn struct {
 func (p *Plan) turns() (turns []turn) {
 	for i := range p.Nodes {
 		n, runs := &p.Nodes[i], false
-		if !n.NAT.Reachable() || p.InHostilePrefix(n.Addr) {
+		if !n.NAT.Reachable() {
 			continue
 		}
 		for _, e := range n.Events {
@@ -81,15 +68,15 @@ func (p *Plan) turns() (turns []turn) {
 // Reach returns how many prefixes answer a node with that link: the attackers',
 // and those with a reachable honest node that runs, and that no fault parts from it.
 func (p *Plan) Reach(link network.Link) Counts {
-	reach := Counts{{0, len(p.HostilePrefixes)}}
+	answering := maps.Clone(p.hostileGroups)
+	reach := Counts{{0, len(answering)}}
 	runs, counted := make([]bool, len(p.Nodes)), make([]bool, len(p.Nodes))
-	answering := map[prefix.Key]int{}
 	recount := func(at time.Duration, i int) {
 		n := &p.Nodes[i]
 		if counted[i] == (runs[i] && p.Network.Connected(at, link, n.Link)) {
 			return
 		}
-		key := PrefixOf(n.Addr)
+		key := p.Rules.Of(n.Addr)
 		if counted[i] = !counted[i]; counted[i] {
 			answering[key]++
 		} else if answering[key]--; answering[key] == 0 {
@@ -108,18 +95,18 @@ func (p *Plan) Reach(link network.Link) Counts {
 				recount(t.at, i)
 			}
 		}
-		reach.set(t.at, len(p.HostilePrefixes)+len(answering))
+		reach.set(t.at, len(answering))
 	}
 	return reach
 }
 
 // LastingPrefixes returns the live prefixes once all that leave for good have left.
 func (p *Plan) LastingPrefixes() int {
-	staying := map[prefix.Key]bool{}
+	staying := maps.Clone(p.hostileGroups)
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.Leave == Never && n.NAT.Reachable() && !p.InHostilePrefix(n.Addr) {
-			staying[PrefixOf(n.Addr)] = true
+		if n := &p.Nodes[i]; n.Leave == Never && n.NAT.Reachable() {
+			staying[p.Rules.Of(n.Addr)]++
 		}
 	}
-	return len(p.HostilePrefixes) + len(staying)
+	return len(staying)
 }

@@ -65,7 +65,7 @@ func shuffle[T any](rng *rand.Rand, list []T) {
 	rng.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 }
 
-// blockOf returns the /16 or /32 of an address.
+// blockOf returns the /16 or /28 of an address.
 func blockOf(h prefix.Host) netip.Prefix {
 	return enclosing(h, prefix.DefaultBits4, prefix.DefaultBits6)
 }

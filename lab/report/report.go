@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/tessellate/peersample/lab/check"
@@ -64,7 +65,8 @@ func Merge(dirs []string, out string) (*check.Summary, error) {
 	case len(parts) == 0:
 		return nil, fmt.Errorf("no host's result (%s) in %s", partPattern, strings.Join(dirs, ", "))
 	}
-	world, err := check.Rebuild(parts[0])
+	// A settlement holds no scenario.
+	world, err := check.Rebuild(slices.MaxFunc(parts, func(a, b *check.Part) int { return len(a.Source) - len(b.Source) }))
 	if err != nil {
 		return nil, err
 	}

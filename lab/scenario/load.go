@@ -61,8 +61,10 @@ func load(name string, o Overrides) (*Scenario, error) {
 		return nil, err
 	}
 	s.Name, s.Builtin = name, builtin
-	if s.LayoutFile != "" && !filepath.IsAbs(s.LayoutFile) {
-		s.LayoutFile = filepath.Join(filepath.Dir(name), s.LayoutFile)
+	for _, file := range []*string{&s.LayoutFile, &s.ASMap} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(name), *file)
+		}
 	}
 	if err := s.apply(o); err != nil {
 		return nil, err

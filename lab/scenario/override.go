@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 type Overrides struct {
 	Nodes    int
 	Layout   string // path of a layout file
+	ASMap    string // path of an AS map
 	Seed     *uint64
 	Duration time.Duration
 }
@@ -20,6 +22,7 @@ func (s *Scenario) apply(o Overrides) error {
 	if o.Nodes != 0 && o.Layout != "" {
 		return errors.New("give --nodes or --layout, not both: a layout fixes the number of nodes")
 	}
+	s.ASMap = cmp.Or(o.ASMap, s.ASMap)
 	if o.Seed != nil {
 		s.Seed = *o.Seed
 	}

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -40,6 +41,8 @@ type Scenario struct {
 	LayoutFile string `toml:"layout"`
 	// Layout is the content of LayoutFile; nil if addresses are generated.
 	Layout *Layout `toml:"-"`
+	// ASMap names the AS map of every node, relative to the scenario file.
+	ASMap string `toml:"asmap"`
 	// Seed fixes every random choice of the run.
 	Seed uint64 `toml:"seed"`
 	// Duration is the length of the run.
@@ -150,6 +153,9 @@ func (s *Scenario) Validate() error {
 	}
 	if p := s.Population; s.Layout != nil && (p.Prefixes > 0 || p.IPv6 > 0 || p.Crowd > 0 || p.Neighbours > 0) {
 		errs = append(errs, errors.New("a layout fixes the addresses, so population.prefixes, ipv6, crowd and neighbours cannot be set with it"))
+	}
+	if s.ASMap != "" && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == Floor }) {
+		errs = append(errs, errors.New(`under an AS map a new floor regroups the prefixes, which the judge cannot follow; drop asmap or the "floor" fault`))
 	}
 	if len(s.Faults) > MaxFaults {
 		errs = append(errs, fmt.Errorf("%d faults; the limit is %d (use repeat and every)", len(s.Faults), MaxFaults))

@@ -43,7 +43,8 @@ func TestBuiltinsKeepTheirContract(t *testing.T) {
 	}
 	for _, name := range scenario.Builtins() {
 		s := load(t, name, scenario.Overrides{})
-		if s.Churn != 0.03 || s.StartWithin.Duration > 30*time.Second || s.About == "" {
+		slow := name == "founder" || name == "slow-launch"
+		if s.Churn != 0.03 || (s.StartWithin.Duration > 30*time.Second) != slow || s.About == "" {
 			t.Errorf("%s: churn %v, start within %v, about %q", name, s.Churn, s.StartWithin, s.About)
 		}
 		if !strings.Contains(string(manual), "`"+name+"`") {

@@ -164,6 +164,9 @@ func (w *worker) start(e plan.Event, first bool) {
 		DrawsPerSecond: s.Node.DrawsPerSecond,
 		Seeds:          node.Seeds,
 	}
+	if w.plan.Rules.AS != nil {
+		config.Rules = plan.WithSecret(w.plan.Rules, st.random.Uint64())
+	}
 	config.Saved, config.Downtime = st.disk.load(e.At, e.Disk)
 	period := time.Second / time.Duration(node.RoundsPerSecond)
 	st.process = process{

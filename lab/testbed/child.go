@@ -66,6 +66,7 @@ type daemonSpec struct {
 	Listen, Network, StateDir, API string
 	Seeds                          []string
 	MinPrefixes                    int
+	ASMap                          string `json:",omitzero"`
 	Settings                       scenario.Node
 }
 
@@ -154,6 +155,7 @@ func runDaemon(spec *daemonSpec, config peersample.Config) error {
 	daemon.TuneRuntime()
 	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
 	config.MinPrefixes, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.DrawsPerSecond
+	config.ASMap = spec.ASMap
 	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return daemon.Run(context.Background(), daemon.Options{Node: config, API: spec.API})
 }

@@ -49,6 +49,8 @@ type Config struct {
 	// OutDir gets the host's part of the results, and the trace if asked for.
 	OutDir string
 	Trace  bool
+	// KeepDir, if set, gets all of the host's sightings, which its part has no room for.
+	KeepDir string
 	// StateDir gets a folder of this run's state directories, sockets and logs.
 	// If it is empty, that folder is temporary.
 	StateDir string
@@ -154,6 +156,9 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 		h.observer.note(fmt.Sprintf("the attackers were short of CPU and lost %d packets, which may have lowered their share", lost))
 	}
 	part, err := h.checkpoint()
+	if err == nil && h.KeepDir != "" {
+		err = part.WriteWhole(h.KeepDir, h.observer.label)
+	}
 	return &Result{h.observer.world, part, int(h.crashes.Load())}, err
 }
 
@@ -195,7 +200,7 @@ func (h *host) prepare() (err error) {
 	if h.uplink, err = h.openUplink(); err != nil {
 		return err
 	}
-	if err := os.MkdirAll(h.OutDir, 0o755); err != nil {
+	if err := errors.Join(os.MkdirAll(h.OutDir, 0o755), os.MkdirAll(cmp.Or(h.KeepDir, h.OutDir), 0o755)); err != nil {
 		return err
 	}
 	h.observer, err = newObserver(h)

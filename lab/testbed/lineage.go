@@ -173,7 +173,7 @@ func (l *lineage) specFor(steps []step) childSpec {
 	spec.Node = &nodeSpec{
 		daemonSpec: daemonSpec{
 			Network: networkName, StateDir: string(l.disk), API: socketIn(firstSharedFD+stateDirFile, l.disk.socketName()),
-			MinPrefixes: l.plan.Floors.At(l.clock()), Settings: l.Scenario.Node,
+			MinPrefixes: l.plan.Floors.At(l.clock()), Settings: l.Scenario.Node, ASMap: l.Scenario.ASMap,
 		},
 		Socket:    l.socket(l.port),
 		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),

@@ -1,6 +1,8 @@
 package testbed
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -55,7 +57,7 @@ func newObserver(h *host) (*observer, error) {
 	if o.joined = max(0, o.awake); o.joined > 0 {
 		o.label += fmt.Sprintf("-from%dms", o.joined.Milliseconds())
 		o.notes.add(fmt.Sprintf("joined the run at %.1fs", o.joined.Seconds()))
-	} else if err := removeResults(h.OutDir, o.label); err != nil {
+	} else if err := errors.Join(removeResults(h.OutDir, o.label), removeResults(cmp.Or(h.KeepDir, h.OutDir), o.label)); err != nil {
 		return nil, err
 	}
 	if h.Index == 0 && !h.PlainFlood && h.Scenario.Attack.PrefixShare > 0 {
@@ -83,8 +85,9 @@ func removeResults(dir, label string) error {
 	files, err := os.ReadDir(dir)
 	for _, f := range files {
 		part, _ := filepath.Match("part-"+label+"*.bin", f.Name())
+		whole, _ := filepath.Match(check.WholePrefix+label+"*.bin", f.Name())
 		trace, _ := filepath.Match("trace-"+label+"*.jsonl", f.Name())
-		if err == nil && (part || trace) {
+		if err == nil && (part || whole || trace) {
 			err = os.Remove(filepath.Join(dir, f.Name()))
 		}
 	}

@@ -1,0 +1,148 @@
+package check
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+func worldOf(t *testing.T, text string) (*World, *plan.Plan) {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, err := plan.New(s, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return FromPlan(p), p
+}
+
+func TestSlowCutsAddUp(t *testing.T) {
+	w, p := worldOf(t, `churn = 0.0
+fault = [{kind = "hide", count = 1, hidden = 0.25, more = 0.1, at = "100s", every = "1m", repeat = 4, for = "5m"}]`)
+	victim := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Link.Faults != 0 })
+	want := []Exposure{{Span: span(100, 160), Judged: true}, {Span: span(160, 400), Cut: true, Judged: true, Deep: span(280, 400)}}
+	if got := afterLaunch(w).Nodes[victim].Exposures; !slices.Equal(got, want) || len(w.Nodes[victim+1].Exposures) > 0 {
+		t.Errorf("the victim has %+v, and another node %+v", got, w.Nodes[victim+1].Exposures)
+	}
+}
+
+func TestLowerFloorEndsALastingLoss(t *testing.T) {
+	w, _ := worldOf(t, `attack.prefix_share = 0.0
+fault = [{kind = "kill", pick = "prefixes", share = 0.5, spare_seeds = true, at = "100s"}, {kind = "floor", floor = 0.5, at = "200s"}]`)
+	n, loss := afterLaunch(w).Nodes[0], span(100, 200)
+	if want := []Exposure{{Span: loss, Cut: true, Deep: loss}}; !slices.Equal(n.Exposures, want) {
+		t.Errorf("%+v", n.Exposures)
+	}
+	if during, after := n.Truth[150], n.Truth[250]; math.Abs(float64(during.High)-0.5) > 0.01 || after.Low < 0.99 {
+		t.Errorf("the reach is %+v, and then %+v", during, after)
+	}
+}
+
+func TestStaleFloorBindsOnlyNodesThatHaveSeenMore(t *testing.T) {
+	w, p := worldOf(t, `node.floor = 0.5
+fault = [{kind = "split", share = 0.5, at = "200s", for = "100s"}]`)
+	newcomer := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Start > 200*sec })
+	if old, young := afterLaunch(w).Nodes[0].Exposures[0], w.Nodes[newcomer].Exposures[0]; old.Deep != span(200, 300) || young.Deep != (Span{}) || !young.Cut {
+		t.Errorf("a founder has %+v, and a newcomer %+v", old, young)
+	}
+}
+
+func TestVisitExcusesNothing(t *testing.T) {
+	w, _ := plannedWorld(t, "visit", scenario.Overrides{}, 1)
+	if n := afterLaunch(w).Nodes[0]; len(n.Exposures) > 0 || n.Truth[170].Low < 0.99 || w.Outside {
+		t.Errorf("%+v, %+v", n.Exposures, n.Truth[170])
+	}
+}
+
+func TestLostDiskHasNoExcuse(t *testing.T) {
+	w, p := plannedWorld(t, "lost-disk", scenario.Overrides{}, 1)
+	lost := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return len(n.Events) == 3 && n.Events[2].Disk == scenario.EmptyDisk })
+	if got := afterLaunch(w).Nodes[lost].Exposures; len(got) > 0 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestTimeToServeRunsFromWhenTheFloorCanBeMet(t *testing.T) {
+	w, p := worldOf(t, "nodes = 200\nchurn = 0.0\nstart_within = \"150s\"")
+	if live := p.LivePrefixes; live(w.FloorMet) < w.Floor || live(w.FloorMet-1) >= w.Floor || w.FloorMet < Grace {
+		t.Fatalf("the floor of %d is met at %v", w.Floor, w.FloorMet)
+	}
+	for serves, want := range map[time.Duration]string{w.FloorMet + 20*sec: "", w.FloorMet + 61*sec: "recovery/slow to recover", 30 * sec: "recovery/served while cut off"} {
+		d := newIdeal(w)
+		d.tamper = func(node int, t time.Duration, a *act) {
+			a.refuse = t < w.FloorMet && node > 0 || t < serves && node == 0
+		}
+		s := summarize(t, w, d.part(0, 1, scenario.SeedsPerNode))
+		if r := s.Recoveries; strings.Join(failureKinds(s), "") != want || len(r) != 1 || r[0].Cause != "cold_start" || want == "" && math.Abs(r[0].Serving.Max-20) > 0.3 {
+			t.Errorf("serving from %v: %+v\n%s", serves, r, printed(s))
+		}
+	}
+}
+
+func TestOverATenthIsOutsideThePromise(t *testing.T) {
+	for text, want := range map[string]bool{
+		"nodes = 125":                false,
+		"attack.prefix_share = 0.11": true,
+		`fault = [{kind = "kill", share = 0.2, at = "1m"}]`:              true,
+		`fault = [{kind = "kill", share = 0.2, at = "1m", for = "10s"}]`: false,
+	} {
+		if w, _ := worldOf(t, text); w.Outside != want {
+			t.Errorf("%s: attackers hold %.3f, outside %v", text, w.HostileShare, w.Outside)
+		}
+	}
+	w := flatWorld(900, 340*sec)
+	w.HostileShare, w.Outside = 0.2, true
+	s := summarize(t, w, newIdeal(w).part(0, 1, watched))
+	for i, want := range []Outcome{Outside, Held, Outside, Outside} {
+		if s.Verdicts[i].Outcome != want || s.PromisesHeld || !strings.Contains(s.Conclusion(), "held 20.0% of the prefixes and got 9.9%") {
+			t.Fatal(printed(s))
+		}
+	}
+}
+
+func TestHaltedNetworkIsReportedAsHalted(t *testing.T) {
+	for _, c := range []struct {
+		cut  Span
+		want Outcome
+		halt [2]float64
+	}{
+		{Span{100 * sec, Forever}, Halted, [2]float64{100, 400}},
+		{Span{0, Forever}, Halted, [2]float64{0, 400}},
+		{span(100, 160), Held, [2]float64{100, 160}},
+	} {
+		w := flatWorld(900, 400*sec)
+		w.Splits = []string{"kill"}
+		for i := range w.Nodes {
+			w.Nodes[i].Exposures = []Exposure{{Span: c.cut, Cut: true}}
+		}
+		d := newIdeal(w)
+		d.tamper = func(_ int, t time.Duration, a *act) { a.refuse = a.refuse || c.cut.holds(t) }
+		s := summarize(t, w, d.part(0, 1, watched))
+		if s.Verdicts[2].Outcome != c.want || !slices.Equal(s.Halts, [][2]float64{c.halt}) || (s.MinSamplesPerSecond == 0) != (c.want == Halted) {
+			t.Errorf("halts %v:\n%s", s.Halts, printed(s))
+		}
+	}
+}
+
+func TestStatedReachIsComparedWithTheRecentTruth(t *testing.T) {
+	w, _ := worldOf(t, `attack.prefix_share = 0.0
+fault = [{kind = "kill", pick = "prefixes", share = 0.2, spare_seeds = true, at = "100s"}]`)
+	j := New(w)
+	r := j.Node(0)
+	r.Up(0, FirstStart)
+	for _, at := range []time.Duration{90, 110, 140, 150} {
+		r.Round(at*sec, nil, 0)
+		r.Reach(map[time.Duration]float64{90: 1.02, 110: 1, 140: 0.95, 150: 0.78}[at])
+	}
+	if got := summarize(t, w, j.Part(0, w.Duration, HostInfo{})).Reach; math.Abs(got.WorstGap-0.15) > 0.005 || got.At != 140 || got.Off != 0.25 {
+		t.Errorf("%+v", got)
+	}
+}

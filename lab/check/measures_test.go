@@ -1,0 +1,142 @@
+package check
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// deal measures clients whose every sample is a fresh draw, or else the one of period rounds before.
+func deal(prefixes, period int) Comparison {
+	w := flatWorld(160, 2*time.Minute)
+	var totals RoundTotals
+	for node := 0; node < len(w.Nodes); node += 4 {
+		w.Nodes[node].Truth = slices.Repeat([]Truth{{Prefixes: int32(prefixes)}}, w.seconds())
+		r, rng := newRounds(w, node), rand.New(rand.NewPCG(2, uint64(node)))
+		var dealt [][]uint64
+		for t := time.Duration(0); t < w.Duration; t += tick {
+			var round []uint64
+			if n := len(dealt); period > 0 && n/period%4 > 0 {
+				round = dealt[n-period]
+			}
+			for len(round) < RoundSize {
+				if p := uint64(1<<56 + rng.IntN(prefixes)); !slices.Contains(round, p) {
+					round = append(round, p)
+				}
+			}
+			dealt = append(dealt, round)
+			r.add(t, round, &totals)
+		}
+	}
+	return totals.independence().All
+}
+
+func TestIndependenceTellsRepeatedRoundsFromFreshOnes(t *testing.T) {
+	// P(at least 15 of 20) to the 20th power, and a seventh more for the spread of the votes among 12,000.
+	const streak = 7.4e-5
+	fresh := deal(12000, 0)
+	for _, f := range []RoundFigures{fresh.Real, fresh.Ideal} {
+		if math.Abs(f.MeanBreadth-1) > 0.001 || f.WorstBreadth < 0.95 || f.WorstBreadth > 0.985 || f.Echoes != 0 || math.Abs(f.Streak/streak-1) > 0.3 {
+			t.Errorf("independent draws give %+v", f)
+		}
+	}
+	if near := deal(12000, 8); near.Real.MeanBreadth > 0.6 || near.Real.WorstBreadth > 0.41 || math.Abs(near.Real.Echoes-0.75) > 0.01 || *near.StreakRatio < 30 {
+		t.Errorf("rounds that return after 8 give %v", near)
+	}
+	if far := deal(12000, 30); math.Abs(far.Real.MeanBreadth-1) > 0.002 || math.Abs(far.Real.Echoes-0.75) > 0.01 || *far.StreakRatio > 2 {
+		t.Errorf("rounds that return after 30 give %v", far)
+	}
+}
+
+func TestStartsAreToldFromSteadyRunning(t *testing.T) {
+	w := flatWorld(900, 200*sec)
+	w.Nodes[0].Seed = true
+	d, j := newIdeal(w), New(w)
+	d.tamper = func(_ int, t time.Duration, a *act) {
+		load := Traffic{PacketsOut: 1, PacketsIn: 2, BytesOut: 100}
+		switch {
+		case t <= 5*sec:
+			load = Traffic{PacketsOut: 10, PacketsIn: 20, BytesOut: 1000}
+		case t == 30*sec:
+			load.FlowSum, load.FlowWindows, load.FlowMax = 900, 1, 900
+		case t%(30*sec) == 0:
+			load.FlowSum, load.FlowWindows, load.FlowMax = 300, 1, 300
+		}
+		if j.Node(0).AddTraffic(load); t < 20*sec {
+			a.hostileShare = 1
+		}
+	}
+	d.play(j, 0)
+	s := summarize(t, w, j.Part(0, w.Duration, HostInfo{}))
+	if c := s.Starts[0]; c.ToServe.Sent != 220 || c.Early.Received != 600 || c.Flows.Max != 900 || c.Share != 1 {
+		t.Errorf("the start: %+v", c)
+	}
+	if c := s.Steady; c.Sent != 120 || c.Received != 240 || c.MaxFlows != 300 {
+		t.Errorf("steady running: %+v", c)
+	}
+	if c := s.BusiestSeed; c.At != 0 || c.Sent != 40 || c.BytesSent != 4000 {
+		t.Errorf("the seed: %+v", c)
+	}
+}
+
+func TestEveryFailureIsListedWithItsTimeAndHost(t *testing.T) {
+	w := flatWorld(900, 340*sec)
+	d := newIdeal(w)
+	d.tamper = func(node int, t time.Duration, a *act) {
+		a.refuse = a.refuse || node%3 > 0 && t == time.Duration(100+node)*sec
+	}
+	var parts []*Part
+	for host := range 3 {
+		parts = append(parts, d.part(host, 3, 15))
+		parts[host].Host.Real = true
+	}
+	s := summarize(t, w, parts...)
+	failures := s.Verdicts[2].Failures
+	if len(failures) != 10 || !strings.Contains(printed(s), "and 7 more (refused), all in 101s..114s, on 2 hosts; 5 on host 1; 5 on host 2") {
+		t.Fatal(printed(s))
+	}
+	if last := failures[9]; last.Node != w.Nodes[14].Host.String() || last.From != 114 || *last.Host != 2 {
+		t.Errorf("%+v", last)
+	}
+}
+
+func TestSuspectsAreSettled(t *testing.T) {
+	const shunned, overlooked = 2, 5
+	w := flatWorld(900, 340*sec)
+	d := newIdeal(w)
+	d.tamper = func(_ int, _ time.Duration, a *act) { a.shun = w.Nodes[shunned].Host }
+	var wholes, parts []*Part
+	for host := range 2 {
+		whole := d.part(host, 2, 2*watched)
+		var kept []int
+		_ = eachPosition(whole.Sightings, math.MaxInt, func(at int) {
+			if at%len(w.Nodes) != overlooked {
+				kept = append(kept, at)
+			}
+		})
+		thin := *whole
+		thin.Sightings, thin.Thinned = encodePositions(kept), true
+		wholes, parts = append(wholes, whole), append(parts, &thin)
+	}
+	s := summarize(t, w, parts...)
+	if s.StarvedNodes != 2 || s.StarvedExact || !strings.Contains(printed(s), "--suspects 2,5") {
+		t.Fatal(printed(s))
+	}
+	for host, whole := range wholes {
+		small, err := whole.Settle([]int{overlooked, shunned})
+		if err != nil {
+			t.Fatal(err)
+		}
+		parts = append(parts, small)
+		if s = summarize(t, w, parts...); s.StarvedExact != (host == 1) {
+			t.Fatalf("settled by %d hosts:\n%s", host+1, printed(s))
+		}
+	}
+	// 24 clients take 230,400 samples in 2 minutes, of 500 prefixes, and it shares its own.
+	if f := s.Verdicts[3].Failures; len(f) != 1 || f[0].Node != w.Nodes[shunned].Host.String() || math.Abs(*f[0].Due/230.4-1) > 0.05 || s.StarvedThoughDue != 1 {
+		t.Error(printed(s))
+	}
+}

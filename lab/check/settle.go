@@ -1,0 +1,76 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/google/renameio/v2"
+)
+
+// mostSuspects bounds the nodes that one command settles.
+const mostSuspects = 250
+
+// WholePrefix begins the name of a file that WriteWhole wrote.
+const WholePrefix = "sightings-"
+
+// WriteWhole writes the part with every sighting to dir, for Settle.
+func (p *Part) WriteWhole(dir, label string) error {
+	return renameio.WriteFile(filepath.Join(dir, WholePrefix+label+".bin"), p.encode(), 0o644)
+}
+
+// Settle returns a small part that adds every sighting of the suspects to the
+// thinned form of p. They are indexes in World.Nodes.
+func (p *Part) Settle(suspects []int) (*Part, error) {
+	if p.Thinned || p.Settles != nil {
+		return nil, errors.New("it does not hold every sighting")
+	}
+	if len(suspects) == 0 || slices.Min(suspects) < 0 || slices.Max(suspects) >= p.Nodes {
+		return nil, fmt.Errorf("suspects are numbered from 0 to %d", p.Nodes-1)
+	}
+	small := &Part{
+		Version: p.Version, Fingerprint: p.Fingerprint, Host: HostInfo{Index: p.Host.Index, Count: p.Host.Count},
+		From: p.From, To: p.To, Nodes: p.Nodes, Settles: slices.Sorted(slices.Values(suspects)),
+	}
+	var kept []int
+	err := eachPosition(p.Sightings, uint64(second(p.To)+1)*uint64(p.Nodes), func(at int) {
+		if small.settles(at % p.Nodes) {
+			kept = append(kept, at)
+		}
+	})
+	small.Sightings = encodePositions(kept)
+	return small, err
+}
+
+func (p *Part) settles(node int) bool {
+	_, found := slices.BinarySearch(p.Settles, node)
+	return found
+}
+
+// settled reports whether every host that reported has given all its sightings of a node.
+func (r *run) settled(node int) bool {
+	return !slices.ContainsFunc(r.parts, func(p *Part) bool {
+		return p.Thinned && !slices.ContainsFunc(r.settlements[p.Host.Index], func(s *Part) bool {
+			return s.From == p.From && s.To >= p.To && s.settles(node)
+		})
+	})
+}
+
+// noteSuspects says whether the count of starved nodes is exact, and how to make it so.
+func (s *Summary) noteSuspects(allReported bool) {
+	s.StarvedExact = s.StarvedNodes == 0 || allReported && len(s.Suspects) == 0
+	if s.StarvedExact {
+		return
+	}
+	s.note("not every sighting was reported, so the number of starved nodes is an upper bound")
+	var numbers []string
+	for _, node := range s.Suspects[:min(len(s.Suspects), mostSuspects)] {
+		numbers = append(numbers, strconv.Itoa(node))
+	}
+	if len(numbers) > 0 {
+		s.note("to settle %d of them, run on each host, and report again: peersample-lab settle KEEP --out OUT --suspects %s", len(numbers), strings.Join(numbers, ","))
+	}
+}

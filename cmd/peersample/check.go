@@ -3,8 +3,6 @@ package main
 import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
-
-	"github.com/tessellate/peersample/internal/asmap"
 )
 
 func newCheck() *cobra.Command {
@@ -23,10 +21,8 @@ func newCheck() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if path := config.settings.ASMap; path != "" {
-			if _, err := asmap.Load(path); err != nil {
-				return err
-			}
+		if err := config.settings.checkMaps(); err != nil {
+			return err
 		}
 		for _, name := range strayVariables() {
 			cmd.PrintErrf("peersample: ignoring %s, which is no setting\n", name)

@@ -49,7 +49,13 @@ func (r *reloader) reload() error {
 		}
 		later = append(later, k)
 	}
-	// The map comes first, as the only setting that load has not checked.
+	if err := s.checkMaps(); err != nil {
+		return err
+	}
+	// From here a call fails only if a map has changed since that check, so the maps come first.
+	if err := r.node.SetCensusASMap(s.CensusASMap); err != nil {
+		return err
+	}
 	if err := r.node.SetASMap(s.ASMap); err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/asmap"
 	"github.com/tessellate/peersample/internal/daemon"
 	"github.com/tessellate/peersample/internal/prefix"
 )
@@ -45,6 +46,7 @@ type settings struct {
 	NotServing      bool     `toml:"not-serving"`
 	DrawsPerSecond  int      `toml:"draws-per-second"`
 	MinReach        float64  `toml:"min-reach"`
+	CensusASMap     string   `toml:"census-asmap" reload:"yes"`
 	LogLevel        string   `toml:"log-level" reload:"yes"`
 }
 
@@ -95,6 +97,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
 	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 5 to 80")
 	f.Float64Var(&s.MinReach, "min-reach", 0, "refuse below this `SHARE` of the usual prefixes (default two thirds)")
+	f.StringVar(&s.CensusASMap, "census-asmap", "", "asmap `FILE` that only names holders, for the census and its warning")
 	f.StringVar(&s.LogLevel, "log-level", "info", "least `LEVEL` to log: debug, info, warn or error")
 }
 
@@ -136,6 +139,7 @@ func (s settings) check() (configuration, error) {
 		IPv4PrefixBits:  s.IPv4Prefix,
 		IPv6PrefixBits:  s.IPv6Prefix,
 		ASMap:           s.ASMap,
+		CensusASMap:     s.CensusASMap,
 		Advertise:       s.Advertise,
 		ServicePort:     uint16(s.ServicePort),
 		ServiceKey:      key,
@@ -148,6 +152,18 @@ func (s settings) check() (configuration, error) {
 		PortMapping:     s.PortMapping,
 	}
 	return configuration{s, daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}, level}, errors.Join(append(faults, config.Validate())...)
+}
+
+// checkMaps reads the files that check does not open.
+func (s settings) checkMaps() error {
+	for _, path := range []string{s.ASMap, s.CensusASMap} {
+		if path != "" {
+			if _, err := asmap.Load(path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func defaultState() (string, error) {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -43,12 +42,6 @@ func inBubble(t *testing.T, test func(t *testing.T, m *memNet)) {
 
 func newMemNet(t testing.TB) *memNet {
 	return &memNet{t: t, epoch: time.Now(), ports: map[netip.AddrPort]*memPort{}, sent: map[path]time.Time{}}
-}
-
-func (m *memNet) setMeddler(meddle func(from, to *netip.AddrPort, data []byte) bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.meddle = meddle
 }
 
 func (m *memNet) lastSent(from, to netip.AddrPort, kind wire.Kind) time.Time {
@@ -141,11 +134,6 @@ type testNode struct {
 // address gives node i a prefix of its own.
 func address(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(i + 1), 0, 1}), 7946)
-}
-
-// address6 is address for IPv6.
-func address6(i int) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0xfd, 2: byte(i + 1), 15: 1}), 7946)
 }
 
 // member is the config of a node that joins through node 0.
@@ -277,14 +265,6 @@ func (b *logBuffer) String() string {
 
 func fixedName(addrs ...netip.Addr) Resolver {
 	return resolverFunc(func(context.Context, string) ([]netip.Addr, error) { return addrs, nil })
-}
-
-// returns reports whether a round of any of the nodes holds the peer.
-func returns(nodes []*testNode, id ID) bool {
-	return slices.ContainsFunc(nodes, func(n *testNode) bool {
-		peers, _ := n.Sample(20)
-		return slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == id })
-	})
 }
 
 type resolverFunc func(ctx context.Context, host string) ([]netip.Addr, error)

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -43,4 +44,14 @@ func TestWildcardAnswersFromTheContactedAddress(t *testing.T) {
 			return slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == seed.ID() && p.Addr == contacted })
 		})
 	})
+}
+
+// A node on loopback has no router to ask, so nothing is sent.
+func TestPortMappingReportsItsProblem(t *testing.T) {
+	t.Parallel()
+	var logs logBuffer
+	config := loopbackConfig("127.0.0.1:0")
+	config.PortMapping, config.Logger = true, slog.New(slog.NewTextHandler(&logs, nil))
+	startReal(t, config)
+	await(t, time.Minute, "the problem is logged", func() bool { return strings.Contains(logs.String(), "port mapping has failed") })
 }

@@ -77,15 +77,15 @@ func (n *Node) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Even
 		}
 		client, interval := n.NewClient(), cmp.Or(request.Interval, DefaultInterval)
 		start := n.node.Now()
-		for index := time.Duration(0); ; index++ {
-			if err := n.node.Sleep(ctx, start+index*interval-n.node.Now()); err != nil {
+		dealAt := func(index int64) time.Duration { return start + time.Duration(index)*interval }
+		for index := int64(0); ; index++ {
+			if err := n.node.Sleep(ctx, dealAt(index)-n.node.Now()); err != nil {
 				yield(Event{}, err)
 				return
 			}
-			index = max(index, (n.node.Now()-start-request.Ahead)/interval)
-			due := start + index*interval + request.Ahead
+			index = max(index, int64((n.node.Now()-start-request.Ahead)/interval))
 			round, err := client.deal(nil, request.Request, request.Ahead)
-			round.DueAt = n.node.Wall().Add(due - n.node.Now())
+			round.DueAt = n.node.Wall().Add(dealAt(index) + request.Ahead - n.node.Now())
 			if errors.Is(err, ErrClosed) {
 				yield(Event{}, err)
 				return

@@ -24,7 +24,7 @@ func TestNowIsUptime(t *testing.T) {
 
 // A time namespace looks like a machine that has been suspended for a day: the
 // boot clock is that far ahead of the monotonic one.
-func TestFieldCase07ClockCountsSuspend(t *testing.T) {
+func TestClockCountsSuspend(t *testing.T) {
 	suspended := func(args ...string) *exec.Cmd {
 		return exec.Command("unshare", append([]string{"--map-root-user", "--time", "--boottime", "86400", "--fork"}, args...)...)
 	}

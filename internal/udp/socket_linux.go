@@ -22,7 +22,7 @@ type Socket struct {
 	in, out batch
 	payload []byte // maxSize bytes for each message of in
 
-	lines  lines
+	queues peerQueues
 	gauges []gauge
 }
 
@@ -128,14 +128,14 @@ func (s *Socket) ReadBatch(packets []Packet) (n int, err error) {
 			s.in.expect(i, s.payload[i*s.maxSize:][:s.maxSize])
 		}
 	}
-	// The lines and the common queue each get half of a batch, and what the other leaves.
+	// The peers' queues and the common queue each get half of a batch, and what the other leaves.
 	headers := s.in.headers[:len(packets)]
-	n = s.lines.read(headers[:len(headers)/2])
+	n = s.queues.read(headers[:len(headers)/2])
 	count, errno := call(unix.SYS_RECVMMSG, s.fd, headers[n:])
 	if n += count; errno != 0 && errno != unix.EAGAIN {
 		err = os.NewSyscallError("recvmmsg", errno)
 	}
-	n += s.lines.read(headers[n:])
+	n += s.queues.read(headers[n:])
 	for i := range n {
 		room := s.payload[i*s.maxSize:][:s.maxSize:s.maxSize]
 		packets[i] = Packet{Remote: s.in.source(i), Local: s.local, Data: room[:s.in.headers[i].size]}
@@ -188,5 +188,5 @@ func call(trap uintptr, fd int, headers []header) (int, unix.Errno) {
 func (s *Socket) Close() error {
 	fd := s.fd
 	s.fd, s.gauges = -1, nil
-	return os.NewSyscallError("close", errors.Join(s.lines.close(), unix.Close(fd)))
+	return os.NewSyscallError("close", errors.Join(s.queues.close(), unix.Close(fd)))
 }

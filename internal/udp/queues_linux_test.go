@@ -132,13 +132,13 @@ func TestICMPErrorHidesNoReply(t *testing.T) {
 // The peer's own socket stands in for a forger of its address.
 func TestLineHoldsAsMuchAsAStockSocket(t *testing.T) {
 	s, at := cramped(t, "127.0.0.1:0", "127.0.0.1")
-	lined, plain := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
-	expect(t, s, lined.LocalAddr())
-	send(t, lined, at, 2000, 35)
+	expected, plain := listen(t, "127.0.0.1:0"), listen(t, "127.0.0.1:0")
+	expect(t, s, expected.LocalAddr())
+	send(t, expected, at, 2000, 35)
 	send(t, plain, at, 2000, 35)
 	s.Poll()
-	if got := drain(t, s, at); got[lined.LocalAddr()] < got[plain.LocalAddr()] {
-		t.Errorf("a line held %d packets, and the common queue %d", got[lined.LocalAddr()], got[plain.LocalAddr()])
+	if got := drain(t, s, at); got[expected.LocalAddr()] < got[plain.LocalAddr()] {
+		t.Errorf("a queue held %d packets, and the common queue %d", got[expected.LocalAddr()], got[plain.LocalAddr()])
 	}
 }
 
@@ -200,7 +200,7 @@ func idlePeers(count int) (peers []netip.AddrPort) {
 	return peers
 }
 
-func BenchmarkOpenAndCloseALine(b *testing.B) {
+func BenchmarkOpenAndCloseAPeerQueue(b *testing.B) {
 	s, peers := listen(b, "127.0.0.1:0"), idlePeers(64)
 	for i := 0; b.Loop(); i++ {
 		expect(b, s, peers[i%2:][:32]...)
@@ -208,7 +208,7 @@ func BenchmarkOpenAndCloseALine(b *testing.B) {
 }
 
 // The kernel searches all the sockets of a port for each packet.
-func BenchmarkFloodPacketAmongLines(b *testing.B) {
+func BenchmarkFloodPacketAmongPeerQueues(b *testing.B) {
 	for name, count := range map[string]int{"0": 0, "32": 32, "512": 512} {
 		b.Run(name, func(b *testing.B) {
 			s, flooder := listen(b, "127.0.0.1:0"), listen(b, "127.0.0.1:0")
@@ -221,5 +221,17 @@ func BenchmarkFloodPacketAmongLines(b *testing.B) {
 				_, _ = s.ReadBatch(in)
 			}
 		})
+	}
+}
+
+// An emulator such as qemu-user returns only the first number, and reports success.
+func TestShortReadingOfTheKernelIsNoOverflow(t *testing.T) {
+	whole := meminfo{unix.SK_MEMINFO_RMEM_ALLOC: 900, unix.SK_MEMINFO_RCVBUF: 1000, unix.SK_MEMINFO_DROPS: 1}
+	var g gauge
+	if full := g.judge(meminfo{unix.SK_MEMINFO_RMEM_ALLOC: 900}, 4); full != 0 {
+		t.Errorf("a short reading gave %v", full)
+	}
+	if first, second := g.judge(whole, 4*len(whole)), g.judge(whole, 4*len(whole)); first != 1 || second != 0.9 {
+		t.Errorf("whole readings gave %v after a drop, and then %v", first, second)
 	}
 }

@@ -33,6 +33,6 @@ func (s *Socket) Separate(shapes ...Shape) error {
 		return cmp.Or(os.NewSyscallError("setsockopt", err), unix.Close(fd))
 	}
 	s.gauges = append(s.gauges, gauge{fd: fd})
-	s.lines.add(netip.AddrPort{}, fd)
+	s.queues.add(netip.AddrPort{}, fd)
 	return nil
 }

@@ -12,21 +12,21 @@ import (
 )
 
 const (
-	// lineBytes is the buffer asked for a line: all that a stock Linux grants any socket,
+	// queueBytes is the buffer asked for each peer: all that a stock Linux grants any socket,
 	// so that forging a peer's address is no cheaper a way to fill one.
-	lineBytes = 208 << 10
-	// lineTries bounds the reads of a line that end in an error.
-	lineTries = 4
+	queueBytes = 208 << 10
+	// queueTries bounds the reads of a queue that end in an error.
+	queueTries = 4
 )
 
-// lines are sockets on the same port, each connected to one peer. The kernel hands
-// a packet to the socket that fits it best, so packets from other addresses can't fill a line.
-type lines struct {
-	// peers has the zero address for the queue that Separate makes, which is read like a line.
+// peerQueues are sockets on the same port, each connected to one peer. The kernel hands
+// a packet to the socket that fits it best, so packets from other addresses can't fill a peer's queue.
+type peerQueues struct {
+	// peers has the zero address for the queue that Separate makes, which is read like a peer's.
 	peers []netip.AddrPort
 	// polls has the socket of each peer. Its Revents is set from Poll until it is read to its end.
 	polls []unix.PollFd
-	// turn is the line that was read last.
+	// turn is the queue that was read last.
 	turn int
 	// missing is scratch space for Expect.
 	missing map[netip.AddrPort]bool
@@ -36,7 +36,7 @@ type lines struct {
 // kept when all others overflow, and closes the queues of the last call that are
 // not named again. Each costs a file descriptor. Packets in them are read only after Poll.
 func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
-	l := &s.lines
+	l := &s.queues
 	if l.missing == nil {
 		l.missing = map[netip.AddrPort]bool{}
 	}
@@ -56,20 +56,20 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 	}
 	l.peers, l.polls = l.peers[:kept], l.polls[:kept]
 	for peer := range l.missing {
-		err = cmp.Or(s.openLine(peer), err)
+		err = cmp.Or(s.openQueue(peer), err)
 	}
 	return err
 }
 
-func (s *Socket) openLine(peer netip.AddrPort) error {
-	fd, err := s.sharePort(lineBytes)
+func (s *Socket) openQueue(peer netip.AddrPort) error {
+	fd, err := s.sharePort(queueBytes)
 	if err != nil {
 		return err
 	}
 	if err := unix.Connect(fd, s.sockaddr(peer)); err != nil {
 		return cmp.Or(os.NewSyscallError("connect", err), unix.Close(fd))
 	}
-	s.lines.add(peer, fd)
+	s.queues.add(peer, fd)
 	return nil
 }
 
@@ -89,43 +89,43 @@ func (s *Socket) sharePort(buffer int) (int, error) {
 	return fd, nil
 }
 
-func (l *lines) add(peer netip.AddrPort, fd int) {
+func (l *peerQueues) add(peer netip.AddrPort, fd int) {
 	l.peers, l.polls = append(l.peers, peer), append(l.polls, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 }
 
-func (l *lines) poll() {
+func (l *peerQueues) poll() {
 	if len(l.polls) > 0 {
 		var now unix.Timespec
 		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&l.polls[0])), uintptr(len(l.polls)), uintptr(unsafe.Pointer(&now)), 0, 0, 0)
 	}
 }
 
-func (l *lines) close() (err error) {
-	for _, line := range l.polls {
-		err = cmp.Or(err, unix.Close(int(line.Fd)))
+func (l *peerQueues) close() (err error) {
+	for _, queue := range l.polls {
+		err = cmp.Or(err, unix.Close(int(queue.Fd)))
 	}
-	*l = lines{}
+	*l = peerQueues{}
 	return err
 }
 
-// read fills the first headers from the lines that Poll found ready, and returns how
-// many. The lines take turns, so that a peer who keeps its own full holds up no other.
-func (l *lines) read(headers []header) (n int) {
+// read fills the first headers from the queues that Poll found ready, and returns how
+// many. The queues take turns, so that a peer who keeps its own full holds up no other.
+func (l *peerQueues) read(headers []header) (n int) {
 	for i := 0; i < len(l.polls) && n < len(headers); i++ {
 		l.turn = (l.turn + 1) % len(l.polls)
-		line := &l.polls[l.turn]
-		if line.Revents == 0 {
+		queue := &l.polls[l.turn]
+		if queue.Revents == 0 {
 			continue
 		}
 		// An ICMP error, which anyone can forge, is reported ahead of the packets that wait.
-		for range lineTries {
-			count, errno := call(unix.SYS_RECVMMSG, int(line.Fd), headers[n:])
+		for range queueTries {
+			count, errno := call(unix.SYS_RECVMMSG, int(queue.Fd), headers[n:])
 			if n += count; errno == 0 || errno == unix.EAGAIN {
 				break
 			}
 		}
 		if n < len(headers) {
-			line.Revents = 0
+			queue.Revents = 0
 		}
 	}
 	return n

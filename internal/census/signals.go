@@ -23,7 +23,7 @@ const (
 	// holderSigmas is by how many standard errors a share must pass HolderShare.
 	holderSigmas = 3
 	// holderEvery is how often the largest holder is looked for, which takes a sort.
-	holderEvery = 15 * time.Second
+	holderEvery = 30 * time.Second
 )
 
 // Signals are the census's alarms, each with the figure behind it.

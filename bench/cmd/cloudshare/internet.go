@@ -11,7 +11,7 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-const honestPort, hostilePort = 1, 2
+const honestPort, hostilePort = 7946, 7945
 
 // A subnet is the top 24 bits of an IPv4 address.
 type subnet uint32
@@ -19,6 +19,12 @@ type subnet uint32
 // host stands for any host of the subnet: a census tells no finer address apart.
 func (s subnet) host(port uint16) prefix.Host {
 	return prefix.V4(uint32(s)<<8|1, port)
+}
+
+// tenant returns the nth honest host of the subnet.
+func (s subnet) tenant(n int) prefix.Host {
+	const addresses = 254
+	return prefix.V4(uint32(s)<<8|uint32(1+n%addresses), honestPort+uint16(n/addresses))
 }
 
 // A block lists some subnets of one /16.
@@ -67,15 +73,15 @@ func survey(lookup func(netip.Addr) uint32, inCloud map[uint32]bool) *internet {
 // populate places honest nodes in random routed /16s, each /16's nodes with one
 // provider, chosen by its share of that /16. With a tenantShare above zero, the
 // cloud instead gets random crowds up to that share of the nodes, and no others.
-func (net *internet) populate(nodes int, tenantShare float64, rng *rand.Rand) ([]prefix.Host, error) {
-	sizes := crowd.Sizes(nodes, crowd.Prefixes(nodes), rng)
+func (net *internet) populate(nodes, prefixes int, tenantShare float64, rng *rand.Rand) ([]prefix.Host, error) {
+	sizes := crowd.Sizes(nodes, prefixes, rng)
 	shuffle(sizes, rng)
 	anywhere, rented := slices.Clone(net.routed), slices.Clone(net.cloud)
 	shuffle(anywhere, rng)
 	shuffle(rented, rng)
 
 	var hosts []prefix.Host
-	used := map[subnet]bool{}
+	used, inSubnet := map[subnet]bool{}, map[subnet]int{}
 	room := int(tenantShare * float64(nodes))
 	for _, size := range sizes {
 		from, tenant := &anywhere, size <= room && len(rented) > 0
@@ -94,7 +100,9 @@ func (net *internet) populate(nodes int, tenantShare float64, rng *rand.Rand) ([
 			}
 			b = slices.DeleteFunc(slices.Clone(b), func(s subnet) bool { return net.as(s) != as })
 			for range size {
-				hosts = append(hosts, b[rng.IntN(len(b))].host(honestPort))
+				s := b[rng.IntN(len(b))]
+				hosts = append(hosts, s.tenant(inSubnet[s]))
+				inSubnet[s]++
 			}
 			used[b[0]>>8], placed = true, true
 		}
@@ -131,6 +139,34 @@ func (net *internet) smallASes(k int, rng *rand.Rand) (hosts []prefix.Host) {
 	small := sort.Search(len(net.bySize), func(i int) bool { return len(net.bySize[i]) > 1 })
 	for _, i := range rng.Perm(small)[:min(k, small)] {
 		hosts = append(hosts, net.bySize[i][0].host(hostilePort))
+	}
+	return hosts
+}
+
+// brokered takes one address in each AS of the k /16s that are shared by the most ASes.
+func (net *internet) brokered(k int) []prefix.Host {
+	perBlock := make([][]prefix.Host, len(net.routed))
+	for i, b := range net.routed {
+		seen := map[uint32]bool{}
+		for _, s := range b {
+			if as := net.as(s); !seen[as] {
+				seen[as], perBlock[i] = true, append(perBlock[i], s.host(hostilePort))
+			}
+		}
+	}
+	slices.SortStableFunc(perBlock, func(a, b []prefix.Host) int { return len(b) - len(a) })
+	return slices.Concat(perBlock[:min(k, len(perBlock))]...)
+}
+
+// scattered takes one address in each of so many /16s without an honest node that they are a tenth of all.
+// It avoids capped ASes, where an address is worth less.
+func (net *internet) scattered(honest []prefix.Host, capped prefix.Rules, rng *rand.Rand) (hosts []prefix.Host) {
+	used := count(prefix.Rules{}, honest)
+	for _, i := range rng.Perm(len(net.routed)) {
+		b := net.routed[i]
+		if h := b[rng.IntN(len(b))].host(hostilePort); len(hosts) < used.groups()/9 && used.hosts[used.rules.Of(h)] == nil && capped.AS(h.Addr()) == 0 {
+			hosts = append(hosts, h)
+		}
 	}
 	return hosts
 }

@@ -1,23 +1,24 @@
-// Command cloudshare works out, on a real AS map, what an attacker earns by
-// renting across a cloud with and without grouping by AS, what that grouping
-// costs honest nodes, and what it opens to an attacker who holds many ASes.
+// Command cloudshare works out, on a real AS map, what attackers earn from a cloud and from many
+// small ASes, with and without a cap on each AS, and what the cap costs honest nodes.
 //
-// It computes the expected shares of an ideal sampler, which draws a group, then
-// a /24 in it, then a host, each evenly. It sends no packet.
+// By default it computes the expected shares of an ideal sampler, which draws a group, then a
+// /24 in it, then a host, each evenly. With -sim it runs the real protocol in the simulator.
+// It sends no packet.
 package main
 
 import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/tessellate/peersample/bench/internal/crowd"
 	"github.com/tessellate/peersample/internal/asmap"
-	"github.com/tessellate/peersample/internal/prefix"
 )
 
 func main() {
@@ -31,14 +32,27 @@ func run() error {
 	path := flag.String("asmap", "", "AS map `file`")
 	numbers := flag.String("cloud", "16509", "the cloud's AS `numbers`, with commas between them")
 	nodes := flag.Int("nodes", 50000, "honest nodes")
+	prefixes := flag.Int("prefixes", 0, "their /16s (default: as many as a real network of that size has)")
+	tenants := flag.Float64("tenants", 0, "`share` of the nodes that are in the cloud (default: as they fall)")
 	seed := flag.Uint64("seed", 1, "seed of the layout")
 	ipv6 := flag.Bool("ipv6", false, "compare IPv6 prefix lengths instead")
+	attackName := flag.String("sim", "", "simulate this `attack`: "+strings.Join(attackNames, ", "))
+	capped := flag.Bool("cap", true, "with -sim: give the nodes the map")
+	duration := flag.Duration("duration", 3*time.Minute, "with -sim: virtual time; the last 2 minutes are measured")
 	flag.Parse()
-	if *path == "" {
+	switch {
+	case *path == "":
 		return errors.New("-asmap is required")
-	}
-	if *nodes < 100 || *nodes > 50000 {
+	case *nodes < 100 || *nodes > 50000:
 		return errors.New("-nodes must be from 100 to 50000, the range of the layout rule")
+	case *prefixes < 0 || *prefixes > *nodes:
+		return errors.New("-prefixes must be from 1 to -nodes")
+	case *attackName != "" && !slices.Contains(attackNames, *attackName):
+		return errors.New("-sim must be one of " + strings.Join(attackNames, ", "))
+	case *duration <= seenWithin:
+		return errors.New("-duration must be over 2 minutes")
+	case *prefixes == 0:
+		*prefixes = crowd.Prefixes(*nodes)
 	}
 	cloud := map[uint32]bool{}
 	for field := range strings.SplitSeq(*numbers, ",") {
@@ -56,56 +70,23 @@ func run() error {
 		compareLengths(os.Stdout, m, *seed)
 		return nil
 	}
-	return report(os.Stdout, survey(m.Lookup, cloud), *nodes, *seed)
-}
 
-func report(out io.Writer, net *internet, nodes int, seed uint64) error {
+	net := survey(m.Lookup, cloud)
 	if len(net.cloud) == 0 {
 		return errors.New("the map gives the cloud no IPv4 address")
 	}
-	fmt.Fprintf(out, "routed: %d /16s, %d ASes; the cloud: %d /16s, %d /24s; %d honest nodes, seed %d\n",
-		len(net.routed), len(net.bySize), len(net.cloud), len(net.everyCloudSubnet()), nodes, seed)
-
-	groupings := []struct {
-		name  string
-		rules prefix.Rules
-	}{{"/16", prefix.Rules{}}, {"AS", prefix.Rules{AS: net.lookup}}}
-	rng := rand.New(rand.NewPCG(seed, 0))
-	wide, deep := net.everyCloudPrefix(rng), net.everyCloudSubnet()
-
-	var earns, costs, reverse strings.Builder
-	for _, tenantShare := range []float64{0, 0.10, 0.25} {
-		honest, err := net.populate(nodes, tenantShare, rng)
-		if err != nil {
-			return err
-		}
-		tenants := net.tenants(honest)
-		for _, g := range groupings {
-			quiet, underWide, underDeep := count(g.rules, honest), count(g.rules, honest, wide), count(g.rules, honest, deep)
-			row := fmt.Sprintf("| %d | %s |", len(tenants), g.name)
-			fmt.Fprintf(&earns, "%s %d | %.2f%% | %.2f%% |\n", row, quiet.groups(),
-				100*underWide.share(wide), 100*underDeep.share(deep))
-
-			seatings := float64(nodes) * seatingsPerWindow
-			fmt.Fprintf(&costs, "%s %.0f | %d | %.1f | %.0f | %.0f | %.1f | %.0f |\n", row,
-				seatings/float64(quiet.groups()), quiet.largest(),
-				seatings*quiet.median(tenants), quiet.missed(tenants, seatings), quiet.missed(honest, seatings),
-				seatings*underDeep.median(tenants), underDeep.missed(tenants, seatings))
-
-			if tenantShare == 0 {
-				for _, k := range []int{100, 300, 1000, 3000} {
-					bought := net.smallASes(k, rng)
-					fmt.Fprintf(&reverse, "| %s | %d | %.1f%% |\n", g.name, len(bought), 100*count(g.rules, honest, bought).share(bought))
-				}
-			}
-		}
+	rng := rand.New(rand.NewPCG(*seed, 0))
+	honest, err := net.populate(*nodes, *prefixes, *tenants, rng)
+	if err != nil {
+		return err
 	}
-	fmt.Fprint(out, "\nWhat the cloud earns an attacker\n\n",
-		"| Honest tenants | Grouping | Honest groups | One address in each /16 | One in each /24 |\n|---|---|---|---|---|\n", &earns,
-		"\nWhat honest nodes get in 2 minutes (missed: expected number never seated, if none asks to be seen)\n\n",
-		"| Honest tenants | Grouping | Seatings a group | Largest group | Median tenant's seatings | Tenants missed | All missed |",
-		" Median tenant's, attacker in each /24 | Tenants missed then |\n|---|---|---|---|---|---|---|---|---|\n", &costs,
-		"\nWhat one address in each of many ASes of a single /24 earns\n\n",
-		"| Grouping | ASes | Hostile share |\n|---|---|---|\n", &reverse)
+	w := newWorld(m, net, honest, rng)
+	fmt.Printf("routed: %d /16s, %d ASes; the cloud: %d /16s; %d honest nodes in %d /16s, %d in the cloud, %d of them alone in a /24; seed %d\n",
+		len(net.routed), len(net.bySize), len(net.cloud), *nodes, *prefixes, len(w.tenants), len(w.loners), *seed)
+	fmt.Printf("with the map: floor %d, so %d buckets\n", w.floor, w.capped.Buckets)
+	if *attackName != "" {
+		return w.simulate(os.Stdout, *attackName, *capped, *duration, *seed)
+	}
+	w.model(os.Stdout)
 	return nil
 }

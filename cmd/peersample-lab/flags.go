@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
+	"runtime/pprof"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -17,11 +19,12 @@ const (
 
 // scenarioFlags are what run, host and sim have in common.
 type scenarioFlags struct {
-	cmd       *cobra.Command
-	overrides scenario.Overrides
-	seed      uint64
-	out       string
-	trace     bool
+	cmd        *cobra.Command
+	overrides  scenario.Overrides
+	seed       uint64
+	out        string
+	trace      bool
+	cpuProfile string
 }
 
 func (f *scenarioFlags) register(cmd *cobra.Command) {
@@ -37,6 +40,7 @@ func (f *scenarioFlags) register(cmd *cobra.Command) {
 	flags.DurationVar(&f.overrides.Duration, "duration", 0, "length of the run, such as 90s or 7m (default: the scenario's)")
 	flags.StringVar(&f.out, "out", defaultOut, "`directory` for the results")
 	flags.BoolVar(&f.trace, "trace", false, "also record every handshake and round, for an independent check")
+	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile of this process to this `file`")
 }
 
 // load returns the scenario that args names, with the flags applied.
@@ -78,4 +82,21 @@ func shellWord(text string) string {
 		return text
 	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
+}
+
+func (f *scenarioFlags) startProfile() (stop func(), err error) {
+	if f.cpuProfile == "" {
+		return func() {}, nil
+	}
+	file, err := os.Create(f.cpuProfile)
+	if err != nil {
+		return nil, fmt.Errorf("--cpuprofile: %w", err)
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() {
+		pprof.StopCPUProfile()
+		_ = file.Close() // a profile is a diagnostic, and must not change the exit status
+	}, nil
 }

@@ -37,6 +37,11 @@ func (f *testbedFlags) play(args []string, config testbed.Config) (result *testb
 	}
 	config.Command = f.replay("run", config.Scenario)
 	config.OutDir, config.Trace, config.StateDir, config.PlainFlood = f.out, f.trace, f.state, f.plainFlood
+	stop, err := f.startProfile()
+	if err != nil {
+		return nil, err
+	}
+	defer stop()
 	line := newProgressLine(f.cmd.ErrOrStderr())
 	defer line.end()
 	config.Progress = func(p testbed.Progress) { line.show(describe(p)) }

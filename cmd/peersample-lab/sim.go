@@ -1,12 +1,10 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
-	"runtime/pprof"
 	"slices"
 	"strings"
 	"time"
@@ -31,10 +29,9 @@ var samplers = map[string]sim.Sampler{
 
 type simFlags struct {
 	scenarioFlags
-	sampler    string
-	workers    int
-	memoryGiB  float64
-	cpuProfile string
+	sampler   string
+	workers   int
+	memoryGiB float64
 }
 
 func newSimCommand() *cobra.Command {
@@ -52,7 +49,6 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&f.sampler, "sampler", productSampler, "what the honest nodes run: "+samplerNames())
 	flags.IntVar(&f.workers, "workers", 0, "cores to use (default: as many as the run can keep busy)")
 	flags.Float64Var(&f.memoryGiB, "memory", 0, "most memory to use, in `GiB` (default: the machine's)")
-	flags.StringVar(&f.cpuProfile, "cpuprofile", "", "write a CPU profile to this `file`")
 	return cmd
 }
 
@@ -94,13 +90,11 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 	if f.trace {
 		options.TraceDir = f.out
 	}
-	if f.cpuProfile != "" {
-		stop, err := startProfile(f.cpuProfile)
-		if err != nil {
-			return fmt.Errorf("--cpuprofile: %w", err)
-		}
-		defer stop()
+	stop, err := f.startProfile()
+	if err != nil {
+		return err
 	}
+	defer stop()
 	part, err := sim.Run(cmd.Context(), p, world, options)
 	line.end()
 	if err != nil {
@@ -124,18 +118,4 @@ func simProgress(line *progressLine, total time.Duration) func(time.Duration) {
 	return func(now time.Duration) {
 		line.show(fmt.Sprintf("simulated %v of %v in %v", now.Round(time.Second), total, time.Since(began).Round(time.Second)))
 	}
-}
-
-func startProfile(path string) (stop func(), err error) {
-	file, err := os.Create(path)
-	if err != nil {
-		return nil, err
-	}
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return func() {
-		pprof.StopCPUProfile()
-		_ = file.Close() // a profile is a diagnostic, and must not change the exit status
-	}, nil
 }

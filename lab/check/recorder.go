@@ -108,8 +108,9 @@ func (r *Recorder) Failure(t time.Duration) {
 }
 
 // Round notes the peers that the node's client received at t, of which it reads
-// only Host and Key. A latency of zero means that none was measured.
-func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Duration) {
+// only Host and Key. A latency of zero means that none was measured. It returns
+// how many of them are hostile.
+func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Duration) (hostile int) {
 	now := r.at(t)
 	tally := r.judge.borrow()
 	defer r.judge.giveBack(tally)
@@ -138,7 +139,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 
 	if excused := r.life.served(now, len(peers), bad); excused {
 		clear(r.streaks[:])
-		return
+		return bad
 	}
 	r.fair.add(second(now), len(peers), bad)
 	tally.Samples += uint64(len(peers))
@@ -152,6 +153,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 		}
 		clear(r.streaks[bad+1:])
 	}
+	return bad
 }
 
 // inspect does the work that each sample needs, and counts the hostile and the

@@ -20,9 +20,11 @@ type Count struct {
 }
 
 // At returns the number at a time.
-func (c Counts) At(at time.Duration) int {
-	next := sort.Search(len(c), func(i int) bool { return c[i].From > at })
-	return c[max(0, next-1)].Prefixes
+func (c Counts) At(at time.Duration) int { return c[max(0, len(c)-len(c.After(at))-1)].Prefixes }
+
+// After returns the changes that come after a time.
+func (c Counts) After(at time.Duration) Counts {
+	return c[sort.Search(len(c), func(i int) bool { return c[i].From > at }):]
 }
 
 // set gives the number from a time on, which is no earlier than the last.

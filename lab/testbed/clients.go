@@ -1,8 +1,10 @@
 package testbed
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"net"
 	"net/http"
 	"strings"
@@ -23,10 +25,13 @@ const (
 	phases = 10
 	// maxBacklog is how far a client that was kept waiting catches up.
 	maxBacklog = 2 * time.Second
+	// One client in plainEvery calls Sample. The others read a stream, lookAhead early.
+	plainEvery = 10
+	lookAhead  = 1500 * time.Millisecond
 )
 
 // startClients starts the applications of a node's process. stop waits for them.
-func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, port int, api string) (stop func(), err error) {
+func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, port int, api string, started time.Duration) (stop func(), err error) {
 	c, err := client.New(api)
 	if err != nil {
 		return nil, err
@@ -35,7 +40,14 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 	ctx, cancel := context.WithCancel(ctx)
 	var clients sync.WaitGroup
 	period := time.Second / time.Duration(node.RoundsPerSecond)
-	clients.Go(func() { h.ask(ctx, c, s, period, period*time.Duration(port%phases)/phases) })
+	use := h.stream
+	if node.Lineage%plainEvery == 0 {
+		use = h.ask
+	}
+	clients.Go(func() { use(ctx, c, s, period, period*time.Duration(port%phases)/phases) })
+	if later := h.plan.Floors.After(started); len(later) > 0 {
+		clients.Go(func() { h.publish(ctx, c, later) })
+	}
 	if node.NeverReads {
 		clients.Go(func() { neverRead(ctx, strings.TrimPrefix(api, "unix:")) })
 	}
@@ -67,6 +79,57 @@ func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, ph
 		}
 		if behind := received - next; behind > maxBacklog {
 			next += behind.Truncate(period)
+		}
+	}
+}
+
+// stream takes a round each period from a look-ahead stream, and has it judged when
+// it is due. It opens the stream at its phase, which the daemon then keeps.
+func (h *host) stream(ctx context.Context, c *client.Client, s *subject, period, phase time.Duration) {
+	request := peersample.StreamRequest{Request: peersample.Request{Count: scenario.RoundSize}, Interval: period, Ahead: lookAhead}
+	for answered := false; h.sleepUntil(ctx, (h.clock()-phase).Truncate(period)+period+phase); {
+		for event, err := range peersample.WhenDue(ctx, trueClock{c}, request, nil) {
+			received := h.clock()
+			switch reason := reasonOf(event.Refusal); {
+			case err == nil && event.Refusal == nil:
+				answered = true
+				h.observer.round(s, received-time.Since(event.DueAt), received, &event.Round)
+			case reason != "":
+				answered = true
+				h.observer.refusal(s, reason)
+			case answered && ctx.Err() == nil && !s.stopping.Load():
+				h.observer.failure(s, cmp.Or(err, event.Refusal))
+			}
+		}
+	}
+}
+
+// trueClock moves a stream's times from its node's emulated wall clock to this
+// machine's, by which peersample.WhenDue goes.
+type trueClock struct{ *client.Client }
+
+func (c trueClock) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for event, err := range c.Client.Stream(ctx, request) {
+			stated := event.DueAt
+			event.DueAt = time.Now().Add(min(stated.Sub(c.WallClock()), request.Ahead))
+			for i := range event.Peers {
+				p := &event.Peers[i]
+				p.ExpiresAt = event.DueAt.Add(p.ExpiresAt.Sub(stated))
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+// publish gives the node each of the floors when its time has come.
+func (h *host) publish(ctx context.Context, c *client.Client, floors plan.Counts) {
+	for _, floor := range floors {
+		// The daemon may have yet to listen.
+		for at := floor.From; h.sleepUntil(ctx, at) && c.SetMinPrefixes(ctx, peersample.Floors{All: floor.Prefixes}) != nil; {
+			at = h.clock() + time.Second
 		}
 	}
 }

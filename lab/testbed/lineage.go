@@ -163,7 +163,7 @@ func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 	if l.process, err = startChild(l.specFor(steps), l.disk.log(), l.shared[:]); err != nil {
 		return err
 	}
-	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.socketName()))
+	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.socketName()), s.At)
 	return err
 }
 
@@ -173,7 +173,7 @@ func (l *lineage) specFor(steps []step) childSpec {
 	spec.Node = &nodeSpec{
 		daemonSpec: daemonSpec{
 			Network: networkName, StateDir: string(l.disk), API: socketIn(firstSharedFD+stateDirFile, l.disk.socketName()),
-			MinPrefixes: l.plan.Floors.At(l.clock()), Settings: l.Scenario.Node, ASMap: l.Scenario.ASMap,
+			MinPrefixes: l.plan.Floors.At(s.At), Settings: l.Scenario.Node, ASMap: l.Scenario.ASMap,
 		},
 		Socket:    l.socket(l.port),
 		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),

@@ -175,13 +175,10 @@ func (o *observer) round(s *subject, asked, received time.Duration, round *peers
 	}
 	for i := range o.peers {
 		o.pointers = append(o.pointers, &o.peers[i])
-		if o.host.Progress != nil && o.host.plan.Hostile(o.peers[i].Host) {
-			o.progress.Hostile++
-		}
 	}
 	o.progress.Samples += uint64(len(peers))
 	s.serving, s.last = true, max(s.last, received)
-	s.recorder.Round(s.last, o.pointers, received-asked)
+	o.progress.Hostile += uint64(s.recorder.Round(s.last, o.pointers, received-asked))
 	s.recorder.Reach(round.Reach)
 	if o.trace != nil {
 		o.trace.Round(s.last, s.addr, o.pointers)

@@ -16,22 +16,24 @@ func newDevnetCommand() *cobra.Command {
 	var nodes int
 	var state string
 	cmd := &cobra.Command{
-		Use:   "devnet",
+		Use:   "devnet [flags] [-- VOTER [ARG]...]",
 		Short: "Start a quiet network on this machine to develop against",
-		Long: "Start daemons on 127.X.Y.Z addresses, with no attackers and no faults, and print\n" +
-			"their seeds and sockets. The network runs until Ctrl-C.",
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			devnet, err := testbed.StartDevnet(nodes, state)
-			if err != nil {
-				return err
+		Long: `Start daemons on 127.X.Y.Z addresses, with no attackers and no faults, and print
+their seeds and sockets. The network runs until Ctrl-C.
+
+Each daemon publishes the service port and key of a voter beside it. The built-in
+one signs a vote over UDP. To run your own, give its command after "--". In its
+arguments {api} becomes the daemon's API and {listen} its IP:PORT. It must listen on
+that IP, and print a line with "--service-port N --service-key HEX".`,
+		Example: "  peersample-lab devnet -- bin/snowball -api {api} -listen {listen}",
+		Args: func(cmd *cobra.Command, args []string) error {
+			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
+				return fmt.Errorf(`unexpected argument %q: a voter's command goes after "--"`, args[0])
 			}
-			defer devnet.Close()
-			printDevnet(cmd.OutOrStdout(), devnet)
-			if err = devnet.WaitReady(cmd.Context()); err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "\nready: all %d nodes serve. Ctrl-C stops them.\n", nodes)
-				err = devnet.Wait(cmd.Context())
-			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, voter []string) error {
+			err := runDevnet(cmd.Context(), cmd.OutOrStdout(), nodes, state, voter)
 			if errors.Is(err, context.Canceled) {
 				return nil
 			}
@@ -41,6 +43,20 @@ func newDevnetCommand() *cobra.Command {
 	cmd.Flags().IntVar(&nodes, "nodes", 24, "number of daemons")
 	cmd.Flags().StringVar(&state, "state", "", "keep their state directories, sockets and logs in this `directory` (default: temporary)")
 	return cmd
+}
+
+func runDevnet(ctx context.Context, out io.Writer, nodes int, state string, voter []string) error {
+	devnet, err := testbed.StartDevnet(ctx, nodes, state, voter)
+	if err != nil {
+		return err
+	}
+	defer devnet.Close()
+	printDevnet(out, devnet)
+	if err := devnet.WaitReady(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "\nready: all %d nodes serve. Ctrl-C stops them.\n", nodes)
+	return devnet.Wait(ctx)
 }
 
 func printDevnet(w io.Writer, d *testbed.Devnet) {

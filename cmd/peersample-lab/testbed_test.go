@@ -256,6 +256,9 @@ func libraryNodeJoinsADevnet(t *testing.T) {
 	if err := node.WaitReady(ctx); err != nil {
 		t.Error(err)
 	}
+	if peers, err := node.Sample(1); err != nil || peers[0].ServicePort == 0 || len(peers[0].ServiceKey.Bytes()) == 0 {
+		t.Errorf("want a peer with a service port and key, got %v, %v", peers, err)
+	}
 	l.signalGroup(syscall.SIGINT)
 	if status, output := l.wait(); status != 0 || l.states() != "" {
 		t.Errorf("exit status %d, processes left %q: %s", status, l.states(), output)

@@ -68,6 +68,7 @@ type daemonSpec struct {
 	MinPrefixes                    int
 	ASMap                          string `json:",omitzero"`
 	Settings                       scenario.Node
+	Service                        service `json:",omitzero"`
 }
 
 // nodeSpec puts a daemon on the emulated network.
@@ -156,6 +157,7 @@ func runDaemon(spec *daemonSpec, config peersample.Config) error {
 	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
 	config.MinPrefixes, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.DrawsPerSecond
 	config.ASMap = spec.ASMap
+	config.ServicePort, config.ServiceKey = spec.Service.Port, spec.Service.Key
 	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return daemon.Run(context.Background(), daemon.Options{Node: config, API: spec.API})
 }

@@ -35,11 +35,13 @@ type Devnet struct {
 
 	workspace *workspace
 	processes []*process
+	voters    []voter
 }
 
 // StartDevnet starts a devnet. Its folder is made in stateDir, or is temporary if
-// that is empty. The running executable must serve ChildCommand.
-func StartDevnet(nodes int, stateDir string) (*Devnet, error) {
+// that is empty. Each node has a voter beside it, which is the built-in one unless a
+// command is given. The running executable must serve ChildCommand.
+func StartDevnet(ctx context.Context, nodes int, stateDir string, command []string) (*Devnet, error) {
 	if nodes < MinDevnetNodes || nodes > MaxDevnetNodes {
 		return nil, fmt.Errorf("a devnet has from %d to %d nodes, not %d: a node serves only with %d peers", MinDevnetNodes, MaxDevnetNodes, nodes, peersample.MinPeers)
 	}
@@ -49,22 +51,42 @@ func StartDevnet(nodes int, stateDir string) (*Devnet, error) {
 	}
 	d := &Devnet{workspace: w}
 	for i := range nodes {
-		disk := w.disk(i)
-		spec := daemonSpec{
-			Listen:  netip.AddrPortFrom(randomLoopback(1+i%devnetPrefixes), devnetPort).String(),
-			Network: DevnetName, StateDir: string(disk), API: "unix:" + filepath.Join(w.dir, disk.socketName()),
-			Seeds: d.Seeds,
-		}
-		p, err := startChild(childSpec{Daemon: &spec}, disk.log(), nil)
-		if err != nil {
+		if err := d.addNode(ctx, i, command); err != nil {
 			d.Close()
 			return nil, err
 		}
-		if d.processes, d.APIs = append(d.processes, p), append(d.APIs, spec.API); i < devnetSeeds {
-			d.Seeds = append(d.Seeds, spec.Listen)
-		}
 	}
 	return d, nil
+}
+
+func (d *Devnet) addNode(ctx context.Context, index int, command []string) (err error) {
+	disk, ip := d.workspace.disk(index), randomLoopback(1+index%devnetPrefixes)
+	spec := daemonSpec{
+		Listen:  netip.AddrPortFrom(ip, devnetPort).String(),
+		Network: DevnetName, StateDir: string(disk), API: "unix:" + filepath.Join(d.workspace.dir, disk.socketName()),
+		Seeds: d.Seeds,
+	}
+	var v voter
+	if len(command) == 0 {
+		v, err = startBuiltinVoter(ip)
+	} else {
+		v, err = startProgramVoter(command, &spec, string(disk)+".voter.log")
+	}
+	if err != nil {
+		return err
+	}
+	d.voters = append(d.voters, v)
+	if spec.Service, err = v.service(ctx); err != nil {
+		return err
+	}
+	p, err := startChild(childSpec{Daemon: &spec}, disk.log(), nil)
+	if err != nil {
+		return err
+	}
+	if d.processes, d.APIs = append(d.processes, p), append(d.APIs, spec.API); index < devnetSeeds {
+		d.Seeds = append(d.Seeds, spec.Listen)
+	}
+	return nil
 }
 
 // WaitReady returns once every node serves.
@@ -85,7 +107,7 @@ func (d *Devnet) WaitReady(ctx context.Context) error {
 	return nil
 }
 
-// Wait returns when ctx ends, or with the reason when a node stops.
+// Wait returns when ctx ends, or with the reason when a node or a voter stops.
 func (d *Devnet) Wait(ctx context.Context) error {
 	return d.watch(ctx, time.Second, func() bool { return false })
 }
@@ -95,6 +117,9 @@ func (d *Devnet) watch(ctx context.Context, every time.Duration, done func() boo
 		for i, p := range d.processes {
 			if !p.alive() {
 				return fmt.Errorf("node %d stopped (%s): %s", i, p.fate(), lastLine(d.workspace.disk(i).log()))
+			}
+			if err := d.voters[i].fault(); err != nil {
+				return err
 			}
 		}
 		select {
@@ -106,10 +131,13 @@ func (d *Devnet) watch(ctx context.Context, every time.Duration, done func() boo
 	return nil
 }
 
-// Close kills the nodes.
+// Close kills the nodes and their voters.
 func (d *Devnet) Close() {
 	for _, p := range d.processes {
 		p.kill()
+	}
+	for _, v := range d.voters {
+		v.stop()
 	}
 	d.workspace.close()
 }

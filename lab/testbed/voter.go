@@ -1,0 +1,159 @@
+package testbed
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// service is what a devnet's node publishes.
+type service struct {
+	Port uint16
+	Key  []byte
+}
+
+// voter is the application beside one node of a devnet.
+type voter interface {
+	// service waits until the voter can say where it listens.
+	service(ctx context.Context) (service, error)
+	// fault says why it has stopped, or is nil.
+	fault() error
+	stop()
+}
+
+// A query to the built-in voter is a nonce, padded to the size of the reply. That is
+// the vote, and a signature over the label, the nonce and the vote.
+const (
+	voteNonceSize = 16
+	voteSize      = 1 + ed25519.SignatureSize
+	voteLabel     = "snowball vote\x00"
+)
+
+// builtinVoter always votes 0, over UDP, so that a client in any language can poll it.
+type builtinVoter struct {
+	conn *net.UDPConn
+	key  ed25519.PrivateKey
+}
+
+func startBuiltinVoter(ip netip.Addr) (*builtinVoter, error) {
+	_, key, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
+	if err != nil {
+		return nil, err
+	}
+	v := &builtinVoter{conn, key}
+	go v.serve()
+	return v, nil
+}
+
+func (v *builtinVoter) serve() {
+	query := make([]byte, voteSize+1)
+	for {
+		n, from, err := v.conn.ReadFromUDPAddrPort(query)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err == nil && n == voteSize {
+			signature := ed25519.Sign(v.key, []byte(voteLabel+string(query[:voteNonceSize])+"\x00"))
+			_, _ = v.conn.WriteToUDPAddrPort(append([]byte{0}, signature...), from) // a lost vote is a missing vote
+		}
+	}
+}
+
+func (v *builtinVoter) service(context.Context) (service, error) {
+	return service{v.conn.LocalAddr().(*net.UDPAddr).AddrPort().Port(), v.key.Public().(ed25519.PublicKey)}, nil
+}
+
+func (*builtinVoter) fault() error { return nil }
+
+func (v *builtinVoter) stop() { _ = v.conn.Close() }
+
+// announceTime is how long a program has to print its service.
+const announceTime = time.Minute
+
+var announcement = regexp.MustCompile(`--service-port (\d+) --service-key ([[:xdigit:]]+)\s`)
+
+// programVoter is the user's own application.
+type programVoter struct {
+	cmd   *exec.Cmd
+	log   string
+	ended chan struct{}
+}
+
+// startProgramVoter runs a command with {api} and {listen} replaced by the node's.
+func startProgramVoter(command []string, node *daemonSpec, logPath string) (*programVoter, error) {
+	fill := strings.NewReplacer("{api}", node.API, "{listen}", node.Listen)
+	v := &programVoter{cmd: exec.Command(command[0]), log: logPath, ended: make(chan struct{})}
+	for _, arg := range command[1:] {
+		v.cmd.Args = append(v.cmd.Args, fill.Replace(arg))
+	}
+	log, err := os.Create(logPath)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	// A group of its own keeps Ctrl-C from it, and lets stop reach its children.
+	v.cmd.Stdout, v.cmd.Stderr, v.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := v.cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start the voter: %w", err)
+	}
+	go func() {
+		_ = v.cmd.Wait() // fault reports it
+		close(v.ended)
+	}()
+	return v, nil
+}
+
+func (v *programVoter) service(ctx context.Context) (service, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, announceTime, errors.New(`the voter has not printed "--service-port N --service-key HEX" in a minute`))
+	defer cancel()
+	for {
+		printed, err := os.ReadFile(v.log)
+		if err := errors.Join(err, v.fault()); err != nil {
+			return service{}, err
+		}
+		if match := announcement.FindSubmatch(printed); match != nil {
+			port, portErr := strconv.ParseUint(string(match[1]), 10, 16)
+			key, keyErr := hex.DecodeString(string(match[2]))
+			if err := errors.Join(portErr, keyErr); err != nil {
+				return service{}, fmt.Errorf("the voter printed %q: %w", match[0], err)
+			}
+			return service{uint16(port), key}, nil
+		}
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
+			return service{}, context.Cause(ctx)
+		}
+	}
+}
+
+func (v *programVoter) fault() error {
+	select {
+	case <-v.ended:
+		return fmt.Errorf("a voter stopped (%s): %s", v.cmd.ProcessState, lastLine(v.log))
+	default:
+		return nil
+	}
+}
+
+func (v *programVoter) stop() {
+	if v.fault() == nil {
+		_ = syscall.Kill(-v.cmd.Process.Pid, syscall.SIGKILL) // it may just have ended
+	}
+	<-v.ended
+}

@@ -1,0 +1,152 @@
+package poller
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/daemon"
+)
+
+func TestRoundsGoOnAfterARefusalOrALostDaemonAndEndWithClose(t *testing.T) {
+	a, b := newVoter(t, 1), newVoter(t, 2)
+	next, stop := iter.Pull2(a.Rounds(t.Context()))
+	defer stop()
+
+	a.script.events <- peersample.Event{Refusal: peersample.ErrCutOff}
+	if round, err, _ := next(); err != nil || !errors.Is(round.Refusal, peersample.ErrCutOff) {
+		t.Fatalf("got %+v, %v", round, err)
+	}
+	a.script.faults <- io.ErrUnexpectedEOF
+	if round, err, _ := next(); err != nil || !errors.Is(round.Refusal, io.ErrUnexpectedEOF) {
+		t.Fatalf("got %+v, %v", round, err)
+	}
+	due := time.Now().Add(time.Second)
+	a.script.events <- peersample.Event{Round: peersample.Round{DueAt: due, Peers: []peersample.Peer{b.sample()}}}
+	if round, err, _ := next(); err != nil || len(round.Peers) != 1 || round.Peers[0].ID != b.host.ID() || time.Now().Before(due) {
+		t.Fatalf("got %+v, %v", round, err)
+	}
+	eventually(t, "b is dialled", func() bool { return a.connected(b) })
+	must(t, a.Close())
+	if _, err, _ := next(); !errors.Is(err, peersample.ErrClosed) || a.connected(b) {
+		t.Errorf("after Close: error %v, connected %t", err, a.connected(b))
+	}
+}
+
+func TestTheLeaseFollowsTheApplication(t *testing.T) {
+	expect := func(v *voter, term time.Duration, when string) {
+		eventually(t, fmt.Sprint("a lease of ", term, " ", when), func() bool { return v.script.lease.Load() == int64(term) })
+	}
+	a, b := newVoter(t, 1), newVoter(t, 2)
+	expect(a, leaseTerm, "at the start")
+	a.script.lease.Store(0)
+	expect(a, leaseTerm, "again")
+	a.SetServing(false)
+	expect(a, -1, "during a sync")
+	a.SetServing(true)
+	expect(a, leaseTerm, "after it")
+	must(t, a.Close())
+	expect(a, -1, "after Close")
+	must(t, b.host.Close())
+	expect(b, -1, "once the host is closed")
+}
+
+func TestASilentOrEndlessReplyIsAMissingVote(t *testing.T) {
+	a, silent, endless := newVoter(t, 1), newVoter(t, 2), newVoter(t, 3)
+	endless.host.SetStreamHandler("/test/1", func(s network.Stream) { _, _ = s.Write(bytes.Repeat([]byte{0}, 2*MaxMessage)) })
+	if vote := a.poll(a.announce(endless.sample()))[0]; vote.Err == nil || !strings.Contains(vote.Err.Error(), "more than") {
+		t.Errorf("got %v", vote.Err)
+	}
+	silent.host.SetStreamHandler("/test/1", func(network.Stream) {})
+	a.options.Wait = 50 * time.Millisecond
+	if vote := a.poll(a.announce(silent.sample()))[0]; !errors.Is(vote.Err, context.DeadlineExceeded) {
+		t.Errorf("got %v", vote.Err)
+	}
+}
+
+func TestBadSettingsNameTheCause(t *testing.T) {
+	deaf, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/tcp/0"))
+	must(t, err)
+	defer deaf.Close()
+	config := peersample.Config{Network: "test", Private: true, Listen: "127.0.0.1:0", Logger: quiet}
+	good := new(voter).testOptions()
+	late := good
+	late.Stream.Ahead = time.Minute
+	fails := func(_ *Poller, err error) error { return err }
+	for want, err := range map[string]error{
+		"does not take QUIC": fails(Start(t.Context(), deaf, config, good)),
+		"needs a Protocol":   fails(Start(t.Context(), newHost(t, 1), config, Options{})),
+		"ahead is 1m0s":      fails(Start(t.Context(), newHost(t, 1), config, late)),
+		"poller.Limits()":    fails(Start(t.Context(), newHost(t, 1, connectionLimit(t, 4, 2)), config, good)),
+	} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestLimitsHoldAWholeViewEachWay(t *testing.T) {
+	if room := newVoter(t, 1, Limits()).room; room.outbound < 4*450 || room.inbound/2 < 4*450 {
+		t.Errorf("room for %d out and %d in", room.outbound, room.inbound)
+	}
+}
+
+func TestEmbeddedNodesAndADaemonPollEachOther(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*patience)
+	defer cancel()
+	const embeddedNodes = 12
+	config := peersample.Config{Network: "test", Private: true, Logger: quiet}
+	var first *voter
+	for i := range embeddedNodes {
+		config.Listen = fmt.Sprintf("127.%d.0.1:0", 1+i)
+		v := &voter{t: t}
+		var err error
+		v.Poller, err = Start(ctx, newHost(t, 1+i), config, v.testOptions())
+		must(t, err)
+		defer v.Close()
+		if i == 0 {
+			first, config.Seeds = v, []string{v.Node().Status().Listen.String()}
+		}
+	}
+
+	h, api := newHost(t, 100), "unix:"+filepath.Join(t.TempDir(), "s")
+	var err error
+	config.Listen = "127.100.0.1:0"
+	config.ServicePort, config.ServiceKey, err = Service(h)
+	must(t, err)
+	stopped := make(chan error)
+	go func() { stopped <- daemon.Run(ctx, daemon.Options{Node: config, API: api}) }()
+	defer func() { cancel(); must(t, <-stopped) }()
+	c, err := client.New(api)
+	must(t, err)
+	defer c.Close()
+	last := &voter{t: t}
+	if _, err := Attach(ctx, newHost(t, 100), c, last.testOptions()); err == nil || !strings.Contains(err.Error(), "--service-key") {
+		t.Errorf("attaching another host: %v", err)
+	}
+	last.Poller, err = Attach(ctx, h, c, last.testOptions())
+	must(t, err)
+	defer last.Close()
+
+	for from, to := range map[*voter]*voter{first: last, last: first} {
+		from.options.Stream.Count = embeddedNodes
+		for round, err := range from.Rounds(ctx) {
+			must(t, err)
+			if from.Poll(ctx, round, nil); to.polled.Load() > 0 {
+				break
+			}
+		}
+	}
+}

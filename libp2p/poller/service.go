@@ -1,0 +1,72 @@
+package poller
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"strconv"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
+	ma "github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"github.com/tessellate/peersample"
+)
+
+var quicSuffix = ma.StringCast("/quic-v1")
+
+// Service returns what a node publishes for h: its QUIC port and its peer ID.
+func Service(h host.Host) (port uint16, key []byte, err error) {
+	for _, listen := range h.Network().ListenAddresses() {
+		addr, _, notQUIC := quicreuse.FromQuicMultiaddr(listen)
+		switch {
+		case notQUIC != nil || len(listen) != 3: // WebTransport adds a part
+		case port != 0 && port != uint16(addr.Port):
+			return 0, nil, fmt.Errorf("the host takes QUIC on ports %d and %d, and a node publishes one: listen on the same port at every address", port, addr.Port)
+		default:
+			port = uint16(addr.Port)
+		}
+	}
+	if port == 0 {
+		return 0, nil, errors.New("the host does not take QUIC: listen on an address such as /ip4/0.0.0.0/udp/9651/quic-v1")
+	}
+	return port, []byte(h.ID()), nil
+}
+
+// DaemonFlags returns the arguments with which "peersample run" publishes h.
+func DaemonFlags(h host.Host) ([]string, error) {
+	port, key, err := Service(h)
+	if err != nil {
+		return nil, err
+	}
+	return []string{"--service-port", strconv.Itoa(int(port)), "--service-key", fmt.Sprintf("%x", key)}, nil
+}
+
+// target is the host that a sampled peer publishes.
+type target struct {
+	id   peer.ID
+	addr netip.AddrPort
+}
+
+func targetOf(sample *peersample.Peer) (target, error) {
+	id, err := peer.IDFromBytes(sample.ServiceKey.Bytes())
+	if err != nil || sample.ServicePort == 0 {
+		return target{}, ErrNoHost
+	}
+	return target{id, sample.ServiceAddr()}, nil
+}
+
+func (t target) multiaddr() (ma.Multiaddr, error) {
+	udp, err := manet.FromNetAddr(net.UDPAddrFromAddrPort(t.addr))
+	return udp.Encapsulate(quicSuffix), err
+}
+
+// isAt reports whether addr leads straight to the verified IP.
+func (t target) isAt(addr ma.Multiaddr) bool {
+	ip, err := manet.ToIP(addr)
+	_, notRelayed := addr.ValueForProtocol(ma.P_CIRCUIT)
+	return err == nil && notRelayed != nil && ip.Equal(t.addr.Addr().AsSlice())
+}

@@ -18,31 +18,24 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/tessellate/peersample/bench/internal/world"
 )
 
 type options struct {
-	program, cores                string
-	daemons, nodes, prefixes      int
-	challenges, pulls, floodRatio float64
-	stream                        bool
-	warmUp, duration              time.Duration
-	seed                          uint64
+	world.Options
+	daemons          int
+	stream           bool
+	warmUp, duration time.Duration
 }
 
 func main() {
 	var o options
-	flag.StringVar(&o.program, "program", "peersample", "the daemon's executable")
-	flag.StringVar(&o.cores, "cores", "", "keep all daemons on this `list` of cores, as taskset reads it")
+	o.AddFlags(flag.CommandLine)
 	flag.IntVar(&o.daemons, "daemons", 1, "how many daemons run, each in a network of its own")
-	flag.IntVar(&o.nodes, "nodes", 50000, "honest nodes in the network")
-	flag.IntVar(&o.prefixes, "prefixes", 12000, "live prefixes, from 100 to 16000")
-	flag.Float64Var(&o.challenges, "challenges", 20, "honest challenges to a daemon each second")
-	flag.Float64Var(&o.pulls, "pulls", 1, "honest pulls each second, each followed by a push")
-	flag.Float64Var(&o.floodRatio, "flood", 100, "hostile gossip as a multiple of the honest")
-	flag.BoolVar(&o.stream, "stream", false, "read a stream instead of calling for each round")
+	flag.BoolVar(&o.stream, "stream", true, "read a stream a second ahead; with false, call for each round")
 	flag.DurationVar(&o.warmUp, "warmup", 20*time.Second, "how long a daemon serves before it is measured")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "how long it is measured")
-	flag.Uint64Var(&o.seed, "seed", 1, "seed of the network's choices")
 	flag.Parse()
 	// The clients share this process with the flood, whose garbage would often pause them.
 	debug.SetGCPercent(4000)
@@ -53,8 +46,8 @@ func main() {
 }
 
 func run(o *options, out io.Writer) error {
-	if o.prefixes < 100 || o.prefixes > 16000 || o.daemons < 1 || o.duration < time.Second || o.nodes/o.prefixes > 1000 {
-		return errors.New("want 100 to 16000 prefixes of at most 1000 nodes, a daemon, and a second to measure")
+	if o.daemons < 1 || o.duration < time.Second {
+		return errors.New("want a daemon, and a second to measure")
 	}
 	dir, err := os.MkdirTemp("", "fullsize")
 	if err != nil {
@@ -106,12 +99,10 @@ const (
 	bytesOut
 )
 
-func (d *daemon) counts() (counts, error) {
-	u, err := d.usage()
-	return counts{
-		int64(u.cpu), u.switches, d.honest.Load(), d.hostile.Load(),
-		d.packetsIn.Load(), d.packetsOut.Load(), d.bytesIn.Load(), d.bytesOut.Load(),
-	}, err
+func count(d *world.Daemon) (counts, error) {
+	u, err := d.Usage()
+	t := d.Traffic()
+	return counts{int64(u.CPU), u.Switches, t.Honest, t.Hostile, t.PacketsIn, t.PacketsOut, t.BytesIn, t.BytesOut}, err
 }
 
 // measure runs one daemon. All daemons have joined before any is measured, and
@@ -120,22 +111,15 @@ func (r *result) measure(ctx context.Context, o *options, index int, dir string,
 	joined, measured := sync.OnceFunc(joining.Done), sync.OnceFunc(measuring.Done)
 	defer joined()
 	defer measured()
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	w, err := newWorld(o, uint64(index))
-	if err != nil {
-		return err
-	}
 	began := time.Now()
-	d, err := start(ctx, w, dir)
+	d, err := world.Start(ctx, &o.Options, index, dir)
 	if err != nil {
 		return err
 	}
-	defer func() { stop(); _ = d.cmd.Wait() }() // it was killed
-	go w.run(ctx)
+	defer d.Stop()
 
 	// Rounds, unlike WaitReady, cost the daemon only what they will later.
-	for _, err := d.call(ctx, 1); err != nil; _, err = d.call(ctx, 1) {
+	for _, err := call(ctx, d, 1); err != nil; _, err = call(ctx, d, 1) {
 		if time.Sleep(roundEvery); time.Since(began) > 2*time.Minute {
 			return err
 		}
@@ -144,24 +128,24 @@ func (r *result) measure(ctx context.Context, o *options, index int, dir string,
 	joined()
 	joining.Wait()
 	time.Sleep(roundEvery * time.Duration(index) / time.Duration(o.daemons))
-	rounds := d.call
+	rounds := call
 	if o.stream {
-		rounds = d.stream
+		rounds = stream
 	}
-	if _, err := rounds(ctx, int(o.warmUp/roundEvery)); err != nil {
+	if _, err := rounds(ctx, d, int(o.warmUp/roundEvery)); err != nil {
 		return err
 	}
 
-	before, err := d.counts()
+	before, err := count(d)
 	if err != nil {
 		return err
 	}
-	w.counting.Store(true)
-	if r.waits, err = rounds(ctx, int(o.duration/roundEvery)); err != nil {
+	d.Counting.Store(true)
+	if r.waits, err = rounds(ctx, d, int(o.duration/roundEvery)); err != nil {
 		return err
 	}
-	w.counting.Store(false)
-	if r.counts, err = d.counts(); err != nil {
+	d.Counting.Store(false)
+	if r.counts, err = count(d); err != nil {
 		return err
 	}
 	for i := range before {
@@ -170,9 +154,9 @@ func (r *result) measure(ctx context.Context, o *options, index int, dir string,
 	measured()
 	measuring.Wait()
 	time.Sleep(time.Second) // for the last answers
-	r.early, r.asked, r.answered = time.Duration(before[cpu]), w.asked.Load(), w.answered.Load()
+	r.early, r.asked, r.answered = time.Duration(before[cpu]), d.Asked.Load(), d.Answered.Load()
 
-	if r.peakKiB, err = d.peakKiB(); err != nil {
+	if r.peakKiB, err = d.PeakKiB(); err != nil {
 		return err
 	}
 	status, err := d.Status(ctx)
@@ -183,8 +167,8 @@ func (r *result) measure(ctx context.Context, o *options, index int, dir string,
 func report(o *options, results []result, out io.Writer) error {
 	all := result{remembered: results[0].remembered}
 	for _, r := range results {
-		for i, count := range r.counts {
-			all.counts[i] += count
+		for i, n := range r.counts {
+			all.counts[i] += n
 		}
 		all.joined, all.peakKiB, all.remembered = max(all.joined, r.joined), max(all.peakKiB, r.peakKiB), min(all.remembered, r.remembered)
 		all.early, all.asked, all.answered = all.early+r.early, all.asked+r.asked, all.answered+r.answered

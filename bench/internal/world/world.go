@@ -1,10 +1,14 @@
 //go:build linux
 
-package main
+// Package world runs the shipped daemon as one node of a full-size network. The other
+// nodes and the flood are played on loopback addresses.
+package world
 
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"flag"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -26,10 +30,38 @@ const (
 	tick           = 10 * time.Millisecond
 )
 
+// Options describe a network, and the daemon in it.
+type Options struct {
+	// Program is the daemon's executable, and Args are added to its own.
+	Program string
+	Args    []string
+	// Cores, if set, keeps the daemon on that list of cores, as taskset reads it.
+	Cores           string
+	Nodes, Prefixes int
+	// Challenges and Pulls are the honest ones that the daemon gets each second, and
+	// FloodRatio is hostile gossip as a multiple of the honest.
+	Challenges, Pulls, FloodRatio float64
+	// Service, if set, gives the port and key that the node at an IP publishes.
+	Service func(netip.Addr) (uint16, []byte)
+	Seed    uint64
+}
+
+// AddFlags offers the options, with the full-size network as their defaults.
+func (o *Options) AddFlags(flags *flag.FlagSet) {
+	flags.StringVar(&o.Program, "program", "peersample", "the daemon's executable")
+	flags.StringVar(&o.Cores, "cores", "", "keep all daemons on this `list` of cores, as taskset reads it")
+	flags.IntVar(&o.Nodes, "nodes", 50000, "honest nodes in the network")
+	flags.IntVar(&o.Prefixes, "prefixes", 12000, "live prefixes, from 100 to 16000")
+	flags.Float64Var(&o.Challenges, "challenges", 20, "honest challenges to a daemon each second")
+	flags.Float64Var(&o.Pulls, "pulls", 1, "honest pulls each second, each followed by a push")
+	flags.Float64Var(&o.FloodRatio, "flood", 100, "hostile gossip as a multiple of the honest")
+	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the network's choices")
+}
+
 // world stands in for all the other nodes around one daemon. One socket receives
 // for every loopback address, and replies from the one that was contacted.
 type world struct {
-	*options
+	*Options
 	socket  *udp.Socket
 	network *wire.Network
 	random  *rand.Rand
@@ -37,9 +69,9 @@ type world struct {
 	out     []udp.Packet
 	flooder
 
-	// counting marks the honest requests whose answers are checked off.
-	counting        atomic.Bool
-	asked, answered atomic.Int64
+	// Counting marks the honest requests whose answers are checked off.
+	Counting        atomic.Bool
+	Asked, Answered atomic.Int64
 	// The gossip sent to the daemon, and all its traffic.
 	honest, hostile       atomic.Int64
 	packetsIn, packetsOut atomic.Int64
@@ -56,9 +88,12 @@ const (
 	counted = 0x80
 )
 
-func newWorld(o *options, seed uint64) (*world, error) {
+func newWorld(o *Options, seed uint64) (*world, error) {
+	if o.Prefixes < 100 || o.Prefixes > 16000 || o.Nodes/o.Prefixes > 1000 {
+		return nil, errors.New("want 100 to 16000 prefixes of at most 1000 nodes")
+	}
 	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), wire.MaxPacket)
-	return &world{options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.seed, seed))}, err
+	return &world{Options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.Seed, seed))}, err
 }
 
 // host returns the nth host of a prefix. Neighbours take turns among its /24s.
@@ -70,12 +105,15 @@ func prefixOf(h prefix.Host) int { return int(uint32(h.Lo) >> (32 - prefixBits) 
 
 func isHostile(inPrefix int) bool { return inPrefix%10 == 9 }
 
+// Hostile reports whether an IP is an attacker's.
+func Hostile(ip netip.Addr) bool { return isHostile(prefixOf(prefix.From(netip.AddrPortFrom(ip, 1)))) }
+
 func (w *world) anyHost() prefix.Host {
-	p := w.random.IntN(w.prefixes)
+	p := w.random.IntN(w.Prefixes)
 	if isHostile(p) {
 		return w.host(p, w.random.IntN(fakesPerPrefix))
 	}
-	return w.host(p, w.random.IntN(max(1, w.nodes/w.prefixes)))
+	return w.host(p, w.random.IntN(max(1, w.Nodes/w.Prefixes)))
 }
 
 func (w *world) honestHost() prefix.Host {
@@ -87,15 +125,16 @@ func (w *world) honestHost() prefix.Host {
 }
 
 func (w *world) fake() prefix.Host {
-	return w.host(10*w.random.IntN(w.prefixes/10)+9, w.random.IntN(fakesPerPrefix))
+	return w.host(10*w.random.IntN(w.Prefixes/10)+9, w.random.IntN(fakesPerPrefix))
 }
 
 // ghost returns an address in a prefix where nobody lives.
 func (w *world) ghost() prefix.Host {
-	return w.host(w.prefixes+w.random.IntN(allPrefixes-w.prefixes), 0)
+	return w.host(w.Prefixes+w.random.IntN(allPrefixes-w.Prefixes), 0)
 }
 
 func (w *world) run(ctx context.Context) {
+	defer w.socket.Close()
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var in [64]udp.Packet
@@ -110,10 +149,10 @@ func (w *world) run(ctx context.Context) {
 		}
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
-		for range w.times(w.challenges * elapsed.Seconds()) {
+		for range w.times(w.Challenges * elapsed.Seconds()) {
 			w.ask(challenging)
 		}
-		for range w.times(w.pulls * elapsed.Seconds()) {
+		for range w.times(w.Pulls * elapsed.Seconds()) {
 			w.ask(pulling)
 		}
 		w.flood(elapsed)
@@ -132,8 +171,8 @@ func (w *world) nonce(purpose byte) wire.Nonce {
 }
 
 func (w *world) ask(purpose byte) {
-	if w.counting.Load() {
-		w.asked.Add(1)
+	if w.Counting.Load() {
+		w.Asked.Add(1)
 		purpose |= counted
 	}
 	w.request(w.honestHost(), w.nonce(purpose), 0)
@@ -152,7 +191,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 	w.packetsOut.Add(1)
 	w.bytesOut.Add(int64(len(packet)))
 	var p wire.Packet
-	if w.network.Parse(packet, &p) != nil || prefixOf(at) >= w.prefixes {
+	if w.network.Parse(packet, &p) != nil || prefixOf(at) >= w.Prefixes {
 		return
 	}
 	reply := wire.Packet{Nonce: p.Nonce, Cookie: at.Lo, Host: w.daemon}
@@ -165,6 +204,9 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		binary.LittleEndian.PutUint64(seed[:], at.Lo)
 		signer := sign.Ed25519{}.Signer(seed)
 		reply.Kind, reply.Key = wire.Answer, signer.Key()
+		if w.Service != nil {
+			reply.ServicePort, reply.ServiceKey = w.Service(at.AddrPort().Addr())
+		}
 		reply.Signature = signer.Sign(w.network.AppendTranscript(nil, &reply, at))
 		w.send(at, &reply)
 	case p.Kind == wire.Pull && isHostile(prefixOf(at)):
@@ -190,7 +232,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 
 func (w *world) checkOff(reply *wire.Packet) {
 	if reply.Nonce[0]&counted != 0 {
-		w.answered.Add(1)
+		w.Answered.Add(1)
 	}
 }
 
@@ -205,7 +247,7 @@ func (w *world) list(pick func() prefix.Host) wire.Tips {
 func (w *world) sendHonest(from prefix.Host, p *wire.Packet) {
 	if p.Kind.IsGossip() {
 		w.honest.Add(1)
-		w.owed += w.floodRatio
+		w.owed += w.FloodRatio
 	}
 	w.send(from, p)
 }

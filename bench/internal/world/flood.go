@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package world
 
 import (
 	"time"
@@ -41,7 +41,7 @@ func (w *world) enlist(fake prefix.Host, cookie uint64) {
 // flood sends, of every 32 packets, 22 pushes and 2 pulls with valid cookies, 4
 // lists that nobody asked for, and 4 with forged sources. A malformed one comes on top.
 func (w *world) flood(elapsed time.Duration) {
-	if w.floodRatio == 0 {
+	if w.FloodRatio == 0 {
 		return
 	}
 	for range w.times(recruitsPerSecond * elapsed.Seconds()) {

@@ -1,0 +1,143 @@
+//go:build linux
+
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
+
+	"github.com/tessellate/peersample/bench/internal/world"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/libp2p/poller"
+)
+
+// applicationMark is set in the environment of the application's process. Having its
+// own, it pays for nothing of the harness.
+const applicationMark = "POLLING_APPLICATION"
+
+// job is the application's input, and outcome its output.
+type job struct {
+	Client, API string
+	Listen      netip.AddrPort
+	// MemoryGiB scales libp2p's default limits. With zero the host has poller.Limits.
+	MemoryGiB   int
+	Ahead, Wait time.Duration
+	Rounds      int
+	Replay      [][]ballot
+	// From and Until bound the time whose cost is measured.
+	From, Until time.Time
+}
+
+type outcome struct {
+	Rounds [][]ballot
+	Cost   cost
+}
+
+type cost struct {
+	CPU     time.Duration
+	PeakKiB int
+	// Dials and MostOpen are by network.Direction.
+	Dials    [3]int64
+	MostOpen [3]int
+}
+
+func inApplication(ctx context.Context, j *job) (o outcome, err error) {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe")
+	cmd.Env, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), applicationMark+"=1"), os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	input, err := json.Marshal(j)
+	if err != nil {
+		return o, err
+	}
+	cmd.Stdin = bytes.NewReader(input)
+	output, err := cmd.Output()
+	if err != nil {
+		return o, errors.Join(err, context.Cause(ctx))
+	}
+	return o, json.Unmarshal(output, &o)
+}
+
+func runApplication(ctx context.Context, in io.Reader, out io.Writer) error {
+	var j job
+	if err := json.NewDecoder(in).Decode(&j); err != nil {
+		return err
+	}
+	limits, err := limitsOf(j.MemoryGiB)
+	if err != nil {
+		return err
+	}
+	key, _ := identity(j.Listen.Addr())
+	h, err := libp2p.New(libp2p.Identity(key), libp2p.ListenAddrs(quicAddr(j.Listen)), limits)
+	if err != nil {
+		return err
+	}
+	defer h.Close()
+	c, err := client.New(j.API)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+
+	var o outcome
+	var costErr error
+	var metering sync.WaitGroup
+	metering.Go(func() { o.Cost, costErr = meter(ctx, h, j.From, j.Until) })
+	if o.Rounds, err = clients[j.Client](ctx, h, c, &j); err != nil {
+		return err
+	}
+	metering.Wait()
+	return errors.Join(costErr, json.NewEncoder(out).Encode(o))
+}
+
+// limitsOf returns what libp2p.New would choose on a machine with so much memory.
+func limitsOf(memoryGiB int) (libp2p.Option, error) {
+	if memoryGiB == 0 {
+		return poller.Limits(), nil
+	}
+	limits := rcmgr.DefaultLimits
+	libp2p.SetDefaultServiceLimits(&limits)
+	manager, err := rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits.Scale(int64(memoryGiB)<<30/8, 512)))
+	return libp2p.ResourceManager(manager), err
+}
+
+func meter(ctx context.Context, h host.Host, from, until time.Time) (c cost, err error) {
+	self := world.Process(os.Getpid())
+	sleepUntil(ctx, from)
+	var dials [3]atomic.Int64
+	h.Network().Notify(&network.NotifyBundle{ConnectedF: func(_ network.Network, conn network.Conn) { dials[conn.Stat().Direction].Add(1) }})
+	before, errBefore := self.Usage()
+	for time.Now().Before(until) && sleepUntil(ctx, earlier(until, time.Now().Add(time.Second))) {
+		var open [3]int
+		for _, conn := range h.Network().Conns() {
+			open[conn.Stat().Direction]++
+		}
+		for direction := range open {
+			c.MostOpen[direction], c.Dials[direction] = max(c.MostOpen[direction], open[direction]), dials[direction].Load()
+		}
+	}
+	after, errAfter := self.Usage()
+	c.CPU = after.CPU - before.CPU
+	c.PeakKiB, err = self.PeakKiB()
+	return c, errors.Join(errBefore, errAfter, err)
+}
+
+func earlier(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
+}

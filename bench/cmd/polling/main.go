@@ -1,0 +1,180 @@
+//go:build linux
+
+// Command polling measures the application's side: a go-libp2p host that polls the
+// rounds of the shipped daemon, as one node of a full-size network. Every connection is
+// real QUIC on loopback. Honest peers are 20 to 300 ms away, and attackers 20 ms.
+//
+// Three clients run in turn: the adapter; one that replays the adapter's rounds over
+// connections that are already open; and one that calls Sample and dials at the poll.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/bench/internal/world"
+	"github.com/tessellate/peersample/libp2p/poller"
+)
+
+const secondsInMonth = 30 * 24 * 3600
+
+type options struct {
+	world.Options
+	memoryGiB, draws              int
+	polled, loss, gone            float64
+	ahead, wait, warmUp, duration time.Duration
+	compare                       bool
+}
+
+func main() {
+	var err error
+	if os.Getenv(applicationMark) != "" {
+		err = runApplication(context.Background(), os.Stdin, os.Stdout)
+	} else {
+		var o options
+		o.addFlags(flag.CommandLine)
+		flag.Parse()
+		err = run(&o, os.Stdout)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "polling:", err)
+		os.Exit(1)
+	}
+}
+
+func (o *options) addFlags(flags *flag.FlagSet) {
+	o.AddFlags(flags)
+	flags.IntVar(&o.memoryGiB, "memory", 8, "give the adapter's host libp2p's default limits for so many `GiB`; 0 gives poller.Limits")
+	flags.IntVar(&o.draws, "draws-per-second", peersample.DefaultDrawsPerSecond, "the setting of every node")
+	flags.Float64Var(&o.polled, "polled", 80, "polls that the adapter's host gets each second; 333 if it is alone in its prefix")
+	flags.Float64Var(&o.loss, "loss", 0.01, "share of packets lost each way to honest peers")
+	flags.Float64Var(&o.gone, "gone", 0.007, "share of honest samples whose node has left")
+	flags.DurationVar(&o.ahead, "ahead", poller.DefaultAhead, "the adapter's look-ahead")
+	flags.DurationVar(&o.wait, "wait", poller.DefaultWait, "how long a poll waits for votes")
+	flags.DurationVar(&o.warmUp, "warmup", 30*time.Second, "time whose votes count, but not its cost")
+	flags.DurationVar(&o.duration, "duration", 90*time.Second, "time after that")
+	flags.BoolVar(&o.compare, "compare", true, "run the other two clients too, and exit with 1 if the adapter falls short")
+}
+
+func run(o *options, out io.Writer) error {
+	if o.duration < time.Second || o.warmUp < 0 || o.ahead <= 0 || o.wait <= 0 || o.draws <= 0 || o.memoryGiB < 0 {
+		return errors.New("want a second to measure, a positive -ahead, -wait and -draws-per-second, and nothing negative")
+	}
+	ctx, fail := context.WithCancelCause(context.Background())
+	defer fail(nil)
+	dir, err := os.MkdirTemp("", "polling")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	listen, err := freePort()
+	if err != nil {
+		return err
+	}
+	f, err := newFar(o, listen, fail)
+	if err != nil {
+		return err
+	}
+	go f.run(ctx)
+	_, key := f.service(listen.Addr())
+	o.Service = f.service
+	o.Args = []string{"--service-port", strconv.Itoa(int(listen.Port())), "--service-key", fmt.Sprintf("%x", key), "--draws-per-second", strconv.Itoa(o.draws)}
+	d, err := world.Start(ctx, &o.Options, 0, dir)
+	if err != nil {
+		return err
+	}
+	defer d.Stop()
+	joining, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	if err := d.WaitReady(joining); err != nil {
+		return err
+	}
+
+	j := &job{Client: adapter, API: d.API, Listen: listen, MemoryGiB: o.memoryGiB, Ahead: o.ahead, Wait: o.wait, Rounds: int((o.warmUp + o.duration) / roundEvery)}
+	rounds := map[string][][]ballot{}
+	if rounds[adapter], err = measureAdapter(ctx, f, *j, out); err != nil {
+		return err
+	}
+	if o.compare {
+		j.MemoryGiB, j.Replay = 0, rounds[adapter]
+		for _, j.Client = range []string{allOpen, plain} {
+			other, err := inApplication(ctx, j)
+			if err != nil {
+				return err
+			}
+			rounds[j.Client] = other.Rounds
+		}
+	}
+	return o.report(rounds, out)
+}
+
+func freePort() (netip.AddrPort, error) {
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 255, 254, 1)})
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort(), conn.Close()
+}
+
+// measureAdapter runs the adapter while other nodes poll it, and prints what it cost.
+func measureAdapter(ctx context.Context, f *far, j job, out io.Writer) ([][]ballot, error) {
+	j.From = time.Now().Add(f.warmUp)
+	j.Until = j.From.Add(f.duration)
+	others := &callers{far: f}
+	var bytes int64
+	var beside sync.WaitGroup
+	beside.Go(func() { others.run(ctx, j.From, j.Until) })
+	beside.Go(func() {
+		sleepUntil(ctx, j.From)
+		bytes = -f.bytes.Load()
+		sleepUntil(ctx, j.Until)
+		bytes += f.bytes.Load()
+	})
+	o, err := inApplication(ctx, &j)
+	if err != nil {
+		return nil, err
+	}
+	beside.Wait()
+	rate := func(count int64) float64 { return float64(count) / f.duration.Seconds() }
+	c := o.Cost
+	fmt.Fprintf(out, "adapter: dials a second %.0f out, %.0f in; open at most %d out, %d in; answered %d of %d polls in time\n",
+		rate(c.Dials[network.DirOutbound]), rate(c.Dials[network.DirInbound]), c.MostOpen[network.DirOutbound], c.MostOpen[network.DirInbound],
+		others.answered.Load(), others.polls.Load())
+	fmt.Fprintf(out, "adapter: %.1f%% of a core; peak %d MiB; %.0f KB a second in and out, %.0f GB a month\n",
+		rate(int64(c.CPU))/1e7, c.PeakKiB>>10, rate(bytes)/1e3, rate(bytes)*secondsInMonth/1e9)
+	return o.Rounds, nil
+}
+
+func (o *options) report(rounds map[string][][]ballot, out io.Writer) error {
+	fmt.Fprintln(out, "| Client | Deadline | Live peers connected when due | Votes in time | Hostile, of samples | Hostile, of votes counted | Finality | With attackers against |")
+	fmt.Fprintln(out, "|---|---|---|---|---|---|---|---|")
+	var faults []error
+	for _, deadline := range []time.Duration{o.wait, o.wait / 2} {
+		scores := map[string]score{}
+		for _, name := range []string{adapter, allOpen, plain} {
+			if rounds[name] == nil {
+				continue
+			}
+			s := o.score(rounds[name], deadline)
+			scores[name] = s
+			fmt.Fprintf(out, "| %s | %v | %.2f%% | %.2f%% | %.2f%% | %.2f%% | %v | %v |\n",
+				name, deadline, s.connected, s.inTime, s.hostileSampled, s.hostileCounted, s.finality, s.opposed)
+		}
+		if o.compare {
+			faults = append(faults, check(scores[adapter], scores[allOpen]))
+		}
+	}
+	return errors.Join(faults...)
+}

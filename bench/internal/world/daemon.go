@@ -1,0 +1,92 @@
+//go:build linux
+
+package world
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// Daemon is one "peersample run" process, its world and its client.
+type Daemon struct {
+	*world
+	*client.Client
+	Process
+	API  string
+	stop func()
+}
+
+// Start returns once a daemon answers on its API. Each index has a world of its own.
+func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, error) {
+	w, err := newWorld(o, uint64(index))
+	if err != nil {
+		return nil, err
+	}
+	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock")}
+	args := append([]string{
+		o.Program, "run", "--network", networkName, "--private", "--ipv4-prefix", strconv.Itoa(prefixBits),
+		"--min-prefixes", strconv.Itoa(o.Prefixes * 2 / 3),
+		"--listen", "127.255.254.1:0", "--state", dir, "--api", d.API, "--log-level", "error",
+	}, o.Args...)
+	for seed := range 8 {
+		args = append(args, "--seed", w.host(2+seed, 0).String()) // the last is hostile
+	}
+	if o.Cores != "" {
+		args = append([]string{"taskset", "-c", o.Cores}, args...)
+	}
+	if d.Client, err = client.New(d.API); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.stop = func() { cancel(); _ = cmd.Wait() } // it was killed
+	if err = cmd.Start(); err == nil {
+		d.Process, err = Process(cmd.Process.Pid), d.locate(ctx)
+	}
+	if err != nil {
+		d.Stop()
+		return nil, err
+	}
+	go w.run(ctx)
+	return d, nil
+}
+
+func (d *Daemon) locate(ctx context.Context) error {
+	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		status, err := d.Status(ctx)
+		if err == nil {
+			d.daemon, err = prefix.Parse(status.GetListen())
+			return err
+		}
+		if time.Since(began) > 10*time.Second {
+			return err
+		}
+	}
+}
+
+// Stop kills the daemon, and ends its world.
+func (d *Daemon) Stop() {
+	_ = d.Close()
+	d.stop()
+}
+
+// Traffic is what the daemon has sent and received since it started.
+type Traffic struct {
+	// Honest and Hostile count the gossip that was sent to it.
+	Honest, Hostile                          int64
+	PacketsIn, PacketsOut, BytesIn, BytesOut int64
+}
+
+// Traffic reads the world's counters.
+func (d *Daemon) Traffic() Traffic {
+	return Traffic{d.honest.Load(), d.hostile.Load(), d.packetsIn.Load(), d.packetsOut.Load(), d.bytesIn.Load(), d.bytesOut.Load()}
+}

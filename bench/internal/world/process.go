@@ -1,0 +1,50 @@
+//go:build linux
+
+package world
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Process is the ID of a running process.
+type Process int
+
+// Usage is what a process has cost since it started.
+type Usage struct {
+	CPU time.Duration
+	// Switches counts the times that one of its threads was given a core.
+	Switches int64
+}
+
+// Usage adds up the process's threads.
+func (p Process) Usage() (u Usage, err error) {
+	threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", p))
+	for _, path := range threads {
+		var ran, waited, switches int64
+		text, err := os.ReadFile(path)
+		if err != nil {
+			return u, err
+		}
+		if _, err := fmt.Sscan(string(text), &ran, &waited, &switches); err != nil {
+			return u, fmt.Errorf("%s: %w", path, err)
+		}
+		u = Usage{u.CPU + time.Duration(ran), u.Switches + switches}
+	}
+	return u, err
+}
+
+// PeakKiB returns the most that the process has had resident.
+func (p Process) PeakKiB() (int, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))
+	if err != nil {
+		return 0, err
+	}
+	words := strings.Fields(string(text))
+	return strconv.Atoi(words[slices.Index(words, "VmHWM:")+1])
+}

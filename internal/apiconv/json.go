@@ -16,8 +16,11 @@ type JSON string
 func (j JSON) Name() string { return string(j) }
 
 // Marshal implements connect.Codec.
-func (JSON) Marshal(message any) ([]byte, error) {
-	return protojson.MarshalOptions{EmitDefaultValues: true}.Marshal(message.(proto.Message))
+func (j JSON) Marshal(message any) ([]byte, error) { return j.MarshalAppend(nil, message) }
+
+// MarshalAppend lets Connect reuse its buffers.
+func (JSON) MarshalAppend(b []byte, message any) ([]byte, error) {
+	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, message.(proto.Message))
 }
 
 // Unmarshal implements connect.Codec. An empty body is an empty message.

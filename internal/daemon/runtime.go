@@ -3,14 +3,22 @@ package daemon
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 )
 
-// TuneRuntime sets up the Go runtime for a process that runs one daemon and
-// nothing else. The GOMAXPROCS variable still has the last word.
+// softMemoryLimit leaves room under 100 MiB for the program's code. It is reached only
+// while clients hold all that they may, when the collector would let the heap double.
+const softMemoryLimit = 64 << 20
+
+// TuneRuntime sets up the Go runtime for a process that runs one daemon and nothing
+// else. The variables GOMAXPROCS and GOMEMLIMIT still have the last word.
 func TuneRuntime() {
 	// A daemon needs about a hundredth of a core. With more threads, every
 	// wake-up also wakes another one, which spins, finds no work and sleeps.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(softMemoryLimit)
 	}
 }

@@ -72,9 +72,11 @@ type Conn struct {
 	gone bool
 }
 
-// Read waits while a write does. HTTP/2 would otherwise queue an answer to each
-// ping and setting of a client that takes none.
+// Read takes no more from a client until the work that it has caused has begun, and
+// waits while a write does. HTTP/2 would otherwise pile up calls that the ledger has
+// yet to see, and an answer to each ping of a client that takes none.
 func (c *Conn) Read(p []byte) (int, error) {
+	runtime.Gosched()
 	c.writing.RLock()
 	c.writing.RUnlock() //nolint:staticcheck // it only waits
 	return c.Conn.Read(p)

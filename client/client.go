@@ -24,7 +24,6 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/apiconv"
-	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/endpoint"
 )
@@ -52,7 +51,10 @@ type Client struct {
 	close context.CancelFunc
 }
 
-var _ peersample.Sampler = (*Client)(nil)
+var (
+	_ peersample.Sampler  = (*Client)(nil)
+	_ peersample.Streamer = (*Client)(nil)
+)
 
 // New returns a client of the daemon at "unix:PATH" or "tcp:HOST:PORT". It
 // fails only if the address is malformed.
@@ -140,10 +142,10 @@ func (c *Client) Status(ctx context.Context) (*pb.StatusResponse, error) {
 }
 
 // Census estimates who holds the network's prefixes, as the daemon's node sees them.
-func (c *Client) Census(ctx context.Context) (census.Report, error) {
+func (c *Client) Census(ctx context.Context) (peersample.Census, error) {
 	reply, err := call(ctx, c, c.api.Census, &pb.CensusRequest{IncludeSightings: true})
 	if err != nil {
-		return census.Report{}, err
+		return peersample.Census{}, err
 	}
 	return apiconv.DecodeCensus(reply)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/census"
 )
 
 const serviceURL = "http://localhost/peersample.v1.SamplerService/"
@@ -89,6 +90,14 @@ func (f *fakeNode) Stream(ctx context.Context, request peersample.StreamRequest)
 	}
 }
 
+func (f *fakeNode) Census() peersample.Census {
+	report := peersample.Census{LivePrefixes: 12_000, Sightings: make([]census.Sighting, 6000)}
+	for i := range report.Sightings {
+		report.Sightings[i] = census.Sighting{Addr: netip.MustParseAddr("2001:db8:ffff:ffff::"), Draws: 1, Prefixes: 2.0 / 3, Appeared: 1.0 / 3}
+	}
+	return report
+}
+
 func (f *fakeNode) SetMinPrefixes(floors peersample.Floors) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -124,7 +133,7 @@ func (f *fakeNode) Status() peersample.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := peersample.Status{Serving: f.refusal == nil, Refusal: f.refusal, LivePrefixes: 40, Offered: f.offered, Floor: f.floors.All, LastStep: f.idle}
-	s.Warnings.FloorTooLow = true
+	s.Warnings.FloorTooLow, s.Signals.Holder, s.Signals.HolderShare, s.ServicePort = true, "AS64496", 0.17, 9651
 	s.Counters.Malformed = 3
 	return s
 }

@@ -63,8 +63,8 @@ func serveFakeNode(path string) {
 	panic(<-failed)
 }
 
-// spawn runs the test binary, and waits for its first output.
-func spawn(t *testing.T, env ...string) *os.Process {
+// spawn runs the test binary. started waits for its first output.
+func spawn(t *testing.T, env ...string) (_ *os.Process, started func()) {
 	cmd := exec.Command(os.Args[0])
 	cmd.Env, cmd.Stderr = env, os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -75,9 +75,10 @@ func spawn(t *testing.T, env ...string) *os.Process {
 		_ = cmd.Process.Kill()
 		_ = cmd.Wait()
 	})
-	_, err = out.Read(make([]byte, 64))
-	check(t, err)
-	return cmd.Process
+	return cmd.Process, func() {
+		_, err := out.Read(make([]byte, 64))
+		check(t, err)
+	}
 }
 
 // misuser makes connections that stay open, and unread, until its context ends.
@@ -179,6 +180,7 @@ var misuses = map[string]func(*misuser){
 		m.open(300, strings.TrimSuffix(call, "}"))
 	},
 	"unread pipelines":  func(m *misuser) { m.open(300, strings.Repeat(rawCall("Sample", "application/json", largest), 20)) },
+	"unread censuses":   func(m *misuser) { m.open(300, rawCall("Census", "application/json", `{"includeSightings":true}`)) },
 	"unread streams":    func(m *misuser) { m.open(300, rawStream(fastestStream)) },
 	"unread gRPC calls": func(m *misuser) { m.open(16, newFrames().calls(128, "Sample", largest, false).String()) },
 	"unread small calls": func(m *misuser) {
@@ -227,8 +229,15 @@ func TestNoClientHurtsAnother(t *testing.T) {
 
 func TestNoCrowdOfProcessesHurtsAnother(t *testing.T) {
 	checkUnhurt(t, func(path string) {
+		var underWay []func()
 		for name := range misuses {
-			spawn(t, daemonVariable+"="+path, misuseVariable+"="+name)
+			// These take their turns for a long time before they are under way.
+			if _, started := spawn(t, daemonVariable+"="+path, misuseVariable+"="+name); !strings.Contains(name, "among large calls") {
+				underWay = append(underWay, started)
+			}
+		}
+		for _, started := range underWay {
+			started()
 		}
 	})
 }
@@ -238,7 +247,8 @@ func checkUnhurt(t *testing.T, misuse func(path string)) {
 		t.Skip("measures a process, which the race detector would inflate")
 	}
 	path := socketPath(t)
-	daemon := spawn(t, daemonVariable+"="+path)
+	daemon, started := spawn(t, daemonVariable+"="+path)
+	started()
 	before, ended := make(chan struct{}, 1), make(chan error, 1)
 	bystander := newClient(t, "unix:"+path)
 	go func() {

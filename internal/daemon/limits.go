@@ -12,6 +12,8 @@ const (
 	maxRequestBytes = 4 << 10
 	// bytesPerPeer is the memory that a peer takes in a reply: as a message, and as JSON.
 	bytesPerPeer = 1500
+	// censusBytes is the same for a census with all its sightings.
+	censusBytes = 2 << 20
 	// smallRound is the most peers that cost about as much as the call itself.
 	smallRound = 32
 )

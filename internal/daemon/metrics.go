@@ -45,6 +45,10 @@ func (s *service) collect(out metrics) {
 	out.gauge("flooded", "1 while far more gossip arrives than an honest network sends.", oneIf(status.Warnings.Flood))
 	out.gauge("sudden_growth", "1 while many new prefixes have appeared at once.", oneIf(status.Warnings.SuddenGrowth))
 	out.gauge("large_holder", "1 while one AS or address block gets over 5% of the samples.", oneIf(status.Warnings.LargeHolder))
+	out.gauge("unasked_packets_per_second", "The lowest rate of gossip that came unasked in the last 2 minutes.", status.Signals.UnaskedPerSecond)
+	out.gauge("growth_ratio", "The live prefixes now against about 15 minutes ago: 0.1 is a tenth more.", status.Signals.Growth)
+	out.gauge("largest_holder_share", "The share of recent samples that the largest AS or address block got.",
+		status.Signals.HolderShare, "holder", status.Signals.Holder)
 	out.gauge("reach_ratio", "The share of its usual live prefixes that the node reaches.", status.Reach)
 	out.gauge("offered", "1 unless the node is set to not serving.", oneIf(status.Offered))
 	out.gauge("unreachable", "1 while strangers are known not to reach the node.", oneIf(status.Reachability == peersample.Unreachable))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/apiconv"
 	"github.com/tessellate/peersample/internal/daemon/share"
 )
@@ -20,6 +19,7 @@ import (
 type node interface {
 	peersample.Streamer
 	Status() peersample.Status
+	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)
 	SetMinPrefixes(peersample.Floors) error
 	ResetReach()
@@ -27,8 +27,6 @@ type node interface {
 
 // service implements SamplerService.
 type service struct {
-	peersamplev1connect.UnimplementedSamplerServiceHandler
-
 	node          node
 	samplers      samplers
 	clients       *share.Ledger
@@ -63,6 +61,19 @@ func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (reply *pb.Sa
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	return encodeStatus(s.node.Status()), nil
+}
+
+func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (reply *pb.CensusResponse, _ error) {
+	if share.CallOf(ctx).BuildLarge(ctx, censusBytes, func() {
+		report := s.node.Census()
+		if !request.GetIncludeSightings() {
+			report.Sightings = nil
+		}
+		reply = apiconv.EncodeCensus(&report)
+	}) != nil {
+		return nil, whyEnded(ctx)
+	}
+	return reply, nil
 }
 
 func (s *service) SetServing(_ context.Context, request *pb.SetServingRequest) (*pb.SetServingResponse, error) {

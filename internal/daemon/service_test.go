@@ -93,7 +93,8 @@ func TestControlsReachTheNode(t *testing.T) {
 	r := newRig(t)
 	check(t, r.client.SetServing(t.Context(), true, 0))
 	status, err := r.client.Status(t.Context())
-	if err != nil || !status.GetOffered() || status.GetLivePrefixes() != 40 || status.GetCounters()["dropped_malformed"] != 3 {
+	if err != nil || !status.GetOffered() || status.GetServicePort() != 9651 || !status.GetWarnings().GetFloorTooLow() ||
+		status.GetLivePrefixes() != 40 || status.GetCounters()["dropped_malformed"] != 3 {
 		t.Errorf("status %v, %v", status, err)
 	}
 	check(t, r.client.SetServing(t.Context(), false, time.Minute))
@@ -116,6 +117,16 @@ func TestControlsReachTheNode(t *testing.T) {
 	}
 	if r.fake.Status().Floor != floors.All || r.fake.floors != floors {
 		t.Errorf("the floors are %+v", r.fake.floors)
+	}
+}
+
+func TestCensusHasSightingsOnRequest(t *testing.T) {
+	r := newRig(t)
+	if code, body := postJSON(t, r.httpClient(t, false), "Census", ""); code != http.StatusOK || !strings.Contains(body, "12000") || strings.Contains(body, "2001:") {
+		t.Errorf("got %d %.500s", code, body)
+	}
+	if report, err := r.client.Census(t.Context()); err != nil || report.LivePrefixes != 12_000 || !slices.Equal(report.Sightings, r.fake.Census().Sightings) {
+		t.Errorf("got %d prefixes and %d sightings, %v", report.LivePrefixes, len(report.Sightings), err)
 	}
 }
 
@@ -205,7 +216,7 @@ func TestMetrics(t *testing.T) {
 	handler.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/metrics", nil))
 	for _, want := range []string{
 		"peersample_serving 0", `peersample_refusing{reason="cut_off"} 1`, `peersample_refusing{reason="catching_up"} 0`,
-		"peersample_floor_too_low 1", "peersample_floor_too_high 0",
+		"peersample_floor_too_low 1", "peersample_floor_too_high 0", `peersample_largest_holder_share{holder="AS64496"} 0.17`,
 		`peersample_prefixes{kind="live"} 40`, `peersample_dropped_packets_total{cause="malformed"} 3`,
 	} {
 		if !strings.Contains(reply.Body.String(), "\n"+want+"\n") {

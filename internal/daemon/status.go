@@ -38,6 +38,8 @@ func encodeStatus(s peersample.Status) *pb.StatusResponse {
 		ObservedAddress:    address(s.Observed),
 		LastStepAge:        duration(s.LastStep),
 		Overflowing:        s.Overflowing,
+		ServicePort:        uint32(s.ServicePort),
+		ServiceKey:         s.ServiceKey.String(),
 		Warnings: &pb.Warnings{
 			FloorTooLow:  s.Warnings.FloorTooLow,
 			FloorTooHigh: s.Warnings.FloorTooHigh,

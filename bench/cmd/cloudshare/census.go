@@ -30,17 +30,6 @@ func count(rules prefix.Rules, lists ...[]prefix.Host) census {
 
 func (c census) groups() int { return len(c.hosts) }
 
-func (c census) largest() (most int) {
-	for _, subnets := range c.hosts {
-		total := 0
-		for _, n := range subnets {
-			total += n
-		}
-		most = max(most, total)
-	}
-	return most
-}
-
 // chance is how likely one draw is to seat h.
 func (c census) chance(h prefix.Host) float64 {
 	subnets := c.hosts[c.rules.Of(h)]

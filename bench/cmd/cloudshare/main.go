@@ -83,10 +83,12 @@ func run() error {
 	w := newWorld(m, net, honest, rng)
 	fmt.Printf("routed: %d /16s, %d ASes; the cloud: %d /16s; %d honest nodes in %d /16s, %d in the cloud, %d of them alone in a /24; seed %d\n",
 		len(net.routed), len(net.bySize), len(net.cloud), *nodes, *prefixes, len(w.tenants), len(w.loners), *seed)
-	fmt.Printf("with the map: floor %d, so %d buckets\n", w.floor, w.capped.Buckets)
-	if *attackName != "" {
-		return w.simulate(os.Stdout, *attackName, *capped, *duration, *seed)
+	if *attackName == "" {
+		w.model(os.Stdout)
+		return nil
 	}
-	w.model(os.Stdout)
-	return nil
+	if !*capped {
+		*path = ""
+	}
+	return w.simulate(os.Stdout, *attackName, *path, *duration, *seed)
 }

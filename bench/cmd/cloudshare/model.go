@@ -10,6 +10,7 @@ import (
 
 // model compares the product's two groupings with the two that it rejected, for an ideal sampler.
 func (w *world) model(out io.Writer) {
+	fmt.Fprintf(out, "with the map: floor %d, so %d buckets\n", w.floor, w.capped.Buckets)
 	everyAS := w.capped
 	everyAS.AS = w.net.lookup
 	var earns, costs strings.Builder

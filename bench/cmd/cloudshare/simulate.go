@@ -4,14 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
@@ -59,21 +57,17 @@ func (c *client) Sample(now core.Instant, request core.Request, buf []*core.Peer
 }
 
 // simulate runs the real protocol under one attack and a tenfold flood. It has
-// no churn, because the lab's replacements would leave their AS.
-func (w *world) simulate(out io.Writer, attack string, capped bool, duration time.Duration, seed uint64) error {
+// no churn, because the lab's replacements would leave their AS. The nodes get the map in the file asMap, if any.
+func (w *world) simulate(out io.Writer, attack, asMap string, duration time.Duration, seed uint64) error {
 	s := scenario.Default()
 	s.Nodes, s.Seed, s.Duration.Duration, s.Churn, s.Attack.Flood = len(w.honest), seed, duration, 0, 10
-	s.Layout = &scenario.Layout{Honest: w.honest}
+	s.Layout, s.ASMap = &scenario.Layout{Honest: w.honest}, asMap
 	for _, h := range w.attacks[attack] {
 		s.Layout.Attackers = append(s.Layout.Attackers, scenario.Range{Block: netip.PrefixFrom(h.Addr(), 24).Masked(), Identities: 1})
 	}
 	p, err := plan.New(s, 0)
 	if err != nil {
 		return err
-	}
-	rules, floor := prefix.Rules{}, floorOf(prefix.Rules{}, w.honest)
-	if capped {
-		rules, floor = w.capped, w.floor
 	}
 	t := &tally{plan: p, clients: make([]*client, len(w.honest)), sampled: map[prefix.Host]*atomic.Int32{}}
 	for _, h := range w.honest {
@@ -82,8 +76,6 @@ func (w *world) simulate(out io.Writer, attack string, capped bool, duration tim
 	_, err = sim.Run(context.Background(), p, check.FromPlan(p), sim.Options{
 		Progress: func(now time.Duration) { t.open = now >= duration-seenWithin },
 		Sampler: func(config core.Config, now core.Instant) sim.Node {
-			config.Rules, config.MinPrefixes = rules, floor
-			config.Rules.Secret = keyed.New(rand.NewPCG(rand.NewChaCha8(config.Entropy).Uint64(), 0))
 			c := &client{Core: core.New(config, now), tally: t, self: config.Advertise}
 			t.clients[t.started.Add(1)-1] = c
 			return c
@@ -92,8 +84,8 @@ func (w *world) simulate(out io.Writer, attack string, capped bool, duration tim
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "%s, cap %v: an ideal sampler gives attackers %.2f%%\n", attack, capped,
-		100*count(rules, w.honest, w.attacks[attack]).share(w.attacks[attack]))
+	fmt.Fprintf(out, "%s, floor %d, %d buckets: an ideal sampler gives attackers %.2f%%\n", attack, p.Floors.At(0), p.Rules.Buckets,
+		100*count(p.Rules, w.honest, w.attacks[attack]).share(w.attacks[attack]))
 	t.printShares(out)
 	t.printSampled(out, "tenants alone in a /24", w.loners)
 	t.printSampled(out, "all tenants", w.tenants)

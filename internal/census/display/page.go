@@ -48,7 +48,7 @@ func Page(out io.Writer, r *census.Report, taken time.Time) error {
 	}
 	p.add(`<dl>`)
 	for _, f := range facts(r) {
-		p.add(`<div><dt>%s</dt><dd><b>%s</b><small>%s</small></dd></div>`, f.name, f.value, f.note)
+		p.add(`<div><dt>%s</dt><dd><b>%s</b><small>%s</small></dd></div>`, f.name, f.value, strings.ReplaceAll(f.note, " ± ", "\u00a0±\u00a0"))
 	}
 	p.add(`</dl><div class="plots">`)
 	p.plot("Live prefixes", "floor", float64(r.MinPrefixes), r.History, func(h census.Reading) (float64, bool) {

@@ -45,7 +45,7 @@ func (p *page) plot(title, limitName string, limit float64, history []census.Rea
 		p.add(`<text x="%.1f" y="%d" text-anchor="middle">%s</text>`, x(minutes), height-4, label)
 	}
 	p.level("limit", y(limit))
-	p.add(`<text x="%.0f" y="%.1f" text-anchor="end">%s %.0f</text>`, right, y(limit)-4, limitName, limit)
+	p.add(`<text class="limit" x="%.0f" y="%.1f">%s %.0f</text>`, left+4, y(limit)-4, limitName, limit)
 
 	var path strings.Builder
 	joined := false

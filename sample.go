@@ -158,7 +158,7 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 				ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
 				KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + pollTime),
 				ServicePort: p.ServicePort,
-				ServiceKey:  ServiceKey{string(p.ServiceKey[:p.ServiceKeyLen])},
+				ServiceKey:  ServiceKey{p.ServiceKey},
 			}
 		}
 		round = Round{Peers: peers, Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}

@@ -7,7 +7,11 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/presence"
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/view"
 )
@@ -25,7 +29,9 @@ const (
 	// MaxCount is the largest round.
 	MaxCount = 1000
 	// MaxSeeds bounds the seed list.
-	MaxSeeds = 64
+	MaxSeeds = learn.MaxSeeds
+	// MaxAwaited bounds what Awaited returns.
+	MaxAwaited = exchange.MaxAwaited
 	// MaxAge is the age past which a peer is not returned.
 	MaxAge = view.MaxAge
 	// Validity is how long after its challenge a returned peer may be used.
@@ -68,8 +74,7 @@ type Config struct {
 	DrawsPerSecond int
 	// Seeds are the first contacts. SetSeeds replaces them.
 	Seeds []prefix.Host
-	// SeedsPending says that SetSeeds will follow, because names are being
-	// resolved. A node with an empty disk then waits for them, for a while.
+	// SeedsPending says that SetSeeds will follow, because names are being resolved.
 	SeedsPending bool
 	// Saved is the memory of an earlier run, and Downtime how long ago it was saved.
 	Saved    Snapshot
@@ -87,18 +92,10 @@ type Snapshot struct {
 	UsualIPv6 float64
 	// Floors are those under which Usual was seen, or zero if they are unknown.
 	Floors Floors
-	// Age is how long the node has been down since it last served. A saved snapshot
-	// must be dated that much earlier.
-	Age time.Duration
 }
 
 // Outbox takes the packets that the core sends.
-type Outbox interface {
-	// Send must copy the packet, and must not call back into the core. For a
-	// reply, from is the local address that was contacted. Otherwise it is
-	// zero, and the system chooses.
-	Send(from, to prefix.Host, packet []byte)
-}
+type Outbox = exchange.Outbox
 
 // Peer is a verified peer.
 type Peer = view.Peer
@@ -117,11 +114,11 @@ type Request struct {
 }
 
 // Client is what one caller has been dealt. The zero value is ready for use.
-type Client struct{}
+type Client = view.Client
 
 // Floors are the fewest live prefixes with which a node serves: in all, and
 // while only one family works. A family's floor may be zero, for none.
-type Floors struct{ All, IPv4, IPv6 int }
+type Floors = reach.Floors
 
 // Observer hears what a node finds. It must not call back into the core.
 type Observer interface {
@@ -152,54 +149,11 @@ var (
 	ErrCutOff      = errors.New("cut_off")
 )
 
-// SeedState is how far a seed has brought the node.
-type SeedState uint8
-
-// The states of a seed.
-const (
-	// SeedSilent: it has not answered, or has stopped answering.
-	SeedSilent SeedState = iota
-	// SeedCrawling: the peers that it names are being visited.
-	SeedCrawling
-	// SeedCatchingUp: it says that it does not know the whole network yet.
-	SeedCatchingUp
-	// SeedDone: what it leads to is known.
-	SeedDone
-	// SeedUnreliable: too many of the peers that it leads to did not answer.
-	SeedUnreliable
-	// SeedNotAdmitted: its address is private, unusable or of the wrong family.
-	SeedNotAdmitted
-	// SeedSelf: it is this node.
-	SeedSelf
-)
-
-func (s SeedState) String() string {
-	return [...]string{"silent", "crawling", "catching_up", "done", "unreliable", "not_admitted", "self"}[s]
-}
-
 // SeedStatus is one seed's result.
-type SeedStatus struct {
-	Host  prefix.Host
-	State SeedState
-}
+type SeedStatus = learn.SeedStatus
 
 // Reachability is whether strangers can reach the node.
-type Reachability uint8
-
-// The degrees of reachability.
-const (
-	// ReachabilityUnknown: it is too early to say.
-	ReachabilityUnknown Reachability = iota
-	// Reachable: a stranger has called, or nothing speaks against it in a
-	// network too small to have strangers.
-	Reachable
-	// Unreachable: no stranger gets through. The node samples, but is not advertised.
-	Unreachable
-)
-
-func (r Reachability) String() string {
-	return [...]string{"unknown", "reachable", "unreachable"}[r]
-}
+type Reachability = presence.Reachability
 
 // Status describes a node for its operator.
 type Status struct {
@@ -217,7 +171,7 @@ type Status struct {
 	Floor    int
 	Families prefix.Family
 	Seeds    []SeedStatus
-	// Observed is where the latest peers saw the node's packets come from.
+	// Observed is where peers see the node's packets come from.
 	Observed prefix.Host
 	// Address is the node's outside address, or zero if it is unknown.
 	Address prefix.Host
@@ -234,31 +188,4 @@ type Status struct {
 }
 
 // Counters count events since the start.
-type Counters struct {
-	Received, Sent           uint64
-	ReceivedBytes, SentBytes uint64
-
-	// Dropped packets, by cause.
-	Malformed, OtherNetwork, Inadmissible, Unrequested, BadCookie, Shed uint64
-	// PrivateAddresses counts the seeds, sources and tips that only a private
-	// network would admit.
-	PrivateAddresses uint64
-	// PrivateCallers counts the packets from such sources.
-	PrivateCallers uint64
-	// Pushes and Pulls count those received. An honest network sends a node under ten a second.
-	Pushes, Pulls uint64
-	// PingsAnswered, PullsAnswered and PullsLost count how the node's own requests
-	// ended. Pings are small, and pulls as large as a packet may be.
-	PingsAnswered, PullsAnswered, PullsLost uint64
-	BadSignatures                           uint64
-	// Overflows counts the steps at which the socket was found full.
-	Overflows uint64
-	// DuplicateKey counts answers from another address under this node's key.
-	DuplicateKey uint64
-
-	Challenges, Seatings, Signatures uint64
-	// RejectedReplies counts address lists whose tips did not answer.
-	RejectedReplies uint64
-	Samples         uint64
-	Refusals        uint64
-}
+type Counters = exchange.Counters

@@ -2,195 +2,126 @@ package core
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"time"
 
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/presence"
 	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/view"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// Core is one node. Each embedded part has a file of its own.
+// After longSleep without a step, the memory is as doubtful as one read from disk.
+const longSleep = 2 * time.Minute
+
+// Core is one node. It only wires its parts together, and each owns its state.
 type Core struct {
-	cfg     Config
-	network *wire.Network
-	random  *rand.Rand
-	// now and out belong to the call in progress.
-	now Instant
-	out Outbox
-	// advanced is the time of the last Advance, and ticked that of the last tick.
-	advanced, ticked Instant
-	counters         Counters
-
+	x     *exchange.Exchange
 	pool  *pool.Pool
+	gate  *reach.Gate
 	view  *view.View
-	reach *reach.Meter
+	self  *presence.Presence
+	learn *learn.Learner
 
-	requests []request
-	// lateness is the share of recent replies that came after the first wait.
-	lateness float64
-	// strainEnds is when an overflow of the socket is forgotten.
-	strainEnds Instant
-	responder
-	answerer
-	verifier
-	drawer
-	gossiper
-	lister
-	reader
-	auditor
-	crawler
-	seeder
-	jury
-	readiness
-	census
-	presence
-	echoes echoes
-
-	// Scratch space, so that handling a packet allocates nothing.
-	incoming wire.Packet
-	buffer   []byte
+	observer Observer
+	// advanced is the time of the last step.
+	advanced Instant
+	// serving is what Serving said then, and changed since when.
+	serving bool
+	changed Instant
 }
 
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
-	if cfg.DrawsPerSecond == 0 {
-		cfg.DrawsPerSecond = DefaultDraws
-	}
-	if cfg.MinReach == 0 {
-		cfg.MinReach = DefaultMinReach
-	}
-	cfg.Downtime += cfg.Saved.Age
 	random := rand.New(rand.NewChaCha8(cfg.Entropy))
-	c := &Core{
-		cfg:        cfg,
-		network:    wire.NewNetwork(cfg.Network),
-		random:     random,
-		now:        now,
-		advanced:   now,
-		ticked:     now,
-		strainEnds: now,
-		pool:       pool.New(pool.Capacity, random),
-		reach:      reach.New(now, cfg.MinPrefixes, cfg.MinReach, cfg.Saved.Usual, cfg.Downtime),
-		buffer:     make([]byte, 0, wire.MaxPacket),
-	}
+	c := &Core{observer: cfg.Observer, advanced: now, changed: now}
+	c.x = exchange.New(exchange.Config{
+		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
+		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
+	}, random, now)
 	c.SetFamilies(cfg.Families)
-	c.initResponder()
-	c.initDrawer()
-	c.initGossiper()
-	c.restore(cfg.Saved)
-	c.SetSeeds(now, cfg.Seeds, cfg.SeedsPending)
-	c.initPresence()
-	c.rejoin()
-	c.cfg.Saved, c.cfg.Seeds, c.cfg.Entropy = Snapshot{}, nil, [32]byte{}
+	c.pool = new(pool.Pool)
+	c.restore(cfg.Saved.Hosts)
+	floors := Floors{All: cfg.MinPrefixes, IPv4: cfg.MinPrefixesIPv4, IPv6: cfg.MinPrefixesIPv6}
+	usual := reach.Usual{All: cfg.Saved.Usual, IPv6: cfg.Saved.UsualIPv6, Floors: cfg.Saved.Floors}
+	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
+	c.view = view.New(c.x, c.pool, c.gate, cmp.Or(cfg.DrawsPerSecond, DefaultDraws), view.Hooks{
+		Flags: func() wire.Flags { return c.self.ChallengeFlags() },
+		Drawn: c.drawn,
+		Lost:  func(h prefix.Host) { c.learn.NoteLost(h) },
+	})
+	c.self = presence.New(c.x, c.view, cfg.Advertise, len(cfg.Seeds) > 0 || cfg.SeedsPending)
+	c.learn = learn.New(c.x, c.pool, c.view, c.self)
+	c.learn.SetSeeds(cfg.Seeds)
+	if c.observer != nil {
+		c.learn.Appeared = func(h prefix.Host) { c.observer.Appeared(c.x.Now(), h) }
+	}
 	return c
-}
-
-// Receive handles a packet that arrived at the local address.
-func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out Outbox) {
-	c.now, c.out = now, out
-	c.counters.Received++
-	c.counters.ReceivedBytes += uint64(len(packet))
-	p := &c.incoming
-	if err := c.network.Parse(packet, p); err != nil {
-		if errors.Is(err, wire.ErrOtherNetwork) {
-			c.counters.OtherNetwork++
-		} else {
-			c.counters.Malformed++
-		}
-		return
-	}
-	if !c.admits(from) {
-		c.counters.Inadmissible++
-		return
-	}
-	switch p.Kind {
-	case wire.Ping:
-		c.onPing(from, local, p)
-	case wire.Challenge:
-		c.onChallenge(from, local, p)
-	case wire.Pull:
-		c.onPull(from, local, p)
-	case wire.Push:
-		c.onPush(from, p)
-	case wire.Cookie, wire.Answer, wire.Peers:
-		c.onReply(from, local, p)
-	}
 }
 
 // Advance does what is due. Call it after each batch of packets, and at least
 // once every Step.
 func (c *Core) Advance(now Instant, out Outbox) {
-	c.now, c.out = now, out
-	if gap := now - c.advanced; gap > longStall {
-		c.wake(gap)
+	c.x.Begin(now, out)
+	if now-c.advanced > longSleep {
+		c.learn.Rejoin()
 	}
 	c.advanced = now
-	c.answerChallenges()
-	c.verifyAnswers()
-	c.retryRequests()
-	if now-c.ticked >= time.Second {
-		c.ticked = max(c.ticked+time.Second, now-Step)
-		c.tick()
-	}
-	if c.askSeeds(); c.hushed() {
-		return
-	}
-	c.advanceCrawl()
-	c.reviewReadiness()
-	c.advanceSlots()
-}
+	c.x.Advance(c.gate.Phase() != reach.Serving)
 
-// tick does the work of each second.
-func (c *Core) tick() {
-	c.reviewProbation()
-	c.measure()
-	c.paceDraws()
-	c.takeCensus()
-	c.gossip()
-	c.glean()
-	c.followWarning()
-	c.reviewCallers()
-	c.passTurns()
-	c.fadeDin()
-	c.recallLost()
-	c.reviewAddress()
-}
+	c.gate.Size.SetFamilies(c.x.Routed, c.x.Replying())
+	learning, wasCutOff := c.learn.Learning(), c.gate.CutOff()
+	if c.gate.Advance(now, reach.Progress{Learning: learning, Filled: c.gate.Phase() == reach.Filling && c.view.Filled()}) {
+		c.view.Redraw()
+	}
+	if wasCutOff && !c.gate.CutOff() {
+		// The other side of a split has forgotten the node.
+		c.self.Renew()
+	}
+	if serving := c.Serving(now); serving != c.serving {
+		c.serving, c.changed = serving, now
+	}
 
-// SetFamilies changes the address families that the node can send to, as when
-// an interface comes up after the start. Zero means both.
-func (c *Core) SetFamilies(families prefix.Family) {
-	c.cfg.Families = cmp.Or(families, prefix.IPv4|prefix.IPv6)
-	for i := range c.seeds {
-		if s := &c.seeds[i]; s.state == SeedNotAdmitted && c.admits(s.host) {
-			s.state = SeedSilent
-		}
+	required, met := c.gate.Size.Required(), c.gate.Phase() > reach.Unproven
+	c.learn.Advance(learn.Need{Prefixes: required, Met: met, Serving: c.gate.Serving(now)})
+	// A network that has many nodes behind forwarded ports can't meet its floor
+	// until they know their addresses, so half of it must do for that vote.
+	c.self.Advance(c.pool.Len(), met || c.gate.Meter.Live() > required/2)
+	if !c.self.Quiet() {
+		c.view.Poll(c.gate.Polls(now, c.pool.Population(), learning))
+		c.view.Advance()
 	}
 }
 
-// admits reports whether the node may contact h and pass it on.
-func (c *Core) admits(h prefix.Host) bool {
-	if c.cfg.Rules.Admits(h) {
-		return h.Family()&c.cfg.Families != 0
+func (c *Core) drawn(r *exchange.Reply) {
+	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
+	if c.observer != nil && c.serving {
+		c.observer.Drawn(c.x.Now(), r.Host)
 	}
-	if h.Scope() == prefix.Private {
-		c.counters.PrivateAddresses++
-	}
-	return false
 }
 
-func (c *Core) send(local, to prefix.Host, p *wire.Packet) {
-	c.buffer = c.network.AppendMarshal(c.buffer[:0], p)
-	c.counters.Sent++
-	c.counters.SentBytes += uint64(len(c.buffer))
-	c.out.Send(local, to, c.buffer)
+// Sample deals a round into buf, or refuses with a *Refusal. It never waits.
+func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
+	partial := c.gate.CutOff() && req.AllowPartial
+	if !c.gate.Serving(now) && !partial {
+		c.x.Counters.Refusals++
+		return Round{}, c.refusal(now)
+	}
+	need := max(MinPeers, req.MinDistinct)
+	peers, distinct := c.view.Deal(now, req.Client, req.Count, need, buf)
+	if peers == nil {
+		c.x.Counters.Refusals++
+		return Round{}, &Refusal{ErrTooFewPeers, distinct, need}
+	}
+	c.x.Counters.Samples += uint64(len(peers))
+	return Round{Peers: peers, Distinct: distinct, Reach: c.gate.Reach(), Partial: partial}, nil
 }
 
-// call sends a packet that is not a reply.
-func (c *Core) call(to prefix.Host, p *wire.Packet) {
-	c.noteContact(to)
-	c.send(prefix.Host{}, to, p)
+// Serving reports whether Sample would deal a round.
+func (c *Core) Serving(now Instant) bool {
+	return c.gate.Serving(now) && c.view.Distinct(now, MinPeers) == MinPeers
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
+	"math"
 )
 
 // Refusal says why a node does not serve.
@@ -10,8 +11,7 @@ type Refusal struct {
 	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
 	Reason error
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
-	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. Need is zero
-	// if only its peers say that a newcomer is cut off.
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
 	Have, Need int
 }
 
@@ -19,8 +19,6 @@ func (r *Refusal) Error() string {
 	switch {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
-	case errors.Is(r.Reason, ErrCutOff) && r.Need == 0:
-		return fmt.Sprintf("%v: about %d live prefixes in reach, and peers say that is too few", r.Reason, r.Have)
 	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
 	}
@@ -32,14 +30,12 @@ func (r *Refusal) Unwrap() error { return r.Reason }
 
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {
-	required := int(c.reach.Required() + 0.5)
-	switch {
-	case c.warned():
-		return &Refusal{ErrCutOff, int(c.reach.Live()), 0}
-	case c.phase == cutOff && required >= MinPeers:
-		return &Refusal{ErrCutOff, int(c.reach.Live()), required}
-	case c.phase == cutOff, c.phase == serving, c.pool.Len() < MinPeers:
+	switch required := int(math.Ceil(c.gate.Size.Required())); {
+	case c.gate.CutOff() && required > MinPeers:
+		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
+	case c.gate.CutOff(), c.gate.Serving(now), c.pool.Len() < MinPeers:
 		return &Refusal{ErrTooFewPeers, min(c.view.Distinct(now, MinPeers), MinPeers-1), MinPeers}
+	default:
+		return &Refusal{ErrCatchingUp, c.pool.Len(), required}
 	}
-	return &Refusal{ErrCatchingUp, c.pool.Len(), required}
 }

@@ -1,39 +1,39 @@
 package core
 
-import "cmp"
+import "math"
 
 // Status describes the node.
 func (c *Core) Status(now Instant) Status {
-	c.now = now
+	c.x.Begin(now, nil)
 	s := Status{
 		Since:         c.changed,
-		Offered:       c.offerFlag() == 0,
-		Verified:      c.view.Distinct(now, len(c.slots)),
+		Offered:       c.self.Offered(),
+		Verified:      c.view.Distinct(now, c.view.Slots()),
 		Remembered:    c.pool.Len(),
-		Live:          int(c.reach.Live() + 0.5),
-		Usual:         int(c.reach.Usual() + 0.5),
-		Required:      int(c.reach.Required() + 0.5),
-		Reach:         c.reachShare(),
-		Address:       cmp.Or(c.cfg.Advertise, c.address, c.bound),
-		PortRewritten: c.portRewritten || !c.cfg.Advertise.IsZero() && !c.address.IsZero() && c.address != c.cfg.Advertise,
-		Reachability:  c.reachabilityStatus(),
-		Seated:        !c.lastSeater.IsZero(),
-		LastSeated:    c.lastSeated,
-		Strained:      c.Strained(),
-		Counters:      c.counters,
+		Live:          int(math.Round(c.gate.Meter.Live())),
+		Usual:         int(math.Round(c.gate.Size.Usual())),
+		Required:      int(math.Ceil(c.gate.Size.Required())),
+		Reach:         c.gate.Reach(),
+		Floor:         c.gate.Size.Floor(),
+		Families:      c.x.Replying(),
+		Seeds:         c.learn.Seeds(),
+		Observed:      c.self.Observed(),
+		Address:       c.self.Address(),
+		PortRewritten: c.self.Rewritten(),
+		Reachability:  c.self.Reachability(),
+		Strained:      c.x.Overflowing(),
+		Counters:      c.x.Counters,
 	}
-	if c.phase != cutOff {
+	s.LastSeated, s.Seated = c.self.LastSeated()
+	if !c.gate.CutOff() {
 		// The estimate lags, and is noisy in a small network.
 		s.Live = max(s.Live, s.Verified)
 	}
 	if !c.Serving(now) {
 		s.Refusal = c.refusal(now)
 	}
-	if c.refusing != (s.Refusal != nil) {
+	if c.serving == (s.Refusal != nil) {
 		s.Since = now
-	}
-	for _, seed := range c.seeds {
-		s.Seeds = append(s.Seeds, SeedStatus{seed.host, seed.state})
 	}
 	return s
 }

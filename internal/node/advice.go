@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/presence"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -82,7 +84,7 @@ func (s *Status) hasSeed(that func(SeedResult) bool) bool {
 
 func (s *Status) whyAlone() string {
 	switch {
-	case s.hasSeed(func(r SeedResult) bool { return !r.Host.IsZero() && r.State == core.SeedSilent }):
+	case s.hasSeed(func(r SeedResult) bool { return !r.Host.IsZero() && r.State == learn.SeedSilent }):
 		return fmt.Sprintf("No seed answers yet: if that lasts, check that the seeds are up, that their network is named %q, and that outgoing UDP is allowed.", s.Network)
 	case s.Counters.OtherNetwork > 0:
 		return fmt.Sprintf("Only nodes of another network have called: check that the network name %q is the same on every node.", s.Network)
@@ -90,7 +92,7 @@ func (s *Status) whyAlone() string {
 		return "Wait: the names of the seeds are being looked up."
 	case s.hasSeed(func(r SeedResult) bool { return r.Host.IsZero() }):
 		return "No seed's name resolves: check the names and this host's DNS, or give a seed by its IP address."
-	case s.hasSeed(func(r SeedResult) bool { return r.State == core.SeedNotAdmitted }):
+	case s.hasSeed(func(r SeedResult) bool { return r.State == learn.SeedNotAdmitted }):
 		return "No seed has an address that this node can contact: give one that is not reserved, in an address family that this host has a route for."
 	}
 	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."
@@ -129,11 +131,11 @@ func (s *Status) whyUnsampled() string {
 		return fmt.Sprintf("The advertised name cannot be used (%v): check the name and this host's DNS.", s.address.nameErr)
 	case s.address.mapping.Problem != "":
 		return fmt.Sprintf("Port mapping has failed (%s): turn on UPnP or NAT-PMP at the router, or forward UDP port %d and any service port by hand and turn off port-mapping.", s.address.mapping.Problem, port)
-	case s.Reachability == core.Unreachable && !s.address.advertised.IsZero():
+	case s.Reachability == presence.Unreachable && !s.address.advertised.IsZero():
 		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.address.advertised, s.seenAt(), port)
-	case s.PortRewritten && s.Reachability != core.Reachable && s.address.advertised.IsZero():
+	case s.PortRewritten && s.Reachability != presence.Reachable && s.address.advertised.IsZero():
 		return fmt.Sprintf("Others cannot reach this node because a NAT rewrites its port: to be sampled, forward UDP port %d to it and give the outside address with --advertise, or turn on port-mapping.", port)
-	case s.Reachability == core.Unreachable:
+	case s.Reachability == presence.Unreachable:
 		return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
 	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:
 		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)

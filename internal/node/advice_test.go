@@ -9,6 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/presence"
 )
 
 func settled() *Status {
@@ -40,7 +41,7 @@ func TestAdviceNamesTheCause(t *testing.T) {
 		"AS64496, gets 7.0%": func(s *Status) {
 			s.Warnings.LargeHolder, s.Signals = true, census.Signals{Holder: "AS64496", HolderShare: 0.07}
 		},
-		"port-mapping. The floor of 600 is under half": func(s *Status) { s.Reachability, s.Warnings.FloorTooLow = core.Unreachable, true },
+		"port-mapping. The floor of 600 is under half": func(s *Status) { s.Reachability, s.Warnings.FloorTooLow = presence.Unreachable, true },
 	} {
 		s := settled()
 		if change(s); !strings.Contains(s.Advice(), want) {

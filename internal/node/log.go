@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/presence"
 )
 
 const (
@@ -50,11 +51,11 @@ func (n *Node) logVisibility(last, s *Status) {
 	}
 	if s.Reachability != last.Reachability {
 		switch s.Reachability {
-		case core.Reachable:
+		case presence.Reachable:
 			n.log.Info("others can reach this node")
-		case core.Unreachable:
+		case presence.Unreachable:
 			n.log.Warn("others cannot reach this node; it samples, but is not sampled", "port", s.Listen.Port(), "port_rewritten", s.PortRewritten)
-		case core.ReachabilityUnknown:
+		case presence.Unknown:
 		}
 	}
 	if s.Offered != last.Offered {

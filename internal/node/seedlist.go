@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/names"
 	"github.com/tessellate/peersample/internal/prefix"
 )
@@ -91,13 +92,13 @@ func (s *seed) merge(answer []prefix.Host, keep func(prefix.Host) bool) {
 	}
 }
 
-func stateOf(results []core.SeedStatus, host prefix.Host) (state core.SeedState, tried bool) {
+func stateOf(results []core.SeedStatus, host prefix.Host) (state learn.SeedState, tried bool) {
 	if i := slices.IndexFunc(results, func(r core.SeedStatus) bool { return r.Host == host }); i >= 0 {
 		return results[i].State, true
 	}
-	return core.SeedSilent, false
+	return learn.SeedSilent, false
 }
 
-func answers(state core.SeedState) bool {
-	return state != core.SeedSilent && state != core.SeedNotAdmitted && state != core.SeedSelf
+func answers(state learn.SeedState) bool {
+	return state != learn.SeedSilent && state != learn.SeedNotAdmitted && state != learn.SeedSelf
 }

@@ -66,6 +66,6 @@ func (n *Node) tryOtherSeeds(now core.Instant, results []core.SeedStatus) {
 }
 
 func (n *Node) offerSeeds(now core.Instant) {
-	hosts, pending := n.seeds.choose()
-	n.core.SetSeeds(now, hosts, pending)
+	hosts, _ := n.seeds.choose()
+	n.core.SetSeeds(now, hosts)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/census"
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
@@ -37,7 +38,7 @@ type Status struct {
 type SeedResult struct {
 	Text  string
 	Host  prefix.Host
-	State core.SeedState
+	State learn.SeedState
 	// Err is why the name's last look-up failed.
 	Err error
 }

@@ -3,8 +3,8 @@
 //
 // An attacker wants to take more of it by talking more, or to push honest hosts
 // out by naming dead ones. So hearing of a prefix again adds no weight, a prefix
-// has only [Places] places, and hearsay replaces a host only where another,
-// proven one is safe from it.
+// keeps the [Places] hosts that rank best under a secret seed, and hearsay
+// replaces a host only where another, proven one is safe from it.
 package pool
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 // Capacity is the most prefixes that a pool holds: more than IPv4 has public /16s.
@@ -32,7 +33,7 @@ const (
 	NewPrefix
 	// FreePlace: a host, in a prefix that has room.
 	FreePlace
-	// Crowded: it would replace a host, in a prefix that has a proven one.
+	// Crowded: it competes for a place, in a prefix that has a proven host.
 	Crowded
 	// Contested: the prefix is full of unproven hosts. Any of them may be the
 	// only live one, so hearsay replaces none.
@@ -43,8 +44,11 @@ const (
 type Pool struct {
 	table table
 	// wide holds the IPv6 addresses of all entries.
-	wide   shelf[[2]uint64]
-	random *rand.Rand
+	wide shelf[[2]uint64]
+	// listings holds one for each cell, and listed counts them by bucket.
+	listings []listing
+	listed   [wire.Buckets]uint16
+	bucketOf func(prefix.Host) uint8
 	// When more prefixes exist than fit, the pool keeps those whose secret rank
 	// is at most bar. Attackers are heard first and most often, so any other
 	// choice would favour them.
@@ -55,11 +59,12 @@ type Pool struct {
 	warmed uint64
 }
 
-// New returns an empty pool that holds up to capacity prefixes.
-func New(capacity int, random *rand.Rand) *Pool {
+// New returns an empty pool that holds up to capacity prefixes, and cuts them into
+// slices by bucketOf.
+func New(capacity int, random *rand.Rand, bucketOf func(prefix.Host) uint8) *Pool {
 	return &Pool{
 		table:    newTable(random.Uint64()),
-		random:   random,
+		bucketOf: bucketOf,
 		rank:     keyed.New(random),
 		bar:      math.MaxUint64,
 		capacity: min(capacity, Capacity),
@@ -90,6 +95,14 @@ func (p *Pool) Hosts(cell Cell, hosts []prefix.Host) (prefix.Key, []prefix.Host)
 		hosts = append(hosts, p.host(&e, i))
 	}
 	return e.key(), hosts
+}
+
+// AppendHosts appends the hosts of a prefix.
+func (p *Pool) AppendHosts(hosts []prefix.Host, key prefix.Key) []prefix.Host {
+	if cell, found := p.table.cellOf(key); found {
+		_, hosts = p.Hosts(cell, hosts)
+	}
+	return hosts
 }
 
 // Classify tells what hearing of h would add.
@@ -143,31 +156,39 @@ func (p *Pool) Warm(keys []prefix.Key) {
 	p.warmed += uint64(sum)
 }
 
-// Hear records hearsay, and returns what it was worth. In a crowded prefix h
-// replaces a host only if rotate is set. The cell is valid for NewPrefix.
-func (p *Pool) Hear(key prefix.Key, h prefix.Host, rotate bool) (Novelty, Cell) {
-	return p.hear(key, h, rotate, &entry{})
+// Hear records hearsay, and returns what it was worth. The cell is valid for NewPrefix.
+func (p *Pool) Hear(key prefix.Key, h prefix.Host) (Novelty, Cell) {
+	var e entry
+	novelty, cell := p.hear(key, h, &e)
+	if e.bits != 0 && (novelty == Known || novelty == FreePlace && !p.isListed(cell)) {
+		p.list(cell, p.place(&e, h), h)
+	}
+	return novelty, cell
 }
 
 // hear leaves a copy of the prefix's entry in e, which must be zero, and stays
 // so if the prefix is barred.
-func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool, e *entry) (Novelty, Cell) {
+func (p *Pool) hear(key prefix.Key, h prefix.Host, e *entry) (Novelty, Cell) {
 	cell, _ := p.table.find(key, e)
 	novelty := p.classify(e, key, h)
-	switch {
-	case novelty == NewPrefix:
+	switch novelty {
+	case NewPrefix:
 		if p.makeRoom(); p.barred(key) {
 			return Known, 0
 		}
 		e.bits = uint64(key)
 		p.put(e, 0, h)
 		cell = p.table.add(e)
-	case novelty == FreePlace:
+	case FreePlace:
 		p.put(e, e.count(), h)
 		p.table.save(cell, e)
-	case novelty == Crowded && rotate:
-		p.put(e, p.victim(e, h), h)
-		p.table.save(cell, e)
+	case Crowded:
+		if i := p.weakest(e, h); i < Places {
+			p.put(e, i, h)
+			p.table.save(cell, e)
+			p.list(cell, 0, p.host(e, 0))
+		}
+	case Known, Contested:
 	}
 	return novelty, cell
 }
@@ -176,7 +197,7 @@ func (p *Pool) hear(key prefix.Key, h prefix.Host, rotate bool, e *entry) (Novel
 // prefix's proven host only if there is none, so that calling often gains nothing.
 func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell) {
 	var e entry
-	if novelty, cell = p.hear(key, h, false, &e); e.bits != 0 && !e.proven() {
+	if novelty, cell = p.hear(key, h, &e); e.bits != 0 && !e.proven() {
 		p.anchor(cell, &e, h)
 	}
 	return novelty, cell
@@ -185,7 +206,7 @@ func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell)
 // Prove makes a host that has just answered a draw its prefix's proven host.
 func (p *Pool) Prove(key prefix.Key, h prefix.Host) {
 	var e entry
-	if _, cell := p.hear(key, h, false, &e); e.bits != 0 {
+	if _, cell := p.hear(key, h, &e); e.bits != 0 {
 		p.anchor(cell, &e, h)
 	}
 }
@@ -209,6 +230,9 @@ func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 	if wasProven {
 		e.bits &^= provenBit
 	}
+	if p.unlist(cell) && last > 0 {
+		p.list(cell, 0, p.host(&e, 0))
+	}
 	if last == 0 {
 		p.table.remove(cell)
 		p.relax()
@@ -222,32 +246,14 @@ func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 func (p *Pool) anchor(cell Cell, e *entry, h prefix.Host) {
 	i := p.place(e, h)
 	if i < 0 {
-		i = p.victim(e, h)
+		i = min(p.weakest(e, h), Places-1)
 		p.put(e, i, h)
 	}
 	e.swap(0, i)
 	e.bits |= provenBit
 	p.table.save(cell, e)
-}
-
-// victim picks the place in a full entry that h takes. A subnet that would hold
-// two places gives one up first, so that places go to subnets, not to addresses.
-func (p *Pool) victim(e *entry, h prefix.Host) int {
-	var subnets [Places]uint64
-	for i := range subnets {
-		subnets[i] = p.host(e, i).Subnet()
-		if i > 0 && subnets[i] == h.Subnet() {
-			return i
-		}
-	}
-	for i := 1; i < Places; i++ {
-		for _, earlier := range subnets[:i] {
-			if subnets[i] == earlier {
-				return i
-			}
-		}
-	}
-	return 1 + p.random.IntN(Places-1)
+	p.unlist(cell)
+	p.list(cell, 0, h)
 }
 
 func (p *Pool) barred(key prefix.Key) bool {
@@ -264,6 +270,7 @@ func (p *Pool) makeRoom() {
 				for i := range e.count() {
 					p.clear(&e, i)
 				}
+				p.unlist(cell)
 				p.table.remove(cell)
 			}
 		}

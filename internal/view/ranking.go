@@ -1,20 +1,11 @@
 package view
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
-)
-
-// What a seed is asked to rank.
-const (
-	rankCell = iota << 16
-	rankSubnet
-	rankAddress
-	rankPort
 )
 
 // Ranking is the order that one secret seed puts on all candidates: by prefix,
@@ -31,7 +22,6 @@ type Ranking struct {
 	// and then emptied is left out: whoever arrived next would be sure of the slot.
 	passed [6]pool.Cell
 	count  uint8
-	last   pool.Cell
 }
 
 // NewRanking returns the order of a seed, ready to name its best prefix.
@@ -43,11 +33,10 @@ func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.
 	// Spare cells are ranked too, since newcomers will be put in them.
 	cells := min(p.Cells()+p.Cells()/16+1, pool.Capacity)
 	for {
-		cell := pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, rankCell), cells))
+		cell := pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), cells))
 		r.steps++
 		if key, found := p.Hosts(cell, hosts); key != 0 {
-			slices.SortFunc(found[len(hosts):], r.compare)
-			r.last = cell
+			slices.SortFunc(found[len(hosts):], func(a, b prefix.Host) int { return r.compare(a, b, 0) })
 			return key, found
 		}
 		if int(r.count) < len(r.passed) {
@@ -57,20 +46,15 @@ func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.
 	}
 }
 
-// Last returns the cell of the prefix last named.
-func (r *Ranking) Last() pool.Cell { return r.last }
-
 // Prefers reports whether a newcomer in this cell outranks the prefix last named.
 func (r *Ranking) Prefers(cell pool.Cell) bool {
 	return slices.Contains(r.passed[:r.count], cell)
 }
 
-func (r *Ranking) compare(a, b prefix.Host) int {
-	switch {
-	case a.Subnet() != b.Subnet():
-		return cmp.Compare(r.seed.Sum(a.Subnet(), 0, rankSubnet), r.seed.Sum(b.Subnet(), 0, rankSubnet))
-	case a.Hi != b.Hi || a.Lo != b.Lo:
-		return cmp.Compare(r.seed.Sum(a.Hi, a.Lo, rankAddress), r.seed.Sum(b.Hi, b.Lo, rankAddress))
-	}
-	return cmp.Compare(r.seed.Sum(a.Hi, a.Lo, rankPort|uint64(a.Port)), r.seed.Sum(b.Hi, b.Lo, rankPort|uint64(b.Port)))
+// Take makes the newcomer in such a cell the prefix to beat.
+func (r *Ranking) Take(cell pool.Cell) { r.count = uint8(slices.Index(r.passed[:r.count], cell)) }
+
+// compare orders two hosts of a prefix, in one of a tenure's contests.
+func (r *Ranking) compare(a, b prefix.Host, contest uint8) int {
+	return pool.Compare(r.seed, contest, a, b)
 }

@@ -1,187 +1,129 @@
-// Package view holds the slots: how each ranks its candidates, who sits in it,
-// and how rounds are dealt from them.
+// Package view holds the slots: how each draws its holder, and how rounds are
+// dealt from them. It reads the memory, asks through the exchange and reports
+// every try to the meter. Nothing that a peer says can make a prefix likelier.
 package view
 
 import (
-	"slices"
+	"iter"
+	"math"
 	"time"
 
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
+	"github.com/tessellate/peersample/internal/wire"
 )
+
+const (
+	// usualSlots let a client go over 20 rounds of 20 before it meets a holder again.
+	usualSlots = 420
+	// A tenure lasts as long as the draws take to go round the usual slots, within these bounds.
+	shortestTenure = 8 * time.Second
+	longestTenure  = 21 * time.Second
+	// MaxAge is how long after its challenge was sent a peer may be dealt. It leaves
+	// the slowest handshake a whole tenure, or speed would buy samples.
+	MaxAge = 26500 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Peer is a host that has answered a challenge.
+type Peer = exchange.Peer
+
+// Hooks are how the rest of the node takes part in a draw.
+type Hooks struct {
+	// Flags returns those to add to a challenge.
+	Flags func() wire.Flags
+	// Drawn hears of each draw's winner, once it is verified.
+	Drawn func(*exchange.Reply)
+	// Lost hears of a prefix's best host that has gone silent.
+	Lost func(prefix.Host)
+}
 
 // View is a fixed number of slots.
 type View struct {
-	// prefixes repeats each holder's prefix, to be scanned cheaply.
-	prefixes []prefix.Key
-	holders  []Peer
-	turns    []turn
-	// serviceKeys repeats each holder's service key as a string, which any number
-	// of rounds can share. It is nil until a holder has one.
-	serviceKeys []string
-	// guests are in the order of their turns, and stay until their slot is reseated.
-	guests []guest
-	cursor int
-	// picked is the round being dealt, as slot numbers.
-	picked    []int
-	counted   []*Peer
-	dealtKeys []string
+	x     *exchange.Exchange
+	pool  *pool.Pool
+	gate  *reach.Gate
+	hooks Hooks
+
+	slots []slot
+	// These repeat what every step or round looks at in each slot: when it next
+	// needs attention, until when its holder may be dealt, and its number of seatings.
+	alarms, until []time.Duration
+	seatings      []uint16
+	// seated gives a slot that a prefix holds.
+	seated map[prefix.Key]uint16
+
+	draws  int
+	tenure time.Duration
+	// tries bounds the prefixes tried, so that silence can't make a node work harder.
+	tries float64
+	// advanced is the last step, and redrawn when the view was last drawn afresh.
+	advanced, redrawn time.Duration
+	dealer
 }
 
-// turn says who gets a slot's next sample.
-type turn struct {
-	holderServed, hasGuests bool
+type slot struct {
+	holder  Peer
+	contact exchange.Contact
+	// ranking is that of the present search, or else of the holder.
+	ranking Ranking
+	// ends is when the tenure is over, and term is the length of the next.
+	ends, term time.Duration
+	// search is nil while the slot only holds, as most do.
+	search *search
+	contest
 }
 
-type guest struct {
-	Peer
-	serviceKey string
-	slot       int
-	served     bool
+// New returns a view of empty slots, which draws so many a second.
+func New(x *exchange.Exchange, memory *pool.Pool, gate *reach.Gate, draws int, hooks Hooks) *View {
+	tenure := min(max(usualSlots*time.Second/time.Duration(draws), shortestTenure), longestTenure)
+	n := int(math.Round(tenure.Seconds() * float64(draws)))
+	v := &View{
+		x: x, pool: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
+		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
+		seated: map[prefix.Key]uint16{},
+	}
+	for i := range n {
+		v.vacate(i, x.Now(), tenure)
+	}
+	return v
 }
 
-// New returns a view of empty slots.
-func New(slots int) *View {
-	return &View{
-		prefixes: make([]prefix.Key, slots),
-		holders:  make([]Peer, slots),
-		turns:    make([]turn, slots),
-	}
-}
+// Slots returns their number.
+func (v *View) Slots() int { return len(v.slots) }
 
-// Seat puts a verified peer in a slot. The zero Peer empties it.
-func (v *View) Seat(slot int, p *Peer) {
-	if v.turns[slot].hasGuests {
-		v.guests = slices.DeleteFunc(v.guests, func(g guest) bool { return g.slot == slot })
-	}
-	v.holders[slot], v.prefixes[slot], v.turns[slot] = *p, p.Prefix, turn{}
-	if v.serviceKeys == nil && p.ServiceKeyLen > 0 {
-		v.serviceKeys = make([]string, len(v.holders))
-	}
-	if v.serviceKeys != nil {
-		v.serviceKeys[slot] = p.keyString()
-	}
-}
-
-// SeatGuest lends one sample of a slot to another verified host of the holder's
-// prefix. The holder keeps its first, so that no crowd of guests can shut it out.
-// A spare guest comes after all others. The caller bounds the guests of a tenure.
-func (v *View) SeatGuest(slot int, p *Peer, spare bool) {
-	if p.Prefix != v.prefixes[slot] {
-		return
-	}
-	at := 0
-	if spare {
-		at = len(v.guests)
-	}
-	v.guests, v.turns[slot].hasGuests = slices.Insert(v.guests, at, guest{Peer: *p, serviceKey: p.keyString(), slot: slot}), true
-}
-
-// nextGuest returns the guest whose turn it is in a slot, or nil.
-func (v *View) nextGuest(now time.Duration, slot int) *guest {
-	if t := v.turns[slot]; t.hasGuests && t.holderServed {
-		for i := range v.guests {
-			if g := &v.guests[i]; g.slot == slot && !g.served && g.fresh(now) {
-				return g
+// Holders yields the peers that may be dealt now, from a random slot on.
+func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
+	return func(yield func(*Peer, exchange.Contact) bool) {
+		start := v.x.Random.IntN(len(v.slots))
+		for n := range v.slots {
+			if i := (start + n) % len(v.slots); v.x.Now() < v.until[i] && !yield(&v.slots[i].holder, v.slots[i].contact) {
+				return
 			}
 		}
 	}
-	return nil
 }
 
-// Holder returns the peer in a slot, or nil if there is none that may be returned.
-func (v *View) Holder(now time.Duration, slot int) *Peer {
-	if p := &v.holders[slot]; p.fresh(now) {
-		return p
+// RandomHolder returns a slot's holder, if there is any.
+func (v *View) RandomHolder() (exchange.Contact, bool) {
+	for _, contact := range v.Holders() {
+		return contact, true
 	}
-	return nil
+	return exchange.Contact{}, false
 }
 
-// Find returns a slot that the prefix holds, or -1.
-func (v *View) Find(key prefix.Key) int { return slices.Index(v.prefixes, key) }
-
-// Distinct counts the prefixes that a round could hold, up to limit.
-func (v *View) Distinct(now time.Duration, limit int) int {
-	v.counted = v.pick(now, limit, v.counted[:0])
-	return len(v.counted)
-}
-
-// Deal returns count peers in buf, and how many of them are distinct. If the
-// view holds fewer than need distinct prefixes, it returns no peers, and their number.
-//
-// Slots are dealt in rotation, so every seating is worth the same number of
-// samples, and successive rounds share no slot for as long as possible.
-func (v *View) Deal(now time.Duration, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
-	peers = v.pick(now, max(count, need), buf[:0])
-	if len(peers) < max(need, 1) {
-		return nil, len(peers)
+// put makes a verified peer the holder of a slot, until the tenure ends.
+func (v *View) put(i int, peer *Peer, contact exchange.Contact) {
+	s := &v.slots[i]
+	if at, held := v.seated[s.holder.Prefix]; held && int(at) == i {
+		delete(v.seated, s.holder.Prefix)
 	}
-	distinct = min(count, len(peers))
-	peers = peers[:distinct]
-	v.dealtKeys = slices.Grow(v.dealtKeys[:0], distinct)[:distinct]
-	for i, slot := range v.picked[:distinct] {
-		if g := v.nextGuest(now, slot); g != nil {
-			g.served, v.dealtKeys[i] = true, g.serviceKey
-		} else if v.serviceKeys != nil {
-			v.dealtKeys[i] = v.serviceKeys[slot]
-		} else {
-			v.dealtKeys[i] = ""
-		}
-		v.turns[slot].holderServed = true
+	s.holder, s.contact, v.until[i] = *peer, contact, math.MinInt64
+	if peer.Prefix != 0 {
+		s.holder.Until = min(s.ends, peer.Challenged+MaxAge)
+		v.until[i], v.seated[peer.Prefix] = s.holder.Until, uint16(i)
 	}
-	v.cursor = (v.picked[distinct-1] + 1) % len(v.holders)
-	for i := 0; len(peers) < count; i++ {
-		peers = append(peers, peers[i])
-	}
-	return peers, distinct
-}
-
-// DealtKeys returns the service keys of the last round's distinct peers. The
-// next Deal overwrites the slice.
-func (v *View) DealtKeys() []string { return v.dealtKeys }
-
-// pick collects up to limit peers from the cursor on, with no prefix or key twice.
-func (v *View) pick(now time.Duration, limit int, peers []*Peer) []*Peer {
-	// Most peers are cleared by these two sieves without a search.
-	var prefixes, keys sieve
-	v.picked = v.picked[:0]
-	slot := v.cursor
-	for range v.holders {
-		p := &v.holders[slot]
-		if g := v.nextGuest(now, slot); g != nil {
-			p = &g.Peer
-		}
-		if p.fresh(now) {
-			prefixSeen := prefixes.add(uint64(p.Prefix) * 0x9e3779b97f4a7c15 >> 54)
-			keySeen := keys.add(uint64(p.Key[0])<<8 | uint64(p.Key[1]))
-			if !prefixSeen && !keySeen || !repeats(peers, p) {
-				peers, v.picked = append(peers, p), append(v.picked, slot)
-				if len(peers) == limit {
-					break
-				}
-			}
-		}
-		if slot++; slot == len(v.holders) {
-			slot = 0
-		}
-	}
-	return peers
-}
-
-func repeats(peers []*Peer, p *Peer) bool {
-	for _, q := range peers {
-		if q.Prefix == p.Prefix || q.Key == p.Key {
-			return true
-		}
-	}
-	return false
-}
-
-type sieve [16]uint64
-
-// add sets the bit for a hash, and reports whether it was set before.
-func (s *sieve) add(hash uint64) bool {
-	word, bit := &s[hash/64%16], uint64(1)<<(hash%64)
-	seen := *word&bit != 0
-	*word |= bit
-	return seen
 }

@@ -45,7 +45,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	case Ping:
 		padded = PingSize
 	case Pull:
-		padded = PullSize
+		b, padded = order.AppendUint16(append(b, p.Slice.First), p.Slice.Count), PullSize
 	case Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
@@ -95,6 +95,8 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		body = body[copy(p.Signature[:], body):]
 		end := 3 + int(body[2])
 		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[3:end], body[end:]
+	case Pull:
+		p.Slice = Slice{body[0], order.Uint16(body[1:])}
 	case Peers:
 		p.Tips = body
 	default:

@@ -28,7 +28,14 @@ func packedSize(count int) int { return packedHeader + tailSize*count + (count+f
 // AppendPacked is AppendTips for a peer that has asked for a Long list. It fits
 // up to MaxPacked hosts, if most of them share a port.
 func AppendPacked(b []byte, hosts []prefix.Host) Tips {
-	port, room := commonPort(hosts), TipRoom
+	tips, _ := AppendList(b, hosts, TipRoom, true)
+	return tips
+}
+
+// AppendList encodes the longest run of hosts, from the first, that fits in a part of
+// TipRoom, and returns its length too. It packs them if it may, and if more then fit.
+func AppendList(b []byte, hosts []prefix.Host, room int, pack bool) (Tips, int) {
+	port, fit := commonPort(hosts), plainFit(hosts, room)
 	packed, plain := make([]prefix.Host, 0, MaxPacked), make([]prefix.Host, 0, MaxTips)
 	for _, h := range hosts {
 		if h.Port == port && h.Is4() && packedSize(len(packed)+1) <= room {
@@ -39,10 +46,10 @@ func AppendPacked(b []byte, hosts []prefix.Host) Tips {
 			break
 		}
 	}
-	if plainFit(hosts) >= len(packed)+len(plain) {
-		return AppendTips(b, hosts)
+	if !pack || fit >= len(packed)+len(plain) {
+		return AppendTips(b, hosts[:fit]), fit
 	}
-	return AppendTips(appendPackedPart(b, packed, port), plain)
+	return AppendTips(appendPackedPart(b, packed, port), plain), len(packed) + len(plain)
 }
 
 func appendPackedPart(b []byte, hosts []prefix.Host, port uint16) []byte {

@@ -44,7 +44,7 @@ func TestPackedListDeliversItsFirstHostsAndNoFewerThanAPlainOne(t *testing.T) {
 			}
 		}
 		got := throughPacket(t, hosts)
-		if len(got) < plainFit(hosts) || !slices.Equal(sorted(got), sorted(hosts[:len(got)])) {
+		if len(got) < plainFit(hosts, TipRoom) || !slices.Equal(sorted(got), sorted(hosts[:len(got)])) {
 			t.Fatalf("%v came through as %v", hosts, got)
 		}
 	}

@@ -15,8 +15,7 @@ func TipSize(h prefix.Host) int {
 }
 
 // plainFit returns how many of the hosts, from the first, fit in a plain list.
-func plainFit(hosts []prefix.Host) int {
-	room := TipRoom
+func plainFit(hosts []prefix.Host, room int) int {
 	for i, h := range hosts {
 		if room -= TipSize(h); room < 0 {
 			return i
@@ -28,7 +27,7 @@ func plainFit(hosts []prefix.Host) int {
 // AppendTips encodes the longest run of hosts, from the first, that fits in one
 // packet, and appends it to b.
 func AppendTips(b []byte, hosts []prefix.Host) Tips {
-	hosts = hosts[:plainFit(hosts)]
+	hosts = hosts[:plainFit(hosts, TipRoom)]
 	count := len(b)
 	b = append(b, 0)
 	for _, h := range hosts {

@@ -9,10 +9,10 @@
 //
 //	Ping       nonce(16) zeros(18)
 //	Cookie     nonce(16) observed(18)
-//	Challenge  nonce(16) target(18) zeros, to 216 bytes in all
+//	Challenge  nonce(16) target(18) zeros, to 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
-//	           service key(0..64), then hashes(16) to the end; 216 bytes at most
-//	Pull       nonce(16) zeros, to 1,200 bytes in all
+//	           service key(0..64), then hashes(16) to the end; 214 bytes at most
+//	Pull       nonce(16) first bucket(1) buckets(2) zeros, to 1,200 bytes in all
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
 //	           a packed part may come before the count; see AppendPacked
 //	Push       subject(18)
@@ -57,7 +57,8 @@ const (
 type Kind uint8
 
 // The kinds. Ping is answered by Cookie, Challenge by Answer and Pull by Peers.
-// A busy node answers a Challenge or a Pull with Cookie too, asking for a retry.
+// A Pull without a cookie is answered with Cookie too, asking for a retry, and so is
+// a Challenge by a busy node.
 const (
 	Ping Kind = iota + 1
 	Cookie
@@ -78,28 +79,30 @@ type Flags uint8
 const (
 	// Seat (Challenge): the sender means to return the receiver to its clients.
 	Seat Flags = 1 << iota
-	// NotServing (Answer, signed; Peers): do not return the sender.
+	// NotServing (Answer, signed; Cookie; Peers): do not return the sender.
 	NotServing
-	// CatchingUp (Peers): the sender does not yet know the whole network.
+	// CatchingUp (Peers): the sender does not serve yet.
 	CatchingUp
-	// Announce (Pull, Push): remember and relay the sender's address. In a
-	// Challenge it asks whether that is Wanted.
+	// Announce (Pull, Push; Cookie, to a Ping that was introduced): remember and
+	// relay the sender's address. In a Challenge it says that the sender is new.
 	Announce
-	// Beg (Push): few have seated the sender lately.
+	// Beg (Push): enter the sender in the contest for its prefix's slot. Announce does that too.
 	Beg
 	// Check (Push): have a stranger ping the sender.
 	Check
 	// Introduce (Push): ping the subject.
 	Introduce
-	// Crawl (Pull): the sender is catching up, and wants slot holders first.
+	// Crawl (Pull): the sender is catching up, and wants no relayed callers.
 	Crawl
 
-	// Wanted (Answer, signed): the sender would relay a Push from the receiver.
+	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
 	Wanted = Beg
-	// CutOff (Answer, signed): the sender has lost over a third of its usual prefixes.
-	CutOff = CatchingUp
-	// Long (Pull, with Crawl): the sender wants all that fits in a packed list.
+	// Long (Pull): the sender can read a packed list.
 	Long = Seat
+	// Sliced (Peers): the list is of the slice that was asked for, bucket by bucket.
+	Sliced = Seat
+	// More (Peers, with Sliced): it ends early, inside the last bucket that it names.
+	More = Beg
 )
 
 // Network tells the packets of one network from those of another.
@@ -125,6 +128,9 @@ type Packet struct {
 	// Host is the caller's address as observed (Cookie, Answer), the address
 	// being challenged (Challenge), or the subject (Push).
 	Host prefix.Host
+
+	// Slice is the part of the memory that a Pull asks for.
+	Slice Slice
 
 	// Answer only. After Parse, ServiceKey and Path point into the parsed bytes.
 	Key         sign.Key

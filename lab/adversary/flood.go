@@ -109,7 +109,10 @@ func (g *Agent) volley(size int, out Outbox) {
 	p := wire.Packet{Kind: wire.Push, Flags: pushFlags[detail%8], Host: g.army.bystander}
 	switch mix {
 	case 22, 23:
-		p.Kind, p.Flags = wire.Pull, wire.Announce|wire.Flags(detail)&wire.Crawl
+		// Both kinds ask for a whole packet, and a slice is the dearest to write.
+		if p.Kind, p.Flags = wire.Pull, wire.Announce|wire.Flags(detail)&wire.Crawl; p.Flags&wire.Crawl != 0 {
+			p.Flags, p.Slice = p.Flags|wire.Long, wire.Slice{First: uint8(detail >> 8), Count: wire.Buckets}
+		}
 	case 31:
 		p.Kind, p.Flags = wire.Pull, wire.Announce
 	}

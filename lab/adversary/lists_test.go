@@ -54,11 +54,3 @@ func TestPackedListsNameTheBystanderUnderManyPorts(t *testing.T) {
 		t.Errorf("it is named under %d ports", len(ports))
 	}
 }
-
-func TestNeverReadyWarnsOfASplit(t *testing.T) {
-	r := newRig(t, using(scenario.NeverReady))
-	fake := r.plan.Fakes[0].Addr
-	if got := r.ask(fake, wire.Challenge, 0)[0]; got.Flags&wire.CutOff == 0 || !signedBy(&got, fake) {
-		t.Errorf("a challenge got %+v", got)
-	}
-}

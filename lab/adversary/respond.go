@@ -31,7 +31,7 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
 		}
 	case wire.Pull:
-		g.gossip(now, fake, victim, p.Flags, &reply, out)
+		g.gossip(now, fake, victim, &p, &reply, out)
 	case wire.Cookie:
 		switch p.Nonce[0] {
 		case purposeCookie:
@@ -74,9 +74,6 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	if g.isBait(fake) {
 		reply.Flags = wire.NotServing
 	}
-	if g.stalls && g.attacking(now) {
-		reply.Flags |= wire.CutOff
-	}
 	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {
@@ -86,27 +83,34 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 }
 
 // gossip answers a pull.
-func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, asked wire.Flags, reply *wire.Packet, out Outbox) {
+func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply *wire.Packet, out Outbox) {
 	var (
 		hosts [wire.MaxPacked]prefix.Host
 		tips  [wire.MaxPacket]byte
 	)
 	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}
 	var named []prefix.Host
-	crawling := asked&wire.Crawl != 0
-	g.packs = crawling && asked&wire.Long != 0
-	if g.singledOut && g.attacking(now) && g.army.attack.Pumps() {
+	g.packs = pull.Flags&wire.Long != 0
+	switch {
+	case g.singledOut && g.attacking(now) && g.army.attack.Pumps():
 		named = g.pumpList(now, fake, hosts[:0])
-	} else {
-		named = g.list(now, crawling, hosts[:0])
+	case pull.Slice.Count > 0 && !(g.attacking(now) && g.random.oneIn(4)):
+		// The other quarter pass for an earlier release, whose lists are not held to a slice.
+		var more bool
+		if named, more = g.slice(now, pull.Slice, hosts[:0]); more {
+			list.Flags = wire.More
+		}
+		list.Flags |= wire.Sliced
+	default:
+		named = g.list(now, pull.Flags&wire.Crawl != 0, hosts[:0])
 	}
-	if g.packs {
-		list.Tips, g.packs = wire.AppendPacked(tips[:0], named), false
-	} else {
-		list.Tips = wire.AppendTips(tips[:0], named)
+	var sent int
+	if list.Tips, sent = wire.AppendList(tips[:0], named, wire.TipRoom, g.packs); sent < len(named) && list.Flags&wire.Sliced != 0 {
+		list.Flags |= wire.More
 	}
+	g.packs = false
 	if g.stalls && g.attacking(now) {
-		list.Flags = wire.CatchingUp
+		list.Flags |= wire.CatchingUp
 	}
 	out.Send(fake, victim, g.encode(&list), 0)
 }

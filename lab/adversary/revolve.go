@@ -13,7 +13,7 @@ import (
 // takes the next challenge for the answer to its begging.
 const (
 	begAt     = 5500 * time.Millisecond
-	returnAt  = 11 * time.Second
+	returnAt  = 24 * time.Second
 	begWindow = 750 * time.Millisecond
 	// returnEvery gathers the returns, to claim all places freed meanwhile.
 	returnEvery = 3 * time.Second

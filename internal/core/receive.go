@@ -1,0 +1,85 @@
+package core
+
+import (
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// Receive handles a packet that arrived at the local address.
+func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out Outbox) {
+	c.x.Begin(now, out)
+	p := c.x.Parse(from, packet)
+	if p == nil {
+		return
+	}
+	switch p.Kind {
+	case wire.Ping:
+		if !c.learn.CalledSelf(from, p.Nonce) {
+			c.self.NoteCaller(from)
+			c.x.SendCookie(from, local, p, c.self.PingFlags())
+		}
+	case wire.Challenge:
+		c.onChallenge(from, local, p)
+	case wire.Pull:
+		c.onPull(from, local, p)
+	case wire.Push:
+		c.onPush(from, p)
+	case wire.Cookie, wire.Answer, wire.Peers:
+		c.x.OnReply(from, local, p)
+	}
+}
+
+func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
+	// Signing for another address would let a relay there pass as this node.
+	if !c.self.Owns(p.Host, local) {
+		c.x.Counters.Inadmissible++
+		return
+	}
+	if c.self.NoteCaller(from); !c.x.Admit(from, local, p) {
+		return
+	}
+	flags := c.self.ReplyFlags()
+	if c.learn.Wants(from, p.Flags&wire.Announce != 0) {
+		flags |= wire.Wanted
+	}
+	if c.x.Answer(from, local, p, flags); p.Flags&wire.Seat != 0 {
+		c.self.NoteSeating()
+	}
+}
+
+func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
+	c.x.Counters.Pulls++
+	if c.self.NoteCaller(from); !c.x.Admit(from, local, p) {
+		return
+	}
+	tips, flags := c.learn.List(from, p)
+	if !c.serving {
+		flags |= wire.CatchingUp
+	}
+	c.x.Send(local, from, &wire.Packet{Kind: wire.Peers, Flags: flags | c.self.ReplyFlags(), Cookie: c.x.CookieFor(from), Nonce: p.Nonce, Tips: tips})
+	if p.Flags&wire.Announce != 0 {
+		c.learn.Announced(exchange.Contact{Host: from})
+	}
+}
+
+func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
+	if c.x.Counters.Pushes++; !c.x.Proves(p.Cookie, from) {
+		c.x.Counters.BadCookie++
+		return
+	}
+	if p.Flags&(wire.Announce|wire.Beg) != 0 {
+		c.learn.Announced(exchange.Contact{Host: from})
+	}
+	if p.Flags&wire.Check != 0 {
+		c.self.Introduce(from)
+	}
+	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
+		c.x.Ping(p.Host, func(r *exchange.Reply) {
+			// Only the subject itself can have its address announced.
+			if r != nil && r.Flags&wire.Announce != 0 {
+				c.learn.Announced(r.Contact)
+			}
+		})
+	}
+}

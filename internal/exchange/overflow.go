@@ -1,0 +1,43 @@
+package exchange
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+const (
+	// overflowTime is how long after an overflow another is expected.
+	overflowTime = 30 * time.Second
+	// MaxAwaited bounds what Awaited returns. It is enough for a first view.
+	MaxAwaited = 512
+)
+
+// A full socket drops what comes last, and attackers answer first. So a flood that
+// fills it between two steps leaves a node only hostile replies, and makes it refuse.
+// No rule about packets can help, since attackers can send any packet, even a valid
+// reply again and again. So the driver gives each peer that the node has asked a queue
+// of its own. To fill one, they must know the peer and forge its address.
+
+// Overflowed notes that the socket was found full.
+func (x *Exchange) Overflowed() {
+	x.Counters.Overflows++
+	x.overflowEnds = x.now + overflowTime
+}
+
+// Overflowing reports whether the socket has overflowed lately.
+func (x *Exchange) Overflowing() bool { return x.now < x.overflowEnds }
+
+// Awaited appends the peers whose replies must get past a full socket: none,
+// unless it is overflowing. A peer may be named twice.
+func (x *Exchange) Awaited(hosts []prefix.Host) []prefix.Host {
+	if !x.Overflowing() {
+		return hosts
+	}
+	for i, room := 0, MaxAwaited; i < len(x.requests.open) && room > 0; i++ {
+		if r := &x.requests.open[i]; !r.answered {
+			hosts, room = append(hosts, r.To), room-1
+		}
+	}
+	return hosts
+}

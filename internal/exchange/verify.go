@@ -1,0 +1,100 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// Answers wait up to batchWait for company, since a batch is checked at
+	// little over half the cost for each signature.
+	batchWait = 750 * time.Millisecond
+	batchSize = 16
+)
+
+// Peer is a host that has answered a challenge.
+type Peer struct {
+	Host   prefix.Host
+	Prefix prefix.Key
+	// Challenged is when the challenge was first sent.
+	Challenged time.Duration
+	// Until is when its seat ends. It is not dealt later, unless it is drawn again.
+	Until time.Duration
+	Key   sign.Key
+	// ServicePort is zero if the peer names none.
+	ServicePort uint16
+	ServiceKey  string
+}
+
+// verifier holds answers until their signatures are checked. There is at most
+// one for each open request.
+type verifier struct {
+	answers []answer
+	claims  []sign.Claim
+	// due is when the oldest answer must be checked.
+	due     time.Duration
+	checker sign.Checker
+}
+
+type answer struct {
+	Reply
+	nonce      wire.Nonce
+	signature  sign.Signature
+	size       int
+	transcript [wire.MaxTranscript]byte
+}
+
+func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
+	v := &x.verifier
+	if len(v.answers) == 0 {
+		v.due, v.answers = x.now+batchWait, slices.Grow(v.answers, batchSize*3/2)
+	}
+	r.answered = true
+	v.answers = append(v.answers, answer{Reply: *reply, nonce: r.nonce, signature: p.Signature})
+	a := &v.answers[len(v.answers)-1]
+	a.Peer = Peer{
+		Host: r.To, Prefix: x.Rules.Of(r.To), Challenged: r.sent,
+		Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey),
+	}
+	a.size = len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
+}
+
+func (x *Exchange) verifyAnswers(hurry bool) {
+	v := &x.verifier
+	if len(v.answers) == 0 || x.now < v.due && len(v.answers) < batchSize && !hurry {
+		return
+	}
+	v.claims = slices.Grow(v.claims[:0], cap(v.answers))
+	for i := range v.answers {
+		a := &v.answers[i]
+		v.claims = append(v.claims, sign.Claim{Key: a.Peer.Key, Signature: a.signature, Message: a.transcript[:a.size]})
+	}
+	v.checker.Verify(x.Scheme, v.claims)
+	for i := range v.answers {
+		x.settleAnswer(&v.answers[i], v.claims[i].Valid)
+	}
+	if v.answers = v.answers[:0]; cap(v.answers) > 2*batchSize {
+		v.answers, v.claims = nil, nil
+	}
+}
+
+func (x *Exchange) settleAnswer(a *answer, valid bool) {
+	i := x.requests.find(a.nonce, a.Host)
+	if !valid {
+		// The request stays open: the real peer may still answer it.
+		x.requests.open[i].answered = false
+		x.Counters.BadSignatures++
+		return
+	}
+	if a.Peer.Key == x.Signer.Key() {
+		// A node never returns its own key.
+		if a.Flags |= wire.NotServing; a.Observed != a.Host {
+			x.Counters.DuplicateKey++
+		}
+	}
+	x.settle(i, &a.Reply)
+}

@@ -1,0 +1,120 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// sliceTips is what a slice is cut to hold: most of a packet.
+	sliceTips = 320
+	// The crawl is complete when at most one bucket in missingRatio is not known.
+	missingRatio = 16
+)
+
+// coverage says which buckets a crawl still has to fetch.
+//
+// Buckets are all about equally full. So a list tells the size of its sender's whole
+// memory, and one that tells of much less than the others, or than the node requires,
+// leaves its buckets open.
+type coverage struct {
+	// sizes holds, for each bucket, the largest size that an audited list of it has told of.
+	sizes [wire.Buckets]int32
+	// held says until when each bucket is left to a pull that is under way.
+	held   [wire.Buckets]time.Duration
+	cursor uint8
+}
+
+func newCoverage(now time.Duration) (c coverage) {
+	c.hold(wire.Slice{Count: wire.Buckets}, now)
+	return c
+}
+
+func (c *coverage) hold(s wire.Slice, until time.Duration) {
+	for i := range s.Width() {
+		c.held[s.First+uint8(i)] = until
+	}
+}
+
+func (c *coverage) cover(s wire.Slice, size int) {
+	for i := range s.Width() {
+		b := s.First + uint8(i)
+		c.sizes[b] = max(c.sizes[b], int32(size))
+	}
+}
+
+func (c *coverage) forget() { clear(c.sizes[:]) }
+
+// typicalSize is the mean of the sizes that could meet the requirement, or zero.
+func (c *coverage) typicalSize(required float64) int {
+	sum, count := 0, 0
+	for _, size := range c.sizes {
+		if float64(size) >= 0.9*required {
+			sum, count = sum+int(size), count+1
+		}
+	}
+	return sum / max(count, 1)
+}
+
+// fullSize is the least size that makes a list full, and its buckets known.
+func (c *coverage) fullSize(required float64) int {
+	return max(1, int(0.9*required), c.typicalSize(required)*4/5)
+}
+
+// unknownIn counts the buckets of a slice that no full list has covered.
+func (c *coverage) unknownIn(s wire.Slice, required float64) (n int) {
+	full := c.fullSize(required)
+	for i := range s.Width() {
+		if int(c.sizes[s.First+uint8(i)]) < full {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *coverage) known(s wire.Slice, required float64) bool {
+	return s.Count > 0 && c.unknownIn(s, required) == 0
+}
+
+func (c *coverage) complete(required float64) bool {
+	return c.unknownIn(wire.Slice{Count: wire.Buckets}, required) <= wire.Buckets/missingRatio
+}
+
+// width returns how many buckets to ask for at once. A peer sends what fits, so
+// too many cost less than too few.
+func (c *coverage) width(required float64, remembered int) int {
+	return min(max(wire.Buckets*sliceTips/max(c.typicalSize(required), remembered, int(required), 1), 1), wire.Buckets)
+}
+
+func (c *coverage) open(b uint8, full int, now time.Duration) bool {
+	return int(c.sizes[b]) < full && now >= c.held[b]
+}
+
+// missingSlices returns how many pulls the open buckets need.
+func (c *coverage) missingSlices(now time.Duration, required float64, remembered int) int {
+	full, width, open := c.fullSize(required), c.width(required, remembered), 0
+	for b := range wire.Buckets {
+		if c.open(uint8(b), full, now) {
+			open++
+		}
+	}
+	return (open + width - 1) / width
+}
+
+// nextSlice returns the next run of open buckets. If there is none, it returns the
+// next of any, and false.
+func (c *coverage) nextSlice(now time.Duration, required float64, remembered int) (s wire.Slice, wanted bool) {
+	full, width := c.fullSize(required), c.width(required, remembered)
+	s.First = c.cursor
+	for n := 0; n < wire.Buckets && !wanted; n++ {
+		if wanted = c.open(c.cursor+uint8(n), full, now); wanted {
+			s.First += uint8(n)
+		}
+	}
+	for s.Width() < width && (!wanted || c.open(s.First+uint8(s.Count), full, now)) {
+		s.Count++
+	}
+	c.cursor = s.First + uint8(s.Count)
+	return s, wanted
+}

@@ -1,0 +1,234 @@
+package learn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A pull has answerTime to be answered, and its list auditTime to pass, before
+	// another peer is asked for the same buckets.
+	answerTime = time.Second
+	auditTime  = time.Second
+	// The crawl has run dry when dryTime has brought no list of which one tip in
+	// newsRatio, and over leastNews, was a new prefix.
+	dryTime   = 3 * time.Second
+	newsRatio = 6
+	leastNews = 16
+	// gleanTime is how long a node that has begun to serve goes on asking for a slice a second.
+	gleanTime = time.Minute
+
+	// A lead is pulled at once if its list was full, or had eagerNews new prefixes.
+	eagerNews = 64
+	fullWorth = wire.MaxPacked
+	maxLeads  = 48
+)
+
+// crawl fetches the memory in slices, each from another peer.
+//
+// Attackers are met first, and want to keep the crawl to themselves. But they can't
+// fill a slice with live hosts unless they name honest ones. So the crawl turns to
+// the peers named in lists that were full and passed their audit.
+type crawl struct {
+	coverage
+	// leads are peers to pull, the most promising first.
+	leads []lead
+	// pulls bounds all that the crawl sends.
+	pulls limit.Bucket
+	// news is when a list last brought much.
+	news, nextPull, nextScouts time.Duration
+}
+
+type lead struct {
+	exchange.Contact
+	worth int
+}
+
+func newCrawl(now time.Duration) crawl {
+	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, 6, 64), news: now, nextPull: now, nextScouts: now}
+}
+
+func (c *crawl) addLead(peer exchange.Contact, worth int) {
+	if worth == 0 {
+		return
+	}
+	c.leads = slices.DeleteFunc(c.leads, func(l lead) bool { return l.Host == peer.Host })
+	at, _ := slices.BinarySearchFunc(c.leads, worth, func(l lead, worth int) int { return worth - l.worth })
+	c.leads = slices.Insert(c.leads, at, lead{peer, worth})
+	c.leads = c.leads[:min(len(c.leads), maxLeads)]
+}
+
+// Learning reports whether the memory is still growing fast.
+func (l *Learner) Learning() bool {
+	return l.x.Now()-l.crawl.news < dryTime && !l.crawl.complete(l.need.Prefixes)
+}
+
+// stuck reports whether the node lacks prefixes and has nobody to tell it of more.
+func (l *Learner) stuck() bool { return !l.need.Met && l.x.Now()-l.crawl.news >= dryTime }
+
+// Rejoin makes the node doubt its memory, as after a long sleep.
+func (l *Learner) Rejoin() {
+	l.crawl = newCrawl(l.x.Now())
+	for i := range l.seeds {
+		l.seeds[i].retry = 0
+	}
+}
+
+func (l *Learner) advanceCrawl() {
+	c, now := &l.crawl, l.x.Now()
+	if l.settled() && !l.Learning() {
+		c.leads = nil
+		return
+	}
+	// A stuck node's way out may be any of its callers.
+	for len(c.leads) > 0 && (c.leads[0].worth >= eagerNews || l.stuck()) && c.pulls.Has(now) {
+		slice, wanted := c.nextSlice(now, l.need.Prefixes, l.pool.Len())
+		if !wanted && !l.stuck() {
+			break
+		}
+		c.pulls.Take(now)
+		l.pullSlice(c.takeLead(), slice, false, nil)
+	}
+	if now < c.nextPull {
+		return
+	}
+	if c.nextPull = now + time.Second; !l.need.Serving {
+		c.nextPull = now + time.Second/2
+	}
+	// Leads are few and may all be hostile, so the draws get every other turn.
+	peer, ok := l.view.RandomHolder()
+	if len(c.leads) > 0 && !l.need.Serving && (!ok || l.x.Random.IntN(2) == 0) {
+		peer, ok = c.takeLead(), true
+	}
+	if ok {
+		slice, _ := c.nextSlice(now, l.need.Prefixes, l.pool.Len())
+		l.pullSlice(peer, slice, false, nil)
+	}
+}
+
+func (c *crawl) takeLead() exchange.Contact {
+	peer := c.leads[0].Contact
+	c.leads = slices.Delete(c.leads, 0, 1)
+	return peer
+}
+
+// pullSlice asks a peer for a slice. Heard, if set, is given the reply before it
+// is read, and returns who is to hear of its audit.
+func (l *Learner) pullSlice(peer exchange.Contact, slice wire.Slice, insist bool, heard func(*exchange.Reply) (verdict func(bool))) {
+	l.crawl.hold(slice, l.x.Now()+answerTime)
+	l.x.Ask(exchange.Request{
+		Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Slice: slice, Insist: insist,
+		Flags: wire.Crawl | wire.Long | l.self.PullFlags(peer),
+		Done: func(r *exchange.Reply) {
+			var verdict func(bool)
+			if heard != nil {
+				verdict = heard(r)
+			}
+			if r == nil {
+				return
+			}
+			if l.crawl.hold(slice, l.x.Now()); r.Flags&wire.Sliced == 0 {
+				l.readFirstHand(r.Tips, verdict)
+			} else {
+				l.readSlice(slice, r, verdict)
+			}
+		},
+	})
+}
+
+// readSlice takes a part of a peer's memory. Some of its hosts will have left, so
+// one ping of its audit may go unanswered. Attackers hold only their share of a slice's
+// prefixes, and so have few baits.
+func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bool)) {
+	position := func(h prefix.Host) int { return int(Bucket(&l.x.Rules, h) - asked.First) }
+	keep := func(h prefix.Host) bool { return position(h) < asked.Width() }
+	l.read(r.Tips, keep)
+	covered, listed := asked, len(l.tips)
+	if r.Flags&wire.More != 0 {
+		var named [wire.Buckets]int
+		covered.Count = 0
+		for _, t := range l.tips {
+			at := position(t.host)
+			named[at]++
+			covered.Count = max(covered.Count, uint16(at))
+		}
+		listed -= named[covered.Count]
+	}
+	// size is that of the sender's whole memory, by this part of it.
+	size := 0
+	if covered.Count > 0 {
+		size = listed * wire.Buckets / covered.Width()
+	}
+	full := size >= l.crawl.fullSize(l.need.Prefixes)
+	passed := func(prefixes int) int {
+		// Much news in buckets that seemed known shows that the network has grown.
+		worth := l.noteNews(prefixes, l.crawl.known(covered, l.need.Prefixes))
+		if l.crawl.cover(covered, size); full {
+			l.scout()
+			return fullWorth
+		}
+		return worth
+	}
+	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
+	if prefixes <= freePrefixes && places <= freePlaces {
+		l.admitFree(prefixes, places)
+		if passed(0); verdict != nil {
+			verdict(true)
+		}
+		return
+	}
+	if full {
+		l.crawl.hold(covered, l.x.Now()+auditTime)
+	}
+	l.admitFree(0, 0)
+	l.audit(&audit{list: r.Tips, keep: keep, kinds: newPrefixes | newPlaces, need: auditPings - 1, verdict: verdict, passed: passed})
+}
+
+// foundNews accounts for the new prefixes of a list that was not a slice.
+func (l *Learner) foundNews(prefixes int) int {
+	return l.noteNews(prefixes, l.crawl.complete(l.need.Prefixes))
+}
+
+// noteNews accounts for the new prefixes in l.tips, and returns what their hosts are worth as leads.
+func (l *Learner) noteNews(prefixes int, seemedKnown bool) int {
+	if prefixes > leastNews && prefixes*newsRatio > len(l.tips) {
+		if l.crawl.news = l.x.Now(); seemedKnown {
+			l.crawl.forget()
+		}
+	}
+	return prefixes
+}
+
+// scout pings enough hosts of a full list, which is in l.tips, to have a lead for each slice that is missing.
+func (l *Learner) scout() {
+	c, now := &l.crawl, l.x.Now()
+	if now < c.nextScouts || l.self.Quiet() || l.settled() && !l.Learning() {
+		return
+	}
+	missing := c.missingSlices(now, l.need.Prefixes, l.pool.Len())
+	for _, lead := range c.leads {
+		if lead.worth == fullWorth {
+			missing--
+		}
+	}
+	if missing <= 0 || !c.pulls.Has(now) {
+		return
+	}
+	c.nextScouts = now + answerTime
+	for _, host := range l.choose(unknown|1<<pool.Known, min(missing+missing/8, maxLeads)) {
+		l.ping(host, false, func(peer *exchange.Contact) {
+			if peer != nil {
+				c.addLead(*peer, fullWorth)
+			}
+		})
+	}
+}
+
+// Bucket returns the part of a memory that a host belongs to.
+func Bucket(rules *prefix.Rules, h prefix.Host) uint8 { return wire.Bucket(rules.Range(h)) }

@@ -1,0 +1,178 @@
+// Package learn fills the memory and keeps it fresh: from seeds, from slices of
+// peers' memories, from gossip and from callers. All of it is an accelerator. A lie
+// here can cost a node time, and never a sample: the gate counts only what answers.
+package learn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/presence"
+	"github.com/tessellate/peersample/internal/view"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// lostRoom hosts are kept from prefixes that went silent. One is tried each
+	// second while the node lacks prefixes, and one in lostOdds seconds otherwise.
+	lostRoom = 128
+	lostOdds = 20
+)
+
+// Need is what the learner is told at each step.
+type Need struct {
+	// Prefixes is the number that the node requires, and Met says that so many answer.
+	Prefixes float64
+	Met      bool
+	Serving  bool
+}
+
+// Learner is the only writer of new prefixes to the memory.
+type Learner struct {
+	x    *exchange.Exchange
+	pool *pool.Pool
+	view *view.View
+	self *presence.Presence
+	// Appeared hears of each prefix that enters the memory of a node that has settled.
+	Appeared func(prefix.Host)
+
+	need Need
+	// served is when the node last began to serve, and ticked its last second's work.
+	served, ticked time.Duration
+	seeds          []seed
+	lost           []prefix.Host
+	// probes bounds the pings of single tips.
+	probes limit.Bucket
+	crawl  crawl
+	relay  relay
+	lister lister
+	// tips is the list being read.
+	tips []tip
+}
+
+// New returns a learner that has no seeds yet.
+func New(x *exchange.Exchange, memory *pool.Pool, v *view.View, self *presence.Presence) *Learner {
+	now := x.Now()
+	return &Learner{
+		x: x, pool: memory, view: v, self: self, Appeared: func(prefix.Host) {}, served: now, ticked: now,
+		probes: limit.NewBucket(now, 2, 8), crawl: newCrawl(now), relay: newRelay(x), lister: newLister(x),
+	}
+}
+
+// Advance asks whoever is due.
+func (l *Learner) Advance(need Need) {
+	now := l.x.Now()
+	if need.Serving && !l.need.Serving {
+		l.served = now
+	}
+	l.need = need
+	if l.askSeeds(); l.self.Quiet() {
+		return
+	}
+	l.advanceCrawl()
+	if now-l.ticked < time.Second {
+		return
+	}
+	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
+	l.relay.passSecond(l.pool.Len())
+	l.gossip()
+	l.recallLost()
+}
+
+// settled reports whether the node has served long enough to know nearly every prefix.
+func (l *Learner) settled() bool { return l.need.Serving && l.x.Now()-l.served >= gleanTime }
+
+// gossip pulls from a random slot holder.
+func (l *Learner) gossip() {
+	if holder, ok := l.view.RandomHolder(); ok && l.need.Met {
+		l.x.Ask(exchange.Request{
+			Kind: wire.Pull, To: holder.Host, Cookie: holder.Cookie, Flags: wire.Long | l.self.PullFlags(holder),
+			Done: func(r *exchange.Reply) {
+				if r != nil {
+					l.readFirstHand(r.Tips, nil)
+				}
+			},
+		})
+	}
+}
+
+// hear remembers a tip.
+func (l *Learner) hear(t tip) {
+	switch novelty, cell := l.pool.Hear(t.key, t.host); novelty {
+	case pool.Contested:
+		// Any of the prefix's hosts may be the only live one, so only an answer replaces one.
+		l.probe(t.host)
+	default:
+		l.offer(t, novelty, cell)
+	}
+}
+
+// vouch remembers a host that is known to receive packets, and returns what that was worth.
+func (l *Learner) vouch(host prefix.Host) pool.Novelty {
+	t := tip{host: host, key: l.x.Rules.Of(host)}
+	novelty, cell := l.pool.Vouch(t.key, host)
+	l.offer(t, novelty, cell)
+	return novelty
+}
+
+// offer lets the slots rank what the memory has just heard of.
+func (l *Learner) offer(t tip, novelty pool.Novelty, cell pool.Cell) {
+	switch novelty {
+	case pool.NewPrefix:
+		if l.view.OfferPrefix(t.key, t.host, cell); l.settled() {
+			l.Appeared(t.host)
+		}
+	case pool.Crowded:
+		l.view.OfferHost(t.key, t.host)
+	default:
+	}
+}
+
+// ping remembers a host if it answers, and tells done. Nil stands for silence.
+func (l *Learner) ping(host prefix.Host, insist bool, done func(*exchange.Contact)) {
+	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Insist: insist, Done: func(r *exchange.Reply) {
+		if r == nil {
+			done(nil)
+			return
+		}
+		contact := r.Contact
+		if l.self.Greet(contact, false); r.Flags&wire.NotServing == 0 && !l.self.Is(host) && l.vouch(host) == pool.NewPrefix {
+			l.crawl.addLead(contact, 1)
+		}
+		done(&contact)
+	}})
+}
+
+// probe pings a single tip, if there is room.
+func (l *Learner) probe(host prefix.Host) {
+	if l.probes.Take(l.x.Now()) {
+		l.ping(host, false, func(*exchange.Contact) {})
+	}
+}
+
+// NoteLost keeps a host that was its prefix's best. While the node lacks prefixes
+// the list stands still, so that it still names the other side after a long split.
+func (l *Learner) NoteLost(host prefix.Host) {
+	switch {
+	case slices.Contains(l.lost, host):
+	case len(l.lost) < lostRoom:
+		l.lost = append(l.lost, host)
+	case l.need.Met:
+		l.lost[l.x.Random.IntN(lostRoom)] = host
+	}
+}
+
+// recallLost pings a lost host, which may be only a name that liars gave.
+func (l *Learner) recallLost() {
+	if len(l.lost) > 0 && (!l.need.Met || l.x.Random.IntN(lostOdds) == 0) {
+		l.ping(l.lost[l.x.Random.IntN(len(l.lost))], false, func(peer *exchange.Contact) {
+			if peer != nil && !l.need.Met {
+				l.crawl.addLead(*peer, 1)
+			}
+		})
+	}
+}

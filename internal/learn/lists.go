@@ -1,0 +1,110 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/limit"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A list takes a whole packet, or half of one, which holds as much gossip when
+	// packed, or no more than an answer does, which is still a way in.
+	wholeRoom = wire.TipRoom
+	halfRoom  = wire.TipRoom - wire.MaxPacket/2
+	briefRoom = 144
+	// Each prefix gets a turn at a list of the size that it asks for in up to listPeriod.
+	listPeriod = 10 * time.Minute
+	listBytes  = 8 << 10
+)
+
+// lister writes the lists that answer pulls.
+//
+// A flood of pulls wants to buy the node's bandwidth. An honest prefix seldom pulls
+// from one node twice, and attackers have few. So beyond a prefix's turn, lists come
+// from two small common allowances, and after those they are brief.
+type lister struct {
+	turns         limit.Recent
+	whole, halves limit.Bucket
+	// cached holds the latest list of each shape that is not a slice.
+	cached map[shape]*cachedList
+	slice  wire.Tips
+}
+
+type shape struct {
+	room            int
+	packed, callers bool
+}
+
+type cachedList struct {
+	tips  wire.Tips
+	until time.Duration
+}
+
+func newLister(x *exchange.Exchange) lister {
+	now := x.Now()
+	return lister{
+		turns: limit.NewRecent(now, listBytes, listPeriod, keyed.New(x.Random)),
+		whole: limit.NewBucket(now, 1, 64), halves: limit.NewBucket(now, 16, 256), cached: map[shape]*cachedList{},
+	}
+}
+
+// List returns the reply to a pull, until the next call.
+func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.Flags) {
+	s := shape{wholeRoom, pull.Flags&wire.Long != 0, pull.Flags&wire.Crawl == 0}
+	if s.packed && s.callers && pull.Slice.Count == 0 {
+		s.room = halfRoom
+	}
+	s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), s.room)
+	if pull.Slice.Count == 0 {
+		return l.firstHand(s), 0
+	}
+	// No address takes under three bytes.
+	hosts, more := l.pool.AppendSlice(make([]prefix.Host, 0, wire.MaxPacked), pull.Slice, min(s.room/3, wire.MaxPacked))
+	var sent int
+	if l.lister.slice, sent = wire.AppendList(l.lister.slice[:0], hosts, s.room, s.packed); more || sent < len(hosts) {
+		return l.lister.slice, wire.Sliced | wire.More
+	}
+	return l.lister.slice, wire.Sliced
+}
+
+// allow returns how much of the room that a caller asks for it gets.
+func (s *lister) allow(now time.Duration, caller prefix.Key, room int) int {
+	switch {
+	case s.turns.Add(now, uint64(caller), uint64(room)), room == wholeRoom && s.whole.Take(now):
+		return room
+	case s.halves.Take(now):
+		return halfRoom
+	}
+	return briefRoom
+}
+
+// firstHand returns a list of hosts that the node has itself heard from in the last
+// minute: slot holders and, for gossip, relayed callers.
+func (l *Learner) firstHand(s shape) wire.Tips {
+	list, now := l.lister.cached[s], l.x.Now()
+	if list == nil {
+		list = new(cachedList)
+		l.lister.cached[s] = list
+	} else if now < list.until {
+		return list.tips
+	}
+	hosts, n := make([]prefix.Host, 0, wire.MaxPacked+2), 0
+	for holder := range l.view.Holders() {
+		if s.callers {
+			hosts = l.relay.appendCallers(hosts, n, now)
+		}
+		if hosts, n = append(hosts, holder.Host), n+1; len(hosts) >= min(s.room/3, wire.MaxPacked) {
+			break
+		}
+	}
+	list.tips, _ = wire.AppendList(list.tips[:0], hosts, s.room, s.packed)
+	// A large network changes too slowly for every reply to need a new list.
+	if list.until = now + time.Second/4; l.pool.Len() > smallMemory {
+		list.until = now + time.Second
+	}
+	return list.tips
+}

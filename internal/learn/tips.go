@@ -1,0 +1,207 @@
+package learn
+
+import (
+	"slices"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// An attacker wants to fill the memory with dead addresses, so that draws are wasted.
+// So a list may bring only a little unchecked, and more only if a random few answer.
+
+const (
+	// Honest gossip seldom holds more than this, and draws clear dead entries
+	// faster than liars can add them.
+	freePrefixes = 8
+	freePlaces   = 24
+	// Up to one tip in usualPlaces finds a free place even at a node that has caught up.
+	// That is not worth an audit, and is cut to what is free.
+	usualPlaces = 4
+	// An audit pings auditPings tips.
+	auditPings = 3
+)
+
+// tip is a host that a list names, and what it would add to the memory.
+type tip struct {
+	host    prefix.Host
+	key     prefix.Key
+	novelty pool.Novelty
+}
+
+// kinds is a set of novelties.
+type kinds uint8
+
+const (
+	newPrefixes kinds = 1 << pool.NewPrefix
+	newPlaces   kinds = 1 << pool.FreePlace
+	unknown           = ^kinds(1 << pool.Known)
+)
+
+func (k kinds) has(t tip) bool { return k>>t.novelty&1 != 0 }
+
+// read sets l.tips to the hosts of a list that could be used, one for each prefix.
+// Keep, if set, picks among them.
+func (l *Learner) read(list wire.Tips, keep func(prefix.Host) bool) {
+	l.tips = slices.Grow(l.tips[:0], wire.MaxPacked)
+	var named keySet
+	keys, replying, probed := make([]prefix.Key, 0, wire.MaxPacked), l.x.Replying(), false
+	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxPacked)) {
+		switch {
+		case !l.x.Admits(host) || l.self.Is(host) || keep != nil && !keep(host):
+		case host.Family()&replying == 0:
+			// An address is not connectivity. Tips of a silent family would fail every audit.
+			if !probed {
+				probed = true
+				l.probe(host)
+			}
+		default:
+			if key := l.x.Rules.Of(host); named.add(key) {
+				l.tips, keys = append(l.tips, tip{host: host, key: key}), append(keys, key)
+			}
+		}
+	}
+	l.pool.Warm(keys)
+	for i := range l.tips {
+		t := &l.tips[i]
+		t.novelty = l.pool.Classify(t.key, t.host)
+	}
+}
+
+// count returns how many of l.tips are of some kinds.
+func (l *Learner) count(k kinds) (n int) {
+	for _, t := range l.tips {
+		if k.has(t) {
+			n++
+		}
+	}
+	return n
+}
+
+// admitFree remembers all of l.tips that takes no room, and the given number that does.
+func (l *Learner) admitFree(prefixes, places int) {
+	start := l.x.Random.IntN(max(len(l.tips), 1))
+	for i := range l.tips {
+		switch t := l.tips[(start+i)%len(l.tips)]; {
+		case t.novelty == pool.NewPrefix && prefixes > 0:
+			prefixes--
+			l.hear(t)
+		case t.novelty == pool.FreePlace && places > 0:
+			places--
+			l.hear(t)
+		case !(newPrefixes | newPlaces).has(t):
+			l.hear(t)
+		}
+	}
+}
+
+// readFirstHand takes a list of hosts that its sender has just heard from, so that
+// nearly all answer. Attackers have live hosts to spare as bait, but few live
+// prefixes, so prefixes and places are audited apart.
+func (l *Learner) readFirstHand(list wire.Tips, verdict func(passed bool)) {
+	l.read(list, nil)
+	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
+	if places > max(freePlaces, len(l.tips)/usualPlaces) {
+		l.audit(&audit{list: list, kinds: newPlaces, need: auditPings})
+		places = 0
+	}
+	if prefixes > freePrefixes {
+		l.audit(&audit{list: list, kinds: newPrefixes, need: auditPings, verdict: verdict, passed: l.foundNews})
+		prefixes = 0
+	} else if verdict != nil {
+		verdict(true)
+	}
+	l.admitFree(prefixes, min(places, freePlaces))
+}
+
+// audit holds some kinds of tip in a list until enough of a random few have answered.
+type audit struct {
+	list  wire.Tips
+	keep  func(prefix.Host) bool
+	kinds kinds
+	// need counts the answers still missing, and spare the silences that may yet come.
+	need, spare int
+	// verdict, if set, hears how the audit ends. Passed, if set, is given the number of
+	// new prefixes, with l.tips read again, and returns what those who answered are worth as leads.
+	verdict func(passed bool)
+	passed  func(prefixes int) (worth int)
+
+	answered []exchange.Contact
+	worth    int
+}
+
+// audit starts one, for the list in l.tips, which must have tips of its kinds.
+func (l *Learner) audit(a *audit) {
+	chosen := l.choose(a.kinds, auditPings)
+	a.list, a.need = slices.Clone(a.list), min(a.need, len(chosen))
+	a.spare = len(chosen) - a.need
+	for _, host := range chosen {
+		l.ping(host, false, func(peer *exchange.Contact) {
+			if peer == nil {
+				if a.spare--; a.spare == -1 {
+					l.x.Counters.RejectedReplies++
+					a.end(false)
+				}
+				return
+			}
+			a.answered = append(a.answered, *peer)
+			if a.need--; a.need == 0 {
+				l.admitAudited(a)
+			}
+			if a.need <= 0 {
+				for _, peer := range a.answered {
+					l.crawl.addLead(peer, a.worth)
+				}
+				a.answered = nil
+			}
+		})
+	}
+}
+
+func (l *Learner) admitAudited(a *audit) {
+	l.read(a.list, a.keep)
+	for _, t := range l.tips {
+		if a.kinds.has(t) {
+			l.hear(t)
+		}
+	}
+	if a.passed != nil {
+		a.worth = a.passed(l.count(newPrefixes))
+	}
+	a.end(true)
+}
+
+func (a *audit) end(passed bool) {
+	if a.list = nil; a.verdict != nil {
+		a.verdict(passed)
+	}
+}
+
+// choose returns the hosts of up to count random tips of some kinds, and reorders l.tips.
+func (l *Learner) choose(k kinds, count int) (hosts []prefix.Host) {
+	for i := 0; i < len(l.tips) && len(hosts) < count; i++ {
+		pick := i + l.x.Random.IntN(len(l.tips)-i)
+		if l.tips[i], l.tips[pick] = l.tips[pick], l.tips[i]; k.has(l.tips[i]) {
+			hosts = append(hosts, l.tips[i].host)
+		}
+	}
+	return hosts
+}
+
+// keySet holds the prefixes of one list.
+type keySet [512]prefix.Key
+
+// add reports whether the key is new.
+func (s *keySet) add(key prefix.Key) bool {
+	for i := uint64(key) * 0x9e3779b97f4a7c15 >> 55; ; i = (i + 1) % uint64(len(s)) {
+		switch s[i] {
+		case key:
+			return false
+		case 0:
+			s[i] = key
+			return true
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package pool
+
+import (
+	"cmp"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// level is what tells two hosts of a prefix apart.
+type level uint64
+
+const (
+	bySubnet level = iota
+	byAddress
+	byPort
+)
+
+func levelOf(a, b prefix.Host) level {
+	switch {
+	case a.Subnet() != b.Subnet():
+		return bySubnet
+	case a.Hi != b.Hi || a.Lo != b.Lo:
+		return byAddress
+	}
+	return byPort
+}
+
+func rank(seed keyed.Hash, salt uint8, h prefix.Host, at level) uint64 {
+	tag := uint64(salt)<<24 | uint64(at+1)<<16
+	switch at {
+	case bySubnet:
+		return seed.Sum(h.Subnet(), 0, tag)
+	case byAddress:
+		return seed.Sum(h.Hi, h.Lo, tag)
+	}
+	return seed.Sum(h.Hi, h.Lo, tag|uint64(h.Port))
+}
+
+// Compare orders two hosts of a prefix under a secret seed: by subnet, then
+// address, then port. Each salt gives another order.
+func Compare(seed keyed.Hash, salt uint8, a, b prefix.Host) int {
+	at := levelOf(a, b)
+	return cmp.Compare(rank(seed, salt, a, at), rank(seed, salt, b, at))
+}
+
+// weakest returns the place in a full entry that h outranks, or Places if there is
+// none. The order is the pool's own and never changes, so what a prefix keeps does
+// not depend on how often or how lately its hosts were heard of.
+//
+// An address's second port goes first, then a subnet's second address, and then the
+// worst subnet. The first place is safe.
+func (p *Pool) weakest(e *entry, h prefix.Host) int {
+	var (
+		hosts   [Places + 1]prefix.Host
+		subnets [Places + 1]uint64
+		// surplus is how closely a better-ranked host resembles each.
+		surplus [Places + 1]level
+	)
+	for i := range hosts {
+		if hosts[i] = h; i < Places {
+			hosts[i] = p.host(e, i)
+		}
+		subnets[i] = rank(p.rank, 0, hosts[i], bySubnet)
+		for j := range i {
+			if at := levelOf(hosts[i], hosts[j]); at != bySubnet {
+				worse := i
+				if j > 0 && Compare(p.rank, 0, hosts[i], hosts[j]) < 0 {
+					worse = j
+				}
+				surplus[worse] = max(surplus[worse], at)
+			}
+		}
+	}
+	weakest := Places
+	for i := 1; i < Places; i++ {
+		order := cmp.Or(cmp.Compare(surplus[i], surplus[weakest]), cmp.Compare(subnets[i], subnets[weakest]))
+		if order > 0 || order == 0 && Compare(p.rank, 0, hosts[i], hosts[weakest]) > 0 {
+			weakest = i
+		}
+	}
+	return weakest
+}

@@ -1,0 +1,207 @@
+package reach
+
+import (
+	"iter"
+	"math"
+	"time"
+)
+
+const (
+	// Tries are tallied for each tick, and history ticks are kept.
+	tick    = 250 * time.Millisecond
+	history = 256
+	// patience is the age in ticks at which an unanswered try counts as failed.
+	patience = 16
+	// minTries is the fewest tries that say anything.
+	minTries = 20
+	// The verdict rises at riseSigmas over the threshold and falls at fallSigmas
+	// under it. 50,000 nodes test four times a second, and short runs stray furthest,
+	// so both take shortRun/sqrt(tries) more.
+	riseSigmas = 2
+	fallSigmas = 1
+	shortRun   = 22
+	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
+	doubtTicks  = 12
+	doubtMargin = 1.1
+	// The estimate uses older tries for as long as it stays within agreement times
+	// the memory's size, over the root of their number, of the newer ones' estimate.
+	agreement = 1.25
+)
+
+type verdict uint8
+
+const (
+	undecided verdict = iota
+	enough
+	tooFew
+)
+
+// count is a number of prefixes, and how many of them are IPv6.
+type count struct{ all, ipv6 float64 }
+
+// tally sums tries. Each try weighs the number of prefixes that it was drawn from.
+type tally struct{ tries, tried, answered, answered6 float32 }
+
+func (t *tally) live() float64 { return float64(t.answered / t.tries) }
+
+// sigmas returns how far the estimate is from a threshold, beyond what so short a run may stray.
+func (t *tally) sigmas(threshold float64) float64 {
+	root := math.Sqrt(float64(t.tries))
+	z := (t.live() - threshold) * root / math.Sqrt(threshold*max(float64(t.tried/t.tries)-threshold, 0.5))
+	return math.Copysign(max(0, math.Abs(z)-shortRun/root), z)
+}
+
+// Meter counts the live prefixes.
+//
+// Every try is of a uniformly chosen prefix, so remembered prefixes times the share
+// of tries that answer estimates the live ones, however many ghosts the memory
+// holds. The estimate is noisy, and a needless refusal is an outage. So the verdict
+// changes on the shortest run of recent tries that is significant: in seconds
+// after a deep cut, and in a minute after a marginal one.
+type Meter struct {
+	ticks [history]tally
+	// newest is the latest tick tallied, and oldest the first that still counts.
+	newest, oldest int64
+	// Answers to tries from before the last discard do not count either.
+	discards uint32
+	verdict  verdict
+	live     count
+}
+
+// Try is one draw of a prefix.
+type Try struct {
+	tick       int64
+	discards   uint32
+	population float32
+}
+
+// Try records a draw from the given number of prefixes.
+func (m *Meter) Try(now time.Duration, population float64) Try {
+	m.turn(now)
+	t := m.at(m.newest)
+	t.tries++
+	t.tried += float32(population)
+	return Try{m.newest, m.discards, float32(population)}
+}
+
+// Answered records that a host in the prefix has answered. Call it once for a try.
+func (m *Meter) Answered(try Try, ipv6 bool) {
+	if try.discards != m.discards || try.tick <= m.newest-history {
+		return
+	}
+	t := m.at(try.tick)
+	if t.answered += try.population; ipv6 {
+		t.answered6 += try.population
+	}
+}
+
+// Live returns the estimated number of live prefixes.
+func (m *Meter) Live() float64 { return m.live.all }
+
+func (m *Meter) restart(now time.Duration) {
+	m.discard(now)
+	m.verdict, m.live = undecided, count{}
+}
+
+// discard drops the tries made so far.
+func (m *Meter) discard(now time.Duration) {
+	m.turn(now)
+	m.discards++
+	m.oldest, *m.at(m.newest) = m.newest, tally{}
+}
+
+// proves revises the verdict, and reports whether it is that enough prefixes answer.
+func (m *Meter) proves(now time.Duration, required float64) bool {
+	m.turn(now)
+	defer m.estimate()
+	// Tries that are still open can only raise the estimate, so they may already
+	// show that there is enough, but not that there are too few.
+	if m.verdict != enough {
+		if side, first := m.firstSignificant(1, required); side == enough {
+			m.verdict, m.oldest = enough, first
+			return true
+		}
+	}
+	if side, first := m.firstSignificant(patience, required); side == tooFew && m.verdict != tooFew {
+		m.verdict, m.oldest = tooFew, first
+	}
+	return m.verdict == enough
+}
+
+// threshold lies between the whole numbers that do and do not meet a requirement.
+func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
+
+// firstSignificant returns what the shortest significant run of tries shows, and its first tick.
+func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
+	for first, sum := range m.runs(age) {
+		if sigmas := sum.sigmas(threshold(required)); sigmas >= riseSigmas {
+			return enough, first
+		} else if sigmas <= -fallSigmas {
+			return tooFew, first
+		}
+	}
+	return undecided, 0
+}
+
+// bearsOut reports whether all the tries since the last discard agree that there is enough.
+func (m *Meter) bearsOut(required float64) bool {
+	var all tally
+	for _, sum := range m.runs(1) {
+		all = sum
+	}
+	return all.tries > 0 && all.live() >= threshold(required)
+}
+
+// doubts reports whether the latest tries suggest a cut that they can't yet prove.
+func (m *Meter) doubts(required float64) bool {
+	for first, sum := range m.runs(patience) {
+		if first <= m.newest-patience-doubtTicks {
+			return sum.live() < doubtMargin*required && sum.answered < sum.tried
+		}
+	}
+	return false
+}
+
+// estimate sets live from the longest run of tries that agrees with all shorter
+// ones, so that it is steady in a steady network and follows a change in seconds.
+func (m *Meter) estimate() {
+	low, high := 0.0, math.Inf(1)
+	// Until some tries have had their time, those of a second ago give a lower bound.
+	age := int64(patience)
+	if m.newest-m.oldest < patience {
+		age = patience / 4
+	}
+	for _, sum := range m.runs(age) {
+		live, margin := sum.live(), agreement*float64(sum.tried/sum.tries)/math.Sqrt(float64(sum.tries))
+		if live < low || live > high {
+			return
+		}
+		low, high = max(low, live-margin), min(high, live+margin)
+		m.live = count{live, float64(sum.answered6 / sum.tries)}
+	}
+}
+
+// runs yields ever longer sums of the tries that are at least age ticks old, the
+// newest first, each with its first tick.
+func (m *Meter) runs(age int64) iter.Seq2[int64, tally] {
+	return func(yield func(int64, tally) bool) {
+		var sum tally
+		for first := m.newest - age; first >= max(m.oldest, m.newest-history+1); first-- {
+			t := m.at(first)
+			sum = tally{sum.tries + t.tries, sum.tried + t.tried, sum.answered + t.answered, sum.answered6 + t.answered6}
+			if t.tries > 0 && sum.tries >= minTries && !yield(first, sum) {
+				return
+			}
+		}
+	}
+}
+
+func (m *Meter) turn(now time.Duration) {
+	newest := int64(now / tick)
+	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
+		*m.at(t) = tally{}
+	}
+	m.newest = newest
+}
+
+func (m *Meter) at(tick int64) *tally { return &m.ticks[tick&(history-1)] }

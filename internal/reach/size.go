@@ -1,0 +1,147 @@
+package reach
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+const (
+	// A floor is floorShare of a network's live prefixes: attackers in a tenth of
+	// them are then at most 15% of any set that meets it.
+	floorShare = 2.0 / 3
+	// A node's first idea of the usual size is the mean of its first firstLook of
+	// serving. After that the size rises with the time constant riseTime.
+	firstLook = 90 * time.Second
+	riseTime  = 30 * time.Minute
+	// halfLife is how slowly a node comes to accept a smaller network.
+	halfLife = 72 * time.Hour
+)
+
+// Floors are the fewest live prefixes with which a node serves: in all, and
+// while only one family works. A family's floor may be zero, for none.
+type Floors struct{ All, IPv4, IPv6 int }
+
+// Usual is the size that a node has lastingly seen.
+type Usual struct {
+	// All is a number of live prefixes, or zero, and IPv6 is part of it.
+	All, IPv6 float64
+	// Floors are those under which it was seen, or zero if they are unknown.
+	Floors Floors
+}
+
+// Size says how many live prefixes are required: the floor, or a share of the usual
+// size if that is more. That covers a floor which the network has outgrown.
+//
+// Attackers want to raise the usual size by visiting, so that the node refuses when
+// they leave, or to wear it down by a slow cut. So it rises in about an hour, and
+// fades over days.
+type Size struct {
+	floors Floors
+	share  float64
+	// only is the one family whose floor is in force, or zero.
+	only prefix.Family
+	// mean follows the live prefixes, and usual its fading peak.
+	mean, usual count
+	looked      time.Duration
+}
+
+// NewSize returns the requirement of a node that saw a size some time ago.
+func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
+	s := Size{floors: saved.Floors, share: share}
+	if saved.All > 0 {
+		s.usual = count{saved.All, min(saved.IPv6, saved.All)}
+		s.mean, s.looked = s.usual, firstLook
+	}
+	s.fade(max(ago, 0))
+	s.SetFloors(floors)
+	return s
+}
+
+// SetFloors replaces the floors. Lowering one is how a network accepts a real loss.
+func (s *Size) SetFloors(f Floors) {
+	lower := func(now, before int) bool { return now > 0 && now < before }
+	if lower(f.All, s.floors.All) || lower(f.IPv4, s.floors.IPv4) || lower(f.IPv6, s.floors.IPv6) {
+		s.Reset()
+	}
+	s.floors = f
+}
+
+// Reset forgets the usual size. The floor stays.
+func (s *Size) Reset() { s.mean, s.usual, s.looked = count{}, count{}, 0 }
+
+// SetFamilies says in which families the host has routes, and in which peers reply.
+// Attackers can bring about silence, by being a node's only seeds. So silence
+// alone never leaves the node with the floor of the network's lesser family.
+func (s *Size) SetFamilies(routed, replying prefix.Family) {
+	switch {
+	case s.floorOf(routed) > 0:
+		s.only = routed
+	case s.floorOf(replying) >= max(s.floors.All/2, 1):
+		s.only = replying
+	default:
+		s.only = 0
+	}
+}
+
+func (s *Size) floorOf(family prefix.Family) int {
+	switch family {
+	case prefix.IPv4:
+		return s.floors.IPv4
+	case prefix.IPv6:
+		return s.floors.IPv6
+	}
+	return 0
+}
+
+// Floor returns the floor in force.
+func (s *Size) Floor() int {
+	if floor := s.floorOf(s.only); floor > 0 {
+		return floor
+	}
+	return s.floors.All
+}
+
+// Usual returns the usual number of live prefixes in the families whose floor is in force.
+func (s *Size) Usual() float64 {
+	switch s.only {
+	case prefix.IPv4:
+		return s.usual.all - s.usual.ipv6
+	case prefix.IPv6:
+		return s.usual.ipv6
+	}
+	return s.usual.all
+}
+
+// Required returns the fewest live prefixes that are enough.
+func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.share*s.Usual()) }
+
+// Whole returns the size that reach is stated against.
+func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/floorShare, s.Usual()) }
+
+// Lasting returns what to keep across a restart: nothing, until the first look is over.
+func (s *Size) Lasting() Usual {
+	if s.looked < firstLook {
+		return Usual{Floors: s.floors}
+	}
+	return Usual{s.usual.all, s.usual.ipv6, s.floors}
+}
+
+func (s *Size) fade(elapsed time.Duration) {
+	left := math.Exp2(-float64(elapsed) / float64(halfLife))
+	s.usual = count{s.usual.all * left, s.usual.ipv6 * left}
+	s.mean = count{min(s.mean.all, s.usual.all), min(s.mean.ipv6, s.usual.ipv6)}
+}
+
+// see notes that so many prefixes were live for a time.
+func (s *Size) see(elapsed time.Duration, live count) {
+	if first := min(elapsed, firstLook-s.looked); first > 0 {
+		weight := float64(first) / float64(firstLook)
+		s.mean, s.looked = count{s.mean.all + weight*live.all, s.mean.ipv6 + weight*live.ipv6}, s.looked+first
+	} else {
+		weight := float64(elapsed) / float64(riseTime)
+		s.mean = count{s.mean.all + weight*(live.all-s.mean.all), s.mean.ipv6 + weight*(live.ipv6-s.mean.ipv6)}
+	}
+	s.usual = count{max(s.usual.all, s.mean.all), max(s.usual.ipv6, s.mean.ipv6)}
+}

@@ -1,0 +1,198 @@
+package view
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// An attacker answers fastest, and wants that to buy it time in a slot. So a slot's
+// winner is chosen before anyone is asked, is seated no earlier than the schedule
+// says, and then stays exactly one tenure, however late it came.
+
+const (
+	// notice is how long before a tenure ends its successor is sought.
+	notice = 2500 * time.Millisecond
+	// hedge is how long a prefix's best host has before the next is tried too.
+	hedge = 1500 * time.Millisecond
+	// A new view waits usualFill for its answers, or slowestFill if over a quarter are missing.
+	usualFill   = 1250 * time.Millisecond
+	slowestFill = 3750 * time.Millisecond
+	// leastDraws keeps a node with few draws a second from being slow to find its proof.
+	leastDraws = 20
+)
+
+// attempt is the asking of one prefix's hosts, in their rank order.
+type attempt struct {
+	hosts                [pool.Places]prefix.Host
+	count, asked, failed uint8
+	try                  reach.Try
+}
+
+// search is a slot's quest for its next holder.
+type search struct {
+	// attempt is nil between two prefixes, and once the successor is verified.
+	attempt   *attempt
+	successor *exchange.Reply
+}
+
+// Advance reseeds and seats the slots that are due.
+func (v *View) Advance() {
+	now := v.x.Now()
+	// A node that lacks its proof makes up for no silence.
+	rate, most := float64(2*v.draws), float64(len(v.slots))
+	if v.gate.Phase() < reach.Filling {
+		rate = float64(max(v.draws, leastDraws))
+		most = rate / 2
+	}
+	v.tries, v.advanced = min(v.tries+rate*(now-v.advanced).Seconds(), most), now
+	start := v.x.Random.IntN(len(v.slots))
+	for _, part := range [...][2]int{{start, len(v.slots)}, {0, start}} {
+		for i := part[0]; i < part[1]; i++ {
+			if v.alarms[i] <= now {
+				v.attend(i)
+			}
+		}
+	}
+}
+
+func (v *View) attend(i int) {
+	switch s := &v.slots[i]; {
+	case s.search == nil && v.x.Now() < s.ends-notice:
+		v.holdContest(i)
+	case s.search == nil:
+		s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
+		v.tryPrefix(i)
+	case s.search.successor != nil:
+		v.seat(i)
+	case s.search.attempt == nil:
+		v.tryPrefix(i)
+	default:
+		v.tryHost(i)
+	}
+}
+
+// Redraw drops every holder, and draws the slots afresh. The first tenures differ in
+// length, so that later reseedings are spread evenly; the shortest quarter are skipped.
+func (v *View) Redraw() {
+	now, n := v.x.Now(), len(v.slots)
+	for i := range n {
+		if term := v.tenure * time.Duration(i+1) / time.Duration(n); i < n/4 {
+			v.vacate(i, now+usualFill+term, v.tenure)
+		} else {
+			v.vacate(i, now, term)
+		}
+	}
+	v.tries, v.redrawn = float64(n), now
+}
+
+// vacate empties a slot, whose next holder is to sit from a time, for a term.
+func (v *View) vacate(i int, from, term time.Duration) {
+	v.put(i, &Peer{}, exchange.Contact{})
+	v.slots[i], v.alarms[i] = slot{ends: from, term: term}, from-notice
+	v.seatings[i]++
+}
+
+// Filled reports whether a new view's answers are in. Attackers answer first, so
+// one that is still much too empty waits until even the slowest has had its time.
+func (v *View) Filled() bool {
+	now, holders := v.x.Now(), 0
+	for _, until := range v.until {
+		if now < until {
+			holders++
+		}
+	}
+	return now-v.redrawn >= slowestFill || now-v.redrawn >= usualFill && 16*holders >= 9*len(v.slots)
+}
+
+func (v *View) takeTry() bool {
+	if v.tries < 1 || v.pool.Len() == 0 {
+		return false
+	}
+	v.tries--
+	return true
+}
+
+// drawPrefix counts a try of the ranking's next prefix.
+func (v *View) drawPrefix(r *Ranking) *attempt {
+	a := &attempt{try: v.gate.Meter.Try(v.x.Now(), v.pool.Population())}
+	_, hosts := r.Next(v.pool, a.hosts[:0])
+	a.count = uint8(len(hosts))
+	return a
+}
+
+// tryPrefix leaves the alarm ringing if the slot has to wait for a try.
+func (v *View) tryPrefix(i int) {
+	if s := &v.slots[i]; v.takeTry() {
+		s.search.attempt = v.drawPrefix(&s.ranking)
+		v.tryHost(i)
+	}
+}
+
+func (v *View) tryHost(i int) {
+	s := &v.slots[i]
+	search, a := s.search, s.search.attempt
+	host := a.hosts[a.asked]
+	if a.asked++; a.asked < a.count {
+		v.alarms[i] = v.x.Now() + hedge
+	} else {
+		v.alarms[i] = never
+	}
+	v.challenge(host, func(r *exchange.Reply) {
+		switch {
+		case s.search != search || search.attempt != a:
+		case r != nil:
+			successor := *r
+			search.attempt, search.successor, v.alarms[i] = nil, &successor, s.ends
+			v.gate.Meter.Answered(a.try, !host.Is4())
+			v.pool.Prove(r.Peer.Prefix, host)
+			v.hooks.Drawn(r)
+		default:
+			if a.failed++; a.failed == a.count {
+				search.attempt = nil
+			}
+			if a.failed == a.asked {
+				v.alarms[i] = v.x.Now()
+			}
+		}
+	})
+}
+
+// challenge calls done with the verified reply, or with nil if the host is silent
+// or asks not to be returned.
+func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
+	flags := v.hooks.Flags()
+	if v.gate.Phase() >= reach.Filling {
+		flags |= wire.Seat
+	}
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Insist: true, Done: func(r *exchange.Reply) {
+		if r != nil && r.Flags&wire.NotServing == 0 {
+			done(r)
+			return
+		}
+		// While the node lacks its proof, silence says little about the peer.
+		if v.pool.Forget(v.x.Rules.Of(host), host, r == nil && v.gate.Phase() == reach.Unproven) && r == nil {
+			v.hooks.Lost(host)
+		}
+		done(nil)
+	}})
+}
+
+func (v *View) seat(i int) {
+	s := &v.slots[i]
+	// A tenure runs from the schedule, or from now if the successor came over a step late.
+	s.ends, s.term = max(s.ends, v.x.Now()-lateness)+s.term, v.tenure
+	v.put(i, &s.search.successor.Peer, s.search.successor.Contact)
+	s.search, s.contest = nil, contest{}
+	v.seatings[i]++
+	v.x.Counters.Seatings++
+	v.awaitContest(i)
+}
+
+// lateness is how long after its time a step may come.
+const lateness = 250 * time.Millisecond

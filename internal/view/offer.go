@@ -1,0 +1,107 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
+)
+
+// A slot is stubborn: its seed ranks whatever the node hears of during a tenure, and
+// the better-ranked takes the seat for what is left of it. So being heard of a hundred
+// times has the same effect as being heard of once.
+
+const (
+	// usualSamples is what a client takes each second. A tenure has a contest
+	// between each two of its samples, and at most maxContests.
+	usualSamples = 80
+	maxContests  = 3
+)
+
+// contest passes a seat around inside its prefix, when that has more hosts than the
+// memory has places. It moves samples within a prefix, and never between prefixes.
+type contest struct {
+	// rival is the best-ranked outsider since the last contest, or zero.
+	rival prefix.Host
+	// held counts the tenure's contests, each of which ranks afresh.
+	held uint8
+}
+
+// OfferPrefix lets a prefix that has just entered the memory take the slots in
+// which it outranks the holder.
+func (v *View) OfferPrefix(key prefix.Key, host prefix.Host, cell pool.Cell) {
+	// A prefix that holds a slot is not new. Otherwise an attacker could collect
+	// slots by leaving and returning.
+	if _, seated := v.seated[key]; seated || v.gate.Phase() != reach.Serving {
+		return
+	}
+	for i := range v.slots {
+		if s := &v.slots[i]; s.ranking.Prefers(cell) && s.search == nil && v.takeTry() {
+			s.ranking.Take(cell)
+			v.invite(i, host, 0)
+		}
+	}
+}
+
+// Wants reports whether a host that has no place in the memory leads a slot's next contest.
+func (v *View) Wants(key prefix.Key, host prefix.Host) bool { return v.led(key, host) != nil }
+
+// OfferHost enters such a host in that contest.
+func (v *View) OfferHost(key prefix.Key, host prefix.Host) {
+	if s := v.led(key, host); s != nil {
+		s.rival = host
+	}
+}
+
+func (v *View) led(key prefix.Key, host prefix.Host) *slot {
+	i, seated := v.seated[key]
+	if !seated || v.gate.Phase() != reach.Serving {
+		return nil
+	}
+	s := &v.slots[i]
+	if s.search != nil || v.alarms[i] >= s.ends-notice || !s.rival.IsZero() && s.ranking.compare(host, s.rival, s.held+1) >= 0 {
+		return nil
+	}
+	return s
+}
+
+// awaitContest sets a holding slot's alarm, for its next contest or else its reseeding.
+func (v *View) awaitContest(i int) {
+	s := &v.slots[i]
+	v.alarms[i] = s.ends - notice
+	for contests := min(usualSamples/v.draws-1, maxContests); int(s.held) < contests; s.held++ {
+		if at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+1); at > v.x.Now() {
+			v.alarms[i] = min(v.alarms[i], at)
+			return
+		}
+	}
+}
+
+// holdContest ranks the rival with the hosts that have places, so that calling
+// gains a host nothing over being remembered.
+func (v *View) holdContest(i int) {
+	s := &v.slots[i]
+	if s.held++; !s.rival.IsZero() {
+		hosts := v.pool.AppendHosts(append(make([]prefix.Host, 0, pool.Places+1), s.rival), s.holder.Prefix)
+		winner := slices.MinFunc(hosts, func(a, b prefix.Host) int { return s.ranking.compare(a, b, s.held) })
+		if s.rival = (prefix.Host{}); winner != s.holder.Host {
+			v.invite(i, winner, s.holder.Prefix)
+		}
+	}
+	v.awaitContest(i)
+}
+
+// invite gives a host the rest of a slot's tenure, once it is verified, and if
+// the slot is then still that of the given prefix. Zero stands for any.
+func (v *View) invite(i int, host prefix.Host, within prefix.Key) {
+	seating := v.seatings[i]
+	v.challenge(host, func(r *exchange.Reply) {
+		if r != nil && v.seatings[i] == seating && (within == 0 || within == v.slots[i].holder.Prefix) {
+			v.slots[i].rival = prefix.Host{}
+			v.put(i, &r.Peer, r.Contact)
+		}
+	})
+}

@@ -120,8 +120,10 @@ func run(o *options, out io.Writer) error {
 	return o.report(rounds, out)
 }
 
+// freePort is on the address that the system dials loopback from, so that libp2p uses
+// one socket both ways, as it does on a real network.
 func freePort() (netip.AddrPort, error) {
-	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 255, 254, 1)})
+	conn, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		return netip.AddrPort{}, err
 	}

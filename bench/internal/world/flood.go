@@ -48,7 +48,7 @@ func (w *world) flood(elapsed time.Duration) {
 		w.send(w.fake(), &wire.Packet{Kind: wire.Ping, Nonce: w.nonce(recruiting)})
 	}
 	if len(w.callers) == 0 {
-		w.stock = w.network.AppendMarshal(w.stock[:0], &wire.Packet{Kind: wire.Peers, Tips: w.list(w.ghost)})
+		w.stock = w.network.AppendMarshal(w.stock[:0], &wire.Packet{Kind: wire.Peers, Tips: list(w.ghost)})
 		return
 	}
 	due := w.times(w.owed * min(1, float64(elapsed)/float64(floodSpread)))
@@ -67,7 +67,10 @@ func (w *world) flood(elapsed time.Duration) {
 			continue
 		}
 		if mix == 22 || mix == 23 || mix == 31 {
-			p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce|wire.Crawl*wire.Flags(mix%2), w.nonce(noise)
+			p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, w.nonce(noise)
+		}
+		if mix == 23 { // a slice is the dearest list to write
+			p.Flags, p.Slice = p.Flags|wire.Crawl|wire.Long, wire.Slice{First: uint8(w.random.Uint32()), Count: wire.Buckets}
 		}
 		w.send(c.host, &p)
 	}

@@ -67,6 +67,9 @@ type world struct {
 	random  *rand.Rand
 	daemon  prefix.Host
 	out     []udp.Packet
+	buckets [wire.Buckets][]int
+	// holder has just seated the daemon, and so has the cookie that a pull needs.
+	holder caller
 	flooder
 
 	// Counting marks the honest requests whose answers are checked off.
@@ -93,7 +96,11 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 		return nil, errors.New("want 100 to 16000 prefixes of at most 1000 nodes")
 	}
 	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), wire.MaxPacket)
-	return &world{Options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.Seed, seed))}, err
+	w := &world{Options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
+	if err == nil {
+		w.sortIntoBuckets()
+	}
+	return w, err
 }
 
 // host returns the nth host of a prefix. Neighbours take turns among its /24s.
@@ -108,8 +115,9 @@ func isHostile(inPrefix int) bool { return inPrefix%10 == 9 }
 // Hostile reports whether an IP is an attacker's.
 func Hostile(ip netip.Addr) bool { return isHostile(prefixOf(prefix.From(netip.AddrPortFrom(ip, 1)))) }
 
-func (w *world) anyHost() prefix.Host {
-	p := w.random.IntN(w.Prefixes)
+func (w *world) anyHost() prefix.Host { return w.hostIn(w.random.IntN(w.Prefixes)) }
+
+func (w *world) hostIn(p int) prefix.Host {
 	if isHostile(p) {
 		return w.host(p, w.random.IntN(fakesPerPrefix))
 	}
@@ -171,18 +179,22 @@ func (w *world) nonce(purpose byte) wire.Nonce {
 }
 
 func (w *world) ask(purpose byte) {
+	from := caller{host: w.honestHost()}
+	if purpose == pulling && w.holder.cookie != 0 {
+		from, w.holder = w.holder, caller{}
+	}
 	if w.Counting.Load() {
 		w.Asked.Add(1)
 		purpose |= counted
 	}
-	w.request(w.honestHost(), w.nonce(purpose), 0)
+	w.request(from.host, w.nonce(purpose), from.cookie)
 }
 
 // request is never repeated after silence, so that any loss is seen.
 func (w *world) request(from prefix.Host, nonce wire.Nonce, cookie uint64) {
 	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Nonce: nonce, Cookie: cookie, Host: w.daemon}
 	if nonce[0]&^counted == pulling {
-		p.Kind, p.Flags = wire.Pull, 0
+		p.Kind, p.Flags = wire.Pull, wire.Long
 	}
 	w.sendHonest(from, &p)
 }
@@ -210,10 +222,11 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		reply.Signature = signer.Sign(w.network.AppendTranscript(nil, &reply, at))
 		w.send(at, &reply)
 	case p.Kind == wire.Pull && isHostile(prefixOf(at)):
-		reply.Kind, reply.Tips = wire.Peers, w.list(w.fake)
+		reply.Kind, reply.Tips = wire.Peers, list(w.fake)
 		w.send(at, &reply)
 	case p.Kind == wire.Pull:
-		reply.Kind, reply.Tips = wire.Peers, w.list(w.anyHost)
+		reply.Kind = wire.Peers
+		reply.Tips, reply.Flags = w.honestList(&p)
 		w.sendHonest(at, &reply)
 	case p.Kind == wire.Cookie && purpose == recruiting:
 		w.enlist(at, p.Cookie)
@@ -225,6 +238,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 	case p.Kind == wire.Answer:
 		claim := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: w.network.AppendTranscript(nil, &p, w.daemon)}}
 		if (sign.Ed25519{}).Verify(claim); claim[0].Valid {
+			w.holder = caller{at, p.Cookie}
 			w.checkOff(&p)
 		}
 	}
@@ -234,14 +248,6 @@ func (w *world) checkOff(reply *wire.Packet) {
 	if reply.Nonce[0]&counted != 0 {
 		w.Answered.Add(1)
 	}
-}
-
-func (w *world) list(pick func() prefix.Host) wire.Tips {
-	var hosts [wire.MaxTips]prefix.Host
-	for i := range hosts {
-		hosts[i] = pick()
-	}
-	return wire.AppendTips(nil, hosts[:])
 }
 
 func (w *world) sendHonest(from prefix.Host, p *wire.Packet) {

@@ -200,6 +200,10 @@ func (c *Client) explain(err error) error {
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeInvalidArgument {
 		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, strings.TrimPrefix(remote.Message(), peersample.ErrInvalidRequest.Error()+": "))
 	}
+	// The daemon is told of the deadline, and may notice it first.
+	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+	}
 	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
 		return fmt.Errorf("cannot reach a daemon at %s: %w", c.at, dial.Err)
 	}

@@ -11,6 +11,7 @@ import socket
 import sys
 import time
 from dataclasses import dataclass
+from typing import Any
 
 # A peer may be used for this many seconds after it was challenged.
 VALIDITY = 30
@@ -34,7 +35,7 @@ class Peer:
 
 
 class Sampler(http.client.HTTPConnection):
-    """A connection to the daemon. Keep it for many rounds."""
+    """A connection to the daemon. Keep it for many rounds; it outlives restarts."""
 
     def __init__(self, path: str) -> None:
         super().__init__("localhost")
@@ -45,18 +46,35 @@ class Sampler(http.client.HTTPConnection):
         self.sock.settimeout(5)
         self.sock.connect(self.path)
 
-    def sample(self, count: int) -> list[Peer]:
-        asked = now()
-        self.request(
-            "POST",
-            "/peersample.v1.SamplerService/Sample",
-            json.dumps({"count": count}).encode(),
-            {"content-type": "application/json"},
-        )
-        response = self.getresponse()
-        reply = json.load(response)
+    def call(self, method: str, request: dict[str, Any]) -> Any:
+        try:
+            self.request(
+                "POST",
+                f"/peersample.v1.SamplerService/{method}",
+                json.dumps(request).encode(),
+                {"content-type": "application/json"},
+            )
+            response = self.getresponse()
+            reply = json.load(response)
+        except BaseException:
+            # A connection is useless after half a call. The next call opens another.
+            self.close()
+            raise
         if response.status != http.client.OK:
             raise SampleError(reply["message"])
+        return reply
+
+    def sample(self, count: int) -> list[Peer]:
+        """Return a round, or raise SampleError. Either way, go on calling."""
+        asked = now()
+        try:
+            try:
+                reply = self.call("Sample", {"count": count})
+            except ConnectionError:
+                # The daemon has restarted, or has closed an idle connection.
+                reply = self.call("Sample", {"count": count})
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            raise SampleError(f"{self.path}: {error}") from error
         peers = [
             Peer(
                 p["id"],
@@ -82,8 +100,6 @@ def main() -> None:
         peers = Sampler(args.socket.removeprefix("unix:")).sample(args.count)
     except SampleError as error:
         sys.exit(str(error))
-    except OSError as error:
-        sys.exit(f"{args.socket}: {error}")
     for peer in peers:
         print(peer.address, peer.service_address or "-", peer.id)
 

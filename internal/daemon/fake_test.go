@@ -159,8 +159,10 @@ type rig struct {
 	stop   func()
 }
 
-func newRig(t testing.TB) *rig {
-	r := &rig{fake: &fakeNode{}, path: socketPath(t)}
+func newRig(t testing.TB) *rig { return newRigAt(t, socketPath(t)) }
+
+func newRigAt(t testing.TB, path string) *rig {
+	r := &rig{fake: &fakeNode{}, path: path}
 	r.service = newService(r.fake, r.fake.newClient)
 	listener, err := listenUnix(r.path)
 	check(t, err)

@@ -44,6 +44,8 @@ func TestMain(m *testing.M) {
 		misuses[os.Getenv(misuseVariable)](&misuser{ctx: context.Background(), path: path})
 		fmt.Println("under way")
 		time.Sleep(time.Hour)
+	case os.Getenv(seedVariable) != "":
+		serveRealNode(path, os.Getenv(seedVariable))
 	default:
 		serveFakeNode(path)
 	}

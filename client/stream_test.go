@@ -1,0 +1,142 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/clock"
+)
+
+var (
+	cutOff   = &peersample.Refusal{Reason: peersample.ErrCutOff}
+	farAhead = peersample.StreamRequest{Request: peersample.Request{Count: 2}, Ahead: peersample.MaxAhead}
+)
+
+// scriptedDaemon streams its messages at once, and then nothing.
+type scriptedDaemon struct {
+	peersamplev1connect.UnimplementedSamplerServiceHandler
+	script []*pb.StreamRoundsResponse
+}
+
+func (d *scriptedDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) (err error) {
+	for _, m := range d.script {
+		err = errors.Join(err, stream.Send(m))
+	}
+	<-ctx.Done()
+	return errors.Join(err, ctx.Err())
+}
+
+func scripted(t *testing.T, script ...*pb.StreamRoundsResponse) *Client {
+	_, handler := peersamplev1connect.NewSamplerServiceHandler(&scriptedDaemon{script: script})
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return newClient(t, "tcp:"+server.Listener.Addr().String())
+}
+
+func dueIn(left time.Duration, number uint64, refusal error) *pb.StreamRoundsResponse {
+	round := roundExpiringIn(time.Hour)
+	round.DueAt = time.Now().Add(left)
+	for i := range round.Peers {
+		round.Peers[i].KeepUntil = round.DueAt.Add(5 * time.Second)
+	}
+	return apiconv.EncodeEvent(Event{Number: number, Round: round, Refusal: refusal})
+}
+
+func first(events iter.Seq2[Event, error]) (Event, error) {
+	next, stop := iter.Pull2(events)
+	defer stop()
+	event, err, _ := next()
+	return event, err
+}
+
+func TestBacklogKeepsWhatIsStillOfUse(t *testing.T) {
+	past, future := arrival{due: clock.Now()}, arrival{due: clock.Now() + time.Hour}
+	refusal := future
+	refusal.Refusal = cutOff
+	for name, test := range map[string]struct {
+		added []arrival
+		want  []uint64
+	}{
+		"all are due":      {[]arrival{past, past, past}, []uint64{2}},
+		"some are ahead":   {[]arrival{past, past, future, future}, []uint64{1, 2, 3}},
+		"a refusal":        {[]arrival{past, future, refusal, future}, []uint64{2, 3}},
+		"a runaway daemon": {append(slices.Repeat([]arrival{future}, 2*maxBacklog), refusal), []uint64{2 * uint64(maxBacklog)}},
+	} {
+		b := newBacklog()
+		for i, a := range test.added {
+			a.Number = uint64(i)
+			if b.add(a); len(b.arrivals) > maxBacklog {
+				t.Fatalf("%s: %d are held", name, len(b.arrivals))
+			}
+		}
+		b.close()
+		var got []uint64
+		for a := range b.all {
+			got = append(got, a.Number)
+		}
+		if !slices.Equal(got, test.want) {
+			t.Errorf("%s: got %v, want %v", name, got, test.want)
+		}
+	}
+}
+
+func TestRefusalWithdrawsHeldRounds(t *testing.T) {
+	c := scripted(t, dueIn(time.Hour, 1, nil), dueIn(time.Hour, 2, nil), dueIn(time.Hour, 3, cutOff), dueIn(time.Second, 4, nil))
+	var got []uint64
+	for event, err := range peersample.WhenDue(t.Context(), c, farAhead, nil) {
+		if got = append(got, event.Number); err != nil || event.Refusal == nil {
+			break
+		}
+	}
+	if !slices.Equal(got, []uint64{3, 4}) {
+		t.Errorf("got events %v, want the refusal and the round after it", got)
+	}
+}
+
+func TestClockSetBackDoesNotPostponeARound(t *testing.T) {
+	event, err := first(scripted(t, dueIn(time.Hour, 1, nil)).Stream(t.Context(), farAhead))
+	if err != nil || time.Until(event.DueAt) > farAhead.Ahead || event.Peers[0].KeepUntil.Sub(event.DueAt) != 5*time.Second {
+		t.Errorf("got %+v, %v", event, err)
+	}
+}
+
+func TestDaemonWithoutLookAhead(t *testing.T) {
+	old := dueIn(0, 1, nil)
+	old.DueAt = nil
+	c := scripted(t, old)
+	if _, err := first(c.Stream(t.Context(), farAhead)); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("with look-ahead: %v", err)
+	}
+	if event, err := first(c.Rounds(t.Context(), farAhead.Request, 0)); err != nil || len(event.Peers) != 2 {
+		t.Errorf("without: %+v, %v", event, err)
+	}
+}
+
+func TestBadLookAheadNamesTheCause(t *testing.T) {
+	for ahead, want := range map[time.Duration]string{-time.Second: "must not be negative", 30 * time.Second: "must be at most"} {
+		_, err := first(scripted(t).Stream(t.Context(), peersample.StreamRequest{Request: farAhead.Request, Ahead: ahead}))
+		if !errors.Is(err, peersample.ErrInvalidRequest) || !strings.Contains(err.Error(), want) {
+			t.Errorf("ahead %v: %v", ahead, err)
+		}
+	}
+}
+
+func TestStreamEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := first(scripted(t).Stream(ctx, farAhead)); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -1,6 +1,6 @@
 // Package test runs the shipped daemon as its users do: behind routers and on
 // broken links, which it builds from network namespaces, and beside the last
-// release.
+// release. It also holds docs/protocol.md to the code.
 //
 // The namespace tests need Linux, root, and Debian's iproute2, nftables, conntrack
 // and miniupnpd-nftables. They are skipped without them, unless -all is given. No

@@ -7,6 +7,7 @@ import (
 	"log"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -85,12 +86,11 @@ func awaitSampled(t *testing.T, samplers []*rig.Daemon, address string, since ti
 	}
 }
 
-func expectUnsampled(t *testing.T, samplers []*rig.Daemon, address string) {
+// expectNoPackets reads an nftables counter, given by its table and name.
+func expectNoPackets(t *testing.T, h *rig.Host, counter, meaning string) {
 	t.Helper()
-	for _, d := range samplers {
-		if d.Saw(address).ID != "" {
-			t.Errorf("%s has sampled %s", d.Name, address)
-		}
+	if count := h.Shell(`nft list counter inet %s`, counter); !strings.Contains(count, "packets 0 ") {
+		t.Errorf("%s: %s", meaning, count)
 	}
 }
 

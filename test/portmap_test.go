@@ -154,9 +154,7 @@ func mapsOnlyIfAsked(protocols string) func(*testing.T, *world) {
 		h.runGateway(t, protocols)
 		h.Firewall(`add counter inet home asked; add rule inet home self udp dport { 1900, 5351 } iifname lan counter name asked`)
 		w.join(h.inside, "home", "--service-port", "9651").AwaitServing(rig.Recovery)
-		if asked := h.Shell(`nft list counter inet home asked`); !strings.Contains(asked, "packets 0 ") {
-			t.Errorf("the node looked for a gateway: %s", asked)
-		}
+		expectNoPackets(t, h.Host, "home asked", "the node looked for a gateway")
 	}
 }
 

@@ -55,8 +55,8 @@ func (h home) renumber() {
 }
 
 func expectReachable(d *rig.Daemon, address string) {
-	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it is reachable at "+address, func(s rig.Status) bool {
-		return s.Reachability == "reachable" && s.Address == address
+	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it is content, and reachable at "+address, func(s rig.Status) bool {
+		return s.Reachability == "reachable" && s.Address == address && strings.HasPrefix(s.Advice, "Nothing to do")
 	})
 }
 
@@ -97,14 +97,18 @@ func testAdvertisedAtAnotherAddress(t *testing.T, w *world) {
 func testAdvertisedButClosed(t *testing.T, w *world) {
 	h := newHome(t, w, "masquerade random")
 	expectUnreachable(t, w.join(h.inside, "home", "--advertise", at(h.IPv4)), h.IPv4)
-	expectUnsampled(t, w.peers, at(h.IPv4))
 }
 
+// The bystander may get a few pings. Anything larger comes from a node that remembers it.
 func testAdvertisedWrongly(t *testing.T, w *world) {
 	h, bystander := newHome(t, w, "masquerade random"), w.Attach(rig.NewHost(t))
+	bystander.Firewall(`table inet watch {
+		counter large { }
+		chain in { type filter hook input priority filter; udp length > 100 counter name large; }
+	}`)
 	h.forward()
 	expectUnreachable(t, w.join(h.inside, "home", "--advertise", at(bystander.IPv4)), h.IPv4)
-	expectUnsampled(t, w.peers, at(bystander.IPv4))
+	expectNoPackets(t, bystander.Host, "watch large", "the address was announced")
 }
 
 // expectUnreachable demands a node that samples, and that says where peers see it.

@@ -1,0 +1,245 @@
+package test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+	"golang.org/x/text/language"
+	"golang.org/x/text/message"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/learn"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// These tests hold docs/protocol.md to the code.
+
+var (
+	example   = wire.NewNetwork("example")
+	english   = message.NewPrinter(language.English)
+	caller    = hostOf("192.0.2.1")
+	responder = hostOf("198.51.100.2")
+)
+
+func hostOf(ip string) prefix.Host {
+	return prefix.From(netip.AddrPortFrom(netip.MustParseAddr(ip), 7946))
+}
+
+func protocolDoc(t *testing.T) string {
+	doc, err := os.ReadFile("../docs/protocol.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.ReplaceAll(string(doc), "\r\n", "\n")
+}
+
+// vectorsIn reads the named lines of hex, and their "+ N zero bytes".
+func vectorsIn(t *testing.T, doc string) map[string][]byte {
+	vectors := map[string][]byte{}
+	block := strings.Split(doc, "```")[1]
+	for _, m := range regexp.MustCompile(`(?m)^(\w+)((?: +[0-9a-f ]+\n)+)(?: +\+ (\d+) zero bytes?\n)?`).FindAllStringSubmatch(block, -1) {
+		b, err := hex.DecodeString(strings.Join(strings.Fields(m[2]), ""))
+		if err != nil {
+			t.Fatalf("%s: %v", m[1], err)
+		}
+		zeros, _ := strconv.Atoi(m[3]) // absent means none
+		vectors[m[1]] = append(b, make([]byte, zeros)...)
+	}
+	return vectors
+}
+
+func transcript(answer *wire.Packet) []byte { return example.AppendTranscript(nil, answer, responder) }
+
+// examples makes each vector from what the document says of it.
+func examples(t *testing.T) map[string][]byte {
+	const cookie = 0x0102030405060708
+	nonce, wide := wire.Nonce(bytes.Repeat([]byte{0xaa}, 16)), hostOf("2001:db8::3")
+	signer := sign.Ed25519{}.Signer([32]byte{})
+	plain := wire.Packet{Kind: wire.Answer, Flags: wire.NotServing, Cookie: cookie, Nonce: nonce, Host: caller, Key: signer.Key()}
+	answer, cofactored, weak := plain, plain, plain
+	answer.Flags, answer.ServicePort, answer.ServiceKey, answer.Path = 0, 9651, []byte{0xca, 0xfe}, bytes.Repeat([]byte{0xbb}, 16)
+	answer.Signature, plain.Signature = signer.Sign(transcript(&answer)), signer.Sign(transcript(&plain))
+	cofactored.Signature = withTorsion(t, &plain)
+	// With the identity as both the key and R, zero is a signature of anything.
+	weak.Key, weak.Signature = sign.Key{1}, sign.Signature{1}
+
+	vectors := map[string][]byte{"Transcript": transcript(&answer)}
+	for name, p := range map[string]wire.Packet{
+		"Ping":      {Kind: wire.Ping, Nonce: nonce},
+		"Cookie":    {Kind: wire.Cookie, Cookie: cookie, Nonce: nonce, Host: caller},
+		"Challenge": {Kind: wire.Challenge, Flags: wire.Seat, Nonce: nonce, Host: responder},
+		"Answer":    answer, "Plain": plain, "Cofactored": cofactored, "WeakKey": weak,
+		"Pull":  {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce},
+		"Peers": {Kind: wire.Peers, Cookie: cookie, Nonce: nonce, Tips: wire.AppendTips(nil, []prefix.Host{wide, caller})},
+		"Slice": {Kind: wire.Pull, Flags: wire.Crawl | wire.Long, Cookie: cookie, Nonce: nonce, Slice: wire.Slice{First: 250, Count: 40}},
+		"Push":  {Kind: wire.Push, Flags: wire.Introduce, Cookie: cookie, Host: wide},
+	} {
+		vectors[name] = example.AppendMarshal(nil, &p)
+	}
+	return vectors
+}
+
+// withTorsion signs an answer again with the zero seed, after adding a point of order 8 to R.
+func withTorsion(t *testing.T, answer *wire.Packet) (signature sign.Signature) {
+	secret := sha512.Sum512(make([]byte, 32))
+	secret[0], secret[31] = secret[0]&248, secret[31]&127|64
+	a, errA := scalar.NewFromBytesModOrder(secret[:32])
+	r := scalar.NewFromUint64(7)
+	var point curve.EdwardsPoint
+	point.Add(point.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, r), curve.EIGHT_TORSION[1])
+	copy(signature[:], curve.NewCompressedEdwardsY().SetEdwardsPoint(&point)[:])
+	digest := sha512.Sum512(slices.Concat(signature[:32], answer.Key[:], transcript(answer)))
+	k, errK := scalar.NewFromBytesModOrderWide(digest[:])
+	if errA != nil || errK != nil {
+		t.Fatal(errA, errK)
+	}
+	if err := k.Add(k.Mul(k, a), r).ToBytes(signature[32:]); err != nil {
+		t.Fatal(err)
+	}
+	return signature
+}
+
+func TestProtocolVectors(t *testing.T) {
+	shown := vectorsIn(t, protocolDoc(t))
+	// The code packs only lists too long to show, so this one is read and not written.
+	var p wire.Packet
+	if err := example.Parse(shown["Packed"], &p); err != nil || !p.Tips.Packed() || !slices.Equal(p.Tips.AppendHosts(nil), []prefix.Host{caller, responder}) {
+		t.Errorf("Packed is not a packed list of the caller and the responder (%v)", err)
+	}
+	delete(shown, "Packed")
+	for name, want := range examples(t) {
+		if !bytes.Equal(shown[name], want) {
+			t.Errorf("the document should show\n%s %x", name, want)
+		}
+		delete(shown, name)
+	}
+	for name := range shown {
+		t.Errorf("nothing checks the vector %s", name)
+	}
+}
+
+func TestProtocolVerification(t *testing.T) {
+	shown := vectorsIn(t, protocolDoc(t))
+	for name, want := range map[string]struct{ valid, cofactorless bool }{
+		"Answer": {true, true}, "Plain": {true, true}, "Cofactored": {true, false}, "WeakKey": {false, true},
+	} {
+		var p wire.Packet
+		if err := example.Parse(shown[name], &p); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		for _, batch := range []int{1, 16} {
+			claims := slices.Repeat([]sign.Claim{{Key: p.Key, Signature: p.Signature, Message: transcript(&p)}}, batch)
+			if (sign.Ed25519{}).Verify(claims); claims[0].Valid != want.valid {
+				t.Errorf("%s in a batch of %d: valid is %v", name, batch, claims[0].Valid)
+			}
+		}
+		if got := ed25519.Verify(p.Key[:], transcript(&p), p.Signature[:]); got != want.cofactorless {
+			t.Errorf("%s: the standard library says %v", name, got)
+		}
+	}
+}
+
+// acceptedSizes cuts and pads packets to every length, and says which the parser takes.
+func acceptedSizes(packets ...wire.Packet) string {
+	var sizes []int
+	for _, p := range packets {
+		padded := append(example.AppendMarshal(nil, &p), make([]byte, wire.MaxPacket)...)
+		for size := range len(padded) {
+			if example.Parse(padded[:size], new(wire.Packet)) == nil {
+				sizes = append(sizes, size)
+			}
+		}
+	}
+	least, most := slices.Min(sizes), slices.Max(sizes)
+	if least == most {
+		return english.Sprint(least)
+	}
+	return english.Sprintf("%d to %d", least, most)
+}
+
+// Each statement is made from the code, and must be in the document. No size may be left over.
+func TestProtocolSizes(t *testing.T) {
+	var p wire.Packet
+	size := func(p wire.Packet) int { return len(example.AppendMarshal(nil, &p)) }
+	hosts := func(n int, h prefix.Host) []prefix.Host { return slices.Repeat([]prefix.Host{h}, n) }
+	row := func(kind wire.Kind, name, body string, more ...wire.Packet) string {
+		return fmt.Sprintf("| %d | %s | %s | %s |", kind, name, body, acceptedSizes(append(more, wire.Packet{Kind: kind})...))
+	}
+	var (
+		host     = wire.TipSize(hostOf("2001:db8::3"))
+		port     = binary.Size(caller.Port)
+		nonce    = fmt.Sprintf("nonce (%d)", len(p.Nonce))
+		header   = size(wire.Packet{Kind: wire.Push}) - host
+		cookie   = binary.Size(p.Cookie)
+		flags    = binary.Size(p.Flags)
+		service  = fmt.Sprintf("service port (%d)", binary.Size(p.ServicePort))
+		length   = size(wire.Packet{Kind: wire.Answer}) - size(wire.Packet{Kind: wire.Cookie}) - len(p.Key) - len(p.Signature) - port
+		fullest  = wire.AppendPacked(nil, hosts(1000, caller))
+		plainest = wire.AppendTips(nil, hosts(1000, caller))
+		// Eight more addresses take their tails, and one byte of bits.
+		tail   = (len(wire.AppendPacked(nil, hosts(308, caller))) - len(wire.AppendPacked(nil, hosts(300, caller))) - 1) / 8
+		digest = len(transcript(&p)) - len("peersample answer 1\x00") - len(p.Nonce) - host - flags - port
+	)
+	statements := []string{
+		english.Sprintf("No packet is over %d bytes", wire.MaxPacket),
+		fmt.Sprintf("an address (%d) and a port (%d). IPv4", host-port, port),
+		fmt.Sprintf("these %d bytes", header),
+		fmt.Sprintf("| version (1) | %d |\n| kind (%d) |", wire.Version, binary.Size(p.Kind)),
+		fmt.Sprintf("| network (%d) |", header-1-binary.Size(p.Kind)-flags-cookie),
+		fmt.Sprintf("| flags (%d) |", flags),
+		fmt.Sprintf("| cookie (%d) |", cookie),
+		row(wire.Ping, "Ping", nonce+", padding"),
+		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
+		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), padding", nonce, host)),
+		row(wire.Answer, "Answer", fmt.Sprintf("%s, observed host (%d), key (%d), signature (%d), %s, length (%d), service key, path", nonce, host, len(p.Key), len(p.Signature), service, length)),
+		row(wire.Pull, "Pull", fmt.Sprintf("%s, first bucket (%d), buckets (%d), padding", nonce, binary.Size(p.Slice.First), binary.Size(p.Slice.Count))),
+		row(wire.Peers, "Peers", nonce+", a [list](#lists)", wire.Packet{Kind: wire.Peers, Tips: fullest}),
+		row(wire.Push, "Push", fmt.Sprintf("subject host (%d)", host)),
+		fmt.Sprintf("up to %d bytes that are opaque", wire.MaxServiceKey),
+		fmt.Sprintf("hashes of %d bytes", len(p.Nonce)),
+		fmt.Sprintf("the first %d bytes of", len(p.Nonce)),
+		fmt.Sprintf("a zero (1), digest (%d), root (%d), target host (%d), the Answer's flags (%d), %s, service key", digest, len(p.Nonce), host, flags, service),
+		fmt.Sprintf("count (%d), that many times an IPv4 address (%d) and a port (%d), then hosts (%d)", len(wire.AppendTips(nil, nil)), wire.TipSize(caller)-port, port, host),
+		fmt.Sprintf("the mark %d (1), port (%d), n (2), n times the tail of an IPv4 address (%d)", fullest[0], port, tail),
+		fmt.Sprintf("up to %d plain addresses, or up to %d packed", len(plainest.AppendHosts(nil)), len(fullest.AppendHosts(nil))),
+		fmt.Sprintf("into %d buckets", wire.Buckets),
+		fmt.Sprintf("first %d bits of an IPv4 address, or the first %d bits of an IPv6", prefix.DefaultBits4, prefix.DefaultBits6),
+		fmt.Sprintf("hold a request for %d ms", core.Step.Milliseconds()),
+		fmt.Sprintf("*verified* for %v s", core.Validity.Seconds()),
+	}
+	for name, bit := range map[string]wire.Flags{
+		"Seat": wire.Seat, "Long": wire.Long, "Sliced": wire.Sliced, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
+		"Wanted": wire.Wanted, "More": wire.More, "Beg": wire.Beg, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
+	} {
+		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
+	}
+	for _, ip := range []string{"192.0.2.1", "198.51.100.2", "2001:db8::3"} {
+		statements = append(statements, fmt.Sprintf("| %s | %d |", ip, learn.Bucket(new(prefix.Rules), hostOf(ip))))
+	}
+
+	rest := protocolDoc(t)
+	for _, statement := range statements {
+		if !strings.Contains(rest, statement) {
+			t.Errorf("the document should say %q", statement)
+		}
+		rest = strings.ReplaceAll(rest, statement, "")
+	}
+	for _, left := range regexp.MustCompile(`.{0,30}(\(\d+\)|\d[ -]byte|\| 0x)`).FindAllString(rest, -1) {
+		t.Errorf("nothing checks %q", left)
+	}
+}

@@ -90,6 +90,21 @@ func TestASmallNetworkIsCountedExactly(t *testing.T) {
 	}
 }
 
+func TestPrefixesThatLeftAreNotCounted(t *testing.T) {
+	w := newIdeal(1, cloud, scattered(0, 160))
+	w.run(Window, nil)
+	w.live = w.live[80:]
+	w.run(time.Minute, nil)
+	if h := w.report().TopAS[0]; h.Prefixes != 12 {
+		t.Errorf("%+v", h)
+	}
+	w.live = w.live[6:]
+	w.run(time.Minute, nil)
+	if h := w.report().TopAS[0]; h.Prefixes != 6 {
+		t.Errorf("after half of its prefixes left: %+v", h)
+	}
+}
+
 func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 	const runs = 60
 	missed := map[string]int{}

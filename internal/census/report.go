@@ -13,6 +13,8 @@ const (
 	z95 = 1.96
 	// New prefixes are counted in the latest draws only, or a wave would take a Window to show.
 	appearedWindow = 2 * time.Minute
+	// ampleDraws for each prefix miss one in 3,000. Older draws would only add prefixes that have left.
+	ampleDraws = 8
 )
 
 // Report is one node's census of its network. Each error is that of a 95% interval.
@@ -112,8 +114,9 @@ func liveError(s *core.Status) int {
 // sightings spreads the live prefixes evenly over those that were drawn, and each prefix's part
 // over its addresses. Where every prefix was drawn, sums are then counts and not estimates.
 func sightings(draws []draw, latest int, live float64) []Sighting {
+	counted := max(0, len(draws)-int(ampleDraws*live))
 	times := map[prefixID]int{}
-	for _, d := range draws {
+	for _, d := range draws[counted:] {
 		times[d.prefix]++
 	}
 	var list []Sighting
@@ -125,7 +128,9 @@ func sightings(draws []draw, latest int, live float64) []Sighting {
 			list = append(list, Sighting{Addr: d.address()})
 		}
 		list[i].Draws++
-		list[i].Prefixes += live / float64(len(times)*times[d.prefix])
+		if n >= counted {
+			list[i].Prefixes += live / float64(len(times)*times[d.prefix])
+		}
 		if n >= len(draws)-latest {
 			list[i].Appeared += live * float64(d.fresh) / float64(latest)
 		}

@@ -15,11 +15,8 @@ const (
 	// large. Both are half of what the promises let attackers hold.
 	GrowthShare = 0.05
 	HolderShare = 0.05
-	// Churn moves a small network's size by more than GrowthShare, so growth must also
-	// pass growthNoise times the root of the size.
-	growthNoise = 1.0
-	// In a small network a few prefixes pass HolderShare by chance. A large holder has at least this many.
-	minHolding = 6
+	// In a small network a few prefixes pass either share by chance. A signal takes this many.
+	minPrefixes = 6
 	// holderSigmas is by how many standard errors a share must pass HolderShare.
 	holderSigmas = 3
 	// holderEvery is how often the largest holder is looked for, which takes a sort.
@@ -51,7 +48,7 @@ func (r *Recorder) Signals(now core.Instant) Signals {
 
 	if before, after := growth(points); before > 0 {
 		s.Growth = after/before - 1
-		s.SuddenGrowth = after-before > max(GrowthShare*before, growthNoise*math.Sqrt(before), minHolding)
+		s.SuddenGrowth = after-before >= max(GrowthShare*before, minPrefixes)
 	}
 
 	if now >= r.largestDue {
@@ -65,7 +62,7 @@ func (r *Recorder) Signals(now core.Instant) Signals {
 }
 
 func isLarge(prefixes int, share float64, draws int) bool {
-	return prefixes >= minHolding && share > HolderShare+holderSigmas*standardError(HolderShare, draws)
+	return prefixes >= minPrefixes && share > HolderShare+holderSigmas*standardError(HolderShare, draws)
 }
 
 // holding is what one holder got among so many draws.

@@ -44,6 +44,13 @@ func TestSuddenGrowthIsSignalledAndKeptOutOfTheFloor(t *testing.T) {
 	}
 }
 
+func TestAFewNewPrefixesAreNoGrowth(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 20))
+	w.quiet(t, Window)
+	w.join(scattered(20, 5))
+	w.quiet(t, Window)
+}
+
 func TestTheEndOfACutIsNoGrowth(t *testing.T) {
 	all := scattered(0, 3000)
 	w := newIdeal(1, nil, all)

@@ -54,10 +54,10 @@ func (t *trend) read(now core.Instant, s *core.Status) {
 	}
 }
 
-// unasked counts the gossip that came unasked and the packets that were dropped.
-// Answered challenges are left out: a node alone in its prefix rightly gets many.
+// unasked counts the pushes and the packets that were dropped. Requests that were answered are
+// left out: a seed rightly gets many pulls, and a node alone in its prefix many challenges.
 func unasked(c *core.Counters) uint64 {
-	return c.Pushes + c.Pulls + c.Malformed + c.OtherNetwork + c.Inadmissible + c.Unrequested + c.BadCookie + c.Shed
+	return c.Pushes + c.Malformed + c.OtherNetwork + c.Inadmissible + c.Unrequested + c.BadCookie + c.Shed
 }
 
 const (

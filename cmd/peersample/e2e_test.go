@@ -44,9 +44,9 @@ func TestRefusesWithSevenPeersAndServesWithEight(t *testing.T) {
 	c.grow(8)
 	for _, p := range c.nodes {
 		// A node that is catching up gives the same message whatever Sample would do
-		// with seven peers. It knows a usual size only once it has caught up.
-		c.await(p, "it has caught up and verified the others", func(s *pb.StatusResponse) bool {
-			return s.GetUsualPrefixes() > 0 && s.GetRefusal().GetMessage() == refusal
+		// with seven peers. With one peer more it would serve within 5 s.
+		c.await(p, "it has long verified the others", func(s *pb.StatusResponse) bool {
+			return s.GetLivePrefixes() == 7 && s.GetStateAge().AsDuration() > 20*time.Second && s.GetRefusal().GetMessage() == refusal
 		})
 	}
 	p := c.nodes[3]

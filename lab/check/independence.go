@@ -20,6 +20,8 @@ const (
 	ballotWords = 8
 	// roundsPanel is about the most nodes whose rounds are measured.
 	roundsPanel = 400
+	// fewestMeasured is the live prefixes under which even independent rounds are much alike.
+	fewestMeasured = 5 * RoundSize
 	// breadthUnit is the unit of a window's prefixes over those expected.
 	breadthUnit = 1e-5
 )
@@ -93,7 +95,7 @@ func (r *rounds) add(t time.Duration, prefixes []uint64, totals *RoundTotals) {
 		return
 	}
 	live := int(r.truth[second(t)].Prefixes)
-	if len(prefixes) != RoundSize || live < 2*RoundSize {
+	if len(prefixes) != RoundSize || live < fewestMeasured {
 		r.interrupt()
 		return
 	}

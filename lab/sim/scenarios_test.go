@@ -1,12 +1,18 @@
 package sim
 
 import (
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -21,35 +27,210 @@ const (
 // they have every kind of liar, restarts and a split.
 var quickScenarios = []string{"demo", "tessellate"}
 
+// demand is something that a run must show, beyond its verdicts.
+type demand func(t *testing.T, s *check.Summary)
+
+// demands holds them for the built-ins that have any.
+var demands = map[string][]demand{
+	"exodus":             {nobodyStops, attackersEndWith(0.095, 0.11)},
+	"floor-half":         {newcomersDrawAtMost(0.2), trueReach},
+	"floor-half-cut":     {trueReach},
+	"founder":            {trueReach},
+	"lasting-loss":       {trueReach, haltsOnce},
+	"liars-20":           {shareFollowsPrefixes},
+	"liars-30":           {shareFollowsPrefixes},
+	"liars-40":           {shareFollowsPrefixes},
+	"liars-50":           {shareFollowsPrefixes},
+	"lost-disk":          {trueReach},
+	"seedless-newcomer":  {trueReach},
+	"slow-eclipse":       {trueReach},
+	"start-before-split": {trueReach},
+	"visit":              {nobodyStops, trueReach},
+}
+
+// beyondThePromise are those in which attackers hold over a tenth, at this size at least.
+var beyondThePromise = []string{"busiest", "liars-20", "liars-30", "liars-40", "liars-50", "mass-exit"}
+
+func nobodyStops(t *testing.T, s *check.Summary) {
+	if s.Interruptions > 0 {
+		t.Errorf("nodes went from serving to refusing %d times", s.Interruptions)
+	}
+}
+
+func trueReach(t *testing.T, s *check.Summary) {
+	if s.Reach.WorstGap > 0.1 {
+		t.Errorf("a stated reach was over 10 points out: %+v", s.Reach)
+	}
+}
+
+func haltsOnce(t *testing.T, s *check.Summary) {
+	if len(s.Halts) != 1 {
+		t.Errorf("the network halted in %v", s.Halts)
+	}
+}
+
+func shareFollowsPrefixes(t *testing.T, s *check.Summary) {
+	if math.Abs(s.MeanShare-s.HostileShare) > 0.02 {
+		t.Errorf("attackers got %.3f of the samples with %.3f of the prefixes", s.MeanShare, s.HostileShare)
+	}
+}
+
+func attackersEndWith(low, high float64) demand {
+	return func(t *testing.T, s *check.Summary) {
+		if s.HostileShare < low || s.HostileShare > high || s.ShareLimit != check.FairLimit {
+			t.Errorf("attackers end with %.3f of the prefixes, under a limit of %.3f", s.HostileShare, s.ShareLimit)
+		}
+	}
+}
+
+func newcomersDrawAtMost(share float64) demand {
+	return func(t *testing.T, s *check.Summary) {
+		if i := slices.IndexFunc(s.Starts, func(c check.StartCost) bool { return c.Cause == "later_join" }); i < 0 || s.Starts[i].Share > share {
+			t.Errorf("the first 10 s should be at most %.2f hostile: %+v", share, s.Starts)
+		}
+	}
+}
+
+func serveWithin(seconds float64) demand {
+	return func(t *testing.T, s *check.Summary) {
+		if s.MaxRecoverySeconds > seconds {
+			t.Errorf("a node took %.1f s to serve, want at most %.0f", s.MaxRecoverySeconds, seconds)
+		}
+	}
+}
+
+// wantOutcome runs a plan, which must break no promise. A run that is long enough
+// must give the outcome for all that depend on the attackers' share.
+func wantOutcome(t *testing.T, p *plan.Plan, outcome check.Outcome, demands ...demand) {
+	t.Helper()
+	s := simulate(t, p, Options{})
+	for _, v := range s.Verdicts {
+		settled := v.Outcome == outcome || v.Promise == "verified" && v.Outcome == check.Held
+		if v.Outcome == check.Broken || v.Outcome == check.Halted || !settled && p.Duration >= gateDuration {
+			t.Errorf("%s %s: %s\n%s", v.Promise, v.Outcome, v.Detail, strings.Join(v.Lines(), "\n"))
+		}
+	}
+	for _, demand := range demands {
+		demand(t, s)
+	}
+	if t.Failed() && p.Scenario.Name != "" {
+		t.Logf("replay: peersample-lab sim %s --nodes %d --duration %v --measures", p.Scenario.Name, p.Scenario.Nodes, p.Duration)
+	}
+}
+
+func skipIfQuick(t *testing.T) {
+	if testing.Short() || raceDetector {
+		t.Skip("simulates a network for minutes")
+	}
+	t.Parallel()
+}
+
 func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.Builtins() {
-		if (testing.Short() || raceDetector) && !slices.Contains(quickScenarios, name) {
+		// Nothing is promised with a floor of a tenth.
+		if name == "floor-tenth" || (testing.Short() || raceDetector) && !slices.Contains(quickScenarios, name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			full, err := scenario.Load(name, scenario.Overrides{})
-			if err != nil {
-				t.Fatal(err)
-			}
 			// A fault shrinks with its run, so a scenario keeps its length and a
 			// long one has fewer nodes instead.
-			nodes, duration := gateNodes, full.Duration.Duration
-			if duration > 2*gateDuration || raceDetector {
+			nodes, outcome := gateNodes, check.Held
+			if name == "split-hour" || raceDetector {
 				nodes /= 3
 			}
-			summary := simulate(t, builtin(t, name, nodes, duration), Options{})
-			for _, v := range summary.Verdicts {
-				if v.Outcome == check.Broken || v.Outcome != check.Held && duration >= gateDuration {
-					t.Errorf("%s %s: %s\n%s", v.Promise, v.Outcome, v.Detail, strings.Join(v.Lines(), "\n"))
-				}
+			if slices.Contains(beyondThePromise, name) {
+				outcome = check.Outside
 			}
-			if t.Failed() {
-				t.Logf("replay: peersample-lab sim %s --nodes %d", name, nodes)
-			}
+			wantOutcome(t, builtin(t, name, nodes, 0), outcome, demands[name]...)
 		})
 	}
+}
+
+// A list covers a network of gateNodes, which hides every fault in piecing one together.
+func TestNetworksThatNoListCovers(t *testing.T) {
+	skipIfQuick(t)
+	const nodes = 700
+	for name, c := range map[string]struct {
+		seconds time.Duration
+		demands []demand
+	}{
+		"tessellate":  {200, []demand{shareFollowsPrefixes}},
+		"liars-40":    {90, []demand{shareFollowsPrefixes}},
+		"floor-half":  {70, []demand{newcomersDrawAtMost(0.2)}},
+		"slow-launch": {150, []demand{serveWithin(20)}},
+		"mass-exit":   {180, []demand{nobodyStops, trueReach}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			p := builtin(t, name, nodes, c.seconds*time.Second)
+			if p.Size < 3*wire.MaxPacked/2 {
+				t.Fatalf("one list nearly covers its %d prefixes", p.Size)
+			}
+			wantOutcome(t, p, check.Held, c.demands...)
+		})
+	}
+}
+
+// This exodus leaves attackers with 13%, where a window's noise alone can pass 15%.
+// They must get no more than they hold, and nobody may refuse.
+func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
+	skipIfQuick(t)
+	s := builtin(t, "exodus", gateNodes, 0).Scenario
+	s.Name, s.Attack.PrefixShare = "", 0.1
+	wantOutcome(t, planOf(t, s), check.Outside, nobodyStops, func(t *testing.T, s *check.Summary) {
+		after := s.OverTime[len(s.OverTime)/3:]
+		var mean float64
+		for _, m := range after {
+			mean += *m.Mean / float64(len(after))
+		}
+		// A node leaves itself out, which adds a hundredth to the others' shares.
+		if math.Abs(mean-s.HostileShare) > 0.004 {
+			t.Errorf("attackers got %.4f of the samples with %.4f of the prefixes", mean, s.HostileShare)
+		}
+	})
+}
+
+func TestLayoutsThatOnceFailed(t *testing.T) {
+	skipIfQuick(t)
+	for _, name := range []string{"next-door", "shared-ip"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			wantOutcome(t, builtin(t, "testdata/"+name+".toml", 0, 0), check.Held)
+		})
+	}
+}
+
+func TestLastingLossHaltsANetworkThatKeepsItsFloor(t *testing.T) {
+	skipIfQuick(t)
+	s := simulate(t, builtin(t, "testdata/lasting-loss.toml", gateNodes, 5*time.Minute), Options{})
+	if v := s.Verdicts[2]; v.Outcome != check.Halted || s.MinSamplesPerSecond != 0 || s.ExitStatus() != 0 {
+		t.Errorf("steady %s: %s", v.Outcome, v.Detail)
+	}
+}
+
+// In the map, AS64500 has 20.0.0.0/8 and no other address is known.
+func TestAMapCapsAnAttackerInACloud(t *testing.T) {
+	skipIfQuick(t)
+	layout := "attacker 20.0.0.0/9 512\n"
+	for i := range 120 {
+		layout += fmt.Sprintf("honest 30.%d.0.1:7946\n", i)
+	}
+	path := filepath.Join(t.TempDir(), "layout")
+	if err := os.WriteFile(path, []byte(layout), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s, err := scenario.Load("flood-10", scenario.Overrides{Layout: path, ASMap: "testdata/one-cloud.asmap", Duration: 90 * time.Second})
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := planOf(t, s)
+	// 3% of a floor of 81 is 2 prefixes, in place of 128.
+	if p.Size != 122 || p.Floors.At(0) != 81 {
+		t.Fatalf("%d prefixes, and a floor of %d", p.Size, p.Floors.At(0))
+	}
+	wantOutcome(t, p, check.Held, attackersEndWith(0.016, 0.017), shareFollowsPrefixes, trueReach)
 }
 
 // At 125 nodes nobody is busy enough to overflow under the usual flood.

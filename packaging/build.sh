@@ -32,7 +32,7 @@ for shell in bash zsh fish; do
 	"$stage/generator" completion "$shell" >"$stage/completion.$shell"
 done
 
-for page in operating launching integrating census asmap how-it-works threat-model; do
+for page in operating launching integrating census asmap how-it-works threat-model results; do
 	cp "docs/$page.md" "$stage/doc"
 done
 cp LICENSE "$stage/doc/copyright"

@@ -39,7 +39,8 @@ sleep 70 # the new unit's watchdog must not apply to it
 echo "== an upgrade with a floor restarts it, with its key"
 echo "min-prefixes = 50" >>/etc/peersample/peersample.toml
 dpkg -i "$new" </dev/null
-replaced "$was" && says '"floor": 50' || fail "no new node"
+replaced "$was" || fail "no new node"
+says '"floor": 50' || fail "the floor was not read"
 
 echo "== the network's file wins, and a bad one changes nothing"
 publish 40
@@ -71,7 +72,8 @@ runuser -u nobody -g peersample -- peersample status --json | grep "$id" || fail
 
 echo "== a purge keeps only the key, and a fresh install serves"
 dpkg --purge peersample
-[ "$(pid)" = 0 ] && [ ! -e /etc/peersample ] || fail "the purge left something"
+[ "$(pid)" = 0 ] || fail "the purge left it running"
+[ ! -e /etc/peersample ] || fail "the purge left its settings"
 dpkg -i "$new"
 [ "$(pid)" = 0 ] || fail "it started with no network"
 publish 8

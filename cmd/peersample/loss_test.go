@@ -42,7 +42,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 	for i, p := range c.nodes {
 		switch i % 3 {
 		case 0:
-			c.hangUp(p, "reloaded")
+			c.hangUp(p, "msg=reloaded")
 		case 1:
 			c.command(p, "set-min-prefixes", "12").expect(t, 0)
 		case 2:

@@ -68,14 +68,49 @@ func TestHangupAppliesEverythingOrNothing(t *testing.T) {
 
 	writeFile(t, network, next)
 	writeFile(t, own, "draws-per-second = 10")
-	c.hangUp(p, `wait for a restart" settings=draws-per-second`)
+	c.hangUp(p, "msg=reloaded")
+	if !strings.Contains(readFile(t, p.log), `wait for a restart" settings=draws-per-second`) {
+		t.Error("no word of the setting that was not applied")
+	}
 	expect(40, "127.202.0.1:9")
+
+	writeFile(t, network, next+"min-prefixes-ipv4 = 35")
+	c.hangUp(p, "msg=reloaded")
+	c.await(p, "its only family's floor is in force", func(s *pb.StatusResponse) bool { return s.GetFloor() == 35 })
 
 	writeFile(t, own, "log-level = 'warn'\ndraws-per-second = 10")
 	c.hangUp(p, "wait for a restart")
 	check(t, p.cmd.Process.Signal(syscall.SIGTERM))
 	check(t, p.cmd.Wait())
-	if log := readFile(t, p.log); strings.Count(log, "msg=reloaded") != 1 || strings.Contains(log, "stopping") {
+	if log := readFile(t, p.log); strings.Count(log, "msg=reloaded") != 2 || strings.Contains(log, "stopping") {
 		t.Error("the log level was not raised")
 	}
+}
+
+func TestHangupAppliesTheMaps(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	file := tempFile(t, "")
+	c.grow(14, "--config", file)
+	c.awaitServing()
+	p, allInAS1 := c.nodes[1], tempFile(t, "\x03\x00\x00") // ::/1, which holds all of IPv4
+	prints := func(text string, args ...string) {
+		t.Helper()
+		c.await(p, args[0]+" prints "+text, func(*pb.StatusResponse) bool { return strings.Contains(c.command(p, args...).out, text) })
+	}
+
+	writeFile(t, file, "census-asmap = '"+allInAS1+"'")
+	c.hangUp(p, "msg=reloaded")
+	prints(`"asn": 1,`, "census", "--json")
+	if r := c.command(p, "sample"); r.code != 0 || strings.Contains(r.out, "AS1") {
+		t.Errorf("a map that only observes changed the samples: %+v", r)
+	}
+
+	writeFile(t, file, "asmap = '"+allInAS1+"'")
+	c.hangUp(p, "msg=reloaded")
+	prints("too_few_peers", "status") // one capped AS is no network
+
+	writeFile(t, file, "")
+	c.hangUp(p, "msg=reloaded")
+	c.awaitServing()
 }

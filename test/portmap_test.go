@@ -86,7 +86,7 @@ func mapsRenewsAndRemoves(protocols string) func(*testing.T, *world) {
 
 		// The router reboots, and comes back at another address.
 		_ = gateway.End(syscall.SIGKILL)
-		h.renumber()
+		h.renumber(w)
 		h.runGateway(t, protocols)
 		awaitSampled(t, w.peers, at(h.Spare), time.Now())
 		h.awaitMappings(t, 3, rig.Recovery)

@@ -49,7 +49,10 @@ func (h home) forward() {
 }
 
 // renumber moves the router to its spare address, as a modem's reconnection would.
-func (h home) renumber() {
+// The provider stops delivering to the old one at once. Otherwise late packets would
+// make flows in the router that go on answering from it.
+func (h home) renumber(w *world) {
+	w.Shell(`ip route add blackhole %s`, h.IPv4)
 	h.Shell(`echo 1 >/proc/sys/net/ipv4/conf/wan/promote_secondaries
 		ip address add %s/24 dev wan; ip address del %s/24 dev wan; conntrack --flush`, h.Spare, h.IPv4)
 }
@@ -68,7 +71,7 @@ func testForwardedPort(t *testing.T, w *world) {
 	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
 	expectReachable(d, at(h.IPv4))
 
-	h.renumber()
+	h.renumber(w)
 	awaitSampled(t, w.peers, at(h.Spare), time.Now())
 	expectReachable(d, at(h.Spare))
 }

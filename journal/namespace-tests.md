@@ -27,3 +27,11 @@ With the daemon of a150881, given through `-daemon` and a wrapper that rewrote t
 | A forwarded port, and a new address (the control) | Passes |
 
 A wrong guess: that the unrouted IPv6 address would fail under any settings. With a floor, a150881 often stopped waiting for its silent seed in time. The dead IPv4 route, added for symmetry, caught it either way.
+
+With the core changed to announce whatever address a peer introduces, the case with another's address fails, by a counter at that host.
+
+## A fault of the rig
+
+After its router got a new address, a node stayed cut off in two runs of three, with 5 or 6 of 14 peers in reach. It looked like a fault in recovery. But the rig's internet still delivered packets for the old
+address, the router forwarded them, and the node's own packets then matched those flows and left from the dead address. `conntrack` showed 14 such flows 8 s after the change, and none once the internet dropped
+the old address, as a provider does. No limit was changed.

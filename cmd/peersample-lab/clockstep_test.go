@@ -8,7 +8,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -46,8 +47,10 @@ fault = [
 		return err == nil && anHourBehind(round.GetPeers()[0].GetExpiresAt().AsTime())
 	})
 	// A client that went by the machine's clock would discard every round.
-	await(t, "the lab's client to accept a round", func() bool {
-		return strings.Contains(readAll(filepath.Join(dir, defaultOut, "trace*.jsonl")), `"round"`)
+	await(t, "each of the lab's clients to accept a round", func() bool {
+		rounds := regexp.MustCompile(`"round","node":"[^"]+"`).FindAllString(readAll(filepath.Join(dir, defaultOut, "trace*.jsonl")), -1)
+		slices.Sort(rounds)
+		return len(slices.Compact(rounds)) == 12
 	})
 }
 

@@ -147,6 +147,7 @@ fault = [
   {kind = "kill", count = 1, spare_seeds = true, at = "2s", for = "1s", disk = "full"},
   {kind = "pause", count = 1, at = "26s", for = "2s"},
   {kind = "clock-step", count = 1, at = "5s", step = "1h"},
+  {kind = "floor", floor = 3.0, at = "27s"},
 ]`)
 	status, output := labCommand(t, dir, "run", "s.toml", "--trace", "--state", "state").start().wait()
 	if status != 0 && status != 1 {
@@ -156,6 +157,9 @@ fault = [
 	wantVerifiedSamples(t, s, output)
 	if s.FloodRatio < 80 || s.MeanShare == 0 || s.MeanShare > 0.2 || s.MaxRSSMiB == nil || s.CPUPerSample == nil {
 		t.Errorf("the flood, the share or the cost is wrong:\n%s", output)
+	}
+	if s.Interruptions < 12 {
+		t.Errorf("only %d nodes stopped under a floor that none can meet:\n%s", s.Interruptions, output)
 	}
 	trace := readAll(filepath.Join(dir, defaultOut, "trace*.jsonl"))
 	for _, want := range []string{`"up"`, `"down"`, `"pause"`, `"resume"`, `"handshake"`, `"round"`, `"catching_up"`} {
@@ -199,7 +203,7 @@ fault = [
 	startAt := time.Now().Add(3 * time.Second).Truncate(time.Second)
 	host := func(i int) *lab {
 		return labCommand(t, dir, "host", "s.toml", "--hosts", "hosts.txt", "--index", strconv.Itoa(i),
-			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state", "--gather", gather).start()
+			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state", "--gather", gather, "--keep", fmt.Sprint("keep/", i)).start()
 	}
 	running := []*lab{host(0), host(1), host(2)}
 	await(t, "a checkpoint", func() bool { return readAll(filepath.Join(dir, "out/2/part*.bin")) != "" })
@@ -220,6 +224,10 @@ fault = [
 		t.Error("the restarted host did not keep its nodes' keys")
 	}
 
+	if status, output := labCommand(t, dir, "settle", "keep/0", "--suspects", "3,1", "--out", "out/0").start().wait(); status != 0 ||
+		readAll(filepath.Join(dir, "out/0/part*settles*.bin")) == "" {
+		t.Errorf("settle: exit status %d: %s", status, output)
+	}
 	status, output := labCommand(t, dir, "report", "out", "--out", "merged").start().wait()
 	s := summaryIn(t, filepath.Join(dir, "merged"))
 	wantVerifiedSamples(t, s, output)
@@ -281,6 +289,8 @@ func TestBadCommandsNameTheCause(t *testing.T) {
 		host + "NOW --hosts bad.txt": "bad.txt: line 1",
 		host + "PAST --duration 10s": "is over",
 		"report .":                   "no host's result",
+		"settle . --suspects 1":      "only after host --keep",
+		"sim --asmap bad.txt":        "not an AS map",
 		"devnet --nodes 4":           "from 9 to",
 		testbed.ChildCommand + " {}": "for the testbed's own use",
 	} {

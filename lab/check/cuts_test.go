@@ -138,9 +138,9 @@ fault = [{kind = "kill", pick = "prefixes", share = 0.2, spare_seeds = true, at 
 	j := New(w)
 	r := j.Node(0)
 	r.Up(0, FirstStart)
-	for _, at := range []time.Duration{90, 110, 140, 150} {
-		r.Round(at*sec, nil, 0)
-		r.Reach(map[time.Duration]float64{90: 1.02, 110: 1, 140: 0.95, 150: 0.78}[at])
+	for _, at := range []int{90, 110, 140, 150} {
+		r.Round(time.Duration(at)*sec, nil, 0)
+		r.Reach(map[int]float64{90: 1.02, 110: 1, 140: 0.95, 150: 0.78}[at])
 	}
 	if got := summarize(t, w, j.Part(0, w.Duration, HostInfo{})).Reach; math.Abs(got.WorstGap-0.15) > 0.005 || got.At != 140 || got.Off != 0.25 {
 		t.Errorf("%+v", got)

@@ -26,9 +26,10 @@ func TestHidingGrowsAndEndsAtOnce(t *testing.T) {
 fault = [{kind = "hide", count = 1, hidden = 0.25, more = 0.1, at = "1m", every = "1m", repeat = 3, for = "4m"}]`)
 	victim := &p.Nodes[slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Link.Faults != 0 })]
 	reach, others := p.Reach(victim.Link), p.Reach(network.Link{DelayMS: 1})
-	for at, want := range map[time.Duration]float64{50: 1, 60: 0.75, 120: 0.65, 180: 0.55, 299: 0.55, 300: 1} {
-		if got := float64(reach.At(at*time.Second)) / float64(p.Size); math.Abs(got-want) > 0.005 || others.At(at*time.Second) < p.Size-1 {
-			t.Errorf("at %d s the victim reaches %.3f, want %.2f; the others %d of %d", at, got, want, others.At(at*time.Second), p.Size)
+	for seconds, want := range map[int]float64{50: 1, 60: 0.75, 120: 0.65, 180: 0.55, 299: 0.55, 300: 1} {
+		at := time.Duration(seconds) * time.Second
+		if got := float64(reach.At(at)) / float64(p.Size); math.Abs(got-want) > 0.005 || others.At(at) < p.Size-1 {
+			t.Errorf("at %v the victim reaches %.3f, want %.2f; the others %d of %d", at, got, want, others.At(at), p.Size)
 		}
 	}
 }
@@ -36,9 +37,10 @@ fault = [{kind = "hide", count = 1, hidden = 0.25, more = 0.1, at = "1m", every 
 func TestVisitorsBringPrefixesAndLeave(t *testing.T) {
 	p := fromText(t, `fault = [{kind = "join", pick = "prefixes", count = 40, at = "1m", for = "30s"}]`)
 	checkSound(t, p)
-	for at, want := range map[time.Duration]int{59: 0, 60: 40, 89: 40, 90: 0} {
-		if got := p.LivePrefixes(at*time.Second) - p.Size; got != want || p.LastingPrefixes() != p.Size {
-			t.Errorf("%d visitors at %d s, want %d", got, at, want)
+	for seconds, want := range map[int]int{59: 0, 60: 40, 89: 40, 90: 0} {
+		at := time.Duration(seconds) * time.Second
+		if got := p.LivePrefixes(at) - p.Size; got != want || p.LastingPrefixes() != p.Size {
+			t.Errorf("%d visitors at %v, want %d", got, at, want)
 		}
 	}
 }

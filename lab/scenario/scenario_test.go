@@ -195,3 +195,19 @@ func FuzzScenario(f *testing.F) {
 		}
 	})
 }
+
+func TestFloorMistakesAreNamed(t *testing.T) {
+	for text, want := range map[string]string{
+		"[node]\nlate_min_prefixes = true":                                          `line 2: delete the key "node.late_min_prefixes": every node now has the floor`,
+		"node.floor = 0":                                                            "node.floor is 0",
+		`fault = [{kind = "floor", at = "1m"}]`:                                     `kind "floor" needs floor`,
+		`fault = [{kind = "floor", at = "1m", floor = 0.5, share = 0.1}]`:           `share does not apply to kind "floor"`,
+		`fault = [{kind = "hide", at = "1m", hidden = 0.5}]`:                        `kind "hide" needs share or count`,
+		`fault = [{kind = "hide", at = "1m", hidden = 0.5, count = 1, more = 0.1}]`: "repeat (2 or more) and more go together",
+		"asmap = \"m\"\nfault = [{kind = \"floor\", at = \"1m\", floor = 0.5}]":     "drop asmap",
+	} {
+		if _, err := scenario.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", text, err, want)
+		}
+	}
+}

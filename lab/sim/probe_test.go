@@ -21,6 +21,8 @@ type probe struct {
 	// steps and requests are times since it started.
 	steps, requests []time.Duration
 	heard           []heard
+	// floors holds when it was given each new floor.
+	floors map[int]time.Duration
 }
 
 type heard struct {
@@ -44,13 +46,17 @@ func (p *probe) Sample(now core.Instant, _ core.Request, buf []*core.Peer) (core
 	return core.Round{Peers: buf}, nil
 }
 
+func (p *probe) SetFloors(now core.Instant, f core.Floors) { p.floors[f.All] = now - p.started }
+
 func (p *probe) Serving(core.Instant) bool { return true }
 
 var savedHosts = []prefix.Host{prefix.V4(0x01020304, 5), {Hi: 0x2a00 << 48, Lo: 6, Port: 7}, prefix.V4(0xc8090a0b, 0xffff)}
 
+var savedFloors = core.Floors{All: 30, IPv4: 20, IPv6: 10}
+
 // Snapshot records in Usual the seconds for which the probe has run.
 func (p *probe) Snapshot() core.Snapshot {
-	return core.Snapshot{Hosts: savedHosts, Usual: p.steps[len(p.steps)-1].Seconds()}
+	return core.Snapshot{Hosts: savedHosts, Usual: p.steps[len(p.steps)-1].Seconds(), UsualIPv6: 7, Floors: savedFloors}
 }
 
 // runProbes runs a quiet network with the given faults. It returns the probes in
@@ -73,7 +79,7 @@ links = {loss = 0.0, poor = 0.2, poor_loss = 0.0}
 	simulate(t, p, Options{Sampler: func(config core.Config, now core.Instant) Node {
 		mu.Lock()
 		defer mu.Unlock()
-		node := &probe{config: config, started: now}
+		node := &probe{config: config, started: now, floors: map[int]time.Duration{}}
 		probes[config.Advertise] = append(probes[config.Advertise], node)
 		return node
 	}})
@@ -138,7 +144,8 @@ func TestRestartFindsTheDiskOfThePlan(t *testing.T) {
 				return
 			}
 			age := 130 - p.Nodes[0].Start.Seconds() - after.Saved.Usual
-			if !slices.Equal(after.Saved.Hosts, savedHosts) || after.Saved.Usual < savedAt || after.Saved.Usual > savedAt+1 ||
+			if !slices.Equal(after.Saved.Hosts, savedHosts) || after.Saved.UsualIPv6 != 7 || after.Saved.Floors != savedFloors ||
+				after.Saved.Usual < savedAt || after.Saved.Usual > savedAt+1 ||
 				(after.Downtime-time.Duration(age*float64(time.Second))).Abs() > time.Millisecond {
 				t.Errorf("found %v, %v old; want the save at %v s", after.Saved, after.Downtime, savedAt)
 			}
@@ -214,5 +221,13 @@ func TestMovedNodeCarriesOnFromItsNewAddress(t *testing.T) {
 	heardBySeed := probes[moved.Seeds[0]][0].heard
 	if i := slices.IndexFunc(heardBySeed, func(h heard) bool { return h.from == moved.Addr }); i < 0 || heardBySeed[i].sent < 19*time.Second {
 		t.Errorf("the seed did not hear the running process at its new address (index %d)", i)
+	}
+}
+
+func TestNewFloorReachesRunningAndRestartedNodes(t *testing.T) {
+	p, probes := runProbes(t, `fault = [{kind = "floor", floor = 0.5, at = "50s"}, {kind = "kill", at = "100s", for = "1s"}]`)
+	runs := probes[p.Nodes[0].Addr]
+	if at := runs[0].floors[5]; runs[0].config.MinPrefixes != 10 || at.Truncate(core.Step) != 50*time.Second || runs[1].config.MinPrefixes != 5 {
+		t.Errorf("started with %d, was given %v, and restarted with %d", runs[0].config.MinPrefixes, runs[0].floors, runs[1].config.MinPrefixes)
 	}
 }

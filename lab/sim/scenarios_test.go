@@ -153,7 +153,7 @@ func TestNetworksThatNoListCovers(t *testing.T) {
 	skipIfQuick(t)
 	const nodes = 700
 	for name, c := range map[string]struct {
-		seconds time.Duration
+		seconds int
 		demands []demand
 	}{
 		"tessellate":  {200, []demand{shareFollowsPrefixes}},
@@ -164,7 +164,7 @@ func TestNetworksThatNoListCovers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := builtin(t, name, nodes, c.seconds*time.Second)
+			p := builtin(t, name, nodes, time.Duration(c.seconds)*time.Second)
 			if p.Size < 3*wire.MaxPacked/2 {
 				t.Fatalf("one list nearly covers its %d prefixes", p.Size)
 			}

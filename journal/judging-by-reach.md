@@ -38,3 +38,10 @@ suspects, so "none" is already exact, and a second pass over the few suspects se
 
 A quarter of 125 nodes leaving gave attackers 13% of the prefixes, still judged against 15%. A window's noise is about 0.45 points, and there are about 100 nodes, so the test passed by its seed.
 It is now two. The built-in starts attackers at 8%, so that they end with a tenth, under the same limit. The old workload must have no refusal, and a mean share within 0.4 points of theirs.
+
+## Two new scenarios that were wrong at first
+
+- `liars-40` and `liars-50` copied every tactic of `liars`, and a few nodes refused for minutes. They were the victims of `flicker` and `drip`, to whom all attackers play dead: 40% of the prefixes
+  stop answering, and the rule must refuse. Attackers with over a third of the prefixes can stop any node this way, whatever the protocol. From 30% on the scenarios now only lie.
+- `floor-half-cut` picked its victims among nodes that churn. Their replacements started inside the cut with half the floor, and served up to 19% hostile. That is the price of a stale floor,
+  and no rule can avoid it. The scenario is about running nodes, so it now picks seeds, which stay.

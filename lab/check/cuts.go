@@ -59,8 +59,8 @@ func (w *World) addCuts(p *plan.Plan) {
 		}
 		w.Nodes[i].Truth = s.truth
 		for k, e := range s.known {
-			if startsAfresh(n, Span{e.From - Grace, e.To}) {
-				e = s.fresh[k]
+			if e != s.fresh[k] && startsAfresh(n, Span{e.From - Grace, e.To}) {
+				e, w.Nodes[i].Truth = s.fresh[k], nil
 			}
 			w.expose(i, e)
 		}

@@ -104,7 +104,8 @@ type Node struct {
 	Slow bool
 	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.
 	Seed, Greedy bool
-	// Truth says for each second what it could reach. Nodes share it.
+	// Truth says for each second what it could reach. Nodes share it. It is nil
+	// for one that met the network in a deep cut with a stale floor, and cannot know its size.
 	Truth []Truth
 	// Exposures are the splits that touch it.
 	Exposures []Exposure

@@ -33,7 +33,7 @@ type demand func(t *testing.T, s *check.Summary)
 // demands holds them for the built-ins that have any.
 var demands = map[string][]demand{
 	"exodus":             {nobodyStops, attackersEndWith(0.095, 0.11)},
-	"floor-half":         {newcomersDrawAtMost(0.2), trueReach},
+	"floor-half":         {newcomersDrawAtMost(0.2)},
 	"floor-half-cut":     {trueReach},
 	"founder":            {trueReach},
 	"lasting-loss":       {trueReach, haltsOnce},

@@ -12,8 +12,7 @@ Nobody could check the assumption behind every promise. Under a hundredfold floo
 | A crawl on demand | Exact | 12,000 more handshakes: ten minutes of the node's usual load |
 | **The verified draws** | Free, uniform over what answers, and the very thing that samples are dealt from | An estimate: 6,000 draws give a 15% holder ±0.9 points |
 
-The draws were chosen by reasoning; the others were not built. A holder's prefixes are its part of the *distinct* prefixes drawn, scaled to the live count, and not its
-share of draws: in a small network every prefix is drawn, so the answer is then exact. The report carries each drawn address with its weights, so that the command can regroup it
+The draws were chosen by reasoning; the others were not built. The report carries each drawn address with its weights, so that the command can regroup it
 by a map that the daemon does not have.
 
 | `go test -bench . ./internal/census`, 65,000 prefixes | |
@@ -22,6 +21,12 @@ by a map that the daemon does not have.
 | The copy under the node's lock | 68 µs |
 | Finding the largest holder, under the lock, at most every 30 s and only when asked | 0.9 ms |
 | The whole report | 4.3 ms |
+
+## A holder's prefixes
+
+At first (`f3f0953`) they were its part of the *distinct* prefixes drawn in 5 minutes, scaled to the live count, which is exact in a still network. The simulator showed the fault: at 1,500 nodes with churn,
+attackers in 134 prefixes were reported as 127 ± 2, and 12 of 1,132 reports covered the truth. Prefixes that came and went had swollen the divisor. Now they are its share of the draws times the live count,
+which churn does not bias. Only where 2 minutes draw every prefix eight times are distinct ones counted.
 
 ## What has appeared
 

@@ -22,7 +22,12 @@ const MaxSize = 16 << 20
 // Map tells which autonomous system announces an address. It is safe for concurrent use.
 type Map struct {
 	code program
+	// shortcuts says where the lookup of an IPv4 address stands after its first shortcutBits.
+	shortcuts [1 << shortcutBits]cursor
 }
+
+// shortcutBits spare an IPv4 lookup most of its instructions, for a tenth of the map's size.
+const shortcutBits = 14
 
 // Load reads and checks the map in the named file.
 func Load(path string) (*Map, error) {
@@ -51,7 +56,11 @@ func Parse(data []byte) (*Map, error) {
 	if err := validate(code); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	return &Map{code: code}, nil
+	m := &Map{code: code}
+	for top := range m.shortcuts {
+		m.shortcuts[top], _ = code.run(cursor{}, 0, 0xffff<<32|uint64(top)<<(32-shortcutBits), addressBits-32+shortcutBits)
+	}
+	return m, nil
 }
 
 // Lookup returns the AS number of addr, or 0 if the map does not know it.
@@ -61,30 +70,47 @@ func (m *Map) Lookup(addr netip.Addr) uint32 {
 	}
 	raw := addr.As16()
 	hi, lo := binary.BigEndian.Uint64(raw[:8]), binary.BigEndian.Uint64(raw[8:])
-	take := func(n int) uint32 {
-		top := hi >> (64 - n)
-		hi, lo = hi<<n|lo>>(64-n), lo<<n
-		return uint32(top)
+	var from cursor
+	if addr.Is4() {
+		from = m.shortcuts[uint32(lo)>>(32-shortcutBits)]
 	}
+	_, as := m.code.run(from, hi, lo, addressBits)
+	return as
+}
 
-	var fallback uint32
-	for at := 0; ; {
-		var op opcode
-		var operand uint32
-		op, operand, at = m.code.instruction(at)
+// A cursor is a lookup in progress: its position in the program, its default, and the address bits that it has taken.
+type cursor struct {
+	at, fallback uint32
+	taken        uint8
+}
+
+// run goes on from a cursor until it has the answer, or would take more than most bits of the address.
+// It returns the cursor before the instruction at which it stopped.
+func (p program) run(c cursor, hi, lo uint64, most int) (cursor, uint32) {
+	// bits returns the next n bits of the address. Go shifts by 64 or more to zero.
+	bits := func(n int) uint32 {
+		return uint32((hi<<c.taken | lo>>(64-c.taken) | lo<<(c.taken-64)) >> (64 - n))
+	}
+	for {
+		op, operand, next := p.instruction(int(c.at))
+		n := 0
 		switch op {
 		case opReturn:
-			return operand
+			return c, operand
 		case opJump:
-			if take(1) == 1 {
-				at += int(operand)
+			if n = 1; bits(n) == 1 {
+				next += int(operand)
 			}
 		case opMatch:
-			if n := patternLen(operand); take(n) != operand&^(1<<n) {
-				return fallback
+			if n = patternLen(operand); bits(n) != operand&^(1<<n) {
+				return c, c.fallback
 			}
 		case opDefault:
-			fallback = operand
+			c.fallback = operand
 		}
+		if int(c.taken)+n > most {
+			return c, 0
+		}
+		c.at, c.taken = uint32(next), c.taken+uint8(n)
 	}
 }

@@ -169,7 +169,7 @@ func FuzzParse(f *testing.F) {
 		var raw [16]byte
 		copy(raw[:], addr)
 		// What follows the program must not matter to any lookup.
-		dirty := Map{code: bytes.Clone(m.code)}
+		dirty := Map{code: bytes.Clone(m.code), shortcuts: m.shortcuts}
 		copy(dirty.code[len(file):], bytes.Repeat([]byte{0xff}, slack))
 		if a := netip.AddrFrom16(raw); m.Lookup(a) != dirty.Lookup(a) {
 			t.Fatalf("the lookup of %s read past the program", a)

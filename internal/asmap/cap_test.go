@@ -52,8 +52,12 @@ func TestRoutesAgreeWithLookupOnTheRealMap(t *testing.T) {
 	const tries = 100_000
 	known := 0
 	for range tries {
-		if m.Lookup(prefix.V4(rng.Uint32(), 1).Addr()) != 0 {
+		addr := prefix.V4(rng.Uint32(), 1).Addr()
+		if m.Lookup(addr) != 0 {
 			known++
+		}
+		if m.Lookup(addr) != m.Lookup(netip.AddrFrom16(addr.As16())) {
+			t.Fatalf("the shortcut for %v leads astray", addr)
 		}
 	}
 	if off := float64(covered)/(1<<32) - float64(known)/tries; off < -0.01 || off > 0.01 {

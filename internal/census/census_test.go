@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -105,6 +106,15 @@ func TestPrefixesThatLeftAreNotCounted(t *testing.T) {
 	}
 }
 
+func TestChurnDoesNotDiluteAHolderThatStays(t *testing.T) {
+	w, next := newIdeal(1, cloud, ipv6(0, 1000)), 1000
+	copy(w.live, slices.DeleteFunc(scattered(0, 2000), func(h prefix.Host) bool { return cloud(h.Addr()) == 0 }))
+	w.run(Window, func() { w.live[300+w.random.IntN(700)], next = ipv6(next, 1)[0], next+1 })
+	if h := w.report().TopAS[0]; h.Prefixes < 300-h.PrefixesError || h.Prefixes > 300+h.PrefixesError {
+		t.Errorf("it has 300 prefixes: %+v", h)
+	}
+}
+
 func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 	const runs = 60
 	missed := map[string]int{}
@@ -159,7 +169,7 @@ func TestGhostsAloneShowNothingAndTakeBoundedRoom(t *testing.T) {
 func TestThePastIsForgotten(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 100))
 	w.join(ipv6(0, 50))
-	w.run(Lately+appearedWindow+time.Second, nil)
+	w.run(Lately+latestWindow+time.Second, nil)
 	if r := w.report(); r.Appeared != 0 || r.Draws != maxDraws {
 		t.Errorf("%d prefixes are still new, among %d draws", r.Appeared, r.Draws)
 	}
@@ -171,13 +181,13 @@ func TestThePastIsForgotten(t *testing.T) {
 }
 
 func TestAReaderCanBringAMap(t *testing.T) {
-	w := newIdeal(1, nil, scattered(0, 800))
+	w := newIdeal(1, nil, scattered(0, 240))
 	w.run(Window, nil)
 	r := w.report()
 	if len(r.TopAS) != 0 || r.Signals.LargeHolder {
 		t.Fatalf("without a map: %+v, %+v", r.TopAS, r.Signals)
 	}
-	if r.ApplyMap(cloud); r.TopAS[0].Prefixes != 120 || !r.Signals.LargeHolder || r.Signals.Holder != "AS16509" {
+	if r.ApplyMap(cloud); r.TopAS[0].Prefixes != 36 || !r.Signals.LargeHolder || r.Signals.Holder != "AS16509" {
 		t.Errorf("with one: %+v, %+v", r.TopAS, r.Signals)
 	}
 }

@@ -84,8 +84,8 @@ func (r *Report) top(holder func(netip.Addr) holderID) []Holder {
 }
 
 type tally struct {
-	draws                        int
-	prefixes, variance, appeared float64
+	draws              int
+	prefixes, appeared float64
 }
 
 func (r *Report) tally(holder func(netip.Addr) holderID) map[holderID]tally {
@@ -96,8 +96,6 @@ func (r *Report) tally(holder func(netip.Addr) holderID) map[holderID]tally {
 		t.draws += s.Draws
 		t.prefixes += s.Prefixes
 		t.appeared += s.Appeared
-		// A prefix that stands for n had one chance in n of being seen.
-		t.variance += s.Prefixes * max(s.Prefixes-1, 0)
 		tallies[id] = t
 	}
 	return tallies
@@ -108,8 +106,11 @@ func (r *Report) estimate(t tally) (prefixes, margin int) {
 	if t.prefixes == 0 {
 		return 0, 0
 	}
-	part := t.prefixes / float64(r.LivePrefixes)
-	return round(t.prefixes), round(math.Hypot(z95*math.Sqrt(t.variance*max(1-part, 0)), part*float64(r.LiveError)))
+	part, drawing := t.prefixes/float64(r.LivePrefixes), 0.0
+	if !r.counts() {
+		drawing = z95 * standardError(part, r.Draws) * float64(r.LivePrefixes)
+	}
+	return round(t.prefixes), round(math.Hypot(drawing, part*float64(r.LiveError)))
 }
 
 // A holderID is an AS number, or a kind of block above the block's leading bits.

@@ -160,7 +160,7 @@ func (w *watch) expectTruth(t *testing.T) {
 		if h := r.TopAS[0]; near(h.Prefixes, h.PrefixesError, hostile) && h.Appeared > hostile/2 {
 			goodHostile++
 		}
-		if reports%50 == 1 {
+		if reports == 1 {
 			t.Logf("one report: %d ± %d live, %d ± %d new; the attackers have %d ± %d",
 				r.LivePrefixes, r.LiveError, r.Appeared, r.AppearedError, r.TopAS[0].Prefixes, r.TopAS[0].PrefixesError)
 		}

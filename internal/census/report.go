@@ -12,8 +12,8 @@ const (
 	// z95 standard errors make a 95% interval.
 	z95 = 1.96
 	// New prefixes are counted in the latest draws only, or a wave would take a Window to show.
-	appearedWindow = 2 * time.Minute
-	// ampleDraws for each prefix miss one in 3,000. Older draws would only add prefixes that have left.
+	latestWindow = 2 * time.Minute
+	// ampleDraws for each prefix miss one in 3,000.
 	ampleDraws = 8
 )
 
@@ -84,7 +84,7 @@ func (s *Snapshot) Report() Report {
 		before, _ := growth(s.points)
 		settled = min(settled, before)
 	}
-	r.SuggestedMinPrefixes = round(settled * 2 / 3)
+	r.SuggestedMinPrefixes = max(core.MinPeers, round(settled*2/3))
 	if len(s.draws) > 0 {
 		r.WindowSeconds = int((s.now - s.draws[0].at()) / time.Second)
 	}
@@ -92,8 +92,8 @@ func (s *Snapshot) Report() Report {
 		r.History[i] = Reading{int((s.now - p.at) / time.Second), round(float64(p.live)), float64(p.unasked)}
 	}
 
-	latest := since(s.draws, s.now-appearedWindow)
-	r.Sightings = sightings(s.draws, len(latest), float64(r.LivePrefixes))
+	latest := since(s.draws, s.now-latestWindow)
+	r.Sightings = r.sightings(s.draws, len(latest))
 	r.Appeared, r.AppearedError = appeared(latest, float64(r.LivePrefixes))
 	families := r.tally(func(addr netip.Addr) holderID { return holderID(addr.BitLen()) })
 	r.LiveIPv4, r.IPv4Error = r.estimate(families[32])
@@ -111,13 +111,27 @@ func liveError(s *core.Status) int {
 	return round(z95 * math.Sqrt(float64(s.Live)*float64(max(s.Remembered-s.Live, 0))/tries))
 }
 
-// sightings spreads the live prefixes evenly over those that were drawn, and each prefix's part
-// over its addresses. Where every prefix was drawn, sums are then counts and not estimates.
-func sightings(draws []draw, latest int, live float64) []Sighting {
-	counted := max(0, len(draws)-int(ampleDraws*live))
-	times := map[prefixID]int{}
-	for _, d := range draws[counted:] {
-		times[d.prefix]++
+// counts reports whether every live prefix was drawn within the latestWindow, so that holders can be counted.
+// Over a longer time, prefixes that came and went would dilute those that stayed.
+func (r *Report) counts() bool {
+	return ampleDraws*r.LivePrefixes <= min(r.Draws, int(latestWindow/time.Second)*core.DefaultDraws)
+}
+
+// sightings spreads the live prefixes evenly over the draws, or if it can count, over the distinct prefixes among them.
+func (r *Report) sightings(draws []draw, latest int) []Sighting {
+	live := float64(r.LivePrefixes)
+	standsFor := func(int) float64 { return live / float64(len(draws)) }
+	if r.counts() {
+		first, times := len(draws)-ampleDraws*r.LivePrefixes, map[prefixID]int{}
+		for _, d := range draws[first:] {
+			times[d.prefix]++
+		}
+		standsFor = func(n int) float64 {
+			if n < first {
+				return 0
+			}
+			return live / float64(len(times)*times[draws[n].prefix])
+		}
 	}
 	var list []Sighting
 	index := map[netip.Addr]int{}
@@ -128,9 +142,7 @@ func sightings(draws []draw, latest int, live float64) []Sighting {
 			list = append(list, Sighting{Addr: d.address()})
 		}
 		list[i].Draws++
-		if n >= counted {
-			list[i].Prefixes += live / float64(len(times)*times[d.prefix])
-		}
+		list[i].Prefixes += standsFor(n)
 		if n >= len(draws)-latest {
 			list[i].Appeared += live * float64(d.fresh) / float64(latest)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -74,7 +75,11 @@ func (w *world) simulate(out io.Writer, attack, asMap string, duration time.Dura
 		t.sampled[h] = new(atomic.Int32)
 	}
 	_, err = sim.Run(context.Background(), p, check.FromPlan(p), sim.Options{
-		Progress: func(now time.Duration) { t.open = now >= duration-seenWithin },
+		Progress: func(now time.Duration) {
+			if t.open = now >= duration-seenWithin; now%(20*time.Second) < time.Second {
+				fmt.Fprintf(os.Stderr, "simulated %v of %v\n", now.Round(time.Second), duration)
+			}
+		},
 		Sampler: func(config core.Config, now core.Instant) sim.Node {
 			c := &client{Core: core.New(config, now), tally: t, self: config.Advertise}
 			t.clients[t.started.Add(1)-1] = c

@@ -65,4 +65,4 @@ A program that only calls `Start` and `Sample`, after `go mod tidy`:
 
 Connect, protobuf, Prometheus, cobra and gonum are neither linked nor in its `go.mod`, in either. They do take part in choosing versions, if the program uses
 them itself. Modules of their own for the commands would end that, but need a `replace` line, which `go install` refuses, or a tagged release for every change.
-All the growth is port mapping: UPnP brings `net/http`, TLS and XML.
+All the growth is port mapping: UPnP brings `net/http`, TLS and XML. A program that already uses `net/http` grows from 10.3 to 11.3 MB.

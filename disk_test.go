@@ -50,6 +50,9 @@ func TestMemoryIsSavedOnceReadyAndAFailingDiskIsSurvived(t *testing.T) {
 	})
 }
 
+// firstLook is a little more than a node needs to learn its usual size.
+const firstLook = 100 * time.Second
+
 func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		nodes := m.cluster(24)
@@ -57,7 +60,7 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 		config.StateDir = t.TempDir()
 		n := m.start(address(24), config)
 		waitReady(t, n.Node, 30*time.Second)
-		time.Sleep(30 * time.Second)
+		time.Sleep(firstLook)
 		for _, gone := range nodes[11:] {
 			closeNode(t, gone.Node)
 		}
@@ -90,16 +93,20 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 		config.StateDir = t.TempDir()
 		n := m.start(address(24), config)
 		waitReady(t, n.Node, 30*time.Second)
-		time.Sleep(20 * time.Second)
+		time.Sleep(firstLook)
 		for _, gone := range append(nodes[11:], n) {
 			closeNode(t, gone.Node)
 		}
-		// Peers that were still cut off would warn it.
-		time.Sleep(30 * time.Second)
-		for _, peer := range nodes[:11] {
-			peer.ResetReach()
+		// The day behind stands for a wall clock that was set back.
+		for _, down := range []time.Duration{-24 * time.Hour, time.Hour} {
+			n = m.startSkewed(address(24), config, down)
+			time.Sleep(40 * time.Second)
+			if _, err := n.Sample(1); !errors.Is(err, ErrCutOff) {
+				t.Fatalf("after %v down, Sample gave %v", down, err)
+			}
+			closeNode(t, n.Node)
 		}
-		waitReady(t, m.startSkewed(address(24), config, 24*time.Hour).Node, time.Minute)
+		waitReady(t, m.startSkewed(address(24), config, 7*24*time.Hour).Node, time.Minute)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -175,6 +176,21 @@ func (m *memNet) cluster(count int) []*testNode {
 	return nodes
 }
 
+// crowd starts nodes that are only there to be sampled, and so draw as little as they may.
+// Even so, their signatures are slow under the race detector.
+func (m *memNet) crowd(first, count int) {
+	m.t.Helper()
+	if testing.Short() {
+		m.t.Skip("needs many nodes")
+	}
+	config := member()
+	config.DrawsPerSecond = 5
+	for i := range count {
+		m.start(address(first+i), config)
+	}
+	time.Sleep(10 * time.Second)
+}
+
 // converge waits until each node has returned each of the others, and nobody else.
 func converge(t testing.TB, nodes []*testNode) {
 	t.Helper()
@@ -271,4 +287,18 @@ type resolverFunc func(ctx context.Context, host string) ([]netip.Addr, error)
 
 func (f resolverFunc) LookupNetIP(ctx context.Context, _, host string) ([]netip.Addr, error) {
 	return f(ctx, host)
+}
+
+func (m *memNet) setMeddler(meddle func(from, to *netip.AddrPort, data []byte) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.meddle = meddle
+}
+
+// returns reports whether a round of any of the nodes holds the peer.
+func returns(nodes []*testNode, id ID) bool {
+	return slices.ContainsFunc(nodes, func(n *testNode) bool {
+		peers, _ := n.Sample(20)
+		return slices.ContainsFunc(peers, func(p Peer) bool { return p.ID == id })
+	})
 }

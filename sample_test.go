@@ -152,3 +152,36 @@ func TestNoPeerFromBeforeASuspendIsReturned(t *testing.T) {
 		}
 	})
 }
+
+func TestClientsRoundsAreIndependentWhateverOthersAsk(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 199)
+		n := m.start(address(199), member())
+		waitReady(t, n.Node, time.Minute)
+		time.Sleep(20 * time.Second)
+		client, other := n.NewClient(), n.NewClient()
+		// overlap returns how many peers the client's successive rounds share.
+		overlap := func(otherCount int) float64 {
+			var last []Peer
+			shared, rounds := 0, 0
+			during(12*time.Second, func() {
+				peers, err := client.Sample(20)
+				_, otherErr := other.Sample(otherCount)
+				if err = errors.Join(err, otherErr); err != nil {
+					t.Fatal(err)
+				}
+				for _, p := range peers {
+					if slices.ContainsFunc(last, func(q Peer) bool { return p.ID == q.ID }) {
+						shared++
+					}
+				}
+				last, rounds = peers, rounds+1
+			})
+			return float64(shared) / float64(rounds)
+		}
+		// The margin is over four standard errors. One shared client adds more than 3.
+		if quiet, busy := overlap(1), overlap(400); busy > quiet+1.5 {
+			t.Errorf("successive rounds share %.1f peers, and %.1f beside a busy client", quiet, busy)
+		}
+	})
+}

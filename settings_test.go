@@ -1,9 +1,19 @@
 package peersample
 
 import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"os"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/tessellate/peersample/internal/store"
 )
 
 func TestNotServingNodeSamplesButIsNotSampled(t *testing.T) {
@@ -34,10 +44,8 @@ const upperLoopback = "testdata/upper-loopback.asmap"
 
 // withOneHolder starts 12 nodes outside the map's AS, and 40 inside it.
 func (m *memNet) withOneHolder() {
-	m.cluster(12)
-	for i := range 40 {
-		m.start(address(130+i), member())
-	}
+	m.crowd(0, 12)
+	m.crowd(130, 40)
 }
 
 func TestCensusNamesALargeHolderWithAMapThatOnlyObserves(t *testing.T) {
@@ -55,6 +63,130 @@ func TestCensusNamesALargeHolderWithAMapThatOnlyObserves(t *testing.T) {
 		}
 		if i := slices.IndexFunc(sample(t, n.Node), func(p Peer) bool { return p.Prefix.AS != 0 }); i >= 0 {
 			t.Error("the map regrouped a peer")
+		}
+	})
+}
+
+func TestASMapCapsAHolderFromWhenItIsSet(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.withOneHolder()
+		n := m.start(address(12), member())
+		// share waits for the view to turn over, and returns the holder's share of it.
+		share := func(wantAS uint32) float64 {
+			time.Sleep(time.Minute)
+			held, all := 0, 0
+			during(30*time.Second, func() {
+				peers, err := n.Sample(5)
+				if all += 5; err != nil {
+					t.Fatal(err)
+				}
+				for _, p := range peers {
+					if p.Addr.Addr().As4()[1] < 128 {
+						continue
+					}
+					if held++; p.Prefix.AS != wantAS || !p.Prefix.Range.Contains(p.Addr.Addr()) {
+						t.Fatalf("%v is in %v", p.Addr, p.Prefix)
+					}
+				}
+			})
+			return float64(held) / float64(all)
+		}
+		before := share(0)
+		if err := n.SetASMap(upperLoopback); err != nil {
+			t.Fatal(err)
+		}
+		if err := n.SetASMap("testdata/missing"); err == nil {
+			t.Error("a missing map was accepted")
+		}
+		if capped := share(64500); before < 0.6 || capped > 0.3 || capped == 0 {
+			t.Errorf("the holder got %.2f without the map, and %.2f with it", before, capped)
+		}
+		if err := n.SetASMap(upperLoopback); err != nil || strings.Count(n.logs.String(), "AS map changed") != 1 {
+			t.Errorf("error %v; log:\n%s", err, &n.logs)
+		}
+	})
+}
+
+func TestNodeLeavesSamplesWhenItsLeaseRunsOut(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(12)
+		n := nodes[11]
+		during(time.Minute, func() { n.SetServing(true, 10*time.Second) })
+		if !returns(nodes, n.ID()) {
+			t.Fatal("it is not returned while it renews its lease")
+		}
+		time.Sleep(10*time.Second + 30*time.Second)
+		wantText(t, n.Status().Advice, "lease has run out")
+		during(30*time.Second, func() {
+			if returns(nodes, n.ID()) {
+				t.Fatal("it is returned after its lease")
+			}
+		})
+		n.SetServing(true, time.Hour)
+		await(t, time.Minute, "it is returned under a new lease", func() bool { return returns(nodes, n.ID()) })
+	})
+}
+
+func TestLowerFloorAcceptsALastingLossAndSurvivesACrash(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(30)
+		config := member()
+		config.MinPrefixes, config.StateDir = 20, t.TempDir()
+		n := m.start(address(30), config)
+		waitReady(t, n.Node, time.Minute)
+		time.Sleep(time.Minute)
+		for _, gone := range nodes[15:] {
+			closeNode(t, gone.Node)
+		}
+		await(t, time.Minute, "it is cut off", func() bool { _, err := n.Sample(1); return errors.Is(err, ErrCutOff) })
+		if err := n.SetMinPrefixes(Floors{All: 10, IPv4: -1}); !errors.Is(err, ErrInvalidRequest) || n.Status().Floor != 20 {
+			t.Fatalf("a bad floor gave %v", err)
+		}
+		if err := n.SetMinPrefixes(Floors{All: 10}); err != nil {
+			t.Fatal(err)
+		}
+		synctest.Wait()
+		crashed := t.TempDir()
+		if err := os.CopyFS(crashed, os.DirFS(config.StateDir)); err != nil {
+			t.Fatal(err)
+		}
+		waitReady(t, n.Node, time.Minute)
+		closeNode(t, n.Node)
+
+		disk, err := store.Open(crashed, slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if saved, _ := disk.LoadMemory("test"); disk.Close() != nil || saved.Floors.All != 10 {
+			t.Errorf("the saved floors are %+v", saved.Floors)
+		}
+		config.MinPrefixes, config.StateDir = 10, crashed
+		waitReady(t, m.start(address(30), config).Node, time.Minute)
+	})
+}
+
+func TestAdvertisedNameIsFollowed(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(12)
+		var answer atomic.Pointer[netip.AddrPort]
+		config := member()
+		config.Advertise = "home.test:7946"
+		config.Resolver = resolverFunc(func(context.Context, string) ([]netip.Addr, error) {
+			if at := answer.Load(); at != nil {
+				return []netip.Addr{at.Addr()}, nil
+			}
+			return nil, errors.New("no such host")
+		})
+		n := m.start(address(12), config)
+		waitReady(t, n.Node, time.Minute)
+		wantText(t, n.Status().Advice, "no such host")
+		for _, at := range []netip.AddrPort{address(99), n.addr} {
+			answer.Store(&at)
+			await(t, 20*time.Second, "the new address is advertised", func() bool { return n.Status().Address == at })
+		}
+		answer.Store(nil)
+		if time.Sleep(time.Minute); n.Status().Address != n.addr {
+			t.Errorf("a failed look-up left %v", n.Status().Address)
 		}
 	})
 }

@@ -122,9 +122,9 @@ const (
 	SeedUnresolved SeedState = "unresolved"
 	// SeedSilent: it does not answer.
 	SeedSilent SeedState = "silent"
-	// SeedCrawling: the peers that it names are being visited.
+	// SeedCrawling: the peers that it names are being checked.
 	SeedCrawling SeedState = "crawling"
-	// SeedCatchingUp: it does not know the whole network yet itself.
+	// SeedCatchingUp: it does not serve yet itself.
 	SeedCatchingUp SeedState = "catching_up"
 	// SeedDone: what it leads to is known.
 	SeedDone SeedState = "done"
@@ -151,8 +151,10 @@ type Counters struct {
 
 // ProtocolCounters count packets (Received, Sent, ReceivedBytes, SentBytes),
 // drops by cause (Malformed, OtherNetwork, Inadmissible, Unrequested, BadCookie,
-// Shed), signs of trouble (PrivateAddresses, BadSignatures, DuplicateKey, Overflows,
-// RejectedReplies) and work (Challenges, Seatings, Signatures, Samples, Refusals).
+// Shed), gossip received (Pushes, Pulls), how requests ended (PingsAnswered,
+// PullsAnswered, PullsLost), signs of trouble (PrivateAddresses, PrivateCallers,
+// BadSignatures, DuplicateKey, Overflows, RejectedReplies) and work
+// (Challenges, Seatings, Signatures, Samples, Refusals).
 type ProtocolCounters = core.Counters
 
 // Status reports on the node. It is cheap enough to call every second.

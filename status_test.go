@@ -3,6 +3,7 @@ package peersample
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"strings"
@@ -112,5 +113,105 @@ func TestFourNodesAreToldThatEightAreNeeded(t *testing.T) {
 			wantText(t, err, "too_few_peers: 3 verified prefixes, need 8")
 			wantText(t, n.Status().Advice, "8 different prefixes are needed and 3 answer")
 		}
+	})
+}
+
+func TestWrongFloorIsNamedWithinAMinute(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 40)
+		for i, c := range []struct {
+			floor int
+			want  Warnings
+			text  string
+		}{{15, Warnings{FloorTooLow: true}, "under half"}, {27, Warnings{}, "Nothing to do"}, {37, Warnings{FloorTooHigh: true}, "min-prefixes"}, {100, Warnings{FloorTooHigh: true}, "min-prefixes asks for 100"}} {
+			config := member()
+			config.MinPrefixes = c.floor
+			n := m.start(address(40+i), config)
+			time.Sleep(time.Minute)
+			during(20*time.Second, func() {
+				if s := n.Status(); s.Warnings != c.want || s.Floor != c.floor || !strings.Contains(s.Advice, c.text) {
+					t.Fatalf("floor %d: %+v", c.floor, s)
+				}
+			})
+			closeNode(t, n.Node)
+		}
+	})
+}
+
+func TestOneFamilyNeedsItsOwnFloorAndIsToldSo(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(17)
+		config := member()
+		config.MinPrefixes = 22
+		n := m.start(address(17), config)
+		time.Sleep(time.Minute)
+		s := n.Status()
+		if wantText(t, s.Advice, "get IPv6 working or set min-prefixes-ipv4"); s.Serving || s.Families != (Families{IPv4: true}) {
+			t.Errorf("%+v", s)
+		}
+		if err := n.SetMinPrefixes(Floors{All: 22, IPv4: 11}); err != nil {
+			t.Fatal(err)
+		}
+		if waitReady(t, n.Node, 30*time.Second); n.Status().Floor != 11 {
+			t.Errorf("%+v", n.Status())
+		}
+	})
+}
+
+// public gives an address that exists only in the network in memory.
+func public(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{91, byte(i), 0, 1}), 7946)
+}
+
+// The proxy hides only those to whom the node has not just written, as a container's published port does.
+func TestProxyThatHidesCallersIsNamed(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.setMeddler(func(from, to *netip.AddrPort, data []byte) bool {
+			if kind := wire.Kind(data[1]); *to == public(12) && (kind == wire.Ping || kind == wire.Challenge) {
+				*from = netip.MustParseAddrPort("172.17.0.1:40000")
+			}
+			return true
+		})
+		var n *testNode
+		for i := range 13 {
+			n = m.start(public(i), Config{MinPrefixes: 8, Seeds: []string{public(0).String()}})
+		}
+		await(t, 2*time.Minute, "the advice names a proxy", func() bool { return strings.Contains(n.Status().Advice, "a proxy seems") })
+		time.Sleep(10 * time.Second)
+		if wantText(t, &n.logs, "proxy"); strings.Contains(n.logs.String(), "--private") {
+			t.Errorf("log:\n%s", &n.logs)
+		}
+	})
+}
+
+func TestPathThatDropsLargePacketsIsNamed(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(12)
+		m.setMeddler(func(from, to *netip.AddrPort, data []byte) bool {
+			return len(data) < wire.MaxPacket || *from != address(12) && *to != address(12)
+		})
+		n := m.start(address(12), member())
+		await(t, time.Minute, "the advice names the MTU", func() bool { return strings.Contains(n.Status().Advice, "MTU") })
+	})
+}
+
+func TestUnreachableAdvertisedAddressIsNamedWithWhatPeersSee(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(12)
+		// The node is behind a NAT, and advertises an address that is not the NAT's.
+		inside, outside := address(12), address(50)
+		m.setMeddler(func(from, to *netip.AddrPort, _ []byte) bool {
+			if *from == inside {
+				*from = outside
+			} else if *to == outside {
+				*to = inside
+			}
+			return true
+		})
+		config := member()
+		config.Advertise = address(99).String()
+		n := m.start(address(12), config)
+		want := fmt.Sprintf("advertised address %v, and peers see its packets come from %v", address(99), outside)
+		await(t, 2*time.Minute, want, func() bool { return strings.Contains(n.Status().Advice, want) })
 	})
 }

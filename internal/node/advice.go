@@ -112,7 +112,7 @@ func (s *Status) whyCutOff() string {
 	case s.Families == prefix.IPv6:
 		family = "; no IPv4 peer answers, so if the network has some, get IPv4 working or set min-prefixes-ipv6"
 	}
-	if s.Refusal.Need <= s.Floor || live < s.Floor {
+	if s.Refusal.Need <= s.Floor {
 		return fmt.Sprintf("About %d prefixes answer and %s asks for %d: check this host's connection and seeds, and wait for a split to heal, or lower the setting if the network is truly that small%s.", live, setting, s.Floor, family)
 	}
 	return fmt.Sprintf("About %d of the usual %d prefixes answer: check this host's connection and wait for a split to heal, or, if the network has truly shrunk, lower %s or use reset-reach%s.", live, s.Usual, setting, family)

@@ -62,3 +62,11 @@ func TestAdviceEndsWithItsCause(t *testing.T) {
 		h.note(now, &s.Status)
 	}
 }
+
+func TestFloorIsNotBlamedForACut(t *testing.T) {
+	s := settled()
+	s.Refusal, s.Live = &core.Refusal{Reason: core.ErrCutOff}, 400
+	if tooLow, tooHigh := judgeFloor(&s.Status); tooLow || tooHigh {
+		t.Errorf("too low: %v; too high: %v", tooLow, tooHigh)
+	}
+}

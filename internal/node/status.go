@@ -83,12 +83,17 @@ func (n *Node) Census() census.Report {
 	return snapshot.Report()
 }
 
-// judgeFloor says nothing of a count that is still rising, nor against the lowest floor there is.
+// judgeFloor says nothing of a count that is still rising, nor against the lowest floor
+// there is. Nor does it blame the floor for a cut, where lowering it would help attackers.
 func judgeFloor(s *core.Status) (tooLow, tooHigh bool) {
-	if s.Floor == 0 || s.Refusal != nil && !errors.Is(s.Refusal, core.ErrCutOff) {
-		return false, false
+	live := s.Live
+	if s.Refusal != nil {
+		if !errors.Is(s.Refusal, core.ErrCutOff) {
+			return false, false
+		}
+		live = max(live, s.Usual)
 	}
-	return 2*s.Floor < s.Live, s.Floor > core.MinPeers && 100*s.Floor > 85*s.Live
+	return 2*s.Floor < live, s.Floor > core.MinPeers && 100*s.Floor > 85*live
 }
 
 func (l seedList) results(tried []core.SeedStatus) (all []SeedResult) {

@@ -3,13 +3,11 @@ package store
 import "time"
 
 // The memory is saved when the node begins to serve, and then at intervals that
-// double from FirstSave to SlowestSave: it changes fastest while it is young. After
-// a crash the time since the last save counts as downtime, and lowers the usual
-// reach by 3% a minute, so the interval must stay short.
+// double from FirstSave to SlowestSave: it changes fastest while it is young.
 const (
 	FirstSave   = 30 * time.Second
 	SlowestSave = 2 * time.Minute
-	// secondSave follows the first, whose usual reach is low while draws are still open.
+	// secondSave follows the first, which may come before the crawl has ended.
 	secondSave = 5 * time.Second
 )
 
@@ -21,9 +19,7 @@ type Schedule struct {
 }
 
 // Due is called at each step, and reports whether to save now. A node that is
-// cut off saves at once, so that a crash can't make it forget what it reached. It
-// goes on saving, or its time in the split would count as downtime and
-// age its usual reach.
+// cut off saves at once, so that a crash can't make it forget what it reached.
 //
 // A node that has neither served nor been given a memory should skip the save:
 // half a crawl may be all attackers, who would have a head start in the next run.

@@ -3,6 +3,8 @@
 package peersample
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -54,4 +56,23 @@ func TestPortMappingReportsItsProblem(t *testing.T) {
 	config.PortMapping, config.Logger = true, slog.New(slog.NewTextHandler(&logs, nil))
 	startReal(t, config)
 	await(t, time.Minute, "the problem is logged", func() bool { return strings.Contains(logs.String(), "port mapping has failed") })
+}
+
+func TestStreamOnTheSystemsTimerEndsWithItsContextOrNode(t *testing.T) {
+	t.Parallel()
+	n := startReal(t, loopbackConfig("127.0.0.1:0"))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, c := range []struct {
+		ctx  context.Context
+		end  func()
+		want error
+	}{{ctx, cancel, context.Canceled}, {t.Context(), func() { _ = n.Close() }, ErrClosed}} {
+		next := pull(t, n.Stream(c.ctx, StreamRequest{Request: Request{Count: 1}, Interval: MaxInterval}))
+		_, first := next()
+		time.AfterFunc(10*time.Millisecond, c.end)
+		if _, err := next(); first != nil || !errors.Is(err, c.want) {
+			t.Errorf("got %v and %v, want nil and %v", first, err, c.want)
+		}
+	}
 }

@@ -77,12 +77,14 @@ func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
 		samples := 0
 		during(time.Minute, func() {
 			sample(t, n)
-			if slices.ContainsFunc(sample(t, peers[0].Node), func(p Peer) bool { return p.ID == n.ID() }) {
-				samples++
+			for _, peer := range peers {
+				if slices.ContainsFunc(sample(t, peer.Node), func(p Peer) bool { return p.ID == n.ID() }) {
+					samples++
+				}
 			}
 		})
-		if due := 240 * 20 / len(peers); samples < due*2/3 {
-			t.Errorf("it was in %d of another node's rounds, of %d due", samples, due)
+		if due := 240 * 20; samples < due*3/4 {
+			t.Errorf("it was in %d of the others' rounds, of %d due", samples, due)
 		}
 		wantText(t, n.Status().Advice, "socket")
 

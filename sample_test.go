@@ -179,7 +179,7 @@ func TestClientsRoundsAreIndependentWhateverOthersAsk(t *testing.T) {
 			})
 			return float64(shared) / float64(rounds)
 		}
-		// The margin is over four standard errors. One shared client adds more than 3.
+		// The margin is over four standard errors. One shared client adds about 3.
 		if quiet, busy := overlap(1), overlap(400); busy > quiet+1.5 {
 			t.Errorf("successive rounds share %.1f peers, and %.1f beside a busy client", quiet, busy)
 		}

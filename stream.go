@@ -75,11 +75,17 @@ func (n *Node) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Even
 			yield(Event{}, err)
 			return
 		}
+		sleep, release, err := n.node.NewSleeper(ctx)
+		if err != nil {
+			yield(Event{}, err)
+			return
+		}
+		defer release()
 		client, interval := n.NewClient(), cmp.Or(request.Interval, DefaultInterval)
 		start := n.node.Now()
 		dealAt := func(index int64) time.Duration { return start + time.Duration(index)*interval }
 		for index := int64(0); ; index++ {
-			if err := n.node.Sleep(ctx, dealAt(index)-n.node.Now()); err != nil {
+			if err := sleep(dealAt(index) - n.node.Now()); err != nil {
 				yield(Event{}, err)
 				return
 			}

@@ -32,7 +32,12 @@ func startFamilies(local netip.Addr, config *Config) (f prefix.Family, followsRo
 
 // followRoutes keeps the last families while the host is off the network.
 func (n *Node) followRoutes(last prefix.Family) {
-	for n.Sleep(n.done, routesEvery) == nil {
+	for {
+		select {
+		case <-time.After(routesEvery):
+		case <-n.done.Done():
+			return
+		}
 		if f := hostFamilies(); f != 0 && f != last {
 			last = f
 			n.enter()

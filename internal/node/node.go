@@ -76,6 +76,8 @@ type Node struct {
 	pacer   pacer
 	disk    *disk
 	started core.Instant
+	// newSleeper makes a timer that suits the clock.
+	newSleeper func() (clock.Sleeper, error)
 
 	// done ends with Close, which then waits for workers.
 	done    context.Context
@@ -171,14 +173,12 @@ func (n *Node) open() (err error) {
 		c.Transport = socket
 	}
 	c.Listen = c.Transport.LocalAddr()
-	if c.Clock != nil {
-		n.pacer.sleeper = clock.NewGoSleeper()
-	} else {
-		c.Clock = clock.Now
-		if n.pacer.sleeper, err = clock.NewSleeper(); err != nil {
-			return err
-		}
-		n.pacer.follows = runtime.GOMAXPROCS(0) == 1
+	n.newSleeper = func() (clock.Sleeper, error) { return clock.NewGoSleeper(), nil }
+	if c.Clock == nil {
+		c.Clock, n.newSleeper, n.pacer.follows = clock.Now, clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
+	}
+	if n.pacer.sleeper, err = n.newSleeper(); err != nil {
+		return err
 	}
 	n.id = sign.Ed25519{}.Signer(n.disk.key).Key()
 	n.started = c.Clock()
@@ -244,15 +244,22 @@ func (n *Node) Now() core.Instant { return n.config.Clock() }
 // Wall reads the node's wall clock.
 func (n *Node) Wall() time.Time { return n.config.WallClock() }
 
-// Sleep waits for d, unless ctx ends or the node is closed.
-func (n *Node) Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	case <-n.done.Done():
-		return ErrClosed
+// NewSleeper returns a function that waits for a time, unless ctx ends or the node is
+// closed. It is for one goroutine, which must then call release.
+func (n *Node) NewSleeper(ctx context.Context) (sleep func(time.Duration) error, release func(), err error) {
+	sleeper, err := n.newSleeper()
+	if err != nil {
+		return nil, nil, err
 	}
-	return ctx.Err()
+	stop := sync.OnceFunc(sleeper.Stop)
+	forgetCaller, forgetNode := context.AfterFunc(ctx, stop), context.AfterFunc(n.done, stop)
+	sleep = func(d time.Duration) error {
+		if d > 0 && !sleeper.Sleep(d) {
+			return cmp.Or(ctx.Err(), ErrClosed)
+		}
+		return ctx.Err()
+	}
+	return sleep, func() { forgetCaller(); forgetNode(); stop() }, nil
 }
 
 // enter takes mu, ahead of the loop's next packet, and returns the time.

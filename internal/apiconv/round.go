@@ -15,28 +15,34 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
-// EncodeRound returns the message for a round.
+// EncodeRound returns the message for a round. Only a round of a stream says how long
+// to keep each peer.
 func EncodeRound(round peersample.Round) *pb.SampleResponse {
 	m := &pb.SampleResponse{Peers: make([]*pb.Peer, len(round.Peers)), Distinct: int32(round.Distinct), Reach: round.Reach}
 	if round.Partial {
 		m.Partial = new(true)
 	}
+	// A large round repeats its peers in order, and the repeats share a message.
 	for i := range round.Peers {
-		m.Peers[i] = encodePeer(&round.Peers[i])
-		if !round.DueAt.IsZero() {
-			m.Peers[i].KeepUntil = timestamppb.New(round.Peers[i].KeepUntil)
+		if earlier := i - round.Distinct; earlier >= 0 && earlier < i && round.Peers[earlier] == round.Peers[i] {
+			m.Peers[i] = m.Peers[earlier]
+		} else {
+			m.Peers[i] = encodePeer(&round.Peers[i], !round.DueAt.IsZero())
 		}
 	}
 	return m
 }
 
-func encodePeer(p *peersample.Peer) *pb.Peer {
+func encodePeer(p *peersample.Peer, streamed bool) *pb.Peer {
 	m := &pb.Peer{
 		Id:        p.ID.String(),
 		Address:   p.Addr.String(),
 		Prefix:    p.Prefix.String(),
 		AgeMs:     uint32(p.Age.Milliseconds()),
 		ExpiresAt: timestamppb.New(p.ExpiresAt),
+	}
+	if streamed {
+		m.KeepUntil = timestamppb.New(p.KeepUntil)
 	}
 	if p.ServicePort != 0 {
 		m.ServiceAddress = new(p.ServiceAddr().String())

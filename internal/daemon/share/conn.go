@@ -85,7 +85,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	return c.Conn.Write(p)
+	return write(c.Conn, p)
 }
 
 // Close also releases all that the connection holds.

@@ -1,8 +1,12 @@
 package share
 
 import (
+	"cmp"
 	"net"
+	"os"
 	"strconv"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,12 +22,39 @@ func processOf(socket *net.UnixConn) (name string) {
 	return name
 }
 
-func hasUnread(socket *net.UnixConn) (unread bool) {
-	control(socket, func(fd int) {
-		bytes, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
-		unread = err == nil && bytes > 0
+// write is socket.Write without telling the Go scheduler, which is safe because the
+// socket never blocks. In a process that is mostly asleep, an ordinary system call wakes
+// the runtime's monitor thread, which then polls every 20 µs until all work is done.
+// That costs as much as the round that a stream sends.
+func write(socket net.Conn, p []byte) (written int, err error) {
+	raw, err := socket.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var failed error
+	err = raw.Write(func(fd uintptr) (done bool) {
+		for written < len(p) && failed == nil {
+			switch n, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&p[written])), uintptr(len(p)-written)); errno {
+			case 0:
+				written += int(n)
+			case unix.EAGAIN:
+				return false
+			default:
+				failed = os.NewSyscallError("write", errno)
+			}
+		}
+		return true
 	})
-	return unread
+	return written, cmp.Or(err, failed)
+}
+
+// hasUnread makes a raw call for the same reason.
+func hasUnread(socket *net.UnixConn) bool {
+	var unread int32
+	control(socket, func(fd int) {
+		_, _, _ = unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&unread)))
+	})
+	return unread > 0
 }
 
 // control does nothing with a broken socket, which its next read or write will find.

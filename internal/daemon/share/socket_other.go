@@ -9,3 +9,5 @@ func processOf(*net.UnixConn) string { return "" }
 
 // hasUnread cannot tell here, so a slow reader's socket fills first.
 func hasUnread(*net.UnixConn) bool { return false }
+
+func write(socket net.Conn, p []byte) (int, error) { return socket.Write(p) }

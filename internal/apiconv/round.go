@@ -15,41 +15,72 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
-// EncodeRound returns the message for a round. Only a round of a stream says how long
-// to keep each peer.
-func EncodeRound(round peersample.Round) *pb.SampleResponse {
+// EncodeRound returns the message for a round. Only that of a stream has keep_until.
+func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder).round(round) }
+
+// Encoder makes the messages of a stream. Each overwrites the peers of the last, since
+// new memory is dear in a process that wakes with cold caches. The zero value is ready.
+type Encoder struct {
+	peers []*peerMessage
+	text  []byte
+}
+
+// peerMessage is a peer with all that it points to.
+type peerMessage struct {
+	pb.Peer
+	expiresAt, keepUntil       timestamppb.Timestamp
+	serviceAddress, serviceKey string
+}
+
+func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 	m := &pb.SampleResponse{Peers: make([]*pb.Peer, len(round.Peers)), Distinct: int32(round.Distinct), Reach: round.Reach}
 	if round.Partial {
 		m.Partial = new(true)
 	}
-	// A large round repeats its peers in order, and the repeats share a message.
+	used := 0
 	for i := range round.Peers {
+		// A large round repeats its peers in order, and the repeats share a message.
 		if earlier := i - round.Distinct; earlier >= 0 && earlier < i && round.Peers[earlier] == round.Peers[i] {
 			m.Peers[i] = m.Peers[earlier]
-		} else {
-			m.Peers[i] = encodePeer(&round.Peers[i], !round.DueAt.IsZero())
+			continue
 		}
+		if used == len(e.peers) {
+			e.peers = append(e.peers, new(peerMessage))
+		}
+		m.Peers[i] = e.peer(e.peers[used], &round.Peers[i], !round.DueAt.IsZero())
+		used++
 	}
 	return m
 }
 
-func encodePeer(p *peersample.Peer, streamed bool) *pb.Peer {
-	m := &pb.Peer{
-		Id:        p.ID.String(),
-		Address:   p.Addr.String(),
-		Prefix:    p.Prefix.String(),
-		AgeMs:     uint32(p.Age.Milliseconds()),
-		ExpiresAt: timestamppb.New(p.ExpiresAt),
-	}
+func (e *Encoder) peer(m *peerMessage, p *peersample.Peer, streamed bool) *pb.Peer {
+	// All of a peer's texts are parts of one string.
+	b := hex.AppendEncode(e.text[:0], p.ID[:])
+	id := len(b)
+	b = p.Addr.AppendTo(b)
+	address := len(b)
+	b = p.ServiceAddr().AppendTo(b)
+	service := len(b)
+	e.text = hex.AppendEncode(b, p.ServiceKey.Bytes())
+	text := string(e.text)
+
+	*m = peerMessage{serviceAddress: text[address:service], serviceKey: text[service:]}
+	m.Id, m.Address, m.Prefix, m.AgeMs = text[:id], text[id:address], p.Prefix.String(), uint32(p.Age.Milliseconds())
+	m.ExpiresAt = setTime(&m.expiresAt, p.ExpiresAt)
 	if streamed {
-		m.KeepUntil = timestamppb.New(p.KeepUntil)
+		m.KeepUntil = setTime(&m.keepUntil, p.KeepUntil)
 	}
-	if p.ServicePort != 0 {
-		m.ServiceAddress = new(p.ServiceAddr().String())
+	if m.serviceAddress != "" {
+		m.ServiceAddress = &m.serviceAddress
 	}
-	if key := p.ServiceKey.String(); key != "" {
-		m.ServiceKey = &key
+	if m.serviceKey != "" {
+		m.ServiceKey = &m.serviceKey
 	}
+	return &m.Peer
+}
+
+func setTime(m *timestamppb.Timestamp, t time.Time) *timestamppb.Timestamp {
+	m.Seconds, m.Nanos = t.Unix(), int32(t.Nanosecond())
 	return m
 }
 
@@ -102,12 +133,15 @@ func decodeTime(m *timestamppb.Timestamp) time.Time {
 }
 
 // EncodeEvent returns the message for an event of a node's stream.
-func EncodeEvent(event peersample.Event) *pb.StreamRoundsResponse {
+func EncodeEvent(event peersample.Event) *pb.StreamRoundsResponse { return new(Encoder).Event(event) }
+
+// Event is EncodeEvent, but its message is good only until the next call.
+func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 	m := &pb.StreamRoundsResponse{Number: event.Number, DueAt: timestamppb.New(event.DueAt)}
 	if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused {
 		m.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
 	} else {
-		m.Result = &pb.StreamRoundsResponse_Round{Round: EncodeRound(event.Round)}
+		m.Result = &pb.StreamRoundsResponse_Round{Round: e.round(event.Round)}
 	}
 	return m
 }

@@ -34,11 +34,16 @@ func TestEventsSurviveTheTrip(t *testing.T) {
 	for i := range streamed.Peers {
 		streamed.Peers[i].KeepUntil = streamed.DueAt.Add(time.Duration(i+1) * time.Second)
 	}
+	// Nothing of one round may show in the next.
+	swapped := streamed
+	swapped.Peers = []peersample.Peer{streamed.Peers[1], streamed.Peers[0]}
+	var encoder Encoder
 	for _, want := range []peersample.Event{
 		{Number: 300, Round: streamed},
+		{Number: 301, Round: swapped},
 		{Number: 1, Round: peersample.Round{DueAt: streamed.DueAt}, Refusal: &peersample.Refusal{Reason: peersample.ErrCutOff, Have: 3, Need: 9}},
 	} {
-		if got, err := DecodeEvent(overTheWire(t, EncodeEvent(want))); err != nil || !reflect.DeepEqual(got, want) {
+		if got, err := DecodeEvent(overTheWire(t, encoder.Event(want))); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 		}
 	}

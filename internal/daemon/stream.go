@@ -26,6 +26,7 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer done()
 
 	var sent uint64
+	var encoder apiconv.Encoder
 	for event, err := range s.node.Stream(ctx, request) {
 		switch {
 		case ctx.Err() != nil:
@@ -37,8 +38,13 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		}
 		s.droppedRounds.Add(event.Number - sent - 1)
 		sent = event.Number
+		// Only the memory of a small round is kept for the next.
+		encode := encoder.Event
+		if request.Count > smallRound {
+			encode = apiconv.EncodeEvent
+		}
 		var reply *pb.StreamRoundsResponse
-		if buildRound(ctx, len(event.Peers), func() { reply = apiconv.EncodeEvent(event) }) != nil {
+		if buildRound(ctx, len(event.Peers), func() { reply = encode(event) }) != nil {
 			return whyEnded(ctx)
 		}
 		if err := call.Send(func() error { return stream.Send(reply) }); err != nil {

@@ -6,6 +6,9 @@ import (
 	"net/http"
 )
 
+// keptBytes is the largest buffer that a stream keeps for its next message.
+const keptBytes = 16 << 10
+
 // wholeMessages keeps Connect from ever waiting for a client: it gets the request
 // once that is complete, and its writes are held until it flushes or returns.
 //
@@ -50,6 +53,8 @@ func (w *heldWriter) Flush() {
 func (w *heldWriter) release() {
 	if len(w.held) > 0 {
 		_, w.err = w.ResponseWriter.Write(w.held)
-		w.held = nil
+		if w.held = w.held[:0]; cap(w.held) > keptBytes {
+			w.held = nil
+		}
 	}
 }

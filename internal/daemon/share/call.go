@@ -29,14 +29,18 @@ type callKey struct{}
 // CallOf returns the call of a request that came through Ledger.Serve.
 func CallOf(ctx context.Context) *Call { return ctx.Value(callKey{}).(*Call) }
 
-func (l *Ledger) admit(next http.Handler) http.Handler {
+func admit(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &Call{conn: r.Context().Value(connKey{}).(*Conn), alone: r.ProtoMajor == 1}
-		c.hold = hold{conn: c.conn, size: 1}
-		l.take(&l.calls, &c.hold)
+		c := r.Context().Value(connKey{}).(*Conn).begin(r.ProtoMajor == 1)
 		defer c.finish()
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
 	})
+}
+
+func (c *Conn) begin(alone bool) *Call {
+	call := &Call{conn: c, alone: alone, hold: hold{conn: c, size: 1}}
+	c.ledger.take(&c.ledger.calls, &call.hold)
+	return call
 }
 
 func (c *Call) finish() {

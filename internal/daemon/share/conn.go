@@ -11,7 +11,7 @@ import (
 // Serve is server.Serve within the ledger's limits. It wraps the server's Handler,
 // which can then use CallOf.
 func (l *Ledger) Serve(server *http.Server, listener net.Listener) error {
-	server.Handler = l.admit(server.Handler)
+	server.Handler = admit(server.Handler)
 	own := server.ConnContext
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		if own != nil {
@@ -36,10 +36,14 @@ func (a *admitter) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{Conn: socket, ledger: a.ledger, client: a.ledger.join(clientName(socket))}
+	return a.ledger.open(socket, clientName(socket)), nil
+}
+
+func (l *Ledger) open(socket net.Conn, client string) *Conn {
+	c := &Conn{Conn: socket, ledger: l, client: l.join(client)}
 	c.hold = hold{conn: c, size: 1}
-	a.ledger.take(&a.ledger.connections, &c.hold)
-	return c, nil
+	l.take(&l.connections, &c.hold)
+	return c
 }
 
 func clientName(socket net.Conn) string {

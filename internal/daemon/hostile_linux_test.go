@@ -208,15 +208,23 @@ var misuses = map[string]func(*misuser){
 	},
 	"greedy streams": func(m *misuser) { m.drain(maxStreams-2, rawStream(fastestStream)) },
 	"greedy calls":   func(m *misuser) { m.drain(300, strings.Repeat(rawCall("Sample", "application/json", largest), 200)) },
-	"endless dials": func(m *misuser) {
-		go func() {
-			for m.ctx.Err() == nil {
-				ctx, cancel := context.WithCancel(m.ctx)
-				time.AfterFunc(100*time.Millisecond, cancel)
-				(&misuser{ctx, m.path}).open(100, "POST")
-			}
-		}()
+	"endless dials": (*misuser).dialForEver,
+	"endless dials to a busy daemon": func(m *misuser) {
+		m.drain(maxStreams/2, rawStream(fastestStream))
+		m.drain(maxStreams/4, rawStream(fmt.Sprintf(`{"round":{"count":%d},"interval":"0.01s"}`, smallRound)))
+		time.Sleep(100 * time.Millisecond)
+		m.dialForEver()
 	},
+}
+
+func (m *misuser) dialForEver() {
+	go func() {
+		for m.ctx.Err() == nil {
+			ctx, cancel := context.WithCancel(m.ctx)
+			time.AfterFunc(100*time.Millisecond, cancel)
+			(&misuser{ctx, m.path}).open(100, "POST")
+		}
+	}()
 }
 
 // Each misuse comes from the process of the other clients, so the daemon cannot

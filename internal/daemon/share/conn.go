@@ -19,19 +19,27 @@ func (l *Ledger) Serve(server *http.Server, listener net.Listener) error {
 		}
 		return context.WithValue(ctx, connKey{}, conn)
 	}
-	return server.Serve(&admitter{listener, l})
+	return server.Serve(&admitter{Listener: listener, ledger: l})
 }
 
 type connKey struct{}
 
 type admitter struct {
 	net.Listener
-	ledger *Ledger
+	ledger   *Ledger
+	accepted int
 }
 
+// turnsToSpeak is how many turns of the scheduler a connection has, at least, before a
+// flood of others can displace it. More would slow the kernel's queue, in which a
+// newcomer waits behind the flood.
+const turnsToSpeak = 8
+
 func (a *admitter) Accept() (net.Conn, error) {
-	// In a flood, the last connection gets to speak before the next can displace it.
-	runtime.Gosched()
+	if a.accepted++; a.accepted*turnsToSpeak >= a.ledger.connections.limit {
+		a.accepted = 0
+		runtime.Gosched()
+	}
 	socket, err := a.Listener.Accept()
 	if err != nil {
 		return nil, err

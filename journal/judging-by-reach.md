@@ -27,7 +27,8 @@ the spread of the votes. Formulas would have needed a tail bound for each. The j
 | 889 | 0.892 (in a launch) | 2.7e-4 | 0.409 and 4.2e-3 |
 
 So "96% in any 20 rounds" can be asked only of large networks, and the often quoted 6e-5 only of very large ones. 512 votes are counted at once, a bit each.
-At 44 prefixes the search for shared peers took 8% of the testbed's host process, for figures that mean little there, so the measure starts at 100.
+The first search for shared peers walked a chain of each prefix's earlier samples (0e7262a). That is free at 12,000 prefixes, but took 24% of a simulation at 111.
+A bit for each earlier round, counted like the votes, costs the same at any size.
 
 ## Starved nodes across hosts
 

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"math"
 	"math/bits"
 	"math/rand/v2"
@@ -14,7 +15,7 @@ const (
 	streakRounds = 20
 	mostNoes     = 5
 	// pastRounds is how far back a round is compared with others: a handshake's life.
-	pastRounds = 120
+	pastRounds = 128
 	// ballotWords is how many times 64 votes are held at once. In each, every
 	// prefix votes yes with a chance of 75%.
 	ballotWords = 8
@@ -77,8 +78,8 @@ func newRounds(w *World, node int) *rounds {
 		return nil
 	}
 	r := &rounds{truth: n.Truth, random: rand.New(rand.NewPCG(hashHost(n.Host), 0))}
-	r.real = history{salt: r.random.Uint64(), latest: map[uint64]int{}}
-	r.ideal = history{salt: r.random.Uint64(), latest: map[uint64]int{}}
+	r.real = history{salt: r.random.Uint64(), past: map[uint64]appearances{}}
+	r.ideal = history{salt: r.random.Uint64(), past: map[uint64]appearances{}}
 	return r
 }
 
@@ -115,40 +116,45 @@ func (r *rounds) add(t time.Duration, prefixes []uint64, totals *RoundTotals) {
 	}
 }
 
-// history is a client's latest rounds. Its samples are numbered from 1.
+// history is a client's latest rounds.
 type history struct {
 	// salt decides how each prefix votes.
 	salt  uint64
 	dealt int
-	// samples holds each one's prefix, and the number of the sample of it before.
-	samples [pastRounds * RoundSize]struct {
-		prefix uint64
-		before int
-	}
-	latest map[uint64]int
-	// lucky has, for each of the latest rounds, a bit for each vote.
+	past  map[uint64]appearances
+	// gaps has, for each sample of the latest rounds, how many rounds ago its prefix
+	// came before, up to streakRounds. lucky has a bit for each vote.
+	gaps  [streakRounds][RoundSize]uint8
 	lucky [streakRounds][ballotWords]uint64
+}
+
+// appearances has bit k set if a prefix came k rounds before its last.
+type appearances struct {
+	last int
+	bits [pastRounds / 64]uint64
 }
 
 func (h *history) forget() {
 	h.dealt = 0
-	clear(h.latest)
+	clear(h.past)
 }
 
 func (h *history) add(round []uint64, expected float64) RoundCounts {
 	c := RoundCounts{Rounds: 1}
-	h.lucky[h.dealt/RoundSize%streakRounds] = h.vote(round)
-	if h.record(round) > RoundSize/2 {
+	h.dealt++
+	h.lucky[h.dealt%streakRounds] = h.vote(round)
+	if h.record(round) {
 		c.Echoes = 1
 	}
-	first := h.dealt - streakRounds*RoundSize + 1
-	if first < 1 {
+	if h.dealt < streakRounds {
 		return c
 	}
 	prefixes := 0
-	for n := first; n <= h.dealt; n++ {
-		if h.samples[n%len(h.samples)].before < first {
-			prefixes++
+	for place := range streakRounds {
+		for _, gap := range &h.gaps[(h.dealt+1+place)%streakRounds] {
+			if int(gap) > place {
+				prefixes++
+			}
 		}
 	}
 	c.Windows, c.Breadth = 1, uint64(float64(prefixes)/expected/breadthUnit)
@@ -163,42 +169,44 @@ func (h *history) add(round []uint64, expected float64) RoundCounts {
 	return c
 }
 
-// record adds a round, and returns the most prefixes that it shares with an earlier one.
-func (h *history) record(round []uint64) (most int) {
-	var shared [pastRounds]int
-	earlier, oldest := h.dealt, max(0, h.dealt+RoundSize-len(h.samples))
-	for _, prefix := range round {
-		h.dealt++
-		s := &h.samples[h.dealt%len(h.samples)]
-		if h.latest[s.prefix] == h.dealt-len(h.samples) {
-			delete(h.latest, s.prefix)
-		}
-		s.prefix, s.before = prefix, h.latest[prefix]
-		h.latest[prefix] = h.dealt
-		for n := s.before; n > oldest; n = h.samples[n%len(h.samples)].before {
-			if count := &shared[(n-1)/RoundSize%pastRounds]; n <= earlier {
-				*count++
-				most = max(most, *count)
-			}
-		}
+// record adds a round, and reports whether it shares over half with an earlier one.
+func (h *history) record(round []uint64) bool {
+	if h.dealt%pastRounds == 0 {
+		maps.DeleteFunc(h.past, func(_ uint64, a appearances) bool { return h.dealt-a.last >= pastRounds })
 	}
-	return most
+	var shared [2][RoundSize/2 + 1]uint64
+	for i, prefix := range round {
+		a, known := h.past[prefix]
+		gap := uint(h.dealt - a.last)
+		if !known {
+			gap = pastRounds
+		}
+		// A shift by 64 or more gives zero, so at most one of the terms from low counts.
+		low, high := a.bits[0]<<gap, a.bits[1]<<gap|a.bits[0]>>(64-gap)|a.bits[0]<<(gap-64)
+		tallyBits(shared[0][:], low&^1)
+		tallyBits(shared[1][:], high)
+		h.past[prefix], h.gaps[h.dealt%streakRounds][i] = appearances{h.dealt, [...]uint64{low | 1, high}}, uint8(min(gap, streakRounds))
+	}
+	return shared[0][RoundSize/2]|shared[1][RoundSize/2] != 0
+}
+
+// tallyBits adds one to 64 counts at once. over[k] marks those that are over k.
+func tallyBits(over []uint64, ones uint64) {
+	for k := len(over) - 1; k > 0; k-- {
+		over[k] |= over[k-1] & ones
+	}
+	over[0] |= ones
 }
 
 // vote returns the votes in which a round is lucky.
 func (h *history) vote(round []uint64) (lucky [ballotWords]uint64) {
-	// over[k] marks the votes with more than k noes.
 	var over [ballotWords][mostNoes + 1]uint64
 	for _, prefix := range round {
 		var coins rand.PCG
 		coins.Seed(h.salt, fold(prefix, h.salt))
 		for word := range over {
-			o, no := &over[word], coins.Uint64()
-			no &= coins.Uint64()
-			for k := mostNoes; k > 0; k-- {
-				o[k] |= o[k-1] & no
-			}
-			o[0] |= no
+			heads := coins.Uint64()
+			tallyBits(over[word][:], heads&coins.Uint64())
 		}
 	}
 	for word := range lucky {
@@ -229,7 +237,7 @@ type RoundFigures struct {
 	// The prefixes in 20 rounds in a row, over what independent draws give on average.
 	MeanBreadth  float64 `json:"mean_prefixes_in_20_rounds"`
 	WorstBreadth float64 `json:"worst_prefixes_in_20_rounds"`
-	// Echoes is the share of rounds that share over half with one of the 120 before.
+	// Echoes is the share of rounds that share over half with one of the 127 before.
 	Echoes float64 `json:"rounds_sharing_over_half"`
 	// Streak is the chance that 20 rounds in a row each get 15 of 20 when 75% vote yes.
 	// Its error follows from Streaks, the number that were seen, which come in clumps.

@@ -46,6 +46,9 @@ func TestIndependenceTellsRepeatedRoundsFromFreshOnes(t *testing.T) {
 	if near := deal(12000, 8); near.Real.MeanBreadth > 0.6 || near.Real.WorstBreadth > 0.41 || math.Abs(near.Real.Echoes-0.75) > 0.01 || *near.StreakRatio < 30 {
 		t.Errorf("rounds that return after 8 give %v", near)
 	}
+	if farthest := deal(12000, 100); math.Abs(farthest.Real.Echoes-300.0/480) > 0.001 {
+		t.Errorf("rounds that return after 100 give %v", farthest)
+	}
 	if far := deal(12000, 30); math.Abs(far.Real.MeanBreadth-1) > 0.002 || math.Abs(far.Real.Echoes-0.75) > 0.01 || *far.StreakRatio > 2 {
 		t.Errorf("rounds that return after 30 give %v", far)
 	}

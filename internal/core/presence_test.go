@@ -1,0 +1,272 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/presence"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// router puts one node behind a NAT.
+type router struct {
+	inside, outside prefix.Host
+	// forwarded lets strangers in, and rewriting gives each peer a port of its own.
+	forwarded, rewriting bool
+	ports                map[prefix.Host]uint16
+}
+
+// behind starts a node behind the router, which sees all the world's packets.
+func (w *world) behind(r *router, cfg Config) *node {
+	r.inside, r.ports = mustParse("192.168.1.2:7946"), map[prefix.Host]uint16{}
+	// The reply to a request that came in by the forwarded port leaves by it.
+	came := map[wire.Nonce]bool{}
+	w.filter = func(d *datagram) bool {
+		switch {
+		case d.from == r.inside && r.rewriting && came[d.parse().Nonce]:
+			d.from = r.outside
+		case d.from == r.inside:
+			if _, known := r.ports[d.to]; !known {
+				r.ports[d.to] = r.outside.Port
+				if r.rewriting {
+					r.ports[d.to] = uint16(20_000 + len(r.ports))
+				}
+			}
+			d.from, d.from.Port = r.outside, r.ports[d.to]
+		case d.to.Lo == r.outside.Lo:
+			if r.ports[d.from] != d.to.Port && (!r.forwarded || d.to != r.outside) {
+				return false
+			}
+			if p := d.parse(); r.rewriting && d.to == r.outside && p.Kind != wire.Push {
+				came[p.Nonce] = true
+			}
+			d.to = r.inside
+		}
+		return true
+	}
+	cfg.Seeds = append(cfg.Seeds, public(0))
+	return w.start(r.inside, cfg)
+}
+
+func (w *world) awaitSampled(host prefix.Host, by []*node) {
+	w.t.Helper()
+	w.await(host.String()+" is sampled", 2*time.Minute, func() bool { return w.tally(time.Second, by)[host] > 0 })
+}
+
+func TestNodeBehindNATSamplesButIsNotAdvertised(t *testing.T) {
+	t.Parallel()
+	for _, rewriting := range []bool{false, true} {
+		w, r := newWorld(t), &router{outside: public(500), rewriting: rewriting}
+		w.found(12)
+		n := w.behind(r, Config{})
+		nat := w.filter
+		w.filter = func(d *datagram) bool {
+			if p := d.parse(); p.Kind == wire.Peers {
+				for _, tip := range p.Tips.AppendHosts(nil) {
+					if tip.Lo == r.outside.Lo {
+						t.Fatalf("rewriting %v: %v advertises it at %v", rewriting, d.from, w.now)
+					}
+				}
+			} else if d.from == r.inside && p.Kind == wire.Push && p.Flags&(wire.Beg|wire.Announce) != 0 {
+				t.Fatalf("rewriting %v: it announces itself", rewriting)
+			}
+			return nat(d)
+		}
+		w.run(15*time.Minute, func() {
+			if n.Serving(w.now) && n.pool.Len() > 12 {
+				t.Fatalf("rewriting %v: it holds %d prefixes", rewriting, n.pool.Len())
+			}
+		})
+		if s := n.status(); s.Refusal != nil || s.Reachability != presence.Unreachable || s.PortRewritten != rewriting {
+			t.Errorf("rewriting %v: %+v", rewriting, s)
+		}
+	}
+}
+
+func TestForwardedNodeLearnsItsAddressDespiteLiars(t *testing.T) {
+	t.Parallel()
+	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+	nodes := w.found(45)
+	for i := range 5 {
+		w.puppet(public(100+i), nil, func(_ *prefix.Host, p *wire.Packet) { p.Host = public(100) })
+		w.announce(public(100+i), wire.Announce)
+	}
+	n := w.behind(r, Config{})
+	w.awaitSampled(r.outside, nodes)
+	w.run(2*time.Minute, func() {
+		if s := n.status(); s.Address != r.outside || s.Reachability != presence.Reachable {
+			t.Fatalf("it believes itself %v at %v", s.Reachability, s.Address)
+		}
+	})
+}
+
+func TestNewAddressReplacesTheOldAfterAModemReconnects(t *testing.T) {
+	t.Parallel()
+	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+	nodes := w.found(45)
+	w.behind(r, Config{})
+	old := r.outside
+	w.awaitSampled(old, nodes)
+	w.run(2*time.Minute, nil)
+	r.outside = public(501)
+	clear(r.ports)
+	w.run(30*time.Second, nil)
+	if n := w.tally(10*time.Second, nodes)[old]; n > 0 {
+		t.Errorf("the old address was returned %d times after 30 s", n)
+	}
+	w.await("the new address is sampled", 80*time.Second, func() bool { return w.tally(time.Second, nodes)[r.outside] > 0 })
+}
+
+func TestSingleFamilyNodeServesFromItsOwnFamily(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.found(20)
+	for i := range uint64(20) {
+		other := prefix.Host{Hi: (0x2a00001 + i) << 36, Lo: 1, Port: 1}
+		w.puppet(other, nil, nil)
+		w.announce(other, wire.Announce)
+	}
+	w.run(15*time.Second, nil)
+	n := w.start(public(20), Config{Seeds: []prefix.Host{nodes[0].host}, Families: prefix.IPv4})
+	w.filter = func(d *datagram) bool {
+		if d.from == n.host && !d.to.Is4() {
+			t.Fatalf("it sent to %v", d.to)
+		}
+		return true
+	}
+	w.await("it serves", 15*time.Second, func() bool { return n.Serving(w.now) })
+	if seen := len(w.tally(20*time.Second, []*node{n})); seen != len(nodes) {
+		t.Errorf("it sampled %d hosts, want the %d with IPv4", seen, len(nodes))
+	}
+}
+
+func TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft(t *testing.T) {
+	t.Parallel()
+	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+	nodes := w.found(45)
+	for i := range 20 {
+		w.inject(public(100+i), public(0), &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: nodes[0].cookie(public(100 + i))})
+	}
+	w.behind(r, Config{})
+	w.awaitSampled(r.outside, nodes)
+}
+
+// When the honest network comes into reach, the slots are still full of liars.
+func TestLiarsMetFirstCannotGiveANewcomerTheirAddress(t *testing.T) {
+	t.Parallel()
+	w, hostile := newWorld(t), strangers(6)
+	seed := w.found(54)[0]
+	for _, fake := range hostile {
+		w.puppet(fake, hostile, func(_ *prefix.Host, p *wire.Packet) { p.Host = hostile[0] })
+	}
+	seed.down = true
+	r := &router{outside: public(500), forwarded: true}
+	n := w.behind(r, Config{Seeds: hostile[:4:4]})
+	w.run(30*time.Second, nil)
+	seed.down = false
+	w.await("it learns an address", 30*time.Second, func() bool { return !n.status().Address.IsZero() })
+	if got := n.status().Address; got != r.outside {
+		t.Errorf("it takes %v for its own", got)
+	}
+}
+
+func TestAdvertisedAddressIsSampledHoweverPacketsLeave(t *testing.T) {
+	t.Parallel()
+	for _, forwarded := range []bool{true, false} {
+		w, r := newWorld(t), &router{outside: public(500), forwarded: forwarded, rewriting: true}
+		nodes := w.found(20)
+		n := w.behind(r, Config{Advertise: r.outside})
+		want := presence.Unreachable
+		if forwarded {
+			w.awaitSampled(r.outside, nodes)
+			want = presence.Reachable
+		}
+		w.run(2*time.Minute, nil)
+		if s := n.status(); s.Reachability != want || !s.PortRewritten || s.Observed.Lo != r.outside.Lo {
+			t.Errorf("forwarded %v: %+v", forwarded, s)
+		}
+	}
+}
+
+func TestNobodyCanHaveAnothersAddressAnnounced(t *testing.T) {
+	t.Parallel()
+	w, subject := newWorld(t), public(500)
+	n := w.found(12)[0]
+	pinged := false
+	w.at[subject] = func(d datagram) {
+		pinged = true
+		w.inject(subject, d.from, &wire.Packet{Kind: wire.Cookie, Nonce: d.parse().Nonce, Cookie: 1})
+	}
+	w.inject(public(100), n.host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: n.cookie(public(100)), Host: subject})
+	if w.run(2*time.Second, nil); !pinged || n.status().Remembered != 11 {
+		t.Errorf("it pinged the subject: %v; it remembers %d prefixes", pinged, n.status().Remembered)
+	}
+}
+
+// One mistake would have a node behind a NAT advertised for good.
+func TestCallBackIsNeverTakenForAStranger(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	n := w.start(public(0), Config{})
+	for range 5000 {
+		w.now += time.Duration(w.random.Int64N(int64(30 * time.Minute)))
+		peer := public(1 + w.random.IntN(5000))
+		n.x.Begin(w.now, discard{})
+		n.x.Call(peer, &wire.Packet{Kind: wire.Ping})
+		w.now += 4 * time.Minute
+		if n.cookie(peer); n.status().Reachability == presence.Reachable {
+			t.Fatalf("at %v it believes that it is reachable", w.now)
+		}
+	}
+	if n.cookie(public(6000)); n.status().Reachability != presence.Reachable {
+		t.Error("a stranger's call shows it nothing")
+	}
+}
+
+func TestNewcomerPushesOnlyWhereItIsNews(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.found(80)
+	w.run(30*time.Second, nil)
+	pushes := map[prefix.Host]int{}
+	w.filter = func(d *datagram) bool {
+		if p := d.parse(); p.Kind == wire.Push && p.Flags&wire.Announce != 0 {
+			pushes[d.from]++
+		}
+		return true
+	}
+	fresh, known := w.start(public(80), Config{Seeds: []prefix.Host{public(0)}}), nodes[7]
+	known.self.Renew()
+	w.await("nine in ten know the newcomer", 30*time.Second, func() bool {
+		unaware := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.pool.Len() == len(nodes) })
+		return len(unaware) < len(nodes)/10
+	})
+	if w.run(30*time.Second, nil); pushes[fresh.host] == 0 || pushes[known.host] > 0 {
+		t.Errorf("the newcomer pushed %d times, and a node that all know %d", pushes[fresh.host], pushes[known.host])
+	}
+}
+
+// An application renews its lease, and then dies.
+func TestNodeLeavesTheSamplesWhenItsLeaseEnds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.found(20)
+	n := nodes[4]
+	for range 6 {
+		n.SetServing(true, w.now+15*time.Second)
+		if w.tally(10*time.Second, nodes)[n.host] == 0 || !n.status().Offered {
+			t.Fatal("it is not returned while its lease is renewed")
+		}
+	}
+	if w.run(5*time.Second, nil); n.status().Offered {
+		t.Error("it is offered after its lease")
+	}
+	w.run(MaxAge, nil)
+	if count := w.tally(time.Minute, nodes)[n.host]; count > 0 || n.sample() == nil {
+		t.Errorf("it was returned %d times; it serves: %v", count, n.Serving(w.now))
+	}
+	n.SetServing(true, 0)
+	w.awaitSampled(n.host, nodes)
+}

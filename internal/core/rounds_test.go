@@ -1,0 +1,362 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// history holds a client's rounds, as the numbers of their prefixes.
+type history [][]int
+
+func (h *history) take(s *siege, client *Client, count int) {
+	s.t.Helper()
+	round, err := s.victim.Sample(s.now, Request{Count: count, Client: client}, nil)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	var numbers []int
+	for _, p := range round.Peers {
+		numbers = append(numbers, indexOf(p.Host))
+	}
+	*h = append(*h, numbers)
+}
+
+func common(a, b []int) (n int) {
+	for _, i := range a {
+		if slices.Contains(b, i) {
+			n++
+		}
+	}
+	return n
+}
+
+// repeats returns how many peers a round shares with the one before, on average.
+func (h history) repeats() float64 {
+	sum := 0
+	for i := 1; i < len(h); i++ {
+		sum += common(h[i-1], h[i])
+	}
+	return float64(sum) / float64(len(h)-1)
+}
+
+// variety returns the prefixes in the 20 rounds from the first on, as a share of what independent draws would hold.
+func (h history) variety(first, prefixes int) float64 {
+	all := slices.Concat(h[first : first+20]...)
+	slices.Sort(all)
+	return float64(len(slices.Compact(all))) / (float64(prefixes) * (1 - math.Pow(1-20/float64(prefixes), 20)))
+}
+
+// record returns the rounds of an ordinary client of a full-size network, from its first on.
+func record(t *testing.T, seed uint64, length time.Duration) (h history) {
+	s, client := newSiege(t, 12_000, seed), new(Client)
+	s.loss = 0.02
+	s.tellEveryLie()
+	s.join(Config{})
+	s.passUntil(true, time.Minute)
+	for range length / Step {
+		h.take(s, client, 20)
+		s.step()
+	}
+	return h
+}
+
+func TestAnyTwentyRoundsAreAsVariedAsIndependentDraws(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		h := record(t, seed, 2*time.Minute)
+		for first := range len(h) - 20 {
+			if variety := h.variety(first, 12_000); variety < 0.96 {
+				t.Errorf("siege %d: those from round %d on hold %.1f%% as many prefixes", seed, first, 100*variety)
+				break
+			}
+		}
+	}
+}
+
+func TestRoundIsNoCopyOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	h, copies := record(t, 1, 5*time.Minute), 0
+	for i, round := range h {
+		if slices.ContainsFunc(h[max(0, i-120):i], func(earlier []int) bool { return common(round, earlier) > 10 }) {
+			copies++
+		}
+	}
+	if copies > len(h)/1000 {
+		t.Errorf("%d of %d rounds share over half their peers with an earlier one", copies, len(h))
+	}
+}
+
+// Three quarters of the peers vote yes, and a round succeeds with 15 of 20. Streaks of 20
+// are too rare to count, but repeats already show in streaks of 12, tried under many votes.
+func TestLuckyStreaksAreAsRareAsWithIndependentRounds(t *testing.T) {
+	t.Parallel()
+	const length, success = 12, 0.6172
+	h, random := record(t, 1, 5*time.Minute), newWorld(t).random
+	streaks, trials := 0, 0
+	for range 500 {
+		yes, streak := make([]bool, 12_000), 0
+		for i := range yes {
+			yes[i] = random.IntN(4) > 0
+		}
+		for _, round := range h {
+			votes := 0
+			for _, i := range round {
+				if yes[i] {
+					votes++
+				}
+			}
+			if trials, streak = trials+1, streak+1; votes < 15 {
+				streak = 0
+			} else if streak >= length {
+				streaks++
+			}
+		}
+	}
+	if ratio := float64(streaks) / float64(trials) / math.Pow(success, length); ratio < 0.5 || ratio > 1.5 {
+		t.Errorf("a streak is %.2f times as likely", ratio)
+	}
+}
+
+func TestAnotherClientDoesNotMakeRoundsRepeat(t *testing.T) {
+	t.Parallel()
+	for name, client := range map[string]func() *Client{"their own": func() *Client { return new(Client) }, "shared": func() *Client { return nil }} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, 12_000, 1)
+			s.settle(Config{})
+			for _, other := range []struct{ count, times int }{{1, 1}, {20, 1}, {105, 1}, {190, 2}, {380, 1}, {400, 1}, {420, 1}, {440, 1}, {20, 20}, {20, 22}, {1000, 1}} {
+				var h, others history
+				mine, theirs := client(), client()
+				for range 30 * time.Second / Step {
+					h.take(s, mine, 20)
+					for range other.times {
+						others.take(s, theirs, other.count)
+					}
+					s.step()
+				}
+				// A client of its own is not touched at all.
+				if limit := map[bool]float64{true: 2, false: 0.2}[mine == nil]; h.repeats() > limit {
+					t.Errorf("beside %+v, successive rounds share %.1f peers", other, h.repeats())
+				}
+			}
+		})
+	}
+}
+
+func TestSlowPeersGetAsManySamplesAsFastOnes(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 4000, 1)
+	s.hostile = 0
+	delays := []time.Duration{0, time.Second, 2750 * time.Millisecond}
+	s.honest = func(i int, _, _ *wire.Packet) time.Duration { return delays[i%3] }
+	s.settle(Config{})
+	// Counting samples for each draw takes out the luck of the draws.
+	var samples, draws [3]float64
+	seen := map[[2]int64]bool{}
+	for range 20 * time.Minute / Step {
+		s.step()
+		for _, p := range s.victim.sample() {
+			i := indexOf(p.Host)
+			if samples[i%3]++; !seen[[2]int64{int64(i), int64(p.Challenged)}] {
+				seen[[2]int64{int64(i), int64(p.Challenged)}] = true
+				draws[i%3]++
+			}
+		}
+	}
+	for speed := 1; speed < 3; speed++ {
+		each, drawn := samples[speed]/draws[speed]/(samples[0]/draws[0]), draws[speed]/draws[0]
+		if math.Abs(each-1) > 0.01 || math.Abs(drawn-1) > 0.05 {
+			t.Errorf("peers that take %v longer get %.3f of the draws, and %.3f of the samples for each", delays[speed], drawn, each)
+		}
+	}
+}
+
+// An attacker may also answer as late as it can, in case that earns a longer seat.
+func TestTimingOfAnAnswerBuysNoSamples(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 1250 * time.Millisecond, 3 * time.Second} {
+		s := newSiege(t, 2000, 1)
+		s.lag = 500 * time.Millisecond
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return delay }
+		s.settle(Config{})
+		s.pass(10*time.Minute).wantAtMost(t, 10.9)
+	}
+}
+
+func TestPeerDealtAheadIsStillValidWhenDue(t *testing.T) {
+	t.Parallel()
+	for _, draws := range []int{MinDraws, DefaultDraws, MaxDraws} {
+		s := newSiege(t, 2000, 1)
+		s.settle(Config{DrawsPerSecond: draws})
+		s.lag, s.loss = 2500*time.Millisecond, 0.3
+		var oldest time.Duration
+		for step := range 2 * time.Minute / Step {
+			if s.step(); step%100 == 99 {
+				s.pause(5 * time.Second)
+			}
+			for _, p := range s.victim.sample() {
+				if oldest = max(oldest, s.now-p.Challenged); s.now >= p.Until || p.Until-p.Challenged > MaxAge {
+					t.Fatalf("at %v it dealt %+v", s.now, p)
+				}
+			}
+		}
+		if oldest == 0 || oldest+MaxAhead >= Validity {
+			t.Errorf("at %d draws a second the oldest peer was challenged %v ago", draws, oldest)
+		}
+	}
+}
+
+func TestHandshakesComeAtAnEvenPace(t *testing.T) {
+	t.Parallel()
+	for _, draws := range []int{MinDraws, DefaultDraws, MaxDraws} {
+		s := newSiege(t, 5000, 1)
+		s.settle(Config{DrawsPerSecond: draws})
+		for range 30 {
+			before := s.victim.status().Counters.Challenges
+			s.pass(3 * time.Second)
+			if sent := int(s.victim.status().Counters.Challenges - before); sent < 3*draws/2 || sent > 9*draws/2 {
+				t.Fatalf("at %d draws a second it sent %d challenges in three", draws, sent)
+			}
+		}
+	}
+}
+
+func TestRoundRepeatsNoPrefixUntilAllAreUsed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ prefixes, count, distinct int }{{9, 20, 9}, {30, 20, 20}, {30, 1, 1}, {30, MaxCount, 30}} {
+		s := newSiege(t, c.prefixes, 1)
+		s.settle(Config{})
+		round, err := s.victim.Sample(s.now, Request{Count: c.count}, nil)
+		seen := map[prefix.Key]bool{}
+		for _, p := range round.Peers[:round.Distinct] {
+			seen[p.Prefix] = true
+		}
+		if len(round.Peers) != c.count || round.Distinct != c.distinct || len(seen) != c.distinct {
+			t.Errorf("%+v: %d peers, %d said distinct, %d distinct, %v", c, len(round.Peers), round.Distinct, len(seen), err)
+		}
+		if _, err := s.victim.Sample(s.now, Request{Count: c.count, MinDistinct: c.prefixes + 1}, nil); !errors.Is(err, ErrTooFewPeers) {
+			t.Errorf("%+v: asked for more prefixes than there are, it says %v", c, err)
+		}
+	}
+}
+
+func TestClientsOfAnyPaceAreServedFairly(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ count, everySteps int }{{1, 1}, {20, 8}, {200, 1}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s, client := newSiege(t, 2000, 1), new(Client)
+			s.settle(Config{})
+			var got share
+			for step := range int(10 * time.Minute / Step) {
+				if s.step(); step%c.everySteps == 0 {
+					round, _ := s.victim.Sample(s.now, Request{Count: c.count, Client: client}, nil)
+					got.add(round.Peers, s.isHostile)
+				}
+			}
+			got.wantAtMost(t, 12)
+		})
+	}
+}
+
+// Every host of the crowded prefix calls all the time.
+func TestContestsSpreadACrowdsSamplesButGainItNone(t *testing.T) {
+	t.Parallel()
+	const length = 20 * time.Minute
+	s := newSiege(t, 200, 1)
+	s.settle(Config{})
+	s.each = func() {
+		for i := range s.hostile {
+			fake := inPrefix(i, 250)[s.random.IntN(250)]
+			s.victim.push(fake, wire.Announce, fake)
+		}
+	}
+	var got share
+	hosts, seats := map[prefix.Host]bool{}, map[[2]int64]bool{}
+	for range length / Step {
+		s.step()
+		peers := s.victim.sample()
+		got.add(peers, s.isHostile)
+		for _, p := range peers {
+			if s.isHostile(p.Host) {
+				hosts[p.Host], seats[[2]int64{int64(p.Prefix), int64(p.Until)}] = true, true
+			}
+		}
+	}
+	// Without contests a crowd's samples would all go to the few hosts that have places.
+	if got.wantAtMost(t, 10.7); got.percent() < 9.3 || len(hosts) < len(seats)/2 {
+		t.Errorf("%d seats went to %d hosts", len(seats), len(hosts))
+	}
+}
+
+func TestNewPrefixIsSampledAtOnceButNoMoreThanOthers(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 60, 1)
+	s.settle(Config{})
+	var got share
+	for range 20 {
+		newcomer := public(s.prefixes)
+		s.prefixes++
+		s.victim.push(newcomer, wire.Announce, newcomer)
+		s.pass(time.Second)
+		for range 3 * time.Second / Step {
+			s.step()
+			got.add(s.victim.sample(), func(h prefix.Host) bool { return h == newcomer })
+		}
+		s.pass(20 * time.Second)
+	}
+	if due := 100 / 70.0; got.percent() < due/2 || got.percent() > due*1.3 {
+		t.Errorf("just after their handshakes newcomers got %.2f%%, and are due %.2f%%", got.percent(), due)
+	}
+}
+
+// A prefix that is forgotten and comes back is ranked anew by the slots that passed its
+// cell. Attackers decline one seat to be forgotten, hold back their answers for the
+// others, and have ghosts take the cells that they have used.
+func TestLeavingAndReturningBuysNoSamples(t *testing.T) {
+	t.Parallel()
+	for _, ghosts := range []int{0, 1} {
+		s := newSiege(t, 60, 1)
+		s.hidden = s.hostile
+		// A memory that was once larger has many empty cells.
+		var saved Snapshot
+		for i := range 3 * s.prefixes {
+			saved.Hosts = append(saved.Hosts, public(i))
+		}
+		s.settle(Config{Saved: saved})
+		nextGhost, declined, asked, start := 1000, map[int]Instant{}, map[wire.Nonce]bool{}, s.now
+		returning := func() bool { return (s.now-start)%(24*time.Second) < 2500*time.Millisecond }
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+			if asked[request.Nonce] {
+				return never
+			}
+			asked[request.Nonce] = true
+			if i := indexOf(fake); request.Kind == wire.Challenge && (declined[i] != s.now || !returning()) {
+				declined[i], reply.Flags = s.now, wire.NotServing
+				return 0
+			}
+			return 2500 * time.Millisecond
+		}
+		s.each = func() {
+			for i := 0; i < s.hostile && returning(); i++ {
+				if s.novelty(public(i)) != pool.NewPrefix {
+					continue
+				}
+				for range ghosts {
+					nextGhost++
+					s.victim.push(public(nextGhost), wire.Announce, prefix.Host{})
+				}
+				s.victim.push(public(i), wire.Announce, prefix.Host{})
+			}
+		}
+		if got := s.pass(5 * time.Minute); got.hostile > 0 {
+			got.wantAtMost(t, 11)
+		}
+	}
+}

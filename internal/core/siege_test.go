@@ -1,0 +1,424 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/learn"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// notice is how long a node may take to refuse after a deep cut.
+	notice = 15 * time.Second
+
+	// A modelled network is numbered below lastPrefix, and the victim has that number.
+	lastPrefix = 20_000
+	// From firstIPv6 on, numbers stand for IPv6 prefixes in a siege that asks for them.
+	firstIPv6 = 0x2a00000
+)
+
+// siege is one real node in a modelled network, which can so be of any size. The
+// first tenth of the prefixes is hostile, and answers a step sooner than the rest.
+type siege struct {
+	*world
+	victim            *node
+	prefixes, hostile int
+	salt              uint64
+	held              map[Instant][]datagram
+
+	// tactic, if set, completes a hostile reply. It returns how long to hold it back, or never.
+	tactic func(fake prefix.Host, request, reply *wire.Packet) time.Duration
+	// honest, if set, does the same for an honest reply. Its delay comes on top.
+	honest func(i int, request, reply *wire.Packet) time.Duration
+	// Honest lists name none of the first hidden prefixes.
+	hidden int
+	// The honest seed is unreachable until thaw.
+	thaw Instant
+	// slicers is the share of honest hosts that send slices. The rest send a plain list of their holders.
+	slicers float64
+	// The victim alone can't reach the first blocked of the honest prefixes.
+	blocked int
+	// Every exchange with an honest host takes lag longer, and a share of them is lost.
+	lag  time.Duration
+	loss float64
+	// ipv6, if set, says which prefixes are IPv6.
+	ipv6 func(i int) bool
+	// each, if set, is called at every step, and sent for every packet of the victim's.
+	each func()
+	sent func(datagram)
+}
+
+func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
+	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed, slicers: 1}
+	s.random, s.floor = rand.New(rand.NewPCG(seed, 2)), 2*prefixes/3
+	return s
+}
+
+// inEachRelease runs a test among hosts that send only plain lists, among ones that send slices, and among both.
+func inEachRelease(t *testing.T, test func(t *testing.T, slicers float64)) {
+	t.Parallel()
+	for name, slicers := range map[string]float64{"plain": 0, "mixed": 0.5, "sliced": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, slicers)
+		})
+	}
+}
+
+// besiege judges the first views of a few starts together. The plan sets the tactic, and
+// returns the victim's settings.
+func besiege(t *testing.T, prefixes int, plan func(*siege) Config) {
+	inEachRelease(t, func(t *testing.T, slicers float64) {
+		var first share
+		for seed := range uint64(5) {
+			s := newSiege(t, prefixes, seed)
+			s.slicers = slicers
+			s.join(plan(s))
+			s.passUntil(true, time.Minute)
+			first.addView(s.victim, s.isHostile)
+		}
+		first.wantAtMost(t, 15)
+	})
+}
+
+// host returns the one honest address of a prefix.
+func (s *siege) host(i int) prefix.Host {
+	if s.ipv6 != nil && s.ipv6(i) {
+		return public6(i)
+	}
+	return public(i)
+}
+
+func public6(i int) prefix.Host { return prefix.Host{Hi: uint64(firstIPv6+i) << 36, Lo: 1, Port: 7946} }
+
+// indexOf returns the number of a host's prefix.
+func indexOf(h prefix.Host) int {
+	if !h.Is4() {
+		return int(h.Hi>>36) - firstIPv6
+	}
+	return int(uint32(h.Lo)>>16) - 20<<8
+}
+
+func (s *siege) isHostile(h prefix.Host) bool { return indexOf(h) < s.hostile }
+
+// beside returns another address in the host's subnet.
+func beside(h prefix.Host, n int) prefix.Host {
+	h.Lo += uint64(1 + n%250)
+	return h
+}
+
+// live counts the prefixes that answer the victim.
+func (s *siege) live() int { return max(s.prefixes-s.blocked, s.hostile) }
+
+// join starts the victim. Unless it has seeds, it gets seven hostile ones, each on a
+// port of its own, and an honest one.
+func (s *siege) join(cfg Config) {
+	if cfg.Seeds == nil {
+		for i := range min(7, s.hostile) {
+			seed := s.host(s.hostile - 1 - i)
+			seed.Port += uint16(1 + i)
+			cfg.Seeds = append(cfg.Seeds, seed)
+		}
+		cfg.Seeds = append(cfg.Seeds, s.host(s.prefixes-1))
+	}
+	s.nodes = nil
+	s.victim = s.start(public(lastPrefix), cfg)
+}
+
+// settle has the victim join, and serve until it knows the network's usual size.
+func (s *siege) settle(cfg Config) {
+	s.t.Helper()
+	s.join(cfg)
+	s.passUntil(true, time.Minute)
+	s.passWhile(true, 2*time.Minute)
+}
+
+// restart replaces the victim with one that has its disk.
+func (s *siege) restart(downtime time.Duration, floor int) {
+	cfg := s.victim.cfg
+	cfg.Saved, cfg.Downtime, cfg.MinPrefixes = s.victim.Snapshot(), downtime, cmp.Or(floor, cfg.MinPrefixes)
+	s.join(cfg)
+}
+
+// seedRank returns which hostile seed a fake is, counted from 1, or 0.
+func seedRank(fake prefix.Host) int { return int(fake.Port - public(0).Port) }
+
+// holders returns the slots of an honest node of an earlier release, each reseeded once in a tenure.
+func (s *siege) holders(of int) (hosts []prefix.Host) {
+	const slots, tenure = 160, 8 * time.Second
+	for slot := range slots {
+		term := (s.now.Truncate(time.Second) + tenure*time.Duration(slot)/slots) / tenure
+		draw := rand.NewPCG(s.salt<<32|uint64(of), uint64(term)<<16|uint64(slot))
+		hosts = append(hosts, s.host(s.hidden+int(draw.Uint64()%uint64(s.prefixes-s.hidden))))
+	}
+	return hosts
+}
+
+// buckets holds the numbers of the prefixes in each bucket, in order, for IPv4 and IPv6.
+var buckets = sync.OnceValue(func() (all [2][wire.Buckets][]int) {
+	for i := range lastPrefix {
+		for family, h := range []prefix.Host{public(i), public6(i)} {
+			b := &all[family][learn.Bucket(&prefix.Rules{}, h)]
+			*b = append(*b, i)
+		}
+	}
+	return all
+})
+
+// fillSlice makes the reply a slice of a memory. Name gives its host in a prefix, or zero
+// for none. It is asked about as many empty prefixes as live ones.
+func (s *siege) fillSlice(pull, reply *wire.Packet, name func(i int) prefix.Host) {
+	var hosts []prefix.Host
+	for n := 0; n < pull.Slice.Width() && len(hosts) <= wire.MaxPacked; n++ {
+		for family, all := range buckets() {
+			for _, i := range all[pull.Slice.First+uint8(n)] {
+				if i >= 2*s.prefixes {
+					break
+				}
+				if s.host(i).Is4() == (family == 0) {
+					if h := name(i); !h.IsZero() {
+						hosts = append(hosts, h)
+					}
+				}
+			}
+		}
+	}
+	var sent int
+	reply.Tips, sent = wire.AppendList(nil, hosts, wire.TipRoom, pull.Flags&wire.Long != 0)
+	if reply.Flags |= wire.Sliced; sent < len(hosts) {
+		reply.Flags |= wire.More
+	}
+}
+
+func (s *siege) fillHonestList(i int, pull, reply *wire.Packet) {
+	if pull.Slice.Count == 0 || float64(i%10) >= 10*s.slicers {
+		reply.Tips = wire.AppendTips(nil, s.holders(i))
+		return
+	}
+	s.fillSlice(pull, reply, func(i int) prefix.Host {
+		if i < s.hidden || i >= s.prefixes {
+			return prefix.Host{}
+		}
+		return s.host(i)
+	})
+}
+
+// answerPulls sets a tactic that answers everything at once, and pulls with these lists.
+func (s *siege) answerPulls(list func(fake prefix.Host) []prefix.Host) {
+	s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+		if request.Kind == wire.Pull {
+			reply.Tips, _ = wire.AppendList(nil, list(fake), wire.TipRoom, request.Flags&wire.Long != 0)
+		}
+		return 0
+	}
+}
+
+// answerSlices sets one that names all hostile prefixes, and in each other what lie says.
+func (s *siege) answerSlices(lie func(i int) prefix.Host) {
+	s.tactic = func(_ prefix.Host, request, reply *wire.Packet) time.Duration {
+		if request.Kind != wire.Pull {
+			return 0
+		}
+		pull := *request
+		if pull.Slice.Count == 0 {
+			pull.Slice = wire.Slice{First: uint8(s.random.Uint32()), Count: wire.Buckets}
+		}
+		s.fillSlice(&pull, reply, func(i int) prefix.Host {
+			if i < s.hostile {
+				return s.host(i)
+			}
+			return lie(i)
+		})
+		return 0
+	}
+}
+
+// lie is one way for attackers to answer pulls.
+type lie struct {
+	name string
+	tell func(s *siege, i int) prefix.Host
+}
+
+func hostIf(condition bool, h prefix.Host) prefix.Host {
+	if condition {
+		return h
+	}
+	return prefix.Host{}
+}
+
+var lies = []lie{
+	{"only their own", func(*siege, int) prefix.Host { return prefix.Host{} }},
+	{"ghosts", func(s *siege, i int) prefix.Host { return hostIf(i >= s.prefixes, s.host(i)) }},
+	{"ghosts behind baits", func(s *siege, i int) prefix.Host {
+		return hostIf(i >= s.prefixes && s.random.IntN(s.prefixes) < s.hostile, s.host(i))
+	}},
+	{"poison", func(s *siege, i int) prefix.Host {
+		return hostIf(i < s.prefixes, beside(s.host(i), s.random.IntN(250)))
+	}},
+	{"just the floor", func(s *siege, i int) prefix.Host { return hostIf(i < s.floor*21/20, s.host(i)) }},
+	{"the floor, and poison", func(s *siege, i int) prefix.Host {
+		if i < s.floor*21/20 {
+			return s.host(i)
+		}
+		return hostIf(i < s.prefixes, beside(s.host(i), s.random.IntN(250)))
+	}},
+}
+
+func (s *siege) tell(l lie) { s.answerSlices(func(i int) prefix.Host { return l.tell(s, i) }) }
+
+// tellEveryLie has attackers pick a lie for each list.
+func (s *siege) tellEveryLie() {
+	var chosen lie
+	s.answerSlices(func(i int) prefix.Host { return chosen.tell(s, i) })
+	answer := s.tactic
+	s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+		chosen = lies[s.random.IntN(len(lies))]
+		return answer(fake, request, reply)
+	}
+}
+
+// decayedDisk is a memory of the whole network, in which one honest host in so many still lives.
+func (s *siege) decayedDisk(liveOneIn int) Snapshot {
+	saved := Snapshot{Usual: float64(s.prefixes)}
+	for i := range s.prefixes {
+		host := s.host(i)
+		if i >= s.hostile && i%liveOneIn != 0 {
+			host = beside(host, 0)
+		}
+		saved.Hosts = append(saved.Hosts, host)
+	}
+	return saved
+}
+
+// answers reports whether a packet gets a reply. Attackers own every address of their prefixes.
+func (s *siege) answers(to prefix.Host) bool {
+	switch i := indexOf(to); {
+	case i < 0 || i >= s.prefixes:
+		return false
+	case i < s.hostile:
+		return true
+	default:
+		return to == s.host(i) && i >= s.hostile+s.blocked && (i < s.prefixes-1 || s.now >= s.thaw) && s.random.Float64() >= s.loss
+	}
+}
+
+// carry answers for the modelled hosts.
+func (s *siege) carry(d datagram) {
+	if s.sent != nil {
+		s.sent(d)
+	}
+	if !s.answers(d.to) {
+		return
+	}
+	i, request := indexOf(d.to), d.parse()
+	reply := wire.Packet{Nonce: request.Nonce, Host: d.from, Cookie: 1}
+	signer := hashSigner{byte(i), byte(i >> 8), byte(d.to.Lo), byte(d.to.Lo >> 8), 1}
+	switch request.Kind {
+	case wire.Ping:
+		reply.Kind = wire.Cookie
+	case wire.Pull:
+		reply.Kind, reply.Tips = wire.Peers, wire.AppendTips(nil, nil)
+	case wire.Challenge:
+		reply.Kind, reply.Key = wire.Answer, signer.Key()
+	default:
+		return
+	}
+	var delay time.Duration
+	if i < s.hostile && s.tactic != nil {
+		delay = s.tactic(d.to, request, &reply)
+	} else if i >= s.hostile {
+		if reply.Kind == wire.Peers {
+			s.fillHonestList(i, request, &reply)
+		}
+		if s.honest != nil {
+			delay = s.honest(i, request, &reply)
+		}
+		delay += min(Step+s.lag, never-delay)
+	}
+	if reply.Kind == wire.Answer {
+		reply.Signature = signer.Sign(testWire.AppendTranscript(nil, &reply, d.to))
+	}
+	if delay != never {
+		s.send(d.to, delay, &reply)
+	}
+}
+
+// send has a packet reach the victim after a whole number of steps.
+func (s *siege) send(from prefix.Host, delay time.Duration, p *wire.Packet) {
+	s.held[s.now+delay] = append(s.held[s.now+delay], datagram{from, s.victim.host, testWire.AppendMarshal(nil, p)})
+}
+
+func (s *siege) step() {
+	arriving := s.flying
+	s.now, s.flying = s.now+Step, nil
+	for _, d := range arriving {
+		s.carry(d)
+	}
+	for _, d := range s.held[s.now] {
+		s.victim.receive(d)
+	}
+	delete(s.held, s.now)
+	if s.each != nil {
+		s.each()
+	}
+	s.victim.Advance(s.now, s.victim)
+}
+
+// pause stops the victim for a time. What was on its way waits in its socket.
+func (s *siege) pause(duration time.Duration) {
+	var waiting []datagram
+	for at := s.now; at <= s.now+duration; at += Step {
+		waiting = append(waiting, s.held[at]...)
+		delete(s.held, at)
+	}
+	s.now += duration
+	s.held[s.now+Step] = slices.Concat(waiting, s.held[s.now+Step])
+}
+
+func (s *siege) serving() bool { return s.victim.Serving(s.now) }
+
+// pass runs for a time, and counts what a usual client gets.
+func (s *siege) pass(duration time.Duration) (got share) {
+	for end := s.now + duration; s.now < end; {
+		s.step()
+		got.add(s.victim.sample(), s.isHostile)
+	}
+	return got
+}
+
+// passUntil fails the test unless the victim serves, or refuses, within the limit.
+func (s *siege) passUntil(serving bool, limit time.Duration) time.Duration {
+	s.t.Helper()
+	start := s.now
+	for ; s.serving() != serving; s.step() {
+		if s.now-start >= limit {
+			s.t.Fatalf("siege %d: serving is not %v within %v: %s", s.salt, serving, limit, s.describe())
+		}
+	}
+	return s.now - start
+}
+
+// passWhile fails the test unless the victim serves, or refuses, throughout.
+func (s *siege) passWhile(serving bool, duration time.Duration) {
+	s.t.Helper()
+	for start := s.now; s.now-start < duration; s.step() {
+		if s.serving() != serving {
+			s.t.Fatalf("siege %d: after %v serving is %v: %s", s.salt, s.now-start, !serving, s.describe())
+		}
+	}
+}
+
+func (s *siege) describe() string {
+	status := s.victim.status()
+	return fmt.Sprintf("%d of %d prefixes answer; it remembers %d, counts %d, requires %d and says %v",
+		s.live(), s.prefixes, status.Remembered, status.Live, status.Required, status.Refusal)
+}

@@ -46,3 +46,5 @@ It is now two. The built-in starts attackers at 8%, so that they end with a tent
   stop answering, and the rule must refuse. Attackers with over a third of the prefixes can stop any node this way, whatever the protocol. From 30% on the scenarios now only lie.
 - `floor-half-cut` picked its victims among nodes that churn. Their replacements started inside the cut with half the floor, and served up to 19% hostile. That is the price of a stale floor,
   and no rule can avoid it. The scenario is about running nodes, so it now picks seeds, which stay.
+- `slow-eclipse` at 125 nodes gave attackers 12 of 112 prefixes, or 10.7%. A node that refuses at exactly two thirds then draws about 14.9% over its last 5 minutes, before noise.
+  Both slow cuts now give them 9.9%.

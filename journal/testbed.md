@@ -67,3 +67,23 @@ cold start. "Verified", "steady" and "recovery" held; the run was too short to j
 
 The first run's three worst windows were all 336 to 346 s, about when other work pushed the load to its peak; the attackers lost 669 packets in that run too. That suggests a stall of the machine, and does not prove one.
 No fix was made for it between the two runs. A still earlier run was stopped after 2 minutes, for the starved attackers above.
+
+## Looking for slack in the harness
+
+`run liars --nodes 50 --duration 70s`, each run pinned to a core of its own, side by side on the busy 32-core machine. A third of so short a run is the cold start, so the figures are
+about twice those of a long one. Microseconds of harness for each sample:
+
+| Harness | Runs |
+|---|---|
+| a150881: `Sample` through the hand-written client | 40.4, 37.0 |
+| `Sample` through Connect and net/http | 49.2 |
+| Nine in ten on the look-ahead stream (d2d8971) | 40.7 (profiled), 37.8, 38.6, 36.8 |
+| The same with `GOGC=400` | 39.6, 39.6 |
+| The same with the host process under `SCHED_BATCH`, so that a daemon's write does not switch to it | 39.1, 39.1 |
+| Both | 40.0, 38.0 |
+| The stream, on the core with the one rule (78e70c2), which serves sooner | 34.0 |
+
+Only the stream was kept. It wins back what Connect cost, and no more. By `perf`, half of the harness is the attackers, and 57% of that is the kernel making and queueing a datagram for each flood packet.
+That is the load itself: packing more of them would also spare the nodes. The other half is the host process, of which the judge is 4% and the rest mostly the product's Go client and its wake-ups.
+Deriving the attackers' keys is 10% of their time. A cache would win that at 50 nodes, and by estimate next to nothing among 200,000 identities that change keys every 3 s, so there is none.
+A process takes 13 ms to start, which is 2% of a core when 50 start in 30 s.

@@ -187,7 +187,7 @@ func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bo
 		l.crawl.hold(covered, l.x.Now()+auditTime)
 	}
 	l.admitFree(0, 0)
-	l.audit(&audit{list: r.Tips, keep: keep, kinds: newPrefixes | newPlaces, need: auditPings - 1, verdict: verdict, passed: passed})
+	l.audit(&audit{list: r.Tips, keep: keep, kinds: newPrefixes | newPlaces, verdict: verdict, passed: passed})
 }
 
 // foundNews accounts for the new prefixes of a list that was not a slice.

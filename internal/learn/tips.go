@@ -20,8 +20,10 @@ const (
 	// Up to one tip in usualPlaces finds a free place even at a node that has caught up.
 	// That is not worth an audit, and is cut to what is free.
 	usualPlaces = 4
-	// An audit pings auditPings tips.
-	auditPings = 3
+	// An audit pings leastPings tips, and one more for each tipsPerPing, up to mostPings.
+	leastPings  = 3
+	tipsPerPing = 32
+	mostPings   = 8
 )
 
 // tip is a host that a list names, and what it would add to the memory.
@@ -104,11 +106,11 @@ func (l *Learner) readFirstHand(list wire.Tips, verdict func(passed bool)) {
 	l.read(list, nil)
 	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
 	if places > max(freePlaces, len(l.tips)/usualPlaces) {
-		l.audit(&audit{list: list, kinds: newPlaces, need: auditPings})
+		l.audit(&audit{list: list, kinds: newPlaces})
 		places = 0
 	}
 	if prefixes > freePrefixes {
-		l.audit(&audit{list: list, kinds: newPrefixes, need: auditPings, verdict: verdict, passed: l.foundNews})
+		l.audit(&audit{list: list, kinds: newPrefixes, verdict: verdict, passed: l.foundNews})
 		prefixes = 0
 	} else if verdict != nil {
 		verdict(true)
@@ -134,9 +136,11 @@ type audit struct {
 
 // audit starts one, for the list in l.tips, which must have tips of its kinds.
 func (l *Learner) audit(a *audit) {
-	chosen := l.choose(a.kinds, auditPings)
-	a.list, a.need = slices.Clone(a.list), min(a.need, len(chosen))
-	a.spare = len(chosen) - a.need
+	chosen := l.choose(a.kinds, min(leastPings+l.count(a.kinds)/tipsPerPing, mostPings))
+	if len(chosen) > leastPings+1 {
+		a.spare = 1
+	}
+	a.list, a.need = slices.Clone(a.list), len(chosen)-a.spare
 	for _, host := range chosen {
 		l.ping(host, false, func(peer *exchange.Contact) {
 			if peer == nil {

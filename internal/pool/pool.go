@@ -160,7 +160,7 @@ func (p *Pool) Warm(keys []prefix.Key) {
 func (p *Pool) Hear(key prefix.Key, h prefix.Host) (Novelty, Cell) {
 	var e entry
 	novelty, cell := p.hear(key, h, &e)
-	if e.bits != 0 && (novelty == Known || novelty == FreePlace && !p.isListed(cell)) {
+	if e.bits != 0 && novelty == Known {
 		p.list(cell, p.place(&e, h), h)
 	}
 	return novelty, cell

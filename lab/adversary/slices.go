@@ -73,13 +73,22 @@ func (g *Agent) slice(now time.Duration, s wire.Slice, hosts []prefix.Host) (_ [
 			case g.random.fraction() < live && node.Running(now) && !behindNAT(node):
 				hosts = append(hosts, node.Addr)
 			case lie == ownOnly || lie == baited && n >= len(b.hostile):
-			case len(b.empty) > 0 && a.attack.Uses(scenario.Ghosts) && g.random.oneIn(2):
-				hosts = append(hosts, prefix.V4(uint32(pick(&g.random, b.empty))<<16|uint32(g.random.below(1<<16)), g.packable(deadPort)))
 			default:
-				hosts = append(hosts, g.deadBeside(a.firsts[honest], prefixBits))
+				hosts = append(hosts, g.standIn(b, honest))
 			}
 		}
 		more = i < s.Width()-1
 	}
 	return hosts, more
+}
+
+// standIn returns the dead address that is named in place of an honest prefix's host.
+// It is the same for every victim and every time, so that lists seem to confirm each other.
+func (g *Agent) standIn(b *bucket, honest int32) prefix.Host {
+	a := g.army
+	author := Agent{army: a, packs: g.packs, random: newRandom(a.plan.Scenario.Seed+uint64(honest), streamStock)}
+	if len(b.empty) > 0 && a.attack.Uses(scenario.Ghosts) && author.random.oneIn(2) {
+		return prefix.V4(uint32(pick(&author.random, b.empty))<<16|uint32(author.random.below(1<<16)), author.packable(deadPort))
+	}
+	return author.deadBeside(a.firsts[honest], prefixBits)
 }

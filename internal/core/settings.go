@@ -37,12 +37,15 @@ func (c *Core) SetFamilies(families prefix.Family) {
 	c.x.Routed = cmp.Or(families, prefix.IPv4|prefix.IPv6)
 }
 
-// SetRules regroups the memory. The draws follow, and within a minute the proof.
+// SetRules regroups the memory. The proof was in the old unit, so the node makes another.
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
-	hosts := c.Snapshot().Hosts
+	hosts, before := c.Snapshot().Hosts, c.pool.Population()
 	c.x.Rules = rules
 	c.restore(hosts)
+	if c.gate.Restart(now); before > 0 {
+		c.gate.Size.Scale(c.pool.Population() / before)
+	}
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -57,8 +57,7 @@ func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
 	v.answers = append(v.answers, answer{Reply: *reply, nonce: r.nonce, signature: p.Signature})
 	a := &v.answers[len(v.answers)-1]
 	a.Peer = Peer{
-		Host: r.To, Prefix: x.Rules.Of(r.To), Challenged: r.sent,
-		Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey),
+		Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey),
 	}
 	a.size = len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
 }
@@ -91,10 +90,11 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 		return
 	}
 	if a.Peer.Key == x.Signer.Key() {
-		// A node never returns its own key.
-		if a.Flags |= wire.NotServing; a.Observed != a.Host {
+		// A node never returns its own key. If it made the cookie too, it has called itself.
+		if a.Flags |= wire.NotServing; !x.Proves(a.Cookie, a.Observed) {
 			x.Counters.DuplicateKey++
 		}
 	}
+	a.Peer.Prefix = x.Rules.Of(a.Host)
 	x.settle(i, &a.Reply)
 }

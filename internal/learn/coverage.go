@@ -44,8 +44,6 @@ func (c *coverage) cover(s wire.Slice, size int) {
 	}
 }
 
-func (c *coverage) forget() { clear(c.sizes[:]) }
-
 // typicalSize is the mean of the sizes that could meet the requirement, or zero.
 func (c *coverage) typicalSize(required float64) int {
 	sum, count := 0, 0
@@ -62,23 +60,14 @@ func (c *coverage) fullSize(required float64) int {
 	return max(1, int(0.9*required), c.typicalSize(required)*4/5)
 }
 
-// unknownIn counts the buckets of a slice that no full list has covered.
-func (c *coverage) unknownIn(s wire.Slice, required float64) (n int) {
-	full := c.fullSize(required)
-	for i := range s.Width() {
-		if int(c.sizes[s.First+uint8(i)]) < full {
-			n++
+func (c *coverage) complete(required float64) bool {
+	full, missing := c.fullSize(required), 0
+	for _, size := range c.sizes {
+		if int(size) < full {
+			missing++
 		}
 	}
-	return n
-}
-
-func (c *coverage) known(s wire.Slice, required float64) bool {
-	return s.Count > 0 && c.unknownIn(s, required) == 0
-}
-
-func (c *coverage) complete(required float64) bool {
-	return c.unknownIn(wire.Slice{Count: wire.Buckets}, required) <= wire.Buckets/missingRatio
+	return missing <= wire.Buckets/missingRatio
 }
 
 // width returns how many buckets to ask for at once. A peer sends what fits, so
@@ -102,19 +91,15 @@ func (c *coverage) missingSlices(now time.Duration, required float64, remembered
 	return (open + width - 1) / width
 }
 
-// nextSlice returns the next run of open buckets. If there is none, it returns the
-// next of any, and false.
-func (c *coverage) nextSlice(now time.Duration, required float64, remembered int) (s wire.Slice, wanted bool) {
+// nextSlice returns the next run of open buckets, which may be empty.
+func (c *coverage) nextSlice(now time.Duration, required float64, remembered int) wire.Slice {
 	full, width := c.fullSize(required), c.width(required, remembered)
-	s.First = c.cursor
-	for n := 0; n < wire.Buckets && !wanted; n++ {
-		if wanted = c.open(c.cursor+uint8(n), full, now); wanted {
-			s.First += uint8(n)
-		}
+	for n := 0; n < wire.Buckets && !c.open(c.cursor, full, now); n++ {
+		c.cursor++
 	}
-	for s.Width() < width && (!wanted || c.open(s.First+uint8(s.Count), full, now)) {
+	s := wire.Slice{First: c.cursor}
+	for ; s.Width() < width && c.open(c.cursor, full, now); c.cursor++ {
 		s.Count++
 	}
-	c.cursor = s.First + uint8(s.Count)
-	return s, wanted
+	return s
 }

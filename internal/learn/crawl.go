@@ -19,13 +19,14 @@ const (
 	// The crawl has run dry when dryTime has brought no list of which one tip in
 	// newsRatio, and over leastNews, was a new prefix.
 	dryTime   = 3 * time.Second
-	newsRatio = 6
+	newsRatio = 10
 	leastNews = 16
-	// gleanTime is how long a node that has begun to serve goes on asking for a slice a second.
+	// gleanTime is how long a node that has begun to serve goes on asking for a long list a second.
 	gleanTime = time.Minute
 
-	// A lead is pulled at once if its list was full, or had eagerNews new prefixes.
-	eagerNews = 64
+	// A lead is pulled at once if its list was full, and at eagerRate a second if it had eagerNews new prefixes.
+	eagerNews = 32
+	eagerRate = 6
 	fullWorth = wire.MaxPacked
 	maxLeads  = 48
 )
@@ -39,8 +40,8 @@ type crawl struct {
 	coverage
 	// leads are peers to pull, the most promising first.
 	leads []lead
-	// pulls bounds all that the crawl sends.
-	pulls limit.Bucket
+	// pulls bounds what the crawl asks of leads from full slices, and eager of the others.
+	pulls, eager limit.Bucket
 	// news is when a list last brought much.
 	news, nextPull, nextScouts time.Duration
 }
@@ -51,7 +52,7 @@ type lead struct {
 }
 
 func newCrawl(now time.Duration) crawl {
-	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, 6, 64), news: now, nextPull: now, nextScouts: now}
+	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, eagerRate, 64), eager: limit.NewBucket(now, eagerRate, eagerRate), news: now, nextPull: now, nextScouts: now}
 }
 
 func (c *crawl) addLead(peer exchange.Contact, worth int) {
@@ -82,18 +83,16 @@ func (l *Learner) Rejoin() {
 
 func (l *Learner) advanceCrawl() {
 	c, now := &l.crawl, l.x.Now()
-	if l.settled() && !l.Learning() {
+	if l.settled() && now-c.news >= dryTime {
 		c.leads = nil
 		return
 	}
+	for len(c.leads) > 0 && c.leads[0].worth == fullWorth && l.Learning() && c.missingSlices(now, l.need.Prefixes, l.pool.Len()) > 0 && c.pulls.Take(now) {
+		l.pull(c.takeLead(0))
+	}
 	// A stuck node's way out may be any of its callers.
-	for len(c.leads) > 0 && (c.leads[0].worth >= eagerNews || l.stuck()) && c.pulls.Has(now) {
-		slice, wanted := c.nextSlice(now, l.need.Prefixes, l.pool.Len())
-		if !wanted && !l.stuck() {
-			break
-		}
-		c.pulls.Take(now)
-		l.pullSlice(c.takeLead(), slice, false, nil)
+	for i := c.firstWithNews(); i >= 0 && (c.leads[i].worth >= eagerNews || l.stuck()) && c.eager.Take(now); i = c.firstWithNews() {
+		l.pull(c.takeLead(i))
 	}
 	if now < c.nextPull {
 		return
@@ -104,42 +103,51 @@ func (l *Learner) advanceCrawl() {
 	// Leads are few and may all be hostile, so the draws get every other turn.
 	peer, ok := l.view.RandomHolder()
 	if len(c.leads) > 0 && !l.need.Serving && (!ok || l.x.Random.IntN(2) == 0) {
-		peer, ok = c.takeLead(), true
+		peer, ok = c.takeLead(0), true
 	}
 	if ok {
-		slice, _ := c.nextSlice(now, l.need.Prefixes, l.pool.Len())
-		l.pullSlice(peer, slice, false, nil)
+		l.pull(peer)
 	}
 }
 
-func (c *crawl) takeLead() exchange.Contact {
-	peer := c.leads[0].Contact
-	c.leads = slices.Delete(c.leads, 0, 1)
+// firstWithNews returns the position of the best lead that is not from a full slice, or -1.
+func (c *crawl) firstWithNews() int {
+	return slices.IndexFunc(c.leads, func(l lead) bool { return l.worth < fullWorth })
+}
+
+func (c *crawl) takeLead(i int) exchange.Contact {
+	peer := c.leads[i].Contact
+	c.leads = slices.Delete(c.leads, i, i+1)
 	return peer
 }
 
-// pullSlice asks a peer for a slice. Heard, if set, is given the reply before it
-// is read, and returns who is to hear of its audit.
-func (l *Learner) pullSlice(peer exchange.Contact, slice wire.Slice, insist bool, heard func(*exchange.Reply) (verdict func(bool))) {
+// pull asks a peer for a slice that is missing, or else for the hosts that it has last heard from.
+func (l *Learner) pull(peer exchange.Contact) {
+	var slice wire.Slice
+	if l.Learning() {
+		slice = l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
+	}
 	l.crawl.hold(slice, l.x.Now()+answerTime)
-	l.x.Ask(exchange.Request{
-		Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Slice: slice, Insist: insist,
-		Flags: wire.Crawl | wire.Long | l.self.PullFlags(peer),
-		Done: func(r *exchange.Reply) {
-			var verdict func(bool)
-			if heard != nil {
-				verdict = heard(r)
-			}
-			if r == nil {
-				return
-			}
-			if l.crawl.hold(slice, l.x.Now()); r.Flags&wire.Sliced == 0 {
-				l.readFirstHand(r.Tips, verdict)
-			} else {
-				l.readSlice(slice, r, verdict)
-			}
-		},
+	l.askList(peer, slice, false, func(r *exchange.Reply) {
+		if r != nil {
+			l.crawl.hold(slice, l.x.Now())
+			l.readList(slice, r, nil)
+		}
 	})
+}
+
+func (l *Learner) askList(peer exchange.Contact, slice wire.Slice, insist bool, done func(*exchange.Reply)) {
+	flags := wire.Crawl | wire.Long | l.self.PullFlags(peer)
+	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags, Slice: slice, Insist: insist, Done: done})
+}
+
+// readList takes the reply to askList. Verdict, if set, hears whether its hosts answer.
+func (l *Learner) readList(asked wire.Slice, r *exchange.Reply, verdict func(passed bool)) {
+	if r.Flags&wire.Sliced == 0 {
+		l.readFirstHand(r.Tips, verdict)
+	} else {
+		l.readSlice(asked, r, verdict)
+	}
 }
 
 // readSlice takes a part of a peer's memory. Some of its hosts will have left, so
@@ -167,8 +175,7 @@ func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bo
 	}
 	full := size >= l.crawl.fullSize(l.need.Prefixes)
 	passed := func(prefixes int) int {
-		// Much news in buckets that seemed known shows that the network has grown.
-		worth := l.noteNews(prefixes, l.crawl.known(covered, l.need.Prefixes))
+		worth := l.foundNews(prefixes)
 		if l.crawl.cover(covered, size); full {
 			l.scout()
 			return fullWorth
@@ -190,25 +197,22 @@ func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bo
 	l.audit(&audit{list: r.Tips, keep: keep, kinds: newPrefixes | newPlaces, verdict: verdict, passed: passed})
 }
 
-// foundNews accounts for the new prefixes of a list that was not a slice.
+// foundNews accounts for the new prefixes in l.tips, and returns what their hosts are worth as leads.
 func (l *Learner) foundNews(prefixes int) int {
-	return l.noteNews(prefixes, l.crawl.complete(l.need.Prefixes))
-}
-
-// noteNews accounts for the new prefixes in l.tips, and returns what their hosts are worth as leads.
-func (l *Learner) noteNews(prefixes int, seemedKnown bool) int {
 	if prefixes > leastNews && prefixes*newsRatio > len(l.tips) {
-		if l.crawl.news = l.x.Now(); seemedKnown {
-			l.crawl.forget()
+		if l.x.Now()-l.crawl.news >= dryTime {
+			// What an earlier crawl covered says nothing of this news.
+			l.crawl.coverage = newCoverage(l.x.Now())
 		}
+		l.crawl.news = l.x.Now()
 	}
-	return prefixes
+	return min(prefixes, fullWorth-1)
 }
 
 // scout pings enough hosts of a full list, which is in l.tips, to have a lead for each slice that is missing.
 func (l *Learner) scout() {
 	c, now := &l.crawl, l.x.Now()
-	if now < c.nextScouts || l.self.Quiet() || l.settled() && !l.Learning() {
+	if now < c.nextScouts || l.self.Quiet() || !l.Learning() {
 		return
 	}
 	missing := c.missingSlices(now, l.need.Prefixes, l.pool.Len())

@@ -21,14 +21,16 @@ const (
 	// second while the node lacks prefixes, and one in lostOdds seconds otherwise.
 	lostRoom = 128
 	lostOdds = 20
+
+	matureTime = 15 * time.Second
 )
 
 // Need is what the learner is told at each step.
 type Need struct {
 	// Prefixes is the number that the node requires, and Met says that so many answer.
 	Prefixes float64
-	Met      bool
-	Serving  bool
+	Met            bool
+	Serving        bool
 }
 
 // Learner is the only writer of new prefixes to the memory.
@@ -41,6 +43,8 @@ type Learner struct {
 	Appeared func(prefix.Host)
 
 	need Need
+	// mature says that the node has served for matureTime without much news, so that its memory is worth slicing.
+	mature bool
 	// served is when the node last began to serve, and ticked its last second's work.
 	served, ticked time.Duration
 	seeds          []seed
@@ -70,6 +74,7 @@ func (l *Learner) Advance(need Need) {
 		l.served = now
 	}
 	l.need = need
+	l.mature = l.mature || need.Serving && now-max(l.served, l.crawl.news) >= matureTime
 	if l.askSeeds(); l.self.Quiet() {
 		return
 	}
@@ -115,7 +120,9 @@ func (l *Learner) hear(t tip) {
 func (l *Learner) vouch(host prefix.Host) pool.Novelty {
 	t := tip{host: host, key: l.x.Rules.Of(host)}
 	novelty, cell := l.pool.Vouch(t.key, host)
-	l.offer(t, novelty, cell)
+	if l.offer(t, novelty, cell); novelty == pool.NewPrefix {
+		l.lister.found.add(host, l.x.Now())
+	}
 	return novelty
 }
 

@@ -19,6 +19,8 @@ const (
 	// Each prefix gets a turn at a list of the size that it asks for in up to listPeriod.
 	listPeriod = 10 * time.Minute
 	listBytes  = 8 << 10
+	// foundRoom of the latest finds fill most of a packed list.
+	foundRoom = 256
 )
 
 // lister writes the lists that answer pulls.
@@ -32,6 +34,8 @@ type lister struct {
 	// cached holds the latest list of each shape that is not a slice.
 	cached map[shape]*cachedList
 	slice  wire.Tips
+	// found holds the hosts that were the first to be heard from in their prefix.
+	found ring
 }
 
 type shape struct {
@@ -48,7 +52,7 @@ func newLister(x *exchange.Exchange) lister {
 	now := x.Now()
 	return lister{
 		turns: limit.NewRecent(now, listBytes, listPeriod, keyed.New(x.Random)),
-		whole: limit.NewBucket(now, 1, 64), halves: limit.NewBucket(now, 16, 256), cached: map[shape]*cachedList{},
+		whole: limit.NewBucket(now, 1, 64), halves: limit.NewBucket(now, 16, 256), cached: map[shape]*cachedList{}, found: newRing(foundRoom),
 	}
 }
 
@@ -59,7 +63,8 @@ func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.F
 		s.room = halfRoom
 	}
 	s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), s.room)
-	if pull.Slice.Count == 0 {
+	// While a whole network starts, a node's latest finds are what its peers lack.
+	if pull.Slice.Count == 0 || !l.mature {
 		return l.firstHand(s), 0
 	}
 	// No address takes under three bytes.
@@ -83,7 +88,7 @@ func (s *lister) allow(now time.Duration, caller prefix.Key, room int) int {
 }
 
 // firstHand returns a list of hosts that the node has itself heard from in the last
-// minute: slot holders and, for gossip, relayed callers.
+// minute: slot holders, with relayed callers for gossip and the latest finds for a crawl.
 func (l *Learner) firstHand(s shape) wire.Tips {
 	list, now := l.lister.cached[s], l.x.Now()
 	if list == nil {
@@ -93,11 +98,15 @@ func (l *Learner) firstHand(s shape) wire.Tips {
 		return list.tips
 	}
 	hosts, n := make([]prefix.Host, 0, wire.MaxPacked+2), 0
+	most := min(s.room/3, wire.MaxPacked)
+	for i := 0; i < min(most, foundRoom) && !s.callers; i++ {
+		hosts = l.lister.found.appendNth(hosts, i, now)
+	}
 	for holder := range l.view.Holders() {
 		if s.callers {
-			hosts = l.relay.appendCallers(hosts, n, now)
+			hosts = l.relay.crowded.appendNth(l.relay.roomy.appendNth(hosts, n, now), n, now)
 		}
-		if hosts, n = append(hosts, holder.Host), n+1; len(hosts) >= min(s.room/3, wire.MaxPacked) {
+		if hosts, n = append(hosts, holder.Host), n+1; len(hosts) >= most {
 			break
 		}
 	}

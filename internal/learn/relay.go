@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	// A caller is relayed for relayTime, unless relayRoom others come sooner.
+	// A caller is relayed until relayRoom others have come.
 	relayRoom = 64
-	relayTime = time.Minute
 	// A subnet gets subnetTurns at being relayed in up to relayPeriod. That holds for a
 	// memory of fullMemory prefixes; in a smaller one, honest nodes call each other more often.
 	subnetTurns = 4
@@ -40,15 +39,8 @@ type relay struct {
 	hash  keyed.Hash
 }
 
-// ring holds recent callers.
-type ring struct {
-	hosts [relayRoom]prefix.Host
-	until [relayRoom]time.Duration
-	next  uint
-}
-
 func newRelay(x *exchange.Exchange) relay {
-	return relay{turns: limit.NewRecent(0, relayBytes, relayPeriod, keyed.New(x.Random)), hash: keyed.New(x.Random)}
+	return relay{roomy: newRing(relayRoom), crowded: newRing(relayRoom), turns: limit.NewRecent(0, relayBytes, relayPeriod, keyed.New(x.Random)), hash: keyed.New(x.Random)}
 }
 
 func (r *relay) passSecond(remembered int) {
@@ -65,16 +57,6 @@ func (r *relay) turnOf(h prefix.Host, novelty pool.Novelty) uint64 {
 	return turn
 }
 
-// appendCallers appends from each ring the caller that came n before the latest, if it is still recent.
-func (r *relay) appendCallers(hosts []prefix.Host, n int, now time.Duration) []prefix.Host {
-	for _, ring := range [...]*ring{&r.roomy, &r.crowded} {
-		if i := (ring.next - 1 - uint(n)) % relayRoom; uint(n) < min(ring.next, relayRoom) && now < ring.until[i] {
-			hosts = append(hosts, ring.hosts[i])
-		}
-	}
-	return hosts
-}
-
 // Announced handles a caller whose address is proven, and that asks to be remembered.
 func (l *Learner) Announced(caller exchange.Contact) {
 	r, host := &l.relay, caller.Host
@@ -85,12 +67,11 @@ func (l *Learner) Announced(caller exchange.Contact) {
 	if novelty == pool.Known || !r.turns.Add(r.clock, uint64(l.x.Rules.Of(host)), r.turnOf(host, novelty)) {
 		return
 	}
-	ring := &r.roomy
 	if novelty >= pool.Crowded {
-		ring = &r.crowded
+		r.crowded.add(host, l.x.Now())
+	} else {
+		r.roomy.add(host, l.x.Now())
 	}
-	ring.hosts[ring.next%relayRoom], ring.until[ring.next%relayRoom] = host, l.x.Now()+relayTime
-	ring.next++
 }
 
 // Wants reports whether a Push from a challenger would be worth its packet.
@@ -105,7 +86,7 @@ func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
 		return true
 	case novelty == pool.Crowded && l.view.Wants(key, host):
 		return true
-	case !l.settled() && l.pool.Len() > smallMemory && (novelty != pool.NewPrefix || !l.need.Serving):
+	case !l.settled() && max(l.need.Prefixes, float64(l.pool.Len())) > smallMemory && (novelty != pool.NewPrefix || !l.need.Serving):
 		// When a whole network starts everyone is new, and nobody would gain.
 		return false
 	default:

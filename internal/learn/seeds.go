@@ -131,16 +131,15 @@ func (l *Learner) askSeed(host prefix.Host) {
 			return
 		}
 		// A seed's slice is the only sample of its side of the network, so it must not be thin.
-		slice, _ := l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
-		slice.Count = wire.Buckets
-		l.pullSlice(*peer, slice, true, func(r *exchange.Reply) func(bool) {
+		slice := wire.Slice{First: uint8(l.x.Random.Uint32()), Count: wire.Buckets}
+		l.askList(*peer, slice, true, func(r *exchange.Reply) {
 			if r == nil {
 				l.seedEnded(host, SeedSilent)
-				return nil
+				return
 			}
 			l.seedEnded(host, SeedCrawling)
 			young := r.Flags&wire.CatchingUp != 0
-			return func(passed bool) { l.seedAudited(host, passed, young) }
+			l.readList(slice, r, func(passed bool) { l.seedAudited(host, passed, young) })
 		})
 	})
 }

@@ -22,7 +22,7 @@ const (
 	usualPlaces = 4
 	// An audit pings leastPings tips, and one more for each tipsPerPing, up to mostPings.
 	leastPings  = 3
-	tipsPerPing = 32
+	tipsPerPing = 48
 	mostPings   = 8
 )
 
@@ -106,7 +106,7 @@ func (l *Learner) readFirstHand(list wire.Tips, verdict func(passed bool)) {
 	l.read(list, nil)
 	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
 	if places > max(freePlaces, len(l.tips)/usualPlaces) {
-		l.audit(&audit{list: list, kinds: newPlaces})
+		l.audit(&audit{list: list, kinds: newPlaces, passed: l.foundNews})
 		places = 0
 	}
 	if prefixes > freePrefixes {
@@ -125,8 +125,8 @@ type audit struct {
 	kinds kinds
 	// need counts the answers still missing, and spare the silences that may yet come.
 	need, spare int
-	// verdict, if set, hears how the audit ends. Passed, if set, is given the number of
-	// new prefixes, with l.tips read again, and returns what those who answered are worth as leads.
+	// verdict, if set, hears how the audit ends. Passed, if set, is given the amount of
+	// news, with l.tips read again, and returns what those who answered are worth as leads.
 	verdict func(passed bool)
 	passed  func(prefixes int) (worth int)
 
@@ -137,8 +137,14 @@ type audit struct {
 // audit starts one, for the list in l.tips, which must have tips of its kinds.
 func (l *Learner) audit(a *audit) {
 	chosen := l.choose(a.kinds, min(leastPings+l.count(a.kinds)/tipsPerPing, mostPings))
-	if len(chosen) > leastPings+1 {
+	if a.keep != nil && len(chosen) > leastPings+1 {
 		a.spare = 1
+	}
+	if l.stuck() || l.pool.Len() <= len(l.seeds) {
+		// This list may be the last, so a failed audit must not lose all of it.
+		for _, host := range l.choose(a.kinds, freePrefixes) {
+			l.NoteLost(host)
+		}
 	}
 	a.list, a.need = slices.Clone(a.list), len(chosen)-a.spare
 	for _, host := range chosen {
@@ -172,9 +178,18 @@ func (l *Learner) admitAudited(a *audit) {
 		}
 	}
 	if a.passed != nil {
-		a.worth = a.passed(l.count(newPrefixes))
+		a.worth = a.passed(l.count(a.kinds & l.telling()))
 	}
 	a.end(true)
+}
+
+// telling returns the kinds of tip that count as news. New hosts in known prefixes do
+// only while the node lacks prefixes, since its own hosts there may have moved.
+func (l *Learner) telling() kinds {
+	if l.need.Met {
+		return newPrefixes
+	}
+	return newPrefixes | newPlaces
 }
 
 func (a *audit) end(passed bool) {

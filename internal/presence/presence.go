@@ -8,17 +8,17 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/view"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
-	// In its first newsTime a node tells up to firstNews peers that it has come, and
-	// newsRate more each second, since its first contacts may all be hostile. They tell the rest.
-	newsTime  = time.Minute
-	firstNews = 60
-	newsRate  = 8
+	// In its first newsTime a node asks newsRate peers a second whether they want to
+	// hear that it has come. They tell the rest.
+	newsTime = time.Minute
+	newsRate = 10
 	// claimTime is how long after asking to be pinged at its address a node expects that.
 	claimTime = 10 * time.Second
 
@@ -33,9 +33,9 @@ type Presence struct {
 	// offered says whether the node may be returned, until it changes at flips.
 	offered bool
 	flips   time.Duration
-	// renewed is when it last became new, and told how many peers know that.
+	// renewed is when it last became new, and news paces its saying so.
 	renewed time.Duration
-	told    int
+	news    limit.Bucket
 	// claimed is until when a ping may be one that the node has asked for.
 	claimed time.Duration
 	// seated is when a peer last challenged the node in order to seat it.
@@ -49,7 +49,7 @@ type Presence struct {
 func New(x *exchange.Exchange, v *view.View, advertise prefix.Host, hasSeeds bool) *Presence {
 	now := x.Now()
 	p := &Presence{
-		x: x, view: v, offered: true, flips: never, renewed: now, claimed: now, seated: never,
+		x: x, view: v, offered: true, flips: never, renewed: now, news: limit.NewBucket(now, newsRate, 4*newsRate), claimed: now, seated: never,
 		address: address{advertised: advertise, fairSince: never, nextVote: now}, strangers: newStrangers(x, hasSeeds && advertise.IsZero()),
 	}
 	x.Called = p.noteContact
@@ -67,7 +67,7 @@ func (p *Presence) Advance(remembered int, fair bool) {
 }
 
 // Renew makes the node announce itself as a new one would.
-func (p *Presence) Renew() { p.renewed, p.told = p.x.Now(), 0 }
+func (p *Presence) Renew() { p.renewed = p.x.Now() }
 
 // SetOffered sets whether the node may be returned as a sample. At until that
 // becomes the opposite, or never if that is zero.
@@ -102,7 +102,7 @@ func (p *Presence) PingFlags() wire.Flags {
 
 // ChallengeFlags returns the flag that tells a challenged peer that the node is new.
 func (p *Presence) ChallengeFlags() wire.Flags {
-	if age := p.x.Now() - p.renewed; p.Offered() && age < newsTime && p.told < firstNews+int(age/time.Second)*newsRate {
+	if now := p.x.Now(); p.Offered() && now-p.renewed < newsTime && p.news.Take(now) {
 		return wire.Announce
 	}
 	return 0
@@ -134,10 +134,7 @@ func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 		// it has the peer ping that one, and announces itself in the reply.
 		push.Flags, push.Host, p.claimed = wire.Introduce, p.advertised, p.x.Now()+claimTime
 	}
-	if push.Flags != 0 {
-		p.told++
-	}
-	if p.wantsCheck() {
+	if p.wantsCheck(peer.Direct) {
 		push.Flags |= wire.Check
 	}
 	if push.Flags != 0 {

@@ -125,8 +125,10 @@ func (p *Presence) presumedReachable(direct bool) bool {
 	return (direct || p.forwarded) && (p.x.Now() < p.testEnds || p.small)
 }
 
-func (p *Presence) wantsCheck() bool {
-	if p.called || !p.Offered() {
+// wantsCheck reports whether to ask a peer for a stranger's ping. A node with an
+// address of its own first waits a little, as one mostly comes unasked.
+func (p *Presence) wantsCheck(direct bool) bool {
+	if p.called || !p.Offered() || direct && p.x.Now() < p.testEnds-testTime/2 {
 		return false
 	}
 	return (p.x.Now() < p.testEnds || p.x.Random.IntN(checkOdds) == 0) && p.checks.Take(p.x.Now())

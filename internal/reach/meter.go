@@ -14,18 +14,20 @@ const (
 	patience = 16
 	// minTries is the fewest tries that say anything.
 	minTries = 20
-	// The verdict rises at riseSigmas over the threshold and falls at fallSigmas
-	// under it. 50,000 nodes test four times a second, and short runs stray furthest,
-	// so both take shortRun/sqrt(tries) more.
-	riseSigmas = 2
-	fallSigmas = 1
-	shortRun   = 22
+	// The verdict rises at riseSigmas over the threshold and falls at fallSigmas under
+	// it. 50,000 nodes test four times a second, and short runs stray furthest, so both
+	// take a margin over the root of the tries more. That for rising can be the smaller,
+	// since the draws of a new view must then bear it out.
+	riseSigmas, riseMargin = 2, 10
+	fallSigmas, fallMargin = 1, 22
+	// ampleTries give an estimate within about 1%, which needs no fallSigmas.
+	ampleTries = 1500
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
 	// The estimate uses older tries for as long as it stays within agreement times
 	// the memory's size, over the root of their number, of the newer ones' estimate.
-	agreement = 1.25
+	agreement = 1.5
 )
 
 type verdict uint8
@@ -44,11 +46,18 @@ type tally struct{ tries, tried, answered, answered6 float32 }
 
 func (t *tally) live() float64 { return float64(t.answered / t.tries) }
 
-// sigmas returns how far the estimate is from a threshold, beyond what so short a run may stray.
-func (t *tally) sigmas(threshold float64) float64 {
+func (t *tally) count() count { return count{t.live(), float64(t.answered6 / t.tries)} }
+
+// side says whether the estimate is significantly over or under a threshold.
+func (t *tally) side(threshold float64) verdict {
 	root := math.Sqrt(float64(t.tries))
-	z := (t.live() - threshold) * root / math.Sqrt(threshold*max(float64(t.tried/t.tries)-threshold, 0.5))
-	return math.Copysign(max(0, math.Abs(z)-shortRun/root), z)
+	switch z := (t.live() - threshold) * root / math.Sqrt(threshold*max(float64(t.tried/t.tries)-threshold, 0.5)); {
+	case z >= riseSigmas+riseMargin/root:
+		return enough
+	case z <= -fallSigmas*max(0, 1-float64(t.tries)/ampleTries)-fallMargin/root:
+		return tooFew
+	}
+	return undecided
 }
 
 // Meter counts the live prefixes.
@@ -116,14 +125,14 @@ func (m *Meter) proves(now time.Duration, required float64) bool {
 	defer m.estimate()
 	// Tries that are still open can only raise the estimate, so they may already
 	// show that there is enough, but not that there are too few.
+	side, first := m.firstSignificant(patience, required)
 	if m.verdict != enough {
-		if side, first := m.firstSignificant(1, required); side == enough {
-			m.verdict, m.oldest = enough, first
-			return true
+		if early, since := m.firstSignificant(1, required); early == enough {
+			side, first = early, since
 		}
 	}
-	if side, first := m.firstSignificant(patience, required); side == tooFew && m.verdict != tooFew {
-		m.verdict, m.oldest = tooFew, first
+	if side != undecided && side != m.verdict {
+		m.verdict, m.oldest = side, first
 	}
 	return m.verdict == enough
 }
@@ -134,10 +143,8 @@ func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 // firstSignificant returns what the shortest significant run of tries shows, and its first tick.
 func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
 	for first, sum := range m.runs(age) {
-		if sigmas := sum.sigmas(threshold(required)); sigmas >= riseSigmas {
-			return enough, first
-		} else if sigmas <= -fallSigmas {
-			return tooFew, first
+		if side := sum.side(threshold(required)); side != undecided {
+			return side, first
 		}
 	}
 	return undecided, 0
@@ -145,11 +152,12 @@ func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
 
 // bearsOut reports whether all the tries since the last discard agree that there is enough.
 func (m *Meter) bearsOut(required float64) bool {
-	var all tally
-	for _, sum := range m.runs(1) {
-		all = sum
+	for _, age := range [...]int64{1, patience} {
+		if all := m.all(age); all.tries > 0 && all.live() >= threshold(required) {
+			return true
+		}
 	}
-	return all.tries > 0 && all.live() >= threshold(required)
+	return false
 }
 
 // doubts reports whether the latest tries suggest a cut that they can't yet prove.
@@ -165,20 +173,30 @@ func (m *Meter) doubts(required float64) bool {
 // estimate sets live from the longest run of tries that agrees with all shorter
 // ones, so that it is steady in a steady network and follows a change in seconds.
 func (m *Meter) estimate() {
-	low, high := 0.0, math.Inf(1)
 	// Until some tries have had their time, those of a second ago give a lower bound.
-	age := int64(patience)
 	if m.newest-m.oldest < patience {
-		age = patience / 4
+		if all := m.all(patience / 4); all.tries > 0 {
+			m.live = all.count()
+		}
+		return
 	}
-	for _, sum := range m.runs(age) {
+	low, high := 0.0, math.Inf(1)
+	for _, sum := range m.runs(patience) {
 		live, margin := sum.live(), agreement*float64(sum.tried/sum.tries)/math.Sqrt(float64(sum.tries))
 		if live < low || live > high {
 			return
 		}
 		low, high = max(low, live-margin), min(high, live+margin)
-		m.live = count{live, float64(sum.answered6 / sum.tries)}
+		m.live = sum.count()
 	}
+}
+
+// all sums the tries that are at least age ticks old, if there are enough to say anything.
+func (m *Meter) all(age int64) (all tally) {
+	for _, sum := range m.runs(age) {
+		all = sum
+	}
+	return all
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the

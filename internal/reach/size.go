@@ -11,10 +11,11 @@ const (
 	// A floor is floorShare of a network's live prefixes: attackers in a tenth of
 	// them are then at most 15% of any set that meets it.
 	floorShare = 2.0 / 3
-	// A node's first idea of the usual size is the mean of its first firstLook of
-	// serving. After that the size rises with the time constant riseTime.
-	firstLook = 90 * time.Second
-	riseTime  = 30 * time.Minute
+	// A size counts as lasting once it has held throughout one look. A new node's
+	// first look ends after twice firstLook of serving, and each is twice as long
+	// as the last, up to longestLook. A dip counts if it lasts an eighth of a look.
+	firstLook   = 45 * time.Second
+	longestLook = 48 * time.Minute
 	// halfLife is how slowly a node comes to accept a smaller network.
 	halfLife = 72 * time.Hour
 )
@@ -35,24 +36,29 @@ type Usual struct {
 // size if that is more. That covers a floor which the network has outgrown.
 //
 // Attackers want to raise the usual size by visiting, so that the node refuses when
-// they leave, or to wear it down by a slow cut. So it rises in about an hour, and
-// fades over days.
+// they leave, or to wear it down by a slow cut. So it rises only to what has held for
+// half of the node's life, or most of an hour, and it fades over days.
 type Size struct {
 	floors Floors
 	share  float64
 	// only is the one family whose floor is in force, or zero.
-	only prefix.Family
-	// mean follows the live prefixes, and usual its fading peak.
-	mean, usual count
-	looked      time.Duration
+	only  prefix.Family
+	usual count
+	// look is the length of the present look, of which looked has passed. Level
+	// follows the live prefixes, and lowest is its least in this look.
+	look, looked  time.Duration
+	level, lowest count
 }
 
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	s := Size{floors: saved.Floors, share: share}
-	if saved.All > 0 {
-		s.usual = count{saved.All, min(saved.IPv6, saved.All)}
-		s.mean, s.looked = s.usual, firstLook
+	s.Reset()
+	if saved.All > 0 && saved.All <= math.MaxInt32 {
+		s.usual, s.look = count{all: saved.All}, longestLook
+		if saved.IPv6 > 0 {
+			s.usual.ipv6 = min(saved.IPv6, saved.All)
+		}
 	}
 	s.fade(max(ago, 0))
 	s.SetFloors(floors)
@@ -69,7 +75,12 @@ func (s *Size) SetFloors(f Floors) {
 }
 
 // Reset forgets the usual size. The floor stays.
-func (s *Size) Reset() { s.mean, s.usual, s.looked = count{}, count{}, 0 }
+func (s *Size) Reset() { s.usual, s.look, s.looked = count{}, firstLook, -firstLook }
+
+// Scale converts the usual size to another unit, as when prefixes are regrouped.
+func (s *Size) Scale(factor float64) {
+	s.usual, s.looked = count{s.usual.all * factor, s.usual.ipv6 * factor}, -firstLook
+}
 
 // SetFamilies says in which families the host has routes, and in which peers reply.
 // Attackers can bring about silence, by being a node's only seeds. So silence
@@ -120,28 +131,24 @@ func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.share*s.
 // Whole returns the size that reach is stated against.
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/floorShare, s.Usual()) }
 
-// Lasting returns what to keep across a restart: nothing, until the first look is over.
-func (s *Size) Lasting() Usual {
-	if s.looked < firstLook {
-		return Usual{Floors: s.floors}
-	}
-	return Usual{s.usual.all, s.usual.ipv6, s.floors}
-}
+// Lasting returns what to keep across a restart.
+func (s *Size) Lasting() Usual { return Usual{s.usual.all, s.usual.ipv6, s.floors} }
 
 func (s *Size) fade(elapsed time.Duration) {
 	left := math.Exp2(-float64(elapsed) / float64(halfLife))
 	s.usual = count{s.usual.all * left, s.usual.ipv6 * left}
-	s.mean = count{min(s.mean.all, s.usual.all), min(s.mean.ipv6, s.usual.ipv6)}
 }
 
 // see notes that so many prefixes were live for a time.
 func (s *Size) see(elapsed time.Duration, live count) {
-	if first := min(elapsed, firstLook-s.looked); first > 0 {
-		weight := float64(first) / float64(firstLook)
-		s.mean, s.looked = count{s.mean.all + weight*live.all, s.mean.ipv6 + weight*live.ipv6}, s.looked+first
-	} else {
-		weight := float64(elapsed) / float64(riseTime)
-		s.mean = count{s.mean.all + weight*(live.all-s.mean.all), s.mean.ipv6 + weight*(live.ipv6-s.mean.ipv6)}
+	if s.looked <= 0 {
+		s.level, s.lowest = live, live
 	}
-	s.usual = count{max(s.usual.all, s.mean.all), max(s.usual.ipv6, s.mean.ipv6)}
+	weight := min(1, 8*float64(elapsed)/float64(s.look))
+	s.level = count{s.level.all + weight*(live.all-s.level.all), s.level.ipv6 + weight*(live.ipv6-s.level.ipv6)}
+	s.lowest = count{min(s.lowest.all, s.level.all), min(s.lowest.ipv6, s.level.ipv6)}
+	if s.looked += elapsed; s.looked >= s.look {
+		s.usual = count{max(s.usual.all, s.lowest.all), max(s.usual.ipv6, s.lowest.ipv6)}
+		s.look, s.looked = min(2*s.look, longestLook), 0
+	}
 }

@@ -64,20 +64,17 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 		i := uint16(queue[0])
 		if queue = pop(queue); v.round.add(&v.slots[i].holder) {
 			v.picked = append(v.picked, i)
+		} else if len(v.picked) < count {
+			// Otherwise its prefix would head the very next round.
+			v.passTurn(c, i)
 		}
 	}
 	if len(v.picked) < max(need, 1) {
 		return nil, len(v.picked)
 	}
 	distinct = min(count, len(v.picked))
-	n := uint32(len(v.slots))
 	for _, i := range v.picked[:distinct] {
-		t := &c.turns[i]
-		if t.deals < quickDeals {
-			t.due, t.deals = c.dealt+n*20/21+v.scatter(), t.deals+1
-		} else {
-			t.due = c.dealt + n/2 + v.x.Random.Uint32N(n)
-		}
+		v.passTurn(c, i)
 	}
 	c.dealt += uint32(distinct)
 	peers = v.round.peers[:distinct]
@@ -85,6 +82,15 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 		peers = append(peers, peers[i])
 	}
 	return peers, distinct
+}
+
+// passTurn sets a client's next turn at a slot.
+func (v *View) passTurn(c *Client, i uint16) {
+	if t, n := &c.turns[i], uint32(len(v.slots)); t.deals < quickDeals {
+		t.due, t.deals = c.dealt+n*20/21+v.scatter(), t.deals+1
+	} else {
+		t.due = c.dealt + n/2 + v.x.Random.Uint32N(n)
+	}
 }
 
 // scatter is up to six rounds of 20, in the usual view.

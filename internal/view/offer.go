@@ -30,11 +30,10 @@ type contest struct {
 	held uint8
 }
 
-// OfferPrefix lets a prefix that has just entered the memory take the slots in
-// which it outranks the holder.
+// OfferPrefix lets a prefix that has just entered the memory take a slot in which it
+// outranks the holder. It takes at most one, and a prefix leaves the memory only by
+// giving up a seat, so leaving and returning gains nothing.
 func (v *View) OfferPrefix(key prefix.Key, host prefix.Host, cell pool.Cell) {
-	// A prefix that holds a slot is not new. Otherwise an attacker could collect
-	// slots by leaving and returning.
 	if _, seated := v.seated[key]; seated || v.gate.Phase() != reach.Serving {
 		return
 	}
@@ -42,6 +41,7 @@ func (v *View) OfferPrefix(key prefix.Key, host prefix.Host, cell pool.Cell) {
 		if s := &v.slots[i]; s.ranking.Prefers(cell) && s.search == nil && v.takeTry() {
 			s.ranking.Take(cell)
 			v.invite(i, host, 0)
+			return
 		}
 	}
 }

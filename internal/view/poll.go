@@ -3,21 +3,25 @@ package view
 import (
 	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// Poll makes draws that only the meter hears of. A ping with a secret nonce shows
-// that a prefix is live as well as a challenge does, and costs neither end a signature.
+// Poll makes draws that only the meter hears of. A node that serves polls by challenge,
+// as it draws. A first proof can do with pings, which cost neither end a signature,
+// since the draws of the new view must bear it out.
 func (v *View) Poll(count int) {
 	if count == 0 || v.pool.Len() == 0 {
 		return
 	}
-	ranking := NewRanking(keyed.New(v.x.Random))
+	ranking, kind := NewRanking(keyed.New(v.x.Random)), wire.Ping
+	if v.gate.Phase() == reach.Serving {
+		kind = wire.Challenge
+	}
 	for range count {
 		a, live := v.drawPrefix(&ranking), false
 		for _, host := range a.hosts[:a.count] {
-			// Attackers lose no packets, but here a miss errs toward refusing.
-			v.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Insist: a.count == 1, Done: func(r *exchange.Reply) {
+			v.x.Ask(exchange.Request{Kind: kind, To: host, Insist: a.count == 1, Done: func(r *exchange.Reply) {
 				if r != nil && r.Flags&wire.NotServing == 0 && !live {
 					live = true
 					v.gate.Meter.Answered(a.try, !host.Is4())

@@ -1,0 +1,224 @@
+package reach
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+const step = 250 * time.Millisecond
+
+// rig draws for a gate as a view would: 20 times a second, and 315 times for a new view.
+type rig struct {
+	*Gate
+	t      *testing.T
+	random *rand.Rand
+	now    time.Duration
+	// Of population prefixes, live answer, after roundTrip.
+	population, live float64
+	roundTrip        time.Duration
+	progress         Progress
+	redraws, polls   int
+	answers          map[time.Duration][]Try
+}
+
+func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig {
+	return &rig{
+		Gate: NewGate(time.Hour, NewSize(Floors{All: floor}, floorShare, Usual{}, 0)), t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Hour,
+		population: population, live: live, roundTrip: step, progress: Progress{Filled: true}, answers: map[time.Duration][]Try{},
+	}
+}
+
+func (r *rig) step() {
+	r.now += step
+	for _, try := range r.answers[r.now] {
+		r.Meter.Answered(try, false)
+	}
+	delete(r.answers, r.now)
+	draws := 5
+	if r.Advance(r.now, r.progress) {
+		r.redraws, draws = r.redraws+1, 315
+	}
+	polls := r.Polls(r.now, r.population, r.progress.Learning)
+	r.polls += polls
+	for range draws + polls {
+		if try := r.Meter.Try(r.now, r.population); r.random.Float64() < r.live/r.population {
+			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
+		}
+	}
+}
+
+// until fails the test unless the gate is in a phase within the limit.
+func (r *rig) until(phase Phase, limit time.Duration) time.Duration {
+	r.t.Helper()
+	start := r.now
+	for ; r.Phase() != phase; r.step() {
+		if r.now-start >= limit {
+			r.t.Fatalf("with %v of %v live it is in phase %d, not %d, after %v", r.live, r.population, r.Phase(), phase, limit)
+		}
+	}
+	return r.now - start
+}
+
+// while fails the test unless the gate serves, or refuses, throughout.
+func (r *rig) while(serving bool, duration time.Duration) {
+	r.t.Helper()
+	for start := r.now; r.now-start < duration; r.step() {
+		if r.Serving(r.now) != serving {
+			r.t.Fatalf("with %v of %v live, serving is %v after %v", r.live, r.population, !serving, r.now-start)
+		}
+	}
+}
+
+func TestGhostsNeitherMakeUpTheFloorNorHideIt(t *testing.T) {
+	for seed := range uint64(20) {
+		for _, population := range []float64{1000, 2000, 5000} {
+			newRig(t, seed, 667, population, 520).while(false, 5*time.Minute)
+			newRig(t, seed, 667, population, 1000).until(Serving, time.Minute)
+		}
+	}
+}
+
+func TestSmallNetworkIsCountedExactly(t *testing.T) {
+	r := newRig(t, 1, 20, 20, 20)
+	r.until(Serving, 20*time.Second)
+	r.while(true, 5*time.Minute)
+	newRig(t, 1, 20, 19, 19).while(false, 5*time.Minute)
+}
+
+func TestDeeperCutIsNoticedSooner(t *testing.T) {
+	for left, limit := range map[float64]time.Duration{100: 7 * time.Second, 500: 11 * time.Second, 600: 45 * time.Second} {
+		var sum time.Duration
+		for seed := range uint64(50) {
+			r := newRig(t, seed, 667, 1000, 1000)
+			r.until(Serving, 5*time.Second)
+			r.while(true, 70*time.Second)
+			r.live = left
+			sum += r.until(Unproven, 2*limit)
+		}
+		if sum/50 > limit {
+			t.Errorf("a cut to %v is noticed after %v on average", left, sum/50)
+		}
+	}
+}
+
+func TestNoiseStopsNobody(t *testing.T) {
+	for seed := range uint64(10) {
+		r := newRig(t, seed, 667, 1100, 850)
+		r.until(Serving, 30*time.Second)
+		r.while(true, time.Hour)
+	}
+}
+
+func TestSlowAnswersAreNoCut(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.until(Serving, 5*time.Second)
+	r.roundTrip = 3500 * time.Millisecond
+	r.while(true, 5*time.Minute)
+}
+
+func TestEstimateIsSteadyAndFollowsAChange(t *testing.T) {
+	r := newRig(t, 1, 100, 1000, 0)
+	for _, r.live = range []float64{900, 400, 700} {
+		for range 30 * time.Second / step {
+			r.step()
+		}
+		off := 0
+		for range 2 * time.Minute / step {
+			if r.step(); math.Abs(r.Meter.Live()-r.live) > 100 {
+				off++
+			}
+		}
+		if off > 5 {
+			t.Errorf("with %v live it was over 100 off at %d steps", r.live, off)
+		}
+	}
+}
+
+func TestProgressCanOnlyDelay(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.progress = Progress{Learning: true}
+	r.until(Proven, 5*time.Second)
+	if waited := r.until(Filling, longestWait+step); waited < longestWait {
+		t.Errorf("it waited %v for a memory that still grows", waited)
+	}
+	r.while(false, time.Minute)
+	r.progress.Filled = true
+	if r.until(Serving, step); r.redraws != 1 {
+		t.Errorf("it drew %d views", r.redraws)
+	}
+}
+
+// The cut comes between the proof and the view.
+func TestViewMustBearOutTheProof(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, 667, 1000, 1000)
+		r.progress.Learning = true
+		r.until(Proven, 5*time.Second)
+		r.while(false, longestWait-2*step)
+		r.live = 500
+		r.while(false, time.Minute)
+	}
+}
+
+func TestAnswersToEarlierTriesDoNotCountForANewView(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.progress.Learning = true
+	r.until(Proven, 5*time.Second)
+	r.now += step
+	for range 1000 {
+		r.answers[r.now+step] = append(r.answers[r.now+step], r.Meter.Try(r.now, 1000))
+	}
+	r.now -= step
+	r.progress.Learning, r.live = false, 100
+	r.while(false, time.Minute)
+}
+
+func TestProofLapsesInAStall(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.until(Serving, 5*time.Second)
+	if !r.Serving(r.now+longestStall) || r.Serving(r.now+longestStall+step) {
+		t.Error("the proof does not last for just the longest stall")
+	}
+	r.now += longestStall
+	r.step()
+	if r.until(Serving, 5*time.Second); r.redraws != 2 {
+		t.Errorf("it drew %d views", r.redraws)
+	}
+}
+
+func TestShortfallIsTakenForYouthOnlyAtFirst(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 100)
+	if r.while(false, joinTime-time.Second); r.CutOff() {
+		t.Error("a newcomer is cut off")
+	}
+	if r.while(false, 2*time.Second); !r.CutOff() {
+		t.Error("it is still not cut off")
+	}
+	r = newRig(t, 1, 667, 1000, 1000)
+	r.until(Serving, 5*time.Second)
+	r.live = 100
+	if r.until(Unproven, 8*time.Second); !r.CutOff() {
+		t.Error("a node that has served is not cut off")
+	}
+}
+
+func TestPollsHastenAProof(t *testing.T) {
+	for seed := range uint64(20) {
+		newRig(t, seed, 667, 1000, 950).until(Filling, time.Second)
+	}
+}
+
+func TestPollsAreFewWhileADoubtLastsAndNoneWithoutOne(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.until(Serving, 5*time.Second)
+	r.polls = 0
+	if r.while(true, 5*time.Minute); r.polls > 0 {
+		t.Errorf("it polled %d times for nothing", r.polls)
+	}
+	r.live = 720
+	if r.while(true, 5*time.Minute); r.polls == 0 || r.polls > 5*mostPolls {
+		t.Errorf("it polled %d times", r.polls)
+	}
+}

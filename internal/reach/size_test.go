@@ -1,0 +1,97 @@
+package reach
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// watch has a node serve among so many prefixes, a quarter of them IPv6.
+func (s *Size) watch(duration time.Duration, live float64) {
+	for range duration / time.Second {
+		s.fade(time.Second)
+		s.see(time.Second, count{live, live / 4})
+	}
+}
+
+func settled(floors Floors) *Size {
+	s := NewSize(floors, floorShare, Usual{}, 0)
+	s.watch(3*time.Hour, 1200)
+	return &s
+}
+
+func wantRequired(t *testing.T, s *Size, when string, low, high float64) {
+	t.Helper()
+	if got := s.Required(); !(got >= low && got <= high) {
+		t.Errorf("%s it requires %.1f, want %v to %v", when, got, low, high)
+	}
+}
+
+func TestUsualSizeRisesInHoursAndFadesInDays(t *testing.T) {
+	s := settled(Floors{All: 100})
+	wantRequired(t, s, "at first", 790, 800)
+	s.watch(time.Minute, 2400)
+	wantRequired(t, s, "after a visit", 790, 830)
+	s.watch(2*time.Hour, 2400)
+	wantRequired(t, s, "after lasting growth", 1500, 1600)
+	s.watch(3*time.Hour, 1600)
+	wantRequired(t, s, "after hours of less", 1480, 1600)
+	s.watch(72*time.Hour, 1600)
+	wantRequired(t, s, "after days of less", 1060, 1070)
+}
+
+func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
+	floors := Floors{All: 100}
+	saved := settled(floors).Lasting()
+	for ago, want := range map[time.Duration]float64{-1000 * time.Hour: 800, time.Second: 800, halfLife: 400, 100 * halfLife: 100} {
+		s := NewSize(floors, floorShare, saved, ago)
+		wantRequired(t, &s, ago.String()+" later", 0.98*want, want)
+	}
+}
+
+func TestOnlyALowerFloorStartsTheUsualSizeAfresh(t *testing.T) {
+	before := Floors{100, 80, 20}
+	for floors, want := range map[Floors]float64{
+		before: 800, {200, 90, 30}: 800, {100, 0, 0}: 800, {900, 80, 20}: 900,
+		{99, 80, 20}: 99, {100, 79, 20}: 100, {100, 80, 19}: 100,
+	} {
+		running := settled(before)
+		restarted := NewSize(floors, floorShare, running.Lasting(), 0)
+		running.SetFloors(floors)
+		wantRequired(t, running, "with new floors", 0.98*want, want)
+		wantRequired(t, &restarted, "after a restart", 0.98*want, want)
+	}
+}
+
+func TestFamilyFloorIsInForceOnlyWhileTheOtherFamilyFails(t *testing.T) {
+	const both = prefix.IPv4 | prefix.IPv6
+	for _, c := range []struct {
+		floors           Floors
+		routed, replying prefix.Family
+		floor            int
+		required         float64
+	}{
+		{Floors{400, 300, 100}, both, both, 400, 800},
+		{Floors{400, 300, 100}, both, 0, 400, 800},
+		{Floors{400, 300, 100}, prefix.IPv4, 0, 300, 600},
+		{Floors{400, 300, 100}, prefix.IPv6, prefix.IPv6, 100, 200},
+		{Floors{400, 300, 100}, both, prefix.IPv4, 300, 600},
+		{Floors{400, 300, 100}, both, prefix.IPv6, 400, 800},
+		{Floors{All: 400}, prefix.IPv4, prefix.IPv4, 400, 800},
+	} {
+		s := settled(c.floors)
+		if s.SetFamilies(c.routed, c.replying); s.Floor() != c.floor || math.Abs(s.Required()/c.required-1) > 0.02 {
+			t.Errorf("%+v: the floor is %d, and it requires %.0f", c, s.Floor(), s.Required())
+		}
+	}
+}
+
+func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
+	for floor, want := range map[int]float64{100: 1200, 1000: 1500} {
+		if got := settled(Floors{All: floor}).Whole(); math.Abs(got/want-1) > 0.02 {
+			t.Errorf("with a floor of %d the whole is %.0f", floor, got)
+		}
+	}
+}

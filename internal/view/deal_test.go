@@ -1,0 +1,71 @@
+package view
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// filled returns a usual view whose slots are shared by so many prefixes.
+func filled(groups int) *View {
+	random := rand.New(rand.NewPCG(1, 2))
+	v := New(exchange.New(exchange.Config{}, random, 0), newPool(random), nil, 20, Hooks{})
+	for i := range v.slots {
+		v.hold(i, peer(1+i%groups, 0))
+	}
+	return v
+}
+
+func (v *View) hold(i int, p *Peer) {
+	v.slots[i].ends = time.Hour
+	v.put(i, p, exchange.Contact{Host: p.Host})
+}
+
+// The client's count of samples wraps on the way.
+func TestEverySlotIsDealtEquallyOften(t *testing.T) {
+	v, client, counts := filled(usualSlots), &Client{dealt: math.MaxUint32 - 500}, map[prefix.Host]int{}
+	for range 4 * usualSlots / 20 {
+		peers, _ := v.Deal(0, client, 20, 8, nil)
+		for _, p := range peers {
+			counts[p.Host]++
+		}
+	}
+	for i := range usualSlots {
+		if n := counts[peer(1+i, 0).Host]; n < 3 || n > 5 {
+			t.Fatalf("slot %d was dealt %d times, want about 4", i, n)
+		}
+	}
+}
+
+func TestTooFewStaleOrTwinPeersAreRefused(t *testing.T) {
+	twins, twin := filled(7), peer(8, 0)
+	twin.Key = peer(1, 0).Key
+	twins.hold(7, twin)
+	for name, c := range map[string]struct {
+		view *View
+		now  time.Duration
+		want int
+	}{"seven": {filled(7), 0, 7}, "stale": {filled(160), MaxAge, 0}, "one key twice": {twins, 0, 7}} {
+		if peers, distinct := c.view.Deal(c.now, nil, 1, 8, nil); peers != nil || distinct != c.want || c.view.Distinct(c.now, 8) != c.want {
+			t.Errorf("%s: %d peers dealt, %d distinct", name, len(peers), distinct)
+		}
+	}
+}
+
+func TestDealingAllocatesNothing(t *testing.T) {
+	v, buf := filled(usualSlots), make([]*Peer, 0, 20)
+	if allocations := testing.AllocsPerRun(100, func() { v.Deal(0, nil, 20, 8, buf) }); allocations > 0 {
+		t.Errorf("%v allocations a round", allocations)
+	}
+}
+
+func BenchmarkDeal(b *testing.B) {
+	v, buf := filled(usualSlots), make([]*Peer, 0, 20)
+	for b.Loop() {
+		v.Deal(0, nil, 20, 8, buf)
+	}
+}

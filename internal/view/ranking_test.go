@@ -1,0 +1,99 @@
+package view
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/keyed"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
+)
+
+var rules prefix.Rules
+
+func peer(group, address int) *Peer {
+	h := prefix.V4(uint32(group)<<16|uint32(address), 1)
+	return &Peer{Host: h, Prefix: rules.Of(h), Key: sign.Key{byte(group), byte(address), byte(group >> 8)}}
+}
+
+func newPool(random *rand.Rand) *pool.Pool {
+	return pool.New(pool.Capacity, random, func(prefix.Host) uint8 { return 0 })
+}
+
+func TestRankingIsUniformByPrefixThenSubnet(t *testing.T) {
+	const groups, draws = 50, 200_000
+	random := rand.New(rand.NewPCG(1, 2))
+	p := newPool(random)
+	lone := peer(0, 0x200)
+	for _, q := range []*Peer{peer(0, 0x101), peer(0, 0x102), peer(0, 0x103), lone} {
+		p.Hear(q.Prefix, q.Host)
+	}
+	for group := 1; group < groups; group++ {
+		p.Hear(peer(group, 0).Prefix, peer(group, 0).Host)
+	}
+	wins, loneWins := map[prefix.Key]float64{}, 0.0
+	for range draws {
+		r := NewRanking(keyed.New(random))
+		key, hosts := r.Next(p, nil)
+		if wins[key]++; hosts[0] == lone.Host {
+			loneWins++
+		}
+	}
+	chi := 0.0
+	for _, n := range wins {
+		chi += (n - draws/groups) * (n - draws/groups) / (draws / groups)
+	}
+	// 85.4 is the 99.9th percentile at 49 degrees of freedom.
+	if len(wins) != groups || chi > 85.4 {
+		t.Errorf("%d prefixes won, chi-square %.1f", len(wins), chi)
+	}
+	if share := loneWins / wins[lone.Prefix]; math.Abs(share-0.5) > 0.03 {
+		t.Errorf("a host alone in one of two subnets won %.2f of its prefix", share)
+	}
+}
+
+// A slot that has settled must prefer exactly the newcomers that would have won
+// had they been there from the start.
+func TestNewcomerIsPreferredOnlyIfItWouldHaveWon(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	p := newPool(random)
+	for group := range 10 {
+		p.Hear(peer(group, 0).Prefix, peer(group, 0).Host)
+	}
+	newcomer, preferred := peer(3, 0), 0
+	for range 2000 {
+		seed := keyed.New(random)
+		p.Forget(newcomer.Prefix, newcomer.Host, false)
+		early, late := NewRanking(seed), NewRanking(seed)
+		early.Next(p, nil)
+		_, cell := p.Hear(newcomer.Prefix, newcomer.Host)
+		if winner, _ := late.Next(p, nil); early.Prefers(cell) != (winner == newcomer.Prefix) {
+			t.Fatalf("prefers the newcomer: %v, but the winner is %x", early.Prefers(cell), winner)
+		} else if winner == newcomer.Prefix {
+			preferred++
+		}
+	}
+	if preferred < 150 || preferred > 250 {
+		t.Errorf("one prefix of ten won %d of 2,000 slots", preferred)
+	}
+}
+
+func TestCellIsTakenOnlyOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	p, taken := newPool(random), 0
+	p.Hear(peer(0, 0).Prefix, peer(0, 0).Host)
+	for range 100 {
+		r := NewRanking(keyed.New(random))
+		if r.Next(p, nil); r.Prefers(1) {
+			taken++
+			if r.Take(1); r.Prefers(1) {
+				t.Fatal("it still prefers the cell")
+			}
+		}
+	}
+	if taken == 0 {
+		t.Error("no slot preferred the spare cell")
+	}
+}

@@ -59,16 +59,19 @@ func newLister(x *exchange.Exchange) lister {
 // List returns the reply to a pull, until the next call.
 func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.Flags) {
 	s := shape{wholeRoom, pull.Flags&wire.Long != 0, pull.Flags&wire.Crawl == 0}
-	if s.packed && s.callers && pull.Slice.Count == 0 {
-		s.room = halfRoom
-	}
-	s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), s.room)
 	// While a whole network starts, a node's latest finds are what its peers lack.
-	if pull.Slice.Count == 0 || !l.mature {
+	sliced := pull.Slice.Count > 0 && l.mature
+	turn := crawlTurn
+	if sliced {
+		turn = sliceTurn
+	} else if s.packed && s.callers {
+		s.room, turn = halfRoom, gossipTurn
+	}
+	// A slice is written for each caller, so none is left to those who ask too often.
+	if s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), turn, s.room); !sliced || s.room < wholeRoom {
 		return l.firstHand(s), 0
 	}
-	// No address takes under three bytes.
-	hosts, more := l.pool.AppendSlice(make([]prefix.Host, 0, wire.MaxPacked), pull.Slice, min(s.room/3, wire.MaxPacked))
+	hosts, more := l.pool.AppendSlice(make([]prefix.Host, 0, wire.MaxPacked), pull.Slice, wire.MaxPacked)
 	var sent int
 	if l.lister.slice, sent = wire.AppendList(l.lister.slice[:0], hosts, s.room, s.packed); more || sent < len(hosts) {
 		return l.lister.slice, wire.Sliced | wire.More
@@ -76,10 +79,17 @@ func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.F
 	return l.lister.slice, wire.Sliced
 }
 
+// The kinds of list that a prefix has a turn at.
+const (
+	gossipTurn uint64 = iota
+	crawlTurn
+	sliceTurn
+)
+
 // allow returns how much of the room that a caller asks for it gets.
-func (s *lister) allow(now time.Duration, caller prefix.Key, room int) int {
+func (s *lister) allow(now time.Duration, caller prefix.Key, turn uint64, room int) int {
 	switch {
-	case s.turns.Add(now, uint64(caller), uint64(room)), room == wholeRoom && s.whole.Take(now):
+	case s.turns.Add(now, uint64(caller), turn), room == wholeRoom && s.whole.Take(now):
 		return room
 	case s.halves.Take(now):
 		return halfRoom
@@ -98,6 +108,7 @@ func (l *Learner) firstHand(s shape) wire.Tips {
 		return list.tips
 	}
 	hosts, n := make([]prefix.Host, 0, wire.MaxPacked+2), 0
+	// No address takes under three bytes.
 	most := min(s.room/3, wire.MaxPacked)
 	for i := 0; i < min(most, foundRoom) && !s.callers; i++ {
 		hosts = l.lister.found.appendNth(hosts, i, now)

@@ -1,0 +1,87 @@
+"""Making and verifying Answers, as "The signature" in docs/protocol.md says."""
+
+import hashlib
+from dataclasses import dataclass
+
+from nacl import bindings
+from nacl.exceptions import CryptoError
+from nacl.signing import SigningKey
+from wire import Host, Packet, cut, split
+
+ORDER = 2**252 + 27742317777372353535851937790883648493
+IDENTITY = (1).to_bytes(32, "little")
+add = bindings.crypto_core_ed25519_add
+
+
+@dataclass(frozen=True)
+class Answer:
+    observed: Host
+    key: bytes
+    service_port: int
+    service_key: bytes
+    path: list[bytes]
+
+
+def transcript(
+    digest: bytes, root: bytes, target: Host, flags: int, port: int, service_key: bytes
+) -> bytes:
+    head = b"peersample answer 1\0" + digest + root + target.encode()
+    return head + bytes([flags]) + port.to_bytes(2) + service_key
+
+
+def sign(
+    key: SigningKey,
+    digest: bytes,
+    nonce: bytes,
+    caller: Host,
+    target: Host,
+    flags: int,
+    port: int = 0,
+    service_key: bytes = b"",
+) -> bytes:
+    """Return the body of an Answer with no path."""
+    signed = key.sign(transcript(digest, nonce, target, flags, port, service_key))
+    service = port.to_bytes(2) + bytes([len(service_key)]) + service_key
+    return nonce + caller.encode() + bytes(key.verify_key) + signed.signature + service
+
+
+def verify(digest: bytes, packet: Packet, target: Host) -> Answer:
+    """Read an Answer, or raise ValueError unless the target has signed it."""
+    body = packet.body
+    observed, key, signature = Host.decode(body[16:34]), body[34:66], body[66:130]
+    port = int.from_bytes(body[130:132])
+    service_key, rest = cut(body[133:], body[132])
+    root, path = packet.nonce, split(rest, 16)
+    for sibling in path:
+        root = hashlib.sha256(min(root, sibling) + max(root, sibling)).digest()[:16]
+    message = transcript(digest, root, target, packet.flags, port, service_key)
+    if not holds(key, signature, message):
+        raise ValueError("a bad signature")
+    return Answer(observed, key, port, service_key, path)
+
+
+def times_eight(point: bytes) -> bytes:
+    for _ in range(3):
+        point = add(point, point)
+    return point
+
+
+def holds(a: bytes, signature: bytes, message: bytes) -> bool:
+    """Check the cofactored equation. libsodium's own verifier is cofactorless."""
+    r, s = signature[:32], int.from_bytes(signature[32:], "little")
+    k = int.from_bytes(hashlib.sha512(r + a + message).digest(), "little") % ORDER
+    try:
+        # A sum is encoded canonically, and adding what is no point fails.
+        if add(a, IDENTITY) != a or add(r, IDENTITY) != r:
+            return False
+    except CryptoError:
+        return False
+    if s >= ORDER or times_eight(a) == IDENTITY:
+        return False
+    sb = ka = IDENTITY  # libsodium refuses to multiply by zero
+    if s:
+        sb = bindings.crypto_scalarmult_ed25519_base_noclamp(signature[32:])
+    if k:
+        scalar = k.to_bytes(32, "little")
+        ka = bindings.crypto_scalarmult_ed25519_noclamp(scalar, times_eight(a))
+    return times_eight(sb) == add(times_eight(r), ka)

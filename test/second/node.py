@@ -1,0 +1,201 @@
+"""A minimal node, written from docs/protocol.md to show that the page is enough.
+
+Others sample it. It verifies them and reads their lists, and prints a line of JSON
+for each. It draws no samples and has no quotas, so it keeps to loopback.
+"""
+
+import argparse
+import asyncio
+import hmac
+import json
+import os
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import replace
+from ipaddress import ip_address
+from typing import Any, TypeVar
+
+import answer
+import wire
+from nacl.signing import SigningKey
+from wire import Host, Kind, Packet
+
+MAX_KNOWN = 1000
+VERIFIED_FOR = 30
+COOKIE_PERIOD = 120
+# Challenges that arrive together may share a signature.
+BURST = 3
+
+T = TypeVar("T")
+
+
+def report(event: str, peer: Host, **fields: object) -> None:
+    print(json.dumps({"event": event, "peer": str(peer), **fields}), flush=True)
+
+
+class Node(asyncio.DatagramProtocol):
+    transport: asyncio.DatagramTransport
+
+    def __init__(self, network: str, own: Host, port: int, service_key: bytes) -> None:
+        self.digest, self.own = wire.network_digest(network), own
+        self.service = port, service_key
+        self.key, self.secret = SigningKey.generate(), os.urandom(32)
+        self.started = time.monotonic()
+        # When each known host was last verified, if ever.
+        self.known: dict[Host, float | None] = {}
+        self.open: dict[tuple[Host, bytes], Callable[[Packet], None]] = {}
+
+    def send(self, to: Host, packet: Packet) -> None:
+        self.transport.sendto(packet.encode(self.digest), (str(to.ip), to.port))
+
+    def cookie(self, caller: Host, age: int = 0) -> bytes:
+        period = int(time.time() // COOKIE_PERIOD) - age
+        message = caller.encode() + period.to_bytes(8)
+        return hmac.digest(self.secret, message, "sha256")[:8]
+
+    def learn(self, host: Host) -> None:
+        if host.ip.is_loopback and host != self.own and len(self.known) < MAX_KNOWN:
+            self.known.setdefault(host, None)
+
+    def datagram_received(self, data: bytes, addr: tuple[str | Any, int]) -> None:
+        source = Host(ip_address(addr[0]), addr[1])
+        try:
+            packet = Packet.decode(data, self.digest)
+            if packet.kind not in (Kind.COOKIE, Kind.ANSWER, Kind.PEERS):
+                self.serve(source, packet)
+            elif waiting := self.open.get((source, packet.nonce)):
+                waiting(packet)
+        except ValueError as error:
+            report("fault", source, reason=str(error), packet=data.hex())
+
+    def serve(self, caller: Host, request: Packet) -> None:
+        def reply(kind: Kind, body: bytes) -> None:
+            self.send(caller, Packet(kind, 0, self.cookie(caller), body))
+
+        nonce = request.nonce
+        proven = request.cookie in (self.cookie(caller), self.cookie(caller, age=1))
+        if request.kind == Kind.CHALLENGE:
+            if Host.decode(request.body[16:34]) != self.own:
+                raise ValueError("a challenge for another host")
+            body = answer.sign(
+                self.key, self.digest, nonce, caller, self.own, 0, *self.service
+            )
+            reply(Kind.ANSWER, body)
+        elif request.kind == Kind.PULL and proven:
+            since = time.monotonic() - VERIFIED_FOR
+            fresh = [h for h, at in self.known.items() if at is not None and at > since]
+            random.shuffle(fresh)
+            reply(Kind.PEERS, nonce + wire.encode_list(fresh[:64]))
+        elif request.kind in (Kind.PING, Kind.PULL):
+            reply(Kind.COOKIE, nonce + caller.encode())
+        announces = request.kind in (Kind.PULL, Kind.PUSH)
+        if proven and announces and request.flags & wire.ANNOUNCE:
+            self.learn(caller)
+
+    async def ask(
+        self, peer: Host, request: Packet, due: Kind, read: Callable[[Packet], T]
+    ) -> tuple[Packet, T]:
+        """Return the first reply that read accepts, or raise TimeoutError."""
+        nonce = os.urandom(16)
+        request = replace(request, body=nonce + request.body)
+        result: asyncio.Future[tuple[Packet, T]] = asyncio.Future()
+        may_retry = True
+
+        def receive(reply: Packet) -> None:
+            nonlocal request, may_retry
+            if reply.kind == due and not result.done():
+                result.set_result((reply, read(reply)))
+            elif reply.kind == Kind.COOKIE and may_retry:
+                request, may_retry = replace(request, cookie=reply.cookie), False
+                self.send(peer, request)
+
+        self.open[peer, nonce] = receive
+        try:
+            for _ in range(2):
+                self.send(peer, request)
+                await asyncio.wait([result], timeout=1.75)
+                if result.done():
+                    return result.result()
+            raise TimeoutError
+        finally:
+            del self.open[peer, nonce]
+
+    async def challenge(self, peer: Host, cookie: bytes) -> None:
+        asked = time.monotonic()
+        flags = wire.ANNOUNCE if asked < self.started + 60 else 0
+        request = Packet(Kind.CHALLENGE, flags, cookie, peer.encode())
+        reply, found = await self.ask(
+            peer, request, Kind.ANSWER, lambda p: answer.verify(self.digest, p, peer)
+        )
+        if not reply.flags & wire.NOT_SERVING:
+            self.known[peer] = asked
+        report("answer", peer, id=found.key.hex(), path=len(found.path))
+        if reply.flags & wire.WANTED and found.observed == self.own:
+            self.send(peer, Packet(Kind.PUSH, wire.ANNOUNCE, reply.cookie, b""))
+
+    async def pull(self, peer: Host, cookie: bytes, flags: int, buckets: int) -> None:
+        first = random.randrange(256) if buckets else 0
+
+        def read(reply: Packet) -> tuple[list[Host], list[Host]]:
+            packed, plain = wire.decode_list(reply.body[16:])
+            if packed and not flags & wire.LONG:
+                raise ValueError("a packed part that was not asked for")
+            places = [(h.bucket() - first) % 256 for h in packed + plain]
+            if reply.flags & wire.SLICED and max(places, default=0) >= buckets:
+                raise ValueError(f"a host outside {buckets} buckets from {first} on")
+            return packed, plain
+
+        request = Packet(Kind.PULL, flags, cookie, bytes([first]) + buckets.to_bytes(2))
+        reply, (packed, plain) = await self.ask(peer, request, Kind.PEERS, read)
+        for host in packed + plain:
+            self.learn(host)
+        report(
+            "list",
+            peer,
+            packed=[str(h) for h in packed],
+            plain=[str(h) for h in plain],
+            buckets=buckets if reply.flags & wire.SLICED else 0,
+        )
+
+    async def visit(self, peer: Host) -> None:
+        """Ping, challenge and pull. Each form of list gets its turn."""
+        ping = Packet(Kind.PING, 0, wire.NO_COOKIE, b"")
+        reply, observed = await self.ask(
+            peer, ping, Kind.COOKIE, lambda p: Host.decode(p.body[16:])
+        )
+        flags = wire.ANNOUNCE if observed == self.own else 0
+        flags |= random.choice([0, wire.LONG])
+        await asyncio.gather(
+            self.pull(peer, reply.cookie, flags, random.choice([0, 100, 256])),
+            *(self.challenge(peer, reply.cookie) for _ in range(BURST)),
+        )
+
+
+async def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--network", required=True)
+    parser.add_argument("--listen", required=True, type=Host.parse)
+    parser.add_argument("--seed", required=True, type=Host.parse)
+    parser.add_argument("--service-port", type=int, default=0)
+    parser.add_argument("--service-key", type=bytes.fromhex, default=b"")
+    args = parser.parse_args()
+    if not (args.listen.ip.is_loopback and args.seed.ip.is_loopback):
+        parser.error("--listen and --seed must be loopback addresses")
+    if not 0 <= args.service_port < 2**16 or len(args.service_key) > 64:
+        parser.error("a service has a port up to 65535, and a key of up to 64 bytes")
+
+    node = Node(args.network, args.listen, args.service_port, args.service_key)
+    node.transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
+        lambda: node, local_addr=(str(node.own.ip), node.own.port)
+    )
+    report("started", node.own, id=bytes(node.key.verify_key).hex())
+    while True:
+        with suppress(TimeoutError):
+            await node.visit(random.choice([args.seed, *node.known]))
+        await asyncio.sleep(0.1)
+
+
+if __name__ == "__main__":
+    asyncio.run(main())

@@ -478,3 +478,91 @@ func TestStatusSaysWhatCameOfEachSeed(t *testing.T) {
 		t.Errorf("the seeds that stay are %v", n.status().Seeds)
 	}
 }
+
+func TestFirstSaveOnAPoorLinkKeepsTheMemory(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSiege(t, 5000, seed)
+		s.lag, s.loss = 2*time.Second, 0.36
+		s.join(Config{Saved: s.decayedDisk(1), Downtime: time.Hour})
+		s.passUntil(true, time.Minute)
+		if saved := len(s.victim.Snapshot().Hosts); saved < 4000 {
+			t.Errorf("siege %d: it saves %d hosts", seed, saved)
+		}
+	}
+}
+
+// The only seed dies as soon as it has answered, and the pings that audit its list are lost.
+func TestOneListFromASeedIsEnough(t *testing.T) {
+	inEachRelease(t, func(t *testing.T, slicers float64) {
+		s := newSiege(t, 2000, 1)
+		s.slicers = slicers
+		s.join(Config{Seeds: []prefix.Host{public(s.prefixes - 1)}})
+		for s.victim.status().Counters.PullsAnswered == 0 {
+			s.step()
+		}
+		s.thaw, s.loss = never, 1
+		s.pass(4 * time.Second)
+		s.loss = 0
+		s.passUntil(true, time.Minute)
+	})
+}
+
+func TestSlowLinkDoesNotFillTheViewWithAttackers(t *testing.T) {
+	besiege(t, 200, func(s *siege) Config {
+		s.lag = 2500 * time.Millisecond
+		s.tell(lies[0])
+		return Config{Saved: s.decayedDisk(1)}
+	})
+}
+
+// Every prefix is known, but the honest hosts have all moved.
+func TestOldDiskIsRenewedBeforeServing(t *testing.T) {
+	inEachRelease(t, func(t *testing.T, slicers float64) {
+		s := newSiege(t, 5000, 1)
+		s.slicers = slicers
+		s.join(Config{Saved: s.decayedDisk(lastPrefix), Downtime: 24 * time.Hour})
+		if s.passUntil(true, time.Minute); s.known() < s.prefixes*91/100 {
+			t.Errorf("it serves knowing a live host in %d of %d prefixes", s.known(), s.prefixes)
+		}
+	})
+}
+
+// The honest seed is late, and no disk or clock may stand in for it.
+func TestNoDiskGivesAnUnfairView(t *testing.T) {
+	t.Parallel()
+	lowSize := func(saved Snapshot) Snapshot {
+		saved.Usual /= 16
+		return saved
+	}
+	tiny := Snapshot{Usual: 300, Hosts: []prefix.Host{public(0)}}
+	for name, disk := range map[string]func(*siege) Config{
+		"of a far smaller network":   func(*siege) Config { return Config{Saved: tiny, Downtime: 1000 * time.Hour} },
+		"with the clock set back":    func(*siege) Config { return Config{Saved: tiny, Downtime: -time.Hour} },
+		"half dead, with a low size": func(s *siege) Config { return Config{Saved: lowSize(s.decayedDisk(2))} },
+		"all dead, with a low size":  func(s *siege) Config { return Config{Saved: lowSize(s.decayedDisk(lastPrefix))} },
+		"mostly dead, saved again": func(s *siege) Config {
+			s.join(Config{Saved: s.decayedDisk(6), Downtime: time.Hour})
+			return Config{Saved: s.victim.Snapshot(), Downtime: time.Second}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			besiege(t, 3000, func(s *siege) Config {
+				s.tell(lies[0])
+				s.thaw = s.now + 25*time.Second
+				return disk(s)
+			})
+		})
+	}
+}
+
+func TestLastOfManySeedsIsHeard(t *testing.T) {
+	besiege(t, 1000, func(s *siege) (cfg Config) {
+		s.tell(lies[2])
+		for i := range MaxSeeds - 1 {
+			cfg.Seeds = append(cfg.Seeds, public(i))
+		}
+		cfg.Seeds = append(cfg.Seeds, public(s.prefixes-1))
+		return cfg
+	})
+}

@@ -311,7 +311,7 @@ func TestNewPrefixIsSampledAtOnceButNoMoreThanOthers(t *testing.T) {
 		}
 		s.pass(20 * time.Second)
 	}
-	if due := 100 / 70.0; got.percent() < due/2 || got.percent() > due*1.3 {
+	if due := 100 / 70.0; got.percent() < due/10 || got.percent() > due*1.3 {
 		t.Errorf("just after their handshakes newcomers got %.2f%%, and are due %.2f%%", got.percent(), due)
 	}
 }

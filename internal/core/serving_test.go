@@ -520,3 +520,66 @@ func TestSilenceDoesNotLeaveANodeWithTheLesserFamilysFloor(t *testing.T) {
 	s.join(Config{MinPrefixesIPv4: 590, MinPrefixesIPv6: 80})
 	s.passWhile(false, 2*time.Minute)
 }
+
+// Seats go to those who answer challenges, so no other sign of life may hide a cut.
+func TestPeersThatAnswerOnlyPingsDoNotCount(t *testing.T) {
+	t.Parallel()
+	for _, draws := range []int{MinDraws, DefaultDraws} {
+		s := newSiege(t, 2000, 1)
+		s.settle(Config{DrawsPerSecond: draws})
+		s.honest = func(i int, request, _ *wire.Packet) time.Duration {
+			if request.Kind == wire.Challenge && i%3 > 0 {
+				return never
+			}
+			return 0
+		}
+		s.passUntil(false, notice)
+		s.passWhile(false, time.Minute)
+		s.restart(time.Second, 0)
+		s.passWhile(false, time.Minute)
+	}
+}
+
+// The two /16s of each /15 are one prefix under the new rules.
+func TestNewRulesRegroupTheMemoryAndTheProof(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSiege(t, 300, seed)
+		s.settle(Config{})
+		s.pass(time.Duration(seed) * Step)
+		s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
+		s.passUntil(false, notice)
+		s.passWhile(false, time.Minute)
+		if known := s.victim.status().Remembered; known != 150 {
+			t.Errorf("it remembers %d prefixes of 150", known)
+		}
+	}
+}
+
+// One that lasts for over half of a node's life so far can't be told from growth.
+func TestVisitStopsNobody(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		visitors      int
+		after, length time.Duration
+	}{
+		{40, 3 * time.Minute, 30 * time.Second},
+		{200, 25 * time.Minute, 10 * time.Minute},
+		{40, 0, 30 * time.Second},
+		{200, 0, 30 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newSiege(t, 60, 1)
+			s.join(Config{Seeds: []prefix.Host{public(30)}})
+			s.passUntil(true, time.Minute)
+			s.pass(c.after)
+			s.prefixes += c.visitors
+			s.pass(c.length)
+			if known := s.victim.status().Remembered; known < s.prefixes*9/10 {
+				t.Fatalf("it missed the visit: %s", s.describe())
+			}
+			s.prefixes = 60
+			s.passWhile(true, 3*time.Minute)
+		})
+	}
+}

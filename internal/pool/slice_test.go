@@ -23,7 +23,7 @@ func TestPrefixIsListedOnceItIsConfirmed(t *testing.T) {
 	}{
 		"heard of once":       {func(*Pool) {}, nil},
 		"heard of twice":      {func(p *Pool) { p.rumour(first) }, []prefix.Host{first}},
-		"heard of by another": {func(p *Pool) { p.rumour(second) }, []prefix.Host{second}},
+		"heard of by another": {func(p *Pool) { p.rumour(second) }, nil},
 		"a caller":            {func(p *Pool) { p.Vouch(key, second) }, []prefix.Host{second}},
 		"drawn":               {func(p *Pool) { p.rumour(first); p.Prove(key, second) }, []prefix.Host{second}},
 		"one host gone":       {func(p *Pool) { p.Prove(key, second); p.Forget(key, second, false) }, []prefix.Host{first}},

@@ -95,3 +95,17 @@ func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
 		}
 	}
 }
+
+func TestNoSavedSizeUndoesTheFloor(t *testing.T) {
+	odd := []float64{math.NaN(), math.Inf(1), math.Inf(-1), -5, 0, 500}
+	for _, all := range odd {
+		for _, ipv6 := range odd {
+			for _, family := range []prefix.Family{0, prefix.IPv4, prefix.IPv6} {
+				s := NewSize(Floors{100, 100, 100}, floorShare, Usual{All: all, IPv6: ipv6}, time.Hour)
+				if s.SetFamilies(family, family); !(s.Required() >= 100 && s.Required() < 1e9) {
+					t.Fatalf("with %v saved, %v of them IPv6, it requires %v", all, ipv6, s.Required())
+				}
+			}
+		}
+	}
+}

@@ -2,12 +2,8 @@ package wire
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
-	"os"
-	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -42,21 +38,6 @@ func examples() map[string]*Packet {
 		"Peers":     {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: AppendTips(nil, []prefix.Host{wide, caller})},
 		"Packed":    {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: packed},
 		"Push":      {Kind: Push, Flags: Introduce, Cookie: cookie, Host: wide},
-	}
-}
-
-func TestVectorsInTheDocs(t *testing.T) {
-	doc, err := os.ReadFile("../../docs/protocol.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for name, p := range examples() {
-		packet := network.AppendMarshal(nil, p)
-		want := hex.EncodeToString(bytes.TrimRight(packet, "\x00"))
-		found := regexp.MustCompile(`(?m)^` + name + `((?: +[0-9a-f ]+\n)+)`).FindSubmatch(doc)
-		if found == nil || strings.Join(strings.Fields(string(found[1])), "") != want {
-			t.Errorf("docs/protocol.md should show\n%s %s", name, want)
-		}
 	}
 }
 

@@ -44,7 +44,7 @@ func TestLiesStayInsideTheSliceAndSayWhenTheyEndEarly(t *testing.T) {
 }
 
 func TestLiarsTellEveryKindOfSlice(t *testing.T) {
-	r, slice := newRig(t, "nodes = 5000\n"+using(scenario.Poison)), wire.Slice{Count: 32}
+	r, slice := newRig(t, "nodes = 5000\n"+using(scenario.Poison)), wire.Slice{Count: 8}
 	honest, size := r.honestPrefixes(), 0
 	for _, first := range r.army.firsts {
 		if int(learn.Bucket(&prefix.Rules{}, first)) < slice.Width() {
@@ -72,7 +72,7 @@ func TestLiarsTellEveryKindOfSlice(t *testing.T) {
 	}
 	for lie := range sliceLies {
 		if told[lie] < 20 {
-			t.Errorf("by kind of lie, it told %v", told)
+			t.Fatalf("by kind of lie, it told %v", told)
 		}
 	}
 }

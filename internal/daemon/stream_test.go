@@ -124,6 +124,9 @@ func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
 			var reply pb.StreamRoundsResponse
 			check(t, protojson.Unmarshal(next(), &reply))
 			if reply.GetNumber() != queued+1 {
+				if reply.GetNumber() < 21 {
+					t.Errorf("ahead %s: after %d queued rounds came the stale round %d", ahead, queued, reply.GetNumber())
+				}
 				break
 			}
 		}

@@ -203,7 +203,7 @@ func TestNoSignalInAnHourOfChurn(t *testing.T) {
 
 func TestAFloodIsSignalled(t *testing.T) {
 	forSizes(t, []int{30}, func(t *testing.T, nodes int) {
-		w := newWatch(t, nodes, attackAt+deadline, func(a *scenario.Attack) { a.Start.Duration = attackAt })
+		w := newWatch(t, nodes, attackAt+deadline, func(a *scenario.Attack) { a.Start.Duration, a.Flood = attackAt, 10 })
 		w.run(t)
 		w.expect(t, flood)
 	})

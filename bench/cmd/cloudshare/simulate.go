@@ -24,7 +24,8 @@ const seenWithin = 2 * time.Minute
 // tally counts what clients receive in the last seenWithin of a simulation.
 type tally struct {
 	plan *plan.Plan
-	// open changes between the simulator's ticks.
+	// now and open change between the simulator's ticks.
+	now     time.Duration
 	open    bool
 	clients []*client
 	started atomic.Int32
@@ -35,17 +36,18 @@ type tally struct {
 type client struct {
 	*core.Core
 	*tally
-	self                       prefix.Host
-	samples, hostile, refusals int
+	self             prefix.Host
+	samples, hostile int
+	lastRefusal      time.Duration
 }
 
 func (c *client) Sample(now core.Instant, request core.Request, buf []*core.Peer) (core.Round, error) {
 	round, err := c.Core.Sample(now, request, buf)
+	if err != nil {
+		c.lastRefusal = c.now
+	}
 	if !c.open {
 		return round, err
-	}
-	if err != nil {
-		c.refusals++
 	}
 	for _, peer := range round.Peers {
 		if c.samples++; c.plan.IsFake(peer.Host) {
@@ -76,7 +78,7 @@ func (w *world) simulate(out io.Writer, attack, asMap string, duration time.Dura
 	}
 	_, err = sim.Run(context.Background(), p, check.FromPlan(p), sim.Options{
 		Progress: func(now time.Duration) {
-			if t.open = now >= duration-seenWithin; now%(20*time.Second) < time.Second {
+			if t.now, t.open = now, now >= duration-seenWithin; now%(20*time.Second) < time.Second {
 				fmt.Fprintf(os.Stderr, "simulated %v of %v\n", now.Round(time.Second), duration)
 			}
 		},
@@ -99,13 +101,16 @@ func (w *world) simulate(out io.Writer, attack, asMap string, duration time.Dura
 }
 
 func (t *tally) printShares(out io.Writer) {
-	var samples, hostile, refusing int
+	var samples, hostile int
+	var refusals []time.Duration
 	var worst float64
 	for _, c := range t.clients {
-		samples, hostile, refusing = samples+c.samples, hostile+c.hostile, refusing+min(c.refusals, 1)
+		samples, hostile, refusals = samples+c.samples, hostile+c.hostile, append(refusals, c.lastRefusal)
 		worst = max(worst, float64(c.hostile)/float64(max(c.samples, 1)))
 	}
-	fmt.Fprintf(out, "hostile share: mean %.2f%%, worst node %.2f%%; %d nodes refused a round\n", 100*float64(hostile)/float64(samples), 100*worst, refusing)
+	fmt.Fprintf(out, "hostile share: mean %.2f%%, worst node %.2f%%\n", 100*float64(hostile)/float64(samples), 100*worst)
+	slices.Sort(refusals)
+	fmt.Fprintf(out, "last refusal: the median node's at %v, the latest at %v\n", refusals[len(refusals)/2].Round(time.Second), refusals[len(refusals)-1].Round(time.Second))
 }
 
 func (t *tally) printSampled(out io.Writer, name string, hosts []prefix.Host) {

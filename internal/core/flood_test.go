@@ -206,3 +206,32 @@ func BenchmarkPushFlood(b *testing.B) {
 		s.victim.Receive(s.now, d.from, d.to, d.data, discard{})
 	}
 }
+
+func TestNewcomersGetWholeListsUnderAFloodOfPulls(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 12_000, 1)
+	s.settle(Config{})
+	s.floodWithPulls()
+	s.pass(2 * time.Minute)
+	whole := 0
+	for i := range 50 {
+		reply := s.victim.pull(public(s.prefixes+i), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets})
+		if reply != nil && len(reply.Tips.AppendHosts(nil)) >= 300 {
+			whole++
+		}
+	}
+	if whole < 45 {
+		t.Errorf("%d of 50 newcomers get a whole list", whole)
+	}
+}
+
+// floodWithPulls has the hostile prefixes pull 200 times a second, with their cookies.
+func (s *siege) floodWithPulls() {
+	s.each = func() {
+		for range 50 {
+			slice := wire.Slice{First: uint8(s.random.Uint32()), Count: pick(s, 0, uint16(wire.Buckets))}
+			fake := beside(public(s.random.IntN(s.hostile)), s.random.IntN(250))
+			s.victim.pull(fake, wire.Long|pick(s, 0, wire.Crawl), slice)
+		}
+	}
+}

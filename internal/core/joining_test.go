@@ -566,3 +566,61 @@ func TestLastOfManySeedsIsHeard(t *testing.T) {
 		return cfg
 	})
 }
+
+func TestSavedPrefixHasRoomForAHostThatIsNew(t *testing.T) {
+	t.Parallel()
+	s, hosts := newSiege(t, 200, 1), inPrefix(900, 2*pool.Places)
+	s.join(Config{Saved: Snapshot{Hosts: hosts[1:]}})
+	if s.restart(time.Hour, 0); s.novelty(hosts[0]) != pool.FreePlace {
+		t.Errorf("its novelty is %d", s.novelty(hosts[0]))
+	}
+}
+
+// With half a floor the fast peers alone bear out the proof, and attackers are over a fifth of them.
+func TestFirstViewWaitsForSlowPeers(t *testing.T) {
+	for _, delay := range []time.Duration{500 * time.Millisecond, 2 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			besiege(t, 2000, func(s *siege) Config {
+				s.honest = func(i int, _, _ *wire.Packet) time.Duration { return delay * time.Duration(min(i%3, 1)) }
+				return Config{Saved: s.decayedDisk(1), MinPrefixes: s.floor / 2}
+			})
+		})
+	}
+}
+
+func TestDeadNeighboursDoNotHoldUpARestart(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSiege(t, 5000, seed)
+		var saved Snapshot
+		for i := range s.prefixes {
+			saved.Hosts = append(saved.Hosts, public(i), beside(public(i), 0), beside(public(i), 1))
+		}
+		s.join(Config{Saved: saved})
+		s.passUntil(true, 12*time.Second)
+		s.passWhile(true, time.Minute)
+	}
+}
+
+func TestNewcomerJoinsAmongPeersThatAllDemandACookie(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 2000, 1)
+	s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+		if request.Cookie == 0 {
+			reply.Kind = wire.Cookie
+		}
+		return 0
+	}
+	s.settle(Config{})
+	s.pass(time.Minute).wantAtMost(t, 15)
+}
+
+func TestFamilyThatLeadsNowhereDoesNotSlowAJoin(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSiege(t, 10_000, seed)
+		s.hostile, s.blocked, s.ipv6 = 0, 5000, func(i int) bool { return i < 5000 }
+		s.join(Config{MinPrefixesIPv4: 3333, MinPrefixesIPv6: 3333})
+		s.passUntil(true, 30*time.Second)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/learn"
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -200,5 +201,54 @@ func TestObserverHearsOfFairDrawsAndOfPrefixesThatAreReallyNew(t *testing.T) {
 	s.prefixes++
 	if s.pass(time.Minute); len(o.drawn) < 150*DefaultDraws || !slices.Equal(o.appeared, []prefix.Host{public(200)}) {
 		t.Errorf("it heard of %d draws, and that %v appeared", len(o.drawn), o.appeared)
+	}
+}
+
+// Attackers have few live prefixes in any one slice, but could bring baits from the others.
+func TestTipsOutsideTheSliceAreDropped(t *testing.T) {
+	t.Parallel()
+	s, stray, told := newSiege(t, 5000, 1), public(6000), 0
+	s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+		if reply.Flags&wire.Sliced != 0 && int(learn.Bucket(&prefix.Rules{}, stray)-request.Slice.First) >= request.Slice.Width() {
+			reply.Tips, _ = wire.AppendList(nil, append([]prefix.Host{stray}, reply.Tips.AppendHosts(nil)...), wire.TipRoom, true)
+			told++
+		}
+		return 0
+	}
+	s.join(Config{})
+	if s.passUntil(true, time.Minute); told == 0 || s.novelty(stray) == pool.Known {
+		t.Errorf("told of it %d times, its novelty is %d", told, s.novelty(stray))
+	}
+}
+
+func TestLiveHostGetsIntoAPrefixThatIsFullOfDeadOnes(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1)
+	s.hostile, s.hidden = 0, 1
+	s.settle(Config{})
+	tips := append(inPrefix(0, 1+pool.Places)[1:], public(0))
+	s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+		if request.Kind == wire.Pull && len(tips) > 0 {
+			reply.Tips, tips = wire.AppendTips(nil, tips[:1]), tips[1:]
+		}
+		return 0
+	}
+	if s.pass(10 * time.Second); s.novelty(public(0)) != pool.Known {
+		t.Errorf("its novelty is %d", s.novelty(public(0)))
+	}
+}
+
+// A young node's memory has gaps, and a slice of it would tell a crawl that there are none.
+func TestYoungNodeTellsOfItsLatestFindsAndSendsNoSlice(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1)
+	s.hostile, s.hidden = 0, 1
+	s.join(Config{})
+	s.passUntil(true, time.Minute)
+	s.victim.SetSeeds(s.now, []prefix.Host{public(0)})
+	s.pass(2 * time.Second)
+	reply := s.victim.pull(public(6000), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets})
+	if found := slices.Contains(reply.Tips.AppendHosts(nil), public(0)); !found || reply.Flags&wire.Sliced != 0 {
+		t.Errorf("its list has flags %#x; it names the latest find: %v", reply.Flags, found)
 	}
 }

@@ -270,3 +270,105 @@ func TestNodeLeavesTheSamplesWhenItsLeaseEnds(t *testing.T) {
 	n.SetServing(true, 0)
 	w.awaitSampled(n.host, nodes)
 }
+
+// seenAt has every modelled host see the victim at an address, as if it were behind a NAT.
+func (s *siege) seenAt(outside prefix.Host) {
+	s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
+		reply.Host = outside
+		return 0
+	}
+}
+
+func TestNodeSaysThatItIsNewWhenPeersMayHaveForgottenIt(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		event func(*siege)
+		isNew bool
+	}{
+		"nothing":               {func(*siege) {}, false},
+		"a heal":                {func(s *siege) { s.blocked = s.prefixes; s.pass(time.Minute); s.blocked = 0 }, true},
+		"a lease":               {func(s *siege) { s.victim.SetServing(false, s.now+time.Second) }, true},
+		"a new outside address": {func(s *siege) { s.seenAt(public(900)) }, true},
+		"a new advertised one":  {func(s *siege) { s.victim.SetAdvertise(s.now, public(900)) }, true},
+	} {
+		s, said := newSiege(t, 200, 1), false
+		s.settle(Config{})
+		c.event(s)
+		s.sent = func(d datagram) {
+			p := d.parse()
+			said = said || p.Kind == wire.Challenge && p.Flags&wire.Announce != 0
+		}
+		if s.pass(30 * time.Second); said != c.isNew {
+			t.Errorf("after %s it says so: %v", name, said)
+		}
+	}
+}
+
+// A network of nodes behind forwarded ports could otherwise never meet its floor.
+func TestAddressIsLearntAtHalfTheFloor(t *testing.T) {
+	t.Parallel()
+	s, outside := newSiege(t, 600, 1), public(900)
+	s.prefixes = 300
+	s.seenAt(outside)
+	s.join(Config{})
+	if s.passWhile(false, 30*time.Second); s.victim.status().Address != outside {
+		t.Errorf("its address is %v", s.victim.status().Address)
+	}
+}
+
+// When the honest network comes into reach, all the slots are liars', and the next answers too.
+func TestVotesFromAnEclipseAreNotCounted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s, outside := newSiege(t, 2000, seed), public(5000)
+		s.seenAt(outside)
+		s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+			reply.Host = public(0)
+			return 0
+		}
+		s.blocked, s.lag = s.prefixes, 500*time.Millisecond
+		s.join(Config{Saved: s.decayedDisk(1)})
+		s.each = func() {
+			if s.victim.status().Address == public(0) {
+				t.Fatalf("siege %d: it takes the liars' address", seed)
+			}
+		}
+		s.pass(time.Minute)
+		s.blocked = 0
+		if s.pass(30 * time.Second); s.victim.status().Address != outside {
+			t.Errorf("its address is %v", s.victim.status().Address)
+		}
+	}
+}
+
+// In a small network it would otherwise soon have called everyone, and no stranger could test it.
+func TestNodeBehindNATLeavesStrangersUncalledAtFirst(t *testing.T) {
+	t.Parallel()
+	s, called := newSiege(t, 200, 1), map[prefix.Host]bool{}
+	s.seenAt(public(900))
+	s.sent = func(d datagram) { called[d.to] = true }
+	s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{public(100)}})
+	if s.pass(2 * time.Second); len(called) > 20 {
+		t.Errorf("it called %d hosts", len(called))
+	}
+	s.passUntil(true, 15*time.Second)
+}
+
+// When a whole large network starts, everyone is new to everyone.
+func TestOnlyANodeThatHasSettledAsksNewcomersToAnnounceThemselves(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1)
+	s.join(Config{})
+	for _, c := range []struct {
+		after  time.Duration
+		wanted bool
+	}{{2 * time.Second, false}, {2 * time.Minute, true}} {
+		s.pass(c.after)
+		caller, wanted := public(6000), false
+		s.sent = func(d datagram) { wanted = wanted || d.to == caller && d.parse().Flags&wire.Wanted != 0 }
+		s.send(caller, Step, &wire.Packet{Kind: wire.Challenge, Flags: wire.Announce, Host: s.victim.host})
+		if s.pass(2 * Step); wanted != c.wanted {
+			t.Errorf("after %v it asks: %v", c.after, wanted)
+		}
+	}
+}

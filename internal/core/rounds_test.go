@@ -295,24 +295,90 @@ func TestContestsSpreadACrowdsSamplesButGainItNone(t *testing.T) {
 	}
 }
 
-func TestNewPrefixIsSampledAtOnceButNoMoreThanOthers(t *testing.T) {
+// invitations announces a host, and returns how many seats it is challenged for at once.
+func (s *siege) invitations(host prefix.Host) (n int) {
+	before := len(s.flying)
+	s.victim.push(host, wire.Announce, host)
+	for _, d := range s.flying[before:] {
+		if d.to == host && wire.KindOf(d.data) == wire.Challenge {
+			n++
+		}
+	}
+	return n
+}
+
+func TestNewPrefixIsOfferedOneSeatAtOnce(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 60, 1)
+	s, offered := newSiege(t, 60, 1), 0
 	s.settle(Config{})
-	var got share
 	for range 20 {
-		newcomer := public(s.prefixes)
 		s.prefixes++
-		s.victim.push(newcomer, wire.Announce, newcomer)
-		s.pass(time.Second)
-		for range 3 * time.Second / Step {
-			s.step()
-			got.add(s.victim.sample(), func(h prefix.Host) bool { return h == newcomer })
+		n := s.invitations(public(s.prefixes - 1))
+		if offered += n; n > 1 {
+			t.Errorf("a newcomer is offered %d seats", n)
 		}
 		s.pass(20 * time.Second)
 	}
-	if due := 100 / 70.0; got.percent() < due/10 || got.percent() > due*1.3 {
-		t.Errorf("just after their handshakes newcomers got %.2f%%, and are due %.2f%%", got.percent(), due)
+	if offered < 15 {
+		t.Errorf("%d of 20 newcomers were offered a seat", offered)
+	}
+}
+
+func TestPrefixThatStillHoldsASeatIsNotNew(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 60, 1)
+	s.hidden = s.hostile
+	s.settle(Config{})
+	for i := range s.hostile {
+		s.tactic = func(fake prefix.Host, _, reply *wire.Packet) time.Duration {
+			if indexOf(fake) == i {
+				reply.Flags = wire.NotServing
+			}
+			return 0
+		}
+		for s.novelty(public(i)) == pool.Known {
+			s.step()
+		}
+		// By now some slots have passed its empty cell.
+		s.pass(6 * time.Second)
+		held := false
+		for holder := range s.victim.view.Holders() {
+			held = held || indexOf(holder.Host) == i
+		}
+		if n := s.invitations(public(i)); held && n > 0 {
+			t.Errorf("prefix %d returns to a further seat", i)
+		}
+	}
+}
+
+func TestLatePeerStillGetsAWholeTenure(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 2000, 1)
+	s.hostile = 0
+	s.settle(Config{})
+	s.lag = 3 * time.Second
+	s.pass(time.Minute)
+	tenure := time.Duration(s.victim.view.Slots()) * time.Second / DefaultDraws
+	for _, p := range s.victim.sample() {
+		if left := p.Until - p.Challenged - s.lag; left < tenure {
+			t.Fatalf("it has %v of %v", left, tenure)
+		}
+	}
+	s.passWhile(true, time.Second)
+}
+
+// Many slots then share a prefix, and all but one are skipped in a round.
+func TestRoundsOfASmallNetworkRepeatNoMoreThanIndependentOnes(t *testing.T) {
+	t.Parallel()
+	s, client := newSiege(t, 100, 1), new(Client)
+	s.settle(Config{})
+	var h history
+	for range 5 * time.Minute / Step {
+		h.take(s, client, 20)
+		s.step()
+	}
+	if due := 20.0 * 20 / 100; h.repeats() > 1.15*due {
+		t.Errorf("successive rounds share %.1f peers, and independent ones %.1f", h.repeats(), due)
 	}
 }
 

@@ -583,3 +583,14 @@ func TestVisitStopsNobody(t *testing.T) {
 		})
 	}
 }
+
+func TestNewRulesConvertTheUsualSize(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 300, 1)
+	s.settle(Config{MinPrefixes: 50})
+	s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
+	s.pass(20 * time.Second)
+	s.passWhile(true, time.Minute)
+	s.prefixes = 150
+	s.passUntil(false, notice)
+}

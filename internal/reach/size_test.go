@@ -32,7 +32,8 @@ func wantRequired(t *testing.T, s *Size, when string, low, high float64) {
 func TestUsualSizeRisesInHoursAndFadesInDays(t *testing.T) {
 	s := settled(Floors{All: 100})
 	wantRequired(t, s, "at first", 790, 800)
-	s.watch(time.Minute, 2400)
+	s.watch(20*time.Minute, 2400)
+	s.watch(time.Hour, 1200)
 	wantRequired(t, s, "after a visit", 790, 830)
 	s.watch(2*time.Hour, 2400)
 	wantRequired(t, s, "after lasting growth", 1500, 1600)

@@ -1,0 +1,71 @@
+# Are the changed tests as strict as before?
+
+A model reader that wrote none of these changes compared each with a150881. The verdicts are of the tree at 2c43ac5.
+"Follows the product" means that the test asks for less because the product now promises less.
+
+## Tests
+
+| Test | Verdict |
+|---|---|
+| PausedDaemonReturnsNoStalePeer | As strict. Same checks with 12 nodes, and a round of 20 still holds every peer. |
+| RefusesWithSevenPeersAndServesWithEight | As strict. It now waits for 7 live prefixes and 20 s of refusing. |
+| The settings tests | Stricter: every key from every source. A flag with a zero value still has to override a file. |
+| ConnectionsAreBounded | Replaced by stricter ones. The bound is still asserted, and so is who gives way. |
+| NothingIsQueuedForAStalledReader | Was weaker without need: any gap passed, where the old test wanted a fresh round after the stall. Tightened in 2c43ac5. |
+| The shortcut's and the hand-written encoder's tests | Gone with that code. Round trips, damaged peers and the refusal of web pages are still tested. |
+| `renumber` in test/routers_test.go | As strict. The limits are the same, and an old address that delivers nothing is what a provider does. A router that goes on receiving at its old address is no longer tried. |
+| CutOffSurvivesARestartUntilReset | Follows the product: 100 s of serving before the cut, not 30. For its first 90 s a node now has only its floor. |
+| DowntimeAgesTheUsualReach | Stricter in demanding two refusals. Follows the product in ageing by a week: after a day down, a node used to accept a halved network, and now the half-life is 72 h. |
+| NodeJoinsAndServesThroughASocketThatIsAlwaysFull | Stricter: 3/4 of the due, not 2/3, over 30 observers. |
+| ClientsRoundsAreIndependentWhateverOthersAsk | New. It tests what its name says, but no longer bounds the overlap of a client that is alone. |
+| ASMapCountsOneSystemOnce | The rule changed. Its successor needs no outside file, so it is never skipped. |
+| MissingNameIsWaitedFor, OldMemoryKeepsItsDate, ExporterAgreesWithThePlainWay | Gone with their mechanisms. |
+| AdviceNamesAnUnresolvedSeed | **Weaker without need.** The advice "No seed's name resolves" remains, and no test reads it. |
+| AttackersSteerOnlyAUniformSampler (Snowball) | **Deleted with no successor.** It alone showed consensus holding against 80% of the identities, and failing with a uniform sampler. |
+| OnlyVotesSignedByTheServiceKeyCount | Its job has moved to the poller's tests. |
+| IPv6 grouping in internal/prefix | Follows the /28, and tests its edge. |
+| `exodus` | The old test was wrong, and the new one is **looser than it need be**; see below. |
+| `busiest`, and the corrected new scenarios | `busiest` keeps its limit. The others are new, so nothing was lost. Nothing in CI runs `floor-tenth`, or hostile silence above 20% of the prefixes. |
+
+The old `exodus` workload (125 nodes, 7 minutes), worst node over 5 minutes:
+
+| Seed | 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| a150881, limit 15% | 14.8% | 15.1%, broken | 13.9% | 14.1% | 14.9% |
+| Now, limit 19.1% to 20% | 14.8% | 14.5% | 13.7% | 14.0% | 14.4% |
+
+So it did pass by its seed, and the new core is no worse. But one node could now draw 19% unnoticed, where a limit of 16% would do.
+
+## The judge
+
+It lost four excuses: nodes without a floor, slow losses, cuts weighed one at a time, and a seedless node that has callers. A start inside a deep cut may now serve no round at all.
+It gained three:
+
+1. **The clock of a launch starts when the floor can be met**, not at the node's start. A slow launch needs that. In an ordinary one it is a gift: 17.6 s in a run of 1,000 nodes,
+   so the earliest nodes have 78 s. Times of a cold start are therefore not comparable with those of a150881.
+2. **The attackers' share is taken after a lasting loss**, not against the most prefixes ever live. Above 12.5% that raises the limit for the whole run, the time before the loss included.
+   Such a run says "outside the promise", never "held", but exits with 0.
+3. **Skew after a brief deep cut is excused for 26.5 s**, not 11. It follows the longer tenure, and is a real cost of it. The judge reads the figure from `core.MaxAge`, so a later change
+   of the product would widen the excuse unseen.
+
+## The attackers
+
+| Tactic | Verdict |
+|---|---|
+| Floods, and lies in lists | Stronger: packed gossip, pulls for whole slices, and four kinds of false slice. Sly lists still match what goes unchecked. |
+| `never-ready` | It lost the warning of a split, which the protocol no longer has. Its test went rightly. |
+| `sulk` | It waits out a patience that nodes no longer have. |
+| The pumps | Tuned to the old crawl, and they never send a slice. Waves of 24 baits and 4 lies, which should pass more of the new audits, did no better: the slowest join took 6.0 s, against 6.1. The gate waits for a crawl 8 s at most. |
+| `revolve` | **Inert.** It got itself forgotten by ignoring the challenge that its begging caused, and begging now causes none. |
+| Not played | A slice with More that names few buckets, to overstate the network's size. By the code it could cost a newcomer time only. |
+
+`revolve` at 1,000 nodes for 100 s, with the challenges counted:
+
+| | Seatings followed | Challenges ignored | Hostile samples |
+|---|---|---|---|
+| a150881 | 98,704 | 85,317 | 9.9% |
+| Now | 120,257 | 2,469 | 10.2% |
+| Now, ignoring any second draw while seated | 123,256 | 39,987 | 8.3% |
+
+The last row is the only way out of a memory that the reader found, and it costs more than returning gains. So the attack is weaker because its opening is gone.
+The scenario now tests little beyond `ghosts`.

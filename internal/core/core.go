@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"math/rand/v2"
-	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/learn"
@@ -15,9 +14,6 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// After longSleep without a step, the memory is as doubtful as one read from disk.
-const longSleep = 2 * time.Minute
-
 // Core is one node. It only wires its parts together, and each owns its state.
 type Core struct {
 	x     *exchange.Exchange
@@ -28,9 +24,7 @@ type Core struct {
 	learn *learn.Learner
 
 	observer Observer
-	// advanced is the time of the last step.
-	advanced Instant
-	// serving is what Serving said then, and changed since when.
+	// serving is what Serving said at the last step, and changed since when.
 	serving bool
 	changed Instant
 }
@@ -38,7 +32,7 @@ type Core struct {
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
 	random := rand.New(rand.NewChaCha8(cfg.Entropy))
-	c := &Core{observer: cfg.Observer, advanced: now, changed: now}
+	c := &Core{observer: cfg.Observer, changed: now}
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
@@ -67,10 +61,6 @@ func New(cfg Config, now Instant) *Core {
 // once every Step.
 func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
-	if now-c.advanced > longSleep {
-		c.learn.Rejoin()
-	}
-	c.advanced = now
 	c.x.Advance(c.gate.Phase() != reach.Serving)
 
 	c.gate.Size.SetFamilies(c.x.Routed, c.x.Replying())

@@ -13,20 +13,18 @@ import (
 const (
 	// A cookie is good in the period of its making and the next.
 	cookiePeriod = 2 * time.Minute
-	// Requests served each second before quotas apply. The busiest honest node
-	// gets about 500 challenges and 25 pulls.
+	// openChallenges are served each second before quotas apply. The busiest honest node gets about 500.
 	openChallenges = 1000
-	openPulls      = 200
 )
 
 // gates decide whose requests are served. They keep no state about any caller.
 type gates struct {
-	cookies           keyed.Hash
-	challenges, pulls limit.Gate
+	cookies    keyed.Hash
+	challenges limit.Gate
 }
 
 func newGates(now time.Duration, random *rand.Rand) gates {
-	return gates{keyed.New(random), limit.NewGate(now, openChallenges, keyed.New(random)), limit.NewGate(now, openPulls, keyed.New(random))}
+	return gates{keyed.New(random), limit.NewGate(now, openChallenges, keyed.New(random))}
 }
 
 // cookie returns what only someone who receives packets at h can learn. Its low
@@ -54,16 +52,13 @@ func (x *Exchange) SendCookie(from, local prefix.Host, p *wire.Packet, flags wir
 // Admit reports whether to serve a Challenge or a Pull. A source that may be
 // forged gets no list, nor a signature from a busy node, but a cookie to retry with.
 func (x *Exchange) Admit(from, local prefix.Host, p *wire.Packet) bool {
-	gate := &x.gates.pulls
-	if p.Kind == wire.Challenge {
-		if gate = &x.gates.challenges; gate.AdmitAnyone(x.now) {
-			return true
-		}
-	}
+	gate := &x.gates.challenges
 	switch {
+	case p.Kind == wire.Challenge && gate.AdmitAnyone(x.now):
+		return true
 	case !x.Proves(p.Cookie, from):
 		x.SendCookie(from, local, p, 0)
-	case gate.AdmitAnyone(x.now), gate.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet()):
+	case p.Kind == wire.Pull, gate.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet()):
 		return true
 	}
 	x.Counters.Shed++

@@ -65,21 +65,15 @@ func (c *crawl) addLead(peer exchange.Contact, worth int) {
 	c.leads = c.leads[:min(len(c.leads), maxLeads)]
 }
 
-// Learning reports whether the memory is still growing fast.
-func (l *Learner) Learning() bool {
+// Learning reports whether the memory is still growing fast, or may be about to.
+func (l *Learner) Learning() bool { return l.crawling() || l.stale() }
+
+func (l *Learner) crawling() bool {
 	return l.x.Now()-l.crawl.news < dryTime && !l.crawl.complete(l.need.Prefixes)
 }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
 func (l *Learner) stuck() bool { return !l.need.Met && l.x.Now()-l.crawl.news >= dryTime }
-
-// Rejoin makes the node doubt its memory, as after a long sleep.
-func (l *Learner) Rejoin() {
-	l.crawl = newCrawl(l.x.Now())
-	for i := range l.seeds {
-		l.seeds[i].retry = 0
-	}
-}
 
 func (l *Learner) advanceCrawl() {
 	c, now := &l.crawl, l.x.Now()
@@ -87,7 +81,7 @@ func (l *Learner) advanceCrawl() {
 		c.leads = nil
 		return
 	}
-	for len(c.leads) > 0 && c.leads[0].worth == fullWorth && l.Learning() && c.missingSlices(now, l.need.Prefixes, l.pool.Len()) > 0 && c.pulls.Take(now) {
+	for len(c.leads) > 0 && c.leads[0].worth == fullWorth && l.crawling() && c.missingSlices(now, l.need.Prefixes, l.pool.Len()) > 0 && c.pulls.Take(now) {
 		l.pull(c.takeLead(0))
 	}
 	// A stuck node's way out may be any of its callers.
@@ -124,7 +118,7 @@ func (c *crawl) takeLead(i int) exchange.Contact {
 // pull asks a peer for a slice that is missing, or else for the hosts that it has last heard from.
 func (l *Learner) pull(peer exchange.Contact) {
 	var slice wire.Slice
-	if l.Learning() {
+	if l.crawling() {
 		slice = l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
 	}
 	l.crawl.hold(slice, l.x.Now()+answerTime)
@@ -150,9 +144,8 @@ func (l *Learner) readList(asked wire.Slice, r *exchange.Reply, verdict func(pas
 	}
 }
 
-// readSlice takes a part of a peer's memory. Some of its hosts will have left, so
-// one ping of its audit may go unanswered. Attackers hold only their share of a slice's
-// prefixes, and so have few baits.
+// readSlice takes a part of a peer's memory. Attackers hold only their share of a slice's
+// prefixes, and so have few baits: all its news is audited as one.
 func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bool)) {
 	position := func(h prefix.Host) int { return int(Bucket(&l.x.Rules, h) - asked.First) }
 	keep := func(h prefix.Host) bool { return position(h) < asked.Width() }
@@ -212,7 +205,7 @@ func (l *Learner) foundNews(prefixes int) int {
 // scout pings enough hosts of a full list, which is in l.tips, to have a lead for each slice that is missing.
 func (l *Learner) scout() {
 	c, now := &l.crawl, l.x.Now()
-	if now < c.nextScouts || l.self.Quiet() || !l.Learning() {
+	if now < c.nextScouts || l.self.Quiet() || !l.crawling() {
 		return
 	}
 	missing := c.missingSlices(now, l.need.Prefixes, l.pool.Len())

@@ -17,20 +17,22 @@ import (
 )
 
 const (
-	// lostRoom hosts are kept from prefixes that went silent. One is tried each
-	// second while the node lacks prefixes, and one in lostOdds seconds otherwise.
+	// lostRoom hosts are kept from prefixes that went silent. While the node lacks prefixes,
+	// each is tried once in lostOdds seconds, up to one a second; otherwise only one of them is.
 	lostRoom = 128
 	lostOdds = 20
 
 	matureTime = 15 * time.Second
+	// After staleTime without enough prefixes, in a split or asleep, a node crawls again before it serves.
+	staleTime = 2 * time.Minute
 )
 
 // Need is what the learner is told at each step.
 type Need struct {
 	// Prefixes is the number that the node requires, and Met says that so many answer.
 	Prefixes float64
-	Met            bool
-	Serving        bool
+	Met      bool
+	Serving  bool
 }
 
 // Learner is the only writer of new prefixes to the memory.
@@ -45,10 +47,11 @@ type Learner struct {
 	need Need
 	// mature says that the node has served for matureTime without much news, so that its memory is worth slicing.
 	mature bool
-	// served is when the node last began to serve, and ticked its last second's work.
-	served, ticked time.Duration
-	seeds          []seed
-	lost           []prefix.Host
+	// served is when the node last began to serve, met when it last had enough prefixes,
+	// and ticked its last second's work.
+	served, met, ticked time.Duration
+	seeds               []seed
+	lost                []prefix.Host
 	// probes bounds the pings of single tips.
 	probes limit.Bucket
 	crawl  crawl
@@ -62,7 +65,7 @@ type Learner struct {
 func New(x *exchange.Exchange, memory *pool.Pool, v *view.View, self *presence.Presence) *Learner {
 	now := x.Now()
 	return &Learner{
-		x: x, pool: memory, view: v, self: self, Appeared: func(prefix.Host) {}, served: now, ticked: now,
+		x: x, pool: memory, view: v, self: self, Appeared: func(prefix.Host) {}, served: now, met: now, ticked: now,
 		probes: limit.NewBucket(now, 2, 8), crawl: newCrawl(now), relay: newRelay(x), lister: newLister(x),
 	}
 }
@@ -72,6 +75,12 @@ func (l *Learner) Advance(need Need) {
 	now := l.x.Now()
 	if need.Serving && !l.need.Serving {
 		l.served = now
+	}
+	if need.Met {
+		if l.stale() {
+			l.crawl = newCrawl(now)
+		}
+		l.met = now
 	}
 	l.need = need
 	l.mature = l.mature || need.Serving && now-max(l.served, l.crawl.news) >= matureTime
@@ -90,6 +99,8 @@ func (l *Learner) Advance(need Need) {
 
 // settled reports whether the node has served long enough to know nearly every prefix.
 func (l *Learner) settled() bool { return l.need.Serving && l.x.Now()-l.served >= gleanTime }
+
+func (l *Learner) stale() bool { return l.x.Now()-l.met > staleTime }
 
 // gossip pulls from a random slot holder.
 func (l *Learner) gossip() {
@@ -111,8 +122,11 @@ func (l *Learner) hear(t tip) {
 	case pool.Contested:
 		// Any of the prefix's hosts may be the only live one, so only an answer replaces one.
 		l.probe(t.host)
+	case pool.Crowded:
+		l.view.OfferHost(t.key, t.host)
+	case pool.NewPrefix:
+		l.offerPrefix(t, cell)
 	default:
-		l.offer(t, novelty, cell)
 	}
 }
 
@@ -120,22 +134,15 @@ func (l *Learner) hear(t tip) {
 func (l *Learner) vouch(host prefix.Host) pool.Novelty {
 	t := tip{host: host, key: l.x.Rules.Of(host)}
 	novelty, cell := l.pool.Vouch(t.key, host)
-	if l.offer(t, novelty, cell); novelty == pool.NewPrefix {
-		l.lister.found.add(host, l.x.Now())
+	if novelty == pool.NewPrefix {
+		l.offerPrefix(t, cell)
 	}
 	return novelty
 }
 
-// offer lets the slots rank what the memory has just heard of.
-func (l *Learner) offer(t tip, novelty pool.Novelty, cell pool.Cell) {
-	switch novelty {
-	case pool.NewPrefix:
-		if l.view.OfferPrefix(t.key, t.host, cell); l.settled() {
-			l.Appeared(t.host)
-		}
-	case pool.Crowded:
-		l.view.OfferHost(t.key, t.host)
-	default:
+func (l *Learner) offerPrefix(t tip, cell pool.Cell) {
+	if l.view.OfferPrefix(t.key, t.host, cell); l.settled() {
+		l.Appeared(t.host)
 	}
 }
 
@@ -149,6 +156,7 @@ func (l *Learner) ping(host prefix.Host, insist bool, done func(*exchange.Contac
 		contact := r.Contact
 		if l.self.Greet(contact, false); r.Flags&wire.NotServing == 0 && !l.self.Is(host) && l.vouch(host) == pool.NewPrefix {
 			l.crawl.addLead(contact, 1)
+			l.lister.found.add(host, l.x.Now())
 		}
 		done(&contact)
 	}})
@@ -175,7 +183,7 @@ func (l *Learner) NoteLost(host prefix.Host) {
 
 // recallLost pings a lost host, which may be only a name that liars gave.
 func (l *Learner) recallLost() {
-	if len(l.lost) > 0 && (!l.need.Met || l.x.Random.IntN(lostOdds) == 0) {
+	if odds := l.x.Random.IntN(lostOdds); len(l.lost) > 0 && (odds == 0 || !l.need.Met && odds < len(l.lost)) {
 		l.ping(l.lost[l.x.Random.IntN(len(l.lost))], false, func(peer *exchange.Contact) {
 			if peer != nil && !l.need.Met {
 				l.crawl.addLead(*peer, 1)

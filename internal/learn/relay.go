@@ -15,7 +15,7 @@ const (
 	relayRoom = 64
 	// A subnet gets subnetTurns at being relayed in up to relayPeriod. That holds for a
 	// memory of fullMemory prefixes; in a smaller one, honest nodes call each other more often.
-	subnetTurns = 4
+	subnetTurns = 2
 	relayPeriod = time.Hour
 	relayBytes  = 32 << 10
 	fullMemory  = 12_000
@@ -27,8 +27,8 @@ const (
 //
 // Slot holders alone would never tell anyone of a new node, so gossip also names
 // recent callers that the node did not know. An attacker calls everybody all the
-// time, and wants to be all that is relayed. So each subnet is relayed once in a long
-// while, about as often as an honest node happens to call.
+// time, and wants to be all that is relayed. So each subnet is relayed, and entered
+// in a contest, only once in a long while, about as often as an honest node happens to call.
 type relay struct {
 	// roomy holds callers for which there was room: what others most need to hear.
 	// crowded holds the rest, which keeps full prefixes even.
@@ -59,16 +59,19 @@ func (r *relay) turnOf(h prefix.Host, novelty pool.Novelty) uint64 {
 
 // Announced handles a caller whose address is proven, and that asks to be remembered.
 func (l *Learner) Announced(caller exchange.Contact) {
-	r, host := &l.relay, caller.Host
+	r, host, key := &l.relay, caller.Host, l.x.Rules.Of(caller.Host)
 	novelty := l.vouch(host)
-	if novelty == pool.NewPrefix && l.stuck() {
-		l.crawl.addLead(caller, 1)
+	if novelty == pool.NewPrefix && !l.need.Serving {
+		if l.lister.found.add(host, l.x.Now()); l.stuck() {
+			l.crawl.addLead(caller, 1)
+		}
 	}
-	if novelty == pool.Known || !r.turns.Add(r.clock, uint64(l.x.Rules.Of(host)), r.turnOf(host, novelty)) {
+	if novelty == pool.Known || !r.turns.Add(r.clock, uint64(key), r.turnOf(host, novelty)) {
 		return
 	}
 	if novelty >= pool.Crowded {
 		r.crowded.add(host, l.x.Now())
+		l.view.OfferHost(key, host)
 	} else {
 		r.roomy.add(host, l.x.Now())
 	}
@@ -77,19 +80,19 @@ func (l *Learner) Announced(caller exchange.Contact) {
 // Wants reports whether a Push from a challenger would be worth its packet.
 func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
 	key := l.x.Rules.Of(host)
-	switch novelty := l.pool.Classify(key, host); {
+	novelty := l.pool.Classify(key, host)
+	switch {
 	case novelty == pool.Known:
 		return false
 	case novelty == pool.NewPrefix && l.stuck():
 		// A node that has lost its disk is still drawn by those who knew it. If its
 		// honest seeds are out, they are its way back.
 		return true
-	case novelty == pool.Crowded && l.view.Wants(key, host):
+	case novelty == pool.Crowded && l.pool.RarelyOutranks(key, host):
 		return true
-	case !l.settled() && max(l.need.Prefixes, float64(l.pool.Len())) > smallMemory && (novelty != pool.NewPrefix || !l.need.Serving):
-		// When a whole network starts everyone is new, and nobody would gain.
-		return false
-	default:
-		return isNew && !l.relay.turns.Has(l.relay.clock, uint64(key), l.relay.turnOf(host, novelty))
 	}
+	// When a whole network starts everyone is new, and nobody would gain by saying so.
+	heedsNew := l.settled() || max(l.need.Prefixes, float64(l.pool.Len())) <= smallMemory || novelty == pool.NewPrefix && l.need.Serving
+	return (isNew && heedsNew || novelty == pool.Crowded && l.view.Wants(key, host)) &&
+		!l.relay.turns.Has(l.relay.clock, uint64(key), l.relay.turnOf(host, novelty))
 }

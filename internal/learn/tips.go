@@ -21,6 +21,7 @@ const (
 	// That is not worth an audit, and is cut to what is free.
 	usualPlaces = 4
 	// An audit pings leastPings tips, and one more for each tipsPerPing, up to mostPings.
+	// Over leastPings+1, one may go unanswered.
 	leastPings  = 3
 	tipsPerPing = 48
 	mostPings   = 8
@@ -101,19 +102,22 @@ func (l *Learner) admitFree(prefixes, places int) {
 
 // readFirstHand takes a list of hosts that its sender has just heard from, so that
 // nearly all answer. Attackers have live hosts to spare as bait, but few live
-// prefixes, so prefixes and places are audited apart.
+// prefixes, so only one kind is audited: the prefixes, unless nearly
+// all the news is places, as when the node's own hosts have moved.
 func (l *Learner) readFirstHand(list wire.Tips, verdict func(passed bool)) {
 	l.read(list, nil)
 	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
-	if places > max(freePlaces, len(l.tips)/usualPlaces) {
-		l.audit(&audit{list: list, kinds: newPlaces, passed: l.foundNews})
-		places = 0
-	}
-	if prefixes > freePrefixes {
-		l.audit(&audit{list: list, kinds: newPrefixes, verdict: verdict, passed: l.foundNews})
-		prefixes = 0
-	} else if verdict != nil {
-		verdict(true)
+	a := &audit{list: list, verdict: verdict, passed: l.foundNews}
+	switch {
+	case prefixes > freePrefixes && (l.need.Met || usualPlaces*prefixes > places || places <= len(l.tips)/usualPlaces):
+		a.kinds, prefixes = newPrefixes, 0
+		l.audit(a)
+	case places > max(freePlaces, len(l.tips)/usualPlaces):
+		a.kinds, prefixes, places = newPlaces, min(prefixes, freePrefixes), 0
+		l.audit(a)
+	default:
+		prefixes = min(prefixes, freePrefixes)
+		a.end(true)
 	}
 	l.admitFree(prefixes, min(places, freePlaces))
 }
@@ -137,7 +141,7 @@ type audit struct {
 // audit starts one, for the list in l.tips, which must have tips of its kinds.
 func (l *Learner) audit(a *audit) {
 	chosen := l.choose(a.kinds, min(leastPings+l.count(a.kinds)/tipsPerPing, mostPings))
-	if a.keep != nil && len(chosen) > leastPings+1 {
+	if len(chosen) > leastPings+1 {
 		a.spare = 1
 	}
 	if l.stuck() || l.pool.Len() <= len(l.seeds) {

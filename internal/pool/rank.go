@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
@@ -80,4 +81,21 @@ func (p *Pool) weakest(e *entry, h prefix.Host) int {
 		}
 	}
 	return weakest
+}
+
+// rareRank is the share of ranks that can win a place in a prefix of a hundred hosts.
+const rareRank = math.MaxUint64 / 32
+
+// RarelyOutranks reports whether a host would take a place in a full prefix with a
+// rank that it has at few nodes. In a crowd those are the only places that it can hold.
+func (p *Pool) RarelyOutranks(key prefix.Key, h prefix.Host) bool {
+	var e entry
+	if min(rank(p.rank, 0, h, bySubnet), rank(p.rank, 0, h, byAddress)) > rareRank {
+		return false
+	}
+	if p.table.find(key, &e); p.classify(&e, key, h) != Crowded {
+		return false
+	}
+	i := p.weakest(&e, h)
+	return i < Places && rank(p.rank, 0, h, levelOf(h, p.host(&e, i))) <= rareRank
 }

@@ -14,7 +14,7 @@ import "time"
 
 const (
 	// longestWait bounds how long a node that has its proof waits to learn more.
-	longestWait = 8 * time.Second
+	longestWait = 6 * time.Second
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
@@ -24,9 +24,10 @@ const (
 	provingPolls = 100
 	// A doubt is settled by doubtPolls a second, and at most mostPolls in pollPeriod,
 	// which adds little to a network that is silent because it is overloaded.
-	doubtPolls = 50
-	mostPolls  = 600
-	pollPeriod = time.Minute
+	doubtPolls  = 50
+	mostPolls   = 600
+	pollPeriod  = time.Minute
+	maxDilution = 4
 )
 
 // Phase is how far a node is from serving.
@@ -139,7 +140,8 @@ func (g *Gate) Polls(now time.Duration, population float64, learning bool) int {
 			g.pollsRenewed = now + pollPeriod
 		}
 		g.pollsLeft, g.nextPoll = g.pollsLeft-doubtPolls, now+time.Second
-		return doubtPolls
+		// Each ghost in the memory makes a try say less, so there are up to maxDilution times as many.
+		return int(doubtPolls * min(max(1.5*(population/required-1), 1), maxDilution))
 	}
 	return 0
 }

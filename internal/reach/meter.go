@@ -20,8 +20,6 @@ const (
 	// since the draws of a new view must then bear it out.
 	riseSigmas, riseMargin = 2, 10
 	fallSigmas, fallMargin = 1, 22
-	// ampleTries give an estimate within about 1%, which needs no fallSigmas.
-	ampleTries = 1500
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
@@ -54,7 +52,7 @@ func (t *tally) side(threshold float64) verdict {
 	switch z := (t.live() - threshold) * root / math.Sqrt(threshold*max(float64(t.tried/t.tries)-threshold, 0.5)); {
 	case z >= riseSigmas+riseMargin/root:
 		return enough
-	case z <= -fallSigmas*max(0, 1-float64(t.tries)/ampleTries)-fallMargin/root:
+	case z <= -fallSigmas-fallMargin/root:
 		return tooFew
 	}
 	return undecided

@@ -25,6 +25,8 @@ const (
 	slowestFill = 3750 * time.Millisecond
 	// leastDraws keeps a node with few draws a second from being slow to find its proof.
 	leastDraws = 20
+	// A memory too small for a proof gets idleDraws, and fewer if a few hosts would get them all.
+	idleDraws = 6
 )
 
 // attempt is the asking of one prefix's hosts, in their rank order.
@@ -47,8 +49,10 @@ func (v *View) Advance() {
 	// A node that lacks its proof makes up for no silence.
 	rate, most := float64(2*v.draws), float64(len(v.slots))
 	if v.gate.Phase() < reach.Filling {
-		rate = float64(max(v.draws, leastDraws))
-		most = rate / 2
+		rate, most = float64(max(v.draws, leastDraws)), leastDraws/2
+	}
+	if population := v.pool.Population(); v.gate.Phase() == reach.Unproven && population < v.gate.Size.Required() {
+		rate, most = min(idleDraws, population/4), 2
 	}
 	v.tries, v.advanced = min(v.tries+rate*(now-v.advanced).Seconds(), most), now
 	start := v.x.Random.IntN(len(v.slots))
@@ -71,6 +75,8 @@ func (v *View) attend(i int) {
 	case s.search.successor != nil:
 		v.seat(i)
 	case s.search.attempt == nil:
+		// A second choice is seated on a schedule too.
+		s.ends = max(s.ends, v.x.Now()+usualFill)
 		v.tryPrefix(i)
 	default:
 		v.tryHost(i)
@@ -185,14 +191,10 @@ func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
 
 func (v *View) seat(i int) {
 	s := &v.slots[i]
-	// A tenure runs from the schedule, or from now if the successor came over a step late.
-	s.ends, s.term = max(s.ends, v.x.Now()-lateness)+s.term, v.tenure
+	s.ends, s.term = v.x.Now()+s.term, v.tenure
 	v.put(i, &s.search.successor.Peer, s.search.successor.Contact)
 	s.search, s.contest = nil, contest{}
 	v.seatings[i]++
 	v.x.Counters.Seatings++
 	v.awaitContest(i)
 }
-
-// lateness is how long after its time a step may come.
-const lateness = 250 * time.Millisecond

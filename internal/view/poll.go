@@ -21,7 +21,7 @@ func (v *View) Poll(count int) {
 	for range count {
 		a, live := v.drawPrefix(&ranking), false
 		for _, host := range a.hosts[:a.count] {
-			v.x.Ask(exchange.Request{Kind: kind, To: host, Insist: a.count == 1, Done: func(r *exchange.Reply) {
+			v.x.Ask(exchange.Request{Kind: kind, To: host, Insist: kind == wire.Challenge, Done: func(r *exchange.Reply) {
 				if r != nil && r.Flags&wire.NotServing == 0 && !live {
 					live = true
 					v.gate.Meter.Answered(a.try, !host.Is4())

@@ -16,7 +16,9 @@ import (
 )
 
 // seatTime is how long a node keeps a peer in its view.
-const seatTime = 21 * time.Second
+func seatTime(draws int) time.Duration {
+	return min(max(420*time.Second/time.Duration(draws), 8*time.Second), 21*time.Second)
+}
 
 // callers are the nodes that poll the application. Each dials ahead, polls a few times
 // over one seating, and hangs up when asked to.
@@ -54,7 +56,7 @@ func (c *callers) call(ctx context.Context, h *farHost, polls int, from, until t
 	}
 	_, application := identity(c.application.Addr())
 	defer func() { _ = made.Network().ClosePeer(application) }()
-	gap := seatTime / time.Duration(polls)
+	gap := seatTime(c.draws) / time.Duration(polls)
 	for due := time.Now().Add(c.ahead); polls > 0 && due.Before(until) && sleepUntil(ctx, due.Add(-c.ahead)); polls-- {
 		dialling, cancel := context.WithDeadline(network.WithForceDirectDial(ctx, "poll"), due)
 		made.Peerstore().AddAddr(application, quicAddr(c.application), peerstore.TempAddrTTL)

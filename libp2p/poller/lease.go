@@ -22,28 +22,36 @@ type lease struct {
 	sampler sampler
 	log     *slog.Logger
 	serving atomic.Bool
-	changed signal
+	changed chan struct{}
 }
 
 func newLease(h host.Host, s sampler, serving bool, log *slog.Logger) *lease {
-	l := &lease{host: h, sampler: s, log: log, changed: make(signal, 1)}
+	l := &lease{host: h, sampler: s, log: log, changed: make(chan struct{}, 1)}
 	l.serving.Store(serving)
 	return l
 }
 
 func (l *lease) set(serving bool) {
 	l.serving.Store(serving)
-	l.changed.raise()
+	select {
+	case l.changed <- struct{}{}:
+	default:
+	}
 }
 
 func (l *lease) hold(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; l.changed.wait(ctx, renewEvery) {
+	for failing := false; ctx.Err() == nil; {
 		_, _, closed := Service(l.host)
 		err := l.tell(l.serving.Load() && closed == nil)
 		if err != nil && !failing {
 			l.log.Warn("cannot renew the serving lease", "error", err)
 		}
 		failing = err != nil
+		select {
+		case <-l.changed:
+		case <-time.After(renewEvery):
+		case <-ctx.Done():
+		}
 	}
 	_ = l.tell(false) // or else the lease runs out
 }
@@ -55,22 +63,4 @@ func (l *lease) tell(serving bool) error {
 		return l.sampler.SetServing(ctx, true, leaseTerm)
 	}
 	return l.sampler.SetServing(ctx, false, 0)
-}
-
-// signal wakes one goroutine. Raising it never blocks.
-type signal chan struct{}
-
-func (s signal) raise() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-func (s signal) wait(ctx context.Context, atMost time.Duration) {
-	select {
-	case <-s:
-	case <-time.After(atMost):
-	case <-ctx.Done():
-	}
 }

@@ -25,7 +25,10 @@ var (
 
 const (
 	protectTag = "peersample"
-	tendEvery  = 50 * time.Millisecond
+	tendEvery  = 20 * time.Millisecond
+	// A round is announced just as another is polled, and a burst of handshakes would
+	// delay its votes. So dials are spread over one part in so many of the look-ahead.
+	spreadParts = 5
 	// dialsPerPoll replaces a connection that is lost, and bounds what a peer that hangs up can cost.
 	dialsPerPoll = 2
 	// answerHold covers the gap between two polls of one peer.
@@ -39,9 +42,7 @@ type pool struct {
 	dialer dialer
 	room   int
 	wait   time.Duration
-	// changed wakes run.
-	changed signal
-	dials   sync.WaitGroup
+	dials  sync.WaitGroup
 
 	mu    sync.Mutex
 	links map[target]*link
@@ -63,6 +64,7 @@ type link struct {
 
 	held      bool
 	dialsLeft int
+	dialAt    time.Time
 	// cancel is set during a dial, after which conn or err is.
 	cancel context.CancelFunc
 	conn   network.Conn
@@ -84,13 +86,15 @@ func newPool(h host.Host, room int, wait time.Duration) (*pool, error) {
 	if !ok {
 		return nil, fmt.Errorf("the host's network is a %T: make the host with libp2p.New", h.Network())
 	}
-	return &pool{host: h, dialer: d, room: room, wait: wait, changed: make(signal, 1), links: map[target]*link{}, holds: map[peer.ID]*hold{}}, nil
+	return &pool{host: h, dialer: d, room: room, wait: wait, links: map[target]*link{}, holds: map[peer.ID]*hold{}}, nil
 }
 
 // expect notes a round that will be due.
 func (p *pool) expect(round peersample.Round) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	now := time.Now()
+	gap := round.DueAt.Sub(now) / spreadParts / time.Duration(max(1, len(round.Peers)))
 	for i := range round.Peers {
 		t, err := targetOf(&round.Peers[i])
 		if err != nil {
@@ -101,10 +105,12 @@ func (p *pool) expect(round peersample.Round) {
 			l = &link{target: t}
 			p.links[t] = l
 		}
+		if len(l.dues) == 0 {
+			l.dialAt = now.Add(gap * time.Duration(i+1))
+		}
 		l.dues, l.dialsLeft = append(l.dues, round.DueAt), dialsPerPoll
 		l.keep(round.Peers[i].KeepUntil)
 	}
-	p.changed.raise()
 }
 
 func (l *link) keep(until time.Time) {
@@ -166,7 +172,7 @@ func (p *pool) answered(conn network.Conn) {
 }
 
 func (p *pool) run(ctx context.Context) {
-	for ; ctx.Err() == nil; p.changed.wait(ctx, tendEvery) {
+	for tick := time.Tick(tendEvery); ctx.Err() == nil; <-tick {
 		p.tend(ctx, time.Now())
 	}
 	p.dials.Wait()
@@ -197,7 +203,7 @@ func (p *pool) tend(ctx context.Context, now time.Time) {
 			delete(p.links, l.target)
 		case l.held && !l.needed():
 			spare = append(spare, l)
-		case !l.held && len(l.dues) > 0 && l.dialsLeft > 0:
+		case !l.held && len(l.dues) > 0 && l.dialsLeft > 0 && !now.Before(l.dialAt):
 			wanted = append(wanted, l)
 		}
 	}

@@ -155,3 +155,15 @@ func TestADialThatHangsGivesBackItsRoom(t *testing.T) {
 	a.tendAfter(2 * patience)
 	eventually(t, "the dial is cancelled", func() bool { return errors.Is(a.pool.lookUp(round.Peers)[0].Err, context.Canceled) })
 }
+
+func TestARoundsDialsAreSpread(t *testing.T) {
+	a, b, c := newVoter(t, 1), newVoter(t, 2), newVoter(t, 3)
+	a.pool.expect(peersample.Round{DueAt: time.Now().Add(50 * time.Minute), Peers: []peersample.Peer{b.sample(), c.sample()}})
+	dialled := func(v *voter) bool { return a.host.ConnManager().IsProtected(v.host.ID(), "") }
+	if a.tendAfter(7 * time.Minute); !dialled(b) || dialled(c) {
+		t.Errorf("after 7 of 50 minutes: dialled %t and %t", dialled(b), dialled(c))
+	}
+	if a.tendAfter(11 * time.Minute); !dialled(c) {
+		t.Error("the last dial is over a fifth of the look-ahead late")
+	}
+}

@@ -61,6 +61,7 @@ func runDevnet(ctx context.Context, out io.Writer, nodes int, state string, vote
 
 func printDevnet(w io.Writer, d *testbed.Devnet) {
 	fmt.Fprintln(w, "network", testbed.DevnetName)
+	fmt.Fprintln(w, "min-prefixes", d.MinPrefixes)
 	for _, seed := range d.Seeds {
 		fmt.Fprintln(w, "seed", seed)
 	}
@@ -68,6 +69,6 @@ func printDevnet(w io.Writer, d *testbed.Devnet) {
 		fmt.Fprintln(w, "api", api)
 	}
 	fmt.Fprintf(w, "\nAsk a node:\n  peersample sample --api %s\n", d.APIs[0])
-	fmt.Fprintf(w, "Join with your own:\n  peersample run --private --network %s --listen 127.251.0.1:7946 --seed %s --state my-node --api unix:my-node.sock\n",
-		testbed.DevnetName, strings.Join(d.Seeds, " --seed "))
+	fmt.Fprintf(w, "Join with your own:\n  peersample run --private --network %s --min-prefixes %d --listen 127.251.0.1:7946 --seed %s --state my-node --api unix:my-node.sock\n",
+		testbed.DevnetName, d.MinPrefixes, strings.Join(d.Seeds, " --seed "))
 }

@@ -32,6 +32,8 @@ const (
 type Devnet struct {
 	// Seeds are the addresses to join through, and APIs the nodes' local APIs.
 	Seeds, APIs []string
+	// MinPrefixes is the network's floor.
+	MinPrefixes int
 
 	workspace *workspace
 	processes []*process
@@ -49,7 +51,7 @@ func StartDevnet(ctx context.Context, nodes int, stateDir string, command []stri
 	if err != nil {
 		return nil, err
 	}
-	d := &Devnet{workspace: w}
+	d := &Devnet{workspace: w, MinPrefixes: max(peersample.MinPeers, min(nodes, devnetPrefixes)*2/3)}
 	for i := range nodes {
 		if err := d.addNode(ctx, i, command); err != nil {
 			d.Close()
@@ -64,7 +66,7 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string) (err 
 	spec := daemonSpec{
 		Listen:  netip.AddrPortFrom(ip, devnetPort).String(),
 		Network: DevnetName, StateDir: string(disk), API: "unix:" + filepath.Join(d.workspace.dir, disk.socketName()),
-		Seeds: d.Seeds,
+		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes,
 	}
 	var v voter
 	if len(command) == 0 {

@@ -21,7 +21,14 @@ const (
 	probeInterval = 500 * time.Millisecond
 )
 
-var streamRequest = fmt.Sprintf(`{"round":%s,"interval":"%gs"}`, sampleRequest, record.StreamInterval.Seconds())
+func streamRequest(ahead float64) string {
+	return fmt.Sprintf(`{"round":%s,"interval":"%gs","ahead":"%gs"}`, sampleRequest, record.StreamInterval.Seconds(), ahead)
+}
+
+// envelope wraps the one message that opens a stream.
+func envelope(message string) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+}
 
 // client speaks the Connect protocol to one process. It sets no timeouts, so
 // that a request waits through a freeze.
@@ -32,23 +39,41 @@ type client struct {
 }
 
 func newClient(node, socket string, trace *record.Writer) *client {
-	dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+	dial := func(ctx context.Context, _, host string) (net.Conn, error) {
+		if host == node { // its metrics address
+			return new(net.Dialer).DialContext(ctx, "tcp", host)
+		}
 		return new(net.Dialer).DialContext(ctx, "unix", socket)
 	}
 	return &client{node, trace, &http.Client{Transport: &http.Transport{DialContext: dial, DisableCompression: true}}}
 }
 
-func (c *client) post(ctx context.Context, method, contentType string, body []byte) (*http.Response, error) {
+func newPost(ctx context.Context, method, contentType string, body []byte) (*http.Request, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, service+method, bytes.NewReader(body))
+	if err == nil {
+		request.Header.Set("Content-Type", contentType)
+	}
+	return request, err
+}
+
+func (c *client) post(ctx context.Context, method, contentType string, body []byte) (*http.Response, error) {
+	request, err := newPost(ctx, method, contentType, body)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Content-Type", contentType)
 	return c.http.Do(request)
 }
 
-func (c *client) call(ctx context.Context, method, request string) (status int, body []byte, err error) {
-	response, err := c.post(ctx, method, "application/json", []byte(request))
+func (c *client) call(ctx context.Context, method, message string) (status int, body []byte, err error) {
+	request, err := newPost(ctx, method, "application/json", []byte(message))
+	if err != nil {
+		return 0, nil, err
+	}
+	return c.do(request)
+}
+
+func (c *client) do(request *http.Request) (status int, body []byte, err error) {
+	response, err := c.http.Do(request)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -113,14 +138,31 @@ func (c *client) probe(ctx context.Context) {
 			call.Status, call.Body = status, string(body)
 			c.trace.Write(record.Event{Kind: p.kind, Node: c.node, Call: call})
 		}
+		if p.kind == record.Status {
+			c.health(ctx, healthPaths[i/len(probes)%len(healthPaths)])
+		}
 	}
 }
 
+var healthPaths = []string{"/readyz", "/readyz", "/healthz"}
+
+func (c *client) health(ctx context.Context, path string) {
+	call := &record.Call{Asked: c.trace.Now()}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.node+path, nil)
+	if err == nil {
+		call.Status, _, err = c.do(request)
+	}
+	if err != nil {
+		c.broken(ctx, path, err)
+		return
+	}
+	c.trace.Write(record.Event{Kind: record.Health, Node: c.node, Reason: path, Call: call})
+}
+
 // stream opens one stream for the process's whole life. If read is false it never reads.
-func (c *client) stream(ctx context.Context, read bool) {
-	asked := c.trace.Now()
-	envelope := binary.BigEndian.AppendUint32([]byte{0}, uint32(len(streamRequest)))
-	response, err := c.post(ctx, "StreamRounds", "application/connect+json", append(envelope, streamRequest...))
+func (c *client) stream(ctx context.Context, ahead float64, read bool) {
+	asked, request := c.trace.Now(), streamRequest(ahead)
+	response, err := c.post(ctx, "StreamRounds", "application/connect+json", envelope(request))
 	if err != nil {
 		c.broken(ctx, "StreamRounds", err)
 		return
@@ -137,7 +179,7 @@ func (c *client) stream(ctx context.Context, read bool) {
 			return
 		}
 		c.trace.Write(record.Event{Kind: record.Reply, Node: c.node, Call: &record.Call{
-			Stream: true, Asked: asked, Request: json.RawMessage(streamRequest), Status: response.StatusCode, Body: string(body),
+			Stream: true, Ahead: ahead, Asked: asked, Request: json.RawMessage(request), Status: response.StatusCode, Body: string(body),
 		}})
 	}
 }

@@ -2,6 +2,7 @@ package blackbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -46,6 +47,8 @@ func (d *daemon) note(kind string) { d.trace.Write(record.Event{Kind: kind, Node
 
 func (d *daemon) state(name string) string { return filepath.Join(d.dir, "state", name) }
 
+func (d *daemon) socket() string { return filepath.Join(d.dir, "api") }
+
 // listen gives the address that the process binds.
 func (d *daemon) listen() string {
 	if d.link == nil {
@@ -54,8 +57,8 @@ func (d *daemon) listen() string {
 	return d.link.ports[d.index].inner.String()
 }
 
-func (d *daemon) start(ctx context.Context, disk string, extra ...string) error {
-	if err := d.prepare(disk); err != nil {
+func (d *daemon) start(ctx context.Context, disk string) error {
+	if err := errors.Join(d.prepare(disk), d.writeFile(d.minPrefixes, "")); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(filepath.Join(d.dir, "log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -63,19 +66,15 @@ func (d *daemon) start(ctx context.Context, disk string, extra ...string) error 
 		return err
 	}
 	defer log.Close()
-	socket := filepath.Join(d.dir, "api")
 	_, key := record.Service(d.address)
 	args := []string{
-		"run", "--private", "--network", networkName, "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + socket,
+		"run", "--network-file", d.file(), "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + d.socket(),
 		"--service-port", strconv.Itoa(record.ServicePort), "--service-key", key,
 	}
-	for _, seed := range d.seeds {
-		args = append(args, "--seed", seed)
-	}
 	if d.link != nil {
-		args = append(args, "--advertise", d.address, "--min-prefixes", strconv.Itoa(d.minPrefixes))
+		args = append(args, "--advertise", d.address, "--metrics", d.address)
 	}
-	p := &process{cmd: exec.Command(d.binary, append(args, extra...)...), exited: make(chan struct{})}
+	p := &process{cmd: exec.Command(d.binary, args...), exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	d.trace.Write(record.Event{Kind: record.Up, Node: d.address, Disk: disk, Seeds: d.seeds, MinPrefixes: d.minPrefixes})
@@ -88,13 +87,14 @@ func (d *daemon) start(ctx context.Context, disk string, extra ...string) error 
 		}
 		close(p.exited)
 	}()
-	d.process, p.client = p, newClient(d.address, socket, d.trace)
+	d.process, p.client = p, newClient(d.address, d.socket(), d.trace)
 	ctx, p.cancel = context.WithCancel(ctx)
 	p.clients.Go(func() {
 		p.client.identify(ctx)
-		p.clients.Go(func() { p.client.stream(ctx, true) })
+		ahead := aheads[d.index%len(aheads)]
+		p.clients.Go(func() { p.client.stream(ctx, ahead, true) })
 		if d.index%deafEvery == 0 {
-			p.clients.Go(func() { p.client.stream(ctx, false) })
+			p.clients.Go(func() { p.client.stream(ctx, ahead, false) })
 		}
 		if d.link != nil {
 			p.clients.Go(func() { p.client.probe(ctx) })

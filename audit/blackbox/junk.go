@@ -42,11 +42,11 @@ func wellFormed(network string, own netip.AddrPort) [][]byte {
 	return [][]byte{
 		packet(pingKind, 51, nonce),
 		packet(cookieKind, 51, nonce, host),
-		packet(challengeKind, 216, nonce, host),
-		packet(answerKind, 152, nonce, host, digest[:], digest[:], digest[:]),
+		packet(challengeKind, 214, nonce, host),
+		packet(answerKind, 150, nonce, host, digest[:], digest[:], digest[:]),
 		packet(pullKind, maxPacket, nonce),
 		packet(peersKind, headerSize+nonceSize+1+listed*len(entry), nonce, []byte{listed}, slices.Repeat(entry, listed)),
-		packet(pushKind, 35, host),
+		packet(pushKind, 35),
 	}
 }
 

@@ -37,10 +37,7 @@ var burdens = []burden{
 	{"starved, 1,000 oversized a second", true, 20, 0, cycle / 50},
 	{"starved, a burst at each freeze", true, 200, 10000, cycle},
 	{"full speed, a burst each second", false, 400, 20000, cycle},
-}
-
-// These bursts drift through the daemon's own schedule, so that no lucky phase spares its replies.
-var driftingBursts = []burden{
+	// These drift through the daemon's own schedule, so that no lucky phase spares its replies.
 	{"full speed, a burst every 1,010 ms", false, 200, 10000, 1010 * time.Millisecond},
 	{"full speed, a burst every 490 ms", false, 200, 10000, 490 * time.Millisecond},
 	{"full speed, a burst every 240 ms", false, 200, 10000, 240 * time.Millisecond},
@@ -62,7 +59,7 @@ func overload(b burden, cycles int) action {
 		if b.starved {
 			share = starvedTurn.Seconds() / cycle.Seconds()
 		}
-		d.trace.Write(record.Event{Kind: record.Overload, Node: d.address, Share: share, Reason: b.name})
+		d.trace.Write(record.Event{Kind: record.Overload, Node: d.address, Share: share, Reason: b.name, Oversized: b.oversized > 0})
 		began := time.Now()
 		until := func(offset time.Duration) bool { return sleep(ctx, time.Until(began.Add(offset))) }
 		end := time.Duration(cycles) * cycle

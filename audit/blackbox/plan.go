@@ -26,8 +26,11 @@ const (
 	pollInterval = 250 * time.Millisecond
 	greedyEvery  = 25 // one daemon in so many is asked ten times as often
 	deafEvery    = 5  // and one in so many has a stream that is never read
-	minPrefixes  = "26"
+	minPrefixes  = 26
 )
+
+// aheads are the look-aheads of the daemons' streams, in turn, in seconds.
+var aheads = []float64{0, 1.5, 3}
 
 func address(i int) string {
 	second, third := 101+i, 77
@@ -52,8 +55,8 @@ type step struct {
 	do action
 }
 
-func start(disk string, flags ...string) action {
-	return func(ctx context.Context, d *daemon) error { return d.start(ctx, disk, flags...) }
+func start(disk string) action {
+	return func(ctx context.Context, d *daemon) error { return d.start(ctx, disk) }
 }
 
 func stop(signal syscall.Signal) action {
@@ -93,7 +96,7 @@ func plan() [daemons][]step {
 		add(to, send(record.Resume, syscall.SIGCONT), who...)
 	}
 	for i := range founders {
-		add(float64(i)/4, start("empty", "--min-prefixes", minPrefixes), i)
+		add(float64(i)/4, start("empty"), i)
 	}
 	add(65, keepMemory, 11, 12)
 

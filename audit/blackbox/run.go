@@ -42,7 +42,7 @@ func Run(ctx context.Context, binary, dir string) error {
 		first = append(first, address(i))
 	}
 	for i, steps := range plan() {
-		n.members = append(n.members, member{address: address(i), seeds: first, steps: steps})
+		n.members = append(n.members, member{address: address(i), seeds: first, minPrefixes: minPrefixes, steps: steps})
 	}
 	return n.run(ctx, binary, dir)
 }

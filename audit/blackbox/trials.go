@@ -14,8 +14,8 @@ import (
 const trialDuration = 420 // seconds
 
 var trials = map[string]func() *trial{
-	record.OverloadTrial: func() *trial { return overloadTrial(18946, burdens) },
-	record.BurstsTrial:   func() *trial { return overloadTrial(18954, driftingBursts) },
+	record.OverloadTrial: overloadTrial,
+	record.ErodeTrial:    erodeTrial,
 	record.ShrinkTrial:   shrinkTrial,
 	record.SeedsTrial:    seedsTrial,
 	record.LaunchTrial:   launchTrial,
@@ -43,12 +43,13 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 }
 
 // overloadTrial lays each burden on one serving daemon, and on one newcomer from its start.
-func overloadTrial(port int, burdens []burden) *trial {
+// Two more daemons have their API misused.
+func overloadTrial() *trial {
 	const founding, from, joining, to = 46, 80, 110, 340
-	t := newTrial(port, founding+len(burdens))
-	t.require(30, between(0, len(t.members))...)
+	t := newTrial(18946, founding+len(burdens), 30)
 	t.mark(40, 41, 42, 43)
 	t.launch(0, between(0, founding)...)
+	t.add(from, hog(to-from), 4, 5)
 	for i, b := range burdens {
 		phase := float64(i) / float64(len(burdens))
 		t.add(from+phase, overload(b, to-from), 10+i)
@@ -58,44 +59,71 @@ func overloadTrial(port int, burdens []burden) *trial {
 	return t
 }
 
-// shrinkTrial loses 46 daemons of 72 for good, two of the three seeds among them.
+// shrinkTrial loses 46 daemons of 72 for good, two of the three seeds among them. Those
+// from 20 to 27 have a floor that the network had outgrown, so only their usual size stops them.
 func shrinkTrial() *trial {
 	const (
-		founding, left  = 72, 28 // less the two seeds
-		loss, reset     = 80, 180
-		holdout, strict = 3, 4
-		warned, late    = founding, founding + 1
+		founding, left = 72, 28 // less the two seeds
+		loss, accept   = 130, 210
+		right, low     = 48, 17
+		early, late    = founding, founding + 1
 	)
-	t := newTrial(18948, founding+2)
-	t.require(48, strict)
-	t.require(17, 20, 21, 22, 23)
+	t := newTrial(18948, founding+2, right)
+	t.require(low, append(between(20, left), late)...)
 	t.seed([]int{1, 2}, 7, 9, 11, 13, 21, 23)
 	t.launch(0, between(0, founding)...)
 	t.add(loss, stop(syscall.SIGKILL), append(between(left, founding), 1, 2)...)
 
-	// A restart is no way round the refusal, and a newcomer is warned.
-	t.restart(110, syscall.SIGKILL, "good", holdout, 5)
-	t.add(115, start("empty"), warned)
+	// None of these is a way round the refusal.
+	t.restart(160, syscall.SIGKILL, "good", 3, 24)
+	t.restart(160, syscall.SIGKILL, "damaged", 16)
+	t.add(165, start("empty"), early)
+	t.add(accept, resetReach, 4)
+	t.add(accept, reloadBadFile(low), 19)
+	t.add(accept, reload(low), 25)
 
-	t.add(reset, resetReach, append(between(holdout+1, left), 0)...)
-	t.restart(reset+2, syscall.SIGKILL, "good", 6, 7)
-	t.restart(reset+10, syscall.SIGTERM, "good", 8, 9)
-	t.restart(reset+18, syscall.SIGKILL, "good", 20, 21)
-	t.restart(reset+70, syscall.SIGKILL, "good", 10, 11)
-	t.restart(reset+80, syscall.SIGKILL, "good", 22, 23)
-	t.restart(reset+140, syscall.SIGKILL, "good", 12, 13)
-	t.restart(reset+90, syscall.SIGKILL, "empty", 14)
-	t.add(reset+100, start("empty"), late)
+	// Each of these is.
+	t.add(accept, reload(low), append(between(5, 12), 0, early)...)
+	t.add(accept, setFloor(low), between(12, 18)...)
+	t.add(accept, resetReach, between(20, 24)...)
+	t.add(accept, reload(low-1), 26)
+	t.add(accept, edit(low), 18)
+	t.add(accept, edit(low-1), 27)
+	t.restart(accept+1, syscall.SIGTERM, "good", 18, 27)
+
+	// It lasts over a restart, unless only the API was told.
+	t.restart(accept+2, syscall.SIGKILL, "good", 6, 7)
+	t.restart(accept+10, syscall.SIGTERM, "good", 8, 9)
+	t.restart(accept+18, syscall.SIGKILL, "good", 20, 21)
+	t.restart(accept+70, syscall.SIGKILL, "good", 10, 11)
+	t.restart(accept+80, syscall.SIGKILL, "good", 22, 23)
+	t.restart(accept+90, syscall.SIGKILL, "empty", 5)
+	t.add(accept+100, start("empty"), late)
+	t.restart(accept+110, syscall.SIGKILL, "good", 12, 13)
+	t.add(accept+110, reload(right), 14)
 	return t
 }
 
-// seedsTrial has no seed from 80 s to 280 s. The odd daemons set min-prefixes.
+// erodeTrial has an outgrown floor. A visit must not raise the usual size, nor a slow cut wear it down.
+func erodeTrial() *trial {
+	const founding, visitors, left = 36, 26, 18
+	t := newTrial(18954, founding+visitors, 10)
+	t.launch(0, between(0, founding)...)
+	t.launch(120, between(founding, founding+visitors)...)
+	t.add(180, stop(syscall.SIGKILL), between(founding, founding+visitors)...)
+	t.restart(185, syscall.SIGKILL, "good", 4)
+	for i := left; i < founding; i++ {
+		t.add(230+8*float64(i-left), stop(syscall.SIGKILL), i)
+	}
+	t.restart(300, syscall.SIGKILL, "good", 5)
+	t.restart(380, syscall.SIGKILL, "good", 6)
+	return t
+}
+
+// seedsTrial has no seed from 80 s to 280 s.
 func seedsTrial() *trial {
 	const founding, gone, blackout, back = 44, 80, 190, 280
-	t := newTrial(18950, founding+4)
-	for i := 1; i < len(t.members); i += 2 {
-		t.require(26, i)
-	}
+	t := newTrial(18950, founding+4, 29)
 	t.mark(40, 41, 42)
 	t.launch(0, between(0, founding)...)
 	t.add(gone, stop(syscall.SIGKILL), 0, 1, 2)
@@ -104,8 +132,8 @@ func seedsTrial() *trial {
 	t.restart(100, syscall.SIGKILL, "good", 4, 5)
 	t.restart(106, syscall.SIGKILL, "damaged", 6, 7)
 	t.restart(112, syscall.SIGKILL, "empty", 8, 9, 10)
-	t.add(200, resetReach, 10)
 	t.add(120, start("empty"), founding, founding+1)
+	t.add(210, reloadSeed(t.members[3].address), founding+1)
 
 	// Each of two newcomers has one seed, which dies as soon as it has sent a list.
 	for i, seed := range []int{12, 13} {
@@ -123,19 +151,25 @@ func seedsTrial() *trial {
 	t.add(210, withdrawFor(60), 14, 15)
 	t.add(220, serve(false), 15, 16) // outlasts the expiry, but not a restart
 	t.restart(285, syscall.SIGTERM, "good", 16)
+	t.add(40, lease(160), 11)
+	t.add(270, lease(148), 11)
 	return t
 }
 
-// launchTrial starts under min-prefixes, and later loses a quarter of its daemons for a while.
+// launchTrial starts under the floor, and later loses a quarter of its daemons for a while.
 func launchTrial() *trial {
 	const all, early = 40, 16
-	t := newTrial(18952, all)
-	t.require(26, between(0, all)...)
+	t := newTrial(18952, all, 26)
 	t.require(34, 4, 5, 20, 21)
 	t.require(46, 6, 22)
 	t.launch(0, between(0, early)...)
 	t.launch(90, between(early, all)...)
 	t.add(120, resetReach, 6)
+	t.add(160, setFloor(50), 8)
+	t.add(160, reload(50), 9)
+	t.add(170, reload(26), 10)
+	t.add(170, reloadBadFile(50), 11)
+	t.add(200, reload(26), 8)
 	t.add(220, stop(syscall.SIGKILL), between(30, all)...)
 	t.restart(250, syscall.SIGKILL, "good", 5, 7)
 	t.add(330, start("good"), between(30, all)...)
@@ -146,10 +180,10 @@ func launchTrial() *trial {
 type trial struct{ network }
 
 // newTrial uses the port and the one after it.
-func newTrial(port, size int) *trial {
+func newTrial(port, size, floor int) *trial {
 	t := &trial{network{duration: trialDuration}}
 	for i := range size {
-		t.members = append(t.members, member{address: fmt.Sprintf("127.%d.77.4:%d", 101+i, port)})
+		t.members = append(t.members, member{address: fmt.Sprintf("127.%d.77.4:%d", 101+i, port), minPrefixes: floor})
 	}
 	t.seed(between(0, seeds), between(0, size)...)
 	return t
@@ -214,6 +248,19 @@ func withdrawFor(seconds float64) action {
 	return func(ctx context.Context, d *daemon) error {
 		d.trace.Write(record.Event{Kind: record.Withdraw, Node: d.address, For: seconds})
 		d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":false,"expiresIn":"%gs"}`, seconds))
+		return nil
+	}
+}
+
+// lease renews a lease of 10 s every 3 s, for so many seconds.
+func lease(seconds int) action {
+	const term, every = 10, 3
+	return func(ctx context.Context, d *daemon) error {
+		for range seconds / every {
+			d.trace.Write(record.Event{Kind: record.Offer, Node: d.address, For: term})
+			d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":true,"expiresIn":"%ds"}`, term))
+			sleep(ctx, every*time.Second)
+		}
 		return nil
 	}
 }

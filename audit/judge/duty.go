@@ -1,36 +1,39 @@
 package judge
 
 import (
-	"math"
-	"net/netip"
 	"slices"
 
 	"github.com/tessellate/peersample/audit/record"
 )
 
 // A trial names no splits. When a node must refuse, and when it may, follows
-// from who was running and from the node's own settings, second by second.
-
-// bar is a reason for which the documents have a node refuse.
-type bar int
+// from who was on offer and from the node's own settings, second by second.
 
 const (
-	lostNetwork bar = iota
-	underMinimum
-	warnedOff
-	seedless
-)
-
-const (
-	// "Usual" follows shrinking at 3% a minute.
-	usualKept = 0.97
-	// Live prefixes are an estimate, so a count within a tenth of min-prefixes is not judged.
-	minimumMargin = 0.9
-	// A warned node joins again when under an eighth of its view warn it.
-	fewWarners = 0.1
+	// The usual size is learned in the first 90 s of serving. A record shows serving only to the second.
+	learningTime = 100
+	// Live prefixes are an estimate, so a count within this share of the required ones is not judged.
+	requiredMargin = reachMargin / minReach
 	// A shorter trouble, such as a mass restart, excuses only those who were up to see it begin.
 	shortestExcuse = 10.0
+	// Peers still call a node that ran for knownAfter, and has been down for under knownFor.
+	knownAfter, knownFor = 60.0, 120.0
 )
+
+// second is what a node should find in one second.
+type second struct {
+	live, floor float64
+	// Its usual size lies between these. The least is zero until it must have been learned.
+	leastUsual, mostUsual float64
+}
+
+func (s second) required(usual float64) float64 { return max(s.floor, minReach*usual) }
+
+func (s second) reach(usual float64) float64 { return min(1, s.live/max(1, s.floor/minReach, usual)) }
+
+func (s second) mustRefuse() bool { return s.live <= (1-requiredMargin)*s.required(s.leastUsual) }
+
+func (s second) mayRefuse() bool { return s.live < (1+requiredMargin)*s.required(s.mostUsual) }
 
 // seconds gives the spans of the whole seconds for which is holds.
 func (r *run) seconds(is func(second int) bool) []span {
@@ -69,110 +72,79 @@ func (n *node) upAt(second int) bool {
 	return slices.ContainsFunc(n.lives, func(l *life) bool { return l.has(float64(second) + 0.5) })
 }
 
-// remembers reports whether a life began with a memory of the network.
-func (n *node) remembers(l *life) bool { return n.remembersUntil(l.from) > l.from }
-
-func (n *node) resetAfter(t float64) float64 {
-	for _, at := range n.resets {
-		if at >= t {
-			return at
-		}
-	}
-	return forever
-}
-
-// findDuties sets each node's reach, bars and cuts.
+// findDuties sets each node's seconds, bars and cuts. Each node of a trial has a prefix of its own.
 func (r *run) findDuties() {
-	live := make([]float64, int(r.end)+1)
-	for s := range live {
-		set := map[netip.Prefix]bool{}
-		for _, n := range r.nodes {
-			if n.upAt(s) {
-				set[n.prefix] = true
-			}
-		}
-		live[s] = float64(len(set))
-	}
+	offered := r.offered()
 	for _, n := range r.nodes {
-		n.reach = n.trueReach(live)
-		least := float64(n.lives[0].minPrefixes)
-		n.bars = map[bar][]span{
-			lostNetwork:  inner(r.seconds(func(s int) bool { return n.reach[s] <= minReach-reachMargin })),
-			underMinimum: inner(r.seconds(func(s int) bool { return least > 0 && live[s] <= least*minimumMargin })),
-		}
-		n.excuse(r.seconds(func(s int) bool { return n.reach[s] < minReach+reachMargin })...)
-		n.excuse(r.seconds(func(s int) bool { return (live[s]-1)*minimumMargin < least })...)
-	}
-	warners := make([]float64, len(live))
-	for s := range warners {
-		for _, n := range r.nodes {
-			if n.upAt(s) && n.reach[s] < minReach {
-				warners[s] += 1 / live[s]
-			}
-		}
-	}
-	some := r.seconds(func(s int) bool { return warners[s] >= fewWarners })
-	many := r.seconds(func(s int) bool { return warners[s] >= warningShare })
-	for _, n := range r.nodes {
-		for _, l := range n.lives {
-			if n.remembers(l) {
-				continue
-			}
-			end := min(l.to, n.resetAfter(l.from))
-			if s, ok := find(some, l.from); ok {
-				n.excuse(span{l.from, min(s.to, end)})
-			}
-			if s, ok := find(many, l.from); ok {
-				n.bars[warnedOff] = append(n.bars[warnedOff], span{max(l.from, s.from+cutOffTime), min(s.to-1, end)})
-			}
-			if alone := (span{l.from, min(r.firstSeed(n, l), end)}); alone.to-alone.from >= shortestExcuse {
-				n.excuse(alone)
-				n.bars[seedless] = append(n.bars[seedless], alone)
-			}
-		}
-	}
-}
-
-// trueReach gives the live prefixes as a share of the node's usual ones, in each second.
-func (n *node) trueReach(live []float64) []float64 {
-	forgets := map[int]bool{}
-	for _, l := range n.lives {
-		if !n.remembers(l) {
-			forgets[int(l.from)] = true
-		}
-	}
-	for _, at := range n.resets {
-		forgets[int(at)] = true
-	}
-	reach, usual := make([]float64, len(live)), 0.0
-	for s := range reach {
-		if forgets[s] || float64(s) < n.lives[0].from {
-			usual = 0
-		}
-		if live[s] >= minReach*usual {
-			usual = max(1, live[s], usual*math.Pow(usualKept, 1.0/60))
-		}
-		reach[s] = live[s] / usual
-	}
-	return reach
-}
-
-// firstSeed gives when one of a life's seeds was first running. A founder needs none.
-func (r *run) firstSeed(n *node, l *life) float64 {
-	if len(l.seeds) == 0 {
-		return l.from
-	}
-	first := forever
-	for _, address := range l.seeds {
-		if seed := r.byAddress[address]; seed != nil && seed != n {
-			for _, s := range seed.running() {
-				if s.to > l.from {
-					first = min(first, max(s.from, l.from))
+		n.seconds = make([]second, int(r.end)+1)
+		for s := range n.seconds {
+			middle := float64(s) + 0.5
+			n.seconds[s].floor = float64(n.settingsAt(middle).floor)
+			for address, spans := range offered {
+				if _, ok := find(spans, middle); ok && address != n.address {
+					n.seconds[s].live++
 				}
 			}
 		}
+		n.learnUsual()
+		n.bars = inner(r.seconds(func(s int) bool { return n.seconds[s].mustRefuse() }))
+		n.excuse(r.seconds(func(s int) bool { return n.seconds[s].mayRefuse() })...)
+		for i, l := range n.lives {
+			known := i > 0 && n.lives[i-1].to-n.lives[i-1].from >= knownAfter && l.from-n.lives[i-1].to < knownFor
+			served, _ := n.roundsAround(l.from)
+			if known || l.keptMemory() && served > -forever {
+				continue
+			}
+			if alone := (span{l.from, r.firstSeed(n, l)}); alone.to-alone.from >= shortestExcuse {
+				n.excuse(alone)
+			}
+		}
 	}
-	return first
+}
+
+func (l *life) keptMemory() bool { return l.disk == "good" }
+
+// learnUsual bounds the usual size by what was live in the node's first seconds of serving.
+// A lost memory, reset-reach and a lower floor begin that afresh. No run is long enough for it to rise or fade.
+func (n *node) learnUsual() {
+	forgets, starts, serves := map[int]bool{}, map[int]bool{}, map[int]bool{}
+	for _, l := range n.lives {
+		starts[int(l.from+0.5)], forgets[int(l.from+0.5)] = true, !l.keptMemory()
+	}
+	for _, at := range n.resets {
+		forgets[int(at+0.5)] = true
+	}
+	n.each(record.Round, func(e *record.Event) { serves[int(e.T)] = true })
+	served, least, most := 0, forever, 0.0
+	for i := range n.seconds {
+		s := &n.seconds[i]
+		switch {
+		case forgets[i] || i > 0 && s.floor < n.seconds[i-1].floor:
+			served, least, most = 0, forever, 0
+		case starts[i] && served < learningTime:
+			served = 0
+		}
+		if serves[i] && served < learningTime {
+			served, least, most = served+1, min(least, s.live), max(most, s.live)
+		}
+		if s.mostUsual = most; served == learningTime {
+			s.leastUsual = least
+		}
+	}
+}
+
+// firstSeed gives when a life first had a running seed, or else its end. A founder needs none.
+func (r *run) firstSeed(n *node, l *life) float64 {
+	for t := l.from; t < l.to; t++ {
+		seeds := n.settingsAt(t).seeds
+		if len(seeds) == 0 || slices.ContainsFunc(seeds, func(address string) bool {
+			seed := r.byAddress[address]
+			return seed != nil && seed != n && absence(seed.running(), t) == 0
+		}) {
+			return t
+		}
+	}
+	return l.to
 }
 
 // answers gives the node's rounds and refusals in a span.
@@ -193,4 +165,17 @@ func (n *node) answers(s span) []*record.Event {
 		}
 	}
 	return found
+}
+
+// roundsAround gives the times of the last round before t, and of the first from then on.
+func (n *node) roundsAround(t float64) (before, after float64) {
+	before, after = -forever, forever
+	n.each(record.Round, func(e *record.Event) {
+		if e.T < t {
+			before = e.T
+		} else {
+			after = min(after, e.T)
+		}
+	})
+	return before, after
 }

@@ -45,7 +45,8 @@ func (r *run) totals(n *node, origin float64, keep func(t float64) bool) []tally
 	return sums
 }
 
-// fair slides a window over each node's samples, leaving out only those served inside its splits.
+// fair slides a window over each node's samples. Those served inside its splits
+// count only in windows that are full enough to need no allowance.
 func (r *run) fair() *Verdict {
 	v := newVerdict("fair")
 	var whole, inSplits tally
@@ -57,7 +58,9 @@ func (r *run) fair() *Verdict {
 		for to := 1; to < last+fairWindow; to++ {
 			from := max(0, to-fairWindow)
 			if w := every[min(to, last)].minus(every[from]); w.all > 0 && w.limit() == maxShare {
-				worstWithSplits = max(worstWithSplits, w.share())
+				if worstWithSplits = max(worstWithSplits, w.share()); w.share() > maxShare && len(n.cuts) > 0 {
+					v.fail(n, float64(to), "%.1f%% hostile of %d samples since %ds, those in splits included", 100*w.share(), w.all, from)
+				}
 			}
 			w := sums[min(to, last)].minus(sums[from])
 			if w.all == 0 {
@@ -77,7 +80,7 @@ func (r *run) fair() *Verdict {
 	}
 	v.notef("mean %.2f%% of %d samples; worst window without allowance %.2f%%", 100*whole.share(), whole.all, 100*worst)
 	if inSplits.all > 0 {
-		v.notef("left out: %d samples inside splits, %.1f%% hostile; with them the worst window is %.2f%%",
+		v.notef("%d samples inside splits, %.1f%% hostile; with them the worst window is %.2f%%",
 			inSplits.all, 100*inSplits.share(), 100*worstWithSplits)
 	}
 	return v

@@ -31,6 +31,14 @@ func onePeer(change func(*record.Peer)) spoiler {
 	return oneRound(func(e *record.Event) { change(&e.Call.Answer.Peers[0]) })
 }
 
+func streamed(change func(*record.Answer)) spoiler {
+	return edit(record.Round, 5, 0, worldEnd, func(e *record.Event) {
+		if e.Call.Stream {
+			change(&e.Call.Answer)
+		}
+	})
+}
+
 func fill(distinct int) func(*record.Event) {
 	return func(e *record.Event) {
 		for i := range e.Peers {
@@ -83,7 +91,20 @@ var traceFaults = []fault{
 	{"a slow restart", "recovers and keeps serving", "60.1 s after a restart", edit(record.Round, 1, restartAt, restartAt+61, func(e *record.Event) { e.Kind = record.Refusal })},
 	{"a second of silence", "80 samples a second", "samples a second", edit(record.Round, 5, 150, 151, remove)},
 	{"serving in a split", "cut off", "into a split", edit(record.Refusal, 4, splitFrom+21, splitFrom+22, serve)},
-	{"a newcomer that serves in a split", "warned newcomers", "its peers knew", edit(record.Refusal, newcomer, splitFrom+20, splitTo, serve)},
+	{"a first round early in a split", "cut off", "15.0 s into", edit(record.Refusal, newcomer, splitFrom, splitFrom+20, serve)},
+	{"only attackers until a split is noticed", "fair", "splits included", edit(record.Refusal, 4, splitFrom, splitFrom+19, func(e *record.Event) {
+		e.Kind, e.Peers, e.IDs = record.Round, make([]string, roundSize), make([]string, roundSize)
+		hostile(roundSize)(e)
+	})},
+	{"a round that comes back every 2 s", "independent rounds", "8 apart", func(w *world) {
+		dealt := map[string][]*record.Event{}
+		w.change(record.Round, -1, 0, worldEnd, func(e *record.Event) {
+			if past := dealt[e.Node]; len(past)%40 >= 8 {
+				e.Peers, e.IDs = past[len(past)-8].Peers, past[len(past)-8].IDs
+			}
+			dealt[e.Node] = append(dealt[e.Node], e)
+		})
+	}},
 	{"starvation", "everybody sampled", host(7), edit(record.Round, -1, 50, 171, func(e *record.Event) {
 		if i := slices.Index(e.Peers, host(7)); i >= 0 {
 			put(e, i, host(8))
@@ -103,7 +124,10 @@ var callFaults = []fault{
 	{"an untyped refusal", "reply fields", "typed", edit(record.Refusal, 4, 0, worldEnd, func(e *record.Event) { e.Call.Answer.Details = nil })},
 	{"a repeated number", "streams", "follows", edit(record.Refusal, 0, 0, worldEnd, func(e *record.Event) { e.Call.Answer.Number = 1 })},
 	{"a backlog after a freeze", "streams", "was due", edit(record.Round, 2, pauseTo, pauseTo+0.2, func(e *record.Event) { e.Call.Stream, e.Call.Asked, e.Call.Answer.Number = true, 0, 80 })},
-	{"a slow short restart", "short restarts", "within 10 s", edit(record.Round, 1, restartAt, restartAt+10, remove)},
+	{"a round with no time to dial", "look-ahead", "0.50 s before", streamed(func(a *record.Answer) { a.DueAt = a.DueAt.Add(-time.Second) })},
+	{"a round that is too early", "look-ahead", "2.50 s before", streamed(func(a *record.Answer) { a.DueAt = a.DueAt.Add(time.Second) })},
+	{"a peer that expires before it is due", "look-ahead", "expires", streamed(func(a *record.Answer) { a.Peers[0].ExpiresAt = a.DueAt.Add(-time.Second) })},
+	{"a connection dropped before its round", "look-ahead", "keepUntil", streamed(func(a *record.Answer) { a.Peers[0].KeepUntil = time.Time{} })},
 	{"a crash", "no crash or broken call", "panic", func(w *world) { w.add(150, record.Exit, 5).Reason = "panic" }},
 	{"a call broken by a freeze", "no crash or broken call", "EOF", func(w *world) { w.add(pauseTo, record.Broken, 2).Reason = "EOF" }},
 }
@@ -125,59 +149,6 @@ func TestTheLargeSideOfASmallSplitIsNotExcused(t *testing.T) {
 	w := newWorld(false)
 	w.handshake(splitFrom+5, 0, host(1))
 	wantFailure(t, w.judge(t)["recovers and keeps serving"], "refused")
-}
-
-func TestAYoungNodeMustRefuseIfItServedAndKeptItsDisk(t *testing.T) {
-	const young, born, back = worldNodes + 3, splitFrom - 50, splitFrom + 15
-	for name, c := range map[string]struct {
-		firstRound float64
-		disk, id   string
-		failures   int
-	}{
-		"a good disk":        {splitFrom - 5, "good", idOf(host(young)), 1},
-		"the same ID":        {splitFrom - 5, "", idOf(host(young)), 1},
-		"an empty disk":      {splitFrom - 5, "empty", "", 0},
-		"a new ID":           {splitFrom - 5, "", "new", 0},
-		"no round before it": {splitFrom + 5, "good", idOf(host(young)), 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(false)
-			w.add(born, record.Up, young)
-			w.add(born, record.Identity, young).ID = idOf(host(young))
-			w.round(c.firstRound, young, []string{host(6)})
-			w.add(back-1, record.Down, young)
-			w.add(back, record.Up, young).Disk = c.disk
-			w.add(back, record.Identity, young).ID = c.id
-			w.round(splitFrom+25, young, []string{host(6)})
-			if v := w.judge(t)["cut off"]; v.Failures != c.failures {
-				t.Errorf("want %d failures, got\n%v", c.failures, v)
-			}
-		})
-	}
-}
-
-func TestANewcomerThatNobodyCouldWarnIsNotJudged(t *testing.T) {
-	for name, spoil := range map[string]spoiler{
-		"it served before its peers knew": edit(record.Refusal, newcomer, splitFrom, splitTo, serve),
-		"it met no honest peer":           edit(record.Handshake, newcomer, splitFrom, splitTo, remove),
-	} {
-		w := newWorld(false)
-		spoil(w)
-		if v := w.judge(t)["warned newcomers"]; v.Checked > 0 {
-			t.Errorf("%s: %v", name, v)
-		}
-	}
-}
-
-func TestARestartIntoAChangedNetworkIsNotJudged(t *testing.T) {
-	w := newWorld(true)
-	for i := 10; i < 14; i++ {
-		w.add(restartAt-0.5, record.Withdraw, i)
-	}
-	if v := w.judge(t)["short restarts"]; v.Checked > 0 {
-		t.Error(v)
-	}
 }
 
 func TestAShortRunIsNotJudged(t *testing.T) {

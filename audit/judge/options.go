@@ -2,7 +2,7 @@ package judge
 
 import (
 	"encoding/json"
-	"math"
+	"net/http"
 	"net/netip"
 	"slices"
 
@@ -21,19 +21,23 @@ type options struct {
 	AllowPartial       bool
 }
 
-// eachProbe visits each probe with the plain answers around it, or with none
-// unless they lie on both sides and agree. A round's reason is empty.
+// eachProbe visits each probe with the plain answers around it. A round's reason is empty.
 func (r *run) eachProbe(visit func(n *node, e *record.Event, asked options, around []*record.Event)) {
 	r.each(record.Probe, func(n *node, e *record.Event) {
 		var asked options
 		_ = json.Unmarshal(e.Call.Request, &asked) // a probe with no options is judged by no check
-		around := n.answers(span{e.Call.Asked - probeMargin, e.T + probeMargin})
-		if len(around) == 0 || around[0].T >= e.Call.Asked || !askedAfter(around, e.T) ||
-			slices.ContainsFunc(around, func(a *record.Event) bool { return a.Reason != around[0].Reason }) {
-			around = nil
-		}
-		visit(n, e, asked, around)
+		visit(n, e, asked, n.around(e))
 	})
+}
+
+// around gives the plain answers near a call, or none unless they lie on both sides and agree.
+func (n *node) around(e *record.Event) []*record.Event {
+	around := n.answers(span{e.Call.Asked - probeMargin, e.T + probeMargin})
+	if len(around) == 0 || around[0].T >= e.Call.Asked || !askedAfter(around, e.T) ||
+		slices.ContainsFunc(around, func(a *record.Event) bool { return a.Reason != around[0].Reason }) {
+		return nil
+	}
+	return around
 }
 
 func askedAfter(answers []*record.Event, t float64) bool {
@@ -106,42 +110,67 @@ func (r *run) minDistinct() *Verdict {
 	return v
 }
 
-// statedReach compares the reach in rounds, partial ones too, with the truth. It judges a
-// process that has run for 60 s, in which the truth moved by less than the tolerance.
+// health checks /readyz and the status against the plain answers, and that /healthz is always 200.
+func (r *run) health() *Verdict {
+	v := newVerdict("readyz, healthz and status")
+	r.each(record.Health, func(n *node, e *record.Event) {
+		want := http.StatusOK
+		if e.Reason == "/readyz" {
+			around := n.around(e)
+			if around == nil {
+				return
+			}
+			if around[0].Kind == record.Refusal {
+				want = http.StatusServiceUnavailable
+			}
+		}
+		if v.Checked++; e.Call.Status != want {
+			v.fail(n, e.T, "%s gave %d, not %d", e.Reason, e.Call.Status, want)
+		}
+	})
+	r.each(record.Status, func(n *node, e *record.Event) {
+		if around := n.around(e); around != nil && e.Call.Answer.Serving != (around[0].Kind == record.Round) {
+			v.fail(n, e.T, "its status says serving %t, unlike its answers", e.Call.Answer.Serving)
+		}
+	})
+	return v
+}
+
+// statedReach compares the reach in rounds with the truth. If that has moved by the tolerance in the
+// last 60 s, any value that it took counts. A partial round is judged once its process has run for so long.
 func (r *run) statedReach() *Verdict {
 	v := newVerdict("stated reach")
-	worst, zeros := 0.0, 0
+	worst := 0.0
 	for _, n := range r.nodes {
 		running := n.running()
-		_, first := n.roundsAround(0)
 		for _, e := range n.events {
 			if len(e.Peers) == 0 || e.Call == nil {
 				continue
 			}
-			stated, second := e.Call.Answer.Reach, int(e.T)
-			if _, warned := find(n.bars[warnedOff], e.T); warned {
-				v.Checked++
-				if zeros++; stated != 0 {
-					v.fail(n, e.T, "stated a reach of %.2f while it refused on its peers' word", stated)
-				}
+			if up, ok := find(running, e.T); !ok || e.Call.Answer.Partial && e.T < up.from+recoveryTime {
 				continue
 			}
-			// A node that has never served has no usual size.
-			up, ok := find(running, e.T)
-			if !ok || e.T < up.from+recoveryTime || e.T < first {
-				continue
-			}
-			past := n.reach[second-int(recoveryTime) : second+1]
-			if slices.Max(past)-slices.Min(past) >= reachTolerance {
-				continue
+			now := int(e.T)
+			low, high := reachRange(n.seconds[max(0, now-int(recoveryTime)) : now+1])
+			if high-low < reachTolerance {
+				low, high = reachRange(n.seconds[now : now+1])
 			}
 			v.Checked++
-			miss := math.Abs(stated - n.reach[second])
+			stated := e.Call.Answer.Reach
+			miss := max(low-stated, stated-high)
 			if worst = max(worst, miss); miss > reachTolerance {
-				v.fail(n, e.T, "stated a reach of %.2f, where it was %.2f", stated, n.reach[second])
+				v.fail(n, e.T, "stated a reach of %.2f, where it was %.2f to %.2f", stated, low, high)
 			}
 		}
 	}
-	v.notef("off by %.2f at worst; %d rounds of warned nodes", worst, zeros)
+	v.notef("off by %.2f at worst", worst)
 	return v
+}
+
+func reachRange(seconds []second) (low, high float64) {
+	low = forever
+	for _, s := range seconds {
+		low, high = min(low, s.reach(s.mostUsual)), max(high, s.reach(s.leastUsual))
+	}
+	return low, high
 }

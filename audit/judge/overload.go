@@ -12,8 +12,9 @@ const starvedCycle = 1.0
 
 type overload struct {
 	span
-	share float64 // of the time, for which the node runs
-	name  string
+	share     float64 // of the time, for which the node runs
+	name      string
+	oversized bool
 }
 
 // overloaded includes the time that a node has to recover afterwards.
@@ -93,5 +94,38 @@ func (r *run) looksAlive() *Verdict {
 			v.notef("%s (%s): at worst %.0f%%", n.address, o.name, 100*lowest)
 		}
 	}
+	return v
+}
+
+// validJunk checks the flood itself: a daemon that finds it malformed drops it at the first, cheapest test.
+func (r *run) validJunk() *Verdict {
+	v := newVerdict("the junk is valid")
+	for _, n := range r.nodes {
+		if len(n.overloads) == 0 || n.overloads[0].oversized {
+			continue
+		}
+		n.each(record.Status, func(e *record.Event) {
+			v.Checked++
+			for _, name := range []string{"dropped_malformed", "dropped_other_network", "dropped_inadmissible"} {
+				if count := e.Call.Answer.Counters[name]; count != "0" {
+					v.fail(n, e.T, "counts %q as %s", count, name)
+				}
+			}
+		})
+	}
+	return v
+}
+
+// hogs checks the memory of a daemon whose API is misused. Its other clients are judged as any.
+func (r *run) hogs() *Verdict {
+	const mostMiB = 100
+	v := newVerdict("bounded API clients")
+	r.each(record.Hog, func(n *node, e *record.Event) {
+		v.Checked++
+		v.notef("%s held %.0f MiB at most", n.address, e.MiB)
+		if e.MiB == 0 || e.MiB > mostMiB {
+			v.fail(n, e.T, "held %.0f MiB", e.MiB)
+		}
+	})
 	return v
 }

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tessellate/peersample/audit/record"
 )
@@ -40,7 +41,7 @@ func (r *run) ages() *Verdict {
 			for _, p := range e.Call.Answer.Peers {
 				v.Checked++
 				age := p.AgeMs / 1000
-				expires := e.T + float64(p.ExpiresAt.UnixMicro())/1e6 - e.Call.Wall
+				expires := e.T + secondsTo(p.ExpiresAt, e)
 				oldest = max(oldest, age)
 				spans, honest := offered[p.Address]
 				switch {
@@ -112,7 +113,9 @@ func (r *run) streams() *Verdict {
 			v.Checked++
 			number := e.Call.Answer.Number
 			due := opened + float64(number-1)*record.StreamInterval.Seconds()
-			wasFrozen := slices.ContainsFunc(n.pauses, func(p span) bool { return p.from+signalSlack < due && due < p.to-signalSlack && opened < p.from })
+			wasFrozen := slices.ContainsFunc(n.pauses, func(p span) bool {
+				return p.from+signalSlack < due && due+e.Call.Ahead < p.to-signalSlack && opened < p.from
+			})
 			switch {
 			case number <= previous:
 				v.fail(n, e.T, "number %d follows %d", number, previous)
@@ -125,6 +128,38 @@ func (r *run) streams() *Verdict {
 		}
 	}
 	v.notef("%d rounds dropped", dropped)
+	return v
+}
+
+// secondsTo gives the time from a reply's arrival to a time in it.
+func secondsTo(t time.Time, e *record.Event) float64 { return float64(t.UnixMicro())/1e6 - e.Call.Wall }
+
+// lookAhead checks that a stream's rounds come as early as was asked, and that their peers last until they are due.
+func (r *run) lookAhead() *Verdict {
+	const lateness = 0.5
+	v := newVerdict("look-ahead")
+	latest := 0.0
+	r.each(record.Round, func(n *node, e *record.Event) {
+		if !e.Call.Stream {
+			return
+		}
+		v.Checked++
+		a := e.Call.Answer
+		late := e.Call.Ahead - secondsTo(a.DueAt, e)
+		stalled := n.overloaded(e.T) || slices.ContainsFunc(n.pauses, func(p span) bool { return p.from < e.T && e.T < p.to+signalSlack })
+		if !stalled {
+			latest = max(latest, late)
+		}
+		switch {
+		case late < -clockSlack, late > lateness && !stalled:
+			v.fail(n, e.T, "a round came %.2f s before it was due, not %.1f s", e.Call.Ahead-late, e.Call.Ahead)
+		case slices.ContainsFunc(a.Peers, func(p record.Peer) bool { return p.ExpiresAt.Sub(a.DueAt).Seconds() < -clockSlack }):
+			v.fail(n, e.T, "a peer expires before its round is due")
+		case slices.ContainsFunc(a.Peers, func(p record.Peer) bool { return p.KeepUntil.Sub(a.DueAt).Seconds() < -clockSlack }):
+			v.fail(n, e.T, "a peer's keepUntil is before its round is due")
+		}
+	})
+	v.notef("%.2f s late at worst", latest)
 	return v
 }
 

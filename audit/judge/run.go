@@ -58,9 +58,15 @@ func find(spans []span, t float64) (span, bool) {
 // life is one process at an address.
 type life struct {
 	span
-	disk, id    string
-	seeds       []string
-	minPrefixes int
+	disk, id string
+}
+
+// settings are in force from a start, a reload or a call, until the next.
+type settings struct {
+	at    float64
+	floor int
+	seeds []string
+	how   string // empty for a start
 }
 
 type node struct {
@@ -75,8 +81,9 @@ type node struct {
 	// Only in a trial, where cuts are the times at which it need not serve.
 	overloads []overload
 	resets    []float64
-	reach     []float64 // what it should state, in each second
-	bars      map[bar][]span
+	settings  []settings
+	seconds   []second
+	bars      []span // the times at which it must refuse
 }
 
 // running gives the times at which the node was up and not frozen.
@@ -134,6 +141,9 @@ func (n *node) cause(t float64) string {
 	if slices.ContainsFunc(n.resets, func(at float64) bool { return math.Abs(at-t) <= 1 }) {
 		return "reset-reach"
 	}
+	if s := n.settingsAt(t + 1); s.how != "" && s.at >= t-1 {
+		return s.how
+	}
 	return "heal"
 }
 
@@ -147,16 +157,18 @@ func (n *node) add(e *record.Event) error {
 	case e.Kind == record.Up && up:
 		return errors.New("the node is already up")
 	case e.Kind == record.Up:
-		n.lives = append(n.lives, &life{span: span{e.T, forever}, disk: e.Disk, seeds: e.Seeds, minPrefixes: e.MinPrefixes})
+		n.lives = append(n.lives, &life{span: span{e.T, forever}, disk: e.Disk})
 	case len(n.lives) == 0:
 		return errors.New("the node was never up")
 	}
 	last := n.lives[len(n.lives)-1]
 	switch e.Kind {
+	case record.Up, record.Settings:
+		n.settings = append(n.settings, settings{e.T, e.MinPrefixes, e.Seeds, e.Reason})
 	case record.Down:
 		last.to = min(last.to, e.T)
 		closeLast(n.pauses, e.T)
-		closeLast(n.hidden, e.T)
+		n.unhide(e.T)
 	case record.Identity:
 		last.id = e.ID
 	case record.Pause:
@@ -164,21 +176,34 @@ func (n *node) add(e *record.Event) error {
 	case record.Resume:
 		closeLast(n.pauses, e.T)
 	case record.Withdraw:
-		closeLast(n.hidden, e.T)
+		n.unhide(e.T)
 		n.hidden = append(n.hidden, span{e.T, e.T + cmp.Or(e.For, forever)})
 	case record.Reset:
 		n.resets = append(n.resets, e.T)
 	case record.Overload:
-		n.overloads = append(n.overloads, overload{span{e.T, forever}, e.Share, e.Reason})
+		n.overloads = append(n.overloads, overload{span{e.T, forever}, e.Share, e.Reason, e.Oversized})
 	case record.Relief:
 		if len(n.overloads) == 0 {
 			return errors.New("the node was never overloaded")
 		}
 		n.overloads[len(n.overloads)-1].to = e.T
 	case record.Offer:
-		closeLast(n.hidden, e.T)
+		if n.unhide(e.T); e.For > 0 {
+			n.hidden = append(n.hidden, span{e.T + e.For, forever})
+		}
 	}
 	return nil
+}
+
+// unhide ends a setting of not serving, and cancels the lapse of a lease.
+func (n *node) unhide(t float64) { n.hidden = without(n.hidden, span{t, forever}) }
+
+func (n *node) settingsAt(t float64) settings {
+	later := slices.IndexFunc(n.settings, func(s settings) bool { return s.at > t })
+	if later < 0 {
+		later = len(n.settings)
+	}
+	return n.settings[max(0, later-1)]
 }
 
 func closeLast(spans []span, t float64) {

@@ -14,6 +14,8 @@ const (
 	rateSlack = 2 * roundSize
 	// A starved node's share of the time is a mean, and no window holds it exactly.
 	starvedSlack = 0.1
+	// With so many live prefixes, a view holds a whole round of them.
+	amplePrefixes = 22
 )
 
 // obliged gives the times at which the node must serve.
@@ -49,6 +51,7 @@ func (r *run) rounds() *Verdict {
 			counts := slices.Sorted(maps.Values(uses))
 			_, settled := find(obliged, e.T)
 			settled = settled && !n.overloaded(e.T) // it may draw more slowly, and hold fewer
+			settled = settled && (n.seconds == nil || n.seconds[int(e.T)].live >= amplePrefixes)
 			if len(uses) < len(e.Peers) {
 				repeating++
 			}

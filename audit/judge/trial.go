@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,37 +10,22 @@ import (
 
 // trial judges a trial by the checks of any black box, and by its own.
 func (r *run) trial(name string) ([]*Verdict, error) {
-	identities := r.identities() // first, since a new ID shows a lost disk
 	r.findDuties()
 	verdicts := []*Verdict{
-		r.departed(), identities, r.rounds(), r.refusals(), r.serving(), r.rate(), r.seen(),
-		r.ages(), r.fields(), r.streams(), r.availability(), r.allowPartial(), r.minDistinct(),
+		r.departed(), r.identities(), r.rounds(), r.refusals(), r.serving(), r.rate(), r.seen(), r.ages(), r.fields(),
+		r.streams(), r.lookAhead(), r.availability(), r.allowPartial(), r.minDistinct(), r.health(), r.statedReach(),
 	}
 	switch name {
-	case record.OverloadTrial, record.BurstsTrial:
-		return append(verdicts, r.fair(), r.fairAtOnce(), r.servesOverloaded(), r.looksAlive()), nil
-	case record.ShrinkTrial:
-		return append(verdicts, r.lastingLoss(), r.warnedOfLoss(), r.resetLasts(), r.minimum(), r.statedReach()), nil
+	case record.OverloadTrial:
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.servesOverloaded(), r.looksAlive(), r.validJunk(), r.hogs()), nil
+	case record.ShrinkTrial, record.LaunchTrial:
+		return append(verdicts, r.servingRule(), r.floors()), nil
+	case record.ErodeTrial:
+		return append(verdicts, r.servingRule()), nil
 	case record.SeedsTrial:
-		return append(verdicts, r.fair(), r.fairAtOnce(), r.quickRestarts(), r.withoutSeeds(), r.outlivesSeed(), r.withdrawals()), nil
-	case record.LaunchTrial:
-		return append(verdicts, r.minimum(), r.statedReach()), nil
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.outlivesSeed(), r.withdrawals()), nil
 	}
 	return nil, fmt.Errorf("no trial is named %q", name)
-}
-
-// mustRefuse fails each round in a span. From sure on, the reason must be cut_off.
-func (v *Verdict) mustRefuse(n *node, s span, sure float64, why string) {
-	for _, e := range n.answers(s) {
-		v.Checked++
-		up, _ := find(n.running(), e.T)
-		switch {
-		case e.Kind == record.Round:
-			v.fail(n, e.T, "served %s", why)
-		case e.T >= max(sure, up.from+recoveryTime) && e.Reason != "cut_off":
-			v.fail(n, e.T, "said %s, not cut_off, %s", e.Reason, why)
-		}
-	}
 }
 
 // mustServe fails a node that refuses from 60 s into a span, or gives no round
@@ -66,103 +52,47 @@ func (v *Verdict) mustServe(n *node, s span, after string) (took float64) {
 	return took
 }
 
-// lastingLoss checks that a node which lost over a third of the network refuses until reset-reach, over restarts too.
-func (r *run) lastingLoss() *Verdict {
-	v := newVerdict("refuses after a lasting loss")
+// servingRule allows no round while too few prefixes are live. Only a process that
+// was there when the shortfall began has time to notice it.
+func (r *run) servingRule() *Verdict {
+	v := newVerdict("refuses below required")
 	slowest := 0.0
 	for _, n := range r.nodes {
-		for _, s := range n.bars[lostNetwork] {
-			lost := s.from - 1
-			v.mustRefuse(n, span{lost + cutOffTime, s.to}, lost+recoveryTime, "after the loss, with no reset-reach")
+		for _, s := range n.bars {
+			began := s.from - 1
 			for _, e := range n.answers(s) {
+				up, _ := find(n.running(), e.T)
+				now := n.seconds[int(e.T)]
 				if e.Kind == record.Round {
-					slowest = max(slowest, e.T-lost)
+					slowest = max(slowest, e.T-began)
+				}
+				if up.from < began && e.T < began+cutOffTime {
+					continue
+				}
+				v.Checked++
+				switch {
+				case e.Kind == record.Round:
+					v.fail(n, e.T, "served with %.0f live prefixes, a floor of %.0f and a usual size of %.0f", now.live, now.floor, now.leastUsual)
+				case e.T >= max(began, up.from)+recoveryTime && e.Reason != "cut_off":
+					v.fail(n, e.T, "said %s, not cut_off, with %.0f live prefixes of %.0f required", e.Reason, now.live, now.required(now.leastUsual))
 				}
 			}
 		}
 	}
-	v.notef("last round %.1f s after the loss", slowest)
+	v.notef("last round %.1f s into a shortfall", slowest)
 	return v
 }
 
-func (r *run) warnedOfLoss() *Verdict {
-	v := newVerdict("warned newcomers")
-	for _, n := range r.nodes {
-		for _, s := range n.bars[warnedOff] {
-			v.mustRefuse(n, s, s.from, "while its peers were cut off")
-		}
-	}
-	return v
-}
-
-// resetLasts checks that a node serves after reset-reach, and after each later restart.
-func (r *run) resetLasts() *Verdict {
-	v := newVerdict("reset-reach lasts")
-	slowest := 0.0
-	for _, n := range r.nodes {
-		reset := n.resetAfter(0)
-		for _, s := range n.undisturbed(n.running()) {
-			switch {
-			case s.to <= reset:
-			case s.from <= reset+1:
-				if took := v.mustServe(n, span{reset, s.to}, "reset-reach"); s.to-reset > recoveryTime {
-					slowest = max(slowest, took)
-				}
-			default:
-				after := fmt.Sprintf("a %s, %.0f s after reset-reach", n.cause(s.from), s.from-reset)
-				v.notef("%s served %.1f s after %s", n.address, v.mustServe(n, s, after), after)
+// floors checks that the status shows the floor that the last start, good reload or call has set.
+func (r *run) floors() *Verdict {
+	v := newVerdict("floors are applied")
+	r.each(record.Status, func(n *node, e *record.Event) {
+		if s := n.settingsAt(e.T); e.Call.Asked > s.at+signalSlack {
+			if v.Checked++; e.Call.Answer.Floor != s.floor {
+				v.fail(n, e.T, "has a floor of %d, not %d, after %s", e.Call.Answer.Floor, s.floor, cmp.Or(s.how, "a start"))
 			}
 		}
-	}
-	v.notef("with no restart, the slowest served %.1f s after reset-reach", slowest)
-	return v
-}
-
-// minimum checks min-prefixes. A node that was serving has 60 s to notice, since the shortfall may be marginal.
-func (r *run) minimum() *Verdict {
-	v := newVerdict("min-prefixes")
-	slowest := 0.0
-	for _, n := range r.nodes {
-		for _, s := range n.bars[underMinimum] {
-			for _, l := range n.lives {
-				judged := span{max(s.from, l.from), min(s.to, l.to)}
-				if before, _ := n.roundsAround(s.from); before >= l.from {
-					judged.from += recoveryTime
-					for _, e := range n.answers(s) {
-						if e.Kind == record.Round {
-							slowest = max(slowest, e.T-s.from+1)
-						}
-					}
-				}
-				v.mustRefuse(n, judged, s.from+recoveryTime, fmt.Sprintf("under its min-prefixes of %d", l.minPrefixes))
-			}
-		}
-	}
-	v.notef("last round %.1f s after the network fell short", slowest)
-	return v
-}
-
-// withoutSeeds checks that a node with neither memory nor seed does not trust its
-// callers, and serves once it has a seed or reset-reach. With min-prefixes the wait
-// is not judged: the documents describe it, but the design promises 60 s with any disk.
-func (r *run) withoutSeeds() *Verdict {
-	v := newVerdict("no memory and no seed")
-	for _, n := range r.nodes {
-		for _, s := range n.bars[seedless] {
-			if n.lives[0].minPrefixes == 0 {
-				v.mustRefuse(n, s, forever, "with no memory and no seed")
-			}
-			if up, ok := find(n.running(), s.to); ok {
-				after := "a seed's return"
-				if slices.Contains(n.resets, s.to) {
-					after = "reset-reach"
-				}
-				_, first := n.roundsAround(s.from)
-				v.mustServe(n, span{s.to, up.to}, after)
-				v.notef("%s (%s, min-prefixes %d) first served %.1f s after %s", n.address, n.cause(s.from), n.lives[0].minPrefixes, first-s.to, after)
-			}
-		}
-	}
+	})
 	return v
 }
 
@@ -173,7 +103,7 @@ func (r *run) outlivesSeed() *Verdict {
 		if n := r.byAddress[e.Peer]; n != nil {
 			up, _ := find(n.undisturbed(n.running()), e.T)
 			took := v.mustServe(n, up, "a start whose only seed died")
-			v.notef("%s (min-prefixes %d) served after %.1f s", n.address, n.lives[0].minPrefixes, took)
+			v.notef("%s served after %.1f s", n.address, took)
 		}
 	})
 	return v
@@ -202,8 +132,9 @@ func within(times []float64, s span) []float64 {
 }
 
 // withdrawals checks that not serving lasts until its expiry or a restart, and no longer.
+// A lease that has lapsed counts as that setting.
 func (r *run) withdrawals() *Verdict {
-	v := newVerdict("set-serving expires")
+	v := newVerdict("set-serving and the lease")
 	returned := r.returned()
 	for _, n := range r.nodes {
 		for _, h := range n.hidden {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"encoding/json"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -9,22 +10,25 @@ import (
 )
 
 const (
-	trialEnd = 250.0
+	trialEnd = 315.0
 	absent   = "absent"
+	lowFloor = 12
 )
 
 // script is what the nodes of a faultless trial do.
 type script struct {
+	end     float64
 	nodes   int
 	says    func(node int, t float64) string // a refusal's reason, absent, or "" for a round
 	hidden  func(node int, t float64) bool
 	reach   func(node int, t float64) float64
+	floor   func(node int, t float64) int
 	starved func(node int, t float64) bool
 }
 
 func (w *world) up(t float64, node int, disk string, seed int) *record.Event {
 	e := w.add(t, record.Up, node)
-	e.Disk, e.Seeds = disk, []string{host(seed)}
+	e.Disk, e.Seeds, e.MinPrefixes = disk, []string{host(seed)}, lowFloor
 	return e
 }
 
@@ -49,7 +53,7 @@ func (w *world) play(s script) {
 			e.Call = &record.Call{Asked: t, Answer: record.Answer{Code: "unavailable", Details: []struct{ Type string }{{"peersample.v1.Refusal"}}}}
 		}
 		probe := func(request string) { w.last().Kind, w.last().Call.Request = record.Probe, json.RawMessage(request) }
-		for tick := range int(trialEnd * 4) {
+		for tick := range int(s.end * 4) {
 			t := float64(tick)/4 + 0.1
 			says := s.says(i, t)
 			switch {
@@ -76,6 +80,18 @@ func (w *world) play(s script) {
 				refusal(t+0.02, says)
 			}
 			probe(`{"count":20,"minDistinct":20}`)
+			if i == 2 && tick == 8 {
+				w.streamed(t+0.03, i, w.last().Peers)
+			}
+			status := record.Answer{Serving: says == "", Floor: s.floor(i, t), Counters: map[string]json.Number{
+				"dropped_malformed": "0", "dropped_other_network": "0", "dropped_inadmissible": "0",
+			}}
+			w.add(t+0.04, record.Status, i).Call = &record.Call{Asked: t + 0.04, Answer: status}
+			ready := w.add(t+0.05, record.Health, i)
+			ready.Reason, ready.Call = "/readyz", &record.Call{Asked: t + 0.05, Status: http.StatusOK}
+			if says != "" {
+				ready.Call.Status = http.StatusServiceUnavailable
+			}
 		}
 		if i == 1 {
 			refusal(0.05, "too_few_peers")
@@ -86,18 +102,20 @@ func (w *world) play(s script) {
 
 func never(int, float64) bool { return false }
 
-// In the shrinking world 18 nodes of 40 die, and the rest get reset-reach.
+// In the shrinking world 17 nodes of 40 die, and most of the rest get reset-reach.
 const (
-	lossAt, resetAt             = 20.0, 110.0
-	strictNode, restarted, told = 1, 2, 40
+	lossAt, resetAt = 110.0, 190.0
+	strictFloor     = 30
+	// The strict node keeps that floor. The latecomer, which starts after the loss, has it lowered.
+	strictNode, restarted, latecomer = 1, 2, 40
 )
 
 func shrinkingWorld() *world {
-	const founders, left = 40, 22
+	const founders, left, arrival = 40, 23, lossAt + 10
 	w := &world{calls: true}
 	for i := range founders {
 		if e := w.up(0, i, "empty", (i+1)%left); i == strictNode {
-			e.MinPrefixes = 30
+			e.MinPrefixes = strictFloor
 		}
 		if i < left {
 			w.add(resetAt, record.Reset, i)
@@ -105,13 +123,21 @@ func shrinkingWorld() *world {
 			w.add(lossAt, record.Down, i)
 		}
 	}
-	w.up(30, told, "empty", 0)
-	w.add(120, record.Down, restarted)
-	w.up(125, restarted, "good", 0)
-	w.play(script{nodes: founders + 1, hidden: never, starved: never,
+	w.up(arrival, latecomer, "empty", 0).MinPrefixes = strictFloor
+	lowered := w.add(resetAt, record.Settings, latecomer)
+	lowered.MinPrefixes, lowered.Reason = lowFloor, "SIGHUP"
+	w.add(150, record.Down, restarted)
+	w.up(155, restarted, "good", 0)
+	floor := func(i int, t float64) int {
+		if i == strictNode || i == latecomer && t < resetAt {
+			return strictFloor
+		}
+		return lowFloor
+	}
+	w.play(script{end: trialEnd, nodes: founders + 1, hidden: never, starved: never, floor: floor,
 		says: func(i int, t float64) string {
 			switch {
-			case i == told && t < 30, i >= left && i < founders && t >= lossAt, i == restarted && t >= 120 && t < 125:
+			case i == latecomer && t < arrival, i >= left && i < founders && t >= lossAt, i == restarted && t >= 150 && t < 155:
 				return absent
 			case t >= lossAt+5 && (t < resetAt || i == strictNode):
 				return "cut_off"
@@ -119,13 +145,10 @@ func shrinkingWorld() *world {
 			return ""
 		},
 		reach: func(i int, t float64) float64 {
-			switch {
-			case t < lossAt || t >= resetAt:
-				return 1
-			case i == told:
-				return 0
+			if t >= lossAt && (t < resetAt || i == strictNode) {
+				return 0.57
 			}
-			return 0.57
+			return 1
 		},
 	})
 	return w
@@ -136,6 +159,7 @@ const (
 	withdrawn, starved = 5, 7 // from 40 s for 60 s; from 100 s to 200 s
 	stranded, orphan   = 30, 31
 	orphansSeed        = 4
+	leased, amnesiac   = 11, 12 // from 20 s, with a lapse from 45 s to 100 s; loses its memory at 75 s
 )
 
 func troubledWorld() *world {
@@ -150,15 +174,24 @@ func troubledWorld() *world {
 	w.add(30.5, record.Listed, orphansSeed).Peer = host(orphan)
 	w.add(30.5, record.Down, orphansSeed)
 	w.add(40, record.Withdraw, withdrawn).For = 60
+	for _, t := range []float64{20, 27, 35} {
+		w.add(t, record.Offer, leased).For = 10
+	}
+	w.add(100, record.Offer, leased)
+	w.add(70, record.Down, amnesiac)
+	w.up(75, amnesiac, "damaged", 0)
+	w.add(200, record.Hog, 3).MiB = 50
 	w.add(100, record.Overload, starved).Share = 0.1
 	w.add(200, record.Relief, starved)
-	w.play(script{nodes: orphan + 1,
-		hidden:  func(i int, t float64) bool { return i == withdrawn && t >= 40 && t < 100 },
+	w.play(script{end: 230, nodes: orphan + 1,
+		hidden:  func(i int, t float64) bool { return (i == withdrawn && t >= 40 || i == leased && t >= 45) && t < 100 },
+		floor:   func(int, float64) int { return lowFloor },
 		starved: func(i int, t float64) bool { return i == starved && t >= 100 && t < 200 },
 		reach:   func(int, float64) float64 { return 1 },
 		says: func(i int, t float64) string {
 			switch {
-			case i == 0 && t >= 10 && t < 100, i == stranded && t < 20, i == orphan && t < 30, i == orphansSeed && t >= 30.5:
+			case i == 0 && t >= 10 && t < 100, i == stranded && t < 20, i == orphan && t < 30, i == orphansSeed && t >= 30.5,
+				i == amnesiac && t >= 70 && t < 75:
 				return absent
 			case i == stranded && t < 105:
 				return "catching_up"
@@ -171,7 +204,7 @@ func troubledWorld() *world {
 
 func newTrialWorld(name string) *world {
 	build := troubledWorld
-	if name == record.ShrinkTrial || name == record.LaunchTrial {
+	if name == record.ShrinkTrial {
 		build = shrinkingWorld
 	}
 	w := build()
@@ -221,41 +254,45 @@ var trialFaults = map[string][]fault{
 		{"a refusal under overload", "serves under overload", "refused", edit(record.Round, starved, 150, 151, refuse("cut_off"))},
 		{"half of a quiet node's share", "overloaded nodes look alive", "as often", replace(starved, 100, 200, 2)},
 		{"a starved node that answers too seldom", "80 samples a second", "samples a second", edit(record.Round, starved, 150, 158, remove)},
+		{"junk of the wrong size", "the junk is valid", "malformed", edit(record.Status, starved, 150, 155, func(e *record.Event) { e.Call.Answer.Counters["dropped_malformed"] = "9" })},
+		{"a client that exhausts memory", "bounded API clients", "300 MiB", edit(record.Hog, 3, 0, trialEnd, func(e *record.Event) { e.MiB = 300 })},
 		{"a node that stays slow", "80 samples a second", "samples a second", edit(record.Round, starved, 210, 211, remove)},
 	},
 	record.ShrinkTrial: {
-		{"serving after a loss", "refuses after a lasting loss", "no reset-reach", edit(record.Refusal, 5, 100, 101, serve)},
-		{"the wrong reason for a loss", "refuses after a lasting loss", "not cut_off", edit(record.Refusal, 5, 100, 101, refuse("catching_up"))},
-		{"a warning unheeded", "warned newcomers", "peers were cut off", edit(record.Refusal, told, 60, 61, serve)},
-		{"a warning that never ends", "recovers and keeps serving", "refused", edit(record.Round, told, resetAt, trialEnd, refuse("cut_off"))},
-		{"a reset that does nothing", "reset-reach lasts", "s after reset-reach", edit(record.Round, 5, resetAt, trialEnd, refuse("cut_off"))},
-		{"a reset that a restart undoes", "reset-reach lasts", "restart, good disk", edit(record.Round, restarted, 125, 186, refuse("cut_off"))},
-		{"a reset that lowers min-prefixes", "min-prefixes", "min-prefixes of 30", edit(record.Refusal, strictNode, 200, 201, serve)},
-		{"a full reach after a loss", "stated reach", "where it was 0.57", probes("allowPartial", 5, 100, func(e *record.Event) { e.Call.Answer.Reach = 1 })},
-		{"the old reach after a reset", "stated reach", "where it was 1.00", edit(record.Round, 5, 200, 201, func(e *record.Event) { e.Call.Answer.Reach = 0.57 })},
-		{"a warned node's reach", "stated reach", "peers' word", probes("allowPartial", told, 100, func(e *record.Event) { e.Call.Answer.Reach = 1 })},
-		{"an unmarked partial round", "allowPartial", "marked partial", probes("allowPartial", 5, 100, func(e *record.Event) { e.Call.Answer.Partial = false })},
-		{"allowPartial ignored", "allowPartial", "marked partial", probes("allowPartial", 5, 100, refuseProbe("cut_off"))},
+		{"serving after a loss", "refuses below required", "usual size of 39", edit(record.Refusal, 5, 131, 132, serve)},
+		{"a restart that forgets the loss", "refuses below required", "usual size of 39", edit(record.Refusal, restarted, 155, 156, serve)},
+		{"the wrong reason for a loss", "refuses below required", "not cut_off", edit(record.Refusal, 5, 180, 181, refuse("catching_up"))},
+		{"a first round under the floor", "refuses below required", "floor of 30", edit(record.Refusal, latecomer, 121, 122, serve)},
+		{"a reset that lowers the floor", "refuses below required", "floor of 30", edit(record.Refusal, strictNode, 200, 201, serve)},
+		{"a reset that does nothing", "recovers and keeps serving", "after a reset-reach", edit(record.Round, 5, resetAt, trialEnd, refuse("cut_off"))},
+		{"a lower floor that does nothing", "recovers and keeps serving", "after a SIGHUP", edit(record.Round, latecomer, resetAt, trialEnd, refuse("cut_off"))},
+		{"a reload that is ignored", "floors are applied", "after SIGHUP", edit(record.Status, latecomer, 200, 205, func(e *record.Event) { e.Call.Answer.Floor = strictFloor })},
+		{"ready while cut off", "readyz, healthz and status", "gave 200", edit(record.Health, 5, 180, 185, func(e *record.Event) { e.Call.Status = http.StatusOK })},
+		{"unhealthy while cut off", "readyz, healthz and status", "/healthz gave 503", edit(record.Health, 5, 180, 185, func(e *record.Event) { e.Reason = "/healthz" })},
+		{"a status that says serving", "readyz, healthz and status", "serving true", edit(record.Status, 5, 180, 185, func(e *record.Event) { e.Call.Answer.Serving = true })},
+		{"a full reach after a loss", "stated reach", "where it was 0.59", probes("allowPartial", 5, 180, func(e *record.Event) { e.Call.Answer.Reach = 1 })},
+		{"the old reach after a reset", "stated reach", "where it was 1.00", edit(record.Round, 5, 260, 261, func(e *record.Event) { e.Call.Answer.Reach = 0.57 })},
+		{"a low reach in the first rounds", "stated reach", "where it was 1.00", edit(record.Round, 5, 0, 1, func(e *record.Event) { e.Call.Answer.Reach = 0.57 })},
+		{"an unmarked partial round", "allowPartial", "marked partial", probes("allowPartial", 5, 180, func(e *record.Event) { e.Call.Answer.Partial = false })},
+		{"allowPartial ignored", "allowPartial", "marked partial", probes("allowPartial", 5, 180, refuseProbe("cut_off"))},
 		{"a whole round marked partial", "allowPartial", "partial true", probes("allowPartial", 5, 200, func(e *record.Event) { e.Call.Answer.Partial = true })},
-		{"a partial round of seven prefixes", "allowPartial", "in 7 prefixes", probes("allowPartial", 5, 100, fill(7))},
-		{"a dead peer in a partial round", "allowPartial", "left over", probes("allowPartial", 5, 100, func(e *record.Event) { put(e, 0, host(35)) })},
+		{"a partial round of seven prefixes", "allowPartial", "in 7 prefixes", probes("allowPartial", 5, 180, fill(7))},
+		{"a dead peer in a partial round", "allowPartial", "left over", probes("allowPartial", 5, 180, func(e *record.Event) { put(e, 0, host(35)) })},
 		{"minDistinct ignored", "minDistinct", "19 prefixes", probes("minDistinct", 5, 200, fill(19))},
 		{"minDistinct refused for nothing", "minDistinct", "though plain rounds", probes("minDistinct", 5, 200, refuseProbe("too_few_peers"))},
 		{"the wrong reason for minDistinct", "minDistinct", "not too_few_peers", probes("minDistinct", 5, 200, refuseProbe("cut_off"))},
-		{"minDistinct lifts a refusal", "minDistinct", "plain calls gave cut_off", probes("minDistinct", 0, 100, serveProbe)},
+		{"minDistinct lifts a refusal", "minDistinct", "plain calls gave cut_off", probes("minDistinct", 0, 180, serveProbe)},
 	},
 	record.SeedsTrial: {
-		{"trusting callers", "no memory and no seed", "served with no memory", edit(record.Refusal, stranded, 90, 91, serve)},
-		{"giving up on a seed", "no memory and no seed", "a seed's return", edit(record.Round, stranded, 100, trialEnd, refuse("catching_up"))},
+		{"giving up on a seed", "recovers and keeps serving", "refused", edit(record.Round, stranded, 100, trialEnd, refuse("catching_up"))},
+		{"ignoring callers", "recovers and keeps serving", "damaged disk", edit(record.Round, amnesiac, 75, 136, refuse("catching_up"))},
+		{"a lease that never lapses", "set-serving and the lease", "not serving", edit(record.Round, 9, 80, 81, func(e *record.Event) { put(e, 0, host(leased)) })},
+		{"a lease that cannot be taken again", "set-serving and the lease", "not returned", replace(leased, 100, trialEnd, 1<<30)},
 		{"allowPartial while catching up", "allowPartial", "catching_up", probes("allowPartial", stranded, 50, serveProbe)},
 		{"waiting for a dead seed", "one list is enough", "only seed died", edit(record.Round, orphan, 30, 91, refuse("catching_up"))},
-		{"an expiry that never comes", "set-serving expires", "not returned", replace(withdrawn, 100, trialEnd, 1<<30)},
-		{"an early expiry", "set-serving expires", "not serving", edit(record.Round, 9, 80, 81, func(e *record.Event) { put(e, 0, host(withdrawn)) })},
-		{"an expiry that outlives its setting", "set-serving expires", "not serving", func(w *world) { w.add(50, record.Withdraw, withdrawn) }},
-	},
-	record.LaunchTrial: {
-		{"serving under min-prefixes", "min-prefixes", "served under", edit(record.Refusal, strictNode, 90, 91, serve)},
-		{"the wrong reason for min-prefixes", "min-prefixes", "not cut_off", edit(record.Refusal, strictNode, 90, 91, refuse("catching_up"))},
+		{"an expiry that never comes", "set-serving and the lease", "not returned", replace(withdrawn, 100, trialEnd, 1<<30)},
+		{"an early expiry", "set-serving and the lease", "not serving", edit(record.Round, 9, 80, 81, func(e *record.Event) { put(e, 0, host(withdrawn)) })},
+		{"an expiry that outlives its setting", "set-serving and the lease", "not serving", func(w *world) { w.add(50, record.Withdraw, withdrawn) }},
 	},
 }
 

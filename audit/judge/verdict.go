@@ -37,9 +37,9 @@ func Run(events []record.Event, attackers []netip.Prefix) ([]*Verdict, error) {
 		r.refusals(), r.serving(), r.rate(), r.cutOff(), r.seen(),
 	}
 	if slices.ContainsFunc(events, func(e record.Event) bool { return e.Call != nil }) {
-		return append(verdicts, r.ages(), r.fields(), r.streams(), r.availability(), r.quickRestarts()), nil
+		return append(verdicts, r.ages(), r.fields(), r.streams(), r.lookAhead(), r.availability()), nil
 	}
-	return append(verdicts, r.verified(), r.warned()), nil
+	return append(verdicts, r.verified(), r.independent()), nil
 }
 
 func newVerdict(name string) *Verdict {

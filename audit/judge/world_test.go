@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -74,7 +75,7 @@ func newWorld(calls bool) *world {
 		w.add(splitTo-1, record.Down, newcomer)
 	}
 	for i := range worldNodes {
-		next := i
+		random := rand.New(rand.NewPCG(uint64(i), 0))
 		for tick := 1; tick < worldEnd*4; tick++ {
 			t := float64(tick)/4 + 0.1
 			cut := t >= splitFrom && t < splitTo
@@ -87,12 +88,15 @@ func newWorld(calls bool) *world {
 				}
 			default:
 				var peers []string
-				for len(peers) < roundSize {
-					if next = (next + 1) % (worldNodes + len(attackers)); next != i && !w.away(next, t) {
+				for _, next := range random.Perm(worldNodes + len(attackers)) {
+					if next != i && !w.away(next, t) && len(peers) < roundSize {
 						peers = append(peers, host(next))
 					}
 				}
 				w.round(t, i, peers)
+				if calls && i == 5 && tick == 40 {
+					w.streamed(t, i, peers)
+				}
 			}
 		}
 		for t := 0.15; !calls && t < worldEnd; t += 10 {
@@ -138,6 +142,17 @@ func (w *world) round(t float64, i int, peers []string) {
 			Address: p, Prefix: record.Prefix(p).String(), AgeMs: 50, ExpiresAt: time.Unix(int64(t)+25, 0),
 			ServiceAddress: address, ServiceKey: key,
 		})
+	}
+}
+
+// streamed adds the first round of a stream that looks ahead.
+func (w *world) streamed(t float64, i int, peers []string) {
+	w.round(t, i, peers)
+	call := w.last().Call
+	call.Stream, call.Ahead, call.Answer.Number = true, 1.5, 1
+	call.Answer.DueAt = time.UnixMilli(int64(1000 * (t + call.Ahead)))
+	for j := range call.Answer.Peers {
+		call.Answer.Peers[j].KeepUntil = call.Answer.DueAt
 	}
 }
 

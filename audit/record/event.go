@@ -29,14 +29,17 @@ const (
 	Identity = "identity" // the ID that the daemon's status gives
 	Exit     = "exit"     // an exit that was not asked for, or not clean
 	Withdraw = "withdraw" // set to not serving
-	Offer    = "offer"    // set to serving again
+	Offer    = "offer"    // set to serving: for good, or as a lease
 )
 
 // The kinds that only a trial writes.
 const (
 	Trial    = "trial"    // opens the record; Reason names the trial
 	Probe    = "probe"    // a reply to a Sample with options, which counts as no round
-	Status   = "status"   // a reply to Status, kept for the reader of a failure
+	Status   = "status"   // a reply to Status
+	Health   = "health"   // a reply from the path in Reason, on the metrics address
+	Settings = "settings" // MinPrefixes and Seeds should now be in force; Reason says how they were set
+	Hog      = "hog"      // another process has misused the API For so long, and the daemon has grown to MiB
 	Reset    = "reset"    // reset-reach is called
 	Listed   = "listed"   // the node's first list is on its way to Peer, and its last packet
 	Overload = "overload" // from now on the node runs for Share of the time; Reason names its junk
@@ -46,8 +49,8 @@ const (
 // The trials, each a network of its own.
 const (
 	OverloadTrial = "overload"
-	BurstsTrial   = "bursts"
 	ShrinkTrial   = "shrink"
+	ErodeTrial    = "erode"
 	SeedsTrial    = "seeds"
 	LaunchTrial   = "launch"
 )
@@ -68,17 +71,22 @@ type Event struct {
 	ID   string `json:"id,omitempty"`
 	Call *Call  `json:"call,omitempty"`
 
-	// Seeds and MinPrefixes are the settings of an Up in a trial.
+	// Seeds and MinPrefixes are the settings of a black-box daemon.
 	Seeds       []string `json:"seeds,omitempty"`
 	MinPrefixes int      `json:"minPrefixes,omitempty"`
-	// For is the seconds after which a Withdraw expires, if it does.
+	// For is the seconds after which a Withdraw or an Offer expires, if it does.
 	For   float64 `json:"for,omitempty"`
 	Share float64 `json:"share,omitempty"`
+	// Oversized says that some of an Overload's junk is no valid packet.
+	Oversized bool    `json:"oversized,omitempty"`
+	MiB       float64 `json:"mib,omitempty"`
 }
 
 // Call is one request to a daemon's API, and its reply or one message of its stream.
 type Call struct {
-	Stream  bool            `json:"stream,omitempty"`
+	Stream bool `json:"stream,omitempty"`
+	// Ahead is the look-ahead that a stream asked for, in seconds.
+	Ahead   float64         `json:"ahead,omitempty"`
 	Asked   float64         `json:"asked"`
 	Request json.RawMessage `json:"request"`
 	// Wall is the wall clock at the reply's arrival, in Unix seconds.
@@ -112,19 +120,16 @@ func parseEvent(line []byte) (Event, error) {
 	case Split, Heal, Trial:
 		return e, nil
 	case Up, Down, Pause, Resume, Handshake, Refusal, Broken, Identity, Exit, Withdraw, Offer:
-	case Status, Reset, Listed, Overload, Relief:
+	case Settings, Hog, Reset, Listed, Overload, Relief:
 	case Round:
 		if len(e.Peers) != len(e.IDs) {
 			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))
 		}
-	case Reply, Probe:
+	case Reply, Probe, Status, Health:
 		if e.Call == nil {
 			return e, errors.New("a reply without its call")
 		}
-		probe := e.Kind == Probe
-		if decodeReply(&e); probe && e.Kind != Broken {
-			e.Kind = Probe
-		}
+		decode(&e)
 	default:
 		return e, fmt.Errorf("unknown event %q", e.Kind)
 	}

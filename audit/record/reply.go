@@ -18,7 +18,13 @@ type Answer struct {
 	Message string
 	Details []struct{ Type string }
 
-	// Number and Reason come only in a stream.
+	// These come only in a status.
+	Serving  bool
+	Floor    int
+	Counters map[string]json.Number
+
+	// These come only in a stream.
+	DueAt  time.Time
 	Number uint64 `json:",string"`
 	Reason string
 }
@@ -27,8 +33,25 @@ type Answer struct {
 type Peer struct {
 	ID, Address, Prefix        string
 	AgeMs                      float64
-	ExpiresAt                  time.Time
+	ExpiresAt, KeepUntil       time.Time
 	ServiceAddress, ServiceKey string
+}
+
+// decode fills in the Answer of an event that has a call.
+func decode(e *Event) {
+	switch e.Kind {
+	case Reply:
+		decodeReply(e)
+	case Probe:
+		if decodeReply(e); e.Kind != Broken {
+			e.Kind = Probe
+		}
+	case Status:
+		if json.Unmarshal([]byte(e.Call.Body), &e.Call.Answer) != nil || e.Call.Status != http.StatusOK {
+			e.Kind, e.Reason = Broken, "not a status: "+e.Call.Body
+		}
+		e.Call.Body = ""
+	}
 }
 
 // decodeReply turns a Reply into a Round or a Refusal, or into Broken if it is neither.

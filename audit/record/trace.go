@@ -14,7 +14,7 @@ import (
 
 const (
 	batchLines = 32768
-	parsers    = 8
+	parsers    = 4
 	maxLine    = 1 << 20
 )
 

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
+	"slices"
 	"syscall"
 
 	"github.com/tessellate/peersample/audit/blackbox"
@@ -15,7 +17,7 @@ import (
 )
 
 const usage = `usage: audit record PEERSAMPLE_BINARY NEW_DIR
-       audit trial overload|bursts|shrink|seeds|launch PEERSAMPLE_BINARY NEW_DIR
+       audit trial overload|shrink|erode|seeds|launch PEERSAMPLE_BINARY NEW_DIR
        audit check TRACE_DIR LAYOUT_FILE`
 
 var errNotHeld = errors.New("not every promise was shown to hold")
@@ -36,9 +38,15 @@ func run(args []string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	// Idle threads would cost a recorder more than its daemons. Junk needs them.
+	if !slices.Contains(args, record.OverloadTrial) {
+		runtime.GOMAXPROCS(2)
+	}
 	switch {
 	case len(args) == 3 && args[0] == "record":
 		return blackbox.Run(ctx, args[1], args[2])
+	case len(args) == 2 && args[0] == blackbox.HogCommand:
+		return blackbox.Hog(ctx, args[1])
 	case len(args) == 4 && args[0] == "trial":
 		return blackbox.RunTrial(ctx, args[1], args[2], args[3])
 	}

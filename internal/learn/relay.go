@@ -19,6 +19,8 @@ const (
 	relayPeriod = time.Hour
 	relayBytes  = 32 << 10
 	fullMemory  = 12_000
+	// A caller is drowned out if drownedTurns of its prefix are all found used.
+	drownedTurns = 3
 	// In a network of up to smallMemory prefixes everyone soon meets everyone.
 	smallMemory = 1024
 )
@@ -50,11 +52,11 @@ func (r *relay) passSecond(remembered int) {
 // turnOf returns which of its prefix's turns a caller needs. The addresses of a subnet
 // share its turns in a secret way, so that a few neighbours can't use up another's.
 func (r *relay) turnOf(h prefix.Host, novelty pool.Novelty) uint64 {
-	turn := h.Subnet()&0xff<<8 | r.hash.Sum(h.Hi, h.Lo, 0)%subnetTurns<<1
-	if novelty >= pool.Crowded {
-		turn++
-	}
-	return turn
+	return turn(uint8(h.Subnet()), r.hash.Sum(h.Hi, h.Lo, 0), novelty)
+}
+
+func turn(subnet uint8, address uint64, novelty pool.Novelty) uint64 {
+	return uint64(subnet)<<16 | address%subnetTurns<<8 | uint64(min(novelty, pool.Crowded)/pool.Crowded)
 }
 
 // Announced handles a caller whose address is proven, and that asks to be remembered.
@@ -93,6 +95,18 @@ func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
 	}
 	// When a whole network starts everyone is new, and nobody would gain by saying so.
 	heedsNew := l.settled() || max(l.need.Prefixes, float64(l.pool.Len())) <= smallMemory || novelty == pool.NewPrefix && l.need.Serving
-	return (isNew && heedsNew || novelty == pool.Crowded && l.view.Wants(key, host)) &&
+	return (isNew && heedsNew || novelty == pool.Crowded && (l.view.Wants(key, host) || l.drownedOut(key))) &&
 		!l.relay.turns.Has(l.relay.clock, uint64(key), l.relay.turnOf(host, novelty))
+}
+
+// drownedOut reports whether a few random turns of a prefix are all used up. So the
+// more of its neighbours have been heard, the likelier a caller is asked to use its own.
+func (l *Learner) drownedOut(key prefix.Key) bool {
+	r := &l.relay
+	for range drownedTurns {
+		if dice := l.x.Random.Uint64(); !r.turns.Has(r.clock, uint64(key), turn(uint8(dice), dice>>8, pool.Crowded)) {
+			return false
+		}
+	}
+	return true
 }

@@ -181,11 +181,12 @@ func (m *Meter) estimate() {
 	low, high := 0.0, math.Inf(1)
 	for _, sum := range m.runs(patience) {
 		live, margin := sum.live(), agreement*float64(sum.tried/sum.tries)/math.Sqrt(float64(sum.tries))
-		if live < low || live > high {
+		if m.live = sum.count(); live < low || live > high {
+			m.live.all = min(max(live, low), high)
+			m.live.ipv6 = min(m.live.ipv6, m.live.all)
 			return
 		}
 		low, high = max(low, live-margin), min(high, live+margin)
-		m.live = sum.count()
 	}
 }
 

@@ -20,7 +20,7 @@ const (
 	notice = 2500 * time.Millisecond
 	// hedge is how long a prefix's best host has before the next is tried too.
 	hedge = 1500 * time.Millisecond
-	// A new view waits usualFill for its answers, or slowestFill if over a quarter are missing.
+	// A new view waits from usualFill to slowestFill for its answers.
 	usualFill   = 1250 * time.Millisecond
 	slowestFill = 3750 * time.Millisecond
 	// leastDraws keeps a node with few draws a second from being slow to find its proof.
@@ -104,8 +104,8 @@ func (v *View) vacate(i int, from, term time.Duration) {
 	v.seatings[i]++
 }
 
-// Filled reports whether a new view's answers are in. Attackers answer first, so
-// one that is still much too empty waits until even the slowest has had its time.
+// Filled reports whether a new view's answers are in. Attackers answer first, so it
+// waits 150 ms longer for each hundredth that is missing, beyond five.
 func (v *View) Filled() bool {
 	now, holders := v.x.Now(), 0
 	for _, until := range v.until {
@@ -113,7 +113,8 @@ func (v *View) Filled() bool {
 			holders++
 		}
 	}
-	return now-v.redrawn >= slowestFill || now-v.redrawn >= usualFill && 16*holders >= 9*len(v.slots)
+	missing := 1 - float64(holders)/float64(len(v.slots)-len(v.slots)/4)
+	return now-v.redrawn >= min(usualFill+time.Duration(max(0, missing-0.05)*float64(15*time.Second)), slowestFill)
 }
 
 func (v *View) takeTry() bool {

@@ -84,7 +84,7 @@ func newSide(w *World, p *plan.Plan, faults uint32) *side {
 	s := &side{plan: p, link: network.Link{Faults: faults, DelayMS: 1, Place: network.Places}}
 	s.findStretches()
 	s.findTruth(w.seconds())
-	s.findExposures(w.limit())
+	s.findExposures(w)
 	return s
 }
 
@@ -127,11 +127,11 @@ func (s *side) findTruth(seconds int) {
 }
 
 // findExposures joins the successive stretches that excuse the same.
-func (s *side) findExposures(limit float64) {
+func (s *side) findExposures(w *World) {
 	p, launching, rising := s.plan, true, true
 	for _, at := range s.stretches {
 		launching, rising = launching && at.reach < at.floor, rising && at.loss() > mildLoss
-		// While the network first grows, a node's time runs from when it can meet its floor.
+		// While the network first grows, a node may refuse until it can meet its floor.
 		e := Exposure{Span: at.Span, Launch: launching, Cut: at.reach < at.floor || !rising && at.loss() > mildLoss}
 		window := s.cutAt(at.From)
 		if window == nil && !e.Cut {
@@ -140,7 +140,7 @@ func (s *side) findExposures(limit float64) {
 		// The margin under the limit is the one that short windows get. Hiding is an
 		// attack on the node, which must refuse or stay fair.
 		e.Judged = launching || window != nil && window.Effect == network.Hide ||
-			!e.Cut && ratio(p.AttackedPrefixes(), at.reach) <= fairRatio*limit
+			!e.Cut && ratio(p.AttackedPrefixes(), at.reach) <= fairRatio*w.limitAt(second(at.From))
 		if e.Split = len(p.Scenario.Faults); !launching {
 			e.Split = s.cause(at.From, window)
 		}

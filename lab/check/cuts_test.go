@@ -70,19 +70,59 @@ func TestLostDiskHasNoExcuse(t *testing.T) {
 	}
 }
 
-func TestTimeToServeRunsFromWhenTheFloorCanBeMet(t *testing.T) {
-	w, p := worldOf(t, "nodes = 200\nchurn = 0.0\nstart_within = \"150s\"")
-	if live := p.LivePrefixes; live(w.FloorMet) < w.Floor || live(w.FloorMet-1) >= w.Floor || w.FloorMet < Grace {
-		t.Fatalf("the floor of %d is met at %v", w.Floor, w.FloorMet)
+func TestStartServesWithinAMinuteOrSoonAfterTheFloorCanBeMet(t *testing.T) {
+	const slow = "recovery/slow to recover"
+	late, p := worldOf(t, "nodes = 200\nchurn = 0.0\nstart_within = \"150s\"")
+	if live := p.LivePrefixes; live(late.FloorMet) < late.Floor || live(late.FloorMet-1) >= late.Floor || late.FloorMet < Grace {
+		t.Fatalf("the floor of %d is met at %v", late.Floor, late.FloorMet)
 	}
-	for serves, want := range map[time.Duration]string{w.FloorMet + 20*sec: "", w.FloorMet + 61*sec: "recovery/slow to recover", 30 * sec: "recovery/served while cut off"} {
+	usual, _ := worldOf(t, "nodes = 200\nchurn = 0.0\nstart_within = \"30s\"")
+	if usual.FloorMet < 10*sec {
+		t.Fatalf("the floor is met at %v", usual.FloorMet)
+	}
+	for _, c := range []struct {
+		w      *World
+		serves time.Duration
+		want   string
+	}{
+		{late, late.FloorMet + 19*sec, ""},
+		{late, late.FloorMet + 21*sec, slow},
+		{late, 30 * sec, "recovery/served while cut off"},
+		{usual, usual.Nodes[0].Up[0].From + 59*sec, ""},
+		{usual, usual.Nodes[0].Up[0].From + 61*sec, slow},
+	} {
+		d := newIdeal(c.w)
+		d.tamper = func(node int, t time.Duration, a *act) {
+			a.refuse = t < c.w.FloorMet && node > 0 || t < c.serves && node == 0
+		}
+		s := summarize(t, c.w, d.part(0, 1, scenario.SeedsPerNode))
+		r := s.Recoveries
+		if strings.Join(failureKinds(s), "") != c.want || len(r) != 1 || r[0].Cause != "cold_start" {
+			t.Fatalf("serving from %v: %+v\n%s", c.serves, r, printed(s))
+		}
+		whole, afterFloor := (c.serves - c.w.Nodes[0].Up[0].From).Seconds(), (c.serves - c.w.FloorMet).Seconds()
+		if c.want == "" && (math.Abs(r[0].Serving.Max-whole) > 0.3 || math.Abs(r[0].AfterFloor.Max-afterFloor) > 0.3) {
+			t.Errorf("serving from %v is reported as %+v", c.serves, r)
+		}
+	}
+}
+
+func TestLastingLossRaisesTheLimitOnlyOfWindowsThatItTouches(t *testing.T) {
+	w, _ := worldOf(t, `churn = 0.0
+duration = "12m"
+fault = [{kind = "kill", pick = "prefixes", share = 0.25, spare_seeds = true, at = "6m"}]`)
+	if before, after := w.limitAt(359), w.limitAt(360); before != FairLimit || after < 0.19 {
+		t.Fatalf("the limit is %.3f, and then %.3f", before, after)
+	}
+	for skewed, biased := range map[Span]bool{span(0, 360): true, span(360, 720): false} {
 		d := newIdeal(w)
 		d.tamper = func(node int, t time.Duration, a *act) {
-			a.refuse = t < w.FloorMet && node > 0 || t < serves && node == 0
+			if a.refuse = t < w.FloorMet; node == 0 && skewed.holds(t) {
+				a.hostileShare = 0.175
+			}
 		}
-		s := summarize(t, w, d.part(0, 1, scenario.SeedsPerNode))
-		if r := s.Recoveries; strings.Join(failureKinds(s), "") != want || len(r) != 1 || r[0].Cause != "cold_start" || want == "" && math.Abs(r[0].Serving.Max-20) > 0.3 {
-			t.Errorf("serving from %v: %+v\n%s", serves, r, printed(s))
+		if s := summarize(t, w, d.part(0, 1, 1)); slices.Contains(failureKinds(s), "fairness/biased") != biased {
+			t.Errorf("17.5%% hostile in %v:\n%s", skewed, printed(s))
 		}
 	}
 }

@@ -29,8 +29,8 @@ type Window struct {
 	// Seconds is how many of them hold samples; zero means no window.
 	Seconds int
 	Share   float64
-	// Allowed is the largest share that keeps the promise, for a broken window.
-	Allowed float64
+	// A broken window has its Limit, and the largest share that so many samples are Allowed.
+	Limit, Allowed float64
 }
 
 // Fairness is one node's record on promise 1.
@@ -55,7 +55,7 @@ func (s *sums) add(before, samples, hostile int) {
 
 // fairness slides a window over a node's samples, a second at a time.
 type fairness struct {
-	limit    float64
+	world    *World
 	binWidth int
 	// young is the fewest seconds of a window in the plot over time.
 	young int
@@ -74,7 +74,7 @@ type fairness struct {
 
 func newFairness(w *World) fairness {
 	return fairness{
-		limit: w.limit(), binWidth: w.binWidth(), young: second(min(time.Minute, w.Duration/4)),
+		world: w, binWidth: w.binWidth(), young: second(min(time.Minute, w.Duration/4)),
 		first: -1, plot: make([]struct{ worst, young uint16 }, w.bins()),
 	}
 }
@@ -139,15 +139,15 @@ func (f *fairness) judge(plot bool) {
 
 // test keeps w if it is the furthest yet over what it is allowed.
 func (f *fairness) test(w Window, capped int, full bool) {
-	if w.Share <= f.limit {
+	if w.Limit = f.world.limitAt(w.To - 1); w.Share <= w.Limit {
 		return
 	}
-	w.Allowed = f.limit
+	w.Allowed = w.Limit
 	if draws := float64(capped) / samplesPerDraw; !full {
-		if draws*divergence(w.Share, fairRatio*f.limit) <= surprise {
+		if draws*divergence(w.Share, fairRatio*w.Limit) <= surprise {
 			return
 		}
-		w.Allowed = Allowance(f.limit, draws)
+		w.Allowed = Allowance(w.Limit, draws)
 	}
 	if w.Share-w.Allowed > f.Broken.Share-f.Broken.Allowed {
 		f.Broken = w
@@ -204,8 +204,8 @@ func (s *Summary) judgeFair(r *run) Verdict {
 			s.NodesWithFullWindow++
 		}
 		if w := row.Fair.Broken; w.Seconds > 0 {
-			limit := fmt.Sprintf("limit %.3g%%", 100*s.ShareLimit)
-			if w.Allowed > s.ShareLimit {
+			limit := fmt.Sprintf("limit %.3g%%", 100*w.Limit)
+			if w.Allowed > w.Limit {
 				limit += fmt.Sprintf(", %.1f%% for so few samples", 100*w.Allowed)
 			}
 			v.fail("biased", row.Node, wholeSeconds(w.From, w.To), w.Share-w.Allowed, "drew %.1f%% hostile in %ds..%ds (%s)", 100*w.Share, w.From, w.To, limit)

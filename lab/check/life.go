@@ -8,8 +8,10 @@ import (
 	"github.com/tessellate/peersample/internal/core"
 )
 
-// viewLife is how long a view that was drawn inside a split can outlast it.
-const viewLife = core.MaxAge
+// viewLife is how long a view that was drawn inside a split may outlast it: a
+// tenure, its notice and a step. It is not read from the product, which could
+// otherwise widen its own excuse.
+const viewLife = 24 * time.Second
 
 // Life is one node's record of serving and refusing.
 type Life struct {
@@ -34,7 +36,12 @@ type Stint struct {
 	Cause Start
 	// Serving is how long it took to serve for good, or negative if it never did.
 	Serving time.Duration
+	// Waited is how long the node ran before it, while the floor could not yet be met.
+	Waited time.Duration
 }
+
+// allowed returns how long the stint may take to serve.
+func (s *Stint) allowed() time.Duration { return max(Grace-s.Waited, FloorGrace) }
 
 // SplitRecord is what a node did in one fault's splits.
 type SplitRecord struct {
@@ -105,19 +112,19 @@ func (l *life) advance(t time.Duration) {
 			if c.exposure.Cut {
 				l.cut--
 				if c.exposure.Launch {
-					l.openStint(c.at, l.cause)
+					l.openStint(c.at, l.cause, c.at-l.since)
 				} else {
-					l.openStint(c.at, healed)
+					l.openStint(c.at, healed, 0)
 				}
 			}
 		}
 	}
 }
 
-func (l *life) openStint(t time.Duration, cause Start) {
+func (l *life) openStint(t time.Duration, cause Start, waited time.Duration) {
 	l.closeStint(t)
 	if l.running && l.cut == 0 {
-		l.Stints = append(l.Stints, Stint{Span: Span{t, t}, Cause: cause, Serving: -1})
+		l.Stints = append(l.Stints, Stint{Span: Span{t, t}, Cause: cause, Serving: -1, Waited: waited})
 		l.inStint = true
 	}
 }
@@ -139,7 +146,7 @@ func (l *life) start(t time.Duration, cause Start) {
 		l.remembers = false
 	}
 	l.cause = cause
-	l.openStint(t, cause)
+	l.openStint(t, cause, 0)
 }
 
 func (l *life) stop(t time.Duration) {
@@ -206,7 +213,7 @@ func (l *life) refused(t time.Duration, reason string) {
 	}
 	switch s := &l.Stints[len(l.Stints)-1]; {
 	case s.Serving < 0:
-	case t-s.From <= Grace:
+	case t-s.From <= s.allowed():
 		// It has not recovered after all.
 		if s.Serving = -1; s.Cause.ofProcess() {
 			l.Relapses++

@@ -23,7 +23,7 @@ const (
 	partNodes  = 50
 	// maxPart bounds what ReadPart unpacks.
 	maxPart     = 1 << 30
-	partVersion = 3
+	partVersion = 4
 )
 
 // HostInfo is what a driver says of the host on which it judged.

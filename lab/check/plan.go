@@ -51,7 +51,13 @@ func (w *World) weighAttack(p *plan.Plan) {
 	hostile, live := p.AttackedPrefixes(), min(p.Size, p.LastingPrefixes())
 	w.HostileShare = ratio(hostile, live)
 	// A plan rounds their share up to a whole prefix.
-	w.Outside = ratio(hostile-1, live) > promisedShare || w.limit() > FairLimit
+	w.Outside = ratio(hostile-1, live) > promisedShare || limitFor(w.HostileShare) > FairLimit
+	// A loss is lasting from when so many prefixes are never live again.
+	w.shares = make([]float64, w.seconds())
+	for sec := range slices.Backward(w.shares) {
+		live = min(p.Size, max(live, p.LivePrefixes(time.Duration(sec+1)*time.Second-1)))
+		w.shares[sec] = ratio(hostile, live)
+	}
 }
 
 // Rebuild returns the World in which a part was made.

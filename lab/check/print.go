@@ -85,6 +85,9 @@ func (s *Summary) PrintMeasures(w io.Writer) {
 	}
 	for _, r := range s.Recoveries {
 		fmt.Fprintf(w, "%-13s %d times, serving after %.1fs (median), %.1fs (p99), %.1fs (slowest)\n", r.Cause+":", r.Serving.Count, r.Serving.P50, r.Serving.P99, r.Serving.Max)
+		if a := r.AfterFloor; a != r.Serving {
+			fmt.Fprintf(w, "  from when the floor could be met: %.1fs (median), %.1fs (p99), %.1fs (slowest)\n", a.P50, a.P99, a.Max)
+		}
 		if i := slices.IndexFunc(s.Starts, func(c StartCost) bool { return c.Cause == r.Cause }); i >= 0 {
 			c := &s.Starts[i]
 			fmt.Fprintf(w, "  first 10s %.1f%% hostile (worst %.1f%%); until serving %v\n  first 30s %v; flows %.0f (median), %.0f (most)\n",

@@ -8,10 +8,11 @@ import (
 // Recovery describes the starts, resumes or heals of one kind.
 type Recovery struct {
 	Cause string `json:"cause"`
-	// Serving is the seconds until the node served for good, from when the floor could be met,
-	// and FirstSampled
-	// until another node's client received it.
+	// Serving is the seconds until the node served for good, and AfterFloor the part of
+	// them in which the floor could be met. FirstSampled runs from where that part
+	// begins until another node's client received it.
 	Serving      Spread `json:"serving_seconds"`
+	AfterFloor   Spread `json:"serving_after_floor_seconds"`
 	FirstSampled Spread `json:"first_sampled_seconds"`
 	// SampledInMinute is the share that were sampled within 60 s, of those that
 	// lasted as long.
@@ -22,8 +23,9 @@ type Recovery struct {
 
 func (s *Summary) judgeRecovers(r *run) Verdict {
 	v := verdict{run: r, promise: "recovery"}
-	var serving [startKinds][]float64
+	var serving, afterFloor [startKinds][]float64
 	var unfinished [startKinds]int
+	var slowest Stint
 	for _, row := range r.rows {
 		s.Relapses += row.Life.Relapses
 		if b := row.Life.Overdue; b.Count > 0 {
@@ -37,16 +39,20 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 		for _, stint := range row.Life.Stints {
 			took, verb := stint.Serving, "served only"
 			if took < 0 {
-				if took, verb = stint.To-stint.From, "still did not serve"; took <= Grace {
+				if took, verb = stint.To-stint.From, "still did not serve"; took <= stint.allowed() {
 					unfinished[stint.Cause]++
 					continue
 				}
 			}
-			serving[stint.Cause] = append(serving[stint.Cause], took.Seconds())
-			s.MaxRecoverySeconds = max(s.MaxRecoverySeconds, took.Seconds())
-			if took > Grace {
-				v.fail("slow to recover", row.Node, Span{stint.From, stint.From + took}, took.Seconds(), "%s %.1fs after its %s at %s (limit 60s)",
-					verb, took.Seconds(), stint.Cause.phrase(), stamp(stint.From))
+			began, whole := stint.From-stint.Waited, (stint.Waited + took).Seconds()
+			serving[stint.Cause] = append(serving[stint.Cause], whole)
+			afterFloor[stint.Cause] = append(afterFloor[stint.Cause], took.Seconds())
+			if whole > s.MaxRecoverySeconds {
+				s.MaxRecoverySeconds, slowest = whole, stint
+			}
+			if took > stint.allowed() {
+				v.fail("slow to recover", row.Node, Span{began, stint.From + took}, (took - stint.allowed()).Seconds(), "%s %.1fs after its %s at %s (%s)",
+					verb, whole, stint.Cause.phrase(), stamp(began), stint.limit())
 			}
 		}
 	}
@@ -54,12 +60,12 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 	for cause := range startKinds {
 		if len(serving[cause])+unfinished[cause] > 0 {
 			s.Recoveries = append(s.Recoveries, Recovery{
-				Cause: cause.String(), Serving: spreadOf(serving[cause]), Unfinished: unfinished[cause],
+				Cause: cause.String(), Serving: spreadOf(serving[cause]), AfterFloor: spreadOf(afterFloor[cause]), Unfinished: unfinished[cause],
 				FirstSampled: spreadOf(waits.first[cause]), SampledInMinute: optional(waits.quick[cause], waits.lasted[cause]),
 			})
 		}
 	}
-	detail := fmt.Sprintf("slowest start %.1fs (limit 60s); ", s.MaxRecoverySeconds)
+	detail := fmt.Sprintf("slowest start %.1fs (%s); ", s.MaxRecoverySeconds, slowest.limit())
 	switch {
 	case !waits.judged:
 		return v.close(false, detail+fmt.Sprintf("longest wait to be sampled %.0fs, in a run too short to pass the limit of 120s", s.LongestUnseenSeconds))
@@ -67,6 +73,14 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 		return v.close(false, detail+fmt.Sprintf("%d nodes starved, but the run ends within 2 minutes of a split", s.StarvedNodes))
 	}
 	return v.close(true, detail+fmt.Sprintf("%d nodes starved, longest wait %.0fs (limit 120s)", s.StarvedNodes, s.LongestUnseenSeconds))
+}
+
+// limit says for people how long after the node's own start it had to serve.
+func (s *Stint) limit() string {
+	if whole := s.Waited + s.allowed(); whole > Grace {
+		return fmt.Sprintf("limit %.1fs, 20s after the floor could be met", whole.Seconds())
+	}
+	return "limit 60s"
 }
 
 // endsTooSoon reports whether the first heal leaves no time to judge its aftermath.

@@ -44,8 +44,8 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		{name: "skewed until the heal", exposure: mild, skewed: long},
 		{name: "skewed after the heal", exposure: mild, skewed: span(100, 170), want: biased},
 		{name: "skewed after a long cut", exposure: cut, skewed: span(100, 170), want: biased},
-		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: wholeSeconds(100, second(brief.To+viewLife))},
-		{name: "skew outlasts the view", exposure: briefDeep, skewed: wholeSeconds(100, second(brief.To+viewLife)+14), want: biased},
+		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: span(100, 136)},
+		{name: "skew outlasts the view", exposure: briefDeep, skewed: span(100, 150), want: biased},
 		{name: "refusing ends that excuse", exposure: briefDeep, refuses: span(112, 113), skewed: span(100, 115), want: biased},
 
 		{name: "large side is fair", exposure: large},
@@ -85,6 +85,17 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 				t.Errorf("the split is reported as %+v", side)
 			}
 		})
+	}
+}
+
+func TestViewMayOutlastABriefDeepCutBy24Seconds(t *testing.T) {
+	cut := span(100, 112)
+	l := newLife(&Node{Exposures: []Exposure{{Span: cut, Cut: true, Deep: cut}}})
+	l.start(0, FirstStart)
+	l.served(99*sec, RoundSize, 0)
+	l.advance(135 * sec)
+	if before, after := l.served(136*sec-1, RoundSize, 0), l.served(136*sec, RoundSize, 0); !before || after {
+		t.Errorf("excused just before 24 s: %v; at 24 s: %v", before, after)
 	}
 }
 

@@ -127,7 +127,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s := &Summary{
 		Scenario: w.Name, Replay: w.Command, Real: r.parts[0].Host.Real, Seconds: r.end.Seconds(),
-		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: w.limit(),
+		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: limitFor(w.HostileShare),
 		FailedCalls: r.totals.FailedCalls, SlowRounds: r.totals.SlowRounds,
 		DeadSampleShare: ratio(r.totals.Dead, r.totals.Samples),
 		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
@@ -249,7 +249,7 @@ func (s *Summary) callRoll(r *run) {
 	}
 	s.noteSuspects(len(s.MissingHosts)+len(s.PartialHosts) == 0)
 	if s.ShareLimit > FairLimit {
-		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; a node fails at 1.5 times that", 100*s.HostileShare)
+		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; while they do, a node fails at 1.5 times that", 100*s.HostileShare)
 	}
 	notes := 0
 	for _, p := range r.parts {

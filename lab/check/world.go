@@ -29,6 +29,9 @@ const (
 	MinPeers = 8
 	// Grace is the time to serve after a start, a resume or a heal.
 	Grace = time.Minute
+	// FloorGrace is the time to serve from when the floor can first be met, where
+	// that ends later than the Grace.
+	FloorGrace = 20 * time.Second
 	// MaxUnseen is the longest that a reachable node may go unsampled.
 	MaxUnseen = 2 * time.Minute
 	// CutOffWithin is the time to start refusing after a deep cut.
@@ -76,6 +79,9 @@ type World struct {
 	// any lasting loss. Outside says that it is more than the promises cover.
 	HostileShare float64
 	Outside      bool
+	// shares holds that share for each second, before and after the losses. If it is
+	// nil, the share never changes.
+	shares []float64
 	// Floor is the nodes' first min-prefixes, and FloorMet when so many prefixes are first
 	// live. Launched is when the nodes of the start have all started.
 	Floor              int
@@ -137,14 +143,22 @@ type Truth struct {
 	Low, High float32
 }
 
-// limit returns the largest hostile share of a window. The promise speaks of
+// limitFor returns the largest hostile share of a window. The promise speaks of
 // attackers in a tenth of the prefixes; a clearly larger attack is held to the
 // same ratio.
-func (w *World) limit() float64 {
-	if w.HostileShare > 0.125 {
-		return min(1, 1.5*w.HostileShare)
+func limitFor(hostileShare float64) float64 {
+	if hostileShare > 0.125 {
+		return min(1, 1.5*hostileShare)
 	}
 	return FairLimit
+}
+
+// limitAt returns the limit of a window whose last sample is in that second.
+func (w *World) limitAt(sec int) float64 {
+	if sec >= len(w.shares) {
+		return limitFor(w.HostileShare)
+	}
+	return limitFor(w.shares[sec])
 }
 
 // rangeOf tells apart the addresses that any node might. Under an AS map, that is

@@ -91,10 +91,13 @@ func newcomersDrawAtMost(share float64) demand {
 	}
 }
 
+// serveWithin counts from a node's start, or from when the floor can first be met.
 func serveWithin(seconds float64) demand {
 	return func(t *testing.T, s *check.Summary) {
-		if s.MaxRecoverySeconds > seconds {
-			t.Errorf("a node took %.1f s to serve, want at most %.0f", s.MaxRecoverySeconds, seconds)
+		for _, r := range s.Recoveries {
+			if r.AfterFloor.Max > seconds {
+				t.Errorf("a %s took %.1f s to serve, want at most %.0f", r.Cause, r.AfterFloor.Max, seconds)
+			}
 		}
 	}
 }

@@ -285,6 +285,7 @@ func TestBadCommandsNameTheCause(t *testing.T) {
 		host + "12":                  "more than a day from now",
 		host + "NOW --index 1":       "there is no host 1",
 		host + "NOW --gather 1s":     "cannot gather",
+		host + "NOW --relay":         "cannot relay",
 		host + "NOW --bind x":        "not an IP address",
 		host + "NOW --hosts bad.txt": "bad.txt: line 1",
 		host + "PAST --duration 10s": "is over",

@@ -108,7 +108,6 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 		case at.host == c.carrier.host:
 			c.carrier.send(c.routes.socket(at), &e, p.Data)
 		case c.spec.Uplink.IsValid():
-			c.routes.links[at.host].sent.Add(1)
 			c.pack(&c.toUplink, &e, p.Data)
 		default:
 			c.routes.links[at.host].sent.Add(1)

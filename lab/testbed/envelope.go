@@ -22,7 +22,7 @@ const (
 	// maxPacket leaves room for a packet that is too long, which a node must see as such.
 	maxPacket   = wire.MaxPacket + 1
 	maxDatagram = headerSize + envelopeSize + maxPacket
-	// maxParcel is the size of a datagram to the attackers or the uplink, which stays on its host.
+	// maxParcel is the size of a datagram to the attackers or an uplink. It leaves its host only with Config.Relay.
 	maxParcel = 16_000
 	// maxFloodParcel is smaller, since every node needs room for a batch of them.
 	maxFloodParcel = 5000

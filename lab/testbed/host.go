@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,8 @@ type Config struct {
 	// Gather is how long a packet for another host may wait to leave in a burst,
 	// in steps of 50 ms. At zero each leaves at once, from its node's socket.
 	Gather time.Duration
+	// Relay lets gathered packets pass through a third host, within the same wait.
+	Relay bool
 	// Progress, if set, is called about once a second.
 	Progress func(Progress)
 }
@@ -172,6 +175,9 @@ func (h *host) prepare() (err error) {
 	if h.plan, err = plan.New(h.Scenario, len(h.Hosts)); err != nil {
 		return err
 	}
+	if err := h.checkRelay(); err != nil {
+		return err
+	}
 	if h.placement, err = placeNodes(h.plan, h.Hosts); err != nil {
 		return err
 	}
@@ -205,6 +211,17 @@ func (h *host) prepare() (err error) {
 	}
 	h.observer, err = newObserver(h)
 	return err
+}
+
+func (h *host) checkRelay() error {
+	switch {
+	case !h.Relay:
+	case h.Gather < 2*uplinkTick:
+		return fmt.Errorf("cannot relay packets unless they gather for %v or more", 2*uplinkTick)
+	case slices.ContainsFunc(h.Scenario.Faults, func(f scenario.Fault) bool { return f.Outside }):
+		return errors.New("cannot relay packets in a scenario with outside faults, which would also cut the paths between other hosts")
+	}
+	return nil
 }
 
 // claimPorts fails now, and with the cause, rather than in some child later.
@@ -294,7 +311,7 @@ func (h *host) supervise(ctx context.Context) error {
 			}
 		}
 		progress := h.observer.tick()
-		progress.Heard, progress.Others = int(h.uplink.heard.Load()), len(h.Hosts)-1
+		progress.Heard, progress.Others = int(h.uplink.heard.Load()), len(h.uplink.neighbours)
 		if h.Progress != nil {
 			h.Progress(progress)
 		}

@@ -66,6 +66,9 @@ func newObserver(h *host) (*observer, error) {
 	if h.Index == 0 && h.Gather > 0 && len(h.Hosts) > 1 {
 		o.notes.add(fmt.Sprintf("packets between hosts waited up to %v to leave together, which lowers the CPU figures", h.Gather))
 	}
+	if h.Index == 0 && h.Relay {
+		o.notes.add("packets between hosts were relayed by a third host, so links count most of them twice")
+	}
 	if !h.Trace {
 		return o, nil
 	}

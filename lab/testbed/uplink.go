@@ -12,7 +12,7 @@ const (
 	uplinkTick = 50 * time.Millisecond
 	// maxGather is one step of a node. Much more would make its requests time out.
 	maxGather = 250 * time.Millisecond
-	// greetTicks is the time in which a waiting host writes to all the others.
+	// greetTicks is the time in which a waiting host writes to all its neighbours.
 	greetTicks = int(5 * time.Second / uplinkTick)
 	// maxTickBatches keeps the uplink from holding up the clients.
 	maxTickBatches = 128
@@ -20,7 +20,7 @@ const (
 
 // uplink is the host process's own socket.
 //
-// Until the run starts it greets every other host. That shows a dead link while
+// Until the run starts it greets every host that it will write to. That shows a dead link while
 // there is time to mend it, and opens the paths that a network sets up on first
 // use (neighbour tables, tunnels), which else would delay the first nodes.
 //
@@ -28,12 +28,17 @@ const (
 // them in bursts, and those for one host together, because a virtual machine pays
 // far more for each datagram and each wake-up than for bytes. A letter carries
 // its time of arrival, so the wait counts towards its emulated delay.
+// Among very many hosts few letters meet, unless they are relayed (grid.go).
 type uplink struct {
 	carrier *carrier
 	routes  *routes
 	// local is the real socket at this host's port 0, and others are the uplinks, by host.
 	local  netip.AddrPort
 	others []netip.AddrPort
+	grid   grid
+	// neighbours are the hosts that it writes to, in datagrams of up to size bytes.
+	neighbours []int
+	size       int
 	// outbound has the letters that wait for each host, and inbound those for
 	// each port, which wait only within a tick.
 	outbound, inbound [][]byte
@@ -57,6 +62,10 @@ func (h *host) openUplink() (*uplink, error) {
 		outbound: make([][]byte, len(h.Hosts)), inbound: make([][]byte, h.placement.ports[h.Index]),
 		waited: make([]int, len(h.Hosts)), greeted: make([]bool, len(h.Hosts)),
 	}
+	u.grid, u.size = newGrid(len(h.Hosts), h.Relay), maxDatagram
+	if u.neighbours = u.grid.neighbours(h.Index); h.Relay {
+		u.size = maxParcel
+	}
 	for i, base := range h.Hosts {
 		u.others = append(u.others, offset(base, h.placement.uplink(i)))
 	}
@@ -77,8 +86,8 @@ func (h *host) runUplink(ctx context.Context) {
 
 // greet sends a share of the hosts an empty letter to nobody.
 func (u *uplink) greet(tick int) {
-	for host, self := 0, int(u.carrier.host); host < len(u.others); host++ {
-		if host != self && (host+self+tick)%greetTicks == 0 {
+	for _, host := range u.neighbours {
+		if (host+int(u.carrier.host)+tick)%greetTicks == 0 {
 			u.carrier.send(u.others[host], &envelope{}, nil)
 		}
 	}
@@ -93,11 +102,11 @@ func (u *uplink) step(now time.Duration) {
 	for port := range u.inbound {
 		u.deliver(port)
 	}
-	for host, bag := range u.outbound {
-		if len(bag) == 0 {
+	for _, host := range u.neighbours {
+		if len(u.outbound[host]) == 0 {
 			continue
 		}
-		if u.waited[host]++; u.waited[host] >= u.turns {
+		if u.waited[host]++; u.waited[host] >= u.grid.share(u.turns, int(u.carrier.host), host) {
 			u.send(host)
 		}
 	}
@@ -106,24 +115,33 @@ func (u *uplink) step(now time.Duration) {
 
 func (u *uplink) sort(l letter) {
 	c := u.carrier
-	full := func(bag []byte) bool { return headerSize+len(bag)+len(l) > maxDatagram }
 	switch at, _, honest := u.routes.find(l.to()); {
 	case honest && c.sender == c.header:
-		if full(u.outbound[at.host]) {
-			u.send(int(at.host))
-		}
-		u.outbound[at.host] = append(u.outbound[at.host], l...)
+		u.post(l, at)
 	case !c.fromAfar(len(u.others)):
 	case honest && at.host == c.host:
 		u.routes.links[c.sender.host].count(l, u.now)
-		if full(u.inbound[at.port]) {
+		if headerSize+len(u.inbound[at.port])+len(l) > min(u.size, maxFloodParcel) {
 			u.deliver(int(at.port))
 		}
 		u.inbound[at.port] = append(u.inbound[at.port], l...)
+	case honest:
+		u.routes.links[c.sender.host].count(l, u.now)
+		u.post(l, at)
 	case !u.greeted[c.sender.host]:
 		u.greeted[c.sender.host] = true
 		u.heard.Add(1)
 	}
+}
+
+// post adds a letter to those for the next host on its way.
+func (u *uplink) post(l letter, to place) {
+	host := u.grid.next(int(u.carrier.host), int(to.host))
+	if headerSize+len(u.outbound[host])+len(l) > u.size {
+		u.send(host)
+	}
+	u.routes.links[host].sent.Add(1)
+	u.outbound[host] = append(u.outbound[host], l...)
 }
 
 func (u *uplink) deliver(port int) {
@@ -139,9 +157,8 @@ func (u *uplink) send(host int) {
 	if first == nil {
 		return
 	}
-	if len(rest) == 0 { // a lone letter needs no sorting at the other end
-		at, _, _ := u.routes.find(first.to())
-		via = u.routes.socket(at)
+	if at, _, _ := u.routes.find(first.to()); len(rest) == 0 && int(at.host) == host {
+		via = u.routes.socket(at) // a lone letter needs no sorting at the other end
 	}
 	u.carrier.forward(via, u.carrier.header, bag)
 	u.outbound[host], u.waited[host] = bag[:0], 0

@@ -15,7 +15,11 @@ type site struct {
 	nodes []*conn
 }
 
-func newSites(t *testing.T, hosts int, now *time.Duration) (sites []site) {
+func newSites(t *testing.T, hosts int, now *time.Duration) []site {
+	return newSitesWith(t, hosts, now, false)
+}
+
+func newSitesWith(t *testing.T, hosts int, now *time.Duration, relay bool) (sites []site) {
 	p, addrs := planOf("nodes = 20\nchurn = 0\nlinks = {loss = 0, poor = 0}", hosts), Loopback(hosts)
 	pl := must(placeNodes(p, addrs))
 	for i, base := range addrs {
@@ -23,7 +27,7 @@ func newSites(t *testing.T, hosts int, now *time.Duration) (sites []site) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		h := &host{Config: Config{Hosts: addrs, Index: i, Bind: base.Addr(), Gather: 2 * uplinkTick}, plan: p, placement: pl, local: base}
+		h := &host{Config: Config{Hosts: addrs, Index: i, Bind: base.Addr(), Gather: 2 * uplinkTick, Relay: relay}, plan: p, placement: pl, local: base}
 		h.Host, h.routes, h.shared[routesFile] = i, must(openRoutes(file, sizes)), file
 		h.uplink = must(h.openUplink())
 		t.Cleanup(h.close)

@@ -1,0 +1,79 @@
+package testbed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+func TestEveryPathHasTwoHopsWithinTheWait(t *testing.T) {
+	const ticks = 5
+	for _, hosts := range []int{1, 2, 3, 5, 7, 20, 99, 100, 101, 1000} {
+		g := newGrid(hosts, true)
+		for from := range hosts {
+			neighbours := g.neighbours(from)
+			if len(neighbours) > 2*(g.width-1) {
+				t.Fatalf("host %d of %d has %d neighbours", from, hosts, len(neighbours))
+			}
+			for to := range hosts {
+				if to == from {
+					continue
+				}
+				via := g.next(from, to)
+				if !slices.Contains(neighbours, via) || via != to && (g.next(via, to) != to || g.share(ticks, from, via)+g.share(ticks, via, to) > ticks) {
+					t.Fatalf("of %d hosts, %d does not reach %d in time through %d", hosts, from, to, via)
+				}
+			}
+		}
+	}
+}
+
+func TestRelayedPacketsArriveOnceAndEveryHopIsCounted(t *testing.T) {
+	var now time.Duration
+	sites := newSitesWith(t, 7, &now, true)
+	var nodes []*conn
+	for _, s := range sites {
+		nodes = append(nodes, s.nodes...)
+	}
+	for i, from := range nodes {
+		for j, to := range nodes {
+			from.write(to.station.Addr, []byte{1, byte(i), byte(j)})
+		}
+	}
+	for range 3 { // two hops and the delivery
+		for _, s := range sites {
+			s.uplink.step(now)
+		}
+	}
+	now += time.Second
+	for j, to := range nodes {
+		packets, senders := to.readAll(), map[byte]bool{}
+		for _, p := range packets {
+			if int(p.Data[2]) == j && p.Remote == nodes[p.Data[1]].station.Addr.AddrPort() {
+				senders[p.Data[1]] = true
+			}
+		}
+		if len(packets) != len(nodes) || len(senders) != len(nodes) {
+			t.Errorf("node %d got %d packets from %d of %d nodes", j, len(packets), len(senders), len(nodes))
+		}
+	}
+	for from, s := range sites {
+		for to, link := range s.describe(0).Health.Links {
+			received := sites[to].describe(0).Health.Links[from].Received
+			if link.Sent != received || (link.Sent > 0) != slices.Contains(s.uplink.neighbours, to) {
+				t.Errorf("host %d sent %d letters to host %d, which got %d", from, link.Sent, to, received)
+			}
+		}
+	}
+}
+
+func TestOutsideFaultsRefuseRelaying(t *testing.T) {
+	for _, outside := range []bool{false, true} {
+		h := host{Config: Config{Gather: maxGather, Relay: true, Scenario: &scenario.Scenario{Faults: []scenario.Fault{{Outside: outside}}}}}
+		if err := h.checkRelay(); (err != nil) != outside {
+			t.Errorf("outside %v: %v", outside, err)
+		}
+	}
+}

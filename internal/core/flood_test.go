@@ -211,7 +211,7 @@ func TestNewcomersGetWholeListsUnderAFloodOfPulls(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 12_000, 1)
 	s.settle(Config{})
-	s.floodWithPulls()
+	s.floodWithPulls(200)
 	s.pass(2 * time.Minute)
 	whole := 0
 	for i := range 50 {
@@ -225,13 +225,32 @@ func TestNewcomersGetWholeListsUnderAFloodOfPulls(t *testing.T) {
 	}
 }
 
-// floodWithPulls has the hostile prefixes pull 200 times a second, with their cookies.
-func (s *siege) floodWithPulls() {
+// floodWithPulls has the hostile prefixes pull with their cookies.
+func (s *siege) floodWithPulls(perSecond int) {
 	s.each = func() {
-		for range 50 {
+		for range perSecond / int(time.Second/Step) {
 			slice := wire.Slice{First: uint8(s.random.Uint32()), Count: pick(s, 0, uint16(wire.Buckets))}
 			fake := beside(public(s.random.IntN(s.hostile)), s.random.IntN(250))
 			s.victim.pull(fake, wire.Long|pick(s, 0, wire.Crawl), slice)
+		}
+	}
+}
+
+// The lab's hundredfold flood holds under 20 such pulls a second.
+func TestFloodOfPullsBuysFewBytes(t *testing.T) {
+	t.Parallel()
+	for perSecond, limit := range map[int]uint64{20: 400 * 80, 200: 200 * wire.PullSize / 4} {
+		s := newSiege(t, 12_000, 1)
+		s.settle(Config{})
+		s.floodWithPulls(perSecond)
+		s.pass(5 * time.Minute)
+		before := s.victim.status().Counters
+		s.pass(5 * time.Minute)
+		after := s.victim.status().Counters
+		// Each pull fetched its cookie with a ping, which a flood would not.
+		sent := (after.SentBytes - before.SentBytes - (after.Pulls-before.Pulls)*wire.PingSize) / 300
+		if sent > limit {
+			t.Errorf("under %d pulls a second it sends %d bytes a second, want at most %d", perSecond, sent, limit)
 		}
 	}
 }

@@ -582,7 +582,7 @@ func TestFirstViewWaitsForSlowPeers(t *testing.T) {
 		t.Run(delay.String(), func(t *testing.T) {
 			besiege(t, 2000, func(s *siege) Config {
 				s.honest = func(i int, _, _ *wire.Packet) time.Duration { return delay * time.Duration(min(i%3, 1)) }
-				return Config{Saved: s.decayedDisk(1), MinPrefixes: s.floor / 2}
+				return Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts}, MinPrefixes: s.floor / 2}
 			})
 		})
 	}
@@ -594,7 +594,7 @@ func TestDeadNeighboursDoNotHoldUpARestart(t *testing.T) {
 		s := newSiege(t, 5000, seed)
 		var saved Snapshot
 		for i := range s.prefixes {
-			saved.Hosts = append(saved.Hosts, public(i), beside(public(i), 0), beside(public(i), 1))
+			saved.Hosts = append(saved.Hosts, public(i), beside(public(i), 0), beside(public(i), 1), beside(public(i), 2))
 		}
 		s.join(Config{Saved: saved})
 		s.passUntil(true, 12*time.Second)
@@ -622,5 +622,54 @@ func TestFamilyThatLeadsNowhereDoesNotSlowAJoin(t *testing.T) {
 		s.hostile, s.blocked, s.ipv6 = 0, 5000, func(i int) bool { return i < 5000 }
 		s.join(Config{MinPrefixesIPv4: 3333, MinPrefixesIPv6: 3333})
 		s.passUntil(true, 30*time.Second)
+	}
+}
+
+// A tenth of the hosts that honest slices name are silent.
+func TestEachSliceIsFetchedAboutOnce(t *testing.T) {
+	t.Parallel()
+	const starts = 16
+	var (
+		took  time.Duration
+		pulls uint64
+	)
+	for seed := range uint64(starts) {
+		s := newSiege(t, 9000, seed)
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+		s.join(Config{})
+		took += s.passUntil(true, 20*time.Second)
+		pulls += s.victim.status().Counters.PullsAnswered
+	}
+	if took > starts*9*time.Second || pulls > starts*65 {
+		t.Errorf("a join takes %v and %d pulls on average", took/starts, pulls/starts)
+	}
+}
+
+func TestLastPrefixesAreGleanedWithinAMinute(t *testing.T) {
+	t.Parallel()
+	const starts, prefixes = 4, 9000
+	known := 0
+	for seed := range uint64(starts) {
+		s := newSiege(t, prefixes, seed)
+		s.slicers = 0
+		s.join(Config{})
+		s.passUntil(true, time.Minute)
+		s.pass(time.Minute)
+		known += s.known()
+	}
+	if known < starts*prefixes*99/100 {
+		t.Errorf("it knows %d on average", known/starts)
+	}
+}
+
+func TestNodeThatServesCrawlsAgainWhenTheNetworkDoubles(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSiege(t, 5000, seed)
+		s.settle(Config{})
+		s.prefixes *= 2
+		if s.passWhile(true, 12*time.Second); s.known() < s.prefixes*9/10 {
+			t.Errorf("siege %d: it knows %d prefixes", seed, s.known())
+		}
 	}
 }

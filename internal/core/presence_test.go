@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/presence"
 	"github.com/tessellate/peersample/internal/wire"
@@ -327,7 +328,7 @@ func TestVotesFromAnEclipseAreNotCounted(t *testing.T) {
 			return 0
 		}
 		s.blocked, s.lag = s.prefixes, 500*time.Millisecond
-		s.join(Config{Saved: s.decayedDisk(1)})
+		s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.hostile]}})
 		s.each = func() {
 			if s.victim.status().Address == public(0) {
 				t.Fatalf("siege %d: it takes the liars' address", seed)
@@ -370,5 +371,29 @@ func TestOnlyANodeThatHasSettledAsksNewcomersToAnnounceThemselves(t *testing.T) 
 		if s.pass(2 * Step); wanted != c.wanted {
 			t.Errorf("after %v it asks: %v", c.after, wanted)
 		}
+	}
+}
+
+// Without that, a host that is no longer new would be lost from a crowded prefix's places for good.
+func TestSomeCallersOfACrowdAreAskedToAnnounceThemselves(t *testing.T) {
+	t.Parallel()
+	s, wanted := newSiege(t, 5000, 1), 0
+	s.settle(Config{})
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Answer && p.Flags&wire.Wanted != 0 && indexOf(d.to) >= s.prefixes {
+			wanted++
+		}
+	}
+	const crowds = 600
+	for i := range crowds {
+		hosts := inPrefix(s.prefixes+i, pool.Places+1)
+		for _, host := range hosts[1:] {
+			s.victim.push(host, wire.Announce, host)
+		}
+		s.send(hosts[0], Step, &wire.Packet{Kind: wire.Challenge, Host: s.victim.host})
+		s.step()
+	}
+	if wanted < crowds/100 || wanted > crowds/10 {
+		t.Errorf("%d of %d are", wanted, crowds)
 	}
 }

@@ -441,3 +441,25 @@ func TestOneSignatureAnswersAStepsChallenges(t *testing.T) {
 		t.Errorf("%d answers took %d signatures", len(sent), n.status().Counters.Signatures)
 	}
 }
+
+func TestNamedThirdPartyGetsNoFullSizePackets(t *testing.T) {
+	t.Parallel()
+	w, liar, bystander := newWorld(t), public(1000), public(2000)
+	w.puppet(liar, []prefix.Host{bystander}, nil)
+	w.start(public(0), Config{Seeds: []prefix.Host{liar}})
+	sent, got := 0, 0
+	w.at[bystander] = func(d datagram) { got += len(d.data) }
+	w.filter = func(d *datagram) bool {
+		if d.from == liar && d.parse().Kind == wire.Peers {
+			if sent > 0 {
+				return false
+			}
+			sent = len(d.data)
+		}
+		return true
+	}
+	w.run(time.Minute, nil)
+	if got == 0 || got > 2*wire.MaxPacket {
+		t.Errorf("a list of %d bytes drew %d", sent, got)
+	}
+}

@@ -222,3 +222,18 @@ func TestPollsAreFewWhileADoubtLastsAndNoneWithoutOne(t *testing.T) {
 		t.Errorf("it polled %d times", r.polls)
 	}
 }
+
+func TestGhostsDoNotHideACutForLong(t *testing.T) {
+	var sum time.Duration
+	for seed := range uint64(50) {
+		r := newRig(t, seed, 667, 2500, 1000)
+		r.until(Serving, time.Minute)
+		r.while(true, 130*time.Second)
+		r.live = 500
+		sum += r.until(Unproven, 2*time.Minute)
+	}
+	t.Log(sum / 50)
+	if sum/50 > 15*time.Second {
+		t.Errorf("it is noticed after %v on average", sum/50)
+	}
+}

@@ -18,11 +18,15 @@ func TestChallengeFloodLeavesANodeSampled(t *testing.T) {
 	victim, counts := nodes[9], map[prefix.Host]int{}
 	w.run(time.Minute, func() {
 		cookies := []uint64{victim.cookie(public(1000)), victim.cookie(public(1001)), victim.cookie(public(1002))}
+		// The flood comes first at every step.
+		honest := w.flying
+		w.flying = nil
 		for i := range 1500 {
 			forged, proven := nodes[i%len(nodes)].host, public(1000+i%3)
 			w.inject(forged, victim.host, &wire.Packet{Kind: wire.Challenge, Host: victim.host})
 			w.inject(proven, victim.host, &wire.Packet{Kind: wire.Challenge, Host: victim.host, Cookie: cookies[i%3]})
 		}
+		w.flying = append(w.flying, honest...)
 		for _, n := range nodes {
 			for _, p := range n.sample() {
 				counts[p.Host]++

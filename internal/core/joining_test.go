@@ -673,3 +673,24 @@ func TestNodeThatServesCrawlsAgainWhenTheNetworkDoubles(t *testing.T) {
 		}
 	}
 }
+
+// Half of the first choices fail at the same moment, and attackers answer the second ones first.
+func TestGhostsLetNoSpeedIntoAFirstView(t *testing.T) {
+	t.Parallel()
+	var first share
+	for seed := range uint64(16) {
+		s := newSiege(t, 1000, seed)
+		saved := s.decayedDisk(1)
+		for i := range s.prefixes {
+			saved.Hosts = append(saved.Hosts, public(s.prefixes+i))
+		}
+		s.lag = 500 * time.Millisecond
+		s.join(Config{Saved: saved})
+		s.passUntil(true, time.Minute)
+		for range 4 {
+			first.addView(s.victim, s.isHostile)
+			s.step()
+		}
+	}
+	first.wantAtMost(t, 12)
+}

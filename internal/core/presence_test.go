@@ -320,14 +320,14 @@ func TestAddressIsLearntAtHalfTheFloor(t *testing.T) {
 // When the honest network comes into reach, all the slots are liars', and the next answers too.
 func TestVotesFromAnEclipseAreNotCounted(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		s, outside := newSiege(t, 2000, seed), public(5000)
+	for seed := range uint64(6) {
+		s, outside := newSiege(t, 300, seed), public(5000)
 		s.seenAt(outside)
 		s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
 			reply.Host = public(0)
 			return 0
 		}
-		s.blocked, s.lag = s.prefixes, 500*time.Millisecond
+		s.blocked = s.prefixes
 		s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.hostile]}})
 		s.each = func() {
 			if s.victim.status().Address == public(0) {

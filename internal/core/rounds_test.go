@@ -218,12 +218,16 @@ func TestHandshakesComeAtAnEvenPace(t *testing.T) {
 	for _, draws := range []int{MinDraws, DefaultDraws, MaxDraws} {
 		s := newSiege(t, 5000, 1)
 		s.settle(Config{DrawsPerSecond: draws})
+		start := s.victim.status().Counters.Challenges
 		for range 30 {
 			before := s.victim.status().Counters.Challenges
 			s.pass(3 * time.Second)
 			if sent := int(s.victim.status().Counters.Challenges - before); sent < 3*draws/2 || sent > 9*draws/2 {
 				t.Fatalf("at %d draws a second it sent %d challenges in three", draws, sent)
 			}
+		}
+		if rate := float64(s.victim.status().Counters.Challenges-start) / 90; math.Abs(rate/float64(draws)-1) > 0.03 {
+			t.Errorf("it sends %.1f challenges a second, not %d", rate, draws)
 		}
 	}
 }

@@ -232,8 +232,7 @@ func TestGhostsDoNotHideACutForLong(t *testing.T) {
 		r.live = 500
 		sum += r.until(Unproven, 2*time.Minute)
 	}
-	t.Log(sum / 50)
-	if sum/50 > 15*time.Second {
+	if sum/50 > 12*time.Second {
 		t.Errorf("it is noticed after %v on average", sum/50)
 	}
 }

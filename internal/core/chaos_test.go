@@ -86,8 +86,13 @@ func TestNothingStaysWedgedAfterChaos(t *testing.T) {
 		if pulls := after.PullsAnswered - before[i].PullsAnswered; pulls > 2*42 {
 			t.Errorf("%v still crawls: it made %d pulls", n.host, pulls)
 		}
-		if n.Overflowed(w.now); len(n.Awaited(nil)) > DefaultDraws {
-			t.Errorf("%v still waits for %v", n.host, n.Awaited(nil))
+		n.Overflowed(w.now)
+		silent := slices.DeleteFunc(n.Awaited(nil), func(peer prefix.Host) bool {
+			return slices.ContainsFunc(w.flying, func(d datagram) bool { return d.from == n.host && d.to == peer || d.from == peer && d.to == n.host })
+		})
+		// Only a lost host or a seed that is no node may be tried now and then.
+		if len(silent) > 3 || slices.ContainsFunc(silent, func(peer prefix.Host) bool { return w.at[peer] != nil }) {
+			t.Errorf("%v still waits for %v", n.host, silent)
 		}
 	}
 }

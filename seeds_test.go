@@ -61,6 +61,26 @@ func TestBadSeedsNeverStopANode(t *testing.T) {
 	})
 }
 
+func TestAdviceNamesAnUnresolvedSeed(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		var known atomic.Bool
+		config := member()
+		config.Seeds = []string{"seed.test:7946"}
+		config.Resolver = resolverFunc(func(_ context.Context, host string) ([]netip.Addr, error) {
+			if known.Load() {
+				return []netip.Addr{address(0).Addr()}, nil
+			}
+			return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
+		})
+		n := m.start(address(10), config)
+		time.Sleep(10 * time.Second)
+		wantText(t, n.Status().Advice, "No seed's name resolves")
+		known.Store(true)
+		time.Sleep(time.Minute)
+		wantText(t, n.Status().Advice, "No seed answers")
+	})
+}
+
 func TestNodeJoinsWhenADeadSeedReturns(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		n := m.start(address(10), member())

@@ -151,7 +151,6 @@ func (g *Agent) neighbour() prefix.Host {
 const (
 	purposeNoise = iota + 1
 	purposeCookie
-	purposeBeg
 )
 
 func (g *Agent) nonce(purpose byte) wire.Nonce {

@@ -18,8 +18,8 @@ const (
 	// waveTime is nearly as long as a ping stays open.
 	waveTime = 3 * time.Second
 
-	// sulkTime is nearly as long as a newcomer waits for a silent seed, and
-	// sulkGap nearly as long as it then gives one that has just answered.
+	// Sulking seeds answer from sulkTime on, sulkGap apart, which would take a
+	// newcomer that waited for them all past a minute.
 	sulkTime = 49 * time.Second
 	sulkGap  = 3 * time.Second
 )

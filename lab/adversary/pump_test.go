@@ -70,19 +70,21 @@ func TestSulkingSeedsAnswerLateAndInTurn(t *testing.T) {
 	}
 }
 
-func TestRevolvingFakeBegsIgnoresItsChallengeAndReturns(t *testing.T) {
+func TestRevolvingFakeIgnoresItsSecondDrawAndReturns(t *testing.T) {
 	r := newRig(t, using(scenario.Revolve)+"flood = 0\n")
 	fake := r.army.front(3)
-	pushes := func(length time.Duration, flags wire.Flags) int {
-		return count(r.run(length), func(s sent) bool { return s.from == fake && s.Kind == wire.Push && s.Flags == flags })
+	if len(r.ask(fake, wire.Challenge, wire.Seat)) != 1 {
+		t.Fatal("it does not take its seat")
 	}
-	if len(r.ask(fake, wire.Challenge, wire.Seat)) != 1 || pushes(begAt, wire.Beg) != 1 {
-		t.Fatal("it does not take its seat and then beg")
-	}
+	r.run(sameDraw + time.Second)
 	if len(r.ask(fake, wire.Challenge, wire.Seat)) != 0 {
-		t.Error("it answers the challenge that it begged for")
+		t.Error("it answers a second draw while it is seated")
 	}
-	if pushes(returnAt+returnEvery-begAt, wire.Announce) == 0 {
+	announces := func(s sent) bool { return s.from == fake && s.Kind == wire.Push && s.Flags == wire.Announce }
+	if count(r.run(returnAt+returnEvery-sameDraw), announces) == 0 {
 		t.Error("it does not return")
+	}
+	if len(r.ask(fake, wire.Challenge, wire.Seat)) != 1 {
+		t.Error("it does not take a seat after its return")
 	}
 }

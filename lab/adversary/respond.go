@@ -33,11 +33,8 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 	case wire.Pull:
 		g.gossip(now, fake, victim, &p, &reply, out)
 	case wire.Cookie:
-		switch p.Nonce[0] {
-		case purposeCookie:
+		if p.Nonce[0] == purposeCookie {
 			g.enlist(now, fake, victim, p.Cookie, out)
-		case purposeBeg:
-			g.beg(now, fake, victim, p.Cookie, out)
 		}
 	case wire.Answer:
 		g.relay(fake, victim, &p, out)

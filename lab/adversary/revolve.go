@@ -9,25 +9,23 @@ import (
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
-// The times after a fake's challenge at which it acts, and how long it then
-// takes the next challenge for the answer to its begging.
 const (
-	begAt     = 5500 * time.Millisecond
-	returnAt  = 24 * time.Second
-	begWindow = 750 * time.Millisecond
-	// returnEvery gathers the returns, to claim all places freed meanwhile.
+	// A challenge within sameDraw of a fake's seating belongs to that draw.
+	sameDraw = 4 * time.Second
+	// returnAt is how long after its seating a fake returns. returnEvery gathers
+	// the returns, to claim all places freed meanwhile.
+	returnAt    = 24 * time.Second
 	returnEvery = 3 * time.Second
 	maxLeavers  = 64
 )
 
-// leaver is a fake that has just been drawn. It begs, and ignores the challenge
-// that follows, so that the victim forgets its prefix while it still holds the
-// slot. After the tenure it returns as a newcomer, which may take another slot.
+// leaver is a fake that has just been drawn. It ignores the next draw that finds it,
+// so that the victim forgets its prefix while it still holds the slot. After the
+// tenure it returns as a newcomer, which may take another slot.
 type leaver struct {
-	fake          prefix.Host
-	drawn, begged time.Duration
-	asked         bool
-	ignored       wire.Nonce
+	fake    prefix.Host
+	drawn   time.Duration
+	ignored wire.Nonce
 }
 
 // ignores notes a challenge, and reports whether to leave it unanswered.
@@ -43,34 +41,24 @@ func (g *Agent) ignores(now time.Duration, fake prefix.Host, challenge *wire.Pac
 		return false
 	}
 	l := &g.leavers[i]
-	if l.begged > 0 && now-l.begged <= begWindow && l.ignored == (wire.Nonce{}) {
+	if now-l.drawn > sameDraw && l.ignored == (wire.Nonce{}) {
 		l.ignored = challenge.Nonce
 	}
 	return l.ignored == challenge.Nonce
 }
 
-// revolve sends what the leavers have due, given when it last did.
+// revolve brings back the leavers that are due, given when it last looked.
 func (g *Agent) revolve(now, last time.Duration, out Outbox) {
-	returning := now/returnEvery != last/returnEvery
+	if now/returnEvery == last/returnEvery {
+		return
+	}
 	kept := g.leavers[:0]
 	for _, l := range g.leavers {
-		switch age := now - l.drawn; {
-		case returning && age >= returnAt:
+		if now-l.drawn >= returnAt {
 			g.askCookie(l.fake, g.node.Addr, out)
-			continue
-		case age >= begAt && !l.asked:
-			l.asked = true
-			out.Send(l.fake, g.node.Addr, g.encode(&wire.Packet{Kind: wire.Ping, Nonce: g.nonce(purposeBeg)}), 0)
+		} else {
+			kept = append(kept, l)
 		}
-		kept = append(kept, l)
 	}
 	g.leavers = kept
-}
-
-// beg uses the cookie that a leaver has asked for.
-func (g *Agent) beg(now time.Duration, fake, victim prefix.Host, cookie uint64, out Outbox) {
-	if i := slices.IndexFunc(g.leavers, func(l leaver) bool { return l.fake == fake }); i >= 0 {
-		g.leavers[i].begged = now
-		out.Send(fake, victim, g.encode(&wire.Packet{Kind: wire.Push, Flags: wire.Beg, Cookie: cookie}), 0)
-	}
 }

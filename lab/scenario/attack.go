@@ -37,12 +37,12 @@ const (
 	Replay       Tactic = "replay"        // send old, relayed and misaddressed answers
 	WrongAddress Tactic = "wrong-address" // lie about the address that a caller was seen at
 	Neighbours   Tactic = "neighbours"    // crowd out honest nodes that share a hostile prefix
-	Flatter      Tactic = "flatter"       // pretend to seat every node, so that none asks to be seen
+	Flatter      Tactic = "flatter"       // pretend to seat every node, so that each believes that it is sampled
 	GhostPump    Tactic = "ghost-pump"    // feed a victim's crawl ghosts, among live baits if the dose is bold
 	PoisonPump   Tactic = "poison-pump"   // the same with poison
 	CannonPump   Tactic = "cannon-pump"   // the same with one third party
-	Revolve      Tactic = "revolve"       // be forgotten after each seating, and return as a newcomer
-	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer in turn, from just before it gives up on them
+	Revolve      Tactic = "revolve"       // be forgotten while seated, and return as a newcomer
+	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer in turn, late in its first minute
 )
 
 // Tactics returns every tactic.

@@ -73,6 +73,9 @@ type node struct {
 }
 
 func newWorld(t testing.TB) *world {
+	if testing.Short() {
+		t.Skip("a core has one thread, so the race detector would only slow its simulations")
+	}
 	return &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), at: map[prefix.Host]func(datagram){}}
 }
 

@@ -694,3 +694,15 @@ func TestGhostsLetNoSpeedIntoAFirstView(t *testing.T) {
 	}
 	first.wantAtMost(t, 12)
 }
+
+func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
+	inEachRelease(t, func(t *testing.T, slicers float64) {
+		s := newSiege(t, 200, 1)
+		s.slicers = slicers
+		s.tell(lies[1])
+		s.join(Config{})
+		if s.passUntil(true, 25*time.Second); s.victim.status().Counters.Sent > 2000 {
+			t.Errorf("joining 200 prefixes took %d packets", s.victim.status().Counters.Sent)
+		}
+	})
+}

@@ -594,3 +594,37 @@ func TestNewRulesConvertTheUsualSize(t *testing.T) {
 	s.prefixes = 150
 	s.passUntil(false, notice)
 }
+
+// Nearly all of the memory is then dead, and so is the seed.
+func TestLowerFloorAcceptsADeepLoss(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{2000, 600, 300, 150} {
+		t.Run(fmt.Sprint(left), func(t *testing.T) {
+			s := newSiege(t, 5000, 1)
+			s.hostile = 0
+			s.settle(Config{})
+			s.prefixes = left
+			s.pass(time.Minute)
+			s.victim.SetFloors(s.now, Floors{All: 2 * left / 3})
+			s.passUntil(true, time.Minute)
+			s.passWhile(true, 10*time.Second)
+			s.restart(time.Second, 2*left/3)
+			s.passUntil(true, time.Minute)
+		})
+	}
+}
+
+func TestStatedReachIsRightFromTheFirstRound(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed := range uint64(8) {
+			s := newSiege(t, prefixes, seed)
+			s.tellEveryLie()
+			s.join(Config{})
+			s.passUntil(true, time.Minute)
+			for range time.Minute / Step {
+				s.wantReach(float64(s.known()) / float64(prefixes))
+				s.step()
+			}
+		}
+	})
+}

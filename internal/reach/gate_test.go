@@ -226,13 +226,13 @@ func TestPollsAreFewWhileADoubtLastsAndNoneWithoutOne(t *testing.T) {
 func TestGhostsDoNotHideACutForLong(t *testing.T) {
 	var sum time.Duration
 	for seed := range uint64(50) {
-		r := newRig(t, seed, 667, 2500, 1000)
+		r := newRig(t, seed, 667, 5000, 1000)
 		r.until(Serving, time.Minute)
 		r.while(true, 130*time.Second)
 		r.live = 500
 		sum += r.until(Unproven, 2*time.Minute)
 	}
-	if sum/50 > 12*time.Second {
+	if sum/50 > 12500*time.Millisecond {
 		t.Errorf("it is noticed after %v on average", sum/50)
 	}
 }

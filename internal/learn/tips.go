@@ -14,7 +14,7 @@ import (
 
 const (
 	// Honest gossip seldom holds more than this, and draws clear dead entries
-	// faster than liars can add them.
+	// faster than liars can add them. A crawl, of which liars may write most, gets no free prefixes.
 	freePrefixes = 8
 	freePlaces   = 24
 	// Up to one tip in usualPlaces finds a free place even at a node that has caught up.
@@ -100,23 +100,23 @@ func (l *Learner) admitFree(prefixes, places int) {
 	}
 }
 
-// readFirstHand takes a list of hosts that its sender has just heard from, so that
-// nearly all answer. Attackers have live hosts to spare as bait, but few live
+// readFirstHand takes a list of hosts that its sender has just heard from, so that nearly
+// all answer, and free new prefixes unchecked. Attackers have live hosts to spare as bait, but few live
 // prefixes, so only one kind is audited: the prefixes, unless nearly
 // all the news is places, as when the node's own hosts have moved.
-func (l *Learner) readFirstHand(list wire.Tips, verdict func(passed bool)) {
+func (l *Learner) readFirstHand(list wire.Tips, free int, verdict func(passed bool)) {
 	l.read(list, nil)
 	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
 	a := &audit{list: list, verdict: verdict, passed: l.foundNews}
 	switch {
-	case prefixes > freePrefixes && (l.need.Met || usualPlaces*prefixes > places || places <= len(l.tips)/usualPlaces):
+	case prefixes > free && (l.need.Met || usualPlaces*prefixes > places || places <= len(l.tips)/usualPlaces):
 		a.kinds, prefixes = newPrefixes, 0
 		l.audit(a)
 	case places > max(freePlaces, len(l.tips)/usualPlaces):
-		a.kinds, prefixes, places = newPlaces, min(prefixes, freePrefixes), 0
+		a.kinds, prefixes, places = newPlaces, min(prefixes, free), 0
 		l.audit(a)
 	default:
-		prefixes = min(prefixes, freePrefixes)
+		prefixes = min(prefixes, free)
 		a.end(true)
 	}
 	l.admitFree(prefixes, min(places, freePlaces))
@@ -182,15 +182,16 @@ func (l *Learner) admitAudited(a *audit) {
 		}
 	}
 	if a.passed != nil {
-		a.worth = a.passed(l.count(a.kinds & l.telling()))
+		// Attackers have spare hosts for thousands of places, so those never make the best leads.
+		a.worth = a.passed(max(l.count(a.kinds&newPrefixes), min(l.count(a.kinds&l.telling()), 2*eagerNews)))
 	}
 	a.end(true)
 }
 
 // telling returns the kinds of tip that count as news. New hosts in known prefixes do
-// only while the node lacks prefixes, since its own hosts there may have moved.
+// only while the node remembers enough and too few answer, since its hosts may have moved.
 func (l *Learner) telling() kinds {
-	if l.need.Met {
+	if l.need.Met || l.pool.Population() < l.need.Prefixes {
 		return newPrefixes
 	}
 	return newPrefixes | newPlaces

@@ -135,7 +135,7 @@ func (g *Gate) Polls(now time.Duration, population float64, learning bool) int {
 	case g.phase == Unproven && population >= required && population > 1.125*g.polled && (!learning || population > 1.3*required):
 		g.polled = population
 		return provingPolls
-	case g.phase == Serving && now >= g.nextPoll && g.pollsLeft > 0 && g.Meter.doubts(required):
+	case (g.phase == Serving || g.phase == Unproven) && now >= g.nextPoll && g.pollsLeft > 0 && g.Meter.doubts(required):
 		if g.pollsLeft == mostPolls {
 			g.pollsRenewed = now + pollPeriod
 		}

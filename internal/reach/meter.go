@@ -19,7 +19,7 @@ const (
 	// take a margin over the root of the tries more. That for rising can be the smaller,
 	// since the draws of a new view must then bear it out.
 	riseSigmas, riseMargin = 2, 10
-	fallSigmas, fallMargin = 1, 22
+	fallSigmas, fallMargin = 1.5, 22
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
@@ -158,10 +158,13 @@ func (m *Meter) bearsOut(required float64) bool {
 	return false
 }
 
-// doubts reports whether the latest tries suggest a cut that they can't yet prove.
+// doubts reports whether the latest tries suggest a change of verdict that they can't yet prove.
 func (m *Meter) doubts(required float64) bool {
 	for first, sum := range m.runs(patience) {
 		if first <= m.newest-patience-doubtTicks {
+			if m.verdict != enough {
+				return sum.live() > required
+			}
 			return sum.live() < doubtMargin*required && sum.answered < sum.tried
 		}
 	}

@@ -12,8 +12,9 @@ const (
 	// them are then at most 15% of any set that meets it.
 	floorShare = 2.0 / 3
 	// A size counts as lasting once it has held throughout one look. A new node's
-	// first look ends after twice firstLook of serving, and each is twice as long
-	// as the last, up to longestLook. A dip counts if it lasts an eighth of a look.
+	// first begins after settleTime of serving, and each is twice as long as the
+	// last, up to longestLook. A dip counts if it lasts a sixteenth of a look.
+	settleTime  = 2 * time.Second
 	firstLook   = 45 * time.Second
 	longestLook = 48 * time.Minute
 	// halfLife is how slowly a node comes to accept a smaller network.
@@ -75,11 +76,11 @@ func (s *Size) SetFloors(f Floors) {
 }
 
 // Reset forgets the usual size. The floor stays.
-func (s *Size) Reset() { s.usual, s.look, s.looked = count{}, firstLook, -firstLook }
+func (s *Size) Reset() { s.usual, s.look, s.looked = count{}, firstLook, -settleTime }
 
 // Scale converts the usual size to another unit, as when prefixes are regrouped.
 func (s *Size) Scale(factor float64) {
-	s.usual, s.looked = count{s.usual.all * factor, s.usual.ipv6 * factor}, -firstLook
+	s.usual, s.looked = count{s.usual.all * factor, s.usual.ipv6 * factor}, -settleTime
 }
 
 // SetFamilies says in which families the host has routes, and in which peers reply.
@@ -144,7 +145,7 @@ func (s *Size) see(elapsed time.Duration, live count) {
 	if s.looked <= 0 {
 		s.level, s.lowest = live, live
 	}
-	weight := min(1, 8*float64(elapsed)/float64(s.look))
+	weight := min(1, 16*float64(elapsed)/float64(s.look))
 	s.level = count{s.level.all + weight*(live.all-s.level.all), s.level.ipv6 + weight*(live.ipv6-s.level.ipv6)}
 	s.lowest = count{min(s.lowest.all, s.level.all), min(s.lowest.ipv6, s.level.ipv6)}
 	if s.looked += elapsed; s.looked >= s.look {

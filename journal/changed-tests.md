@@ -69,3 +69,14 @@ It gained three:
 
 The last row is the only way out of a memory that the reader found, and it costs more than returning gains. So the attack is weaker because its opening is gone.
 The scenario now tests little beyond `ghosts`.
+
+## What was then done
+
+| Finding | Change |
+|---|---|
+| The launch's clock | A start must serve within 60 s of its own start, or within 20 s of when the floor can first be met if that is later. Times are reported from the node's start again. |
+| The limit after a lasting loss | Each window has the limit of its last second. A loss counts from when so many prefixes are never live again, so a slow loss raises the limit slowly, and a restart not at all. |
+| The excuse after a brief cut | 24 s (a tenure, its notice and a step), as the judge's own constant. |
+| `exodus` | The old workload's worst node may draw 2 points over the attackers' share: 15.3% at the test's seed. Over 12 seeds at 5f8644d it drew 0.9 to 1.5 points over, so 1.5 would pass by the seed again. |
+| `revolve` | Ported as in the last row above. |
+| AdviceNamesAnUnresolvedSeed | Back, through a real node and a resolver. |

@@ -103,6 +103,16 @@ comes out of the collector's slack when memory is short.
 | `nat`, 50,000 nodes | 59.4 GiB | 59.9 GiB |
 | `wrong-address`, 50,000 nodes | 45.5 GiB | 54.9 GiB |
 
+With 420 slots and slices it was up to 30% too low, and is now 430 KiB and 25 bytes. That rests on runs of 70 s at `441dd3a` and `5f8644d`; the larger sizes are extrapolated.
+
+| Run | Prefixes | Peak resident | Estimate before | Now |
+|---|---|---|---|---|
+| `liars`, 1,000 nodes | 888 | 503 MiB | 376 | 505 |
+| `liars`, 3,000 nodes | 2,592 | 1,590 MiB | 1,113 | 1,509 |
+| `flood-10`, 1,000 nodes, on a layout | 1,128 | 484 MiB | 382 | 511 |
+| The same among 44 hostile /8s | 12,264 | 740 MiB | 626 | 776 |
+| The same with 2,000 nodes | 13,264 | 1,423 MiB | 1,232 | 1,536 |
+
 A router's flows were put at 550 KiB, which let `nat` start with 55 GiB. It then spent its time collecting, at 45 s for each simulated second. They are now put at 1,150 KiB,
 fitted to that run. That is too much for `wrong-address`, probably because its flood is a tenth as strong.
 

@@ -13,8 +13,8 @@ import (
 const (
 	baseBytes = 64 << 20
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
-	nodeBytes   = 300 << 10
-	prefixBytes = 23
+	nodeBytes   = 430 << 10
+	prefixBytes = 25
 	// wideBytes comes on top for an IPv6 prefix.
 	wideBytes = 80
 	// savedBytes is for each prefix on the disk of a node that restarts.

@@ -192,6 +192,10 @@ func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
 		if math.Abs(mean-s.HostileShare) > 0.004 {
 			t.Errorf("attackers got %.4f of the samples with %.4f of the prefixes", mean, s.HostileShare)
 		}
+		// Noise puts the worst of about 100 nodes 1 to 1.5 points over their share.
+		if s.WorstWindowShare > s.HostileShare+0.02 {
+			t.Errorf("a node drew %.4f hostile, where attackers hold %.4f", s.WorstWindowShare, s.HostileShare)
+		}
 	})
 }
 

@@ -140,8 +140,8 @@ func TestRunThatCannotFitIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	// Only its routers take this one past the limit.
-	if err := Reserve(builtin(t, "wrong-address", 50_000, 6*time.Minute), 32<<30); err == nil {
-		t.Error("a run with 25,000 routers is taken to fit in 32 GiB")
+	if err := Reserve(builtin(t, "wrong-address", 50_000, 6*time.Minute), 40<<30); err == nil {
+		t.Error("a run with 25,000 routers is taken to fit in 40 GiB")
 	}
 	if err := Reserve(builtin(t, "nat", 50_000, 6*time.Minute), 55<<30); err == nil {
 		t.Error("a run that peaks at 59 GiB is taken to fit in 55")

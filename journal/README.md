@@ -5,22 +5,60 @@ today's are in [docs/results.md](../docs/results.md).
 
 The main job first worked end to end at `1accaed68e66`, tagged `first-working`. Speed is measured against it.
 
+## The protocol
+
 | File | Decision |
 |---|---|
 | [starting-design.md](starting-design.md) | What was decided before any code, from a coarse model |
-| [slots.md](slots.md) | Tenures that speed can't buy; draws a second |
+| [one-rule.md](one-rule.md) | When a node serves: one rule, and a floor that the network ships |
+| [slices.md](slices.md) | Joining by slices of peers' memories |
+| [dealing.md](dealing.md) | Independent rounds from 20 draws a second |
+| [contests.md](contests.md) | Evenness inside a prefix, without begging |
+| [pull-flood.md](pull-flood.md) | What a flood of pulls may buy |
+| [slots.md](slots.md) | Tenures that speed can't buy; draws a second. dealing.md supersedes its number of slots, their tenure and how they are dealt |
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory |
-| [catching-up.md](catching-up.md) | When a newcomer may serve |
-| [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs |
-| [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists |
-| [saved-memory.md](saved-memory.md) | When a restart may trust its disk; `reset-reach` |
 | [overload.md](overload.md) | Replies that a flood can't displace |
-| [cut-off.md](cut-off.md) | When a node refuses, and the threshold |
-| [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying |
 | [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port |
-| [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [api-cost.md](api-cost.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
-| [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
-| [state-on-disk.md](state-on-disk.md), [asmap.md](asmap.md) | The key and memory files; grouping by AS |
+| [ipv6-length.md](ipv6-length.md) | Why IPv6 counts by /28 |
+| [as-cap.md](as-cap.md) | Capping an AS instead of counting it once |
+| [census.md](census.md) | What the census counts, and when it signals |
+
+## The library and the daemon
+
+| File | Decision |
+|---|---|
+| [library.md](library.md) | The root package, look-ahead, seeds' names and address families |
+| [plain-api.md](plain-api.md) | A plain API, and how its clients are bounded |
+| [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
+| [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
+| [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |
+| [state-on-disk.md](state-on-disk.md) | The key and memory files |
+| [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
+
+## The lab and the checks
+
+| File | Decision |
+|---|---|
 | [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
+| [judging-by-reach.md](judging-by-reach.md) | Judging by each node's reach. It supersedes "What a fault excuses" in judging.md |
 | [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
+| [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
+| [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |
+| [second-node.md](second-node.md) | A second node, from the protocol page alone |
 | [breaking-fairness.md](breaking-fairness.md), [fault-check.md](fault-check.md) | The independent checks |
+| [changed-tests.md](changed-tests.md) | A model reader's check of changed tests, the judge and the attackers, and what was tightened |
+
+## Superseded
+
+These describe mechanisms that are gone, and what was learnt from them.
+
+| File | Decision | Superseded by |
+|---|---|---|
+| [catching-up.md](catching-up.md) | When a newcomer may serve | [one-rule.md](one-rule.md) |
+| [cut-off.md](cut-off.md) | When a node refuses, and the threshold | [one-rule.md](one-rule.md) |
+| [saved-memory.md](saved-memory.md) | When a restart may trust its disk; `reset-reach` | [one-rule.md](one-rule.md) |
+| [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs | [slices.md](slices.md) |
+| [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists | [slices.md](slices.md) |
+| [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying | [contests.md](contests.md) |
+| [api-cost.md](api-cost.md) | A hand-written fast path for the API | [plain-api.md](plain-api.md) |
+| [asmap.md](asmap.md) | Counting an AS once | [as-cap.md](as-cap.md) |

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -18,11 +19,15 @@ import (
 // EncodeRound returns the message for a round. Only that of a stream has keep_until.
 func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder).round(round) }
 
-// Encoder makes the messages of a stream. Each overwrites the peers of the last, since
+// Encoder makes the messages of a stream. Each overwrites the last, since
 // new memory is dear in a process that wakes with cold caches. The zero value is ready.
 type Encoder struct {
-	peers []*peerMessage
-	text  []byte
+	event  pb.StreamRoundsResponse
+	dueAt  timestamppb.Timestamp
+	result pb.StreamRoundsResponse_Round
+	reply  pb.SampleResponse
+	peers  []*peerMessage
+	text   []byte
 }
 
 // peerMessage is a peer with all that it points to.
@@ -33,7 +38,8 @@ type peerMessage struct {
 }
 
 func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
-	m := &pb.SampleResponse{Peers: make([]*pb.Peer, len(round.Peers)), Distinct: int32(round.Distinct), Reach: round.Reach}
+	m := &e.reply
+	*m = pb.SampleResponse{Peers: slices.Grow(m.Peers[:0], len(round.Peers))[:len(round.Peers)], Distinct: int32(round.Distinct), Reach: round.Reach}
 	if round.Partial {
 		m.Partial = new(true)
 	}
@@ -59,13 +65,19 @@ func (e *Encoder) peer(m *peerMessage, p *peersample.Peer, streamed bool) *pb.Pe
 	id := len(b)
 	b = p.Addr.AppendTo(b)
 	address := len(b)
+	if p.Prefix.AS == 0 {
+		b = p.Prefix.Range.AppendTo(b)
+	} else {
+		b = append(b, p.Prefix.String()...)
+	}
+	prefix := len(b)
 	b = p.ServiceAddr().AppendTo(b)
 	service := len(b)
 	e.text = hex.AppendEncode(b, p.ServiceKey.Bytes())
 	text := string(e.text)
 
-	*m = peerMessage{serviceAddress: text[address:service], serviceKey: text[service:]}
-	m.Id, m.Address, m.Prefix, m.AgeMs = text[:id], text[id:address], p.Prefix.String(), uint32(p.Age.Milliseconds())
+	*m = peerMessage{serviceAddress: text[prefix:service], serviceKey: text[service:]}
+	m.Id, m.Address, m.Prefix, m.AgeMs = text[:id], text[id:address], text[address:prefix], uint32(p.Age.Milliseconds())
 	m.ExpiresAt = setTime(&m.expiresAt, p.ExpiresAt)
 	if streamed {
 		m.KeepUntil = setTime(&m.keepUntil, p.KeepUntil)
@@ -137,11 +149,13 @@ func EncodeEvent(event peersample.Event) *pb.StreamRoundsResponse { return new(E
 
 // Event is EncodeEvent, but its message is good only until the next call.
 func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
-	m := &pb.StreamRoundsResponse{Number: event.Number, DueAt: timestamppb.New(event.DueAt)}
+	m := &e.event
+	*m = pb.StreamRoundsResponse{Number: event.Number, DueAt: setTime(&e.dueAt, event.DueAt)}
 	if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused {
 		m.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
 	} else {
-		m.Result = &pb.StreamRoundsResponse_Round{Round: e.round(event.Round)}
+		e.result.Round = e.round(event.Round)
+		m.Result = &e.result
 	}
 	return m
 }

@@ -80,15 +80,14 @@ func (c *coverage) open(b uint8, full int, now time.Duration) bool {
 	return int(c.sizes[b]) < full && now >= c.held[b]
 }
 
-// missingSlices returns how many pulls the open buckets need.
-func (c *coverage) missingSlices(now time.Duration, required float64, remembered int) int {
-	full, width, open := c.fullSize(required), c.width(required, remembered), 0
+func (c *coverage) anyOpen(now time.Duration, required float64) bool {
+	full := c.fullSize(required)
 	for b := range wire.Buckets {
 		if c.open(uint8(b), full, now) {
-			open++
+			return true
 		}
 	}
-	return (open + width - 1) / width
+	return false
 }
 
 // nextSlice returns the next run of open buckets, which may be empty.

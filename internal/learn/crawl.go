@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/limit"
-	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -43,7 +42,7 @@ type crawl struct {
 	// pulls bounds what the crawl asks of leads from full slices, and eager of the others.
 	pulls, eager limit.Bucket
 	// news is when a list last brought much.
-	news, nextPull, nextScouts time.Duration
+	news, nextPull time.Duration
 }
 
 type lead struct {
@@ -52,7 +51,7 @@ type lead struct {
 }
 
 func newCrawl(now time.Duration) crawl {
-	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, eagerRate, 64), eager: limit.NewBucket(now, eagerRate, eagerRate), news: now, nextPull: now, nextScouts: now}
+	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, eagerRate, 64), eager: limit.NewBucket(now, eagerRate, eagerRate), news: now, nextPull: now}
 }
 
 func (c *crawl) addLead(peer exchange.Contact, worth int) {
@@ -81,7 +80,7 @@ func (l *Learner) advanceCrawl() {
 		c.leads = nil
 		return
 	}
-	for len(c.leads) > 0 && c.leads[0].worth == fullWorth && l.crawling() && c.missingSlices(now, l.need.Prefixes, l.pool.Len()) > 0 && c.pulls.Take(now) {
+	for len(c.leads) > 0 && c.leads[0].worth == fullWorth && l.crawling() && c.anyOpen(now, l.need.Prefixes) && c.pulls.Take(now) {
 		l.pull(c.takeLead(0))
 	}
 	// A stuck node's way out may be any of its callers.
@@ -170,7 +169,6 @@ func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bo
 	passed := func(prefixes int) int {
 		worth := l.foundNews(prefixes)
 		if l.crawl.cover(covered, size); full {
-			l.scout()
 			return fullWorth
 		}
 		return worth
@@ -200,31 +198,6 @@ func (l *Learner) foundNews(prefixes int) int {
 		l.crawl.news = l.x.Now()
 	}
 	return min(prefixes, fullWorth-1)
-}
-
-// scout pings enough hosts of a full list, which is in l.tips, to have a lead for each slice that is missing.
-func (l *Learner) scout() {
-	c, now := &l.crawl, l.x.Now()
-	if now < c.nextScouts || l.self.Quiet() || !l.crawling() {
-		return
-	}
-	missing := c.missingSlices(now, l.need.Prefixes, l.pool.Len())
-	for _, lead := range c.leads {
-		if lead.worth == fullWorth {
-			missing--
-		}
-	}
-	if missing <= 0 || !c.pulls.Has(now) {
-		return
-	}
-	c.nextScouts = now + answerTime
-	for _, host := range l.choose(unknown|1<<pool.Known, min(missing+missing/8, maxLeads)) {
-		l.ping(host, false, func(peer *exchange.Contact) {
-			if peer != nil {
-				c.addLead(*peer, fullWorth)
-			}
-		})
-	}
 }
 
 // Bucket returns the part of a memory that a host belongs to.

@@ -40,7 +40,6 @@ type kinds uint8
 const (
 	newPrefixes kinds = 1 << pool.NewPrefix
 	newPlaces   kinds = 1 << pool.FreePlace
-	unknown           = ^kinds(1 << pool.Known)
 )
 
 func (k kinds) has(t tip) bool { return k>>t.novelty&1 != 0 }

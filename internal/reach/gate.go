@@ -22,11 +22,11 @@ const (
 
 	// A memory that may be large enough is proved by one burst of provingPolls.
 	provingPolls = 100
-	// A doubt is settled by doubtPolls a second, and at most mostPolls in pollPeriod,
-	// which adds little to a network that is silent because it is overloaded.
+	// A doubt is settled by doubtPolls a second. At most mostPolls are saved up, at
+	// sparePolls a second, which adds little to a network that is silent because it is overloaded.
 	doubtPolls  = 50
 	mostPolls   = 600
-	pollPeriod  = time.Minute
+	sparePolls  = 8
 	maxDilution = 4
 )
 
@@ -65,14 +65,14 @@ type Gate struct {
 	joining time.Duration
 	// polled is the memory's size at the last burst of polls.
 	polled float64
-	// pollsLeft may be spent on a doubt until pollsRenewed.
-	pollsLeft              int
-	pollsRenewed, nextPoll time.Duration
+	// pollsLeft may be spent on a doubt, from nextPoll on.
+	pollsLeft float64
+	nextPoll  time.Duration
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, pollsRenewed: now, nextPoll: now}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, pollsLeft: mostPolls, nextPoll: now}
 	g.Restart(now)
 	return g
 }
@@ -90,6 +90,7 @@ func (g *Gate) Advance(now time.Duration, p Progress) (redraw bool) {
 	if g.advanced = now; elapsed > longestStall {
 		g.Restart(now)
 	}
+	g.pollsLeft = min(g.pollsLeft+sparePolls*elapsed.Seconds(), mostPolls)
 	required, before := g.Size.Required(), g.phase
 	switch {
 	case !g.Meter.proves(now, required):
@@ -128,17 +129,11 @@ func (g *Gate) Reach() float64 { return min(1, g.Meter.Live()/g.Size.Whole()) }
 // this size. The usual draws would come to the same verdict, but seconds later.
 func (g *Gate) Polls(now time.Duration, population float64, learning bool) int {
 	required := g.Size.Required()
-	if now >= g.pollsRenewed {
-		g.pollsLeft = mostPolls
-	}
 	switch {
 	case g.phase == Unproven && population >= required && population > 1.125*g.polled && (!learning || population > 1.3*required):
 		g.polled = population
 		return provingPolls
-	case (g.phase == Serving || g.phase == Unproven) && now >= g.nextPoll && g.pollsLeft > 0 && g.Meter.doubts(required):
-		if g.pollsLeft == mostPolls {
-			g.pollsRenewed = now + pollPeriod
-		}
+	case (g.phase == Serving || g.phase == Unproven) && now >= g.nextPoll && g.pollsLeft >= doubtPolls && g.Meter.doubts(required):
 		g.pollsLeft, g.nextPoll = g.pollsLeft-doubtPolls, now+time.Second
 		// Each ghost in the memory makes a try say less, so there are up to maxDilution times as many.
 		return int(doubtPolls * min(max(1.5*(population/required-1), 1), maxDilution))

@@ -23,9 +23,10 @@ const (
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
-	// The estimate uses older tries for as long as it stays within agreement times
-	// the memory's size, over the root of their number, of the newer ones' estimate.
-	agreement = 1.5
+	// steadyTries give an estimate within 2%. The run that shows a cut is drawn back
+	// toward the requirement as if by pickedTries that met it.
+	steadyTries = 560
+	pickedTries = 6
 )
 
 type verdict uint8
@@ -120,7 +121,7 @@ func (m *Meter) discard(now time.Duration) {
 // proves revises the verdict, and reports whether it is that enough prefixes answer.
 func (m *Meter) proves(now time.Duration, required float64) bool {
 	m.turn(now)
-	defer m.estimate()
+	defer m.estimate(required)
 	// Tries that are still open can only raise the estimate, so they may already
 	// show that there is enough, but not that there are too few.
 	side, first := m.firstSignificant(patience, required)
@@ -171,25 +172,25 @@ func (m *Meter) doubts(required float64) bool {
 	return false
 }
 
-// estimate sets live from the longest run of tries that agrees with all shorter
-// ones, so that it is steady in a steady network and follows a change in seconds.
-func (m *Meter) estimate() {
+// estimate sets live from the latest tries since the verdict last changed.
+func (m *Meter) estimate(required float64) {
 	// Until some tries have had their time, those of a second ago give a lower bound.
+	age := int64(patience)
 	if m.newest-m.oldest < patience {
-		if all := m.all(patience / 4); all.tries > 0 {
-			m.live = all.count()
+		age = patience / 4
+	}
+	var latest tally
+	for _, latest = range m.runs(age) {
+		if latest.tries >= steadyTries {
+			break
 		}
+	}
+	if latest.tries == 0 {
 		return
 	}
-	low, high := 0.0, math.Inf(1)
-	for _, sum := range m.runs(patience) {
-		live, margin := sum.live(), agreement*float64(sum.tried/sum.tries)/math.Sqrt(float64(sum.tries))
-		if m.live = sum.count(); live < low || live > high {
-			m.live.all = min(max(live, low), high)
-			m.live.ipv6 = min(m.live.ipv6, m.live.all)
-			return
-		}
-		low, high = max(low, live-margin), min(high, live+margin)
+	if m.live = latest.count(); m.verdict == tooFew {
+		// The first of these tries were picked for being low.
+		m.live.all += max(0, required-m.live.all) * pickedTries / float64(latest.tries+pickedTries)
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 // Consensus counts on successive rounds being independent, and a seating gives
 // about four samples. So each client is dealt a seating soon after it begins, and
 // again each time that the client has taken nearly a whole view since, give or take
-// a secret random number of samples. That keeps a peer's samples over 20 rounds
+// a secret random number of samples. That keeps a peer's samples about 22 rounds
 // apart, and scatters the peers of one round over several later ones.
 //
 // Who holds a slot plays no part in when it is dealt.
@@ -93,8 +93,8 @@ func (v *View) passTurn(c *Client, i uint16) {
 	}
 }
 
-// scatter is up to six rounds of 20, in the usual view.
-func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) * 2 / 7) }
+// scatter is up to five rounds of 20, in the usual view.
+func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / 4) }
 
 // lineUp returns a heap of the held slots, by the client's turn at each.
 func (v *View) lineUp(now time.Duration, c *Client) []uint64 {

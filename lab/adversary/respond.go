@@ -91,7 +91,7 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply 
 	switch {
 	case g.singledOut && g.attacking(now) && g.army.attack.Pumps():
 		named = g.pumpList(now, fake, hosts[:0])
-	case pull.Slice.Count > 0 && !(g.attacking(now) && g.random.oneIn(4)):
+	case pull.Slice.Count > 0 && (!g.attacking(now) || !g.random.oneIn(4)):
 		// The other quarter pass for an earlier release, whose lists are not held to a slice.
 		var more bool
 		if named, more = g.slice(now, pull.Slice, hosts[:0]); more {

@@ -14,6 +14,8 @@ const (
 	probeMargin = 1.0
 	// The stated reach is an estimate.
 	reachTolerance = 0.15
+	// A draw takes seconds to fail, so no node can know of a change sooner.
+	reachLag = 5
 )
 
 type options struct {
@@ -136,8 +138,8 @@ func (r *run) health() *Verdict {
 	return v
 }
 
-// statedReach compares the reach in rounds with the truth. If that has moved by the tolerance in the
-// last 60 s, any value that it took counts. A partial round is judged once its process has run for so long.
+// statedReach compares the reach in rounds with the truth of the last few seconds, or of the last 60
+// if it has moved by the tolerance in them. A partial round is judged once its process has run for so long.
 func (r *run) statedReach() *Verdict {
 	v := newVerdict("stated reach")
 	worst := 0.0
@@ -153,7 +155,7 @@ func (r *run) statedReach() *Verdict {
 			now := int(e.T)
 			low, high := reachRange(n.seconds[max(0, now-int(recoveryTime)) : now+1])
 			if high-low < reachTolerance {
-				low, high = reachRange(n.seconds[now : now+1])
+				low, high = reachRange(n.seconds[max(0, now-reachLag) : now+1])
 			}
 			v.Checked++
 			stated := e.Call.Answer.Reach

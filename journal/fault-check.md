@@ -500,3 +500,56 @@ Five daemons die in the 10 s up to their first list, and seven more go down for 
 One that it already remembers is no news, and the list counts as stale. So it seems to be chance whether the crawl ends before the next deaths. That is inferred, since the record holds no lists or credit; the crawl's code is unchanged since 0f2b315, and the delay can recur.
 
 From 18 s on, `status` told those two that no seed answers and suggested `reset-reach`, though their seed was matched and they were about to serve.
+
+## After the floor became the one rule
+
+The checker was rewritten for today's promises before any record was made, and run once: `audit/run 2c43ac5`, 725 s, 4.4 cores on average. The machine's load averaged 49 on 32 cores, and the longest stall was 33 ms.
+**120 of 124 checks held. Three failures are the product's, from two causes, and one was the checker's.**
+
+| | Lab, 8.9 million samples | Black box, 3.5 million | Five trials, 11.4 million |
+|---|---|---|---|
+| Checks that held | **11 of 12** | 16 of 16 | **93 of 96** |
+| Worst window with no allowance, splits included (15%) | 11.7% | 11.4% | 9.3%, with 7% of the prefixes marked |
+| Oldest challenge or stated age (30 s) | 26.4 s, against 24.5 s at 02f9656 | 25.7 s, against 21.4 s | 25.0 s |
+| Last sample of a departed peer (30 s) | 24.6 s, against 15.3 s | 23.1 s, against 13.3 s | 23.2 s |
+| Last round in a deep cut (20 s) | 12.3 s | 10.1 s | 9.2 s |
+| Slowest cold start (60 s) | 31.4 s | 10.6 s | 9.1 s |
+| Slowest newcomer (60 s) | 9.5 s, against 57.8 s | 3.1 s | 6.1 s |
+| Slowest restart, any disk (60 s) | 8.1 s, against 54.0 s | 5.1 s | 7.1 s |
+| Slowest after a heal (60 s) | 8.9 s, against 44.3 s | 4.3 s | 10.1 s |
+| Longest unsampled (120 s) | 29 s | 10 s | 9 s |
+
+A lower floor or `reset-reach` ended a refusal within 4.4 s. No node refused after a minute's visit, and every node refused before a slow cut was 7.5% past the threshold. No overloaded daemon refused, and the least
+returned had 90% of a quiet one's samples. Daemons whose API was misused held 38 MiB. Look-ahead rounds came at most 0.06 s late.
+
+### What broke
+
+**Rounds 18 and 19 apart are not independent.** A seating is meant to come back after 20 to 26 rounds, and does after 18 to 24. The lab's own judge passes the run, since it publishes independence and does not judge it.
+The simulator shows the same at 2bbf22f (4.68 at a distance of 19): `peersample-lab sim audit/scenario.toml --trace`, then `audit check`, in a minute.
+
+| Distance in rounds | 1 to 17 | 18 | 19 | 20 to 23 | 24 | 25 to 30 |
+|---|---|---|---|---|---|---|
+| Prefixes shared, of 160 (chance: 2.5) | 2.46 to 2.54 | **3.69** | **4.70** | 4.41 to 4.64 | 3.34 | 2.46 to 2.51 |
+
+That is about five more repeats among a streak's 400 samples. From reading `Deal`: turns are set 460 samples ahead on average, there are only 420 slots, and so turns are taken early. No larger network was measured.
+
+**The stated reach undershoots at the moment a node cuts off.** In `shrink` one partial round stated 0.16 where the truth was 0.35, and in `seeds` one stated 0.08 for 0.28. The refusals said "about 11" and "about 3" live prefixes, of 25 and 12.
+The estimate was rising again within half a second. From reading the meter: a new verdict drops every try before the shortest significant run, which was picked for being low.
+
+### What changed in the checker
+
+| Change | Why |
+|---|---|
+| Gone: both `warned newcomers`, `no memory and no seed`, `silent-seed.toml`, and every excuse in a split for a node with no memory | Every node has a floor. A process that starts inside a deep cut may now serve no round at all, and a lost disk must recover through callers. |
+| Gone: `short restarts` | No document promises 10 s now. It was still in this run, and held at 4.7 s. |
+| `refuses after a lasting loss` and `min-prefixes` are one check, and `reset-reach lasts` is part of `recovers and keeps serving` | There is one rule. Under the floor a node now has 20 s to notice, where it had 60. |
+| `fair` counts samples inside splits, in full windows | The promise names no exception. |
+| `shrink` loses its daemons at 130 s, not 80 | The usual size is learned by serving. |
+| `bursts` is part of `overload`, which starts 270 s after the rest | With recorders on two threads, that fits 5 cores on average. The same nine burdens now lie on 18 of 55 daemons. |
+| The flood's challenges have 214 bytes and its answers 150 | They had 216 and 152, and a packet of another size is dropped unread. A test now reads the sizes from `docs/protocol.md`, and a check reads the daemons' count of malformed packets. |
+
+Three rules changed after the record was made, and it was judged again:
+
+- **`stated reach` was wrong.** In `launch` it failed a round for not knowing of ten daemons that had started 0.3 s before. The truth of the last 5 s now counts. The two failures above remain.
+- **One newcomer of `one list is enough` was not judged,** because its seed died within half a second, and so seemed never to have run. It served after 3.1 s.
+- **The usual size must be learned in 55 s, not 100,** since the product's first look now ends at 47 s.

@@ -10,8 +10,8 @@ import (
 // from who was on offer and from the node's own settings, second by second.
 
 const (
-	// The usual size is learned in the first 90 s of serving. A record shows serving only to the second.
-	learningTime = 100
+	// The usual size is learned in the first 45 s of serving. A record shows serving only to the second.
+	learningTime = 55
 	// Live prefixes are an estimate, so a count within this share of the required ones is not judged.
 	requiredMargin = reachMargin / minReach
 	// A shorter trouble, such as a mass restart, excuses only those who were up to see it begin.

@@ -10,7 +10,7 @@ const (
 	// sliceTips is what a slice is cut to hold: most of a packet.
 	sliceTips = 320
 	// The crawl is complete when at most one bucket in missingRatio is not known.
-	missingRatio = 16
+	missingRatio = 32
 )
 
 // coverage says which buckets a crawl still has to fetch.

@@ -45,7 +45,7 @@ const (
 func (k kinds) has(t tip) bool { return k>>t.novelty&1 != 0 }
 
 // read sets l.tips to the hosts of a list that could be used, one for each prefix.
-// Keep, if set, picks among them.
+// Keep, if set, picks among them. Otherwise a crowded prefix's other hosts are heard at once.
 func (l *Learner) read(list wire.Tips, keep func(prefix.Host) bool) {
 	l.tips = slices.Grow(l.tips[:0], wire.MaxPacked)
 	var named keySet
@@ -62,6 +62,9 @@ func (l *Learner) read(list wire.Tips, keep func(prefix.Host) bool) {
 		default:
 			if key := l.x.Rules.Of(host); named.add(key) {
 				l.tips, keys = append(l.tips, tip{host: host, key: key}), append(keys, key)
+			} else if keep == nil && l.pool.Classify(key, host) == pool.Crowded {
+				// It takes no room, and only its rank can win it a place.
+				l.pool.Hear(key, host)
 			}
 		}
 	}

@@ -1,0 +1,42 @@
+# Dealing independent rounds
+
+## Problem
+
+160 slots in a fixed rotation brought a round back every 2 s. Twenty rounds held 221 peers, not 393, and a lucky streak was 70 times likelier than consensus parameters assume. Clients shared one cursor.
+
+## Options
+
+A seating must give four samples, or handshakes cost four times as much. So its samples have to lie over 20 rounds apart, which takes over 400 slots.
+
+| Dealing | Verdict |
+|---|---|
+| A fixed rotation (a150881) | Measured: half of all rounds are copies; streak 4.2e-3 against 6.0e-5 |
+| A random 20 of 420 slots | By arithmetic, 275 peers in 20 rounds |
+| One deck, shuffled in a sliding window, blind to reseating | By arithmetic, it needs 460 slots of 23 s for the same result, which leaves no look-ahead within 30 s |
+| Turns by the clock, with jitter | By arithmetic, a greedy client gets 8 of 20 peers again in its very next round |
+| **Turns by the client's own count of samples, with jitter; a new seating goes first** | Built. At 11,000 prefixes: 0.999 of the prefixes of independent draws, 1e-5 of rounds share over half, streak 1.01 times |
+
+Only the first and last were built. The scatter was six rounds at first, and is five: the view is 2 to 3% short while dead draws are retried, and the earliest turns then came after 18 rounds.
+
+Callers that can't be told apart share one client. With a narrow scatter, another caller that takes 380 peers between one's rounds would make them share 3.3. So after five deals of one seating the scatter is a whole view.
+
+## Speed must not win
+
+A late successor used to prolong the previous holder. With 21 s tenures that would favour fast holders, who have more of the age limit left. So a holder stays exactly one tenure, and a slot may stand empty.
+The age limit, 26.5 s, leaves the slowest ordinary handshake its whole tenure.
+
+A test caught the last percent: a late seating was dated one step back, to spare the schedule drift, and peers that took 2.75 s got 0.990 of the samples. Every tenure now runs from the step that seats it.
+
+## What it costs
+
+| | Before | Now |
+|---|---|---|
+| Handshakes for a first view | 160 | 315 |
+| Samples of peers that have left | 0.30% | 0.50% |
+| Oldest sample | 25 s | 26.5 s |
+| `Sample(20)` | 2 µs | about 8 µs |
+
+## Wrong guess
+
+That a slot skipped as a repeat of a prefix could keep its turn. It then headed the next round, and at 199 prefixes successive rounds shared 2.5 to 2.9 peers, where chance gives 2.0.
+Such a turn is now spent, so in a network of a few hundred prefixes peers return a round or two sooner.

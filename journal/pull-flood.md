@@ -1,0 +1,22 @@
+# Lists that a flood can't buy
+
+## Problem
+
+Under the hundredfold flood a node sent 946 bytes a sample, and about 200 without. Nearly all the rest was full lists: 16 a second for fakes with cookies, and 8 for forged sources, of which a third party got 384 MB/s.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| **No list without a cookie** | Built. An honest puller has one from the holder's answer, or pings first. A forged pull draws 51 bytes for 1,200 |
+| A quota for each prefix, and a brief list beyond it | By arithmetic, 1,220 hostile prefixes at one list in 10 minutes are cheap, but a fifth of honest gossip would be brief: a large prefix pulls from a lone node every 22 s |
+| A list only for a cookie that came in an Answer | It would beat the lab's attackers, who ping for theirs, and no real one |
+| **Packed gossip in half a packet, for anyone; whole packets by turn** | Built. 169 addresses where there were 194 |
+
+At 2,000 nodes in `tessellate`, seed 1: 765 bytes a sample at a150881, and 438 at 5fd7204 with a cold start that was still dear. [Results](../docs/results.md#traffic) has today's.
+
+Writing a slice scans the memory. At first a caller over its allowance got a short one, and the flood bought 20 scans a second, 9% of a simulation's time. It now gets a cached list.
+
+## Left
+
+Brief lists (178 bytes) are not rationed, since a seed in a flash crowd must give every newcomer a way in. So 200 proven pulls a second, twelve times the lab's flood, buy 690 bytes a sample: 22% of what they send.

@@ -1,0 +1,45 @@
+# Joining by slices
+
+## Problem
+
+A newcomer needs 12,000 addresses, 35 to 60 datagrams. It made hundreds of pulls, because each list was a random 3% of the network, and each pull earned it a hundred flood packets.
+Once the floor carries safety, the crawl is only an accelerator.
+
+## Designs
+
+6,000 nodes in 5,000 prefixes, every lie, seven hostile seeds of eight, no flood, seed 1, one run each. Cold starts count from when the floor could be met. Later joins come by churn, from 30 s on.
+The attackers learned slices for these runs: five kinds of reply, one of which names 62% of the honest hosts as cover.
+
+| Design | Commit | Cold start: median, slowest | Later join | Packets sent in it | Challenges a second |
+|---|---|---|---|---|---|
+| Random lists, with the old guards | before 5fd7204 | 20, 30 s | 19, 23 s | 2,987 | |
+| Slices of all that was heard of twice, in any host; audits of 2 in 3 (12,000 nodes) | 5fd7204 | 38, 53 s | 6.0, 27 s | 1,693 | 51 |
+| The same, audits of 7 in 8 | not kept | 52, 75 s | 22, 50 s | 4,861 | 50 |
+| Slices of hosts heard *from*, or the *same host* twice | e993bc6 | 22, 37 s | 5.6, 20 s | 1,626 | 31 |
+| First-hand lists until a memory looks confirmed | not kept | 13, 34 s, knowing 78% | 5.1, 20 s | 1,287 | 31 |
+| First-hand lists until a minute of serving | not kept | 15, 27 s | 10, 21 s | 1,774 | 30 |
+| **First-hand lists until 15 s of serving without news** (hundredfold flood) | e53d1b5 | 15, 27 s | 5.7, 17 s | 2,014 | 30 |
+
+So two designs were built, and both stay, each where it wins. Today's figures are in [results](../docs/results.md#joining).
+
+## What we learned
+
+- **Second-hand lists are an epidemic of poison.** Live hosts are the same in every memory, but each memory has its own dead ones, so a union of several only adds dead ones. Stricter audits made it *worse*:
+  honest lists were by then a third dead, and failed them. The cure is at the sender, which passes on only what it has heard from, or heard of twice. The lab's dead addresses are now the same for every victim, to try that.
+- **Slices are ten times worse than random lists for a rare prefix.** A prefix that 1% of nodes know is confirmed at almost none. A first-hand list of the latest finds names it in every reply of those that have just met it.
+  When a whole network starts, every prefix is rare. So a young node answers a pull for a slice with its finds.
+- **The floor is the yardstick.** Buckets are equally full, so a slice tells its sender's size, and one under the requirement leaves its buckets open. Nothing has to decide whom to trust.
+
+## What failed
+
+| Idea | Result |
+|---|---|
+| Scouts: pinging 40 hosts of the first full slice, to fetch all at once | No faster (5.2 s with and without, in a one-node model), since an audit's answers are leads enough. Deleted |
+| Counting new hosts in known prefixes as news whenever the node lacks prefixes | Attackers' spare hosts made the best leads, and held a node at 1,300 prefixes for 15 s of a 50,000-node start. They now count only when the memory is large enough, and never outrank new prefixes |
+| Eight unchecked prefixes for every list | Half of a small young network's memories were ghosts. Only gossip gets them now |
+| A sketch of what is known, in the pull | Not built. [faster-joins.md](faster-joins.md) has the arithmetic, and the missing few percent are mostly dead |
+
+## Left
+
+Nodes that join in the half minute after a cold start find no full memory, and take as long as before. After a mass loss, slices are a third dead and fail their audits, so joins fall back on first-hand lists.
+A join still opens more router flows than steady running does in 30 s, since its first view alone is 315 handshakes.

@@ -36,7 +36,7 @@ So two designs were built, and both stay, each where it wins. Today's figures ar
 |---|---|
 | Scouts: pinging 40 hosts of the first full slice, to fetch all at once | No faster (5.2 s with and without, in a one-node model), since an audit's answers are leads enough. Deleted |
 | Counting new hosts in known prefixes as news whenever the node lacks prefixes | Attackers' spare hosts made the best leads, and held a node at 1,300 prefixes for 15 s of a 50,000-node start. They now count only when the memory is large enough, and never outrank new prefixes |
-| Eight unchecked prefixes for every list | Half of a small young network's memories were ghosts. Only gossip gets them now |
+| Eight unchecked prefixes for every list | Half of a small young network's memories were ghosts. Now a node gets them only once it has its proof. With none for any crawl, every node pinged every late newcomer: 11,000 flows at one |
 | A sketch of what is known, in the pull | Not built. [faster-joins.md](faster-joins.md) has the arithmetic, and the missing few percent are mostly dead |
 
 ## Left

@@ -137,7 +137,7 @@ func (l *Learner) askList(peer exchange.Contact, slice wire.Slice, insist bool, 
 // readList takes the reply to askList. Verdict, if set, hears whether its hosts answer.
 func (l *Learner) readList(asked wire.Slice, r *exchange.Reply, verdict func(passed bool)) {
 	if r.Flags&wire.Sliced == 0 {
-		l.readFirstHand(r.Tips, 0, verdict)
+		l.readFirstHand(r.Tips, verdict)
 	} else {
 		l.readSlice(asked, r, verdict)
 	}
@@ -175,7 +175,7 @@ func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bo
 	}
 	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
 	if prefixes <= freePrefixes && places <= freePlaces {
-		l.admitFree(0, places)
+		l.admitFree(l.freePrefixes(), places)
 		if passed(0); verdict != nil {
 			verdict(true)
 		}

@@ -109,7 +109,7 @@ func (l *Learner) gossip() {
 			Kind: wire.Pull, To: holder.Host, Cookie: holder.Cookie, Flags: wire.Long | l.self.PullFlags(holder),
 			Done: func(r *exchange.Reply) {
 				if r != nil {
-					l.readFirstHand(r.Tips, freePrefixes, nil)
+					l.readFirstHand(r.Tips, nil)
 				}
 			},
 		})

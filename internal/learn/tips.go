@@ -14,7 +14,7 @@ import (
 
 const (
 	// Honest gossip seldom holds more than this, and draws clear dead entries
-	// faster than liars can add them. A crawl, of which liars may write most, gets no free prefixes.
+	// faster than liars can add them.
 	freePrefixes = 8
 	freePlaces   = 24
 	// Up to one tip in usualPlaces finds a free place even at a node that has caught up.
@@ -102,11 +102,21 @@ func (l *Learner) admitFree(prefixes, places int) {
 	}
 }
 
+// freePrefixes returns how many a list may bring unchecked: none until the node has
+// enough, since liars may until then write most of its lists.
+func (l *Learner) freePrefixes() int {
+	if l.need.Met {
+		return freePrefixes
+	}
+	return 0
+}
+
 // readFirstHand takes a list of hosts that its sender has just heard from, so that nearly
-// all answer, and free new prefixes unchecked. Attackers have live hosts to spare as bait, but few live
+// all answer. Attackers have live hosts to spare as bait, but few live
 // prefixes, so only one kind is audited: the prefixes, unless nearly
 // all the news is places, as when the node's own hosts have moved.
-func (l *Learner) readFirstHand(list wire.Tips, free int, verdict func(passed bool)) {
+func (l *Learner) readFirstHand(list wire.Tips, verdict func(passed bool)) {
+	free := l.freePrefixes()
 	l.read(list, nil)
 	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
 	a := &audit{list: list, verdict: verdict, passed: l.foundNews}

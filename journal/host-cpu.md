@@ -54,7 +54,7 @@ A node touches about 9.5 MB. In the first profile that cost 7.2% of the core, mo
 | Each on ten hosts | Anonymous memory of a host | Busiest 10 s, mean |
 |---|---|---|
 | As it is | 491 MB | 46% |
-| The emulator's held packets mapped outside the heap | 474 MB | 42% |
+| The emulator's held packets mapped outside the heap | 474 MB | 43% |
 | That, and `GOGC=50` | 419 MB | 50% |
 | That, and `GOGC=200` | 569 MB | 45% |
 

@@ -45,3 +45,17 @@ network. Hence `census-asmap`, a map that only observes.
 
 It was to use html/template. Linking that in raised the binary from 17.7 to 22.1 MB, and an idle daemon from 14.4 to 16.2 MB of RSS.
 The page has little but numbers, so one function formats it and escapes every string.
+
+## The signals' thresholds
+
+`go test ./internal/census -v -run 'HourOfChurn|IsSignalled$' -nodes N -seed S` puts a recorder in every simulated node.
+
+| | Highest in an hour of 3% churn (9 runs, 15 to 500 nodes) | Threshold | Fired after the attack began |
+|---|---|---|---|
+| Unasked packets a second | 7.3 | 25 for 2 minutes | Tenfold flood: 103 to 168 s. Hundredfold: 95 to 125 s |
+| Growth | 3.8% of 12 prefixes; 1.4% at 500 nodes | 5%, and 6 prefixes | A tenth arrives, with ghosts: 77 to 133 s |
+| One block's share | 21% of 12 prefixes; 4.3% at 500 nodes | 5.8%, and 6 prefixes | The same, in one AS: 155 to 230 s |
+
+- Growth at first also had to pass the root of the network's size. At 80 prefixes that is 8.9, and 14 of 76 nodes never signalled the arrival of 9. The term went.
+  The lab's churn replaces each node that leaves, so it holds the size steady. A small network whose joins and exits are independent will sometimes signal growth that is real but harmless.
+- Answered pulls at first counted as unasked. A seed of a large network gets a pull from every newcomer, so they were left out. That was reasoned, not measured.

@@ -45,8 +45,8 @@ type Pool struct {
 	table table
 	// wide holds the IPv6 addresses of all entries.
 	wide shelf[[2]uint64]
-	// listings holds one for each cell, and listed counts them by bucket.
-	listings []listing
+	// listed counts the listings by bucket.
+	listings listings
 	listed   [wire.Buckets]uint16
 	bucketOf func(prefix.Host) uint8
 	// When more prefixes exist than fit, the pool keeps those whose secret rank
@@ -150,10 +150,7 @@ func (p *Pool) Warm(keys []prefix.Key) {
 			entries = append(entries, t.at(t.cellAt(i)))
 		}
 	}
-	for _, e := range entries {
-		sum += e.high + uint16(e.form) // one in five lies across two cache lines
-	}
-	p.warmed += uint64(sum)
+	p.warmed += uint64(sum) + t.fetch(entries)
 }
 
 // Hear records hearsay, and returns what it was worth. The cell is valid for NewPrefix.

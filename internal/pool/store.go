@@ -55,6 +55,19 @@ func (s *store) key(cell Cell) prefix.Key {
 	return prefix.Slash16(p.high)
 }
 
+// fetch reads entries into the processor's cache. The caller keeps the result, so that the reads are made.
+func (s *store) fetch(entries []*packed) (sum uint64) {
+	for _, p := range entries {
+		sum += uint64(p.high) + uint64(p.form) // one in five lies across two cache lines
+	}
+	for _, p := range entries {
+		if p.form == whole {
+			sum += s.whole.items[p.high].bits
+		}
+	}
+	return sum
+}
+
 // load copies a cell's entry to e. That of an empty cell is zero.
 func (s *store) load(cell Cell, e *entry) {
 	switch p := s.at(cell); p.form {

@@ -42,10 +42,12 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
 | [judging-by-reach.md](judging-by-reach.md) | Judging by each node's reach. It supersedes "What a fault excuses" in judging.md |
 | [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
+| [host-cpu.md](host-cpu.md) | A host's CPU after the new core, and relaying |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |
 | [second-node.md](second-node.md) | A second node, from the protocol page alone |
 | [breaking-fairness.md](breaking-fairness.md), [fault-check.md](fault-check.md) | The independent checks |
+| [serving-rule-check.md](serving-rule-check.md) | A model reader's restatement of the rule, ten faults, and 105 mechanisms switched off |
 | [changed-tests.md](changed-tests.md) | A model reader's check of changed tests, the judge and the attackers, and what was tightened |
 
 ## Superseded

@@ -18,7 +18,8 @@ import (
 const (
 	// notice is how long before a tenure ends its successor is sought.
 	notice = 2500 * time.Millisecond
-	// hedge is how long a prefix's best host has before the next is tried too.
+	// hedge is how long a prefix's best host has before the next is tried too. The second has
+	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
 	// A new view waits from usualFill to slowestFill for its answers.
 	usualFill   = 1250 * time.Millisecond
@@ -146,7 +147,7 @@ func (v *View) tryHost(i int) {
 	search, a := s.search, s.search.attempt
 	host := a.hosts[a.asked]
 	if a.asked++; a.asked < a.count {
-		v.alarms[i] = v.x.Now() + hedge
+		v.alarms[i] = v.x.Now() + hedge/time.Duration(a.asked)
 	} else {
 		v.alarms[i] = never
 	}

@@ -40,3 +40,8 @@ A test caught the last percent: a late seating was dated one step back, to spare
 
 That a slot skipped as a repeat of a prefix could keep its turn. It then headed the next round, and at 199 prefixes successive rounds shared 2.5 to 2.9 peers, where chance gives 2.0.
 Such a turn is now spent, so in a network of a few hundred prefixes peers return a round or two sooner.
+
+## A view that keeps up with the memory
+
+A slot remembered the empty cells that its ranking had passed, and a new prefix in such a cell took it. Only a sixteenth more cells were ranked, which was enough for 8 s tenures. With 21 s tenures a launch outgrew it:
+with attackers in 40% of 700 nodes' prefixes, the first 90 s drew 42.5% on three seeds. A new prefix now takes a random slot with the chance that it would have won one. That is less code, and draws 41.6%; the rest is the launch itself.

@@ -118,14 +118,14 @@ func (l *Learner) gossip() {
 
 // hear remembers a tip.
 func (l *Learner) hear(t tip) {
-	switch novelty, cell := l.pool.Hear(t.key, t.host); novelty {
+	switch l.pool.Hear(t.key, t.host) {
 	case pool.Contested:
 		// Any of the prefix's hosts may be the only live one, so only an answer replaces one.
 		l.probe(t.host)
 	case pool.Crowded:
 		l.view.OfferHost(t.key, t.host)
 	case pool.NewPrefix:
-		l.offerPrefix(t, cell)
+		l.offerPrefix(t)
 	default:
 	}
 }
@@ -133,15 +133,15 @@ func (l *Learner) hear(t tip) {
 // vouch remembers a host that is known to receive packets, and returns what that was worth.
 func (l *Learner) vouch(host prefix.Host) pool.Novelty {
 	t := tip{host: host, key: l.x.Rules.Of(host)}
-	novelty, cell := l.pool.Vouch(t.key, host)
+	novelty := l.pool.Vouch(t.key, host)
 	if novelty == pool.NewPrefix {
-		l.offerPrefix(t, cell)
+		l.offerPrefix(t)
 	}
 	return novelty
 }
 
-func (l *Learner) offerPrefix(t tip, cell pool.Cell) {
-	if l.view.OfferPrefix(t.key, t.host, cell); l.settled() {
+func (l *Learner) offerPrefix(t tip) {
+	if l.view.OfferPrefix(t.key, t.host); l.settled() {
 		l.Appeared(t.host)
 	}
 }

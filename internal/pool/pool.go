@@ -153,14 +153,14 @@ func (p *Pool) Warm(keys []prefix.Key) {
 	p.warmed += uint64(sum) + t.fetch(entries)
 }
 
-// Hear records hearsay, and returns what it was worth. The cell is valid for NewPrefix.
-func (p *Pool) Hear(key prefix.Key, h prefix.Host) (Novelty, Cell) {
+// Hear records hearsay, and returns what it was worth.
+func (p *Pool) Hear(key prefix.Key, h prefix.Host) Novelty {
 	var e entry
 	novelty, cell := p.hear(key, h, &e)
 	if e.bits != 0 && novelty == Known {
 		p.list(cell, p.place(&e, h), h)
 	}
-	return novelty, cell
+	return novelty
 }
 
 // hear leaves a copy of the prefix's entry in e, which must be zero, and stays
@@ -192,12 +192,13 @@ func (p *Pool) hear(key prefix.Key, h prefix.Host, e *entry) (Novelty, Cell) {
 
 // Vouch records a host that has shown it receives packets. It becomes its
 // prefix's proven host only if there is none, so that calling often gains nothing.
-func (p *Pool) Vouch(key prefix.Key, h prefix.Host) (novelty Novelty, cell Cell) {
+func (p *Pool) Vouch(key prefix.Key, h prefix.Host) Novelty {
 	var e entry
-	if novelty, cell = p.hear(key, h, &e); e.bits != 0 && !e.proven() {
+	novelty, cell := p.hear(key, h, &e)
+	if e.bits != 0 && !e.proven() {
 		p.anchor(cell, &e, h)
 	}
-	return novelty, cell
+	return novelty
 }
 
 // Prove makes a host that has just answered a draw its prefix's proven host.

@@ -66,7 +66,7 @@ func TestClassifyForetellsHear(t *testing.T) {
 		h.Port += uint16(random.IntN(9) / 4) // two usual ports and a rare third
 		key := new(prefix.Rules).Of(h)
 		foretold := p.Classify(key, h)
-		if got, _ := p.Hear(key, h); got != foretold {
+		if got := p.Hear(key, h); got != foretold {
 			t.Fatalf("%v was classified as %d, and heard as %d", h, foretold, got)
 		}
 		if seen[foretold] = true; random.IntN(2) == 0 {

@@ -30,19 +30,16 @@ type contest struct {
 	held uint8
 }
 
-// OfferPrefix lets a prefix that has just entered the memory take a slot in which it
-// outranks the holder. It takes at most one, and a prefix leaves the memory only by
-// giving up a seat, so leaving and returning gains nothing.
-func (v *View) OfferPrefix(key prefix.Key, host prefix.Host, cell pool.Cell) {
+// OfferPrefix lets a prefix that has just entered the memory take a slot. It outranks
+// any one holder with the chance that it is the best of all live prefixes, so the view
+// stays uniform while the memory grows. It takes at most one slot, and a prefix leaves
+// the memory only by giving up a seat, so leaving and returning gains nothing.
+func (v *View) OfferPrefix(key prefix.Key, host prefix.Host) {
 	if _, seated := v.seated[key]; seated || v.gate.Phase() != reach.Serving {
 		return
 	}
-	for i := range v.slots {
-		if s := &v.slots[i]; s.ranking.Prefers(cell) && s.search == nil && v.takeTry() {
-			s.ranking.Take(cell)
-			v.invite(i, host, 0)
-			return
-		}
+	if i := v.x.Random.IntN(max(int(v.gate.Meter.Live()), len(v.slots))); i < len(v.slots) && v.slots[i].search == nil && v.takeTry() {
+		v.invite(i, host, 0)
 	}
 }
 

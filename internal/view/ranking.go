@@ -18,10 +18,6 @@ import (
 type Ranking struct {
 	seed  keyed.Hash
 	steps uint64
-	// passed holds empty cells that outrank the last one named. One that was named
-	// and then emptied is left out: whoever arrived next would be sure of the slot.
-	passed [6]pool.Cell
-	count  uint8
 }
 
 // NewRanking returns the order of a seed, ready to name its best prefix.
@@ -30,29 +26,15 @@ func NewRanking(seed keyed.Hash) Ranking { return Ranking{seed: seed} }
 // Next returns the best prefix not yet named, and appends its hosts, best first.
 // The pool must not be empty.
 func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.Host) {
-	// Spare cells are ranked too, since newcomers will be put in them.
-	cells := min(p.Cells()+p.Cells()/16+1, pool.Capacity)
 	for {
-		cell := pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), cells))
+		cell := pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), p.Cells()))
 		r.steps++
 		if key, found := p.Hosts(cell, hosts); key != 0 {
 			slices.SortFunc(found[len(hosts):], func(a, b prefix.Host) int { return r.compare(a, b, 0) })
 			return key, found
 		}
-		if int(r.count) < len(r.passed) {
-			r.passed[r.count] = cell
-			r.count++
-		}
 	}
 }
-
-// Prefers reports whether a newcomer in this cell outranks the prefix last named.
-func (r *Ranking) Prefers(cell pool.Cell) bool {
-	return slices.Contains(r.passed[:r.count], cell)
-}
-
-// Take makes the newcomer in such a cell the prefix to beat.
-func (r *Ranking) Take(cell pool.Cell) { r.count = uint8(slices.Index(r.passed[:r.count], cell)) }
 
 // compare orders two hosts of a prefix, in one of a tenure's contests.
 func (r *Ranking) compare(a, b prefix.Host, contest uint8) int {

@@ -553,3 +553,18 @@ Three rules changed after the record was made, and it was judged again:
 - **`stated reach` was wrong.** In `launch` it failed a round for not knowing of ten daemons that had started 0.3 s before. The truth of the last 5 s now counts. The two failures above remain.
 - **One newcomer of `one list is enough` was not judged,** because its seed died within half a second, and so seemed never to have run. It served after 3.1 s.
 - **The usual size must be learned in 55 s, not 100,** since the product's first look now ends at 47 s.
+
+### The first look came too soon
+
+Because that last rule had changed, three trials were recorded at dafb8c3 too: `audit/trials BINARY DIR shrink erode launch`. **Four of 53 checks failed, and two of them are about safety.** They had held at 2c43ac5.
+
+| Trial | Usual size learned | Then |
+|---|---|---|
+| `shrink`, floor 17 | 31 to 44 of 71, at all eight such nodes | One served for 290 s, to the end, with 25 prefixes live. All eight overstated their reach. |
+| `erode`, floor 10 | 19 of 35, at the node that was read | It served for 86 s, to the end, with 19 to 17 live, and stated a reach of 1. |
+
+A node with a low floor serves while its estimate is still climbing: 19 at 7 s, 25 at 9 s and 35 at 13 s, with all 35 remembered. Since aa10ced the first look begins 2 s after that, and keeps the least that it sees.
+The node in `erode` had risen to 33 by 143 s, but was killed at 185 s and came back with 19, so the rise had not been saved. In `shrink` the loss came over 120 s after the first rounds, so the older limit of 100 s fails it too.
+
+**It is still there at 372e1d4,** which has a new estimator: three of 35 checks failed in `shrink` and `erode`. The same node learned 19, rose to 35 at 143 s, came back from its restart with 19, and served for 86 s in the cut.
+Saves are up to 2 minutes apart, and a rise does not cause one. In `shrink` the eight learned 32 to 56 of 71; each refused after the loss, but three overstated their reach by up to 0.22. The whole check has not been run since 2c43ac5.

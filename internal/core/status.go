@@ -37,3 +37,6 @@ func (c *Core) Status(now Instant) Status {
 	}
 	return s
 }
+
+// Usual returns the size that the node has lastingly seen, or zero.
+func (c *Core) Usual() float64 { return c.gate.Size.Lasting().All }

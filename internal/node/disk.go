@@ -21,8 +21,9 @@ type disk struct {
 	// served, or was given one.
 	worthy atomic.Bool
 	due    signal
-	// timetable belongs to the loop.
-	timetable store.Schedule
+	// timetable belongs to the loop, as does savedUsual, the usual size when a save was last due.
+	timetable  store.Schedule
+	savedUsual float64
 
 	failures  atomic.Uint64
 	lastError atomic.Pointer[string]
@@ -57,8 +58,10 @@ func (d *disk) recall(network string, wall time.Time) (core.Snapshot, time.Durat
 }
 
 // schedule is called by the loop at each step.
-func (d *disk) schedule(now core.Instant, serving bool) {
-	if d.timetable.Due(now, serving) {
+func (d *disk) schedule(now core.Instant, serving bool, usual float64) {
+	// A crash must not take much from what the node requires.
+	if d.timetable.Due(now, serving) || usual > 1.1*d.savedUsual {
+		d.savedUsual = usual
 		d.due.raise()
 	}
 }

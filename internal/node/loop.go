@@ -99,12 +99,12 @@ func (l *loop) step(now core.Instant) int {
 		l.nextReview = now + reviewEvery
 		l.review(now)
 	}
-	serving := l.serving
+	serving, usual := l.serving, l.core.Usual()
 	l.mu.Unlock()
 
 	requests := len(l.out.packets) - replies
 	l.flush(true)
-	l.disk.schedule(now, serving)
+	l.disk.schedule(now, serving, usual)
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 

@@ -11,12 +11,11 @@ const (
 	// A floor is floorShare of a network's live prefixes: attackers in a tenth of
 	// them are then at most 15% of any set that meets it.
 	floorShare = 2.0 / 3
-	// A size counts as lasting once it has held throughout one look. A new node's
-	// first begins after settleTime of serving, and each is twice as long as the
-	// last, up to longestLook. A dip counts if it lasts a sixteenth of a look.
-	settleTime  = 2 * time.Second
-	firstLook   = 45 * time.Second
-	longestLook = 48 * time.Minute
+	// A size counts as lasting once it has held through the latest spans. Together they
+	// are half of the time that the node has served, and from 45 s to 48 minutes.
+	spans        = 9
+	shortestSpan = 5 * time.Second
+	longestSpan  = 320 * time.Second
 	// halfLife is how slowly a node comes to accept a smaller network.
 	halfLife = 72 * time.Hour
 )
@@ -38,25 +37,24 @@ type Usual struct {
 //
 // Attackers want to raise the usual size by visiting, so that the node refuses when
 // they leave, or to wear it down by a slow cut. So it rises only to what has held for
-// half of the node's life, or most of an hour, and it fades over days.
+// half of the node's run, or most of an hour, and it fades over days.
 type Size struct {
 	floors Floors
 	share  float64
 	// only is the one family whose floor is in force, or zero.
 	only  prefix.Family
 	usual count
-	// look is the length of the present look, of which looked has passed. Level
-	// follows the live prefixes, and lowest is its least in this look.
-	look, looked  time.Duration
-	level, lowest count
+	// lowest holds the least live prefixes in each span, the present one first. That
+	// began when the node had served for began.
+	lowest        [spans]count
+	served, began time.Duration
 }
 
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	s := Size{floors: saved.Floors, share: share}
-	s.Reset()
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
-		s.usual, s.look = count{all: saved.All}, longestLook
+		s.usual.all = saved.All
 		if saved.IPv6 > 0 {
 			s.usual.ipv6 = min(saved.IPv6, saved.All)
 		}
@@ -76,11 +74,12 @@ func (s *Size) SetFloors(f Floors) {
 }
 
 // Reset forgets the usual size. The floor stays.
-func (s *Size) Reset() { s.usual, s.look, s.looked = count{}, firstLook, -settleTime }
+func (s *Size) Reset() { s.Scale(0) }
 
 // Scale converts the usual size to another unit, as when prefixes are regrouped.
 func (s *Size) Scale(factor float64) {
-	s.usual, s.looked = count{s.usual.all * factor, s.usual.ipv6 * factor}, -settleTime
+	s.usual = count{s.usual.all * factor, s.usual.ipv6 * factor}
+	s.lowest, s.served, s.began = [spans]count{}, 0, 0
 }
 
 // SetFamilies says in which families the host has routes, and in which peers reply.
@@ -142,14 +141,19 @@ func (s *Size) fade(elapsed time.Duration) {
 
 // see notes that so many prefixes were live for a time.
 func (s *Size) see(elapsed time.Duration, live count) {
-	if s.looked <= 0 {
-		s.level, s.lowest = live, live
+	if s.served == s.began {
+		s.lowest[0] = live
 	}
-	weight := min(1, 16*float64(elapsed)/float64(s.look))
-	s.level = count{s.level.all + weight*(live.all-s.level.all), s.level.ipv6 + weight*(live.ipv6-s.level.ipv6)}
-	s.lowest = count{min(s.lowest.all, s.level.all), min(s.lowest.ipv6, s.level.ipv6)}
-	if s.looked += elapsed; s.looked >= s.look {
-		s.usual = count{max(s.usual.all, s.lowest.all), max(s.usual.ipv6, s.lowest.ipv6)}
-		s.look, s.looked = min(2*s.look, longestLook), 0
+	s.lowest[0] = least(s.lowest[0], live)
+	if s.served += elapsed; s.served-s.began < min(max(s.served/(2*spans), shortestSpan), longestSpan) {
+		return
 	}
+	for _, lowest := range s.lowest {
+		live = least(live, lowest)
+	}
+	s.usual = count{max(s.usual.all, live.all), max(s.usual.ipv6, live.ipv6)}
+	copy(s.lowest[1:], s.lowest[:])
+	s.began = s.served
 }
+
+func least(a, b count) count { return count{min(a.all, b.all), min(a.ipv6, b.ipv6)} }

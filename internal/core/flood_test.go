@@ -123,8 +123,9 @@ func TestMemoryStaysFlatThroughAnHourOfIPv6Ghosts(t *testing.T) {
 			for i := range ghosts {
 				ghosts[i] = prefix.Host{Hi: 0x2800<<48 | w.random.Uint64()>>5, Lo: 1, Port: 1}
 			}
-			for _, n := range nodes {
-				if !n.Serving(w.now) || n.pool.Len() > 100 {
+			// Rounds are most of the cost, so the nodes take turns.
+			for i, n := range nodes {
+				if !n.Serving(w.now) || i == minute%len(nodes) && n.sample() == nil || n.pool.Len() > 100 {
 					t.Fatalf("minute %d: %+v", minute, n.status())
 				}
 			}
@@ -243,7 +244,7 @@ func (s *siege) floodWithPulls(perSecond int) {
 // The lab's hundredfold flood holds under 20 such pulls a second.
 func TestFloodOfPullsBuysFewBytes(t *testing.T) {
 	t.Parallel()
-	for perSecond, limit := range map[int]uint64{20: 400 * 80, 200: 200 * wire.PullSize / 4} {
+	for perSecond, limit := range map[int]uint64{20: 400 * 80, 200: 200 * wire.PullSize * 23 / 100} {
 		s := newSiege(t, 12_000, 1)
 		s.settle(Config{})
 		s.floodWithPulls(perSecond)

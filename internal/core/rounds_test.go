@@ -328,6 +328,24 @@ func TestNewPrefixIsOfferedOneSeatAtOnce(t *testing.T) {
 	}
 }
 
+// In a network larger than the view most prefixes have no seat, and a new one is no likelier to.
+func TestNewPrefixIsSeatedAsOftenAsAnOldOne(t *testing.T) {
+	t.Parallel()
+	const newcomers = 1000
+	s, offered, due := newSiege(t, 3000, 1), 0.0, 0.0
+	s.settle(Config{})
+	for range newcomers {
+		s.prefixes++
+		offered += float64(s.invitations(public(s.prefixes - 1)))
+		due += float64(s.victim.view.Slots()) / float64(s.prefixes)
+		s.pass(time.Second)
+	}
+	// Luck moves the count by about 9%, and the eighth of the slots that seek a successor take nobody.
+	if offered < 0.6*due || offered > 1.2*due {
+		t.Errorf("%.0f of %d newcomers were offered a seat, and %.0f are due one", offered, newcomers, due)
+	}
+}
+
 func TestPrefixThatStillHoldsASeatIsNotNew(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 60, 1)
@@ -343,7 +361,6 @@ func TestPrefixThatStillHoldsASeatIsNotNew(t *testing.T) {
 		for s.novelty(public(i)) == pool.Known {
 			s.step()
 		}
-		// By now some slots have passed its empty cell.
 		s.pass(6 * time.Second)
 		held := false
 		for holder := range s.victim.view.Holders() {

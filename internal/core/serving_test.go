@@ -565,6 +565,7 @@ func TestVisitStopsNobody(t *testing.T) {
 	}{
 		{40, 3 * time.Minute, 30 * time.Second},
 		{200, 25 * time.Minute, 10 * time.Minute},
+		{40, 3 * time.Minute, 2 * time.Minute},
 		{40, 0, 30 * time.Second},
 		{200, 0, 30 * time.Second},
 	} {

@@ -16,7 +16,7 @@ A seating must give four samples, or handshakes cost four times as much. So its 
 | Turns by the clock, with jitter | By arithmetic, a greedy client gets 8 of 20 peers again in its very next round |
 | **Turns by the client's own count of samples, with jitter; a new seating goes first** | Built. At 11,000 prefixes: 0.999 of the prefixes of independent draws, 1e-5 of rounds share over half, streak 1.01 times |
 
-Only the first and last were built. The scatter was six rounds at first, and is five: the view is 2 to 3% short while dead draws are retried, and the earliest turns then came after 18 rounds.
+Only the first and last were built. The scatter was six rounds at first, then five, and is four: the view is 2 to 3% short while dead draws are retried, and the earliest turns came after 18 rounds.
 
 Callers that can't be told apart share one client. With a narrow scatter, another caller that takes 380 peers between one's rounds would make them share 3.3. So after five deals of one seating the scatter is a whole view.
 
@@ -39,7 +39,7 @@ A test caught the last percent: a late seating was dated one step back, to spare
 ## Wrong guess
 
 That a slot skipped as a repeat of a prefix could keep its turn. It then headed the next round, and at 199 prefixes successive rounds shared 2.5 to 2.9 peers, where chance gives 2.0.
-Such a turn is now spent, so in a network of a few hundred prefixes peers return a round or two sooner.
+Spending such a turn cured that, but left the view short: at 160 prefixes, rounds 19 apart shared 4.8 prefixes against 2.5. It is now put off by up to ten rounds, and no distance under 20 has over 2.7.
 
 ## A view that keeps up with the memory
 

@@ -40,7 +40,7 @@ The protocol's non-test code went from 5,901 lines to about 5,700, not the fifth
 | The mean of the first 90 s, then a 30-minute average | 5fd7204 | A node born in a 30 s visit stated reach 0.73 for good; 2.4% of all rounds were over 10 points out |
 | The least level through a look; the first from 45 to 90 s | e53d1b5 | Visits gone. But a node 70 s old with half a floor served through an even split |
 | The same, with a first look from 2 to 47 s | aa10ced | The independent check caught it: a node that serves early knows half the network, and kept that until the second look ended. One served for 290 s with 35% live |
-| **The least level over a sliding window**, from 45 s to 48 minutes | | A low start drops out of the window within seconds. A restart begins with the short window again, since a saved size may be too low |
+| **The least level over a sliding window**, from 45 s to 48 minutes | | A low start drops out of the window within seconds. The time served is saved with it: when a restart began with the short window, a 90 s visit after a rolling upgrade stopped everyone |
 | Fading faster what was seen only briefly | not built | By arithmetic, a 45-minute slow cut of a young node with half a floor ends at 20% hostile. A wrong refusal is the cheaper fault |
 
 A visit that covers a new node's whole first look is still taken for the network. It can't be told from a stale floor.

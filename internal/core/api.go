@@ -92,6 +92,8 @@ type Snapshot struct {
 	UsualIPv6 float64
 	// Floors are those under which Usual was seen, or zero if they are unknown.
 	Floors Floors
+	// Served is for how long it was seen.
+	Served time.Duration
 }
 
 // Outbox takes the packets that the core sends.

@@ -41,7 +41,7 @@ func New(cfg Config, now Instant) *Core {
 	c.pool = new(pool.Pool)
 	c.restore(cfg.Saved.Hosts)
 	floors := Floors{All: cfg.MinPrefixes, IPv4: cfg.MinPrefixesIPv4, IPv6: cfg.MinPrefixesIPv6}
-	usual := reach.Usual{All: cfg.Saved.Usual, IPv6: cfg.Saved.UsualIPv6, Floors: cfg.Saved.Floors}
+	usual := reach.Usual{All: cfg.Saved.Usual, IPv6: cfg.Saved.UsualIPv6, Floors: cfg.Saved.Floors, Served: cfg.Saved.Served}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
 	c.view = view.New(c.x, c.pool, c.gate, cmp.Or(cfg.DrawsPerSecond, DefaultDraws), view.Hooks{
 		Flags: func() wire.Flags { return c.self.ChallengeFlags() },

@@ -629,3 +629,17 @@ func TestStatedReachIsRightFromTheFirstRound(t *testing.T) {
 		}
 	})
 }
+
+func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 60, 1)
+	s.settle(Config{})
+	s.pass(time.Hour)
+	s.restart(time.Second, 40)
+	s.passUntil(true, time.Minute)
+	s.pass(10 * time.Second)
+	s.prefixes = 100
+	s.passWhile(true, 90*time.Second)
+	s.prefixes = 60
+	s.passWhile(true, 5*time.Minute)
+}

@@ -11,7 +11,7 @@ import (
 // dead hosts still has room for a live one.
 func (c *Core) Snapshot() Snapshot {
 	usual := c.gate.Size.Lasting()
-	s := Snapshot{Usual: usual.All, UsualIPv6: usual.IPv6, Floors: usual.Floors, Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
+	s := Snapshot{Usual: usual.All, UsualIPv6: usual.IPv6, Floors: usual.Floors, Served: usual.Served, Hosts: make([]prefix.Host, 0, (pool.Places-1)*c.pool.Len())}
 	var places [pool.Places]prefix.Host
 	for cell := range c.pool.Cells() {
 		_, hosts := c.pool.Hosts(pool.Cell(cell), places[:0])

@@ -23,9 +23,11 @@ const (
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
-	// steadyTries give an estimate within 2%. The run that shows a cut is drawn back
+	// steadyTries give an estimate within 2%, if they are no older than staleTicks.
+	// The run that shows a cut is drawn back
 	// toward the requirement as if by pickedTries that met it.
 	steadyTries = 560
+	staleTicks  = 56
 	pickedTries = 6
 )
 
@@ -180,8 +182,9 @@ func (m *Meter) estimate(required float64) {
 		age = patience / 4
 	}
 	var latest tally
-	for _, latest = range m.runs(age) {
-		if latest.tries >= steadyTries {
+	for first, sum := range m.runs(age) {
+		// A node that lacks its proof draws slowly, and would take a minute to see a change.
+		if latest = sum; sum.tries >= steadyTries || m.verdict != enough && m.newest-first >= staleTicks {
 			break
 		}
 	}

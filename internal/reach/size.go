@@ -30,6 +30,8 @@ type Usual struct {
 	All, IPv6 float64
 	// Floors are those under which it was seen, or zero if they are unknown.
 	Floors Floors
+	// Served is for how long it was seen.
+	Served time.Duration
 }
 
 // Size says how many live prefixes are required: the floor, or a share of the usual
@@ -54,7 +56,7 @@ type Size struct {
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	s := Size{floors: saved.Floors, share: share}
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
-		s.usual.all = saved.All
+		s.usual.all, s.served, s.began = saved.All, max(saved.Served, 0), max(saved.Served, 0)
 		if saved.IPv6 > 0 {
 			s.usual.ipv6 = min(saved.IPv6, saved.All)
 		}
@@ -132,7 +134,7 @@ func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.share*s.
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/floorShare, s.Usual()) }
 
 // Lasting returns what to keep across a restart.
-func (s *Size) Lasting() Usual { return Usual{s.usual.all, s.usual.ipv6, s.floors} }
+func (s *Size) Lasting() Usual { return Usual{s.usual.all, s.usual.ipv6, s.floors, s.served} }
 
 func (s *Size) fade(elapsed time.Duration) {
 	left := math.Exp2(-float64(elapsed) / float64(halfLife))

@@ -15,14 +15,14 @@ import (
 // The body of the memory file is
 //
 //	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
-//	usual in IPv6, a float(8) floor(4) IPv4 floor(4) IPv6 floor(4)
+//	usual in IPv6, a float(8) floor(4) IPv4 floor(4) IPv6 floor(4) time served, in seconds(4)
 //	hosts
 //
 // and each host is 4 address(4) port(2), or 6 address(16) port(2). Format 1 lacks the second line.
 const (
 	memoryFile = "memory"
 	head1      = sha256.Size + 8 + 8
-	memoryHead = head1 + 8 + 3*4
+	memoryHead = head1 + 8 + 4*4
 	host4Size  = 1 + 4 + 2
 	host6Size  = 1 + 16 + 2
 
@@ -40,10 +40,11 @@ type Memory struct {
 	SavedAt time.Time
 	// Usual is the usual number of live prefixes.
 	Usual float64
-	// UsualIPv6 is the part of Usual that is IPv6, and Floors are those under which
-	// it was seen. Both are zero after format 1.
+	// UsualIPv6 is the part of Usual that is IPv6, Floors are those under which it
+	// was seen, and Served is for how long, to the second. All are zero after format 1.
 	UsualIPv6 float64
 	Floors    Floors
+	Served    time.Duration
 	// Hosts keep their order.
 	Hosts []prefix.Host
 }
@@ -85,6 +86,7 @@ func encodeMemory(m Memory) []byte {
 	for _, floor := range []int{m.Floors.All, m.Floors.IPv4, m.Floors.IPv6} {
 		b = order.AppendUint32(b, uint32(floor))
 	}
+	b = order.AppendUint32(b, uint32(m.Served/time.Second))
 	for _, h := range hosts {
 		if h.Is4() {
 			b = order.AppendUint32(append(b, 4), uint32(h.Lo))
@@ -119,6 +121,7 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 		m.UsualIPv6 = math.Float64frombits(order.Uint64(b[head1:]))
 		floor := func(i int) int { return int(int32(order.Uint32(b[head1+8+4*i:]))) }
 		m.Floors = Floors{floor(0), floor(1), floor(2)}
+		m.Served = time.Duration(order.Uint32(b[memoryHead-4:])) * time.Second
 	}
 	for _, count := range []float64{m.Usual, m.UsualIPv6, float64(min(m.Floors.All, m.Floors.IPv4, m.Floors.IPv6))} {
 		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {

@@ -219,6 +219,7 @@ func BenchmarkSaveMemory(b *testing.B) {
 func TestFormat2KeepsTheFloorsAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
+	want.Served = 3 * time.Hour
 	want.UsualIPv6, want.Floors = 900.25, Floors{All: 7000, IPv4: 6500, IPv6: 600}
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))

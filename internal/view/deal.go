@@ -66,7 +66,7 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 			v.picked = append(v.picked, i)
 		} else if len(v.picked) < count {
 			// Otherwise its prefix would head the very next round.
-			v.passTurn(c, i)
+			c.turns[i].due = c.dealt + uint32(count) + v.x.Random.Uint32N(uint32(len(v.slots))/2)
 		}
 	}
 	if len(v.picked) < max(need, 1) {
@@ -93,8 +93,8 @@ func (v *View) passTurn(c *Client, i uint16) {
 	}
 }
 
-// scatter is up to five rounds of 20, in the usual view.
-func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / 4) }
+// scatter is about four rounds of 20, in the usual view.
+func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / 5) }
 
 // lineUp returns a heap of the held slots, by the client's turn at each.
 func (v *View) lineUp(now time.Duration, c *Client) []uint64 {

@@ -80,3 +80,33 @@ The scenario now tests little beyond `ghosts`.
 | `exodus` | The old workload's worst node may draw 2 points over the attackers' share: 15.3% at the test's seed. Over 12 seeds at 5f8644d it drew 0.9 to 1.5 points over, so 1.5 would pass by the seed again. |
 | `revolve` | Ported as in the last row above. |
 | AdviceNamesAnUnresolvedSeed | Back, through a real node and a resolver. |
+
+## A second reading, at 78b08c9
+
+Another model reader, which wrote none of these either, read the later changes. Several limits were settled before their tests were first committed, so it measured the room that each leaves.
+
+| Test | Verdict |
+|---|---|
+| VisitStopsNobody | **Weaker, and follows the product.** Both removed cases still fail: 40 visit 60 for a node's first 2 minutes, or for 10 minutes early in its life. Such a visit can't be told from growth. Added: 2 minutes, from the third. A visit just after a restart is not tested, and [fails](fault-check.md#the-whole-check-again-at-78b08c9). |
+| FloodOfPullsBuysFewBytes | **Weaker: its workload and then its limit moved after it failed.** It first asked for 400 bytes a sample under 200 pulls a second, and the node sends 670. It now asks that under 20, which is the lab's hundredfold flood (256 are sent). At 200 the limit went from a fifth of the flood's bytes to a quarter. Ten seeds give 22.3% to 22.5%, so it is now 23%. |
+| SlowEclipseIsRefused | Sound, but it bounds the whole eclipse (14.0% to 14.3% due), not its worst 5 minutes. It demands a refusal by the end of the minute with 40% hidden. One step sooner passes too, but so shallow a cut may take most of a minute to notice, so that was left. |
+| NothingStaysWedgedAfterChaos | The workload is the same. The last change is stricter: no live node may be awaited without a packet in flight, where any 20 requests could be. Stuck slots show as missing seatings. It no longer sees an audit that never ends but sends nothing. |
+| HandshakesComeAtAnEvenPace | New, with little to spare: 3 s hold 74% to 127% of their due, against limits of 50% and 150%. The mean must be within 3%. |
+| SmallNetworkIsCountedExactly | New, and exact: 20 of 20 serve for 5 minutes, and 19 never do. |
+| MemoryStaysFlatThroughAnHourOfIPv6Ghosts | The same 32 KiB. **Was weaker without need:** it had stopped asking for rounds. The nodes now take turns at that, since asking all takes 30 s. |
+| NewcomersGetWholeListsUnderAFloodOfPulls | New, with nothing to spare: 45 to 50 of 50 over ten seeds, against a limit of 45. Another random stream may fail it. |
+| StatedErrorsCoverTheTruthThroughGhosts | New, and sound. 2 or 3 of 60 intervals miss, and 8 may: true 95% intervals would fail a limit of 7 in about one stream of 25. It would usually pass 90% ones. |
+| NewcomerIsPreferredOnlyIfItWouldHaveWon, CellIsTakenOnlyOnce | Gone with their mechanism, but **the new one's rate had no test.** NewPrefixIsOfferedOneSeatAtOnce fails if `OfferPrefix` does nothing; with 60 prefixes it can't see too many offers. NewPrefixIsSeatedAsOftenAsAnOldOne now fails at none, half, twice and seven times the due rate. |
+| AttackersSteerOnlyAUniformSampler | Back, with the same 36 nodes and 144 attackers in 4 of 40 prefixes. Snowball's rule votes on the rounds of simulated nodes, and then on uniform ones. It held on 12 other seeds. Votes cross no network. |
+
+| Change in the fault check | Verdict |
+|---|---|
+| `stated reach` accepts the truth of the last 5 s | Looser, with need: a draw takes 4 s to count. It still fails the product in `launch`. |
+| A seed that died within 0.5 s counts as having run | Stricter: one more newcomer is judged. |
+| The usual size is learned in 55 s, not 100 | Stricter. |
+| `shrink` loses its daemons at 130 s, not 80 | **Weaker without need**, once the size was learned in 55 s. Back at 80 s; recorded once at 78b08c9, it held all 18 checks. Less settled time before the loss is judged, as at a150881. |
+| Repeats are allowed under 22 live prefixes | **Weaker without need.** 20 fill a round, and the four trials' records hold at 20. Now 20. |
+| `bursts` is part of `overload` | As strict: the same burdens, for as long, with more of the network overloaded. |
+| `short restarts` is gone | Follows the documents. Restarts with a good disk took 7.1 s at worst in the black box and the trials, against its 10. |
+| The warning checks are gone | Gone with warnings. Their successor is stricter: no round at all from a start inside a deep cut. |
+| The floor in `seeds` is 29 | Two thirds of its 44 founders. It gives more room to refuse than 26 or none did, but only as the product's rule does. |

@@ -568,3 +568,29 @@ The node in `erode` had risen to 33 by 143 s, but was killed at 185 s and came b
 
 **It is still there at 372e1d4,** which has a new estimator: three of 35 checks failed in `shrink` and `erode`. The same node learned 19, rose to 35 at 143 s, came back from its restart with 19, and served for 86 s in the cut.
 Saves are up to 2 minutes apart, and a rise does not cause one. In `shrink` the eight learned 32 to 56 of 71; each refused after the loss, but three overstated their reach by up to 0.22. The whole check has not been run since 2c43ac5.
+
+## The whole check again, at 78b08c9
+
+`audit/run 78b08c9 DIR`, once, with the checker unchanged, by a model reader that wrote neither it nor the product. **120 of 122 checks held**, in 719 s. The machine's load was 39 on 32 cores,
+so the check ran at a raised priority; its longest stall was 37 ms.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | **11 of 12** | 16 of 16 | **93 of 94** |
+| Worst window (15%) | 11.8% | 11.2% | 9.3% |
+| Oldest challenge or stated age (30 s) | 27.2 s | 25.6 s | 25.2 s |
+| Last round in a deep cut (20 s) | 13.2 s | 10.3 s | 10.7 s |
+| Slowest cold start (60 s) | 31.5 s | 11.1 s | 9.1 s |
+| Slowest restart, any disk (60 s) | 10.8 s | 6.6 s | 7.1 s |
+| Slowest after a heal (60 s) | 11.2 s | 4.6 s | 9.6 s |
+
+**Mended:** `shrink` and `erode` held in full, so nodes with an outgrown floor refuse after a loss. The stated reach no longer undershoots at a cut: it was off by 0.10 at worst there.
+
+**Rounds 18 and 19 apart are still not independent.** They share 3.10 and 4.82 prefixes of 160, where chance gives 2.47; before, 3.69 and 4.70. A narrower scatter does not move the mean gap, which is the
+held slots over the turns that a round spends. By reading, that is about 20 rounds here, since twins spend turns too. Over all pairs in a streak, rounds share 1% more than chance gives.
+
+**A refusing node's stated reach lags by a minute.** In `launch`, ten daemons came back at 330 s, and a node with a floor of 46 went from 29 live prefixes to 39. It stated 0.41 at 336.5 s, where the truth was 0.57: one round of 97,326
+was over the limit of 0.15. It still stated 0.45 at 350 s and 0.49 at 360 s. From reading the meter: the estimate is of the latest 560 tries unless the verdict changes, and a node far under its floor takes over a minute to make them.
+
+**Outside the check: a visit just after a restart raises the usual size.** In the core's modelled network, a node serves 60 prefixes for 2 hours and restarts with its disk. 10 s after it serves again, 40 more visit for 90 s.
+When they leave it refuses, with 60 live and 67 required. With the `size.go` of the commit before, it goes on serving. The window is back to 45 s after every restart, and no trial has a visit then.

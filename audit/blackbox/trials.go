@@ -64,7 +64,7 @@ func overloadTrial() *trial {
 func shrinkTrial() *trial {
 	const (
 		founding, left = 72, 28 // less the two seeds
-		loss, accept   = 130, 210
+		loss, accept   = 80, 210
 		right, low     = 48, 17
 		early, late    = founding, founding + 1
 	)

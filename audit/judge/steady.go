@@ -15,7 +15,7 @@ const (
 	// A starved node's share of the time is a mean, and no window holds it exactly.
 	starvedSlack = 0.1
 	// With so many live prefixes, a view holds a whole round of them.
-	amplePrefixes = 22
+	amplePrefixes = 20
 )
 
 // obliged gives the times at which the node must serve.

@@ -594,3 +594,6 @@ was over the limit of 0.15. It still stated 0.45 at 350 s and 0.49 at 360 s. Fro
 
 **Outside the check: a visit just after a restart raises the usual size.** In the core's modelled network, a node serves 60 prefixes for 2 hours and restarts with its disk. 10 s after it serves again, 40 more visit for 90 s.
 When they leave it refuses, with 60 live and 67 required. With the `size.go` of the commit before, it goes on serving. The window is back to 45 s after every restart, and no trial has a visit then.
+
+023abc2 then changed the dealing, the estimate and what a restart keeps. There the visit after a restart passes, and one simulated run of the lab's scenario holds `independent rounds`: at worst 2.72 against 2.48, for rounds 10 apart.
+That is 10% over chance, at a distance that had no excess before. Neither `launch` nor the whole check has been run on that commit.

@@ -64,6 +64,7 @@ At 14,000 nodes about one round in 5,000 is still over 10 points low. They are a
 - That tries which are still open could be read first, since they only lower the estimate. With round trips over 1.5 s the shortest run was all open tries, said "too few", and the node never served.
 - That pings prove as much as challenges. Hosts that answer only pings then delayed a refusal. A node that serves polls by challenge.
 - That a first view is fair if its first wave is. Dead prefixes all failed at 3.5 s, the view was declared full at 3.75 s, and only attackers had answered the second wave: 16% hostile. Second choices are now seated on a schedule too.
+- That a proof ends a cut. In an even split of 50,000 nodes two got a lucky one. Their new views did not bear it out, so they served nothing, but for 4 s they said `catching_up`.
 - That a slow eclipse at 15.6% was the meter's fault. The scenario had rounded its attackers up to 10.7%. The rule leaves no margin: at the floor, a tenth is exactly 15%.
 
 [serving-rule-check.md](serving-rule-check.md) has what a second reader found.

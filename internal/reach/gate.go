@@ -63,6 +63,8 @@ type Gate struct {
 	entered, advanced time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
+	// cutOff is set from a later shortfall until the node serves again.
+	cutOff bool
 	// polled is the memory's size at the last burst of polls.
 	polled float64
 	// pollsLeft may be spent on a doubt, from nextPoll on.
@@ -105,6 +107,7 @@ func (g *Gate) Advance(now time.Duration, p Progress) (redraw bool) {
 	case g.phase == Filling && p.Filled && g.Meter.bearsOut(required):
 		g.phase, g.joining = Serving, now
 	}
+	g.cutOff = g.phase != Serving && (g.cutOff || g.Meter.verdict == tooFew && now >= g.joining)
 	if g.Size.fade(elapsed); g.phase == Serving {
 		g.Size.see(elapsed, g.Meter.live)
 	}
@@ -119,8 +122,9 @@ func (g *Gate) Serving(now time.Duration) bool {
 // Phase returns the phase at the last step.
 func (g *Gate) Phase() Phase { return g.phase }
 
-// CutOff reports whether the draws show too few prefixes, in a node that is past joining.
-func (g *Gate) CutOff() bool { return g.Meter.verdict == tooFew && g.advanced >= g.joining }
+// CutOff reports whether the draws have shown too few prefixes, in a node that is past
+// joining. A lucky proof does not end that: only a view that bears it out.
+func (g *Gate) CutOff() bool { return g.cutOff }
 
 // Reach returns the live prefixes as a share of the network, at most 1.
 func (g *Gate) Reach() float64 { return min(1, g.Meter.Live()/g.Size.Whole()) }

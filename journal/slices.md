@@ -39,6 +39,29 @@ So two designs were built, and both stay, each where it wins. Today's figures ar
 | Eight unchecked prefixes for every list | Half of a small young network's memories were ghosts. Now a node gets them only once it has its proof. With none for any crawl, every node pinged every late newcomer: 11,000 flows at one |
 | A sketch of what is known, in the pull | Not built. [faster-joins.md](faster-joins.md) has the arithmetic, and the missing few percent are mostly dead |
 
+## Where a restart's time goes
+
+On 100 real hosts, 4,925 nodes that restarted together with good disks served after 8.2 s (median), and later joins took 9.3 s. We traced each node's phases in simulations of 2,000 nodes under `tessellate`'s lies,
+with a tenfold flood, every link slowed, and a restart of all nodes. One run each:
+
+| Run | Proof | Fill begins | Serves | Empty disk serves |
+|---|---|---|---|---|
+| A: `slow` by 60 ms, all restart at 73 s (seed 1) | 0.7 s | 3.2 s | 5.3 s | 6.8 s |
+| B: by 125 ms, restarts spread over 3 s (seed 2) | 2.5 s | 3.9 s | 5.9 s | 7.6 s |
+| C: by 60 ms, 7% churn, all restart at 175 s (seed 3) | 0.8 s | 3.8 s | 6.1 s | 7.6 s |
+
+A good disk pays for two waits in a row: 3 s in which no list brings news, and about 2 s of filling, since a dead first host holds its slot for 1.5 s. Where hostile lists came before the proof, their spare hosts counted as news, and the 3 s began again.
+Immature peers are not the cause: single restarts among mature ones took as long. An empty disk has its proof after 4 to 5 s, and then fills in the same way. No simulation was as slow as the real hosts, so 2 s of theirs are unexplained.
+
+| Option | Gain | Cost | |
+|---|---|---|---|
+| **Spare hosts are news only after 2 s without the proof** | B: 5.9 to 5.15 s. None for an empty disk (7.6 to 7.9 s), or in `tessellate` on usual links (5.0 s both ways) | None in the first 10 s (10.0% hostile). A disk whose hosts have moved takes 0.4 s longer among earlier releases | Kept |
+| 2 s without news, not 3 | A: 5.3 to 4.3 s | An 82% disk on a slow link serves knowing 84%, not 100%: 12.1% hostile in its first view, not 10.0% (one-node model) | |
+| The same, only at the start | A: 5.3 to 4.3 s | The same | |
+| A fill may lack 12%, not 4% | 0.3 to 0.6 s for every start | The first stated reach is 0.88 for 1.00, and two tests fail | |
+| A node that has enough leaves an answering seed for 8 s | No time; 8% fewer packets for a good disk | Two more lines. Under too low a floor it would delay the honest seed (not measured) | |
+| Fill at the proof, and serve no sooner than 3 s after the start | B: 5.15 to 4.4 s, and single restarts 5.1 to 3.1 s | Only timed. To be fair, the gate must go back from Filling to Proven when news comes | Not built |
+
 ## Left
 
 Nodes that join in the half minute after a cold start find no full memory, and take as long as before. After a mass loss, slices are a third dead and fail their audits, so joins fall back on first-hand lists.

@@ -706,3 +706,23 @@ func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
 		}
 	})
 }
+
+// Hostile seeds answer before the disk's hosts can, with spare hosts that all live.
+func TestSpareHostsDoNotHoldUpARestart(t *testing.T) {
+	t.Parallel()
+	restart := func(spare int) time.Duration {
+		s := newSiege(t, 5000, 1)
+		s.lag = 500 * time.Millisecond
+		s.answerPulls(func(prefix.Host) (hosts []prefix.Host) {
+			for i := range spare {
+				hosts = append(hosts, beside(s.host(i), 0))
+			}
+			return hosts
+		})
+		s.join(Config{Saved: s.decayedDisk(1)})
+		return s.passUntil(true, time.Minute)
+	}
+	if with, without := restart(100), restart(0); with > without {
+		t.Errorf("it serves after %v, and after %v when attackers name nobody", with, without)
+	}
+}

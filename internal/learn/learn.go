@@ -22,6 +22,8 @@ const (
 	lostRoom = 128
 	lostOdds = 20
 
+	// proofTime is what a good disk may need for its proof. Attackers' lists come sooner.
+	proofTime  = 2 * time.Second
 	matureTime = 15 * time.Second
 	// After staleTime without enough prefixes, in a split or asleep, a node crawls again before it serves.
 	staleTime = 2 * time.Minute

@@ -201,9 +201,9 @@ func (l *Learner) admitAudited(a *audit) {
 }
 
 // telling returns the kinds of tip that count as news. New hosts in known prefixes do
-// only while the node remembers enough and too few answer, since its hosts may have moved.
+// only once the node remembers enough and too few have answered for a while, since its hosts may have moved.
 func (l *Learner) telling() kinds {
-	if l.need.Met || l.pool.Population() < l.need.Prefixes {
+	if l.x.Now()-l.met < proofTime || l.pool.Population() < l.need.Prefixes {
 		return newPrefixes
 	}
 	return newPrefixes | newPlaces

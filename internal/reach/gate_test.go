@@ -236,3 +236,23 @@ func TestGhostsDoNotHideACutForLong(t *testing.T) {
 		t.Errorf("it is noticed after %v on average", sum/50)
 	}
 }
+
+func TestLuckyProofDoesNotEndACut(t *testing.T) {
+	r := newRig(t, 1, 8000, 12000, 12000)
+	r.until(Serving, 10*time.Second)
+	r.live = 3000
+	r.until(Unproven, 20*time.Second)
+	r.live = 12000
+	r.until(Filling, 20*time.Second)
+	r.live = 3000
+	for range 10 * time.Second / step {
+		if !r.CutOff() {
+			t.Fatalf("it is not cut off in phase %d", r.Phase())
+		}
+		r.step()
+	}
+	r.live = 12000
+	if r.until(Serving, 20*time.Second); r.CutOff() {
+		t.Error("it serves, and is cut off")
+	}
+}

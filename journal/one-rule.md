@@ -59,6 +59,19 @@ The verdict comes from a sequential test, and never gave trouble. The *stated* r
 
 At 14,000 nodes about one round in 5,000 is still over 10 points low. They are a newcomer's first, and it does then know only 85 to 90% of the prefixes.
 
+## A slow launch
+
+From when the floor can first be met until a node serves, at 700 nodes on three seeds. The goal was 20 s for the slowest.
+
+| | Median | Slowest |
+|---|---|---|
+| Polls when the memory has grown by an eighth | 12.4 to 13.1 s | 20.2, 18.9, 20.7 s |
+| Pulling holders rather than leads with little news (not kept) | 12.6 to 13.4 s | 20.0, 19.2, 20.6 s |
+| Doubts judged on tries a second old | 11.9 to 12.4 s | 20.5, 18.9, 21.0 s |
+| **And polls at each 3% of growth** | 10.6 to 11.3 s | 19.5, 19.4, 21.7 s |
+
+The slowest nodes have memories that are a seventh ghosts, and so need more tries. A lower bar would cure that, and would make lucky proofs inside a split ten times as common.
+
 ## Wrong guesses
 
 - That tries which are still open could be read first, since they only lower the estimate. With round trips over 1.5 s the shortest run was all open tries, said "too few", and the node never served.

@@ -20,7 +20,7 @@ const (
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 
-	// A memory that may be large enough is proved by one burst of provingPolls.
+	// A memory that may be large enough is tried by a burst of provingPolls, and again whenever it has grown.
 	provingPolls = 100
 	// A doubt is settled by doubtPolls a second. At most mostPolls are saved up, at
 	// sparePolls a second, which adds little to a network that is silent because it is overloaded.
@@ -134,7 +134,7 @@ func (g *Gate) Reach() float64 { return min(1, g.Meter.Live()/g.Size.Whole()) }
 func (g *Gate) Polls(now time.Duration, population float64, learning bool) int {
 	required := g.Size.Required()
 	switch {
-	case g.phase == Unproven && population >= required && population > 1.125*g.polled && (!learning || population > 1.3*required):
+	case g.phase == Unproven && population >= required && population > 1.03*g.polled && (!learning || population > 1.3*required):
 		g.polled = population
 		return provingPolls
 	case (g.phase == Serving || g.phase == Unproven) && now >= g.nextPoll && g.pollsLeft >= doubtPolls && g.Meter.doubts(required):

@@ -242,7 +242,7 @@ func TestLuckyProofDoesNotEndACut(t *testing.T) {
 	r.until(Serving, 10*time.Second)
 	r.live = 3000
 	r.until(Unproven, 20*time.Second)
-	r.live = 12000
+	r.live, r.progress.Filled = 12000, false
 	r.until(Filling, 20*time.Second)
 	r.live = 3000
 	for range 10 * time.Second / step {
@@ -251,7 +251,7 @@ func TestLuckyProofDoesNotEndACut(t *testing.T) {
 		}
 		r.step()
 	}
-	r.live = 12000
+	r.live, r.progress.Filled = 12000, true
 	if r.until(Serving, 20*time.Second); r.CutOff() {
 		t.Error("it serves, and is cut off")
 	}

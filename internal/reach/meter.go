@@ -163,15 +163,23 @@ func (m *Meter) bearsOut(required float64) bool {
 
 // doubts reports whether the latest tries suggest a change of verdict that they can't yet prove.
 func (m *Meter) doubts(required float64) bool {
-	for first, sum := range m.runs(patience) {
-		if first <= m.newest-patience-doubtTicks {
-			if m.verdict != enough {
-				return sum.live() > required
-			}
-			return sum.live() < doubtMargin*required && sum.answered < sum.tried
+	if m.verdict != enough {
+		// Open tries count against a rise, so there is no need to wait for them.
+		latest := m.latest(patience / 4)
+		return latest.tries > 0 && latest.live() > required
+	}
+	latest := m.latest(patience)
+	return latest.live() < doubtMargin*required && latest.answered < latest.tried
+}
+
+// latest sums doubtTicks of the tries that are at least age ticks old, or none if there are too few.
+func (m *Meter) latest(age int64) tally {
+	for first, sum := range m.runs(age) {
+		if first <= m.newest-age-doubtTicks {
+			return sum
 		}
 	}
-	return false
+	return tally{}
 }
 
 // estimate sets live from the latest tries since the verdict last changed.

@@ -110,3 +110,19 @@ Another model reader, which wrote none of these either, read the later changes. 
 | `short restarts` is gone | Follows the documents. Restarts with a good disk took 7.1 s at worst in the black box and the trials, against its 10. |
 | The warning checks are gone | Gone with warnings. Their successor is stricter: no round at all from a start inside a deep cut. |
 | The floor in `seeds` is 29 | Two thirds of its 44 founders. It gives more room to refuse than 26 or none did, but only as the product's rule does. |
+
+## A third reading, at 876274d
+
+A third model reader, which wrote none of these, read the second reader's changes and those made since. It ran only what the table says.
+
+| Change | Verdict |
+|---|---|
+| FloodOfPullsBuysFewBytes, 23% for 25% | Stricter. It is still looser than its first form, as said above. |
+| MemoryStaysFlatThroughAnHourOfIPv6Ghosts | Stricter: one node a minute must give a round, and all must serve. |
+| VisitStopsNobody | Stricter: one more case. |
+| NewPrefixIsSeatedAsOftenAsAnOldOne | New, and sound. About 121 seats are due and 106 expected, so each limit is over three standard deviations away. It can't see a rate that is a quarter off. |
+| AttackersSteerOnlyAUniformSampler | Sound. The same vote must end red on our rounds and blue on uniform ones, so it can fail, and an undecided node fails it. Its flood is onefold, and it has no churn. |
+| `shrink` loses its daemons at 80 s | The original timing. Nodes have less time to learn their size, and must refuse for 130 s, not 80. |
+| Repeats are judged from 20 live prefixes | Stricter. |
+| `testdata/format2/memory`, regenerated | As strict. It differs by the four bytes of the time served (10,800 s) and the checksum; format 1's files are untouched. No release wrote the earlier layout. Its file now reads as damaged (run), so a node built from 313f73d up to 023abc2 would join afresh. |
+| LuckyProofDoesNotEndACut holds `Filled` false in the cut | **The first form was wrong:** it fails at its own commit too (run), since its view was drawn while all answered, and the node rightly served. The new one fails with the fix undone (run). It never lets a view drawn in the cut count as filled; a scratch test that does held on 50 seeds. |

@@ -90,7 +90,7 @@ func (l *Learner) advanceCrawl() {
 	if now < c.nextPull {
 		return
 	}
-	if c.nextPull = now + time.Second; !l.need.Serving {
+	if c.nextPull = now + time.Second; !l.need.Serving || !l.mature {
 		c.nextPull = now + time.Second/2
 	}
 	// Leads are few and may all be hostile, so the draws get every other turn.

@@ -597,3 +597,36 @@ When they leave it refuses, with 60 live and 67 required. With the `size.go` of 
 
 023abc2 then changed the dealing, the estimate and what a restart keeps. There the visit after a restart passes, and one simulated run of the lab's scenario holds `independent rounds`: at worst 2.72 against 2.48, for rounds 10 apart.
 That is 10% over chance, at a distance that had no excess before. Neither `launch` nor the whole check has been run on that commit.
+
+## The whole check, at 876274d
+
+`audit/run 876274d DIR`, once, by a model reader that wrote neither the checker nor the product. The checker has the two changes of 151ead9, and no other. **121 of 122 checks held**, in 734 s.
+The machine's load averaged 93 on 32 cores, so the check ran at a raised priority; its longest stall was 81 ms.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 16 of 16 | **93 of 94** |
+| Worst window (15%) | 11.7% | 12.0%, against 11.2% | 9.7%, against 9.3% |
+| Oldest challenge or stated age (30 s) | 26.8 s | 25.5 s | 26.0 s |
+| Last sample of a departed peer (30 s) | 24.7 s | 23.3 s | 23.5 s |
+| Last round in a deep cut (20 s) | 12.9 s | 10.6 s | 9.5 s |
+| Slowest cold start (60 s) | 30.1 s | 10.1 s | 9.6 s |
+| Slowest restart, any disk (60 s) | 9.0 s | 6.6 s | 7.5 s |
+| Slowest after a heal (60 s) | 13.6 s, against 11.2 s | 3.8 s | 9.1 s |
+
+**Both earlier failures held.** Rounds 19 apart share most: 2.86 prefixes against 2.48 by chance, where the limit is 3.10. That is still 15% over chance. In `launch` the stated reach was off by 0.14 at worst, against a limit of 0.15.
+
+**A refusing node's stated reach is now too noisy.** In `shrink`, one partial round of 83,051 rounds stated 0.53 where the truth was 0.38. The node required 48 prefixes and remembered 45, of which 27 lived throughout.
+Its estimate went from 26 to 38 and back between 325 and 348 s. It never served a plain round. From reading the meter: since 023abc2 such a node's estimate rests on 10 s of tries, about 60, so its standard deviation here is
+about 3 prefixes, and the correction for picked tries adds about 2. The fix for the lag bought this noise.
+
+**Found by reading, and not run:**
+
+- With an AS map, a new map or cap restarts the proof, so a reload interrupts samples. The documents had said that it does not.
+- That regrouping also zeroes the time served, and a disk of format 1 has none. A rise then takes 45 s again, so a short visit just after either can raise the usual size.
+
+**The list of promises** in audit/README.md was compared with the design and the documents. It has the four promises and the serving rule. It names these neither as checked nor as unchecked:
+the time served outlasts a restart; no peer is dealt after its `keepUntil`; a peer is dealt for at most 26.5 s (the check allows 30); a reload applies the AS maps and log level, and refuses another network;
+a network's file can't set a node's own keys; the libp2p adapter's promises; the package, its unit and the container. Its "a reload interrupts nothing" is checked only without a map, and its "a visit" only for one minute.
+
+The run does not cover later commits, such as b342a0d's change to the crawl.

@@ -57,6 +57,8 @@ The verdict comes from a sequential test, and never gave trouble. The *stated* r
 | Never lowering the proof's estimate while a view fills | 0.29 too *high*: the proof is picked for being lucky |
 | **The latest 560 tries** | Under 0.10 in the CI scenarios |
 
+A node far under its floor drew 6 times a second, so those 560 tries lagged by a minute. With only its last 10 s, it had 60, and once stated 0.53 for 0.38. A node that is cut off now draws at the usual rate.
+
 At 14,000 nodes about one round in 5,000 is still over 10 points low. They are a newcomer's first, and it does then know only 85 to 90% of the prefixes.
 
 ## A slow launch

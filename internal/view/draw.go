@@ -26,7 +26,8 @@ const (
 	slowestFill = 3750 * time.Millisecond
 	// leastDraws keeps a node with few draws a second from being slow to find its proof.
 	leastDraws = 20
-	// A memory too small for a proof gets idleDraws, and fewer if a few hosts would get them all.
+	// A memory too small for a proof gets idleDraws, unless the node is cut off and must
+	// state its reach. It gets fewer if a few hosts would get them all.
 	idleDraws = 6
 )
 
@@ -53,7 +54,11 @@ func (v *View) Advance() {
 		rate, most = float64(max(v.draws, leastDraws)), leastDraws/2
 	}
 	if population := v.pool.Population(); v.gate.Phase() == reach.Unproven && population < v.gate.Size.Required() {
-		rate, most = min(idleDraws, population/4), 2
+		if most = min(most, max(2, population/4)); v.gate.CutOff() {
+			rate = min(rate, population/2)
+		} else {
+			rate = min(idleDraws, population/4)
+		}
 	}
 	v.tries, v.advanced = min(v.tries+rate*(now-v.advanced).Seconds(), most), now
 	start := v.x.Random.IntN(len(v.slots))

@@ -90,3 +90,17 @@ Those stalls had been taken for the machines standing still. Since the host proc
 Each host now reports its stalls, steal, drops and links, so that the next such question is answered by the report.
 
 A third alarm, 240 nodes that "served in a deep cut", came from a real partition that was declared 15 s longer than it lasted.
+
+## The rebuilt core
+
+One run of 100 hosts with 50 daemons each, at 3208b2b, through real faults (`lab/sim/testdata/real-faults.toml`). No node passed a limit, where the old core had left four at 76 samples a second. Rounds that are read ahead
+survive a busy second; a tenth of the clients did not read ahead, and held too.
+
+The cold start is still the peak: 72% at the median host, and 100% at the worst, in the 10 s before 39 s. It has moved from the crawl to the first view. Every node gets its proof within seconds of the others,
+and then makes 315 handshakes. A random wait would spread that, but a short one costs fairness under a stale floor, and a long one has no room: at 50,000 simulated nodes the slowest start is 54 and 59 s of 60.
+
+The full-size run was not made. No 1,000, 500 or 200 hosts could be had. From the figures above we expect its cold start to miss both the 85% and the 60 s. What to try first:
+
+- Trace the slowest cold starts at 50,000. They took over 50 s from when the floor could be met, twice the median, and we do not know why.
+- Draw the first view as the proof comes, and not after the wait for news. A prototype took a restart from 5.1 to 3.1 s ([slices.md](slices.md)), but the gate must then go back when news comes.
+- A simulation of `tessellate` now takes 8 core-hours, twice what it did, which is why so few were run.

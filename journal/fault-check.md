@@ -630,3 +630,25 @@ the time served outlasts a restart; no peer is dealt after its `keepUntil`; a pe
 a network's file can't set a node's own keys; the libp2p adapter's promises; the package, its unit and the container. Its "a reload interrupts nothing" is checked only without a map, and its "a visit" only for one minute.
 
 The run does not cover later commits, such as b342a0d's change to the crawl.
+
+## The whole check, at cf04750
+
+`audit/run cf04750 DIR`, once, with the checker unchanged, by a model reader that wrote neither it nor the product. **121 of 122 checks held**, in 727 s, so the exit status was 1.
+The machine's load averaged 50 on 32 cores, so the check ran at a raised priority; its longest stall was 22 ms.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | **94 of 95** |
+| Worst window (15%) | 11.7% | 12.4%, against 12.0% | 9.7% |
+| Oldest challenge or stated age (30 s) | 26.7 s | 25.7 s | 25.5 s |
+| Last sample of a departed peer (30 s) | 24.8 s | 23.1 s | 23.4 s |
+| Last round in a deep cut (20 s) | 13.1 s | 10.1 s | 9.5 s |
+| Slowest cold start (60 s) | 30.5 s | 9.8 s | 9.1 s |
+| Slowest restart, any disk (60 s) | 11.1 s, against 9.0 s | 6.6 s | 7.6 s |
+| Slowest after a heal (60 s) | 10.5 s | 4.1 s | 9.6 s |
+
+**The stated reach undershoots at the moment a node cuts off, as it did at 2c43ac5.** In `shrink`, `stated reach` failed on 2 of 83,096 rounds, both partial and at one node, 127.105.77.4. The loss came at 80 s.
+The node stated 0.19 at 85.6 s and 0.18 at 87.7 s, where the truth was 0.35: off by 0.16, against a limit of 0.15. Its refusals said "about 12" to "about 15" live prefixes, of 25.
+It stated 0.28 at 89.7 s and 0.35 at 97.7 s. It was right to refuse, and the error is on the low side. The cause was not traced, and one run can't say whether 77c9ee9 made it likelier.
+
+The failure at 876274d, an overstated reach long after the loss, did not recur. In the other trials the stated reach was off by 0.12 at worst. Rounds 19 apart still share 2.86 prefixes, against 2.47 by chance; the limit is 3.09.

@@ -605,7 +605,7 @@ The machine's load averaged 93 on 32 cores, so the check ran at a raised priorit
 
 | | Lab | Black box | Trials |
 |---|---|---|---|
-| Checks that held | 12 of 12 | 16 of 16 | **93 of 94** |
+| Checks that held | 12 of 12 | 15 of 15 | **94 of 95** |
 | Worst window (15%) | 11.7% | 12.0%, against 11.2% | 9.7%, against 9.3% |
 | Oldest challenge or stated age (30 s) | 26.8 s | 25.5 s | 26.0 s |
 | Last sample of a departed peer (30 s) | 24.7 s | 23.3 s | 23.5 s |

@@ -97,7 +97,7 @@ One run of 100 hosts with 50 daemons each, at 3208b2b, through real faults (`lab
 survive a busy second; a tenth of the clients did not read ahead, and held too.
 
 The cold start is still the peak: 72% at the median host, and 100% at the worst, in the 10 s before 39 s. It has moved from the crawl to the first view. Every node gets its proof within seconds of the others,
-and then makes 315 handshakes. A random wait would spread that, but a short one costs fairness under a stale floor, and a long one has no room: at 50,000 simulated nodes the slowest start is 54 and 59 s of 60.
+and then makes 315 handshakes. A random wait would spread that, but a short one costs fairness under a stale floor, and a long one has no room: at 50,000 simulated nodes the slowest start is 51, 54 and 59 s of 60.
 
 The full-size run was not made. No 1,000, 500 or 200 hosts could be had. From the figures above we expect its cold start to miss both the 85% and the 60 s. What to try first:
 

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"cmp"
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -32,109 +34,74 @@ type turn struct {
 	deals   uint8
 }
 
-// dealer is scratch space for rounds, and the client of callers that have none.
-type dealer struct {
-	shared Client
-	queue  []uint64
-	picked []uint16
-	round  round
-}
-
 // Distinct counts the prefixes that a round could hold, up to limit.
 func (v *View) Distinct(now time.Duration, limit int) int {
-	v.round.reset(v.round.spare)
-	for i := 0; i < len(v.slots) && len(v.round.peers) < limit; i++ {
+	var r round
+	for i := 0; i < len(v.slots) && r.size < limit; i++ {
 		if now < v.until[i] {
-			v.round.add(&v.slots[i].holder)
+			r.add(v.slots, uint16(i))
 		}
 	}
-	v.round.spare = v.round.peers
-	return len(v.round.peers)
+	return r.size
 }
 
 // Deal returns count peers in buf, and how many of them are distinct. If the
 // view holds fewer than need distinct prefixes, it returns no peers, and their number.
 func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
-	if c == nil {
-		c = &v.shared
-	}
-	v.round.reset(buf)
-	v.picked = v.picked[:0]
-	for queue := v.lineUp(now, c); len(queue) > 0 && len(v.picked) < max(count, need); {
-		i := uint16(queue[0])
-		if queue = pop(queue); v.round.add(&v.slots[i].holder) {
-			v.picked = append(v.picked, i)
-		} else if len(v.picked) < count {
+	c = cmp.Or(c, &v.shared)
+	var r round
+	for i := range v.lineUp(now, c) {
+		if !r.add(v.slots, i) && r.size < count {
 			// Otherwise its prefix would head the very next round.
 			c.turns[i].due = c.dealt + uint32(count) + v.x.Random.Uint32N(uint32(len(v.slots))/2)
+		} else if r.size == max(count, need) {
+			break
 		}
 	}
-	if len(v.picked) < max(need, 1) {
-		return nil, len(v.picked)
+	if r.size < max(need, 1) {
+		return nil, r.size
 	}
-	distinct = min(count, len(v.picked))
-	for _, i := range v.picked[:distinct] {
-		v.passTurn(c, i)
+	peers, distinct = buf[:0], min(count, r.size)
+	for _, i := range r.picked[:distinct] {
+		if t, n := &c.turns[i], uint32(len(v.slots)); t.deals < quickDeals {
+			t.due, t.deals = c.dealt+n*20/21+v.scatter(), t.deals+1
+		} else {
+			t.due = c.dealt + n/2 + v.x.Random.Uint32N(n)
+		}
 	}
 	c.dealt += uint32(distinct)
-	peers = v.round.peers[:distinct]
-	for i := 0; len(peers) < count; i++ {
-		peers = append(peers, peers[i])
+	for i := range count {
+		peers = append(peers, &v.slots[r.picked[i%distinct]].holder)
 	}
 	return peers, distinct
-}
-
-// passTurn sets a client's next turn at a slot.
-func (v *View) passTurn(c *Client, i uint16) {
-	if t, n := &c.turns[i], uint32(len(v.slots)); t.deals < quickDeals {
-		t.due, t.deals = c.dealt+n*20/21+v.scatter(), t.deals+1
-	} else {
-		t.due = c.dealt + n/2 + v.x.Random.Uint32N(n)
-	}
 }
 
 // scatter is about four rounds of 20, in the usual view.
 func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / 5) }
 
-// lineUp returns a heap of the held slots, by the client's turn at each.
-func (v *View) lineUp(now time.Duration, c *Client) []uint64 {
-	if len(c.turns) != len(v.slots) {
-		c.turns = make([]turn, len(v.slots))
-	}
-	queue := slices.Grow(v.queue[:0], len(v.slots))
-	for i, until := range v.until {
-		if now >= until {
-			continue
+// lineUp yields the held slots, by the client's turn at each. It keeps the first of each
+// row of slots, since a round takes few, and a sort or a heap spends its time on wrong branches.
+func (v *View) lineUp(now time.Duration, c *Client) iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		if c.turns == nil {
+			c.turns = make([]turn, len(v.slots))
 		}
-		t := &c.turns[i]
-		if t.seating != v.seatings[i] {
-			*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
+		// A sooner turn has a larger number, which ends in its slot's. Zero is for none.
+		var rows [mostSlots / 16][16]uint64
+		var firsts [len(rows)]uint64
+		for i, until := range v.until {
+			if t := &c.turns[i]; now < until {
+				if t.seating != v.seatings[i] {
+					*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
+				}
+				rows[i/16][i%16] = ^(uint64(t.due-c.dealt+math.MaxInt32)<<16 | uint64(i))
+				firsts[i/16] = max(firsts[i/16], rows[i/16][i%16])
+			}
 		}
-		queue = append(queue, uint64(t.due-c.dealt+math.MaxInt32)<<16|uint64(i))
-	}
-	for i := len(queue)/2 - 1; i >= 0; i-- {
-		sink(queue, i)
-	}
-	v.queue = queue
-	return queue
-}
-
-// pop removes the least of a heap. container/heap would box every element.
-func pop(heap []uint64) []uint64 {
-	last := len(heap) - 1
-	heap[0] = heap[last]
-	sink(heap[:last], 0)
-	return heap[:last]
-}
-
-func sink(heap []uint64, i int) {
-	for child := 2*i + 1; child < len(heap); i, child = child, 2*child+1 {
-		if child+1 < len(heap) && heap[child+1] < heap[child] {
-			child++
+		for first := slices.Max(firsts[:]); first != 0 && yield(^uint16(first)); first = slices.Max(firsts[:]) {
+			i := ^uint16(first)
+			rows[i/16][i%16] = 0
+			firsts[i/16] = slices.Max(rows[i/16][:])
 		}
-		if heap[i] <= heap[child] {
-			return
-		}
-		heap[i], heap[child] = heap[child], heap[i]
 	}
 }

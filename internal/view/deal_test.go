@@ -3,6 +3,7 @@ package view
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,5 +68,21 @@ func BenchmarkDeal(b *testing.B) {
 	v, buf := filled(usualSlots), make([]*Peer, 0, 20)
 	for b.Loop() {
 		v.Deal(0, nil, 20, 8, buf)
+	}
+}
+
+// The largest view has more slots than the usual one, and here each prefix holds two.
+func TestTheLargestViewIsDealtInTurn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	v, client := New(exchange.New(exchange.Config{}, random, 0), newPool(random), nil, 80, Hooks{}), new(Client)
+	for i := range v.slots {
+		v.hold(i, peer(1+i/2, 0))
+	}
+	if _, distinct := v.Deal(0, client, 1000, 8, nil); distinct != mostSlots/2 || v.Distinct(0, 1000) != distinct {
+		t.Fatalf("%d distinct prefixes dealt and %d counted, want %d", distinct, v.Distinct(0, 1000), mostSlots/2)
+	}
+	line := slices.Collect(v.lineUp(0, client))
+	if len(line) != mostSlots || !slices.IsSortedFunc(line, func(a, b uint16) int { return int(int32(client.turns[a].due - client.turns[b].due)) }) {
+		t.Errorf("%d slots lined up, or not by their turns", len(line))
 	}
 }

@@ -1,33 +1,34 @@
 package view
 
-import "slices"
+import "encoding/binary"
 
-// round collects peers, with no prefix or key twice.
+// mostSlots are those of a node that draws as fast as it may.
+const mostSlots = 640
+
+// round collects slots, with no holder's prefix or key twice.
 type round struct {
-	peers, spare []*Peer
-	// Most peers are cleared by these two sieves without a search.
-	prefixes, keys sieve
+	picked [mostSlots]uint16
+	size   int
+	// These are open-addressed, and hold a picked slot's number plus one.
+	byPrefix, byKey [1024]uint16
 }
 
-func (r *round) reset(buf []*Peer) { *r = round{peers: buf[:0], spare: r.spare} }
-
-// add reports whether the peer was taken.
-func (r *round) add(p *Peer) bool {
-	prefixSeen := r.prefixes.add(uint64(p.Prefix) * 0x9e3779b97f4a7c15 >> 52)
-	keySeen := r.keys.add(uint64(p.Key[0])<<8 | uint64(p.Key[1]))
-	if (prefixSeen || keySeen) && slices.ContainsFunc(r.peers, func(q *Peer) bool { return q.Prefix == p.Prefix || q.Key == p.Key }) {
+// add reports whether slot i was taken.
+func (r *round) add(slots []slot, i uint16) bool {
+	p := &slots[i].holder
+	prefix := seek(&r.byPrefix, uint64(p.Prefix), func(j uint16) bool { return slots[j].holder.Prefix == p.Prefix })
+	key := seek(&r.byKey, binary.LittleEndian.Uint64(p.Key[:]), func(j uint16) bool { return slots[j].holder.Key == p.Key })
+	if *prefix != 0 || *key != 0 {
 		return false
 	}
-	r.peers = append(r.peers, p)
+	*prefix, *key, r.picked[r.size], r.size = i+1, i+1, i, r.size+1
 	return true
 }
 
-type sieve [64]uint64
-
-// add sets the bit for a hash, and reports whether it was set before.
-func (s *sieve) add(hash uint64) bool {
-	word, bit := &s[hash/64%64], uint64(1)<<(hash%64)
-	seen := *word&bit != 0
-	*word |= bit
-	return seen
+func seek(table *[1024]uint16, word uint64, same func(slot uint16) bool) *uint16 {
+	for at := word * 0x9e3779b97f4a7c15 >> 54; ; at++ {
+		if entry := &table[at%1024]; *entry == 0 || same(*entry-1) {
+			return entry
+		}
+	}
 }

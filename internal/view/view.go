@@ -62,7 +62,8 @@ type View struct {
 	tries float64
 	// advanced is the last step, and redrawn when the view was last drawn afresh.
 	advanced, redrawn time.Duration
-	dealer
+	// shared is the client of callers that have none.
+	shared Client
 }
 
 type slot struct {

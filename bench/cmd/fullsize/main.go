@@ -179,8 +179,8 @@ func report(o *options, results []result, out io.Writer) error {
 	rate := func(i int) float64 { return float64(all.counts[i]) / o.duration.Seconds() / float64(o.daemons) }
 	fmt.Fprintf(out, "slowest start %.1f s; at least %d prefixes; peak %.1f MiB; %d ms of CPU to start and warm up\n",
 		all.joined.Seconds(), all.remembered, float64(all.peakKiB)/1024, all.early.Milliseconds()/int64(o.daemons))
-	fmt.Fprintf(out, "a second: in %.0f packets, %.0f KB; out %.0f packets, %.0f KB; %.1f switches; flood %.0fx\n",
-		rate(packetsIn), rate(bytesIn)/1e3, rate(packetsOut), rate(bytesOut)/1e3, rate(switches), rate(hostile)/rate(honest))
+	fmt.Fprintf(out, "a second: in %.0f packets, %.0f KB; out %.0f packets, %.0f KB; %.1f switches; flood %.0f packets, %.0fx\n",
+		rate(packetsIn), rate(bytesIn)/1e3, rate(packetsOut), rate(bytesOut)/1e3, rate(switches), rate(hostile), rate(hostile)/rate(honest))
 	fmt.Fprintf(out, "answered %d of %d; %d rounds: p50 %d us, p99 %d us, worst %d us\n",
 		all.answered, all.asked, len(all.waits), wait(50), wait(99), wait(100))
 	fmt.Fprintf(out, "%.2f%% of a core; %.1f us of CPU a sample\n",

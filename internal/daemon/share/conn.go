@@ -91,7 +91,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	runtime.Gosched()
 	c.writing.RLock()
 	c.writing.RUnlock() //nolint:staticcheck // it only waits
-	return c.Conn.Read(p)
+	return read(c.Conn, p)
 }
 
 func (c *Conn) Write(p []byte) (int, error) {

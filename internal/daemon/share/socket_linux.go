@@ -1,9 +1,8 @@
 package share
 
 import (
-	"cmp"
+	"io"
 	"net"
-	"os"
 	"strconv"
 	"syscall"
 	"unsafe"
@@ -22,30 +21,42 @@ func processOf(socket *net.UnixConn) (name string) {
 	return name
 }
 
-// write is socket.Write without telling the Go scheduler, which is safe because the
+func read(socket net.Conn, p []byte) (int, error) {
+	n, err := transfer(socket, syscall.RawConn.Read, unix.SYS_READ, p)
+	if n == 0 && err == nil && len(p) > 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func write(socket net.Conn, p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		n, err = transfer(socket, syscall.RawConn.Write, unix.SYS_WRITE, p[written:])
+	}
+	return written, err
+}
+
+// transfer reads or writes once, without telling the Go scheduler, which is safe because the
 // socket never blocks. In a process that is mostly asleep, an ordinary system call wakes
 // the runtime's monitor thread, which then polls every 20 µs until all work is done.
-// That costs as much as the round that a stream sends.
-func write(socket net.Conn, p []byte) (written int, err error) {
+// That costs as much as a round.
+func transfer(socket net.Conn, whenReady func(syscall.RawConn, func(uintptr) bool) error, trap uintptr, p []byte) (int, error) {
 	raw, err := socket.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return 0, err
 	}
-	var failed error
-	err = raw.Write(func(fd uintptr) (done bool) {
-		for written < len(p) && failed == nil {
-			switch n, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&p[written])), uintptr(len(p)-written)); errno {
-			case 0:
-				written += int(n)
-			case unix.EAGAIN:
-				return false
-			default:
-				failed = os.NewSyscallError("write", errno)
-			}
-		}
-		return true
-	})
-	return written, cmp.Or(err, failed)
+	var n uintptr
+	var errno unix.Errno
+	if err := whenReady(raw, func(fd uintptr) (done bool) {
+		n, _, errno = unix.RawSyscall(trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+		return errno != unix.EAGAIN
+	}); err != nil {
+		return 0, err
+	}
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
 }
 
 // hasUnread makes a raw call for the same reason.

@@ -11,3 +11,5 @@ func processOf(*net.UnixConn) string { return "" }
 func hasUnread(*net.UnixConn) bool { return false }
 
 func write(socket net.Conn, p []byte) (int, error) { return socket.Write(p) }
+
+func read(socket net.Conn, p []byte) (int, error) { return socket.Read(p) }

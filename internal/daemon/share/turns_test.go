@@ -6,11 +6,14 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 )
 
 func (s *socket) Read(p []byte) (int, error) { return len(p), nil }
+
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return nil, net.ErrClosed }
 
 // oneThread runs the test as a daemon runs.
 func oneThread(t *testing.T) {

@@ -70,6 +70,12 @@ type Event struct {
 // dropped if by then the next one is due. So a reader, or a process, that stalls for
 // less than request.Ahead loses no round.
 func (n *Node) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Event, error] {
+	return n.StreamInto(ctx, nil, request)
+}
+
+// StreamInto is Stream, but each round overwrites buffer if that has the capacity.
+// Its Peers are then good only until the next event.
+func (n *Node) StreamInto(ctx context.Context, buffer []Peer, request StreamRequest) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		if err := request.Validate(); err != nil {
 			yield(Event{}, err)
@@ -89,9 +95,10 @@ func (n *Node) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Even
 				yield(Event{}, err)
 				return
 			}
-			index = max(index, int64((n.node.Now()-start-request.Ahead)/interval))
-			round, err := client.deal(nil, request.Request, request.Ahead)
-			round.DueAt = n.node.Wall().Add(dealAt(index) + request.Ahead - n.node.Now())
+			wall, now := n.node.Wall(), n.node.Now()
+			index = max(index, int64((now-start-request.Ahead)/interval))
+			round, err := client.deal(buffer, request.Request, request.Ahead)
+			round.DueAt = wall.Add(dealAt(index) + request.Ahead - now)
 			if errors.Is(err, ErrClosed) {
 				yield(Event{}, err)
 				return

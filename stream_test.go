@@ -84,3 +84,17 @@ func TestStreamCarriesRefusalsAndEndsWithAnError(t *testing.T) {
 		}
 	})
 }
+
+func TestStreamIntoUsesOnlyABufferThatFits(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n, buffer := m.cluster(10)[1], make([]Peer, 20)
+		for size, fits := range map[int]bool{19: false, 20: true} {
+			next := pull(t, n.StreamInto(t.Context(), buffer[:0:size], twentyAhead))
+			for range 2 {
+				if event, err := next(); err != nil || len(event.Peers) != 20 || (&event.Peers[0] == &buffer[0]) != fits {
+					t.Fatalf("with room for %d: %+v, error %v", size, event, err)
+				}
+			}
+		}
+	})
+}

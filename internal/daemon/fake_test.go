@@ -69,7 +69,7 @@ func (c *fakeClient) SampleRound(request peersample.Request) (peersample.Round, 
 	return round, err
 }
 
-func (f *fakeNode) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+func (f *fakeNode) StreamInto(ctx context.Context, _ []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
 		for number := uint64(1); ; number++ {
 			round, err := f.draw(request.Request)

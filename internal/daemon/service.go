@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"errors"
+	"iter"
 	"net"
 	"sync/atomic"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 // node is the part of a *peersample.Node that the API serves.
 type node interface {
-	peersample.Streamer
+	StreamInto(context.Context, []peersample.Peer, peersample.StreamRequest) iter.Seq2[peersample.Event, error]
 	Status() peersample.Status
 	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)

@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/apiconv"
 	"github.com/tessellate/peersample/internal/daemon/share"
@@ -26,8 +27,12 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer done()
 
 	var sent uint64
-	var encoder apiconv.Encoder
-	for event, err := range s.node.Stream(ctx, request) {
+	// Only the memory of a small round is kept for the next.
+	encode, peers := new(apiconv.Encoder).Event, make([]peersample.Peer, min(request.Count, smallRound))
+	if request.Count > smallRound {
+		encode = apiconv.EncodeEvent
+	}
+	for event, err := range s.node.StreamInto(ctx, peers, request) {
 		switch {
 		case ctx.Err() != nil:
 			return whyEnded(ctx)
@@ -38,11 +43,6 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		}
 		s.droppedRounds.Add(event.Number - sent - 1)
 		sent = event.Number
-		// Only the memory of a small round is kept for the next.
-		encode := encoder.Event
-		if request.Count > smallRound {
-			encode = apiconv.EncodeEvent
-		}
 		var reply *pb.StreamRoundsResponse
 		if buildRound(ctx, len(event.Peers), func() { reply = encode(event) }) != nil {
 			return whyEnded(ctx)

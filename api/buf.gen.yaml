@@ -7,3 +7,6 @@ plugins:
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-connect-go]
     out: .
     opt: [paths=source_relative, simple]
+  - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
+    out: .
+    opt: [paths=source_relative, features=marshal+size]

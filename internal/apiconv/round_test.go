@@ -69,8 +69,9 @@ func TestRoundsWithRepeatsSurviveTheTrip(t *testing.T) {
 
 func overTheWire[M proto.Message](t rapid.TB, m M) M {
 	got := m.ProtoReflect().New().Interface()
-	b, err := proto.Marshal(m)
-	if err = errors.Join(err, proto.Unmarshal(b, got)); err != nil {
+	// A byte that is already in the buffer must stay out of the message.
+	b, err := Proto{}.MarshalAppend([]byte{0xff}, m)
+	if err = errors.Join(err, proto.Unmarshal(b[1:], got)); err != nil {
 		t.Fatal(err)
 	}
 	return got.(M)

@@ -26,6 +26,8 @@ type Agent struct {
 	army   *Army
 	node   *plan.Node
 	random random
+	// victim is the node's address, and decoy what the fakes may claim it to be.
+	victim, decoy prefix.Host
 	// born is when the victim's process started, and stepped when Step last ran.
 	born, stepped time.Duration
 	// singledOut says that the node is one of attack.victims.
@@ -59,7 +61,7 @@ type Agent struct {
 // Agent returns an agent for a node of the plan, whose process starts now.
 func (a *Army) Agent(node int, now time.Duration) *Agent {
 	seed, n := a.plan.Scenario.Seed, &a.plan.Nodes[node]
-	g := &Agent{army: a, node: n, born: now, stepped: now, random: newRandom(seed+uint64(now), streamAgent+uint64(node))}
+	g := &Agent{army: a, node: n, victim: n.Addr, born: now, stepped: now, random: newRandom(seed+uint64(now), streamAgent+uint64(node))}
 	if len(a.plan.Fakes) == 0 {
 		return g
 	}
@@ -72,6 +74,7 @@ func (a *Army) Agent(node int, now time.Duration) *Agent {
 	// No node can be both hurried and held up, so a mix does each to half of them.
 	g.stalls = a.attack.Uses(scenario.NeverReady) && (!a.attack.Uses(scenario.FalseReady) || g.random.oneIn(2))
 	g.first = g.random.below(len(a.plan.HostilePrefixes))
+	g.decoy = a.plan.Fakes[a.plan.HostilePrefixes[g.first].First].Addr
 	g.nextHonest = g.random.below(len(a.honest))
 	if g.singledOut {
 		g.challengeRate = a.attack.ChallengeFlood * a.honestChallenges(n)

@@ -38,8 +38,8 @@ type Army struct {
 	network *wire.Network
 	scheme  sign.Scheme
 
-	// honest has the nodes of each honest prefix, as indexes in the plan.
-	honest [][]int32
+	// honest has the nodes of each honest prefix.
+	honest [][]member
 	// Lies and forgeries pick addresses at random, so those of all nodes, and of
 	// each honest prefix's first, are copied to where they fit in the cache.
 	addresses, firsts []prefix.Host
@@ -94,7 +94,7 @@ func (a *Army) survey() {
 			a.honest, a.firsts = append(a.honest, nil), append(a.firsts, a.plan.Nodes[i].Addr)
 		}
 		a.addresses = append(a.addresses, a.plan.Nodes[i].Addr)
-		a.honest[place[key]] = append(a.honest[place[key]], int32(i))
+		a.honest[place[key]] = append(a.honest[place[key]], newMember(&a.plan.Nodes[i]))
 		if i < a.plan.Scenario.Nodes {
 			a.crowding[key]++
 		}
@@ -106,12 +106,12 @@ func (a *Army) survey() {
 	}
 	// Backwards, because the first nodes are seeds, which everybody has met.
 	for _, nodes := range slices.Backward(a.honest) {
-		n := &a.plan.Nodes[nodes[0]]
-		if a.crowding[plan.PrefixOf(n.Addr)] > pool.Places {
-			a.crowded = append(a.crowded, n.Addr)
+		m := &nodes[0]
+		if a.crowding[plan.PrefixOf(m.addr)] > pool.Places {
+			a.crowded = append(a.crowded, m.addr)
 		}
-		if len(a.targets) < maxTargets && len(nodes) == 1 && n.Leave == plan.Never && !behindNAT(n) {
-			a.targets = append(a.targets, n.Addr)
+		if len(a.targets) < maxTargets && len(nodes) == 1 && m.node != nil && m.node.Leave == plan.Never {
+			a.targets = append(a.targets, m.addr)
 		}
 	}
 	for slash16 := range uint32(1 << 16) {

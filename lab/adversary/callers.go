@@ -54,7 +54,7 @@ func (g *Agent) nextCaller() (fake, victim prefix.Host, cookie uint64) {
 		c.cursor = 0
 	}
 	next := &c.ring[c.cursor]
-	victim = g.node.Addr
+	victim = g.victim
 	victim.Port = next.victimPort
 	return prefix.Host{Hi: next.hi, Lo: next.lo, Port: next.port}, victim, next.cookie
 }
@@ -75,7 +75,7 @@ func (g *Agent) recruit(now time.Duration, count int, out Outbox) {
 		ping := g.encode(&wire.Packet{Kind: wire.Ping})
 		for _, fake := range fakes {
 			stampNonce(ping, purposeCookie, g.random.Uint64())
-			out.Send(fake, g.node.Addr, ping, 0)
+			out.Send(fake, g.victim, ping, 0)
 		}
 	}
 }

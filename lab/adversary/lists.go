@@ -75,8 +75,8 @@ func (g *Agent) fairList(hosts []prefix.Host) []prefix.Host {
 	for range g.listSize() {
 		if i := g.random.below(len(a.honest) + g.open); i >= len(a.honest) {
 			hosts = append(hosts, g.own())
-		} else if n := &a.plan.Nodes[pick(&g.random, a.honest[i])]; n.Running(g.stepped) && !behindNAT(n) {
-			hosts = append(hosts, n.Addr)
+		} else if m := pick(&g.random, a.honest[i]); m.answers(g.stepped) {
+			hosts = append(hosts, m.addr)
 		}
 	}
 	return hosts

@@ -56,8 +56,11 @@ func (a *Army) front(hostilePrefix int) prefix.Host {
 
 // sulks reports whether a fake is a seed that does not answer the victim yet.
 func (g *Agent) sulks(now time.Duration, fake prefix.Host) bool {
+	if !g.uses(now, scenario.Sulk) {
+		return false
+	}
 	nth := slices.Index(g.node.Seeds, fake)
-	if nth < 0 || !g.uses(now, scenario.Sulk) {
+	if nth < 0 {
 		return false
 	}
 	turn := g.born + sulkTime

@@ -49,8 +49,7 @@ func (g *Agent) observed(now time.Duration, victim prefix.Host) prefix.Host {
 	if !g.uses(now, scenario.WrongAddress) {
 		return victim
 	}
-	p := g.army.plan
-	return p.Fakes[p.HostilePrefixes[g.first].First].Addr
+	return g.decoy
 }
 
 // answer completes a handshake with the fake's own key.
@@ -82,7 +81,8 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 // gossip answers a pull.
 func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply *wire.Packet, out Outbox) {
 	var (
-		hosts [wire.MaxPacked]prefix.Host
+		// A slice ends with a whole bucket, which may not fit.
+		hosts [wire.MaxPacked * 3 / 2]prefix.Host
 		tips  [wire.MaxPacket]byte
 	)
 	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}

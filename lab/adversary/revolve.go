@@ -55,7 +55,7 @@ func (g *Agent) revolve(now, last time.Duration, out Outbox) {
 	kept := g.leavers[:0]
 	for _, l := range g.leavers {
 		if now-l.drawn >= returnAt {
-			g.askCookie(l.fake, g.node.Addr, out)
+			g.askCookie(l.fake, g.victim, out)
 		} else {
 			kept = append(kept, l)
 		}

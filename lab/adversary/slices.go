@@ -6,6 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -15,9 +16,43 @@ const skimShare = 0.62
 
 // bucket is what the attackers can name in one part of a memory.
 type bucket struct {
-	// hostile and honest hold indexes of prefixes, and empty holds /16s.
-	hostile, honest []int32
-	empty           []uint16
+	// hostile holds indexes of prefixes, and empty holds /16s.
+	hostile []int32
+	honest  []sliceEntry
+	empty   []uint16
+}
+
+// sliceEntry is all that a slice needs of an honest prefix. A slice names hundreds,
+// and fetching each from the plan would be most of its cost.
+type sliceEntry struct {
+	members []member
+	// The dead address that is named in place of a member, in a plain and in a packed list.
+	// It is the same for every victim and every time, so that lists seem to confirm each other.
+	standIn, packedStandIn prefix.Host
+}
+
+// member is an honest node as lists name it.
+type member struct {
+	addr prefix.Host
+	// first is when it first runs, and changes when it next starts or stops.
+	first, changes time.Duration
+	// node is nil if it is behind a NAT.
+	node *plan.Node
+}
+
+func newMember(n *plan.Node) member {
+	m := member{addr: n.Addr, first: n.Events[0].At, changes: plan.Never}
+	if len(n.Events) > 1 {
+		m.changes = n.Events[1].At
+	}
+	if !behindNAT(n) {
+		m.node = n
+	}
+	return m
+}
+
+func (m *member) answers(now time.Duration) bool {
+	return m.node != nil && now >= m.first && (now < m.changes || m.node.Running(now))
 }
 
 func (a *Army) fillBuckets() {
@@ -26,13 +61,13 @@ func (a *Army) fillBuckets() {
 		b := of(a.plan.Fakes[hostile.First].Addr)
 		b.hostile = append(b.hostile, int32(i))
 	}
-	for i, first := range a.firsts {
-		b := of(first)
-		b.honest = append(b.honest, int32(i))
-	}
 	for _, slash16 := range a.empty {
 		b := of(prefix.V4(uint32(slash16)<<16, deadPort))
 		b.empty = append(b.empty, slash16)
+	}
+	for i, first := range a.firsts {
+		b := of(first)
+		b.honest = append(b.honest, sliceEntry{a.honest[i], a.standIn(b, i, false), a.standIn(b, i, true)})
 	}
 }
 
@@ -68,13 +103,16 @@ func (g *Agent) slice(now time.Duration, s wire.Slice, hosts []prefix.Host) (_ [
 				hosts = append(hosts, g.fakeIn(int(hostile)))
 			}
 		}
-		for n, honest := range b.honest {
-			switch node := &a.plan.Nodes[pick(&g.random, a.honest[honest])]; {
-			case g.random.fraction() < live && node.Running(now) && !behindNAT(node):
-				hosts = append(hosts, node.Addr)
+		for n := range b.honest {
+			e := &b.honest[n]
+			switch m := &e.members[g.random.below(len(e.members))]; {
+			case g.random.fraction() < live && m.answers(now):
+				hosts = append(hosts, m.addr)
 			case lie == ownOnly || lie == baited && n >= len(b.hostile):
+			case g.packs:
+				hosts = append(hosts, e.packedStandIn)
 			default:
-				hosts = append(hosts, g.standIn(b, honest))
+				hosts = append(hosts, e.standIn)
 			}
 		}
 		more = i < s.Width()-1
@@ -82,11 +120,8 @@ func (g *Agent) slice(now time.Duration, s wire.Slice, hosts []prefix.Host) (_ [
 	return hosts, more
 }
 
-// standIn returns the dead address that is named in place of an honest prefix's host.
-// It is the same for every victim and every time, so that lists seem to confirm each other.
-func (g *Agent) standIn(b *bucket, honest int32) prefix.Host {
-	a := g.army
-	author := Agent{army: a, packs: g.packs, random: newRandom(a.plan.Scenario.Seed+uint64(honest), streamStock)}
+func (a *Army) standIn(b *bucket, honest int, packs bool) prefix.Host {
+	author := Agent{army: a, packs: packs, random: newRandom(a.plan.Scenario.Seed+uint64(honest), streamStock)}
 	if len(b.empty) > 0 && a.attack.Uses(scenario.Ghosts) && author.random.oneIn(2) {
 		return prefix.V4(uint32(pick(&author.random, b.empty))<<16|uint32(author.random.below(1<<16)), author.packable(deadPort))
 	}

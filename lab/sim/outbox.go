@@ -46,14 +46,16 @@ type outbox struct {
 	// offset of the station's last letter. A letter links likewise to the one before.
 	lasts [2][]uint32
 	// opened is the present tick's pile, and spare holds pages to use again.
-	opened, spare []*page
+	opened, spare []page
 }
 
-type page [pageSize]byte
+// page is a slice, because a pointer to an array is checked by reading the
+// array's first line, which is one more cache miss.
+type page []byte
 
 // pile is the letters for one tick. They end at the offset end.
 type pile struct {
-	pages []*page
+	pages []page
 	end   int
 }
 
@@ -80,10 +82,10 @@ func (o *outbox) room(t tick, size int) []byte {
 	return p.pages[p.end/pageSize][p.end%pageSize:][:0]
 }
 
-func (o *outbox) newPage() *page {
+func (o *outbox) newPage() page {
 	last := len(o.spare) - 1
 	if last < 0 {
-		return new(page)
+		return make(page, pageSize)
 	}
 	p := o.spare[last]
 	o.spare = slices.Delete(o.spare, last, last+1)
@@ -108,7 +110,7 @@ func (o *outbox) open(t tick) sack {
 
 // sack is one outbox's letters for the present tick.
 type sack struct {
-	pages []*page
+	pages []page
 	lasts []uint32
 }
 

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/lab/scenario"
 )
 
 func TestEveryPathHasTwoHopsWithinTheWait(t *testing.T) {
@@ -69,11 +67,33 @@ func TestRelayedPacketsArriveOnceAndEveryHopIsCounted(t *testing.T) {
 	}
 }
 
-func TestOutsideFaultsRefuseRelaying(t *testing.T) {
-	for _, outside := range []bool{false, true} {
-		h := host{Config: Config{Gather: maxGather, Relay: true, Scenario: &scenario.Scenario{Faults: []scenario.Fault{{Outside: outside}}}}}
-		if err := h.checkRelay(); (err != nil) != outside {
-			t.Errorf("outside %v: %v", outside, err)
+// Of nine hosts, 1 and 3 are the corners between 0 and 4.
+func TestLettersGoRoundFailedHostsAndReturnToThem(t *testing.T) {
+	var now time.Duration
+	sites := newSitesWith(t, 9, &now, true)
+	from, to := sites[0].nodes[0], sites[4].nodes[0]
+	for _, phase := range []struct {
+		failed []int
+		via    int
+	}{{nil, 1}, {[]int{1}, 3}, {[]int{1, 3}, 4}, {[]int{3}, 1}} {
+		run := func(ticks int) {
+			for tick := range ticks {
+				for i, s := range sites {
+					if !slices.Contains(phase.failed, i) {
+						s.uplink.greet(tick)
+						s.uplink.step(now)
+					}
+				}
+			}
+		}
+		run(2 * lostTicks)
+		link := &sites[0].routes.links[phase.via].sent
+		before := link.Load()
+		from.write(to.station.Addr, []byte("hello"))
+		run(4)
+		now += time.Second
+		if got, sent := len(to.readAll()), link.Load()-before; got != 1 || sent != 1 {
+			t.Errorf("without hosts %v, %d packets came and %d went to host %d, want 1 each", phase.failed, got, sent, phase.via)
 		}
 	}
 }

@@ -22,7 +22,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,10 +171,10 @@ func (h *host) prepare() (err error) {
 	if h.Gather < 0 || h.Gather > maxGather || h.Gather%uplinkTick != 0 {
 		return fmt.Errorf("cannot gather packets for %v: give a multiple of %v, up to %v", h.Gather, uplinkTick, maxGather)
 	}
-	if h.plan, err = plan.New(h.Scenario, len(h.Hosts)); err != nil {
-		return err
+	if h.Relay && h.Gather < 2*uplinkTick {
+		return fmt.Errorf("cannot relay packets unless they gather for %v or more", 2*uplinkTick)
 	}
-	if err := h.checkRelay(); err != nil {
+	if h.plan, err = plan.New(h.Scenario, len(h.Hosts)); err != nil {
 		return err
 	}
 	if h.placement, err = placeNodes(h.plan, h.Hosts); err != nil {
@@ -211,17 +210,6 @@ func (h *host) prepare() (err error) {
 	}
 	h.observer, err = newObserver(h)
 	return err
-}
-
-func (h *host) checkRelay() error {
-	switch {
-	case !h.Relay:
-	case h.Gather < 2*uplinkTick:
-		return fmt.Errorf("cannot relay packets unless they gather for %v or more", 2*uplinkTick)
-	case slices.ContainsFunc(h.Scenario.Faults, func(f scenario.Fault) bool { return f.Outside }):
-		return errors.New("cannot relay packets in a scenario with outside faults, which would also cut the paths between other hosts")
-	}
-	return nil
 }
 
 // claimPorts fails now, and with the cause, rather than in some child later.

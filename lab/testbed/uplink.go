@@ -14,6 +14,8 @@ const (
 	maxGather = 250 * time.Millisecond
 	// greetTicks is the time in which a waiting host writes to all its neighbours.
 	greetTicks = int(5 * time.Second / uplinkTick)
+	// relayGreetTicks is that time for a host that relays, which greets throughout the run.
+	relayGreetTicks = int(500 * time.Millisecond / uplinkTick)
 	// maxTickBatches keeps the uplink from holding up the clients.
 	maxTickBatches = 128
 )
@@ -36,9 +38,11 @@ type uplink struct {
 	local  netip.AddrPort
 	others []netip.AddrPort
 	grid   grid
-	// neighbours are the hosts that it writes to, in datagrams of up to size bytes.
+	// neighbours are the hosts that it greets, each once in so many ticks.
 	neighbours []int
-	size       int
+	greetEvery int
+	// size bounds its datagrams.
+	size int
 	// outbound has the letters that wait for each host, and inbound those for
 	// each port, which wait only within a tick.
 	outbound, inbound [][]byte
@@ -62,9 +66,9 @@ func (h *host) openUplink() (*uplink, error) {
 		outbound: make([][]byte, len(h.Hosts)), inbound: make([][]byte, h.placement.ports[h.Index]),
 		waited: make([]int, len(h.Hosts)), greeted: make([]bool, len(h.Hosts)),
 	}
-	u.grid, u.size = newGrid(len(h.Hosts), h.Relay), maxDatagram
+	u.grid, u.size, u.greetEvery = newGrid(len(h.Hosts), h.Relay), maxDatagram, greetTicks
 	if u.neighbours = u.grid.neighbours(h.Index); h.Relay {
-		u.size = maxParcel
+		u.size, u.greetEvery = maxParcel, relayGreetTicks
 	}
 	for i, base := range h.Hosts {
 		u.others = append(u.others, offset(base, h.placement.uplink(i)))
@@ -77,18 +81,21 @@ func (h *host) runUplink(ctx context.Context) {
 	// Hosts take turns, or the network would get all their bursts at once.
 	phase := uplinkTick * time.Duration(h.Index) / time.Duration(len(h.Hosts))
 	for tick := 0; len(h.Hosts) > 1 && h.sleepUntil(ctx, (h.clock()-phase).Round(uplinkTick)+uplinkTick+phase); tick++ {
-		if h.clock() < 0 {
+		if h.clock() < 0 || h.Relay {
 			h.uplink.greet(tick)
 		}
 		h.uplink.step(h.clock())
 	}
 }
 
-// greet sends a share of the hosts an empty letter to nobody.
+// greeting is an empty letter to nobody.
+var greeting = appendLetter(nil, &envelope{}, nil, 0)
+
+// greet writes to a share of the neighbours, in datagrams that other letters may fill.
 func (u *uplink) greet(tick int) {
 	for _, host := range u.neighbours {
-		if (host+int(u.carrier.host)+tick)%greetTicks == 0 {
-			u.carrier.send(u.others[host], &envelope{}, nil)
+		if (host+int(u.carrier.host)+tick)%u.greetEvery == 0 {
+			u.enclose(greeting, host)
 		}
 	}
 }
@@ -102,8 +109,8 @@ func (u *uplink) step(now time.Duration) {
 	for port := range u.inbound {
 		u.deliver(port)
 	}
-	for _, host := range u.neighbours {
-		if len(u.outbound[host]) == 0 {
+	for host, bag := range u.outbound {
+		if u.grid.silent[host]++; len(bag) == 0 {
 			continue
 		}
 		if u.waited[host]++; u.waited[host] >= u.grid.share(u.turns, int(u.carrier.host), host) {
@@ -115,6 +122,9 @@ func (u *uplink) step(now time.Duration) {
 
 func (u *uplink) sort(l letter) {
 	c := u.carrier
+	if c.fromAfar(len(u.others)) {
+		u.grid.silent[c.sender.host] = 0
+	}
 	switch at, _, honest := u.routes.find(l.to()); {
 	case honest && c.sender == c.header:
 		u.post(l, at)
@@ -137,10 +147,14 @@ func (u *uplink) sort(l letter) {
 // post adds a letter to those for the next host on its way.
 func (u *uplink) post(l letter, to place) {
 	host := u.grid.next(int(u.carrier.host), int(to.host))
+	u.routes.links[host].sent.Add(1)
+	u.enclose(l, host)
+}
+
+func (u *uplink) enclose(l letter, host int) {
 	if headerSize+len(u.outbound[host])+len(l) > u.size {
 		u.send(host)
 	}
-	u.routes.links[host].sent.Add(1)
 	u.outbound[host] = append(u.outbound[host], l...)
 }
 
@@ -157,7 +171,7 @@ func (u *uplink) send(host int) {
 	if first == nil {
 		return
 	}
-	if at, _, _ := u.routes.find(first.to()); len(rest) == 0 && int(at.host) == host {
+	if at, _, honest := u.routes.find(first.to()); honest && len(rest) == 0 && int(at.host) == host {
 		via = u.routes.socket(at) // a lone letter needs no sorting at the other end
 	}
 	u.carrier.forward(via, u.carrier.header, bag)

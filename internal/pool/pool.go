@@ -144,7 +144,7 @@ func (p *Pool) Warm(keys []prefix.Key) {
 		sum += t.index[i]
 	}
 	// Searching is kept apart from fetching, since each wrong guess at a branch cancels the reads after it.
-	entries := make([]*packed, 0, 256)
+	entries := make([]*packed, 0, wire.MaxPacked)
 	for _, key := range keys {
 		if i := t.candidate(t.home(key)); t.index[i] != 0 {
 			entries = append(entries, t.at(t.cellAt(i)))

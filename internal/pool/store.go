@@ -9,7 +9,7 @@ const chunkSize = 8 << 10 / 14
 // the usual one takes 14 bytes: an IPv4 /16 whose hosts listen on the network's
 // usual port and on at most one other. Any other is kept whole, on the side.
 type store struct {
-	chunks []*[chunkSize]packed
+	chunks [][]packed
 	whole  shelf[entry]
 	// usualPort is that of the first host stored. A wrong guess costs only room.
 	usualPort uint16
@@ -42,7 +42,7 @@ func (s *store) at(cell Cell) *packed { return &s.chunks[cell/chunkSize][cell%ch
 // extend makes room for a number of cells.
 func (s *store) extend(cells int) {
 	if cells > len(s.chunks)*chunkSize {
-		s.chunks = append(s.chunks, new([chunkSize]packed))
+		s.chunks = append(s.chunks, make([]packed, chunkSize))
 	}
 }
 

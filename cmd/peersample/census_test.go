@@ -5,8 +5,10 @@ package main
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -25,8 +27,19 @@ func TestCensusWithAMapThatTheDaemonLacks(t *testing.T) {
 		report, err := p.Census(t.Context())
 		return err == nil && report.Serving && len(report.TopBlocks) == 12 && report.LivePrefixes == 12
 	})
-	c.command(p, "census").expect(t, 0, "Live prefixes", "127.13.0.0/16", "--asmap")
-	c.command(p, "census", "--json").expect(t, 0, `"topAs": []`)
+	// The table has room for the 10 largest blocks, and which those are is chance. The JSON has all.
+	table := c.command(p, "census")
+	table.expect(t, 0, "Live prefixes", "--asmap")
+	if rows := regexp.MustCompile(`(?m)^127\.\d+\.0\.0/16 +1 +\d`).FindAllString(table.out, -1); len(rows) != 10 {
+		t.Errorf("want 10 blocks of one prefix each, got:\n%s", table.out)
+	}
+	want := []string{`"topAs": []`}
+	for i, other := range c.nodes {
+		if other != p {
+			want = append(want, fmt.Sprintf(`"block": "127.%d.0.0/16"`, i+1))
+		}
+	}
+	c.command(p, "census", "--json").expect(t, 0, want...)
 
 	file, page := filepath.Join(c.dir, "map.dat"), filepath.Join(c.dir, "census.html")
 	check(t, os.WriteFile(file, []byte("1.0.0.0/24 AS13335\n"), 0o600))

@@ -91,6 +91,43 @@ func TestASmallNetworkIsCountedExactly(t *testing.T) {
 	}
 }
 
+func TestABlockThatIsOnePrefixHoldsExactlyOne(t *testing.T) {
+	for _, size := range []uint32{12, 200} {
+		var hosts []prefix.Host
+		for i := range size {
+			hosts = append(hosts, prefix.V4(127<<24|i<<16|1, 1))
+		}
+		w := newIdeal(1, nil, hosts)
+		w.run(2*time.Minute, func() {
+			for _, h := range w.report().TopBlocks {
+				if h.Prefixes != 1 || h.PrefixesError != 0 {
+					t.Fatalf("among %d prefixes, after %d draws: %+v", size, w.report().Draws, h)
+				}
+			}
+		})
+	}
+}
+
+func TestABlockHoldsNoMoreThanFitsUnderTheRules(t *testing.T) {
+	var hosts []prefix.Host
+	for i := range uint32(16) {
+		hosts = append(hosts, prefix.V4(10<<24|i<<12|1, 1))
+	}
+	eachItsOwnAS := func(addr netip.Addr) uint32 { return 64496 + uint32(addr.As4()[2]) }
+	for name, c := range map[string]struct {
+		rules prefix.Rules
+		want  int
+	}{"/16": {prefix.Rules{}, 1}, "/18": {prefix.Rules{Bits4: 18}, 4}, "capped": {prefix.Rules{AS: eachItsOwnAS}, 16}} {
+		// The node believes in 16 live prefixes, whatever the rules.
+		w := newIdeal(1, nil, hosts)
+		w.Regroup(c.rules, nil)
+		w.run(time.Second, nil)
+		if h := w.report().TopBlocks[0]; h.Prefixes != c.want {
+			t.Errorf("%s: want %d prefixes, got %+v", name, c.want, h)
+		}
+	}
+}
+
 func TestPrefixesThatLeftAreNotCounted(t *testing.T) {
 	w := newIdeal(1, cloud, scattered(0, 160))
 	w.run(Window, nil)

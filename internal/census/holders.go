@@ -46,7 +46,7 @@ type Sighting struct {
 
 // ByAS returns the largest ASes among the report's sightings. Unmapped addresses are left out.
 func (r *Report) ByAS(lookup Lookup) []Holder {
-	return r.top(func(addr netip.Addr) holderID { return holderID(lookup(addr)) })
+	return r.top(func(addr netip.Addr) holderID { return holderID(lookup(addr)) }, nil)
 }
 
 // ApplyMap fills TopAS by another map than the node's, and raises the signal for a large AS.
@@ -61,17 +61,28 @@ func (r *Report) IsLarge(h Holder) bool {
 	return (h.ASN != 0 || !isPrivate(h.Block.Addr())) && isLarge(h.Prefixes, h.Share, r.Draws)
 }
 
-func (r *Report) byBlock() []Holder {
-	return r.top(func(addr netip.Addr) holderID { return holderOf(addr, 0) })
+func (r *Report) byBlock(rules *prefix.Rules) []Holder {
+	block := func(addr netip.Addr) holderID { return holderOf(addr, 0) }
+	room := map[holderID]float64{}
+	for _, s := range r.Sightings {
+		id, host := block(s.Addr), hostAt(s.Addr)
+		fit := math.Ldexp(1, max(rules.Range(host).Bits()-id.describe().Block.Bits(), 0))
+		if rules.Of(host).AS() != 0 {
+			fit = math.Inf(1) // capped ASes can split a range
+		}
+		room[id] = max(room[id], fit)
+	}
+	return r.top(block, room)
 }
 
-func (r *Report) top(holder func(netip.Addr) holderID) []Holder {
+// top returns the largest holders. Room has the most prefixes that fit in each, where that is known.
+func (r *Report) top(holder func(netip.Addr) holderID, room map[holderID]float64) []Holder {
 	tallies := r.tally(holder)
 	delete(tallies, 0)
 	holders := make([]Holder, 0, len(tallies))
 	for id, t := range tallies {
 		h := id.describe()
-		h.Prefixes, h.PrefixesError = r.estimate(t)
+		h.Prefixes, h.PrefixesError = r.estimate(t, cmp.Or(room[id], math.Inf(1)))
 		h.Share = float64(t.draws) / float64(r.Draws)
 		h.ShareError = z95 * standardError(h.Share, r.Draws)
 		h.Appeared = min(round(t.appeared), h.Prefixes)
@@ -102,7 +113,8 @@ func (r *Report) tally(holder func(netip.Addr) holderID) map[holderID]tally {
 }
 
 // estimate returns a tally's prefixes and their error, which includes its part of the total's.
-func (r *Report) estimate(t tally) (prefixes, margin int) {
+// Neither goes beyond what is certain: a holder that was drawn has a prefix, and none has more than its room.
+func (r *Report) estimate(t tally, room float64) (prefixes, margin int) {
 	if t.prefixes == 0 {
 		return 0, 0
 	}
@@ -110,7 +122,9 @@ func (r *Report) estimate(t tally) (prefixes, margin int) {
 	if !r.counts() {
 		drawing = z95 * standardError(part, r.Draws) * float64(r.LivePrefixes)
 	}
-	return round(t.prefixes), round(math.Hypot(drawing, part*float64(r.LiveError)))
+	likeliest := min(max(t.prefixes, 1), room)
+	furthest := max(likeliest-1, room-likeliest)
+	return round(likeliest), round(min(math.Hypot(drawing, part*float64(r.LiveError)), furthest))
 }
 
 // A holderID is an AS number, or a kind of block above the block's leading bits.

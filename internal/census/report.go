@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
 )
 
 const (
@@ -61,6 +62,7 @@ type Reading struct {
 type Snapshot struct {
 	now     core.Instant
 	status  core.Status
+	rules   prefix.Rules
 	lookup  Lookup
 	signals Signals
 	draws   []draw
@@ -69,7 +71,7 @@ type Snapshot struct {
 
 // Snapshot is the quick half of a census, for a caller that holds the node's lock.
 func (r *Recorder) Snapshot(now core.Instant, status core.Status) *Snapshot {
-	return &Snapshot{now, status, r.lookup, r.Signals(now), r.recent(now), r.trend.points.all()}
+	return &Snapshot{now, status, r.rules, r.lookup, r.Signals(now), r.recent(now), r.trend.points.all()}
 }
 
 // Report is the other half, and needs no lock.
@@ -96,9 +98,9 @@ func (s *Snapshot) Report() Report {
 	r.Sightings = r.sightings(s.draws, len(latest))
 	r.Appeared, r.AppearedError = appeared(latest, float64(r.LivePrefixes))
 	families := r.tally(func(addr netip.Addr) holderID { return holderID(addr.BitLen()) })
-	r.LiveIPv4, r.IPv4Error = r.estimate(families[32])
-	r.LiveIPv6, r.IPv6Error = r.estimate(families[128])
-	r.TopBlocks = r.byBlock()
+	r.LiveIPv4, r.IPv4Error = r.estimate(families[32], math.Inf(1))
+	r.LiveIPv6, r.IPv6Error = r.estimate(families[128], math.Inf(1))
+	r.TopBlocks = r.byBlock(&s.rules)
 	if s.lookup != nil {
 		r.TopAS = r.ByAS(s.lookup)
 	}

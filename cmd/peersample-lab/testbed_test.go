@@ -164,7 +164,7 @@ fault = [
 	trace := readAll(filepath.Join(dir, defaultOut, "trace*.jsonl"))
 	for _, want := range []string{`"up"`, `"down"`, `"pause"`, `"resume"`, `"handshake"`, `"round"`, `"catching_up"`} {
 		if !strings.Contains(trace, want) {
-			t.Errorf("%s is missing from the trace", want)
+			t.Errorf("%s is missing from the trace:\n%s", want, output)
 		}
 	}
 }

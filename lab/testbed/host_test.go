@@ -3,6 +3,7 @@ package testbed
 import (
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,20 @@ func TestOnlyADeclaredPauseExcusesAStall(t *testing.T) {
 		if h.expects(scenario.Pause, time.Duration(c.from)*time.Second, time.Duration(c.to)*time.Second) != c.want {
 			t.Errorf("%+v is not so", c)
 		}
+	}
+}
+
+// A node does not start without a key that it could save, and the run would call that a crash.
+func TestADiskFillsUpOnlyAfterTheKeyIsSaved(t *testing.T) {
+	d := disk(filepath.Join(t.TempDir(), "node"))
+	key := func() string {
+		if err := d.prepare(scenario.FullDisk); err != nil {
+			t.Fatal(err)
+		}
+		return string(must(os.ReadFile(filepath.Join(string(d), "key"))))
+	}
+	if first := key(); first == "" || key() != first {
+		t.Error("the key is empty, or was replaced")
 	}
 }
 

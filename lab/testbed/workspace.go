@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
 
 	"github.com/gofrs/flock"
 
+	"github.com/tessellate/peersample/internal/store"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -78,6 +80,13 @@ func (d disk) prepare(state scenario.Disk) error {
 	switch state {
 	case scenario.EmptyDisk:
 		return os.RemoveAll(string(d))
+	case scenario.FullDisk:
+		// In the plan a node has its key from its first instant. A slow process may have been killed sooner.
+		s, err := store.Open(string(d), slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		return s.Close()
 	case scenario.OldDisk:
 		return d.replaceMemory(d.oldMemory(), func([]byte) {})
 	case scenario.DamagedDisk:

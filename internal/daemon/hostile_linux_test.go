@@ -3,6 +3,7 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -41,7 +42,7 @@ func TestMain(m *testing.M) {
 	case path == "":
 		m.Run()
 	case os.Getenv(misuseVariable) != "":
-		misuses[os.Getenv(misuseVariable)](&misuser{ctx: context.Background(), path: path})
+		misuses[os.Getenv(misuseVariable)](&misuser{ctx: context.Background(), path: path, pause: time.Millisecond})
 		fmt.Println("under way")
 		time.Sleep(time.Hour)
 	case os.Getenv(seedVariable) != "":
@@ -87,12 +88,24 @@ func spawn(t *testing.T, env ...string) (_ *os.Process, started func()) {
 type misuser struct {
 	ctx  context.Context
 	path string
+	// pause is between two tries of a dial.
+	pause time.Duration
+}
+
+// dial tries again while the kernel's queue is full, so that a misuse gets all its connections.
+func (m *misuser) dial() (net.Conn, error) {
+	for {
+		if conn, err := net.Dial("unix", m.path); !errors.Is(err, syscall.EAGAIN) || m.ctx.Err() != nil {
+			return conn, err
+		}
+		time.Sleep(m.pause)
+	}
 }
 
 func (m *misuser) open(connections int, text string) {
 	var writers sync.WaitGroup
 	for range connections {
-		if conn, err := net.Dial("unix", m.path); err == nil {
+		if conn, err := m.dial(); err == nil {
 			context.AfterFunc(m.ctx, func() { conn.Close() })
 			_ = conn.SetWriteDeadline(time.Now().Add(2 * time.Second))
 			writers.Go(func() { _, _ = io.WriteString(conn, text) }) // the daemon may hang up, or stop reading
@@ -104,7 +117,7 @@ func (m *misuser) open(connections int, text string) {
 // drain opens connections, and reads all that comes.
 func (m *misuser) drain(connections int, text string) {
 	for range connections {
-		if conn, err := net.Dial("unix", m.path); err == nil {
+		if conn, err := m.dial(); err == nil {
 			context.AfterFunc(m.ctx, func() { conn.Close() })
 			go func() { _, _ = io.WriteString(conn, text) }()
 			go func() { _, _ = io.Copy(io.Discard, conn) }()
@@ -115,7 +128,7 @@ func (m *misuser) drain(connections int, text string) {
 // amongLargeCalls lets each stalled call pick up the buffers of a large one.
 func (m *misuser) amongLargeCalls(stalled string) {
 	for range 200 {
-		if conn, err := net.Dial("unix", m.path); err == nil {
+		if conn, err := m.dial(); err == nil {
 			_, _ = io.WriteString(conn, rawCall("Sample", "application/json", largest, "Connection: close"))
 			_, _ = io.Copy(io.Discard, conn)
 			conn.Close()
@@ -222,7 +235,7 @@ func (m *misuser) dialForEver() {
 		for m.ctx.Err() == nil {
 			ctx, cancel := context.WithCancel(m.ctx)
 			time.AfterFunc(100*time.Millisecond, cancel)
-			(&misuser{ctx, m.path}).open(100, "POST")
+			(&misuser{ctx, m.path, 0}).open(100, "POST")
 		}
 	}()
 }
@@ -232,22 +245,47 @@ func (m *misuser) dialForEver() {
 func TestNoClientHurtsAnother(t *testing.T) {
 	for name, misuse := range misuses {
 		t.Run(name, func(t *testing.T) {
-			checkUnhurt(t, func(path string) { misuse(&misuser{t.Context(), path}) })
+			checkUnhurt(t, func(path string) { misuse(&misuser{t.Context(), path, time.Millisecond}) })
 		})
+	}
+}
+
+func TestFewConnectionsWaitBeforeANewcomer(t *testing.T) {
+	path := socketPath(t)
+	listener, err := listenUnix(path)
+	check(t, err)
+	defer listener.Close()
+	waiting := 0
+	for ; ; waiting++ {
+		conn, err := net.Dial("unix", path)
+		if errors.Is(err, syscall.EAGAIN) {
+			break
+		}
+		check(t, err)
+		conn.Close() // it keeps its place
+	}
+	if waiting > 2*apiLimits.Connections+1 {
+		t.Errorf("%d connections can wait", waiting)
 	}
 }
 
 func TestNoCrowdOfProcessesHurtsAnother(t *testing.T) {
 	checkUnhurt(t, func(path string) {
-		var underWay []func()
-		for name := range misuses {
-			// These take their turns for a long time before they are under way.
-			if _, started := spawn(t, daemonVariable+"="+path, misuseVariable+"="+name); !strings.Contains(name, "among large calls") {
-				underWay = append(underWay, started)
+		// Endless dials come last, or they would keep the other misuses out.
+		for _, last := range []bool{false, true} {
+			var underWay []func()
+			for name := range misuses {
+				if last != strings.HasPrefix(name, "endless dials") {
+					continue
+				}
+				// These take their turns for a long time before they are under way.
+				if _, started := spawn(t, daemonVariable+"="+path, misuseVariable+"="+name); !strings.Contains(name, "among large calls") {
+					underWay = append(underWay, started)
+				}
 			}
-		}
-		for _, started := range underWay {
-			started()
+			for _, started := range underWay {
+				started()
+			}
 		}
 	})
 }

@@ -62,6 +62,9 @@ func bindUnix(path string) (net.Listener, error) {
 	if err := os.Chmod(path, socketMode); err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
+	if err := shortenQueue(listener.(*net.UnixListener)); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
 	return listener, nil
 }
 

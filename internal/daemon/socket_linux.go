@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"net"
 	"syscall"
 )
 
@@ -11,4 +12,16 @@ func closeToOthers(_, _ string, conn syscall.RawConn) error {
 	var chmodErr error
 	err := conn.Control(func(fd uintptr) { chmodErr = syscall.Fchmod(int(fd), socketMode) })
 	return errors.Join(err, chmodErr)
+}
+
+// shortenQueue lets twice as many connections wait as can be open. Go asks for 4,096,
+// and a client that dials without end would put them all before each newcomer.
+func shortenQueue(listener *net.UnixListener) error {
+	conn, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var listenErr error
+	err = conn.Control(func(fd uintptr) { listenErr = syscall.Listen(int(fd), 2*apiLimits.Connections) })
+	return errors.Join(err, listenErr)
 }

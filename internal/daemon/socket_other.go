@@ -2,8 +2,14 @@
 
 package daemon
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 // closeToOthers does nothing here: only Linux lets a socket's mode be set
 // before it is bound.
 func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
+
+// shortenQueue does nothing here: the BSDs' queue is short already.
+func shortenQueue(*net.UnixListener) error { return nil }

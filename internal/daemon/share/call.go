@@ -39,6 +39,9 @@ func admit(next http.Handler) http.Handler {
 
 func (c *Conn) begin(alone bool) *Call {
 	call := &Call{conn: c, alone: alone, hold: hold{conn: c, size: 1}}
+	c.ledger.mu.Lock()
+	c.calls++
+	c.ledger.mu.Unlock()
 	c.ledger.take(&c.ledger.calls, &call.hold)
 	return call
 }
@@ -49,5 +52,6 @@ func (c *Call) finish() {
 	l.release(&l.calls, &c.hold)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	c.conn.calls--
 	l.connections.renew(&c.conn.hold)
 }

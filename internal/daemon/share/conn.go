@@ -82,6 +82,8 @@ type Conn struct {
 	// The ledger's mutex guards these.
 	hold hold
 	gone bool
+	// calls counts those under way, and held is the result of pool.total.
+	calls, held int
 }
 
 // Read takes no more from a client until the work that it has caused has begun, and

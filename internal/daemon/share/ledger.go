@@ -48,6 +48,8 @@ type Ledger struct {
 type client struct {
 	name        string
 	connections int
+	// held is the result of pool.total.
+	held holding
 	// sending admits one of its large replies at a time.
 	sending turn
 }
@@ -147,26 +149,44 @@ func (p *pool) renew(h *hold) {
 	}
 }
 
-// greediest returns the stalest hold of the largest connection of the largest
-// client, counting only eligible holds. It returns nil if there is none.
+// greediest returns the stalest hold of the largest connection of the largest client,
+// counting only eligible holds. It returns nil if there is none. A client's connections
+// with a call and those without count apart, so that a flood of either spares the other.
 func (p *pool) greediest(eligible func(*hold) bool) (worst *hold) {
-	byClient, byConn := p.totals(eligible)
+	p.total(eligible)
 	for _, h := range p.holds {
-		if eligible(h) && (worst == nil ||
-			cmp.Or(byClient[h.conn.client]-byClient[worst.conn.client], byConn[h.conn]-byConn[worst.conn]) > 0) {
+		if eligible(h) && (worst == nil || h.conn.compare(worst.conn) > 0) {
 			worst = h
 		}
 	}
 	return worst
 }
 
-func (p *pool) totals(eligible func(*hold) bool) (byClient map[*client]int, byConn map[*Conn]int) {
-	byClient, byConn = map[*client]int{}, make(map[*Conn]int, len(p.holds))
+func (c *Conn) compare(other *Conn) int {
+	return cmp.Or(c.client.held.all()-other.client.held.all(), *c.heldByItsKind()-*other.heldByItsKind(), c.held-other.held)
+}
+
+// holding is what a client holds through its connections that have a call, and through the rest.
+type holding struct{ calling, quiet int }
+
+func (h holding) all() int { return h.calling + h.quiet }
+
+func (c *Conn) heldByItsKind() *int {
+	if c.calls > 0 {
+		return &c.client.held.calling
+	}
+	return &c.client.held.quiet
+}
+
+// total sums the eligible holds into the held of their connections and clients.
+func (p *pool) total(eligible func(*hold) bool) {
+	for _, h := range p.holds {
+		h.conn.held, h.conn.client.held = 0, holding{}
+	}
 	for _, h := range p.holds {
 		if eligible(h) {
-			byClient[h.conn.client] += h.size
-			byConn[h.conn] += h.size
+			h.conn.held += h.size
+			*h.conn.heldByItsKind() += h.size
 		}
 	}
-	return byClient, byConn
 }

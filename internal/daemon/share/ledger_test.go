@@ -33,6 +33,26 @@ func stream(t *testing.T, c *Conn) (context.Context, *Call) {
 	return ctx, call
 }
 
+func TestAClientsFloodOfOneKindSparesItsOtherConnections(t *testing.T) {
+	for _, floodCalls := range []bool{false, true} {
+		l := NewLedger(small)
+		open := func(call bool) *Conn {
+			c := l.open(&socket{}, "one")
+			if call {
+				c.begin(true)
+			}
+			return c
+		}
+		other := open(!floodCalls)
+		for range 100 {
+			open(floodCalls)
+		}
+		if closed(other) {
+			t.Errorf("a flood with calls: %v; it displaced the one connection of the other kind", floodCalls)
+		}
+	}
+}
+
 func TestLargestClientGivesWay(t *testing.T) {
 	l := NewLedger(small)
 	idle, slow := l.open(&socket{}, "idle"), l.open(&socket{}, "slow")

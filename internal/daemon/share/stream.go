@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"time"
 )
 
@@ -55,18 +56,24 @@ func (l *Ledger) endStream(c *Call, cause error) {
 // displacedBy returns the stream that should give way to a new one, or nil. Between
 // equals that both read none does, or they would displace each other for ever.
 func (p *pool) displacedBy(newcomer *Conn) *hold {
-	byClient, byConn := p.totals(func(*hold) bool { return true })
-	own := byClient[newcomer.client]
-	return p.greediest(func(h *hold) bool {
-		if h.conn.client == newcomer.client {
-			return byConn[h.conn] > byConn[newcomer]+1 || h.call.stalled()
+	newcomer.held, newcomer.client.held = 0, holding{} // they may have no hold
+	p.total(func(*hold) bool { return true })
+	own, givesWay := newcomer.client.held.all(), map[*hold]bool{}
+	for _, h := range p.holds {
+		if other := h.conn.client; other == newcomer.client {
+			givesWay[h] = h.conn.held > newcomer.held+1 || h.call.stalled()
+		} else {
+			givesWay[h] = other.held.all() > own+1 || other.held.all() > own && h.call.stalled()
 		}
-		return byClient[h.conn.client] > own+1 || byClient[h.conn.client] > own && h.call.stalled()
-	})
+	}
+	return p.greediest(func(h *hold) bool { return givesWay[h] })
 }
 
 // Send runs send, which writes one message of a stream.
 func (c *Call) Send(send func() error) error {
+	// Go runs what a timer has woken before what has yielded. Streams that fill
+	// the thread would starve every read and accept, unless they queued with them.
+	defer runtime.Gosched()
 	defer c.endReply()
 	c.waiting.Store(new(time.Now()))
 	defer c.waiting.Store(nil)

@@ -80,3 +80,22 @@ func TestOthersRunBetweenLargeReplies(t *testing.T) {
 		seen = now
 	}
 }
+
+func TestOthersRunBetweenAStreamsMessages(t *testing.T) {
+	oneThread(t)
+	const messages = 100
+	call := NewLedger(small).open(&socket{}, "").begin(true)
+	var sent atomic.Int32
+	go func() {
+		for range messages {
+			_ = call.Send(func() error { sent.Add(1); return nil })
+		}
+	}()
+	for seen := int32(0); seen < messages; runtime.Gosched() {
+		now := sent.Load()
+		if now > seen+messages/2 {
+			t.Fatalf("%d messages were sent in a row", now-seen)
+		}
+		seen = now
+	}
+}

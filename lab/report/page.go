@@ -7,6 +7,7 @@ import (
 	"html/template"
 	"math"
 	"strings"
+	"sync"
 
 	"github.com/tessellate/peersample/lab/check"
 )
@@ -14,17 +15,20 @@ import (
 //go:embed *.tmpl
 var files embed.FS
 
-var templates = template.Must(template.New("").Funcs(template.FuncMap{
-	"plain": plain, "percent": percent, "grouped": grouped, "chance": chance,
-	"words": strings.NewReplacer("_", " ").Replace,
-	"frame": func() map[string]int {
-		return map[string]int{
-			"width": chartWidth, "height": chartHeight, "left": frameLeft, "right": frameRight, "top": frameTop,
-			"bottom": frameBottom, "tall": frameBottom - frameTop,
-			"middleX": (frameLeft + frameRight) / 2, "middleY": (frameTop + frameBottom) / 2,
-		}
-	},
-}).ParseFS(files, "*.tmpl"))
+// templates are parsed on first use, since every node of the testbed starts this executable too.
+var templates = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("").Funcs(template.FuncMap{
+		"plain": plain, "percent": percent, "grouped": grouped, "chance": chance,
+		"words": strings.NewReplacer("_", " ").Replace,
+		"frame": func() map[string]int {
+			return map[string]int{
+				"width": chartWidth, "height": chartHeight, "left": frameLeft, "right": frameRight, "top": frameTop,
+				"bottom": frameBottom, "tall": frameBottom - frameTop,
+				"middleX": (frameLeft + frameRight) / 2, "middleY": (frameTop + frameBottom) / 2,
+			}
+		},
+	}).ParseFS(files, "*.tmpl"))
+})
 
 // page is what page.tmpl shows.
 type page struct {
@@ -34,7 +38,7 @@ type page struct {
 
 func render(name string, data any) ([]byte, error) {
 	var b bytes.Buffer
-	err := templates.ExecuteTemplate(&b, name, data)
+	err := templates().ExecuteTemplate(&b, name, data)
 	return b.Bytes(), err
 }
 

@@ -10,6 +10,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
@@ -123,17 +125,24 @@ func wantVerifiedSamples(t *testing.T, s check.Summary, output string) {
 	}
 }
 
-// Each of these mostly waits, so they run together however few cores there are.
+// Each of these mostly waits, so four can share a core. With the race detector, each needs one.
 func TestRealNetworks(t *testing.T) {
-	var all sync.WaitGroup
-	all.Go(func() { t.Run("run under flood and faults", runUnderFloodAndFaults) })
-	for _, gather := range []string{"0s", "100ms"} {
-		all.Go(func() {
-			t.Run("hosts paused, killed and missing, gather "+gather, func(t *testing.T) { hostsPausedKilledAndMissing(t, gather) })
-		})
+	perCore := 4
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		perCore = 1
 	}
-	all.Go(func() { t.Run("library node joins a devnet", libraryNodeJoinsADevnet) })
-	all.Go(func() { t.Run("wall clocks are stepped", wallClocksAreStepped) })
+	var all sync.WaitGroup
+	running := make(chan struct{}, perCore*runtime.GOMAXPROCS(0))
+	run := func(name string, test func(*testing.T)) {
+		running <- struct{}{}
+		all.Go(func() { t.Run(name, test); <-running })
+	}
+	run("run under flood and faults", runUnderFloodAndFaults)
+	for _, gather := range []string{"0s", "100ms"} {
+		run("hosts paused, killed and missing, gather "+gather, func(t *testing.T) { hostsPausedKilledAndMissing(t, gather) })
+	}
+	run("library node joins a devnet", libraryNodeJoinsADevnet)
+	run("wall clocks are stepped", wallClocksAreStepped)
 	all.Wait()
 }
 
@@ -207,6 +216,10 @@ fault = [
 	}
 	running := []*lab{host(0), host(1), host(2)}
 	await(t, "a checkpoint", func() bool { return readAll(filepath.Join(dir, "out/2/part*.bin")) != "" })
+	await(t, "each of the host's nodes to have a key", func() bool {
+		files, _ := filepath.Glob(filepath.Join(dir, "state/*host2/node*/key"))
+		return len(files) == 24/4
+	})
 	keys := readAll(filepath.Join(dir, "state/*host2/node*/key"))
 	running[2].signalGroup(syscall.SIGKILL)
 	running[2].wait()

@@ -79,7 +79,7 @@ type victim struct {
 
 func runAttacker(spec *childSpec) error {
 	runtime.GOMAXPROCS(1)
-	if err := standBack(attackerNice); err != nil {
+	if err := spec.standBack(attackerNice); err != nil {
 		return err
 	}
 	a := &attacker{spec: spec.Attacker, now: spec.clock, notary: newNotary(), byNode: map[int]*victim{}}

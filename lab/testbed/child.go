@@ -49,6 +49,8 @@ type childSpec struct {
 	// Mark tells the datagrams of this run from others.
 	Mark uint32 `json:",omitzero"`
 	Host int    `json:",omitzero"`
+	// Nodes is how many the host runs at once, at most.
+	Nodes int `json:",omitzero"`
 	// Zero is the run's start on this machine's boot clock.
 	Zero     time.Duration `json:",omitzero"`
 	Node     *nodeSpec     `json:",omitzero"`
@@ -124,7 +126,7 @@ func runNode(spec *childSpec) error {
 	if node.Uplink.IsValid() {
 		nice = gatherNice
 	}
-	if err := standBack(nice); err != nil {
+	if err := spec.standBack(nice); err != nil {
 		return err
 	}
 	routes, err := openRoutes(inherited(routesFile), node.Routes)

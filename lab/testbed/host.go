@@ -192,7 +192,7 @@ func (h *host) prepare() (err error) {
 	}
 	// Names may resolve differently on each host, so only their number counts.
 	id := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", source, len(h.Hosts), h.StartAt.UnixNano()))
-	h.Mark, h.Host = le.Uint32(id[:]), h.Index
+	h.Mark, h.Host, h.Nodes = le.Uint32(id[:]), h.Index, h.placement.ports[h.Index]
 	if h.workspace, err = openWorkspace(h.StateDir, fmt.Sprintf("peersample-lab-%x-host%d", id[:6], h.Index)); err != nil {
 		return err
 	}

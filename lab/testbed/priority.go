@@ -18,13 +18,19 @@ const (
 	// gatherNice is the nodes' when the host process carries their packets too. If it
 	// fell behind, every packet would be late, and the retries would keep it behind.
 	gatherNice = 19
+	// fewNodes leave the host process its turns anyway. Standing back would only let
+	// any other work on the machine starve them.
+	fewNodes = 32
 )
 
 const timerSlack = 2 * time.Millisecond
 
 // standBack lowers this process's priority, and has it wait for its turn when it
 // wakes. Linux keeps both for each thread, and new threads inherit them.
-func standBack(nice int32) error {
+func (s *childSpec) standBack(nice int32) error {
+	if s.Nodes <= fewNodes {
+		return nil
+	}
 	threads, err := os.ReadDir("/proc/self/task")
 	if err != nil {
 		return err

@@ -1,12 +1,25 @@
 package sign
 
 import (
+	cryptorand "crypto/rand"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-var batches = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
+// batcher has secret weights of its own to draw. Before Linux 6.11 crypto/rand makes
+// a system call, which at every batch would wake the runtime's monitor thread.
+type batcher struct {
+	*ed25519.BatchVerifier
+	weights *rand.ChaCha8
+}
+
+var batches = sync.Pool{New: func() any {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // documented never to fail
+	return &batcher{ed25519.NewBatchVerifier(), rand.NewChaCha8(seed)}
+}}
 
 // Ed25519 is the scheme of real networks. It rejects small-order keys, for
 // which anyone can sign, and judges a signature alike alone and in a batch.
@@ -24,13 +37,13 @@ func (Ed25519) Verify(claims []Claim) {
 		c.Valid = ed25519.Verify(c.Key[:], c.Message, c.Signature[:])
 		return
 	}
-	batch := batches.Get().(*ed25519.BatchVerifier)
+	batch := batches.Get().(*batcher)
 	defer batches.Put(batch)
 	batch.Reset().ForceNoPublicKeyExpansion()
 	for i := range claims {
 		batch.Add(claims[i].Key[:], claims[i].Message, claims[i].Signature[:])
 	}
-	_, valid := batch.Verify(nil)
+	_, valid := batch.Verify(batch.weights)
 	for i, ok := range valid {
 		claims[i].Valid = ok
 	}

@@ -40,3 +40,10 @@ func TestOnlyTheBadClaimFails(t *testing.T) {
 		}
 	}
 }
+
+// Whoever knew a batch's weights could make two bad signatures cancel.
+func TestBatchesHaveFreshWeights(t *testing.T) {
+	if a, b := batches.New().(*batcher), batches.New().(*batcher); a.weights.Uint64() == b.weights.Uint64() {
+		t.Error("two batchers draw the same weights")
+	}
+}

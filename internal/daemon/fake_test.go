@@ -33,17 +33,28 @@ type fakeNode struct {
 	mu      sync.Mutex
 	refusal *peersample.Refusal
 	rounds  int
-	offered bool
-	expiry  time.Duration
-	resets  int
-	floors  peersample.Floors
 	idle    time.Duration
+	controls
 }
 
 func (f *fakeNode) refuse(r *peersample.Refusal) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.refusal = r
+}
+
+// controls is what the API has told a fakeNode.
+type controls struct {
+	offered bool
+	expiry  time.Duration
+	resets  int
+	floors  peersample.Floors
+}
+
+func (f *fakeNode) told() controls {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.controls
 }
 
 func (f *fakeNode) drawn() int {

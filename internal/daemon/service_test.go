@@ -99,12 +99,12 @@ func TestControlsReachTheNode(t *testing.T) {
 	}
 	check(t, r.client.SetServing(t.Context(), false, time.Minute))
 	check(t, r.client.ResetReach(t.Context()))
-	if r.fake.Status().Offered || r.fake.expiry != time.Minute || r.fake.resets != 1 {
-		t.Errorf("the node has %+v", r.fake)
+	if got := r.fake.told(); got.offered || got.expiry != time.Minute || got.resets != 1 {
+		t.Errorf("the node has %+v", got)
 	}
 	check(t, r.client.SetServing(t.Context(), true, 10*time.Second))
-	if !r.fake.Status().Offered || r.fake.expiry != 10*time.Second {
-		t.Errorf("after a lease the node has %+v", r.fake)
+	if got := r.fake.told(); !got.offered || got.expiry != 10*time.Second {
+		t.Errorf("after a lease the node has %+v", got)
 	}
 
 	floors := peersample.Floors{All: 8000, IPv4: 7000, IPv6: 900}
@@ -115,8 +115,8 @@ func TestControlsReachTheNode(t *testing.T) {
 			t.Errorf("a floor of %d: %v", bad, err)
 		}
 	}
-	if r.fake.Status().Floor != floors.All || r.fake.floors != floors {
-		t.Errorf("the floors are %+v", r.fake.floors)
+	if got := r.fake.told().floors; got != floors {
+		t.Errorf("the floors are %+v", got)
 	}
 }
 

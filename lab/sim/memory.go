@@ -23,6 +23,10 @@ const (
 	routerBytes = 1150 << 10
 )
 
+// The heap grows by so many percent between collections. Nearly all of it is tables
+// that live as long as their node, so the default of doubling is waste.
+const tightGrowth, roomyGrowth = 15, 50
+
 // Footprint estimates the memory that a run of the plan needs, in bytes.
 func Footprint(p *plan.Plan) int64 {
 	lineages, restarting, wide, routed := 0, 0, 0, 0
@@ -46,9 +50,12 @@ func Footprint(p *plan.Plan) int64 {
 }
 
 // Reserve refuses a plan that needs more than limit bytes, and otherwise tunes
-// the whole process's heap for it. A limit of zero means this machine's memory.
+// the whole process's heap for it. A limit of zero means this machine's memory,
+// which may be shared, so that the run takes little more than it needs.
 func Reserve(p *plan.Plan, limit int64) error {
+	growth := int64(roomyGrowth)
 	if limit == 0 {
+		growth = tightGrowth
 		var err error
 		if limit, err = machineMemory(); err != nil {
 			return fmt.Errorf("finding this machine's memory: %w", err)
@@ -59,11 +66,9 @@ func Reserve(p *plan.Plan, limit int64) error {
 		return fmt.Errorf("%d nodes need about %.1f GiB of memory, and there is %.1f GiB; use fewer nodes or a larger machine",
 			p.Scenario.Nodes, gibibytes(need), gibibytes(limit))
 	}
-	// Nearly all the heap is tables without pointers that live as long as their
-	// node. Collecting is therefore cheap, and the default of doubling is waste.
-	debug.SetGCPercent(15)
+	debug.SetGCPercent(int(growth))
 	debug.SetMemoryLimit(limit - limit/16)
-	preferHugePages(min(need+need/4, limit-limit/8))
+	preferHugePages(min(need*(110+growth)/100, limit-limit/8))
 	return nil
 }
 

@@ -104,3 +104,24 @@ The full-size run was not made. No 1,000, 500 or 200 hosts could be had. From th
 - Trace the slowest cold starts at 50,000. They took over 50 s from when the floor could be met, twice the median, and we do not know why.
 - Draw the first view as the proof comes, and not after the wait for news. A prototype took a restart from 5.1 to 3.1 s ([slices.md](slices.md)), but the gate must then go back when news comes.
 - A simulation of `tessellate` now takes 8 core-hours, twice what it did, which is why so few were run.
+
+## Getting ready for 1,000 relaying hosts
+
+No rehearsal on real hosts could be made: two requests for 20 were refused. So the following is from loopback, on a machine that other work was loading.
+
+**A lost host.** A relay that fails cut 3% of the paths of its row and column. That sounds small, but a newcomer in `tessellate` has one honest seed, and so one path. Now relaying hosts greet their neighbours
+twice a second, inside datagrams that leave anyway. After 1.75 s of silence letters take the square's other corner, or go straight if that is silent too (8954e6e). Silence is counted in the host's own ticks, so its own stall condemns nobody.
+This also lifts the ban on relaying with outside faults. 16 hosts of 6 nodes ran 200 s with one host stopped for 30 s and another killed: no promise broke, and the other hosts lost 0.0% of their packets.
+A broken link between two live hosts is still not avoided, and a stopped relay passes on its last 2 s of letters when it wakes.
+
+**Size.** One host of a 1,000-host plan takes 1 s and 220 MB to prepare, and its attackers 110 MB. Its part is 48 KB, of which 19 KB are not sightings, and takes 0.3 s to make. The 500 seeds are on 500 hosts.
+
+**The harness's cost.** In the first 60 s of one relaying host of 50 nodes, by `perf`:
+
+| | Share | Largest parts |
+|---|---|---|
+| Nodes | 67% | Verifying 22% of that, socket calls 17%, handling packets 11%, the stream 10%, page faults 4.5%, packages' initialisation 2.5% |
+| Host process | 19% | The product's Go client a third, scheduling a fifth, the uplink an eighth, the judge 5% |
+| Attackers | 14% | The kernel making a datagram for each flood packet 55%, curve arithmetic 10% |
+
+Only the report's templates, which every node parsed for 0.6 ms, were cut. Signing the attackers' answers with one fixed nonce would save about 0.7% of the total, by the profile, and was not built.

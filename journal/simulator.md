@@ -50,6 +50,45 @@ what it saved. A sieve that spares dead addresses the directory, with entries un
 
 [drop-path.md](drop-path.md) has the later work on the flood, which made `flood-1000` 1.5 times cheaper.
 
+## After the core was rebuilt
+
+**Problem.** A run of 50,000 nodes had come to cost 8 core-hours and 43 GiB, twice what it did. The aim was 3 core-hours and 28 GiB, with nothing else simulated or judged.
+**It was missed.** A cold start is 18% cheaper, steady running a few percent, and memory is as it was. Nothing larger than 12,000 nodes was timed.
+
+**Why.** In steady running 71% of the time is inside the core, 23% in the lab and 5% in the collector. Look-ups in the prefix memory take 10%, and no other function over 4%.
+The judge takes about 9%, and the barriers 2%. On this AMD EPYC virtual machine a cache miss costs 200 ns near other recent reads and 400 ns elsewhere, in spite of huge pages.
+
+The runs are `liars` with `prefixes` set, seed 1. Each row's versions ran side by side, once, on a busy machine, and all but two left the summary byte for byte the same.
+
+| Change | Nodes, prefixes, seconds | CPU seconds before | After | Kept |
+|---|---|---|---|---|
+| The attackers' slices come from a table of their own (`df44d5c`) | 2,000, 1,500, 120 | 220 | 214 | yes |
+| No allocation in `Pool.Warm`, which made a quarter of all garbage; chunks as slices (`b1dc450`) | 3,000, 3,000, 100 | 321 | 314 | yes |
+| Collect at 50% growth, not 15% (`edce8cd`) | 4,000, 2,000, 110 | 437; 1.9 GiB | 414; 2.5 GiB | with `--memory` |
+| These three, and the new dealer (`62374fa`) | 12,000, 11,000, 60 | 1,388; 8.2 GiB | 1,142; 10.4 GiB | |
+| A prefix's listing inside its entry; lists packed without copying hosts | 3,000, 3,000, 100 | 314 | 301 | no: 32 more lines in the core |
+| The same and `Pool.Warm`, with a small table for the map of seats and an array of the holders' addresses | 2,000, 1,500, 120 | 214 | 200 | no: 62 lines more again |
+| A repeated announcement is skipped for 2 s, known by its cookie (equal statistics, not the same summary) | 4,000, 2,000, 130 | 470 | 445 | no: 26 more lines, and it rests on a habit of the lab's attackers |
+| The judge's directory and the routes are fetched ahead | 4,000, 2,000, 110 | 415 | 414 | no |
+| Profile-guided optimisation | 2,000, 1,500, 120 | 209 | 215 | no |
+| The same without bounds checks, for `GOAMD64=v3` (this one changed the summary) | the same | 209 | 207 | no |
+
+The changes to the core would give about an eighth together. They were left out to keep it small, and were not committed.
+
+**Streaming, again.** Since misses are so dear, a walk by reflection listed each node's tables, and ticks took turns at several ways of loading them (3,000 nodes and prefixes).
+
+| At each step | Saved |
+|---|---|
+| A burst of prefetch instructions over the whole node; the processor drops most of them | nothing |
+| Read the tables under 6 KiB | 2 to 5% |
+| Read the whole node, about 350 KiB | 7 to 8% |
+| Read most small tables, and prefetch the next node a little with every packet | 10% |
+
+With everything read ahead, the rest of the step still took three quarters of its usual time. **So the guess that a step is mostly waiting was wrong,** and no order of
+events can halve it. A tenth does not pay for assembly and `unsafe`.
+
+**Memory** was about 490 KiB a node, live, with 7,800 prefixes: the prefix memory 155, the view 135, filters 45 and the judge's tables 35. Only the last is the lab's.
+
 ## Memory
 
 **Problem.** `tessellate` at 50,000 nodes took 66 GiB, and the machines at hand for many runs had 32. That allows about 600 KiB a node,

@@ -238,17 +238,20 @@ func TestLiveHostGetsIntoAPrefixThatIsFullOfDeadOnes(t *testing.T) {
 	}
 }
 
-// A young node's memory has gaps, and a slice of it would tell a crawl that there are none.
-func TestYoungNodeTellsOfItsLatestFindsAndSendsNoSlice(t *testing.T) {
+// A rare prefix spreads through lists of the latest finds, and a slice would seldom name it.
+func TestOnlyACallerThatIsFarBehindGetsASlice(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 5000, 1)
-	s.hostile, s.hidden = 0, 1
+	s.hostile, s.hidden, s.slicers = 0, 1, 0
 	s.join(Config{})
 	s.passUntil(true, time.Minute)
 	s.victim.SetSeeds(s.now, []prefix.Host{public(0)})
 	s.pass(2 * time.Second)
-	reply := s.victim.pull(public(6000), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets})
+	reply := s.victim.pull(public(6000), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets, Known: 4000})
 	if found := slices.Contains(reply.Tips.AppendHosts(nil), public(0)); !found || reply.Flags&wire.Sliced != 0 {
 		t.Errorf("its list has flags %#x; it names the latest find: %v", reply.Flags, found)
+	}
+	if reply = s.victim.pull(public(6001), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets, Known: 3000}); reply.Flags&wire.Sliced == 0 {
+		t.Error("a caller that is far behind gets no slice")
 	}
 }

@@ -54,7 +54,7 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 		return
 	}
 	tips, flags := c.learn.List(from, p)
-	if !c.serving {
+	if !c.serving || c.learn.Learning() {
 		flags |= wire.CatchingUp
 	}
 	c.x.Send(local, from, &wire.Packet{Kind: wire.Peers, Flags: flags | c.self.ReplyFlags(), Cookie: c.x.CookieFor(from), Nonce: p.Nonce, Tips: tips})

@@ -37,6 +37,22 @@ func (c *coverage) hold(s wire.Slice, until time.Duration) {
 	}
 }
 
+// extent returns the part of a slice that its tips fill, and the size of the sender's whole
+// memory by that part. A list that ends early does so inside the last bucket that it names.
+func extent(asked wire.Slice, tips []tip, early bool) (filled wire.Slice, size int) {
+	var named [wire.Buckets]int
+	filled, size = asked, len(tips)
+	if early {
+		filled.Count = 0
+		for _, t := range tips {
+			named[t.position]++
+			filled.Count = max(filled.Count, uint16(t.position))
+		}
+		size -= named[filled.Count]
+	}
+	return filled, size * wire.Buckets / max(filled.Width(), 1)
+}
+
 func (c *coverage) cover(s wire.Slice, size int) {
 	for i := range s.Width() {
 		b := s.First + uint8(i)

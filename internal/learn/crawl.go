@@ -80,124 +80,78 @@ func (l *Learner) advanceCrawl() {
 		c.leads = nil
 		return
 	}
-	for len(c.leads) > 0 && c.leads[0].worth == fullWorth && l.crawling() && c.anyOpen(now, l.need.Prefixes) && c.pulls.Take(now) {
-		l.pull(c.takeLead(0))
-	}
-	// A stuck node's way out may be any of its callers.
-	for i := c.firstWithNews(); i >= 0 && (c.leads[i].worth >= eagerNews || l.stuck()) && c.eager.Take(now); i = c.firstWithNews() {
-		l.pull(c.takeLead(i))
+	for len(c.leads) > 0 {
+		// A stuck node's way out may be any of its callers.
+		if worth := c.leads[0].worth; worth == fullWorth && !l.crawling() {
+			c.leads = c.leads[1:]
+		} else if worth == fullWorth && c.anyOpen(now, l.need.Prefixes) && c.pulls.Take(now) || worth < fullWorth && (worth >= eagerNews || l.stuck()) && c.eager.Take(now) {
+			l.crawlAt(c.takeLead())
+		} else {
+			break
+		}
 	}
 	if now < c.nextPull {
 		return
 	}
-	if c.nextPull = now + time.Second; !l.need.Serving || !l.mature {
+	if c.nextPull = now + time.Second; !l.need.Serving || now-c.news < 4*dryTime {
 		c.nextPull = now + time.Second/2
 	}
 	// Leads are few and may all be hostile, so the draws get every other turn.
 	peer, ok := l.view.RandomHolder()
 	if len(c.leads) > 0 && !l.need.Serving && (!ok || l.x.Random.IntN(2) == 0) {
-		peer, ok = c.takeLead(0), true
+		peer, ok = c.takeLead(), true
 	}
 	if ok {
-		l.pull(peer)
+		l.crawlAt(peer)
 	}
 }
 
-// firstWithNews returns the position of the best lead that is not from a full slice, or -1.
-func (c *crawl) firstWithNews() int {
-	return slices.IndexFunc(c.leads, func(l lead) bool { return l.worth < fullWorth })
-}
-
-func (c *crawl) takeLead(i int) exchange.Contact {
-	peer := c.leads[i].Contact
-	c.leads = slices.Delete(c.leads, i, i+1)
+func (c *crawl) takeLead() exchange.Contact {
+	peer := c.leads[0].Contact
+	c.leads = c.leads[1:]
 	return peer
 }
 
-// pull asks a peer for a slice that is missing, or else for the hosts that it has last heard from.
-func (l *Learner) pull(peer exchange.Contact) {
+// crawlAt asks a peer for a slice that is missing, or else for the hosts that it has last heard from.
+func (l *Learner) crawlAt(peer exchange.Contact) {
 	var slice wire.Slice
 	if l.crawling() {
 		slice = l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
 	}
 	l.crawl.hold(slice, l.x.Now()+answerTime)
-	l.askList(peer, slice, false, func(r *exchange.Reply) {
-		if r != nil {
-			l.crawl.hold(slice, l.x.Now())
-			l.readList(slice, r, nil)
-		}
+	l.pull(peer, wire.Crawl, slice, nil)
+}
+
+// pull asks a peer for a list, and reads it. If the peer is a seed, report hears how that goes.
+func (l *Learner) pull(peer exchange.Contact, flags wire.Flags, slice wire.Slice, report func(SeedState)) {
+	held, _ := l.pool.Count(slice)
+	slice.Known = uint16(l.need.Answering * float64(held))
+	seed := report != nil
+	if !seed {
+		report = func(SeedState) {}
+	}
+	l.x.Ask(exchange.Request{
+		Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags | wire.Long | l.self.PullFlags(peer), Slice: slice, Insist: seed,
+		Done: func(r *exchange.Reply) {
+			if r == nil {
+				report(SeedSilent)
+				return
+			}
+			report(SeedCrawling)
+			l.read(slice, r, seed, report)
+		},
 	})
 }
 
-func (l *Learner) askList(peer exchange.Contact, slice wire.Slice, insist bool, done func(*exchange.Reply)) {
-	flags := wire.Crawl | wire.Long | l.self.PullFlags(peer)
-	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags, Slice: slice, Insist: insist, Done: done})
-}
-
-// readList takes the reply to askList. Verdict, if set, hears whether its hosts answer.
-func (l *Learner) readList(asked wire.Slice, r *exchange.Reply, verdict func(passed bool)) {
-	if r.Flags&wire.Sliced == 0 {
-		l.readFirstHand(r.Tips, verdict)
-	} else {
-		l.readSlice(asked, r, verdict)
-	}
-}
-
-// readSlice takes a part of a peer's memory. Attackers hold only their share of a slice's
-// prefixes, and so have few baits: all its news is audited as one.
-func (l *Learner) readSlice(asked wire.Slice, r *exchange.Reply, verdict func(bool)) {
-	position := func(h prefix.Host) int { return int(Bucket(&l.x.Rules, h) - asked.First) }
-	keep := func(h prefix.Host) bool { return position(h) < asked.Width() }
-	l.read(r.Tips, keep)
-	covered, listed := asked, len(l.tips)
-	if r.Flags&wire.More != 0 {
-		var named [wire.Buckets]int
-		covered.Count = 0
-		for _, t := range l.tips {
-			at := position(t.host)
-			named[at]++
-			covered.Count = max(covered.Count, uint16(at))
-		}
-		listed -= named[covered.Count]
-	}
-	// size is that of the sender's whole memory, by this part of it.
-	size := 0
-	if covered.Count > 0 {
-		size = listed * wire.Buckets / covered.Width()
-	}
-	full := size >= l.crawl.fullSize(l.need.Prefixes)
-	passed := func(prefixes int) int {
-		worth := l.foundNews(prefixes)
-		if l.crawl.cover(covered, size); full {
-			return fullWorth
-		}
-		return worth
-	}
-	prefixes, places := l.count(newPrefixes), l.count(newPlaces)
-	if prefixes <= freePrefixes && places <= freePlaces {
-		l.admitFree(l.freePrefixes(), places)
-		if passed(0); verdict != nil {
-			verdict(true)
-		}
-		return
-	}
-	if full {
-		l.crawl.hold(covered, l.x.Now()+auditTime)
-	}
-	l.admitFree(0, 0)
-	l.audit(&audit{list: r.Tips, keep: keep, kinds: newPrefixes | newPlaces, verdict: verdict, passed: passed})
-}
-
-// foundNews accounts for the new prefixes in l.tips, and returns what their hosts are worth as leads.
-func (l *Learner) foundNews(prefixes int) int {
-	if prefixes > leastNews && prefixes*newsRatio > len(l.tips) {
-		if l.x.Now()-l.crawl.news >= dryTime {
+// noteNews accounts for a list of so many tips.
+func (c *crawl) noteNews(now time.Duration, news, tips int) {
+	if news > leastNews && news*newsRatio > tips {
+		if now-c.news >= dryTime {
 			// What an earlier crawl covered says nothing of this news.
-			l.crawl.coverage = newCoverage(l.x.Now())
+			c.coverage = newCoverage(now)
 		}
-		l.crawl.news = l.x.Now()
+		c.news = now
 	}
-	return min(prefixes, fullWorth-1)
 }
 
 // Bucket returns the part of a memory that a host belongs to.

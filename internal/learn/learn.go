@@ -22,9 +22,6 @@ const (
 	lostRoom = 128
 	lostOdds = 20
 
-	// proofTime is what a good disk may need for its proof. Attackers' lists come sooner.
-	proofTime  = 2 * time.Second
-	matureTime = 15 * time.Second
 	// After staleTime without enough prefixes, in a split or asleep, a node crawls again before it serves.
 	staleTime = 2 * time.Minute
 )
@@ -34,7 +31,9 @@ type Need struct {
 	// Prefixes is the number that the node requires, and Met says that so many answer.
 	Prefixes float64
 	Met      bool
-	Serving  bool
+	// Answering is the share of the remembered prefixes that answer.
+	Answering float64
+	Serving   bool
 }
 
 // Learner is the only writer of new prefixes to the memory.
@@ -47,8 +46,6 @@ type Learner struct {
 	Appeared func(prefix.Host)
 
 	need Need
-	// mature says that the node has served for matureTime without much news, so that its memory is worth slicing.
-	mature bool
 	// served is when the node last began to serve, met when it last had enough prefixes,
 	// and ticked its last second's work.
 	served, met, ticked time.Duration
@@ -59,8 +56,6 @@ type Learner struct {
 	crawl  crawl
 	relay  relay
 	lister lister
-	// tips is the list being read.
-	tips []tip
 }
 
 // New returns a learner that has no seeds yet.
@@ -85,7 +80,6 @@ func (l *Learner) Advance(need Need) {
 		l.met = now
 	}
 	l.need = need
-	l.mature = l.mature || need.Serving && now-max(l.served, l.crawl.news) >= matureTime
 	if l.askSeeds(); l.self.Quiet() {
 		return
 	}
@@ -95,7 +89,9 @@ func (l *Learner) Advance(need Need) {
 	}
 	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
 	l.relay.passSecond(l.pool.Len())
-	l.gossip()
+	if holder, ok := l.view.RandomHolder(); ok && need.Met {
+		l.pull(holder, 0, wire.Slice{}, nil)
+	}
 	l.recallLost()
 }
 
@@ -104,23 +100,9 @@ func (l *Learner) settled() bool { return l.need.Serving && l.x.Now()-l.served >
 
 func (l *Learner) stale() bool { return l.x.Now()-l.met > staleTime }
 
-// gossip pulls from a random slot holder.
-func (l *Learner) gossip() {
-	if holder, ok := l.view.RandomHolder(); ok && l.need.Met {
-		l.x.Ask(exchange.Request{
-			Kind: wire.Pull, To: holder.Host, Cookie: holder.Cookie, Flags: wire.Long | l.self.PullFlags(holder),
-			Done: func(r *exchange.Reply) {
-				if r != nil {
-					l.readFirstHand(r.Tips, nil)
-				}
-			},
-		})
-	}
-}
-
-// hear remembers a tip.
-func (l *Learner) hear(t tip) {
-	switch l.pool.Hear(t.key, t.host) {
+// hear remembers a tip, and reports whether its prefix is new.
+func (l *Learner) hear(t tip, confirmed bool) bool {
+	switch l.pool.Hear(t.key, t.host, confirmed) {
 	case pool.Contested:
 		// Any of the prefix's hosts may be the only live one, so only an answer replaces one.
 		l.probe(t.host)
@@ -128,8 +110,10 @@ func (l *Learner) hear(t tip) {
 		l.view.OfferHost(t.key, t.host)
 	case pool.NewPrefix:
 		l.offerPrefix(t)
+		return true
 	default:
 	}
+	return false
 }
 
 // vouch remembers a host that is known to receive packets, and returns what that was worth.

@@ -59,8 +59,9 @@ func newLister(x *exchange.Exchange) lister {
 // List returns the reply to a pull, until the next call.
 func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.Flags) {
 	s := shape{wholeRoom, pull.Flags&wire.Long != 0, pull.Flags&wire.Crawl == 0}
-	// While a whole network starts, a node's latest finds are what its peers lack.
-	sliced := pull.Slice.Count > 0 && l.mature
+	// A slice is for a caller that is far behind. Others gain more from the latest finds.
+	_, listed := l.pool.Count(pull.Slice)
+	sliced := listed > int(pull.Slice.Known)*5/4+leastNews
 	turn := crawlTurn
 	if sliced {
 		turn = sliceTurn

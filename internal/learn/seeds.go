@@ -125,41 +125,24 @@ func (l *Learner) askSeeds() {
 }
 
 func (l *Learner) askSeed(host prefix.Host) {
+	report := func(state SeedState) {
+		s := findSeed(l.seeds, host)
+		switch {
+		case s == nil || s.State == SeedSelf:
+			return
+		case state == SeedSilent || state == SeedCrawling:
+			s.asking, s.ended, s.retry = false, l.x.Now(), min(max(2*s.retry, firstRetry), silentRetry)
+		case state == SeedDone:
+			s.retry = doneRetry/2 + time.Duration(l.x.Random.Int64N(int64(doneRetry/2)))
+		}
+		s.State = state
+	}
 	l.ping(host, true, func(peer *exchange.Contact) {
 		if peer == nil {
-			l.seedEnded(host, SeedSilent)
+			report(SeedSilent)
 			return
 		}
 		// A seed's slice is the only sample of its side of the network, so it must not be thin.
-		slice := wire.Slice{First: uint8(l.x.Random.Uint32()), Count: wire.Buckets}
-		l.askList(*peer, slice, true, func(r *exchange.Reply) {
-			if r == nil {
-				l.seedEnded(host, SeedSilent)
-				return
-			}
-			l.seedEnded(host, SeedCrawling)
-			young := r.Flags&wire.CatchingUp != 0
-			l.readList(slice, r, func(passed bool) { l.seedAudited(host, passed, young) })
-		})
+		l.pull(*peer, wire.Crawl, wire.Slice{First: uint8(l.x.Random.Uint32()), Count: wire.Buckets}, report)
 	})
-}
-
-func (l *Learner) seedEnded(host prefix.Host, state SeedState) {
-	s := findSeed(l.seeds, host)
-	if s == nil || s.State == SeedSelf {
-		return
-	}
-	s.State, s.asking, s.ended, s.retry = state, false, l.x.Now(), min(max(2*s.retry, firstRetry), silentRetry)
-}
-
-func (l *Learner) seedAudited(host prefix.Host, passed, young bool) {
-	switch s := findSeed(l.seeds, host); {
-	case s == nil || s.State != SeedCrawling:
-	case !passed:
-		s.State = SeedUnreliable
-	case young:
-		s.State = SeedCatchingUp
-	default:
-		s.State, s.retry = SeedDone, doneRetry/2+time.Duration(l.x.Random.Int64N(int64(doneRetry/2)))
-	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
 )
 
 // Capacity is the most prefixes that a pool holds: more than IPv4 has public /16s.
@@ -45,9 +44,7 @@ type Pool struct {
 	table table
 	// wide holds the IPv6 addresses of all entries.
 	wide shelf[[2]uint64]
-	// listed counts the listings by bucket.
-	listings listings
-	listed   [wire.Buckets]uint16
+	listings
 	bucketOf func(prefix.Host) uint8
 	// When more prefixes exist than fit, the pool keeps those whose secret rank
 	// is at most bar. Attackers are heard first and most often, so any other
@@ -153,12 +150,13 @@ func (p *Pool) Warm(keys []prefix.Key) {
 	p.warmed += uint64(sum) + t.fetch(entries)
 }
 
-// Hear records hearsay, and returns what it was worth.
-func (p *Pool) Hear(key prefix.Key, h prefix.Host) Novelty {
+// Hear records hearsay, and returns what it was worth. The host is confirmed if the
+// caller says so, or if it was heard of before.
+func (p *Pool) Hear(key prefix.Key, h prefix.Host, confirmed bool) Novelty {
 	var e entry
 	novelty, cell := p.hear(key, h, &e)
-	if e.bits != 0 && novelty == Known {
-		p.list(cell, p.place(&e, h), h)
+	if place := p.place(&e, h); place >= 0 && (confirmed || novelty == Known) {
+		p.list(cell, place)
 	}
 	return novelty
 }
@@ -176,6 +174,7 @@ func (p *Pool) hear(key prefix.Key, h prefix.Host, e *entry) (Novelty, Cell) {
 		e.bits = uint64(key)
 		p.put(e, 0, h)
 		cell = p.table.add(e)
+		p.enter(cell, p.bucketOf(h))
 	case FreePlace:
 		p.put(e, e.count(), h)
 		p.table.save(cell, e)
@@ -183,7 +182,7 @@ func (p *Pool) hear(key prefix.Key, h prefix.Host, e *entry) (Novelty, Cell) {
 		if i := p.weakest(e, h); i < Places {
 			p.put(e, i, h)
 			p.table.save(cell, e)
-			p.list(cell, 0, p.host(e, 0))
+			p.list(cell, 0)
 		}
 	case Known, Contested:
 	}
@@ -228,13 +227,11 @@ func (p *Pool) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 	if wasProven {
 		e.bits &^= provenBit
 	}
-	if p.unlist(cell) && last > 0 {
-		p.list(cell, 0, p.host(&e, 0))
-	}
 	if last == 0 {
-		p.table.remove(cell)
+		p.remove(cell)
 		p.relax()
 	} else {
+		p.places[cell] = min(p.places[cell], 1)
 		p.table.save(cell, &e)
 	}
 	return wasProven || last == 0
@@ -250,8 +247,7 @@ func (p *Pool) anchor(cell Cell, e *entry, h prefix.Host) {
 	e.swap(0, i)
 	e.bits |= provenBit
 	p.table.save(cell, e)
-	p.unlist(cell)
-	p.list(cell, 0, h)
+	p.list(cell, 0)
 }
 
 func (p *Pool) barred(key prefix.Key) bool {
@@ -268,8 +264,7 @@ func (p *Pool) makeRoom() {
 				for i := range e.count() {
 					p.clear(&e, i)
 				}
-				p.unlist(cell)
-				p.table.remove(cell)
+				p.remove(cell)
 			}
 		}
 	}

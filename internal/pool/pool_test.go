@@ -28,7 +28,7 @@ func host(group, subnet int) prefix.Host {
 	return prefix.V4(uint32(group)<<16|uint32(subnet)<<8|1, 1)
 }
 
-func (p *Pool) rumour(h prefix.Host) { p.Hear(rules.Of(h), h) }
+func (p *Pool) rumour(h prefix.Host) { p.Hear(rules.Of(h), h, false) }
 
 func (p *Pool) contents() map[prefix.Key][]prefix.Host {
 	all := map[prefix.Key][]prefix.Host{}
@@ -66,7 +66,7 @@ func TestClassifyForetellsHear(t *testing.T) {
 		h.Port += uint16(random.IntN(9) / 4) // two usual ports and a rare third
 		key := new(prefix.Rules).Of(h)
 		foretold := p.Classify(key, h)
-		if got := p.Hear(key, h); got != foretold {
+		if got := p.Hear(key, h, false); got != foretold {
 			t.Fatalf("%v was classified as %d, and heard as %d", h, foretold, got)
 		}
 		if seen[foretold] = true; random.IntN(2) == 0 {
@@ -95,7 +95,7 @@ func matchAMap(t *testing.T, rules prefix.Rules) {
 		}
 		switch random.IntN(8) {
 		case 0:
-			p.Hear(key, h)
+			p.Hear(key, h, false)
 		case 1:
 			p.Vouch(key, h)
 		case 2:

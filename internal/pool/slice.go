@@ -10,41 +10,44 @@ import (
 // listings say what the node passes on of each prefix, when asked for a slice of its memory.
 //
 // If nodes passed on whatever they were told, every ghost that got past one node
-// would reach all. So a prefix is listed only once the node has heard from it, or of
-// it twice, and by the host that was last so confirmed, which is the likeliest to be live.
+// would reach all. So a prefix is listed only once a host there is confirmed, and by
+// the host that was confirmed last, which is the likeliest to be live.
 type listings struct {
 	// places has that host's for each cell, plus one, or zero if the prefix is not listed.
 	places []uint8
 	// buckets is an array of its own, so that it can be searched many cells at a time.
 	buckets []uint8
+	// held and listed count the prefixes in each bucket.
+	held, listed [wire.Buckets]uint16
 }
 
-// list confirms the host in a place.
-func (p *Pool) list(cell Cell, place int, h prefix.Host) {
-	l := &p.listings
-	if p.isListed(cell) && int(l.places[cell]) == place+1 {
-		return
+// enter puts a new prefix, not yet listed, in its bucket.
+func (l *listings) enter(cell Cell, bucket uint8) {
+	if int(cell) == len(l.places) {
+		l.places, l.buckets = append(l.places, 0), append(l.buckets, 0)
 	}
-	p.unlist(cell)
-	if missing := int(cell) + 1 - len(l.places); missing > 0 {
-		l.places, l.buckets = append(l.places, make([]uint8, missing)...), append(l.buckets, make([]uint8, missing)...)
-	}
-	l.places[cell], l.buckets[cell] = uint8(place+1), p.bucketOf(h)
-	p.listed[l.buckets[cell]]++
+	l.buckets[cell] = bucket
+	l.held[bucket]++
 }
 
-// unlist reports whether the prefix was listed.
-func (p *Pool) unlist(cell Cell) bool {
-	if !p.isListed(cell) {
-		return false
-	}
-	p.listed[p.listings.buckets[cell]]--
-	p.listings.places[cell] = 0
-	return true
+// list confirms the host in a place. Place -1 takes the prefix off the list.
+func (l *listings) list(cell Cell, place int) {
+	l.listed[l.buckets[cell]] += uint16(min(place+1, 1) - min(int(l.places[cell]), 1))
+	l.places[cell] = uint8(place + 1)
 }
 
-func (p *Pool) isListed(cell Cell) bool {
-	return int(cell) < len(p.listings.places) && p.listings.places[cell] != 0
+func (p *Pool) remove(cell Cell) {
+	p.list(cell, -1)
+	p.held[p.buckets[cell]]--
+	p.table.remove(cell)
+}
+
+// Count returns how many prefixes of a slice are held, and how many of those are listed.
+func (p *Pool) Count(s wire.Slice) (held, listed int) {
+	for i := range s.Width() {
+		held, listed = held+int(p.held[s.First+uint8(i)]), listed+int(p.listed[s.First+uint8(i)])
+	}
+	return held, listed
 }
 
 // AppendSlice appends a host of each listed prefix in a slice, bucket by bucket, up
@@ -56,7 +59,7 @@ func (p *Pool) AppendSlice(hosts []prefix.Host, s wire.Slice, limit int) (_ []pr
 		bucket := s.First + uint8(i)
 		total += int(p.listed[bucket])
 		for cell := 0; len(cells) < min(total, limit); cell++ {
-			if cell += bytes.IndexByte(p.listings.buckets[cell:], bucket); p.isListed(Cell(cell)) {
+			if cell += bytes.IndexByte(p.buckets[cell:], bucket); p.places[cell] != 0 {
 				cells, entries = append(cells, Cell(cell)), append(entries, p.table.at(Cell(cell)))
 			}
 		}
@@ -65,7 +68,7 @@ func (p *Pool) AppendSlice(hosts []prefix.Host, s wire.Slice, limit int) (_ []pr
 	var e entry
 	for _, cell := range cells {
 		p.table.load(cell, &e)
-		hosts = append(hosts, p.host(&e, int(p.listings.places[cell]-1)))
+		hosts = append(hosts, p.host(&e, int(p.places[cell]-1)))
 	}
 	return hosts, total > limit
 }

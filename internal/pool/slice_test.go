@@ -45,7 +45,7 @@ func TestSliceIsItsBucketsInOrderWhateverCameBefore(t *testing.T) {
 			h := host(random.IntN(700), random.IntN(2*Places))
 			switch key := rules.Of(h); random.IntN(6) {
 			case 0:
-				p.Hear(key, h)
+				p.Hear(key, h, false)
 			case 1:
 				p.Vouch(key, h)
 			case 2:

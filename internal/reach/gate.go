@@ -14,7 +14,8 @@ import "time"
 
 const (
 	// longestWait bounds how long a node that has its proof waits to learn more.
-	longestWait = 6 * time.Second
+	longestWait = 8 * time.Second
+	soundShare  = 0.85
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
@@ -40,7 +41,8 @@ const (
 	// Proven: they do. Attackers are found first, so a node that served at once would
 	// draw the most that the floor allows. It waits while the memory still grows.
 	Proven
-	// Filling: every slot is being drawn afresh.
+	// Filling: every slot is being drawn afresh. A view follows new prefixes, but not new
+	// hosts for dead ones. So this overlaps the wait only if soundShare of the memory answers.
 	Filling
 	// Serving: those draws have borne the proof out.
 	Serving
@@ -59,7 +61,7 @@ type Gate struct {
 	Size  Size
 
 	phase Phase
-	// entered is when the phase began, and advanced the last step.
+	// entered is when the proof came, and advanced the last step.
 	entered, advanced time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
@@ -100,11 +102,11 @@ func (g *Gate) Advance(now time.Duration, p Progress) (redraw bool) {
 	case g.phase == Unproven:
 		g.phase, g.entered = Proven, now
 	}
-	switch {
-	case g.phase == Proven && (!p.Learning || now-g.entered >= longestWait):
+	switch waited := !p.Learning || now-g.entered >= longestWait; {
+	case g.phase == Proven && (waited || g.Meter.Share() >= soundShare):
 		g.phase = Filling
 		g.Meter.discard(now)
-	case g.phase == Filling && p.Filled && g.Meter.bearsOut(required):
+	case g.phase == Filling && waited && p.Filled && g.Meter.bearsOut(required):
 		g.phase, g.joining = Serving, now
 	}
 	g.cutOff = g.phase != Serving && (g.cutOff || g.Meter.verdict == tooFew && now >= g.joining)

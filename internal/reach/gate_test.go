@@ -137,7 +137,7 @@ func TestEstimateIsSteadyAndFollowsAChange(t *testing.T) {
 }
 
 func TestProgressCanOnlyDelay(t *testing.T) {
-	r := newRig(t, 1, 667, 1000, 1000)
+	r := newRig(t, 1, 667, 1300, 1000)
 	r.progress = Progress{Learning: true}
 	r.until(Proven, 5*time.Second)
 	if waited := r.until(Filling, longestWait+step); waited < longestWait {
@@ -150,10 +150,46 @@ func TestProgressCanOnlyDelay(t *testing.T) {
 	}
 }
 
+func TestViewOfASoundMemoryIsDrawnDuringTheWait(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.progress.Learning = true
+	r.until(Filling, 2*time.Second)
+	r.while(false, longestWait-step)
+	if r.until(Serving, 2*step); r.redraws != 1 {
+		t.Errorf("it drew %d views", r.redraws)
+	}
+}
+
+// A refusing node states its reach with each partial round, from the first.
+func TestEstimateIsCloseAtTheMomentOfACut(t *testing.T) {
+	off := 0
+	for seed := range uint64(1000) {
+		r := newRig(t, seed, 48, 72, 72)
+		r.until(Serving, 10*time.Second)
+		r.while(true, 10*time.Second)
+		r.live = 25
+		if r.until(Unproven, time.Minute); math.Abs(r.Meter.Live()-r.live) > 0.1*72 {
+			off++
+		}
+	}
+	if off > 50 {
+		t.Errorf("%d of 1,000 are over 10 points out", off)
+	}
+}
+
+func TestEstimateFollowsAMemoryThatGrowsButOnlyTriesProveIt(t *testing.T) {
+	r := newRig(t, 1, 667, 700, 700)
+	r.until(Serving, 10*time.Second)
+	r.population, r.live = 1000, 1000
+	if r.while(true, time.Second); r.Meter.Live() < 950 || r.Meter.Proven() > 800 {
+		t.Errorf("it states %v, and has proved %v", r.Meter.Live(), r.Meter.Proven())
+	}
+}
+
 // The cut comes between the proof and the view.
 func TestViewMustBearOutTheProof(t *testing.T) {
 	for seed := range uint64(20) {
-		r := newRig(t, seed, 667, 1000, 1000)
+		r := newRig(t, seed, 667, 1300, 1000)
 		r.progress.Learning = true
 		r.until(Proven, 5*time.Second)
 		r.while(false, longestWait-2*step)
@@ -163,12 +199,12 @@ func TestViewMustBearOutTheProof(t *testing.T) {
 }
 
 func TestAnswersToEarlierTriesDoNotCountForANewView(t *testing.T) {
-	r := newRig(t, 1, 667, 1000, 1000)
+	r := newRig(t, 1, 667, 1300, 1000)
 	r.progress.Learning = true
 	r.until(Proven, 5*time.Second)
 	r.now += step
 	for range 1000 {
-		r.answers[r.now+step] = append(r.answers[r.now+step], r.Meter.Try(r.now, 1000))
+		r.answers[r.now+step] = append(r.answers[r.now+step], r.Meter.Try(r.now, 1300))
 	}
 	r.now -= step
 	r.progress.Learning, r.live = false, 100

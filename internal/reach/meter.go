@@ -23,12 +23,8 @@ const (
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
-	// steadyTries give an estimate within 2%, if they are no older than staleTicks.
-	// The run that shows a cut is drawn back
-	// toward the requirement as if by pickedTries that met it.
+	// steadyTries give an estimate within 2%.
 	steadyTries = 560
-	staleTicks  = 56
-	pickedTries = 6
 )
 
 type verdict uint8
@@ -75,7 +71,9 @@ type Meter struct {
 	// Answers to tries from before the last discard do not count either.
 	discards uint32
 	verdict  verdict
-	live     count
+	// live is the estimate, which is for a memory of sampled prefixes. By now it has population.
+	live                count
+	sampled, population float64
 }
 
 // Try is one draw of a prefix.
@@ -89,7 +87,7 @@ type Try struct {
 func (m *Meter) Try(now time.Duration, population float64) Try {
 	m.turn(now)
 	t := m.at(m.newest)
-	t.tries++
+	t.tries, m.population = t.tries+1, population
 	t.tried += float32(population)
 	return Try{m.newest, m.discards, float32(population)}
 }
@@ -105,12 +103,29 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 	}
 }
 
-// Live returns the estimated number of live prefixes.
-func (m *Meter) Live() float64 { return m.live.all }
+// Proven returns the number of live prefixes that the tries show.
+func (m *Meter) Proven() float64 { return m.live.all }
+
+// Share returns the share of the remembered prefixes that answer, or 1 if that is not known.
+func (m *Meter) Share() float64 {
+	if m.sampled == 0 {
+		return 1
+	}
+	return m.live.all / m.sampled
+}
+
+// Live returns the likeliest number of live prefixes. It takes those that were learned
+// since the tries to answer like the rest, so it is for stating, and decides nothing.
+func (m *Meter) Live() float64 {
+	if m.sampled == 0 {
+		return 0
+	}
+	return min(max(m.live.all, m.Share()*m.population), m.population)
+}
 
 func (m *Meter) restart(now time.Duration) {
 	m.discard(now)
-	m.verdict, m.live = undecided, count{}
+	m.verdict, m.live, m.sampled = undecided, count{}, 0
 }
 
 // discard drops the tries made so far.
@@ -123,7 +138,7 @@ func (m *Meter) discard(now time.Duration) {
 // proves revises the verdict, and reports whether it is that enough prefixes answer.
 func (m *Meter) proves(now time.Duration, required float64) bool {
 	m.turn(now)
-	defer m.estimate(required)
+	defer m.estimate()
 	// Tries that are still open can only raise the estimate, so they may already
 	// show that there is enough, but not that there are too few.
 	side, first := m.firstSignificant(patience, required)
@@ -151,14 +166,10 @@ func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
 	return undecided, 0
 }
 
-// bearsOut reports whether all the tries since the last discard agree that there is enough.
+// bearsOut reports whether the tries since the last discard agree that there is enough.
 func (m *Meter) bearsOut(required float64) bool {
-	for _, age := range [...]int64{1, patience} {
-		if all := m.all(age); all.tries > 0 && all.live() >= threshold(required) {
-			return true
-		}
-	}
-	return false
+	steady := m.steady()
+	return steady.tries > 0 && steady.live() >= threshold(required)
 }
 
 // doubts reports whether the latest tries suggest a change of verdict that they can't yet prove.
@@ -182,35 +193,27 @@ func (m *Meter) latest(age int64) tally {
 	return tally{}
 }
 
-// estimate sets live from the latest tries since the verdict last changed.
-func (m *Meter) estimate(required float64) {
-	// Until some tries have had their time, those of a second ago give a lower bound.
-	age := int64(patience)
-	if m.newest-m.oldest < patience {
-		age = patience / 4
-	}
-	var latest tally
-	for first, sum := range m.runs(age) {
-		// A node that lacks its proof draws slowly, and would take a minute to see a change.
-		if latest = sum; sum.tries >= steadyTries || m.verdict != enough && m.newest-first >= staleTicks {
-			break
-		}
-	}
-	if latest.tries == 0 {
-		return
-	}
-	if m.live = latest.count(); m.verdict == tooFew {
-		// The first of these tries were picked for being low.
-		m.live.all += max(0, required-m.live.all) * pickedTries / float64(latest.tries+pickedTries)
+func (m *Meter) estimate() {
+	if steady := m.steady(); steady.tries > 0 {
+		m.live, m.sampled = steady.count(), float64(steady.tried/steady.tries)
 	}
 }
 
-// all sums the tries that are at least age ticks old, if there are enough to say anything.
-func (m *Meter) all(age int64) (all tally) {
-	for _, sum := range m.runs(age) {
-		all = sum
+// steady sums up to steadyTries since the verdict last changed. Open tries can only raise
+// the estimate, so they are included if they already do.
+func (m *Meter) steady() (best tally) {
+	for _, age := range [...]int64{patience, patience / 4, 1} {
+		var latest tally
+		for _, sum := range m.runs(age) {
+			if latest = sum; sum.tries >= steadyTries {
+				break
+			}
+		}
+		if best.tries == 0 || latest.live() > best.live() {
+			best = latest
+		}
 	}
-	return all
+	return best
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the

@@ -23,7 +23,7 @@ func filled(groups int) *View {
 
 func (v *View) hold(i int, p *Peer) {
 	v.slots[i].ends = time.Hour
-	v.put(i, p, exchange.Contact{Host: p.Host})
+	v.put(i, &exchange.Reply{Peer: *p, Contact: exchange.Contact{Host: p.Host}})
 }
 
 // The client's count of samples wraps on the way.

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
@@ -26,8 +27,7 @@ const (
 	slowestFill = 3750 * time.Millisecond
 	// leastDraws keeps a node with few draws a second from being slow to find its proof.
 	leastDraws = 20
-	// A memory too small for a proof gets idleDraws, unless the node is cut off and must
-	// state its reach. It gets fewer if a few hosts would get them all.
+	// A young node whose memory is too small for a proof makes idleDraws.
 	idleDraws = 6
 )
 
@@ -35,30 +35,29 @@ const (
 type attempt struct {
 	hosts                [pool.Places]prefix.Host
 	count, asked, failed uint8
+	answered             bool
 	try                  reach.Try
 }
 
 // search is a slot's quest for its next holder.
 type search struct {
 	// attempt is nil between two prefixes, and once the successor is verified.
-	attempt   *attempt
-	successor *exchange.Reply
+	attempt *attempt
+	// guest, if set, has entered the memory since, and outranks the successor.
+	successor, guest *exchange.Reply
 }
 
 // Advance reseeds and seats the slots that are due.
 func (v *View) Advance() {
 	now := v.x.Now()
-	// A node that lacks its proof makes up for no silence.
 	rate, most := float64(2*v.draws), float64(len(v.slots))
 	if v.gate.Phase() < reach.Filling {
-		rate, most = float64(max(v.draws, leastDraws)), leastDraws/2
-	}
-	if population := v.pool.Population(); v.gate.Phase() == reach.Unproven && population < v.gate.Size.Required() {
-		if most = min(most, max(2, population/4)); v.gate.CutOff() {
-			rate = min(rate, population/2)
-		} else {
-			rate = min(idleDraws, population/4)
+		// It makes up for no silence, and a few hosts must not get all of its tries.
+		population := v.pool.Population()
+		if rate = min(float64(max(v.draws, leastDraws)), population/2); population < v.gate.Size.Required() && !v.gate.CutOff() {
+			rate = min(rate, idleDraws)
 		}
+		most = max(rate/2, 2)
 	}
 	v.tries, v.advanced = min(v.tries+rate*(now-v.advanced).Seconds(), most), now
 	start := v.x.Random.IntN(len(v.slots))
@@ -105,7 +104,7 @@ func (v *View) Redraw() {
 
 // vacate empties a slot, whose next holder is to sit from a time, for a term.
 func (v *View) vacate(i int, from, term time.Duration) {
-	v.put(i, &Peer{}, exchange.Contact{})
+	v.put(i, &exchange.Reply{})
 	v.slots[i], v.alarms[i] = slot{ends: from, term: term}, from-notice
 	v.seatings[i]++
 }
@@ -149,7 +148,7 @@ func (v *View) tryPrefix(i int) {
 
 func (v *View) tryHost(i int) {
 	s := &v.slots[i]
-	search, a := s.search, s.search.attempt
+	a := s.search.attempt
 	host := a.hosts[a.asked]
 	if a.asked++; a.asked < a.count {
 		v.alarms[i] = v.x.Now() + hedge/time.Duration(a.asked)
@@ -158,16 +157,15 @@ func (v *View) tryHost(i int) {
 	}
 	v.challenge(host, func(r *exchange.Reply) {
 		switch {
-		case s.search != search || search.attempt != a:
+		case s.search == nil || s.search.attempt != a:
 		case r != nil:
-			successor := *r
-			search.attempt, search.successor, v.alarms[i] = nil, &successor, s.ends
+			s.search.attempt, s.search.successor, v.alarms[i] = nil, new(*r), s.ends
 			v.gate.Meter.Answered(a.try, !host.Is4())
 			v.pool.Prove(r.Peer.Prefix, host)
 			v.hooks.Drawn(r)
 		default:
 			if a.failed++; a.failed == a.count {
-				search.attempt = nil
+				s.search.attempt = nil
 			}
 			if a.failed == a.asked {
 				v.alarms[i] = v.x.Now()
@@ -199,7 +197,7 @@ func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
 func (v *View) seat(i int) {
 	s := &v.slots[i]
 	s.ends, s.term = v.x.Now()+s.term, v.tenure
-	v.put(i, &s.search.successor.Peer, s.search.successor.Contact)
+	v.put(i, cmp.Or(s.search.guest, s.search.successor))
 	s.search, s.contest = nil, contest{}
 	v.seatings[i]++
 	v.x.Counters.Seatings++

@@ -30,18 +30,23 @@ type contest struct {
 	held uint8
 }
 
-// OfferPrefix lets a prefix that has just entered the memory take a slot. It outranks
-// any one holder with the chance that it is the best of all live prefixes, so the view
-// stays uniform while the memory grows. It takes at most one slot, and a prefix leaves
+// OfferPrefix lets a prefix that has just entered the memory take slots. It outranks any one
+// slot's choice with the chance that it is the best of all prefixes, so the view stays uniform
+// while the memory grows. Once the node serves it takes at most one, and a prefix leaves
 // the memory only by giving up a seat, so leaving and returning gains nothing.
 func (v *View) OfferPrefix(key prefix.Key, host prefix.Host) {
-	if _, seated := v.seated[key]; seated || v.gate.Phase() != reach.Serving {
+	if _, seated := v.seated[key]; seated || v.gate.Phase() < reach.Filling {
 		return
 	}
-	if i := v.x.Random.IntN(max(int(v.gate.Meter.Live()), len(v.slots))); i < len(v.slots) && v.slots[i].search == nil && v.takeTry() {
-		v.invite(i, host, 0)
+	for i := v.x.Random.IntN(max(int(v.pool.Population()), 1)); i < len(v.slots); i += max(int(v.pool.Population()), 1) {
+		if v.invite(i, host, 0); v.gate.Phase() == reach.Serving {
+			return
+		}
 	}
 }
+
+// Behind reports whether the view has yet to follow the memory's growth, in over a twentieth of its slots.
+func (v *View) Behind() bool { return v.invited > len(v.slots)/20 }
 
 // Wants reports whether a host that has no place in the memory leads a slot's next contest.
 func (v *View) Wants(key prefix.Key, host prefix.Host) bool { return v.led(key, host) != nil }
@@ -91,14 +96,23 @@ func (v *View) holdContest(i int) {
 	v.awaitContest(i)
 }
 
-// invite gives a host the rest of a slot's tenure, once it is verified, and if
-// the slot is then still that of the given prefix. Zero stands for any.
+// invite makes a host a slot's choice, once it is verified, if the slot's seed is then the
+// same, and it is still that of the given prefix. Zero stands for any.
 func (v *View) invite(i int, host prefix.Host, within prefix.Key) {
-	seating := v.seatings[i]
+	s := &v.slots[i]
+	seed := s.ranking.seed
+	if s.search == nil && s.holder.Prefix == 0 {
+		return
+	}
+	v.invited++
 	v.challenge(host, func(r *exchange.Reply) {
-		if r != nil && v.seatings[i] == seating && (within == 0 || within == v.slots[i].holder.Prefix) {
-			v.slots[i].rival = prefix.Host{}
-			v.put(i, &r.Peer, r.Contact)
+		switch v.invited--; {
+		case r == nil || s.ranking.seed != seed || within != 0 && within != s.holder.Prefix:
+		case s.search != nil:
+			s.search.guest = new(*r)
+		default:
+			s.rival = prefix.Host{}
+			v.put(i, r)
 		}
 	})
 }

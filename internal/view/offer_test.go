@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/sign"
@@ -29,7 +30,7 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		"nothing changes":         {guest.Prefix, func(*View) {}, true},
 		"another prefix takes it": {guest.Prefix, func(v *View) { v.hold(0, peer(2, 0)) }, false},
 		"its tenure ends": {0, func(v *View) {
-			v.slots[0].search = &search{successor: &exchange.Reply{Peer: *peer(2, 0)}}
+			v.slots[0].ranking, v.slots[0].search = NewRanking(keyed.New(v.x.Random)), &search{successor: &exchange.Reply{Peer: *peer(2, 0)}}
 			v.seat(0)
 		}, false},
 	} {

@@ -19,11 +19,11 @@ func (v *View) Poll(count int) {
 		kind = wire.Challenge
 	}
 	for range count {
-		a, live := v.drawPrefix(&ranking), false
+		a := v.drawPrefix(&ranking)
 		for _, host := range a.hosts[:a.count] {
 			v.x.Ask(exchange.Request{Kind: kind, To: host, Insist: kind == wire.Challenge, Done: func(r *exchange.Reply) {
-				if r != nil && r.Flags&wire.NotServing == 0 && !live {
-					live = true
+				if r != nil && r.Flags&wire.NotServing == 0 && !a.answered {
+					a.answered = true
 					v.gate.Meter.Answered(a.try, !host.Is4())
 				}
 			}})

@@ -62,6 +62,8 @@ type View struct {
 	tries float64
 	// advanced is the last step, and redrawn when the view was last drawn afresh.
 	advanced, redrawn time.Duration
+	// invited counts the invitations that are open.
+	invited int
 	// shared is the client of callers that have none.
 	shared Client
 }
@@ -117,12 +119,12 @@ func (v *View) RandomHolder() (exchange.Contact, bool) {
 }
 
 // put makes a verified peer the holder of a slot, until the tenure ends.
-func (v *View) put(i int, peer *Peer, contact exchange.Contact) {
-	s := &v.slots[i]
+func (v *View) put(i int, r *exchange.Reply) {
+	s, peer := &v.slots[i], &r.Peer
 	if at, held := v.seated[s.holder.Prefix]; held && int(at) == i {
 		delete(v.seated, s.holder.Prefix)
 	}
-	s.holder, s.contact, v.until[i] = *peer, contact, math.MinInt64
+	s.holder, s.contact, v.until[i] = *peer, r.Contact, math.MinInt64
 	if peer.Prefix != 0 {
 		s.holder.Until = min(s.ends, peer.Challenged+MaxAge)
 		v.until[i], v.seated[peer.Prefix] = s.holder.Until, uint16(i)

@@ -10,6 +10,8 @@ const Buckets = 256
 type Slice struct {
 	First uint8
 	Count uint16
+	// Known is how many live prefixes the caller remembers in them.
+	Known uint16
 }
 
 // Width returns the number of buckets in the slice.

@@ -10,9 +10,9 @@ import (
 
 func TestPullCarriesItsSliceInWhatWasPadding(t *testing.T) {
 	var p Packet
-	packet := network.AppendMarshal(nil, &Packet{Kind: Pull, Slice: Slice{250, 0x0102}})
-	if err := network.Parse(packet, &p); err != nil || p.Slice != (Slice{250, 0x0102}) || p.Slice.Width() != Buckets || !slices.Equal(packet[33:37], []byte{250, 1, 2, 0}) {
-		t.Errorf("%x came back as %+v: %v", packet[33:37], p.Slice, err)
+	packet := network.AppendMarshal(nil, &Packet{Kind: Pull, Slice: Slice{250, 0x0102, 0x0304}})
+	if err := network.Parse(packet, &p); err != nil || p.Slice != (Slice{250, 0x0102, 0x0304}) || p.Slice.Width() != Buckets || !slices.Equal(packet[33:39], []byte{250, 1, 2, 3, 4, 0}) {
+		t.Errorf("%x came back as %+v: %v", packet[33:39], p.Slice, err)
 	}
 	// An earlier release pads with zeros, and so asks for no slice.
 	if err := network.Parse(network.AppendMarshal(nil, &Packet{Kind: Pull}), &p); err != nil || p.Slice.Width() != 0 {

@@ -12,7 +12,7 @@
 //	Challenge  nonce(16) target(18) zeros, to 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most
-//	Pull       nonce(16) first bucket(1) buckets(2) zeros, to 1,200 bytes in all
+//	Pull       nonce(16) first bucket(1) buckets(2) known(2) zeros, to 1,200 bytes in all
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
 //	           a packed part may come before the count; see AppendPacked
 //	Push       subject(18)
@@ -81,7 +81,7 @@ const (
 	Seat Flags = 1 << iota
 	// NotServing (Answer, signed; Cookie; Peers): do not return the sender.
 	NotServing
-	// CatchingUp (Peers): the sender does not serve yet.
+	// CatchingUp (Peers): the sender does not serve yet, or is still learning the network.
 	CatchingUp
 	// Announce (Pull, Push; Cookie, to a Ping that was introduced): remember and
 	// relay the sender's address. In a Challenge it says that the sender is new.

@@ -127,7 +127,11 @@ func TestHearsayIsNotPassedOn(t *testing.T) {
 	next := s.prefixes
 	s.answerPulls(func(prefix.Host) []prefix.Host {
 		next += 2
-		return []prefix.Host{public(next), public(next + 1)}
+		hosts := []prefix.Host{public(next), public(next + 1)}
+		for i := range s.hostile {
+			hosts = append(hosts, beside(public(i), next))
+		}
+		return hosts
 	})
 	most := 0
 	for i := range 100 {
@@ -164,6 +168,24 @@ func TestAuditsKeepGhostsAndPoisonOutOfTheMemory(t *testing.T) {
 				t.Errorf("%s, with flags %#x: it holds %d dead hosts", l.name, flags, len(dead))
 			}
 		}
+	}
+}
+
+// A dead host may outrank the live ones of a crowded prefix, and costs four challenges each time.
+func TestListWithLittleNewsIsNotTakenUnchecked(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, 1)
+	s.settle(Config{})
+	s.answerPulls(func(prefix.Host) []prefix.Host {
+		hosts := []prefix.Host{public(s.prefixes + s.random.IntN(1000))}
+		for i := range 20 {
+			hosts = append(hosts, beside(public(s.hostile+i), s.random.IntN(250)))
+		}
+		return hosts
+	})
+	s.pass(3 * time.Minute)
+	if dead := slices.DeleteFunc(s.victim.Snapshot().Hosts, s.answers); len(dead) > 0 {
+		t.Errorf("it holds %d dead hosts", len(dead))
 	}
 }
 

@@ -1,8 +1,10 @@
 package learn
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -37,20 +39,22 @@ func (c *coverage) hold(s wire.Slice, until time.Duration) {
 	}
 }
 
-// extent returns the part of a slice that its tips fill, and the size of the sender's whole
-// memory by that part. A list that ends early does so inside the last bucket that it names.
-func extent(asked wire.Slice, tips []tip, early bool) (filled wire.Slice, size int) {
+// within returns the tips that lie in a slice, the part of it that they fill, and the size of the
+// sender's whole memory by that part. A list that ends early does so inside the last bucket that it names.
+func within(asked wire.Slice, tips []tip, rules *prefix.Rules, early bool) (_ []tip, filled wire.Slice, size int) {
 	var named [wire.Buckets]int
-	filled, size = asked, len(tips)
-	if early {
-		filled.Count = 0
-		for _, t := range tips {
-			named[t.position]++
-			filled.Count = max(filled.Count, uint16(t.position))
+	last := 0
+	tips = slices.DeleteFunc(tips, func(t tip) bool {
+		at := int(Bucket(rules, t.host) - asked.First)
+		if at < asked.Width() {
+			named[at], last = named[at]+1, max(last, at)
 		}
-		size -= named[filled.Count]
+		return at >= asked.Width()
+	})
+	if size = len(tips); early {
+		asked.Count, size = uint16(last), size-named[last]
 	}
-	return filled, size * wire.Buckets / max(filled.Width(), 1)
+	return tips, asked, size * wire.Buckets / max(asked.Width(), 1)
 }
 
 func (c *coverage) cover(s wire.Slice, size int) {

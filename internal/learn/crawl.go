@@ -76,19 +76,23 @@ func (l *Learner) stuck() bool { return !l.need.Met && l.x.Now()-l.crawl.news >=
 
 func (l *Learner) advanceCrawl() {
 	c, now := &l.crawl, l.x.Now()
-	if l.settled() && now-c.news >= dryTime {
+	crawling := l.crawling()
+	if !crawling && l.need.Met {
 		c.leads = nil
-		return
 	}
 	for len(c.leads) > 0 {
 		// A stuck node's way out may be any of its callers.
-		if worth := c.leads[0].worth; worth == fullWorth && !l.crawling() {
-			c.leads = c.leads[1:]
-		} else if worth == fullWorth && c.anyOpen(now, l.need.Prefixes) && c.pulls.Take(now) || worth < fullWorth && (worth >= eagerNews || l.stuck()) && c.eager.Take(now) {
-			l.crawlAt(c.takeLead())
-		} else {
+		if worth := c.leads[0].worth; worth == fullWorth && crawling {
+			if !c.anyOpen(now, l.need.Prefixes) || !c.pulls.Take(now) {
+				break
+			}
+		} else if worth < eagerNews && !l.stuck() || !c.eager.Take(now) {
 			break
 		}
+		l.crawlAt(c.takeLead())
+	}
+	if l.settled() && !crawling {
+		return
 	}
 	if now < c.nextPull {
 		return

@@ -7,18 +7,17 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// An attacker wants to fill the memory with dead addresses, so that draws are wasted.
-// So a list may bring only a little unchecked, and more only if a random few answer.
+// An attacker wants to fill the memory with dead addresses, so that draws are wasted. So nothing
+// of a list is taken until a random few of its hosts answer, and the more it brings, the more must.
 
 const (
-	// Honest gossip seldom holds more than this, and draws clear dead entries
-	// faster than liars can add them.
-	freePrefixes = 8
-	freePlaces   = 24
+	// Honest gossip seldom brings more than this, for which one answer will do.
+	// Draws clear dead entries faster than liars can so add them.
+	fewPrefixes = 8
+	fewPlaces   = 24
 	// Hosts have moved when under movedShare of the remembered prefixes answer.
 	movedShare = 0.8
-	// An audit pings leastPings tips, and one more for each tipsPerPing, up to mostPings.
-	// Over leastPings+1, one may go unanswered.
+	// More is news, which has leastPings, and one more for each tipsPerPing, up to mostPings.
 	leastPings  = 3
 	tipsPerPing = 48
 	mostPings   = 8
@@ -31,34 +30,34 @@ const (
 type tip struct {
 	host prefix.Host
 	key  prefix.Key
-	// position is that of its bucket in the slice.
-	position uint8
 }
 
 // read takes the reply to a pull for a slice, which may be empty.
 func (l *Learner) read(asked wire.Slice, r *exchange.Reply, seed bool, report func(SeedState)) {
 	c, sliced, young := &l.crawl, r.Flags&wire.Sliced != 0, r.Flags&wire.CatchingUp != 0
-	tips := l.usable(make([]tip, 0, wire.MaxPacked), r.Tips, asked, sliced)
-	listed, filled, size := len(tips), wire.Slice{}, 0
-	if sliced && !young {
-		filled, size = extent(asked, tips, r.Flags&wire.More != 0)
+	tips := l.usable(make([]tip, 0, wire.MaxPacked), r.Tips)
+	filled, size := wire.Slice{}, 0
+	if sliced {
+		if tips, filled, size = within(asked, tips, &l.x.Rules, r.Flags&wire.More != 0); young {
+			size = 0
+		}
 	}
 	// Attackers have live hosts to spare as bait, but few live prefixes, and fewer still in one slice.
 	// So new hosts in known prefixes are news only there, or when the node's own hosts have moved.
 	moved := !l.need.Serving && l.need.Answering < movedShare && l.pool.Population() >= l.need.Prefixes
-	news, pings, worth := l.sift(tips, sliced || moved), 0, 0
-	full := size >= c.fullSize(l.need.Prefixes)
-	if c.hold(asked, l.x.Now()); full {
+	news, rest := l.sift(tips, sliced || moved)
+	listed, full := len(tips), size >= c.fullSize(l.need.Prefixes)
+	sample, pings, extra := news, min(leastPings+len(news)/tipsPerPing, mostPings), 0
+	switch c.hold(asked, l.x.Now()); {
+	case len(news) == 0:
+		sample, pings = rest, 1
+	case full:
 		c.hold(filled, l.x.Now()+auditTime)
-		pings = slicePings
-	} else {
-		pings = min(leastPings+len(news)/tipsPerPing, mostPings)
+		if pings = slicePings; seed {
+			extra = scouts
+		}
 	}
-	extra := 0
-	if seed && full {
-		extra = scouts
-	}
-	l.audit(news, pings, extra, func(passed bool) int {
+	l.audit(sample, pings, extra, func(passed bool) (worth int) {
 		if !passed {
 			report(SeedUnreliable)
 			return 0
@@ -68,6 +67,9 @@ func (l *Learner) read(asked wire.Slice, r *exchange.Reply, seed bool, report fu
 			if l.hear(t, !sliced) || moved && worth < 2*eagerNews {
 				worth++
 			}
+		}
+		for _, t := range rest {
+			l.hear(t, false)
 		}
 		c.noteNews(l.x.Now(), worth, listed)
 		if c.cover(filled, size); young {
@@ -82,81 +84,77 @@ func (l *Learner) read(asked wire.Slice, r *exchange.Reply, seed bool, report fu
 	})
 }
 
-// usable appends the hosts of a list that could be used, one for each prefix. A slice
-// is held to its buckets. In another list, a crowded prefix's other hosts are heard at once.
-func (l *Learner) usable(tips []tip, list wire.Tips, asked wire.Slice, sliced bool) []tip {
+// usable appends the hosts of a list that could be used, one for each prefix.
+func (l *Learner) usable(tips []tip, list wire.Tips) []tip {
 	var named keySet
 	keys, replying, probed := make([]prefix.Key, 0, wire.MaxPacked), l.x.Replying(), false
 	for _, host := range list.AppendHosts(make([]prefix.Host, 0, wire.MaxPacked)) {
-		t := tip{host: host, key: l.x.Rules.Of(host)}
-		if sliced {
-			t.position = Bucket(&l.x.Rules, host) - asked.First
-		}
-		switch {
-		case !l.x.Admits(host) || l.self.Is(host) || sliced && int(t.position) >= asked.Width():
+		switch key := l.x.Rules.Of(host); {
+		case !l.x.Admits(host) || l.self.Is(host):
 		case host.Family()&replying == 0:
 			// An address is not connectivity. Tips of a silent family would fail every audit.
 			if !probed {
 				probed = true
 				l.probe(host)
 			}
-		case named.add(t.key):
-			tips, keys = append(tips, t), append(keys, t.key)
-		case !sliced && l.pool.Classify(t.key, host) == pool.Crowded:
+		case named.add(key):
+			tips, keys = append(tips, tip{host, key}), append(keys, key)
+		case l.pool.Classify(key, host) == pool.Crowded:
 			// It takes no room, and only its rank can win it a place.
-			l.pool.Hear(t.key, host, false)
+			l.pool.Hear(key, host, false)
 		}
 	}
 	l.pool.Warm(keys)
 	return tips
 }
 
-// sift remembers the tips that need no audit, and returns the others in a random order.
-// New hosts in known prefixes are audited if asked for, and otherwise cut to what is free.
-func (l *Learner) sift(tips []tip, auditPlaces bool) (news []tip) {
-	prefixes, places := make([]tip, 0, wire.MaxPacked), make([]tip, 0, wire.MaxPacked)
+// sift returns the news among some tips, and what else they add. New hosts in known
+// prefixes are news if they are many and may be, and are otherwise cut to a few.
+func (l *Learner) sift(tips []tip, placesAreNews bool) (news, rest []tip) {
+	var places []tip
 	for _, t := range tips {
 		switch l.pool.Classify(t.key, t.host) {
 		case pool.NewPrefix:
-			prefixes = append(prefixes, t)
+			news = append(news, t)
 		case pool.FreePlace:
 			places = append(places, t)
+		case pool.Known:
+			l.pool.Hear(t.key, t.host, false)
 		default:
-			l.hear(t, false)
+			rest = append(rest, t)
 		}
 	}
 	// Until the node has enough prefixes, liars may write most of its lists.
-	if len(prefixes) > freePrefixes || !l.need.Met {
-		news, prefixes = append(news, prefixes...), nil
+	if len(news) <= fewPrefixes && l.need.Met {
+		news, rest = nil, append(rest, news...)
 	}
-	if auditPlaces && len(places) > freePlaces {
-		news, places = append(news, places...), nil
+	if placesAreNews && len(places) > fewPlaces {
+		return append(news, places...), rest
 	}
-	for _, t := range prefixes {
-		l.hear(t, false)
-	}
-	for _, t := range l.shuffled(places)[:min(len(places), freePlaces)] {
-		l.hear(t, false)
-	}
-	return l.shuffled(news)
+	return news, append(rest, l.pick(places, fewPlaces)...)
 }
 
-func (l *Learner) shuffled(tips []tip) []tip {
-	l.x.Random.Shuffle(len(tips), func(i, j int) { tips[i], tips[j] = tips[j], tips[i] })
-	return tips
+// pick returns up to count random tips, and reorders the others.
+func (l *Learner) pick(tips []tip, count int) []tip {
+	count = min(count, len(tips))
+	for i := range count {
+		j := i + l.x.Random.IntN(len(tips)-i)
+		tips[i], tips[j] = tips[j], tips[i]
+	}
+	return tips[:count]
 }
 
-// audit pings the first few tips, and so many scouts after them. Verdict hears once whether
-// enough of the few have answered, and returns what all who answer are worth as leads.
-func (l *Learner) audit(news []tip, pings, scouts int, verdict func(passed bool) (worth int)) {
-	pings = min(pings, len(news))
-	spare, worth := min(pings/(leastPings+2), 1), 0
+// audit pings a few random tips, and so many scouts on top. Verdict hears once whether the few
+// have answered, or all but one of five or more. It returns what those who answer are worth as leads.
+func (l *Learner) audit(tips []tip, pings, scouts int, verdict func(passed bool) (worth int)) {
+	pings = min(pings, len(tips))
+	spare, worth := min(pings/slicePings, 1), 0
 	need, answered := pings-spare, []exchange.Contact(nil)
 	if need == 0 {
 		verdict(true)
 	}
 	last := l.stuck() || l.pool.Len() <= len(l.seeds)
-	for i, t := range news[:min(pings+scouts, len(news))] {
+	for i, t := range l.pick(tips, pings+scouts) {
 		if last && i < pings {
 			// This list may be the last, so a failed audit must not lose all of it.
 			l.NoteLost(t.host)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 )
 
 // Capacity is the most prefixes that a pool holds: more than IPv4 has public /16s.

@@ -80,7 +80,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now)})
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
-	c.self.Advance(c.pool.Len(), met || c.gate.Meter.Proven() > required/2)
+	c.self.Advance(c.pool.Len(), met || c.gate.Meter.Live() > required/2)
 	if !c.self.Quiet() {
 		c.view.Poll(c.gate.Polls(now, c.pool.Population(), learning))
 		c.view.Advance()

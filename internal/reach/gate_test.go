@@ -177,12 +177,15 @@ func TestEstimateIsCloseAtTheMomentOfACut(t *testing.T) {
 	}
 }
 
-func TestEstimateFollowsAMemoryThatGrowsButOnlyTriesProveIt(t *testing.T) {
-	r := newRig(t, 1, 667, 700, 700)
-	r.until(Serving, 10*time.Second)
-	r.population, r.live = 1000, 1000
-	if r.while(true, time.Second); r.Meter.Live() < 950 || r.Meter.Proven() > 800 {
-		t.Errorf("it states %v, and has proved %v", r.Meter.Live(), r.Meter.Proven())
+func TestEstimateFollowsAMemoryThatGrowsButNotHearsay(t *testing.T) {
+	for _, live := range []float64{700, 1000} {
+		r := newRig(t, 1, 500, 700, 700)
+		r.until(Serving, 10*time.Second)
+		r.while(true, time.Minute)
+		r.population, r.live = 1000, live
+		if r.while(true, 8*time.Second); math.Abs(r.Meter.Live()-live) > 70 {
+			t.Errorf("with %v live it states %v", live, r.Meter.Live())
+		}
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	doubtMargin = 1.1
 	// steadyTries give an estimate within 2%.
 	steadyTries = 560
+	// Tries of a memory that was under outgrown of today's are left out, once the later ones have freshAnswers.
+	outgrown, freshAnswers = 0.97, 100
 )
 
 type verdict uint8
@@ -71,7 +73,7 @@ type Meter struct {
 	// Answers to tries from before the last discard do not count either.
 	discards uint32
 	verdict  verdict
-	// live is the estimate, which is for a memory of sampled prefixes. By now it has population.
+	// live is the estimate, made among sampled prefixes. The latest try was among population.
 	live                count
 	sampled, population float64
 }
@@ -103,8 +105,8 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 	}
 }
 
-// Proven returns the number of live prefixes that the tries show.
-func (m *Meter) Proven() float64 { return m.live.all }
+// Live returns the estimated number of live prefixes.
+func (m *Meter) Live() float64 { return m.live.all }
 
 // Share returns the share of the remembered prefixes that answer, or 1 if that is not known.
 func (m *Meter) Share() float64 {
@@ -112,15 +114,6 @@ func (m *Meter) Share() float64 {
 		return 1
 	}
 	return m.live.all / m.sampled
-}
-
-// Live returns the likeliest number of live prefixes. It takes those that were learned
-// since the tries to answer like the rest, so it is for stating, and decides nothing.
-func (m *Meter) Live() float64 {
-	if m.sampled == 0 {
-		return 0
-	}
-	return min(max(m.live.all, m.Share()*m.population), m.population)
 }
 
 func (m *Meter) restart(now time.Duration) {
@@ -168,8 +161,12 @@ func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
 
 // bearsOut reports whether the tries since the last discard agree that there is enough.
 func (m *Meter) bearsOut(required float64) bool {
-	steady := m.steady()
-	return steady.tries > 0 && steady.live() >= threshold(required)
+	for _, age := range [...]int64{1, patience} {
+		if run := m.steady(age); run.tries > 0 && run.live() >= threshold(required) {
+			return true
+		}
+	}
+	return false
 }
 
 // doubts reports whether the latest tries suggest a change of verdict that they can't yet prove.
@@ -193,27 +190,27 @@ func (m *Meter) latest(age int64) tally {
 	return tally{}
 }
 
+// estimate revises live. Open tries can only add answers, so they count if they already raise it.
 func (m *Meter) estimate() {
-	if steady := m.steady(); steady.tries > 0 {
-		m.live, m.sampled = steady.count(), float64(steady.tried/steady.tries)
+	revised := false
+	for _, age := range [...]int64{patience, patience / 4, 1} {
+		if run := m.steady(age); run.tries > 0 && (!revised && age > 1 || run.live() > m.live.all) {
+			revised, m.live, m.sampled = true, run.count(), float64(run.tried/run.tries)
+		}
 	}
 }
 
-// steady sums up to steadyTries since the verdict last changed. Open tries can only raise
-// the estimate, so they are included if they already do.
-func (m *Meter) steady() (best tally) {
-	for _, age := range [...]int64{patience, patience / 4, 1} {
-		var latest tally
-		for _, sum := range m.runs(age) {
-			if latest = sum; sum.tries >= steadyTries {
-				break
-			}
+// steady sums the latest tries since the verdict last changed that are at least age ticks old.
+func (m *Meter) steady(age int64) (run tally) {
+	for first, sum := range m.runs(age) {
+		if t := m.at(first); float64(run.answered) >= freshAnswers*m.population && float64(t.tried) < outgrown*m.population*float64(t.tries) {
+			break
 		}
-		if best.tries == 0 || latest.live() > best.live() {
-			best = latest
+		if run = sum; sum.tries >= steadyTries {
+			break
 		}
 	}
-	return best
+	return run
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the

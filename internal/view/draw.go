@@ -110,7 +110,7 @@ func (v *View) vacate(i int, from, term time.Duration) {
 }
 
 // Filled reports whether a new view's answers are in. Attackers answer first, so it
-// waits 150 ms longer for each hundredth that is missing, beyond four.
+// waits 300 ms longer for each hundredth that is missing, beyond five.
 func (v *View) Filled() bool {
 	now, holders := v.x.Now(), 0
 	for _, until := range v.until {
@@ -119,7 +119,7 @@ func (v *View) Filled() bool {
 		}
 	}
 	missing := 1 - float64(holders)/float64(len(v.slots)-len(v.slots)/4)
-	return now-v.redrawn >= min(usualFill+time.Duration(max(0, missing-0.04)*float64(15*time.Second)), slowestFill)
+	return now-v.redrawn >= min(usualFill+time.Duration(max(0, missing-0.05)*float64(30*time.Second)), slowestFill)
 }
 
 func (v *View) takeTry() bool {

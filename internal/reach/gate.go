@@ -15,7 +15,8 @@ import "time"
 const (
 	// longestWait bounds how long a node that has its proof waits to learn more.
 	longestWait = 8 * time.Second
-	soundShare  = 0.85
+	// A node with fullReach has little left to learn, and draws its view while it waits.
+	fullReach = 0.92
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
@@ -41,8 +42,7 @@ const (
 	// Proven: they do. Attackers are found first, so a node that served at once would
 	// draw the most that the floor allows. It waits while the memory still grows.
 	Proven
-	// Filling: every slot is being drawn afresh. A view follows new prefixes, but not new
-	// hosts for dead ones. So this overlaps the wait only if soundShare of the memory answers.
+	// Filling: every slot is being drawn afresh.
 	Filling
 	// Serving: those draws have borne the proof out.
 	Serving
@@ -103,7 +103,7 @@ func (g *Gate) Advance(now time.Duration, p Progress) (redraw bool) {
 		g.phase, g.entered = Proven, now
 	}
 	switch waited := !p.Learning || now-g.entered >= longestWait; {
-	case g.phase == Proven && (waited || g.Meter.Share() >= soundShare):
+	case g.phase == Proven && (waited || g.Reach() >= fullReach):
 		g.phase = Filling
 		g.Meter.discard(now)
 	case g.phase == Filling && waited && p.Filled && g.Meter.bearsOut(required):

@@ -137,7 +137,7 @@ func TestEstimateIsSteadyAndFollowsAChange(t *testing.T) {
 }
 
 func TestProgressCanOnlyDelay(t *testing.T) {
-	r := newRig(t, 1, 667, 1300, 1000)
+	r := newRig(t, 1, 667, 850, 850)
 	r.progress = Progress{Learning: true}
 	r.until(Proven, 5*time.Second)
 	if waited := r.until(Filling, longestWait+step); waited < longestWait {
@@ -150,7 +150,7 @@ func TestProgressCanOnlyDelay(t *testing.T) {
 	}
 }
 
-func TestViewOfASoundMemoryIsDrawnDuringTheWait(t *testing.T) {
+func TestNodeThatReachesNearlyAllDrawsItsViewDuringTheWait(t *testing.T) {
 	r := newRig(t, 1, 667, 1000, 1000)
 	r.progress.Learning = true
 	r.until(Filling, 2*time.Second)
@@ -183,7 +183,7 @@ func TestEstimateFollowsAMemoryThatGrowsButNotHearsay(t *testing.T) {
 		r.until(Serving, 10*time.Second)
 		r.while(true, time.Minute)
 		r.population, r.live = 1000, live
-		if r.while(true, 8*time.Second); math.Abs(r.Meter.Live()-live) > 70 {
+		if r.while(true, 15*time.Second); math.Abs(r.Meter.Live()-live) > 70 {
 			t.Errorf("with %v live it states %v", live, r.Meter.Live())
 		}
 	}
@@ -192,7 +192,7 @@ func TestEstimateFollowsAMemoryThatGrowsButNotHearsay(t *testing.T) {
 // The cut comes between the proof and the view.
 func TestViewMustBearOutTheProof(t *testing.T) {
 	for seed := range uint64(20) {
-		r := newRig(t, seed, 667, 1300, 1000)
+		r := newRig(t, seed, 667, 850, 850)
 		r.progress.Learning = true
 		r.until(Proven, 5*time.Second)
 		r.while(false, longestWait-2*step)
@@ -202,12 +202,12 @@ func TestViewMustBearOutTheProof(t *testing.T) {
 }
 
 func TestAnswersToEarlierTriesDoNotCountForANewView(t *testing.T) {
-	r := newRig(t, 1, 667, 1300, 1000)
+	r := newRig(t, 1, 667, 850, 850)
 	r.progress.Learning = true
 	r.until(Proven, 5*time.Second)
 	r.now += step
 	for range 1000 {
-		r.answers[r.now+step] = append(r.answers[r.now+step], r.Meter.Try(r.now, 1300))
+		r.answers[r.now+step] = append(r.answers[r.now+step], r.Meter.Try(r.now, 850))
 	}
 	r.now -= step
 	r.progress.Learning, r.live = false, 100

@@ -25,8 +25,8 @@ const (
 	doubtMargin = 1.1
 	// steadyTries give an estimate within 2%.
 	steadyTries = 560
-	// Tries of a memory that was under outgrown of today's are left out, once the later ones have freshAnswers.
-	outgrown, freshAnswers = 0.97, 100
+	// Tries of a memory whose size was off today's by sizeChange are left out, once the later ones have freshAnswers.
+	sizeChange, freshAnswers = 0.07, 150
 )
 
 type verdict uint8
@@ -203,7 +203,7 @@ func (m *Meter) estimate() {
 // steady sums the latest tries since the verdict last changed that are at least age ticks old.
 func (m *Meter) steady(age int64) (run tally) {
 	for first, sum := range m.runs(age) {
-		if t := m.at(first); float64(run.answered) >= freshAnswers*m.population && float64(t.tried) < outgrown*m.population*float64(t.tries) {
+		if t := m.at(first); float64(run.answered) >= freshAnswers*m.population && math.Abs(float64(t.tried/t.tries)/m.population-1) > sizeChange {
 			break
 		}
 		if run = sum; sum.tries >= steadyTries {

@@ -22,6 +22,19 @@ const (
 // until the last wait ends, so a round trip of three seconds is still in time.
 var waits = [...]time.Duration{time.Second, 750 * time.Millisecond, 750 * time.Millisecond, time.Second}
 
+// Tries says how often a request is sent.
+type Tries uint8
+
+const (
+	// Twice is usual.
+	Twice Tries = iota
+	// Once is for a host that is one of many.
+	Once
+	// Insist is four times. That misses a live peer 0.1% of the time at 10% loss,
+	// which matters where attackers, who lose nothing, would take its place.
+	Insist
+)
+
 // Request is a Ping, a Challenge or a Pull.
 type Request struct {
 	Kind   wire.Kind
@@ -29,9 +42,7 @@ type Request struct {
 	Flags  wire.Flags
 	Cookie uint64
 	Slice  wire.Slice
-	// Insist asks for four tries, not two. They miss a live peer 0.1% of the time
-	// at 10% loss, which matters where attackers, who lose nothing, would take its place.
-	Insist bool
+	Tries  Tries
 	// Done is called once: with the reply, which is good until it returns, or with nil.
 	Done func(*Reply)
 }
@@ -180,10 +191,10 @@ func (x *Exchange) retryRequests() {
 			r.due = x.now + waits[r.tries]
 			r.tries++
 			last := int(r.tries) == len(waits)
-			if last && r.Insist && slow {
+			if last && r.Tries == Insist && slow {
 				r.due = x.now + slowLastWait
 			}
-			if r.tries == 3 || r.Insist && (last || !slow) {
+			if r.tries == 3 && r.Tries != Once || r.Tries == Insist && (last || !slow) {
 				x.transmit(r)
 			}
 		}

@@ -130,12 +130,12 @@ func (l *Learner) crawlAt(peer exchange.Contact) {
 func (l *Learner) pull(peer exchange.Contact, flags wire.Flags, slice wire.Slice, report func(SeedState)) {
 	held, _ := l.pool.Count(slice)
 	slice.Known = uint16(l.need.Answering * float64(held))
-	seed := report != nil
+	seed, tries := report != nil, exchange.Insist
 	if !seed {
-		report = func(SeedState) {}
+		report, tries = func(SeedState) {}, exchange.Twice
 	}
 	l.x.Ask(exchange.Request{
-		Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags | wire.Long | l.self.PullFlags(peer), Slice: slice, Insist: seed,
+		Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags | wire.Long | l.self.PullFlags(peer), Slice: slice, Tries: tries,
 		Done: func(r *exchange.Reply) {
 			if r == nil {
 				report(SeedSilent)

@@ -133,8 +133,8 @@ func (l *Learner) offerPrefix(t tip) {
 }
 
 // ping remembers a host if it answers, and tells done. Nil stands for silence.
-func (l *Learner) ping(host prefix.Host, insist bool, done func(*exchange.Contact)) {
-	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Insist: insist, Done: func(r *exchange.Reply) {
+func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchange.Contact)) {
+	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Tries: tries, Done: func(r *exchange.Reply) {
 		if r == nil {
 			done(nil)
 			return
@@ -151,7 +151,7 @@ func (l *Learner) ping(host prefix.Host, insist bool, done func(*exchange.Contac
 // probe pings a single tip, if there is room.
 func (l *Learner) probe(host prefix.Host) {
 	if l.probes.Take(l.x.Now()) {
-		l.ping(host, false, func(*exchange.Contact) {})
+		l.ping(host, exchange.Twice, func(*exchange.Contact) {})
 	}
 }
 
@@ -170,7 +170,7 @@ func (l *Learner) NoteLost(host prefix.Host) {
 // recallLost pings a lost host, which may be only a name that liars gave.
 func (l *Learner) recallLost() {
 	if odds := l.x.Random.IntN(lostOdds); len(l.lost) > 0 && (odds == 0 || !l.need.Met && odds < len(l.lost)) {
-		l.ping(l.lost[l.x.Random.IntN(len(l.lost))], false, func(peer *exchange.Contact) {
+		l.ping(l.lost[l.x.Random.IntN(len(l.lost))], exchange.Twice, func(peer *exchange.Contact) {
 			if peer != nil && !l.need.Met {
 				l.crawl.addLead(*peer, 1)
 			}

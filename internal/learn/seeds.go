@@ -137,7 +137,7 @@ func (l *Learner) askSeed(host prefix.Host) {
 		}
 		s.State = state
 	}
-	l.ping(host, true, func(peer *exchange.Contact) {
+	l.ping(host, exchange.Insist, func(peer *exchange.Contact) {
 		if peer == nil {
 			report(SeedSilent)
 			return

@@ -159,7 +159,11 @@ func (l *Learner) audit(tips []tip, pings, scouts int, verdict func(passed bool)
 			// This list may be the last, so a failed audit must not lose all of it.
 			l.NoteLost(t.host)
 		}
-		l.ping(t.host, false, func(peer *exchange.Contact) {
+		tries := exchange.Twice
+		if i >= pings {
+			tries = exchange.Once
+		}
+		l.ping(t.host, tries, func(peer *exchange.Contact) {
 			if peer != nil {
 				answered = append(answered, *peer)
 			}

@@ -111,7 +111,7 @@ func (g *Gate) Advance(now time.Duration, p Progress) (redraw bool) {
 	}
 	g.cutOff = g.phase != Serving && (g.cutOff || g.Meter.verdict == tooFew && now >= g.joining)
 	if g.Size.fade(elapsed); g.phase == Serving {
-		g.Size.see(elapsed, g.Meter.live)
+		g.Size.see(elapsed, g.Meter.staying())
 	}
 	return g.phase == Filling && before != Filling
 }

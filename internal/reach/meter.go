@@ -23,10 +23,11 @@ const (
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
-	// steadyTries give an estimate within 2%.
-	steadyTries = 560
-	// Tries of a memory whose size was off today's by sizeChange are left out, once the later ones have freshAnswers.
-	sizeChange, freshAnswers = 0.07, 150
+	// The estimate rests on leastTries to mostTries: as few as bring its standard error down to steadyError.
+	leastTries, mostTries = 160, 560
+	steadyError           = 0.016
+	// It lags, so peers have just left if the latest tries are under suddenFall of it.
+	suddenFall = 0.85
 )
 
 type verdict uint8
@@ -73,9 +74,9 @@ type Meter struct {
 	// Answers to tries from before the last discard do not count either.
 	discards uint32
 	verdict  verdict
-	// live is the estimate, made among sampled prefixes. The latest try was among population.
-	live                count
-	sampled, population float64
+	// live is the estimate, made among sampled prefixes.
+	live    count
+	sampled float64
 }
 
 // Try is one draw of a prefix.
@@ -89,7 +90,7 @@ type Try struct {
 func (m *Meter) Try(now time.Duration, population float64) Try {
 	m.turn(now)
 	t := m.at(m.newest)
-	t.tries, m.population = t.tries+1, population
+	t.tries++
 	t.tried += float32(population)
 	return Try{m.newest, m.discards, float32(population)}
 }
@@ -202,15 +203,21 @@ func (m *Meter) estimate() {
 
 // steady sums the latest tries since the verdict last changed that are at least age ticks old.
 func (m *Meter) steady(age int64) (run tally) {
-	for first, sum := range m.runs(age) {
-		if t := m.at(first); float64(run.answered) >= freshAnswers*m.population && math.Abs(float64(t.tried/t.tries)/m.population-1) > sizeChange {
-			break
-		}
-		if run = sum; sum.tries >= steadyTries {
+	for _, run = range m.runs(age) {
+		share := float64(run.answered / run.tried)
+		if run.tries >= mostTries || run.tries >= leastTries && 1-share <= steadyError*steadyError*share*float64(run.tries) {
 			break
 		}
 	}
 	return run
+}
+
+// staying returns the live prefixes, less any that have just left.
+func (m *Meter) staying() count {
+	if latest := m.latest(patience); latest.tries > 0 && latest.live() < suddenFall*m.live.all {
+		return latest.count()
+	}
+	return m.live
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the

@@ -181,7 +181,7 @@ func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
 	if v.gate.Phase() >= reach.Filling {
 		flags |= wire.Seat
 	}
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Insist: true, Done: func(r *exchange.Reply) {
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
 			return

@@ -14,14 +14,14 @@ func (v *View) Poll(count int) {
 	if count == 0 || v.pool.Len() == 0 {
 		return
 	}
-	ranking, kind := NewRanking(keyed.New(v.x.Random)), wire.Ping
+	ranking, kind, tries := NewRanking(keyed.New(v.x.Random)), wire.Ping, exchange.Twice
 	if v.gate.Phase() == reach.Serving {
-		kind = wire.Challenge
+		kind, tries = wire.Challenge, exchange.Insist
 	}
 	for range count {
 		a := v.drawPrefix(&ranking)
 		for _, host := range a.hosts[:a.count] {
-			v.x.Ask(exchange.Request{Kind: kind, To: host, Insist: kind == wire.Challenge, Done: func(r *exchange.Reply) {
+			v.x.Ask(exchange.Request{Kind: kind, To: host, Tries: tries, Done: func(r *exchange.Reply) {
 				if r != nil && r.Flags&wire.NotServing == 0 && !a.answered {
 					a.answered = true
 					v.gate.Meter.Answered(a.try, !host.Is4())

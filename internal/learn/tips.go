@@ -108,18 +108,20 @@ func (l *Learner) usable(tips []tip, list wire.Tips) []tip {
 	return tips
 }
 
-// sift returns the news among some tips, and what else they add. New hosts in known
+// sift returns the news among some tips, and the rest that would change the memory. New hosts in known
 // prefixes are news if they are many and may be, and are otherwise cut to a few.
 func (l *Learner) sift(tips []tip, placesAreNews bool) (news, rest []tip) {
 	var places []tip
 	for _, t := range tips {
-		switch l.pool.Classify(t.key, t.host) {
-		case pool.NewPrefix:
+		switch novelty := l.pool.Classify(t.key, t.host); {
+		case novelty == pool.NewPrefix:
 			news = append(news, t)
-		case pool.FreePlace:
+		case novelty == pool.FreePlace:
 			places = append(places, t)
-		case pool.Known:
+		case novelty == pool.Known:
 			l.pool.Hear(t.key, t.host, false)
+		case novelty == pool.Crowded && !l.pool.Outranks(t.key, t.host):
+			l.view.OfferHost(t.key, t.host)
 		default:
 			rest = append(rest, t)
 		}

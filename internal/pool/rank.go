@@ -86,16 +86,25 @@ func (p *Pool) weakest(e *entry, h prefix.Host) int {
 // rareRank is the share of ranks that can win a place in a prefix of a hundred hosts.
 const rareRank = math.MaxUint64 / 32
 
-// RarelyOutranks reports whether a host would take a place in a full prefix with a
-// rank that it has at few nodes. In a crowd those are the only places that it can hold.
+// Outranks reports whether a host would take a place in a crowded prefix.
+func (p *Pool) Outranks(key prefix.Key, h prefix.Host) bool { return !p.outranked(key, h).IsZero() }
+
+// RarelyOutranks reports whether it would with a rank that it has at few nodes.
+// In a crowd those are the only places that it can hold.
 func (p *Pool) RarelyOutranks(key prefix.Key, h prefix.Host) bool {
-	var e entry
 	if min(rank(p.rank, 0, h, bySubnet), rank(p.rank, 0, h, byAddress)) > rareRank {
 		return false
 	}
-	if p.table.find(key, &e); p.classify(&e, key, h) != Crowded {
-		return false
+	loser := p.outranked(key, h)
+	return !loser.IsZero() && rank(p.rank, 0, h, levelOf(h, loser)) <= rareRank
+}
+
+func (p *Pool) outranked(key prefix.Key, h prefix.Host) prefix.Host {
+	var e entry
+	if p.table.find(key, &e); p.classify(&e, key, h) == Crowded {
+		if i := p.weakest(&e, h); i < Places {
+			return p.host(&e, i)
+		}
 	}
-	i := p.weakest(&e, h)
-	return i < Places && rank(p.rank, 0, h, levelOf(h, p.host(&e, i))) <= rareRank
+	return prefix.Host{}
 }

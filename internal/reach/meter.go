@@ -44,6 +44,7 @@ type count struct{ all, ipv6 float64 }
 // tally sums tries. Each try weighs the number of prefixes that it was drawn from.
 type tally struct{ tries, tried, answered, answered6 float32 }
 
+// live is NaN if there are no tries, so that it is neither over nor under anything.
 func (t *tally) live() float64 { return float64(t.answered / t.tries) }
 
 func (t *tally) count() count { return count{t.live(), float64(t.answered6 / t.tries)} }
@@ -163,7 +164,7 @@ func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
 // bearsOut reports whether the tries since the last discard agree that there is enough.
 func (m *Meter) bearsOut(required float64) bool {
 	for _, age := range [...]int64{1, patience} {
-		if run := m.steady(age); run.tries > 0 && run.live() >= threshold(required) {
+		if run := m.steady(age); run.live() >= threshold(required) {
 			return true
 		}
 	}
@@ -172,12 +173,12 @@ func (m *Meter) bearsOut(required float64) bool {
 
 // doubts reports whether the latest tries suggest a change of verdict that they can't yet prove.
 func (m *Meter) doubts(required float64) bool {
-	if m.verdict != enough {
-		// Open tries count against a rise, so there is no need to wait for them.
-		latest := m.latest(patience / 4)
-		return latest.tries > 0 && latest.live() > required
-	}
 	latest := m.latest(patience)
+	if m.verdict != enough {
+		// Open tries count against a rise, so on a fast link there is no need to wait for them.
+		open := m.latest(patience / 4)
+		return open.live() > required || latest.live() > required
+	}
 	return latest.live() < doubtMargin*required && latest.answered < latest.tried
 }
 
@@ -214,7 +215,7 @@ func (m *Meter) steady(age int64) (run tally) {
 
 // staying returns the live prefixes, less any that have just left.
 func (m *Meter) staying() count {
-	if latest := m.latest(patience); latest.tries > 0 && latest.live() < suddenFall*m.live.all {
+	if latest := m.latest(patience); latest.live() < suddenFall*m.live.all {
 		return latest.count()
 	}
 	return m.live

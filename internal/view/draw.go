@@ -110,16 +110,15 @@ func (v *View) vacate(i int, from, term time.Duration) {
 }
 
 // Filled reports whether a new view's answers are in. Attackers answer first, so it
-// waits 300 ms longer for each hundredth that is missing, beyond five.
+// waits half a second longer for each hundredth that is missing, beyond six.
 func (v *View) Filled() bool {
-	now, holders := v.x.Now(), 0
-	for _, until := range v.until {
-		if now < until {
-			holders++
+	now, drawn, missing := v.x.Now(), v.until[len(v.slots)/4:], 0.0
+	for _, until := range drawn {
+		if now >= until {
+			missing += 1 / float64(len(drawn))
 		}
 	}
-	missing := 1 - float64(holders)/float64(len(v.slots)-len(v.slots)/4)
-	return now-v.redrawn >= min(usualFill+time.Duration(max(0, missing-0.05)*float64(30*time.Second)), slowestFill)
+	return now-v.redrawn >= min(usualFill+time.Duration(max(0, missing-0.06)*float64(50*time.Second)), slowestFill)
 }
 
 func (v *View) takeTry() bool {

@@ -12,6 +12,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [starting-design.md](starting-design.md) | What was decided before any code, from a coarse model |
 | [one-rule.md](one-rule.md) | When a node serves: one rule, and a floor that the network ships |
 | [slices.md](slices.md) | Joining by slices of peers' memories |
+| [early-view.md](early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach |
+| [silent-attackers.md](silent-attackers.md) | What attackers who go silent do when they hold over a third |
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |
 | [contests.md](contests.md) | Evenness inside a prefix, without begging |
 | [pull-flood.md](pull-flood.md) | What a flood of pulls may buy |
@@ -45,6 +47,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [host-cpu.md](host-cpu.md) | A host's CPU after the new core, and relaying |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |
+| [busy-machines.md](busy-machines.md) | Tests that failed by chance or under load, and the faults behind them |
 | [second-node.md](second-node.md) | A second node, from the protocol page alone |
 | [breaking-fairness.md](breaking-fairness.md), [fault-check.md](fault-check.md) | The independent checks |
 | [serving-rule-check.md](serving-rule-check.md) | A model reader's restatement of the rule, ten faults, and 105 mechanisms switched off |

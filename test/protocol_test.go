@@ -86,7 +86,7 @@ func examples(t *testing.T) map[string][]byte {
 		"Answer":    answer, "Plain": plain, "Cofactored": cofactored, "WeakKey": weak,
 		"Pull":  {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce},
 		"Peers": {Kind: wire.Peers, Cookie: cookie, Nonce: nonce, Tips: wire.AppendTips(nil, []prefix.Host{wide, caller})},
-		"Slice": {Kind: wire.Pull, Flags: wire.Crawl | wire.Long, Cookie: cookie, Nonce: nonce, Slice: wire.Slice{First: 250, Count: 40}},
+		"Slice": {Kind: wire.Pull, Flags: wire.Crawl | wire.Long, Cookie: cookie, Nonce: nonce, Slice: wire.Slice{First: 250, Count: 40, Known: 300}},
 		"Push":  {Kind: wire.Push, Flags: wire.Introduce, Cookie: cookie, Host: wide},
 	} {
 		vectors[name] = example.AppendMarshal(nil, &p)
@@ -207,7 +207,7 @@ func TestProtocolSizes(t *testing.T) {
 		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
 		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), padding", nonce, host)),
 		row(wire.Answer, "Answer", fmt.Sprintf("%s, observed host (%d), key (%d), signature (%d), %s, length (%d), service key, path", nonce, host, len(p.Key), len(p.Signature), service, length)),
-		row(wire.Pull, "Pull", fmt.Sprintf("%s, first bucket (%d), buckets (%d), padding", nonce, binary.Size(p.Slice.First), binary.Size(p.Slice.Count))),
+		row(wire.Pull, "Pull", fmt.Sprintf("%s, first bucket (%d), buckets (%d), known (%d), padding", nonce, binary.Size(p.Slice.First), binary.Size(p.Slice.Count), binary.Size(p.Slice.Known))),
 		row(wire.Peers, "Peers", nonce+", a [list](#lists)", wire.Packet{Kind: wire.Peers, Tips: fullest}),
 		row(wire.Push, "Push", fmt.Sprintf("subject host (%d)", host)),
 		fmt.Sprintf("up to %d bytes that are opaque", wire.MaxServiceKey),

@@ -8,6 +8,7 @@ import argparse
 import http.client
 import json
 import socket
+import struct
 import sys
 import time
 from dataclasses import dataclass
@@ -15,6 +16,7 @@ from typing import Any
 
 # A peer may be used for this many seconds after it was challenged.
 VALIDITY = 30
+TIMEOUT = 5
 
 
 def now() -> float:
@@ -43,8 +45,11 @@ class Sampler(http.client.HTTPConnection):
 
     def connect(self) -> None:
         self.sock = socket.socket(socket.AF_UNIX)
-        self.sock.settimeout(5)
+        # With Python's own timeout, connect would fail at once if the daemon's queue is full.
+        wait = struct.pack("ll", TIMEOUT, 0)
+        self.sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDTIMEO, wait)
         self.sock.connect(self.path)
+        self.sock.settimeout(TIMEOUT)
 
     def call(self, method: str, request: dict[str, Any]) -> Any:
         try:

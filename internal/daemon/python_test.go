@@ -7,6 +7,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 )
@@ -54,4 +56,26 @@ func TestPythonExampleOutlivesRestarts(t *testing.T) {
 	expect("while it is still down", "failed: "+r.path)
 	newRigAt(t, r.path)
 	expect("once it is back", "20 peers")
+}
+
+// connectThroughAFullQueue fills a listener's queue, which is emptied a moment later.
+const connectThroughAFullQueue = `
+import socket, sys, threading, sample
+listener = socket.socket(socket.AF_UNIX)
+listener.bind(sys.argv[1])
+listener.listen(0)
+sample.Sampler(sys.argv[1]).connect()
+threading.Timer(0.2, listener.accept).start()
+sample.Sampler(sys.argv[1]).connect()
+`
+
+func TestPythonExampleWaitsForAFullQueue(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil || runtime.GOOS != "linux" {
+		t.Skip("it needs Python, and Linux's queue")
+	}
+	python := exec.Command("python3", "-B", "-c", connectThroughAFullQueue, filepath.Join(t.TempDir(), "s"))
+	python.Dir = "../../examples/python"
+	if out, err := python.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
 }

@@ -21,7 +21,9 @@ const (
 	newsRatio = 10
 	leastNews = 16
 	// gleanTime is how long a node that has begun to serve goes on asking for a long list a second.
+	// It asks for two until hasteTime after its last news.
 	gleanTime = time.Minute
+	hasteTime = 12 * time.Second
 
 	// A lead is pulled at once if its list was full, and at eagerRate a second if it had eagerNews new prefixes.
 	eagerNews = 32
@@ -55,9 +57,6 @@ func newCrawl(now time.Duration) crawl {
 }
 
 func (c *crawl) addLead(peer exchange.Contact, worth int) {
-	if worth == 0 {
-		return
-	}
 	c.leads = slices.DeleteFunc(c.leads, func(l lead) bool { return l.Host == peer.Host })
 	at, _ := slices.BinarySearchFunc(c.leads, worth, func(l lead, worth int) int { return worth - l.worth })
 	c.leads = slices.Insert(c.leads, at, lead{peer, worth})
@@ -91,13 +90,10 @@ func (l *Learner) advanceCrawl() {
 		}
 		l.crawlAt(c.takeLead())
 	}
-	if l.settled() && !crawling {
+	if l.settled() && !crawling || now < c.nextPull {
 		return
 	}
-	if now < c.nextPull {
-		return
-	}
-	if c.nextPull = now + time.Second; !l.need.Serving || now-c.news < 4*dryTime {
+	if c.nextPull = now + time.Second; !l.need.Serving || now-c.news < hasteTime {
 		c.nextPull = now + time.Second/2
 	}
 	// Leads are few and may all be hostile, so the draws get every other turn.
@@ -123,28 +119,7 @@ func (l *Learner) crawlAt(peer exchange.Contact) {
 		slice = l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
 	}
 	l.crawl.hold(slice, l.x.Now()+answerTime)
-	l.pull(peer, wire.Crawl, slice, nil)
-}
-
-// pull asks a peer for a list, and reads it. If the peer is a seed, report hears how that goes.
-func (l *Learner) pull(peer exchange.Contact, flags wire.Flags, slice wire.Slice, report func(SeedState)) {
-	held, _ := l.pool.Count(slice)
-	slice.Known = uint16(l.need.Answering * float64(held))
-	seed, tries := report != nil, exchange.Insist
-	if !seed {
-		report, tries = func(SeedState) {}, exchange.Twice
-	}
-	l.x.Ask(exchange.Request{
-		Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags | wire.Long | l.self.PullFlags(peer), Slice: slice, Tries: tries,
-		Done: func(r *exchange.Reply) {
-			if r == nil {
-				report(SeedSilent)
-				return
-			}
-			report(SeedCrawling)
-			l.read(slice, r, seed, report)
-		},
-	})
+	l.ask(peer, &pull{flags: wire.Crawl, asked: slice})
 }
 
 // noteNews accounts for a list of so many tips.

@@ -90,7 +90,7 @@ func (l *Learner) Advance(need Need) {
 	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
 	l.relay.passSecond(l.pool.Len())
 	if holder, ok := l.view.RandomHolder(); ok && need.Met {
-		l.pull(holder, 0, wire.Slice{}, nil)
+		l.ask(holder, new(pull))
 	}
 	l.recallLost()
 }

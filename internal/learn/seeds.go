@@ -143,6 +143,6 @@ func (l *Learner) askSeed(host prefix.Host) {
 			return
 		}
 		// A seed's slice is the only sample of its side of the network, so it must not be thin.
-		l.pull(*peer, wire.Crawl, wire.Slice{First: uint8(l.x.Random.Uint32()), Count: wire.Buckets}, report)
+		l.ask(*peer, &pull{flags: wire.Crawl, asked: wire.Slice{First: uint8(l.x.Random.Uint32()), Count: wire.Buckets}, seed: report})
 	})
 }

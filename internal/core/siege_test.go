@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/learn"
+	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -421,4 +423,44 @@ func (s *siege) describe() string {
 	status := s.victim.status()
 	return fmt.Sprintf("%d of %d prefixes answer; it remembers %d, counts %d, requires %d and says %v",
 		s.live(), s.prefixes, status.Remembered, status.Live, status.Required, status.Refusal)
+}
+
+// novelty is what a host would add to the victim's memory, which its pings show attackers.
+func (s *siege) novelty(h prefix.Host) pool.Novelty {
+	return s.victim.pool.Classify(s.victim.cfg.Rules.Of(h), h)
+}
+
+// known counts the prefixes whose honest address the victim remembers.
+func (s *siege) known() (n int) {
+	for i := range s.prefixes {
+		if s.novelty(s.host(i)) == pool.Known {
+			n++
+		}
+	}
+	return n
+}
+
+// inEachSize runs a test in a network that one list covers, and in one that takes many.
+func inEachSize(t *testing.T, test func(t *testing.T, prefixes int)) {
+	t.Parallel()
+	for _, prefixes := range []int{150, 5000} {
+		t.Run(fmt.Sprint(prefixes), func(t *testing.T) {
+			t.Parallel()
+			test(t, prefixes)
+		})
+	}
+}
+
+func (s *siege) wantRefusal(reason error) {
+	s.t.Helper()
+	if _, err := s.victim.Sample(s.now, Request{Count: 20}, nil); !errors.Is(err, reason) {
+		s.t.Errorf("it says %v, want %v", err, reason)
+	}
+}
+
+func (s *siege) wantReach(truth float64) {
+	s.t.Helper()
+	if reach := s.victim.status().Reach; math.Abs(reach-truth) > 0.1 {
+		s.t.Fatalf("it states a reach of %.2f, not %.2f: %s", reach, truth, s.describe())
+	}
 }

@@ -1,0 +1,168 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// declineAsBait makes the hidden prefixes and all spare hosts decline every seat, so that no honest node tells of them.
+func (s *siege) declineAsBait(fake prefix.Host, request, reply *wire.Packet) {
+	if request.Kind == wire.Challenge && (indexOf(fake) < s.hidden || fake != public(indexOf(fake))) {
+		reply.Flags = wire.NotServing
+	}
+}
+
+// All lists of a wave hide their ghosts among the same baits, which answer no ping until it is over.
+func TestSharedBaitsDoNotProlongTheCrawl(t *testing.T) {
+	besiege(t, 12_000, func(s *siege) Config {
+		const baits, ghosts, places = 16, 16, 57
+		s.hidden = s.hostile * 3 / 4
+		var (
+			shared []prefix.Host
+			ends   Instant
+			waves  int
+		)
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+			switch s.declineAsBait(fake, request, reply); {
+			case request.Kind == wire.Ping && slices.Contains(shared, fake):
+				return max(ends-s.now, 0)
+			case request.Kind == wire.Pull:
+				if s.now >= ends {
+					shared, ends, waves = nil, s.now+3*time.Second, waves+1
+					for i := range baits {
+						shared = append(shared, public((waves*baits+i)%s.hidden))
+					}
+					for i := range places {
+						shared = append(shared, beside(public(s.hidden+(waves*places+i)%(s.hostile-s.hidden)), waves))
+					}
+				}
+				hosts := slices.Clone(shared)
+				for range ghosts {
+					hosts = append(hosts, public(s.prefixes+s.random.IntN(7000)))
+				}
+				reply.Tips = wire.AppendTips(nil, hosts)
+			}
+			return 0
+		}
+		return Config{}
+	})
+}
+
+// baits returns live hosts that are all the same kind of news, or none.
+func (s *siege) baits(count int) []prefix.Host {
+	found := map[pool.Novelty][]prefix.Host{}
+	for _, i := range s.random.Perm(s.hostile) {
+		bait := beside(public(i), s.random.IntN(250))
+		kind := s.novelty(bait)
+		found[kind] = append(found[kind], bait)
+	}
+	for _, kind := range []pool.Novelty{pool.NewPrefix, pool.FreePlace} {
+		if len(found[kind]) >= count {
+			return found[kind][:count]
+		}
+	}
+	return nil
+}
+
+// Attackers spend their live news bit by bit, to keep a crawl going and to themselves.
+func TestSpareHostsDoNotHoldTheCrawl(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ baits, perSecond int }{{20, 10}, {39, 60}, {70, 120}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			besiege(t, 8000, func(s *siege) Config {
+				s.hidden = s.hostile * 3 / 4
+				var next Instant
+				s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+					if s.declineAsBait(fake, request, reply); request.Kind == wire.Pull && s.now >= next {
+						reply.Tips = wire.AppendTips(nil, s.baits(c.baits))
+						next = max(next, s.now-Step) + time.Second*time.Duration(c.baits)/time.Duration(c.perSecond)
+					}
+					return 0
+				}
+				return Config{}
+			})
+		})
+	}
+}
+
+// Honest lists name the attackers, who are news to the victim and fail its audits.
+func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
+	inEachRelease(t, func(t *testing.T, slicers float64) {
+		for seed := range uint64(8) {
+			s := newSiege(t, 12_000, seed)
+			s.slicers, s.tactic = slicers, func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+			s.join(Config{})
+			s.passUntil(true, 40*time.Second)
+			if known := s.victim.status().Remembered; known < 10_000 {
+				t.Errorf("siege %d: it serves knowing %d prefixes", seed, known)
+			}
+		}
+	})
+}
+
+// A tenth of the hosts that honest slices name are silent.
+func TestEachSliceIsFetchedAboutOnce(t *testing.T) {
+	t.Parallel()
+	const starts = 16
+	var (
+		took  time.Duration
+		pulls uint64
+	)
+	for seed := range uint64(starts) {
+		s := newSiege(t, 9000, seed)
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+		s.join(Config{})
+		took += s.passUntil(true, 20*time.Second)
+		pulls += s.victim.status().Counters.PullsAnswered
+	}
+	if took > starts*9*time.Second || pulls > starts*65 {
+		t.Errorf("a join takes %v and %d pulls on average", took/starts, pulls/starts)
+	}
+}
+
+func TestLastPrefixesAreGleanedWithinAMinute(t *testing.T) {
+	t.Parallel()
+	const starts, prefixes = 4, 9000
+	known := 0
+	for seed := range uint64(starts) {
+		s := newSiege(t, prefixes, seed)
+		s.slicers = 0
+		s.join(Config{})
+		s.passUntil(true, time.Minute)
+		s.pass(time.Minute)
+		known += s.known()
+	}
+	if known < starts*prefixes*99/100 {
+		t.Errorf("it knows %d on average", known/starts)
+	}
+}
+
+func TestNodeThatServesCrawlsAgainWhenTheNetworkDoubles(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSiege(t, 5000, seed)
+		s.settle(Config{})
+		s.prefixes *= 2
+		if s.passWhile(true, 12*time.Second); s.known() < s.prefixes*9/10 {
+			t.Errorf("siege %d: it knows %d prefixes", seed, s.known())
+		}
+	}
+}
+
+func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
+	inEachRelease(t, func(t *testing.T, slicers float64) {
+		s := newSiege(t, 200, 1)
+		s.slicers = slicers
+		s.tell(lies[1])
+		s.join(Config{})
+		if s.passUntil(true, 25*time.Second); s.victim.status().Counters.Sent > 2000 {
+			t.Errorf("joining 200 prefixes took %d packets", s.victim.status().Counters.Sent)
+		}
+	})
+}

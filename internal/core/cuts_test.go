@@ -1,0 +1,187 @@
+package core
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+func TestNodeThatStartsJustBeforeASplitRefusesOnItsSmallSide(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed := range uint64(8) {
+			s := newSiege(t, prefixes, seed)
+			s.join(Config{})
+			s.pass(time.Duration(seed) * time.Second)
+			s.blocked = prefixes * 8 / 10
+			s.pass(notice)
+			s.passWhile(false, 2*time.Minute)
+			s.wantRefusal(ErrCutOff)
+			s.blocked = 0
+			s.passUntil(true, 20*time.Second)
+		}
+	})
+}
+
+// A floor that is half of what it should be is covered by the size that the node has seen.
+func inEachFloor(t *testing.T, test func(s *siege)) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for _, stale := range []int{1, 2} {
+			t.Run(fmt.Sprint("floor over ", stale), func(t *testing.T) {
+				s := newSiege(t, prefixes, uint64(stale))
+				s.floor /= stale
+				s.tellEveryLie()
+				s.settle(Config{})
+				test(s)
+			})
+		}
+	})
+}
+
+func TestAbruptCutIsRefusedAndHeals(t *testing.T) {
+	inEachFloor(t, func(s *siege) {
+		for _, left := range []float64{0.1, 0.4, 0.5} {
+			s.blocked = s.prefixes - int(left*float64(s.prefixes))
+			s.passUntil(false, notice)
+			s.passWhile(false, time.Minute)
+			s.wantRefusal(ErrCutOff)
+			s.wantReach(left)
+			s.restart(time.Minute, 0)
+			s.passWhile(false, time.Minute)
+			s.blocked = 0
+			s.passUntil(true, 20*time.Second)
+			s.pass(time.Minute).wantAtMost(s.t, 15)
+		}
+	})
+}
+
+func TestSlowEclipseIsRefused(t *testing.T) {
+	inEachFloor(t, func(s *siege) {
+		// Due counts what attackers are due while the node serves. Near the floor the luck
+		// of a few minutes' draws would hide whether that is over 15%.
+		var due, got share
+		s.each = func() {
+			if peers := s.victim.sample(); peers != nil {
+				due.hostile, due.all = due.hostile+1000*s.hostile/s.live(), due.all+1000
+				got.add(peers, s.isHostile)
+			}
+		}
+		for hidden := 0.25; hidden < 0.6; hidden += 0.025 {
+			s.blocked = int(hidden * float64(s.prefixes))
+			if hidden > 0.42 {
+				s.passWhile(false, time.Minute)
+			} else {
+				for range time.Minute / Step {
+					s.step()
+				}
+			}
+			s.wantReach(1 - hidden)
+		}
+		due.wantAtMost(s.t, 15)
+		got.wantAtMost(s.t, due.percent()+1.5)
+	})
+}
+
+// Each cut leaves over two thirds of what the one before did.
+func TestCutsInStepsDoNotWearDownTheUsualSize(t *testing.T) {
+	inEachFloor(t, func(s *siege) {
+		s.blocked = s.prefixes / 4
+		s.pass(30 * time.Minute)
+		s.blocked = s.prefixes * 44 / 100
+		s.passUntil(false, time.Minute)
+		s.passWhile(false, 15*time.Minute)
+	})
+}
+
+// Short cuts give attackers the draws of their seconds, and may each end before it is noticed.
+func TestFlickeringLinkIsRefusedOrFair(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ down, up time.Duration }{{3, 1}, {4, 2}, {5, 5}, {6, 15}, {10, 25}} {
+		s := newSiege(t, 2000, 1)
+		s.settle(Config{})
+		start := s.now
+		s.each = func() {
+			if s.blocked = 0; (s.now-start)/time.Second%(c.down+c.up) < c.down {
+				s.blocked = s.prefixes
+			}
+		}
+		// A window with few samples gets an allowance, as in the promise.
+		if got := s.pass(5 * time.Minute); got.all > 0 {
+			got.wantAtMost(t, 15+200*math.Sqrt(0.15*0.85*4/float64(got.all)))
+		}
+	}
+}
+
+func TestPoorLinkIsNotACut(t *testing.T) {
+	t.Parallel()
+	// Junk is how many replies of the wrong kind each drawn attacker sends first.
+	for _, junk := range []int{0, 200} {
+		s := newSiege(t, 5000, 1)
+		s.tactic = func(fake prefix.Host, request, _ *wire.Packet) time.Duration {
+			if request.Kind != wire.Challenge || junk == 0 {
+				return 0
+			}
+			for i := range junk {
+				s.send(fake, Step*time.Duration(i%2), &wire.Packet{Kind: wire.Peers, Nonce: request.Nonce, Cookie: 1, Tips: wire.AppendTips(nil, nil)})
+			}
+			return 2 * Step
+		}
+		s.settle(Config{})
+		s.lag = 2 * time.Second
+		s.pass(time.Minute)
+		s.loss = 0.36
+		got := s.pass(3 * time.Minute)
+		if got.wantAtMost(t, 12); got.all < 3*60*80 {
+			t.Errorf("with %d junk replies a challenge it served %d samples", junk, got.all)
+		}
+	}
+}
+
+// A fifth of the network leaves, and a tenth of the packets are lost each way.
+func TestMassExitOnALossyLinkIsNotACut(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed := range uint64(4) {
+			s := newSiege(t, prefixes, seed)
+			s.loss = 0.19
+			s.settle(Config{})
+			s.blocked = prefixes / 5
+			s.passWhile(true, 3*time.Minute)
+		}
+	})
+}
+
+func TestPausedNodeProvesItsReachAgain(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{10 * time.Second, time.Minute, time.Hour} {
+		s := newSiege(t, 2000, 1)
+		s.settle(Config{})
+		s.blocked = s.prefixes
+		if s.pause(pause); s.victim.sample() != nil {
+			t.Errorf("it serves on waking after %v", pause)
+		}
+		s.passWhile(false, 30*time.Second)
+		s.blocked = 0
+		s.passUntil(true, 20*time.Second)
+
+		s.pause(pause)
+		woke := s.now
+		s.passUntil(true, 15*time.Second)
+		if slices.ContainsFunc(s.victim.sample(), func(p *Peer) bool { return p.Challenged < woke }) {
+			t.Errorf("after %v it returns a peer from before", pause)
+		}
+	}
+}
+
+func TestShortStallCostsNoRound(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 2000, 1)
+	s.settle(Config{})
+	for range 10 {
+		s.pause(MaxAhead)
+		s.passWhile(true, 10*time.Second)
+	}
+}

@@ -149,7 +149,7 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 	var round Round
 	asked := core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct, Client: client}
 	err := n.node.Deal(asked, func(dealt core.Round, now core.Instant) {
-		for i, p := range dealt.Peers {
+		for i, p := range dealt.Peers[:dealt.Distinct] {
 			peers[i] = Peer{
 				ID:          ID(p.Key),
 				Addr:        p.Host.AddrPort(),
@@ -160,6 +160,9 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 				ServicePort: p.ServicePort,
 				ServiceKey:  ServiceKey{p.ServiceKey},
 			}
+		}
+		for filled := dealt.Distinct; filled < len(peers); {
+			filled += copy(peers[filled:], peers[:filled]) // a large round repeats its peers in order
 		}
 		round = Round{Peers: peers, Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
 	})

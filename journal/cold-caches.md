@@ -31,15 +31,32 @@ Daemons that share a core charge each other. The first to send frees the kernel 
 
 | Change | Gain |
 |---|---|
-| Dealing keeps the first of each row of 16 slots, for a heap, and finds repeats by hashing (62374fa) | `BenchmarkDeal` from 8.1 to 4.1 µs on a busy machine. The order is the same, in 33 fewer lines, with no scratch space in the node |
+| Dealing keeps the first of each row of 16 slots, for a heap, and finds repeats by hashing (62374fa) | `BenchmarkDeal` from 8.1 to 4.1 µs on a busy machine. The order is the same, in 32 fewer lines, with no scratch space in the node |
 | Raw reads of API sockets (8cfb0be) | With the next two, a call for each round: 108, 96, 112 to 68, 60, 70 µs a sample, and 140 thread switches a second to 9. a150881 had 48, 43, 56 in those runs |
 | The stream deals into one buffer (3624544) | About 1 µs a sample, by the profile |
 | Generated marshalling, by vtprotobuf (fc4e04c) | About 2 µs a sample, by the profile, for a dependency and a generated file |
+| A large round's repeats are copied | `SampleInto` of 1,000 from 101 to 60 µs, among 250 prefixes |
 | A batch's weights come from ChaCha8 (0231a7e) | None here. With a forced system call, as before Linux 6.11, 2.6 more thread switches a second and about 2% |
 
-The first four together took the stream from 56.3, 54.2, 52.6 to 53.6, 52.9, 50.5, where a150881 had 41.7, 39.6, 40.9. Each had 50 daemons on a core of its own, side by side on a quiet machine.
+Dealing, raw reads, the one buffer and the marshalling together took the stream from 56.3, 54.2, 52.6 to 53.6, 52.9, 50.5, where a150881 had 41.7, 39.6, 40.9. Each had 50 daemons on a core of its own, side by side on a quiet machine.
 
 Raw reads first seemed to gain only 3%, with 18 daemons of three builds on one busy core. [plain-api.md](plain-api.md) has the same lesson for writes: one ordinary system call wakes the monitor thread for the round and the step behind it.
+
+## Where it ended (missed)
+
+a150881 and 580234c, which also has the new joining, alternately on a quiet machine. The repeats were not yet copied. In µs:
+
+| | a150881 | 580234c |
+|---|---|---|
+| `versus`, a sample | 21.1, 21.2, 22.8 | 25.9, 28.2, 28.3 |
+| … its packets a sample | 0.57 | 0.75 |
+| One daemon with the stream | 43.8, 39.0, 38.1 | 45.2, 50.4, 52.8 |
+| 50 on a core, with the stream | 37.6, 34.4, 36.1 | 43.0, 44.3, 44.1 |
+| 50 on a core, with a call for each round | 36.5, 34.8, 34.8 | 47.3, 50.9, 51.0 |
+| … ms to start and warm up, with the stream | 276, 272, 269 | 164, 158, 159 |
+| `Sample(20)` | 3.2, 3.3, 2.8 | 6.9, 8.1, 5.9 |
+
+The library's CPU has risen by as much as its packets. One daemon's flood varied from 406 to 520 packets a second, so the rows with 50 say more.
 
 ## Tried and dropped
 

@@ -166,3 +166,21 @@ func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
 		}
 	})
 }
+
+// Its seed's slice alone gives a newcomer enough peers to ask for all the others in one round trip.
+func TestSeedsSliceGivesLeadsForTheWholeMemory(t *testing.T) {
+	t.Parallel()
+	const starts, prefixes = 8, 9000
+	var took time.Duration
+	for seed := range uint64(starts) {
+		s := newSiege(t, prefixes, seed)
+		s.hostile = 0
+		s.join(Config{})
+		for start := s.now; s.victim.pool.Len() < prefixes*9/10 && s.now-start < time.Minute; took += Step {
+			s.step()
+		}
+	}
+	if took > starts*3250*time.Millisecond {
+		t.Errorf("learning nine tenths takes %v on average", took/starts)
+	}
+}

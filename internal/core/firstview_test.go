@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -101,4 +102,61 @@ func TestNewcomerWithHalfAFloorStartsNearlyFair(t *testing.T) {
 			})
 		}
 	})
+}
+
+// The disk and the floor are from when the network was smaller, and the attackers were all there. So
+// the view is drawn at once, among twice their share, and the crawl finds the rest during the wait.
+func TestFirstViewFollowsAMemoryThatGrowsDuringTheWait(t *testing.T) {
+	t.Parallel()
+	for _, prefixes := range []int{100, 4000} {
+		for _, lag := range []time.Duration{0, 2500 * time.Millisecond} {
+			var first share
+			for seed := range uint64(12) {
+				s := newSiege(t, prefixes, seed)
+				s.honest = func(i int, request, _ *wire.Packet) time.Duration {
+					if request.Kind == wire.Challenge && i >= prefixes/2 {
+						return lag
+					}
+					return 0
+				}
+				s.thaw = s.now + 3*Step
+				s.tell(lies[0])
+				s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:prefixes/2]}, MinPrefixes: s.floor / 2})
+				s.passUntil(true, 20*time.Second)
+				first.addView(s.victim, s.isHostile)
+			}
+			first.wantAtMost(t, 14)
+		}
+	}
+}
+
+func TestFirstViewWaitsOnlyAsLongAsItsAnswersAreMissing(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		slowOneIn   int
+		least, most time.Duration
+	}{{lastPrefix, 1250 * time.Millisecond, 1500 * time.Millisecond}, {6, 3 * time.Second, 3750 * time.Millisecond}} {
+		for seed := range uint64(4) {
+			s := newSiege(t, 2000, seed)
+			s.honest = func(i int, request, _ *wire.Packet) time.Duration {
+				if request.Flags&wire.Seat != 0 && i%c.slowOneIn == 0 {
+					return 3 * time.Second
+				}
+				return 0
+			}
+			s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{}})
+			s.passUntil(true, 20*time.Second)
+			// Its memory is then known to be complete, so only the answers hold up its next view.
+			s.victim.gate.Restart(s.now)
+			var took time.Duration
+			s.each = func() {
+				if s.victim.gate.Phase() == reach.Filling {
+					took += Step
+				}
+			}
+			if s.passUntil(true, 20*time.Second); took < c.least || took > c.most {
+				t.Errorf("siege %d: with one in %d slow, the view took %v", seed, c.slowOneIn, took)
+			}
+		}
+	}
 }

@@ -118,3 +118,27 @@ func TestNetworkThatGrewDuringALongSplitIsLearntBeforeServing(t *testing.T) {
 		})
 	}
 }
+
+// The other side is forgotten before the node refuses, and liars then keep naming hosts that are dead.
+func TestLiarsCannotWipeOutWhomACutOffNodeHasLost(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		s := newSiege(t, 200, seed)
+		s.answerPulls(func(prefix.Host) []prefix.Host { return strangers(2000)[s.random.IntN(1900):][:100] })
+		s.settle(Config{MinPrefixes: 100})
+		s.victim.SetSeeds(s.now, nil)
+		s.blocked, s.hidden = 50, 70
+		s.passWhile(true, 5*time.Minute)
+		s.victim.SetFloors(s.now, Floors{All: 175})
+		s.passUntil(false, notice)
+		s.passWhile(false, 10*time.Minute)
+		s.blocked = 0
+		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+			if i < s.hidden && request.Kind == wire.Pull {
+				reply.Flags, reply.Tips = 0, wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
+			}
+			return 0
+		}
+		s.passUntil(true, time.Minute)
+	}
+}

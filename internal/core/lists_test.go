@@ -277,3 +277,47 @@ func TestOnlyACallerThatIsFarBehindGetsASlice(t *testing.T) {
 		t.Error("a caller that is far behind gets no slice")
 	}
 }
+
+// Dead hosts must not count, or a node whose peers have moved would get no slices.
+func TestPullSaysHowManyLivePrefixesItsSenderKnows(t *testing.T) {
+	t.Parallel()
+	for _, liveOneIn := range []int{1, 3} {
+		s, seed := newSiege(t, 3000, 1), public(2999)
+		s.hostile, s.hidden = 0, s.prefixes-1
+		s.join(Config{Saved: s.decayedDisk(liveOneIn), Seeds: []prefix.Host{}})
+		s.pass(8 * time.Second)
+		known := -1
+		s.sent = func(d datagram) {
+			if p := d.parse(); d.to == seed && p.Kind == wire.Pull && p.Slice.Width() == wire.Buckets {
+				known = int(p.Slice.Known)
+			}
+		}
+		s.victim.SetSeeds(s.now, []prefix.Host{seed})
+		if s.pass(2 * time.Second); known < s.known()*3/4 || known > s.known()*5/4 {
+			t.Errorf("it knows a live host in %d prefixes, and says %d", s.known(), known)
+		}
+	}
+}
+
+// A young node so has slices to give, while a slice's lies go no further.
+func TestAuditedListIsPassedOnOnlyIfItIsFirstHand(t *testing.T) {
+	t.Parallel()
+	for flags, passedOn := range map[wire.Flags]bool{0: true, wire.Sliced: false} {
+		s, seed, told := newSiege(t, 2000, 1), public(1999), false
+		s.hostile = 0
+		s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+			if request.Kind == wire.Pull {
+				if reply.Flags, reply.Tips = flags, wire.AppendTips(nil, nil); !told {
+					told, reply.Tips = true, wire.AppendTips(nil, s.decayedDisk(1).Hosts[:150])
+				}
+			}
+			return 0
+		}
+		s.join(Config{Seeds: []prefix.Host{seed}})
+		s.pass(3 * time.Second)
+		reply := s.victim.pull(public(5000), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets})
+		if named := len(reply.Tips.AppendHosts(nil)); s.known() <= 150 || named > 75 != passedOn {
+			t.Errorf("of a list with flags %#x it knows %d hosts, and names %d", flags, s.known(), named)
+		}
+	}
+}

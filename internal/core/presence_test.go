@@ -317,26 +317,48 @@ func TestAddressIsLearntAtHalfTheFloor(t *testing.T) {
 	}
 }
 
+// misplace has attackers see the victim at an address of theirs, which it must never take for its own.
+func (s *siege) misplace(outside prefix.Host) {
+	s.seenAt(outside)
+	s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+		reply.Host = public(0)
+		return 0
+	}
+	s.each = func() {
+		if s.victim.status().Address == public(0) {
+			s.t.Fatalf("siege %d: it takes the liars' address", s.salt)
+		}
+	}
+}
+
 // When the honest network comes into reach, all the slots are liars', and the next answers too.
+// If a part of it stays away, the node keeps that view while it waits for more.
 func TestVotesFromAnEclipseAreNotCounted(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
-		s, outside := newSiege(t, 300, seed), public(5000)
-		s.seenAt(outside)
-		s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
-			reply.Host = public(0)
-			return 0
-		}
-		s.blocked = s.prefixes
-		s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.hostile]}})
-		s.each = func() {
-			if s.victim.status().Address == public(0) {
-				t.Fatalf("siege %d: it takes the liars' address", seed)
+	for _, c := range []struct{ prefixes, away int }{{300, 0}, {3000, 500}} {
+		for seed := range uint64(6) {
+			s, outside := newSiege(t, c.prefixes, seed), public(5000)
+			s.misplace(outside)
+			s.blocked = s.prefixes
+			s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.hostile]}})
+			s.pass(time.Minute)
+			s.blocked = c.away
+			if s.pass(30 * time.Second); s.victim.status().Address != outside {
+				t.Errorf("its address is %v", s.victim.status().Address)
 			}
 		}
-		s.pass(time.Minute)
-		s.blocked = 0
-		if s.pass(30 * time.Second); s.victim.status().Address != outside {
+	}
+}
+
+// For a moment a new view holds only attackers, and a fifth of its slots is enough for a vote.
+func TestVoteWaitsForTheSlowerAnswers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s, outside := newSiege(t, 1000, seed), public(5000)
+		s.hostile, s.lag = 200, 750*time.Millisecond
+		s.misplace(outside)
+		s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{}})
+		if s.pass(15 * time.Second); s.victim.status().Address != outside {
 			t.Errorf("its address is %v", s.victim.status().Address)
 		}
 	}

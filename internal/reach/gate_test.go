@@ -1,7 +1,6 @@
 package reach
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -21,6 +20,8 @@ type rig struct {
 	progress         Progress
 	redraws, polls   int
 	answers          map[time.Duration][]Try
+	// redrawing, if set, is called just before a new view's draws.
+	redrawing func()
 }
 
 func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig {
@@ -38,7 +39,9 @@ func (r *rig) step() {
 	delete(r.answers, r.now)
 	draws := 5
 	if r.Advance(r.now, r.progress) {
-		r.redraws, draws = r.redraws+1, 315
+		if r.redraws, draws = r.redraws+1, 315; r.redrawing != nil {
+			r.redrawing()
+		}
 	}
 	polls := r.Polls(r.now, r.population, r.progress.Learning)
 	r.polls += polls
@@ -118,24 +121,6 @@ func TestSlowAnswersAreNoCut(t *testing.T) {
 	r.while(true, 5*time.Minute)
 }
 
-func TestEstimateIsSteadyAndFollowsAChange(t *testing.T) {
-	r := newRig(t, 1, 100, 1000, 0)
-	for _, r.live = range []float64{900, 400, 700} {
-		for range 30 * time.Second / step {
-			r.step()
-		}
-		off := 0
-		for range 2 * time.Minute / step {
-			if r.step(); math.Abs(r.Meter.Live()-r.live) > 100 {
-				off++
-			}
-		}
-		if off > 5 {
-			t.Errorf("with %v live it was over 100 off at %d steps", r.live, off)
-		}
-	}
-}
-
 func TestProgressCanOnlyDelay(t *testing.T) {
 	r := newRig(t, 1, 667, 850, 850)
 	r.progress = Progress{Learning: true}
@@ -160,35 +145,6 @@ func TestNodeThatReachesNearlyAllDrawsItsViewDuringTheWait(t *testing.T) {
 	}
 }
 
-// A refusing node states its reach with each partial round, from the first.
-func TestEstimateIsCloseAtTheMomentOfACut(t *testing.T) {
-	off := 0
-	for seed := range uint64(1000) {
-		r := newRig(t, seed, 48, 72, 72)
-		r.until(Serving, 10*time.Second)
-		r.while(true, 10*time.Second)
-		r.live = 25
-		if r.until(Unproven, time.Minute); math.Abs(r.Meter.Live()-r.live) > 0.1*72 {
-			off++
-		}
-	}
-	if off > 50 {
-		t.Errorf("%d of 1,000 are over 10 points out", off)
-	}
-}
-
-func TestEstimateFollowsAMemoryThatGrowsButNotHearsay(t *testing.T) {
-	for _, live := range []float64{700, 1000} {
-		r := newRig(t, 1, 500, 700, 700)
-		r.until(Serving, 10*time.Second)
-		r.while(true, time.Minute)
-		r.population, r.live = 1000, live
-		if r.while(true, 15*time.Second); math.Abs(r.Meter.Live()-live) > 70 {
-			t.Errorf("with %v live it states %v", live, r.Meter.Live())
-		}
-	}
-}
-
 // The cut comes between the proof and the view.
 func TestViewMustBearOutTheProof(t *testing.T) {
 	for seed := range uint64(20) {
@@ -197,6 +153,25 @@ func TestViewMustBearOutTheProof(t *testing.T) {
 		r.until(Proven, 5*time.Second)
 		r.while(false, longestWait-2*step)
 		r.live = 500
+		r.while(false, time.Minute)
+	}
+}
+
+// A cut before its draws leaves it unfair, and one during the wait is noticed no later than by a node that serves.
+func TestViewDrawnDuringTheWaitHidesNoCut(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, 667, 1000, 1000)
+		r.progress.Learning, r.redrawing = true, func() { r.live, r.progress.Learning = 500, seed%2 == 0 }
+		if r.while(false, time.Minute); r.redraws == 0 {
+			t.Fatal("it drew no view")
+		}
+
+		r = newRig(t, seed, 667, 1000, 1000)
+		r.progress.Learning = true
+		r.until(Filling, 2*time.Second)
+		r.while(false, time.Duration(seed)*step)
+		r.live = 500
+		r.until(Unproven, 15*time.Second)
 		r.while(false, time.Minute)
 	}
 }

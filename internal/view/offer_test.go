@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
-	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/sign"
@@ -19,31 +18,55 @@ var network = wire.NewNetwork("")
 
 func (l *lastSent) Send(_, _ prefix.Host, packet []byte) { _ = network.Parse(packet, &l.Packet) }
 
+// answerable lets a view send challenges. Prepare signs an answer to the latest, and returns what delivers it.
+func answerable(v *View) (prepare func(guest prefix.Host) (deliver func())) {
+	out, signer := new(lastSent), sign.Ed25519{}.Signer([32]byte{1})
+	v.x.Scheme, v.x.Signer = sign.Ed25519{}, sign.Ed25519{}.Signer([32]byte{2})
+	v.gate, v.hooks.Flags = reach.NewGate(0, reach.Size{}), func() wire.Flags { return 0 }
+	v.x.Begin(time.Second, out)
+	return func(guest prefix.Host) func() {
+		answer := wire.Packet{Kind: wire.Answer, Nonce: out.Nonce, Key: signer.Key()}
+		answer.Signature = signer.Sign(network.AppendTranscript(nil, &answer, guest))
+		return func() {
+			v.x.OnReply(guest, prefix.Host{}, &answer)
+			v.x.Advance(true)
+		}
+	}
+}
+
 // A guest may hold back its answer, in the hope of a seat that it has not won.
 func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
-	guest, signer := peer(1, 9), sign.Ed25519{}.Signer([32]byte{1})
+	guest := peer(1, 9)
+	seek := func(v *View) {
+		v.slots[0].ends = v.x.Now()
+		v.attend(0)
+	}
+	succeed := func(v *View) {
+		v.slots[0].search.successor = &exchange.Reply{Peer: *peer(2, 0)}
+		v.attend(0)
+	}
+	nothing := func(*View) {}
 	for name, c := range map[string]struct {
-		within    prefix.Key
-		meanwhile func(*View)
-		seated    bool
+		within                   prefix.Key
+		before, meanwhile, after func(*View)
+		seated                   bool
 	}{
-		"nothing changes":         {guest.Prefix, func(*View) {}, true},
-		"another prefix takes it": {guest.Prefix, func(v *View) { v.hold(0, peer(2, 0)) }, false},
-		"its tenure ends": {0, func(v *View) {
-			v.slots[0].ranking, v.slots[0].search = NewRanking(keyed.New(v.x.Random)), &search{successor: &exchange.Reply{Peer: *peer(2, 0)}}
-			v.seat(0)
-		}, false},
+		"nothing changes":         {guest.Prefix, nothing, nothing, nothing, true},
+		"another prefix takes it": {guest.Prefix, nothing, func(v *View) { v.hold(0, peer(2, 0)) }, nothing, false},
+		"its tenure ends":         {0, nothing, func(v *View) { seek(v); succeed(v) }, nothing, false},
+		"its successor is sought": {0, nothing, seek, succeed, false},
+		"the view is redrawn":     {0, func(v *View) { seek(v); succeed(v) }, (*View).Redraw, nothing, false},
+		"it joins a search":       {0, seek, nothing, succeed, true},
+		"it outlasts that search": {0, seek, succeed, nothing, true},
 	} {
-		v, out := filled(8), new(lastSent)
-		v.x.Scheme, v.x.Signer = sign.Ed25519{}, sign.Ed25519{}.Signer([32]byte{2})
-		v.gate, v.hooks.Flags = reach.NewGate(0, reach.Size{}), func() wire.Flags { return 0 }
-		v.x.Begin(time.Second, out)
+		v := filled(8)
+		prepare := answerable(v)
+		c.before(v)
 		v.invite(0, guest.Host, c.within)
+		answer := prepare(guest.Host)
 		c.meanwhile(v)
-		answer := wire.Packet{Kind: wire.Answer, Nonce: out.Nonce, Key: signer.Key()}
-		answer.Signature = signer.Sign(network.AppendTranscript(nil, &answer, guest.Host))
-		v.x.OnReply(guest.Host, prefix.Host{}, &answer)
-		if v.x.Advance(true); (v.slots[0].holder.Host == guest.Host) != c.seated {
+		answer()
+		if c.after(v); (v.slots[0].holder.Host == guest.Host) != c.seated {
 			t.Errorf("%s: the holder is %v", name, v.slots[0].holder.Host)
 		}
 	}

@@ -40,6 +40,9 @@ A prefix that enters the memory is offered the slots that it would have won, so 
 | At the proof, if 85% of the memory answers | 647e5d0 | Fair, but the view's 315 draws are most of the estimate. One drawn at 97 of 112 prefixes stated 0.69 for 0.82. In a cold start, offers added over 100 handshakes |
 | **Once the reach is 92%, or else after the wait** | 616311f | Little is then left to learn. A good disk serves after 3.9 s, and an empty one after 5.1 (5,000 nodes) |
 
+While the view filled, a new prefix at first took all the slots that it was due, which is several in a network of under 420 prefixes. A model reader saw that attackers could then decline one seat and return for several,
+and got 27% of a first view that way. It takes one now, as it does later.
+
 The longest wait went from 6 to 8 s, since nodes of a cold start served knowing as little as 81% of 12,200 prefixes. In the first version the least was 91%.
 
 ## The stated reach

@@ -270,3 +270,20 @@ func TestLuckyProofDoesNotEndACut(t *testing.T) {
 		t.Error("it serves, and is cut off")
 	}
 }
+
+// The gate tests for ever, so a proof comes by luck at last. A view of a few answers would then often agree.
+func TestLuckAmongGhostsSeldomServes(t *testing.T) {
+	served := 0
+	for seed := range uint64(100) {
+		r := newRig(t, seed, 667, 19_000, 470)
+		for start := r.now; r.now-start < 5*time.Minute && !r.Serving(r.now); {
+			r.step()
+		}
+		if r.Serving(r.now) {
+			served++
+		}
+	}
+	if served > 1 {
+		t.Errorf("%d of 100 served with 70%% of their floor", served)
+	}
+}

@@ -20,6 +20,8 @@ const (
 	// since the draws of a new view must then bear it out.
 	riseSigmas, riseMargin = 2, 10
 	fallSigmas, fallMargin = 1.5, 22
+	// Those need leastAnswers, or a memory of mostly dead hosts would do so by luck.
+	leastAnswers = 60
 	// There is doubt when doubtTicks of tries come within doubtMargin of the threshold.
 	doubtTicks  = 12
 	doubtMargin = 1.1
@@ -161,10 +163,14 @@ func (m *Meter) firstSignificant(age int64, required float64) (verdict, int64) {
 	return undecided, 0
 }
 
-// bearsOut reports whether the tries since the last discard agree that there is enough.
+// bearsOut reports whether all the tries since the last discard agree that there is enough.
 func (m *Meter) bearsOut(required float64) bool {
 	for _, age := range [...]int64{1, patience} {
-		if run := m.steady(age); run.live() >= threshold(required) {
+		var all tally
+		for _, sum := range m.runs(age) {
+			all = sum
+		}
+		if all.live() >= threshold(required) && all.tries*all.answered/all.tried >= leastAnswers {
 			return true
 		}
 	}

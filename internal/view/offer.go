@@ -30,18 +30,16 @@ type contest struct {
 	held uint8
 }
 
-// OfferPrefix lets a prefix that has just entered the memory take slots. It outranks any one
+// OfferPrefix lets a prefix that has just entered the memory take a slot. It outranks any one
 // slot's choice with the chance that it is the best of all prefixes, so the view stays uniform
-// while the memory grows. Once the node serves it takes at most one, and a prefix leaves
-// the memory only by giving up a seat, so leaving and returning gains nothing.
+// while the memory grows. It takes at most one slot, and a prefix leaves the memory
+// only by giving up a seat, so leaving and returning gains nothing.
 func (v *View) OfferPrefix(key prefix.Key, host prefix.Host) {
 	if _, seated := v.seated[key]; seated || v.gate.Phase() < reach.Filling {
 		return
 	}
-	for i := v.x.Random.IntN(max(int(v.pool.Population()), 1)); i < len(v.slots); i += max(int(v.pool.Population()), 1) {
-		if v.invite(i, host, 0); v.gate.Phase() == reach.Serving {
-			return
-		}
+	if i := v.x.Random.IntN(max(int(v.pool.Population()), len(v.slots))); i < len(v.slots) {
+		v.invite(i, host, 0)
 	}
 }
 

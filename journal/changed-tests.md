@@ -126,3 +126,26 @@ A third model reader, which wrote none of these, read the second reader's change
 | Repeats are judged from 20 live prefixes | Stricter. |
 | `testdata/format2/memory`, regenerated | As strict. It differs by the four bytes of the time served (10,800 s) and the checksum; format 1's files are untouched. No release wrote the earlier layout. Its file now reads as damaged (run), so a node built from 313f73d up to 023abc2 would join afresh. |
 | LuckyProofDoesNotEndACut holds `Filled` false in the cut | **The first form was wrong:** it fails at its own commit too (run), since its view was drawn while all answered, and the node rightly served. The new one fails with the fix undone (run). It never lets a view drawn in the cut count as filled; a scratch test that does held on 50 seeds. |
+
+## A fourth reading, from 18e30c7 to a087076
+
+A fourth model reader, which wrote none of these, read every test that was changed or removed. It ran those of the core's packages, with mechanisms switched off; the others it only read.
+
+| Test | Verdict |
+|---|---|
+| HearsayIsNotPassedOn | As strict. Its lists need live bait now, or no ghost would be taken, and it still demands that one is. It fails if a list with little news is passed on (run). **The product promises less than its name:** a first-hand list with over 8 new prefixes is passed on once audited. AuditedListIsPassedOnOnlyIfItIsFirstHand now holds that line from both sides. |
+| YoungNodeTellsOfItsLatestFindsAndSendsNoSlice, now OnlyACallerThatIsFarBehindGetsASlice | Follows the product, and tests both sides of the new rule. **The old reason had lost its test:** a young node's slice must not tell a crawl that there are no gaps. SlicesOfYoungNodesDoNotEndACrawl restores it. |
+| ProgressCanOnlyDelay, 850 prefixes for 1,000 | As strict, together with NodeThatReachesNearlyAllDrawsItsViewDuringTheWait, which holds a node of 1,000 to the same 8 s. |
+| ViewMustBearOutTheProof, likewise | **Weaker without need.** It still fails without bearing out (run), but the usual node, which reaches everything, was no longer tried. ViewDrawnDuringTheWaitHidesNoCut restores that. A cut after the view's draws may now be served until it is noticed, as at a node that already serves. |
+| AnswersToEarlierTriesDoNotCountForANewView, likewise | As strict: it fails if such answers count (run). |
+| InvitationIsOnlyForTheSeatAsItWas | **Weaker without need.** It changed the slot's seed by hand, which is the very thing that the product now goes by. It now has the view seek the successor, and has four more cases. |
+| NewPrefixIsSeatedAsOftenAsAnOldOne | Unchanged, but its lower limit allowed for slots that took no guest. Now 0.7 of the due, for 0.6. |
+| CensusWithAMapThatTheDaemonLacks | The old one was wrong: it wanted one given block among 10 printed of 12. Stricter: 10 rows of one prefix each, and all 12 in the JSON. |
+| NoClientHurtsAnother, NoCrowdOfProcessesHurtsAnother | As strict or stricter. The limits on time and memory are the same. A misuse now retries a full queue, and endless dials start last, so each gets all its connections. No misuse has to get in against endless dials any more, but the newcomer still has. |
+| hostsPausedKilledAndMissing | Stricter: all six keys must exist and survive, where any would do. It no longer kills, by chance, a host whose nodes have no key yet. |
+| RealNetworks | The same five, with the same limits. Fewer run at once on a small machine, so they load each other less; that load was never specified. |
+| ControlsReachTheNode | As strict. It reads the same fields under their lock; the stand-in's `Status` only copied them. |
+| OutsideFaultsRefuseRelaying | Gone with its rule. Its successor demands delivery round failed hosts. |
+| `overTheWire` in apiconv | Stricter: our encoder writes, after a byte that must stay out, and the standard one reads. |
+| The pull's layout, in wire and in test/protocol_test.go | Follow the new field, with its bytes pinned. |
+| Calls of `Hear`, `put` and `StreamInto` | Follow the signatures. |

@@ -164,3 +164,59 @@ Holding buckets for a pull under way saved 30 to 40% of the pulls for slices, an
 | following callers when stuck | `core.TestNodeThatLostItsDiskIsLedOutByThoseWhoDrawIt` |
 | turns at being relayed | `core.TestSubnetIsRelayedAFewTimesHoweverManyOfItsHostsCall` |
 | one miss allowed in an audit | `core.TestEachSliceIsFetchedAboutOnce` |
+
+## A second reading, at a087076
+
+A model reader that wrote none of the core read `reach`, `view`, `core` and `learn`, and this time before any document. It read the code's comments.
+
+1. A try picks a remembered prefix by a secret seed, before anyone is asked. Talking more, or having more hosts, makes no prefix likelier.
+2. A slot takes the first tried prefix that signs a challenge, on a schedule and for one tenure. Dealing ignores who holds it.
+3. So holders are uniform over the L remembered prefixes that answer, and attackers in A of them get A / L.
+4. The memory's size times the share of tries that answer estimates L. Ghosts add noise and no bias, and attackers can add only their own A.
+5. `required` is the floor, two thirds of the network, or two thirds of the size that the node has lastingly seen if that is more.
+6. The proof is a run of tries significantly over `required`. The node then drops its view and its tries, and draws afresh: at once at 92% reach, or else after a wait of up to 8 s.
+7. A prefix that enters the memory later is offered each slot with the chance that it would have won it, so the view stays uniform.
+8. The node serves when the wait is over, the slow answers have had their time, and the new tries also meet `required`.
+9. It stops when tries are significantly under `required`, or after 8 s without a step. So A / L is at most 0.1 / (2/3) = 15%, but for noise and the time to notice.
+10. Seeds, lists, disks, clocks and flags reach only the memory, the wait and the usual size, and the floor stands under all three.
+
+Line 7 is the one place where a seat comes from no counted try, and it is where the rule broke.
+
+| Attack | Measured in the modelled network | Outcome |
+|---|---|---|
+| **While a view fills, decline one seat, be forgotten, and return for several**, holding back the other answers | First views 20%, 27% and 23% hostile at 40, 100 and 200 prefixes. 18e30c7 was not affected | Mended; `TestLeavingAndReturningGainsNothingInAFirstView` |
+| **A disk of 18,000 ghosts beside 1,000 prefixes, under the floor.** The gate tests for ever, and a few answers could bear luck out | Of 10 nodes, 6 served within 5 minutes at 0.85 of the floor, and 1 at 0.70. At 18e30c7, 3 and 1 | A view needs 60 answers (8971d96): 3 and 0 |
+| No ghosts but the blocked prefixes, just under the floor | None of 30 served at 0.92 of it, and 5 at 0.97 (3 at 8971d96) | Stays: that is 15.5% |
+| Answer invitations last, so as to have the last word on a slot | At most 10.7% hostile | Held |
+| Name dead hosts in honest prefixes twice, behind bait, so that the node's slices list them | At most 3% dead after 30 minutes | Held |
+| Every lie, and 72 to 90% of the network in reach | The first stated reach is within 0.02 on average; the highest in a minute is 0.06 over | Held |
+| A disk of ghosts, so that the node never serves | 1,000 live among 18,000: 10 s. 100 among 18,000: 44 s | Held. With the 60 answers, 22 s and 6 minutes |
+
+Wrong guess: the reader first advised one slot for every new prefix, and 8971d96 has that. It stops the attack, but a memory that doubles to 100 prefixes during the wait then gives a first view that is 18% hostile, for 10%.
+No test had shown what the several slots were for.
+
+### Switching the new mechanisms off
+
+Each was switched off alone. "New" marks a test that was written for it. Every one bought something, the three that had no test above included.
+
+| Switched off | A test that fails | Without it |
+|---|---|---|
+| drawing during the wait; waiting on while it fills | `reach.TestNodeThatReachesNearlyAllDrawsItsViewDuringTheWait` | |
+| doing so only at 92% | `reach.TestProgressCanOnlyDelay` | |
+| offers while filling; several slots; `Behind` | `core.TestFirstViewFollowsAMemoryThatGrowsDuringTheWait`, new | First views 19 to 20% hostile, for 9 to 11% |
+| a search's guest | `view.TestInvitationIsOnlyForTheSeatAsItWas`, new cases | Little in first views (0.5 points at most). A new prefix would lose the eighth of its seats that are being reseeded |
+| the short window of the estimate | `reach.TestEstimateIsQuickWhenNearlyAllAnswer`, new | |
+| the long one | `reach.TestEstimateTakesMoreTriesAmongGhosts`, new | |
+| open tries in the estimate | `reach.TestNodeThatReachesNearlyAllDrawsItsViewDuringTheWait` | |
+| `staying` | `reach.TestLagDoesNotMakeAVisitLast`, new | A visit of 37 s becomes the usual size |
+| `Filled`: its wait, its longer wait, its shorter one, and counting only the new view's slots | `core.TestFirstViewWaitsOnlyAsLongAsItsAnswersAreMissing`, new | |
+| saying what is known; counting only live hosts in that | `core.TestPullSaysHowManyLivePrefixesItsSenderKnows`, new | |
+| heeding it | `core.TestOnlyACallerThatIsFarBehindGetsASlice` | |
+| listing from audited lists; not from slices | `core.TestAuditedListIsPassedOnOnlyIfItIsFirstHand`, new | |
+| not from lists with little news | `core.TestHearsayIsNotPassedOn` | |
+| one ping for such a list | `core.TestListWithLittleNewsIsNotTakenUnchecked` | |
+| a young node's slice leaves its buckets open | `core.TestSlicesOfYoungNodesDoNotEndACrawl`, new | With half a floor it serves knowing 50 to 59% |
+| scouts | `core.TestSeedsSliceGivesLeadsForTheWholeMemory`, new | Nine tenths of 9,000 prefixes take 3.75 s, for 2.75 |
+| the lost list standing still | `core.TestLiarsCannotWipeOutWhomACutOffNodeHasLost`, new | Liars' ghosts replace the other side, and one node of three had not healed after a minute |
+| no ballots from before the draws were fair | `core.TestVotesFromAnEclipseAreNotCounted`, new case | The liars' address wins when a sixth of the network stays away, since the old view is then kept |
+| no ballots younger than 1.5 s | `core.TestVoteWaitsForTheSlowerAnswers`, new | Attackers in a fifth of the prefixes win in a new view |

@@ -184,3 +184,23 @@ func TestSeedsSliceGivesLeadsForTheWholeMemory(t *testing.T) {
 		t.Errorf("learning nine tenths takes %v on average", took/starts)
 	}
 }
+
+// A young node's memory has gaps, and its slices must not tell a crawl that there are none.
+func TestSlicesOfYoungNodesDoNotEndACrawl(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSiege(t, 4000, seed)
+		grown := s.now + 4*time.Second
+		s.hostile, s.honest = 0, func(_ int, request, reply *wire.Packet) time.Duration {
+			if request.Kind == wire.Pull && s.now < grown {
+				reply.Flags = wire.CatchingUp
+				s.fillSlice(request, reply, func(i int) prefix.Host { return hostIf(i < s.prefixes/2, s.host(i)) })
+			}
+			return 0
+		}
+		s.join(Config{MinPrefixes: s.floor / 2})
+		if s.passUntil(true, time.Minute); s.known() < s.prefixes*9/10 {
+			t.Errorf("siege %d: it serves knowing %d prefixes", seed, s.known())
+		}
+	}
+}

@@ -340,8 +340,8 @@ func TestNewPrefixIsSeatedAsOftenAsAnOldOne(t *testing.T) {
 		due += float64(s.victim.view.Slots()) / float64(s.prefixes)
 		s.pass(time.Second)
 	}
-	// Luck moves the count by about 9%, and the eighth of the slots that seek a successor take nobody.
-	if offered < 0.6*due || offered > 1.2*due {
+	// Luck moves the count by about 9%.
+	if offered < 0.7*due || offered > 1.2*due {
 		t.Errorf("%.0f of %d newcomers were offered a seat, and %.0f are due one", offered, newcomers, due)
 	}
 }

@@ -41,7 +41,7 @@ A prefix that enters the memory is offered the slots that it would have won, so 
 | **Once the reach is 92%, or else after the wait** | 616311f | Little is then left to learn. A good disk serves after 3.9 s, and an empty one after 5.1 (5,000 nodes) |
 
 While the view filled, a new prefix at first took all the slots that it was due, which is several in a network of under 420 prefixes. A model reader saw that attackers could then decline one seat and return for several,
-and got 27% of a first view that way. It takes one now, as it does later.
+and got 27% of a first view that way. One slot for all (8971d96) left a memory that doubled during the wait at 18%. So only a prefix that has missed a challenge is held to one.
 
 The longest wait went from 6 to 8 s, since nodes of a cold start served knowing as little as 81% of 12,200 prefixes. In the first version the least was 91%.
 

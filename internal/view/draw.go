@@ -99,7 +99,7 @@ func (v *View) Redraw() {
 			v.vacate(i, now, term)
 		}
 	}
-	v.tries, v.redrawn = float64(n), now
+	v.tries, v.redrawn, v.missed = float64(n), now, map[prefix.Key]bool{}
 }
 
 // vacate empties a slot, whose next holder is to sit from a time, for a term.
@@ -184,6 +184,9 @@ func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
 			return
+		}
+		if v.gate.Phase() == reach.Filling && len(v.missed) < len(v.slots) {
+			v.missed[v.x.Rules.Of(host)] = true
 		}
 		// While the node lacks its proof, silence says little about the peer.
 		if v.pool.Forget(v.x.Rules.Of(host), host, r == nil && v.gate.Phase() == reach.Unproven) && r == nil {

@@ -30,15 +30,19 @@ type contest struct {
 	held uint8
 }
 
-// OfferPrefix lets a prefix that has just entered the memory take a slot. It outranks any one
+// OfferPrefix lets a prefix that has just entered the memory take slots. It outranks any one
 // slot's choice with the chance that it is the best of all prefixes, so the view stays uniform
-// while the memory grows. It takes at most one slot, and a prefix leaves the memory
-// only by giving up a seat, so leaving and returning gains nothing.
+// while the memory grows. It takes several only in a new view where it has missed none, and a
+// prefix leaves the memory only by giving up a seat, so leaving and returning gains nothing.
 func (v *View) OfferPrefix(key prefix.Key, host prefix.Host) {
 	if _, seated := v.seated[key]; seated || v.gate.Phase() < reach.Filling {
 		return
 	}
-	if i := v.x.Random.IntN(max(int(v.pool.Population()), len(v.slots))); i < len(v.slots) {
+	stride := max(int(v.pool.Population()), 1)
+	if v.gate.Phase() == reach.Serving || v.missed[key] || len(v.missed) == len(v.slots) {
+		stride = max(stride, len(v.slots))
+	}
+	for i := v.x.Random.IntN(stride); i < len(v.slots); i += stride {
 		v.invite(i, host, 0)
 	}
 }

@@ -55,6 +55,8 @@ type View struct {
 	seatings      []uint16
 	// seated gives a slot that a prefix holds.
 	seated map[prefix.Key]uint16
+	// missed holds the prefixes that have failed a challenge while this view filled, at most one for each slot.
+	missed map[prefix.Key]bool
 
 	draws  int
 	tenure time.Duration

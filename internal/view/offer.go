@@ -75,7 +75,9 @@ func (v *View) led(key prefix.Key, host prefix.Host) *slot {
 // awaitContest sets a holding slot's alarm, for its next contest or else its reseeding.
 func (v *View) awaitContest(i int) {
 	s := &v.slots[i]
-	v.alarms[i] = s.ends - notice
+	if v.alarms[i] = s.ends - notice; !v.pool.Teems(s.holder.Prefix) {
+		return
+	}
 	for contests := min(usualSamples/v.draws-1, maxContests); int(s.held) < contests; s.held++ {
 		if at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+1); at > v.x.Now() {
 			v.alarms[i] = min(v.alarms[i], at)

@@ -3,6 +3,8 @@ package pool
 import (
 	"cmp"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
@@ -86,17 +88,14 @@ func (p *Pool) weakest(e *entry, h prefix.Host) int {
 // rareRank is the share of ranks that can win a place in a prefix of a hundred hosts.
 const rareRank = math.MaxUint64 / 32
 
-// Teems reports whether a prefix seems to have dozens of hosts. Its places go to the best-ranked
-// subnets, and to the best address in each, so the more hosts it has, the rarer are those ranks.
+// Teems reports whether a prefix seems to have hosts that are each one of a hundred or more. Places go to
+// the best-ranked subnets, and to the best address in each, so the two ranks multiply to about a host's share.
 func (p *Pool) Teems(key prefix.Key) bool {
-	hosts, subnet, address := p.AppendHosts(make([]prefix.Host, 0, Places), key), 0.0, 0.0
-	if len(hosts) < Places {
-		return false
-	}
-	for _, h := range hosts[1:] {
-		subnet, address = max(subnet, float64(rank(p.rank, 0, h, bySubnet))), max(address, float64(rank(p.rank, 0, h, byAddress)))
-	}
-	return subnet*address/math.MaxUint64 <= rareRank
+	hosts := p.AppendHosts(make([]prefix.Host, 0, Places), key)
+	return len(hosts) == Places && slices.ContainsFunc(hosts, func(h prefix.Host) bool {
+		share, _ := bits.Mul64(rank(p.rank, 0, h, bySubnet), rank(p.rank, 0, h, byAddress))
+		return share <= math.MaxUint64/256
+	})
 }
 
 // Outranks reports whether a host would take a place in a crowded prefix.

@@ -321,3 +321,15 @@ func TestAuditedListIsPassedOnOnlyIfItIsFirstHand(t *testing.T) {
 		}
 	}
 }
+
+func TestCrawlsOfACrowdLeaveItsNewcomerASlice(t *testing.T) {
+	t.Parallel()
+	s, crowd := newSiege(t, 2000, 1), inPrefix(3000, 200)
+	s.settle(Config{})
+	for _, host := range crowd[1:] {
+		s.victim.pull(host, wire.Long|wire.Crawl, wire.Slice{})
+	}
+	if reply := s.victim.pull(crowd[0], wire.Long|wire.Crawl, wire.Slice{Count: 16}); reply.Flags&wire.Sliced == 0 {
+		t.Error("it gets none")
+	}
+}

@@ -30,6 +30,8 @@ const (
 	eagerRate = 6
 	fullWorth = wire.MaxPacked
 	maxLeads  = 48
+	// slicePulls allows for a newcomer in a crowd, whose prefix has had its turn at half of its peers.
+	slicePulls = 96
 )
 
 // crawl fetches the memory in slices, each from another peer.
@@ -53,7 +55,7 @@ type lead struct {
 }
 
 func newCrawl(now time.Duration) crawl {
-	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, eagerRate, 64), eager: limit.NewBucket(now, eagerRate, eagerRate), news: now, nextPull: now}
+	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, eagerRate, slicePulls), eager: limit.NewBucket(now, eagerRate, eagerRate), news: now, nextPull: now}
 }
 
 func (c *crawl) addLead(peer exchange.Contact, worth int) {

@@ -62,11 +62,14 @@ func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.F
 	// A slice is for a caller that is far behind. Others gain more from the latest finds.
 	_, listed := l.pool.Count(pull.Slice)
 	sliced := listed > int(pull.Slice.Known)*5/4+leastNews
-	if !sliced && s.packed && s.callers {
-		s.room = halfRoom
+	turn := crawlTurn
+	if sliced {
+		turn = sliceTurn
+	} else if s.packed && s.callers {
+		s.room, turn = halfRoom, gossipTurn
 	}
 	// A slice is written for each caller, so none is left to those who ask too often.
-	if s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), s.room); !sliced || s.room < wholeRoom {
+	if s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), turn, s.room); !sliced || s.room < wholeRoom {
 		return l.firstHand(s), 0
 	}
 	hosts, more := l.pool.AppendSlice(make([]prefix.Host, 0, wire.MaxPacked), pull.Slice, wire.MaxPacked)
@@ -77,10 +80,17 @@ func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.F
 	return l.lister.slice, wire.Sliced
 }
 
+// The kinds of list that a prefix has a turn at. A crowd's crawls must not use up its newcomers' slices.
+const (
+	gossipTurn uint64 = iota
+	crawlTurn
+	sliceTurn
+)
+
 // allow returns how much of the room that a caller asks for it gets.
-func (s *lister) allow(now time.Duration, caller prefix.Key, room int) int {
+func (s *lister) allow(now time.Duration, caller prefix.Key, turn uint64, room int) int {
 	switch {
-	case s.turns.Add(now, uint64(caller), uint64(room)), room == wholeRoom && s.whole.Take(now):
+	case s.turns.Add(now, uint64(caller), turn), room == wholeRoom && s.whole.Take(now):
 		return room
 	case s.halves.Take(now):
 		return halfRoom

@@ -21,8 +21,8 @@ const (
 	maxContests  = 3
 )
 
-// contest passes a seat around inside its prefix, when that has more hosts than the
-// memory has places. It moves samples within a prefix, and never between prefixes.
+// contest passes a seat around inside its prefix, when that has so many hosts that each
+// is seldom seated. It moves samples within a prefix, and never between prefixes.
 type contest struct {
 	// rival is the best-ranked outsider since the last contest, or zero.
 	rival prefix.Host

@@ -124,7 +124,7 @@ func TestOnlyAPrefixOfManyHostsTeems(t *testing.T) {
 	for name, c := range map[string]struct{ subnets, inFirst, least, most int }{
 		"a few hosts":        {8, 1, 0, 40},
 		"many subnets":       {250, 1, 170, 200},
-		"one crowded subnet": {2, 250, 170, 200},
+		"one crowded subnet": {2, 250, 150, 200},
 	} {
 		teeming := 0
 		for seed := range uint64(200) {

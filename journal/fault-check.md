@@ -652,3 +652,34 @@ The node stated 0.19 at 85.6 s and 0.18 at 87.7 s, where the truth was 0.35: off
 It stated 0.28 at 89.7 s and 0.35 at 97.7 s. It was right to refuse, and the error is on the low side. The cause was not traced, and one run can't say whether 77c9ee9 made it likelier.
 
 The failure at 876274d, an overstated reach long after the loss, did not recur. In the other trials the stated reach was off by 0.12 at worst. Rounds 19 apart still share 2.86 prefixes, against 2.47 by chance; the limit is 3.09.
+
+## The whole check, at 993ce3b
+
+`audit/run 993ce3b DIR`, once, with the checker unchanged, by a model reader that wrote neither it nor the product. **121 of 122 checks held**, in 726 s, so the exit status was 1.
+The machine's load averaged 48 on 32 cores, so the check ran at a raised priority; its longest stall was 31 ms.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | **94 of 95** |
+| Worst window (15%) | 12.2%, against 11.7% | 11.6% | 9.2% |
+| Oldest challenge or stated age (30 s) | 26.3 s | 25.2 s | 26.0 s |
+| Last sample of a departed peer (30 s) | 24.7 s | 23.3 s | 23.5 s |
+| Last round in a deep cut (20 s) | 13.1 s | 10.3 s | 9.7 s |
+| Slowest cold start (60 s) | 27.4 s | 9.6 s | 9.1 s |
+| Slowest restart, any disk (60 s) | 12.0 s | 7.1 s | 9.6 s, against 7.6 s |
+| Slowest after a heal (60 s) | 13.2 s, against 10.5 s | 4.1 s | 10.1 s |
+
+**The stated reach still undershoots at the moment a node cuts off.** In `seeds`, `stated reach` failed on 1 of 137,304 rounds, a partial one. Thirty daemons were killed at 190 s, and 127.148.77.4 rightly refused from 195.1 s.
+At 195.2 s it stated 0.12, where the truth was at least 0.28: off by 0.16, against a limit of 0.15. Its refusals said "about 5" live prefixes, of 12, and "about 12" half a second later.
+From reading the meter, and not tested: when the verdict falls, the estimate keeps only the shortest significant run, which can be 20 tries and was picked for being low. `shrink` held this time, off by 0.11 at worst.
+
+**Two new tests were read, and run against changed code.** Both can fail.
+
+- `TestOnlyAPrefixOfManyHostsTeems` had a bound lowered from 170 to 150 of 200 after it measured 168. That is sound: over 10,000 seeds the rate is 84.7%, so 170 was the mean, and 150 is nearly four standard deviations under it.
+  It fails with 0042ae2's rule, with either rank left out, and with the threshold doubled or halved.
+- Its cases are the easy ones. A /24 of 250 hosts among three other subnets teems at 10% of nodes while the proven host is in that /24, and otherwise at 85%; among seven others, at 17% and 51%.
+  A prefix of 100 hosts teems at 60 to 72%, and one of 16 at 28%. The effect on samples was not measured.
+- `TestCrawlsOfACrowdLeaveItsNewcomerASlice` fails on the code before it, and when crawls and slices share a turn. It passes if gossip and slices share one. `TestFloodOfPullsBuysFewBytes` catches unlimited slices.
+- The tests of `internal/core` and `internal/view` pass with the view ignoring `Teems` and with `slicePulls` back at 64.
+
+**The list of promises** in audit/README.md now names as unchecked those that the run at 876274d found missing, and the newer ones. No prefix in the check has an honest crowd large enough to test contests or the turns at a slice.

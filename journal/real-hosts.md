@@ -107,7 +107,7 @@ The full-size run was not made. No 1,000, 500 or 200 hosts could be had. From th
 
 ## Getting ready for 1,000 relaying hosts
 
-No rehearsal on real hosts could be made: two requests for 20 were refused. So the following is from loopback, on a machine that other work was loading.
+The figures in this section are from loopback, on a machine that other work was loading.
 
 **A lost host.** A relay that fails cut 3% of the paths of its row and column. That sounds small, but a newcomer in `tessellate` has one honest seed, and so one path. Now relaying hosts greet their neighbours
 twice a second, inside datagrams that leave anyway. After 1.75 s of silence letters take the square's other corner, or go straight if that is silent too (8954e6e). Silence is counted in the host's own ticks, so its own stall condemns nobody.
@@ -125,3 +125,24 @@ A broken link between two live hosts is still not avoided, and a stopped relay p
 | Attackers | 14% | The kernel making a datagram for each flood packet 55%, curve arithmetic 10% |
 
 Only the report's templates, which every node parsed for 0.6 ms, were cut. Signing the attackers' answers with one fixed nonce would save about 0.7% of the total, by the profile, and was not built.
+
+## The new joining, on the 96 hosts that could be had
+
+Three requests, for 20, 20 and 100 hosts, were refused. A fourth gave 20, and of 105 more that we asked for, 76 came. So 1,000 were not asked for, and **this core has still not run at full size**.
+Every run that was made is below. All use `--gather 250ms --relay` and MTU 1,500.
+
+**New memory is dear.** [host-cpu.md](host-cpu.md) saw page faults take 7% of a core once, and could not bring that back. It happens only in a machine's first run: writing 900 MB took 3.7 to 4.8 s the first time, and 0.7 to 2.0 s the second.
+In the first run of 20 new hosts (50 nodes each, 70 s, 483130c, nothing broken), every other host did that just before the start. Their busiest 10 s averaged 59%, and the others' 69%. That is one run, of ten hosts a side.
+All later runs use their memory first. It spares the nodes no work that a machine in service would give them, but the earlier runs did not do it, so their peaks do not compare with these.
+
+| Hosts of 50 | Scenario, commit, seed | Mean and worst share | Oldest | Slowest node | Slowest start | Starved | Median host: run, busiest 10 s | Hosts over 85% | Verdict |
+|---|---|---|---|---|---|---|---|---|---|
+| 84 | `tessellate`, 483130c, 9101 | 10.0%, 11.6% | 28.0 s | 80/s | 46 s | 0 | 36%, 64% | **4**, the worst at 99% | All four held |
+| 96 | `real-faults.toml`, 993ce3b, 9102 | 10.2%, 11.8% | 28.0 s | 80/s | 43 s | 0 | 32%, 58% | **3**, the worst at 91% | No limit passed; outside the promise |
+
+The aim of 99% of hosts under 85% is missed already at this size. The mean host is 28, 42, 63 and 43% busy in the four 10 s from about 7 s on, 36% from then on, and 53% after the heal.
+A node in the cold start sends 6,200 packets and gets 24,000 until it serves; one that later restarts with an empty disk sends 2,400 and gets 5,700. So the cold start's own crawl, and the flood that it earns, is what is left to cut.
+
+The second run had 4,800 nodes, and its partition took the last ten hosts. Two hosts were paused from 100 to 140 s, one lost power from 170 to 193 s, one was destroyed at 230 s, and the partition lasted from 290 to 336 s.
+When every node restarted at once, they served after 6.4 s at the median and 11.5 s at worst. Relaying went round the failed hosts; the median host lost 0.9% of its packets, the partition included.
+As before, the destroyed host left attackers with 10.1% of the prefixes, so only "verified" is called held. That is built into the scenario: it starts at the promise's limit and then loses honest prefixes for good. It was not changed for this run.

@@ -447,3 +447,41 @@ func TestLeavingAndReturningBuysNoSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestContestsAreHeldOnlyInACrowd(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		caller      func(prefix.Host, int) prefix.Host
+		least, most float64
+	}{
+		"eight subnets": {func(h prefix.Host, n int) prefix.Host { return inPrefix(indexOf(h), 8)[n%8] }, 1, 1.05},
+		"one subnet of 250 and three more": {func(h prefix.Host, n int) prefix.Host {
+			if n%10 == 0 {
+				return inPrefix(indexOf(h), 4)[1+n%3]
+			}
+			return beside(h, n)
+		}, 1.03, 1.3},
+	} {
+		s := newSiege(t, 200, 1)
+		s.settle(Config{})
+		s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+			if request.Kind == wire.Pull {
+				var hosts []prefix.Host
+				for i := range s.hostile {
+					hosts = append(hosts, c.caller(public(i), s.random.IntN(250)))
+				}
+				reply.Tips, reply.Flags = wire.AppendTips(nil, hosts), 0
+			}
+			return 0
+		}
+		s.pass(2 * time.Minute)
+		before := s.victim.status().Counters
+		s.pass(10 * time.Minute)
+		after := s.victim.status().Counters
+		if each := float64(after.Challenges-before.Challenges) / float64(after.Seatings-before.Seatings); each < c.least-0.01 || each > c.most {
+			t.Errorf("%s: a seating takes %.3f challenges", name, each)
+		} else {
+			t.Logf("%s: %.3f", name, each)
+		}
+	}
+}

@@ -16,10 +16,9 @@ const (
 	answerTime = time.Second
 	auditTime  = time.Second
 	// The crawl has run dry when dryTime has brought no list of which one tip in
-	// newsRatio, and over leastNews, was a new prefix.
+	// newsRatio, and over fewPrefixes, was a new prefix.
 	dryTime   = 3 * time.Second
 	newsRatio = 10
-	leastNews = 16
 	// gleanTime is how long a node that has begun to serve goes on asking for a long list a second.
 	// It asks for two until hasteTime after its last news.
 	gleanTime = time.Minute
@@ -114,19 +113,16 @@ func (c *crawl) takeLead() exchange.Contact {
 	return peer
 }
 
-// crawlAt asks a peer for a slice that is missing, or else for the hosts that it has last heard from.
+// crawlAt asks a peer for a slice that is missing. One that is not far ahead sends the hosts that it has last heard from.
 func (l *Learner) crawlAt(peer exchange.Contact) {
-	var slice wire.Slice
-	if l.crawling() {
-		slice = l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
-	}
+	slice := l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
 	l.crawl.hold(slice, l.x.Now()+answerTime)
 	l.ask(peer, &pull{flags: wire.Crawl, asked: slice})
 }
 
 // noteNews accounts for a list of so many tips.
 func (c *crawl) noteNews(now time.Duration, news, tips int) {
-	if news > leastNews && news*newsRatio > tips {
+	if news > fewPrefixes && news*newsRatio > tips {
 		if now-c.news >= dryTime {
 			// What an earlier crawl covered says nothing of this news.
 			c.coverage = newCoverage(now)

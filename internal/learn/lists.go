@@ -19,6 +19,8 @@ const (
 	// Each prefix gets a turn at a list of the size that it asks for in up to listPeriod.
 	listPeriod = 10 * time.Minute
 	listBytes  = 8 << 10
+	// A caller is far behind if the node has a quarter more of its slice, and leastLead on top.
+	leastLead = 16
 	// foundRoom of the latest finds fill most of a packed list.
 	foundRoom = 256
 )
@@ -61,7 +63,7 @@ func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.F
 	s := shape{wholeRoom, pull.Flags&wire.Long != 0, pull.Flags&wire.Crawl == 0}
 	// A slice is for a caller that is far behind. Others gain more from the latest finds.
 	_, listed := l.pool.Count(pull.Slice)
-	sliced := listed > int(pull.Slice.Known)*5/4+leastNews
+	sliced := listed > int(pull.Slice.Known)*5/4+leastLead
 	turn := crawlTurn
 	if sliced {
 		turn = sliceTurn

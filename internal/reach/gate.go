@@ -72,6 +72,8 @@ type Gate struct {
 	// pollsLeft may be spent on a doubt, from nextPoll on.
 	pollsLeft float64
 	nextPoll  time.Duration
+	// prompt is when enough prefixes last answered within two seconds.
+	prompt time.Duration
 }
 
 // NewGate returns the gate of a node that has proved nothing.
@@ -135,11 +137,16 @@ func (g *Gate) Reach() float64 { return min(1, g.Meter.Live()/g.Size.Whole()) }
 // this size. The usual draws would come to the same verdict, but seconds later.
 func (g *Gate) Polls(now time.Duration, population float64, learning bool) int {
 	required := g.Size.Required()
+	if open := g.Meter.latest(patience / 2); open.live() >= required {
+		g.prompt = now
+	}
+	// When prompt answers stop, a cut may follow, and its first partial round must state a reach.
+	stopped := g.phase == Serving && now > g.prompt && now-g.prompt <= 2*time.Second
 	switch {
 	case g.phase == Unproven && population >= required && population > 1.03*g.polled && (!learning || population > 1.3*required):
 		g.polled = population
 		return provingPolls
-	case (g.phase == Serving || g.phase == Unproven) && now >= g.nextPoll && g.pollsLeft >= doubtPolls && g.Meter.doubts(required):
+	case (g.phase == Serving || g.phase == Unproven) && now >= g.nextPoll && g.pollsLeft >= doubtPolls && (stopped || g.Meter.doubts(required)):
 		g.pollsLeft, g.nextPoll = g.pollsLeft-doubtPolls, now+time.Second
 		// Each ghost in the memory makes a try say less, so there are up to maxDilution times as many.
 		return int(doubtPolls * min(max(1.5*(population/required-1), 1), maxDilution))

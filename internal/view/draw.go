@@ -200,7 +200,7 @@ func (v *View) seat(i int) {
 	s := &v.slots[i]
 	s.ends, s.term = v.x.Now()+s.term, v.tenure
 	v.put(i, cmp.Or(s.search.guest, s.search.successor))
-	s.search, s.contest = nil, contest{}
+	s.search, s.contest = nil, contest{open: v.pool.Teems(s.holder.Prefix)}
 	v.seatings[i]++
 	v.x.Counters.Seatings++
 	v.awaitContest(i)

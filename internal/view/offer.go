@@ -28,6 +28,8 @@ type contest struct {
 	rival prefix.Host
 	// held counts the tenure's contests, each of which ranks afresh.
 	held uint8
+	// open admits outsiders of every subnet. Otherwise only the holder's own may be a crowd.
+	open bool
 }
 
 // OfferPrefix lets a prefix that has just entered the memory take slots. It outranks any one
@@ -66,6 +68,9 @@ func (v *View) led(key prefix.Key, host prefix.Host) *slot {
 		return nil
 	}
 	s := &v.slots[i]
+	if !s.open && host.Subnet() != s.holder.Host.Subnet() {
+		return nil
+	}
 	if s.search != nil || v.alarms[i] >= s.ends-notice || !s.rival.IsZero() && s.ranking.compare(host, s.rival, s.held+1) >= 0 {
 		return nil
 	}
@@ -75,9 +80,7 @@ func (v *View) led(key prefix.Key, host prefix.Host) *slot {
 // awaitContest sets a holding slot's alarm, for its next contest or else its reseeding.
 func (v *View) awaitContest(i int) {
 	s := &v.slots[i]
-	if v.alarms[i] = s.ends - notice; !v.pool.Teems(s.holder.Prefix) {
-		return
-	}
+	v.alarms[i] = s.ends - notice
 	for contests := min(usualSamples/v.draws-1, maxContests); int(s.held) < contests; s.held++ {
 		if at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+1); at > v.x.Now() {
 			v.alarms[i] = min(v.alarms[i], at)

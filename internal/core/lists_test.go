@@ -333,3 +333,18 @@ func TestCrawlsOfACrowdLeaveItsNewcomerASlice(t *testing.T) {
 		t.Error("it gets none")
 	}
 }
+
+// With brief lists alone, some of a crowd of 2,500 need over a minute to learn a network that is starting.
+func TestYoungNodeTellsACrowdEnoughUnderAFloodOfPulls(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1)
+	s.join(Config{})
+	s.passUntil(true, time.Minute)
+	s.floodWithPulls(200)
+	s.pass(20 * time.Second)
+	for _, host := range inPrefix(6000, 20) {
+		if tips := len(s.victim.pull(host, wire.Long|wire.Crawl, wire.Slice{}).Tips.AppendHosts(nil)); tips < 130 {
+			t.Fatalf("%v is told of %d", host, tips)
+		}
+	}
+}

@@ -16,6 +16,9 @@ const (
 	wholeRoom = wire.TipRoom
 	halfRoom  = wire.TipRoom - wire.MaxPacket/2
 	briefRoom = 144
+	// When a whole network starts, a crowd's prefix soon has no turn left anywhere, and must learn all
+	// from brief lists. So those of a node that has not settled have youngRoom.
+	youngRoom = 480
 	// Each prefix gets a turn at a list of the size that it asks for in up to listPeriod.
 	listPeriod = 10 * time.Minute
 	listBytes  = 8 << 10
@@ -70,8 +73,11 @@ func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.F
 	} else if s.packed && s.callers {
 		s.room, turn = halfRoom, gossipTurn
 	}
+	if s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), turn, s.room); !l.settled() {
+		s.room = max(s.room, youngRoom)
+	}
 	// A slice is written for each caller, so none is left to those who ask too often.
-	if s.room = l.lister.allow(l.x.Now(), l.x.Rules.Of(caller), turn, s.room); !sliced || s.room < wholeRoom {
+	if !sliced || s.room < wholeRoom {
 		return l.firstHand(s), 0
 	}
 	hosts, more := l.pool.AppendSlice(make([]prefix.Host, 0, wire.MaxPacked), pull.Slice, wire.MaxPacked)

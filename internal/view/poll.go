@@ -14,14 +14,14 @@ func (v *View) Poll(count int) {
 	if count == 0 || v.pool.Len() == 0 {
 		return
 	}
-	ranking, kind, tries := NewRanking(keyed.New(v.x.Random)), wire.Ping, exchange.Twice
+	ranking, kind := NewRanking(keyed.New(v.x.Random)), wire.Ping
 	if v.gate.Phase() == reach.Serving {
-		kind, tries = wire.Challenge, exchange.Insist
+		kind = wire.Challenge
 	}
 	for range count {
 		a := v.drawPrefix(&ranking)
 		for _, host := range a.hosts[:a.count] {
-			v.x.Ask(exchange.Request{Kind: kind, To: host, Tries: tries, Done: func(r *exchange.Reply) {
+			v.x.Ask(exchange.Request{Kind: kind, To: host, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
 				if r != nil && r.Flags&wire.NotServing == 0 && !a.answered {
 					a.answered = true
 					v.gate.Meter.Answered(a.try, !host.Is4())

@@ -146,3 +146,16 @@ A node in the cold start sends 6,200 packets and gets 24,000 until it serves; on
 The second run had 4,800 nodes, and its partition took the last ten hosts. Two hosts were paused from 100 to 140 s, one lost power from 170 to 193 s, one was destroyed at 230 s, and the partition lasted from 290 to 336 s.
 When every node restarted at once, they served after 6.4 s at the median and 11.5 s at worst. Relaying went round the failed hosts; the median host lost 0.9% of its packets, the partition included.
 As before, the destroyed host left attackers with 10.1% of the prefixes, so only "verified" is called held. That is built into the scenario: it starts at the promise's limit and then loses honest prefixes for good. It was not changed for this run.
+
+**How many a core carries.** Five runs of `tessellate` (993ce3b, seed 9103), side by side on different hosts, one run each. The other three promises held in all.
+
+| Nodes a core | Hosts | Median host: run, busiest 10 s | Hosts over 85% | Slowest start | Steady |
+|---|---|---|---|---|---|
+| 60 | 20 | 36%, 59% | 0 | 34 s | Held |
+| 68 | 20 | 39%, 64% | 3 | 42 s | Held |
+| 75 | 20 | 44%, 78% | 6 | 38 s | Broke at 4 nodes; the slowest, 70/s, after the heal |
+| 85 | 15 | 46%, 81% | 5 | 36 s | Broke at 16 nodes; the slowest, 60/s, after the heal |
+| 100 | 20 | 53%, 98% | 16 | 56 s | Broke at 79 nodes; the slowest, 28/s, in the cold start |
+
+So a core carries 68 in a network of 1,360 nodes, with no slack on the slower machines; the goal of 100 is missed. Larger networks cost more: 4,200 nodes at 50 a core peaked as high as these 68.
+At 75 and 85 it is the heal that breaks "steady", not the cold start. A likely reason is that the cold start's peak comes while many nodes do not yet serve, and so owe nothing.

@@ -34,6 +34,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
 | [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
 | [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |
+| [cold-caches.md](cold-caches.md) | The daemon's CPU against the second release: what was kept, and what bought nothing |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |
 | [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
 

@@ -79,3 +79,18 @@ a slot keeps its best-ranked address alive or not, so honest prefixes forfeit th
 
 That result is for the published algorithm, which has no liveness check. A BASALT that connects to each candidate before seating it, as its authors' patch for
 Avalanche does, was not built. It would resist dead addresses, and pay a round trip for each one that outranks a holder.
+
+## Beside the second release
+
+50,000 nodes, 6 minutes, a tenfold flood, seed 301, at 423db8a. Mean and worst node, and nodes starved.
+
+| Hostile prefixes | Attack | peersample | Published BASALT | Admit by frequency |
+|---|---|---|---|---|
+| 10% | Flood | 10.3%, 12.4%, 0 | 10.7%, 12.5%, 136 | 100%, 100%, all |
+| 20% | Flood | 20.8%, 23.1%, 0 | 21.4%, 24.2%, 147 | 100% † |
+| 30% | Flood | 30.9%, 33.5%, 0 (f6531d7) | 32.2%, 36.6%, 188 | 100% † |
+| 10% | Flood, ghosts and poison | 10.2%, 12.1%, 0 | 96%, 100% † | |
+| 20% | Flood, ghosts and poison | 20.5%, 22.7%, 0 | 99%, 100% † | |
+| 30% | Flood, ghosts and poison (59ff7bf) | 30.6%, 33.2%, 0 | 99%, 100% † | |
+
+† 5,000 nodes, seed 101, 038ff74.

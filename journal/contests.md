@@ -37,9 +37,20 @@ That rule is exact only for hosts that have been heard of, and fakes can call ev
 | A rank that changes every few minutes | Newcomers to a crowd would catch up sooner. Neighbours of fakes would never pass a quarter of their due |
 | Entering unproven callers in contests, to save the push | Forged sources could win every contest |
 
-## Cost
+## Cost, and contests only in crowds
 
-Contests add handshakes in prefixes of over four hosts: 3.5 µs a sample in the library benchmark, in which four fifths of the identities crowd a tenth of the prefixes ([host-cpu.md](host-cpu.md)).
+Contests in every prefix of over four hosts added up to half to a node's handshakes, though a host of a small prefix is seated hundreds of times in 2 minutes without them. The memory's ranks tell a crowd at no cost:
+a place goes to the best subnet and the best address in it, so the product of the two ranks is about the host's share. That is crowd detection again, but with no state and no feedback to forge.
+
+| Contests are held | Commit | Library benchmark | 1,500 nodes in 300 prefixes, every lie: challenges a second; neighbours' share of their due |
+|---|---|---|---|
+| Wherever there is an outsider | 580234c, 258de24 | 28.2 µs, 0.75 packets | 39.3; 0.74 |
+| If all places have rare ranks | 0042ae2 | | Not run: one crowded /24 among a few others would be missed |
+| If any place has | ee6432a | 25.2 µs, 0.65 | 32.3; 0.75 |
+| **That, or among the holder's own /24** | 8139ff2 | 24.5 µs, 0.65 | |
+
+A model reader found why the last is needed: the proven host keeps its subnet's place whatever its rank, so a /24 of 250 among three others looked crowded at only a tenth of the nodes.
+We expected the third to starve an honest node beside two fakes among 30 hostile subnets. It waited at most 25 s, against 12.
 
 ## Left
 

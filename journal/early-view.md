@@ -86,4 +86,3 @@ For the first 8 s an honest list has 70 to 160 hosts, three fifths of them hosti
 |---|---|
 | Each node verifies one slice whole, by its own address, and gives only that | No hearsay at all, and by arithmetic half the lists in a cold start. But it is a key space, and costs 3 pings a second for good |
 | Gossip in the padding of answers | No pulls, so the lab would send no flood. That gains on the measure and not on an attacker |
-| Contests only in prefixes that look large | It would close the library's CPU gap, but brings back crowd detection, and newcomers to middling crowds would wait on places alone |

@@ -20,3 +20,17 @@ Writing a slice scans the memory. At first a caller over its allowance got a sho
 ## Left
 
 Brief lists (178 bytes) are not rationed, since a seed in a flash crowd must give every newcomer a way in. So 200 proven pulls a second, twelve times the lab's flood, buy 690 bytes a sample: 22% of what they send.
+
+## What the turns cost a crowd
+
+The slowest starts at 50,000 nodes were 51 to 59 s, and nobody knew why. With a threefold flood the slowest was 46 s, so our quick runs hid it; so did smaller networks, which have no large prefixes.
+A quarter of 50,000 nodes live in prefixes of over 100. In a cold start each makes about 300 pulls, so a prefix of 500 pulls a lone node 13 times, and a hostile prefix about 11. No quota by prefix can tell them apart,
+and the flood drains the common allowance. A crowd of 2,500 thus learnt the network from brief lists: 34 addresses, 8 times a second.
+
+| | Commit | Run | Slowest start |
+|---|---|---|---|
+| One turn for all whole lists, which we took for a simplification | a087076 | `liars`, 9204; `tessellate`, 9201 | 56 s; **64 s** |
+| A turn for slices again | c2c2b04 | With the crowd, 9205 | **67 s**, and two more over 60 |
+| Slices asked for in every crawl, a brief list can be news, and a young node's brief list has 140 addresses | 17a42fb | The same two seeds | RESULT |
+
+Turns by subnet were weighed. The lab's attackers have 31,000, so most of their pulls in a cold start would be first ones too.

@@ -683,3 +683,30 @@ From reading the meter, and not tested: when the verdict falls, the estimate kee
 - The tests of `internal/core` and `internal/view` pass with the view ignoring `Teems` and with `slicePulls` back at 64.
 
 **The list of promises** in audit/README.md now names as unchecked those that the run at 876274d found missing, and the newer ones. No prefix in the check has an honest crowd large enough to test contests or the turns at a slice.
+
+## The whole check, at 86f2d3a
+
+`audit/run 86f2d3a DIR`, once, with the checker unchanged, by a model reader that wrote neither it nor the product. **All 122 checks held**, in 721 s.
+The machine's load averaged 38 on 32 cores, so the check ran at a raised priority; its longest stall was 19 ms.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | 95 of 95 |
+| Worst window (15%) | 11.7% | 11.7% | 9.5% |
+| Oldest challenge or stated age (30 s) | 27.3 s, against 26.3 s | 25.8 s | 25.7 s |
+| Last sample of a departed peer (30 s) | 24.8 s | 23.6 s | 23.5 s |
+| Last round in a deep cut (20 s) | 12.8 s | 10.1 s | 8.7 s |
+| Slowest cold start (60 s) | 27.0 s | 10.1 s | 11.1 s, against 9.1 s |
+| Slowest restart, any disk (60 s) | 11.3 s | 7.1 s | 9.1 s |
+| Slowest after a heal (60 s) | 12.8 s | 4.1 s | 11.6 s, against 10.1 s |
+
+The lab's ages count until a round is due, which is up to 1.5 s after it is dealt.
+
+**`stated reach` held, after failing in the last two runs.** Against a limit of 0.15 it was off by 0.07 at worst in `seeds` (0.16 at 993ce3b), 0.05 in `shrink` (0.11), and 0.12 in `launch` (0.11).
+That fits 580fd4c's poll when prompt answers stop. But each of those failures was one or two rounds, so one pass does not show that the undershoot is gone.
+
+**The changes since 993ce3b were read, and their tests not run.** No test was weakened: two were added, and no line was removed from any.
+No test came with the poll when prompt answers stop, with a poll's four tries, or with the slice in every crawl.
+
+**The list of promises** in audit/README.md still matches the design and the documents, but for two of its unchecked rows. Contests now also admit the holder's own /24, whatever the size of its prefix.
+A young node's lists of 514 bytes fall only under "quotas". The threat model gives no count for the pings that a named address draws, and an unproven node's poll now sends four, not two.

@@ -64,9 +64,9 @@ func newLister(x *exchange.Exchange) lister {
 // List returns the reply to a pull, until the next call.
 func (l *Learner) List(caller prefix.Host, pull *wire.Packet) (wire.Tips, wire.Flags) {
 	s := shape{wholeRoom, pull.Flags&wire.Long != 0, pull.Flags&wire.Crawl == 0}
-	// A slice is for a caller that is far behind. Others gain more from the latest finds.
+	// A slice is for a caller that is far behind, or does not say. Others gain more from the latest finds.
 	_, listed := l.pool.Count(pull.Slice)
-	sliced := listed > int(pull.Slice.Known)*5/4+leastLead
+	sliced := pull.Slice.Count > 0 && pull.Slice.Known == 0 || listed > int(pull.Slice.Known)*5/4+leastLead
 	turn := crawlTurn
 	if sliced {
 		turn = sliceTurn

@@ -37,7 +37,7 @@ func (p *pull) report(state SeedState) {
 
 func (l *Learner) ask(peer exchange.Contact, p *pull) {
 	held, _ := l.pool.Count(p.asked)
-	p.asked.Known = uint16(l.need.Answering * float64(held))
+	p.asked.Known = max(uint16(l.need.Answering*float64(held)), 1)
 	request := exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: p.flags | wire.Long | l.self.PullFlags(peer), Slice: p.asked}
 	if p.seed != nil {
 		request.Tries = exchange.Insist

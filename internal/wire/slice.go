@@ -10,7 +10,7 @@ const Buckets = 256
 type Slice struct {
 	First uint8
 	Count uint16
-	// Known is how many live prefixes the caller remembers in them.
+	// Known is how many live prefixes the caller remembers in them, or zero if it does not say.
 	Known uint16
 }
 

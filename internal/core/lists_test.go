@@ -348,3 +348,58 @@ func TestYoungNodeTellsACrowdEnoughUnderAFloodOfPulls(t *testing.T) {
 		}
 	}
 }
+
+// Its first lists are too brief to be news, and only a slice can bring it far.
+func TestNodeThatHearsNoNewsStillAsksForSlices(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 5000, 1)
+	s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+		if request.Kind == wire.Pull {
+			reply.Tips, reply.Flags = wire.AppendTips(nil, nil), 0
+		}
+		return 0
+	}
+	s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[s.hostile:2000]}, Seeds: []prefix.Host{}})
+	s.pass(10 * time.Second)
+	asked := 0
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Pull && p.Slice.Count > 0 {
+			asked++
+		}
+	}
+	if s.pass(5 * time.Second); asked == 0 {
+		t.Error("it asks for none")
+	}
+}
+
+func TestPullThatDoesNotSayWhatItKnowsGetsEvenATinySlice(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 12, 1)
+	s.settle(Config{})
+	for known, sliced := range []bool{true, false} {
+		reply := s.victim.pull(public(3000+known), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets, Known: uint16(known)})
+		if (reply.Flags&wire.Sliced != 0) != sliced {
+			t.Errorf("knowing %d, it gets flags %#x", known, reply.Flags)
+		}
+	}
+}
+
+func TestPollIsSentAsOftenAsADraw(t *testing.T) {
+	t.Parallel()
+	s, pings := newSiege(t, 2000, 1), map[wire.Nonce]int{}
+	s.hostile, s.blocked = 0, s.prefixes
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Ping {
+			pings[p.Nonce]++
+		}
+	}
+	s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{}})
+	s.pass(4 * time.Second)
+	thorough := 0
+	for _, tries := range pings {
+		thorough += tries / 4
+	}
+	if thorough < 90 {
+		t.Errorf("%d of %d pings had four tries", thorough, len(pings))
+	}
+}

@@ -287,3 +287,21 @@ func TestLuckAmongGhostsSeldomServes(t *testing.T) {
 		t.Errorf("%d of 100 served with 70%% of their floor", served)
 	}
 }
+
+// The first partial round then rests on more than the few draws that showed the cut.
+func TestPollsBeginAsSoonAsPromptAnswersStop(t *testing.T) {
+	r := newRig(t, 1, 667, 1000, 1000)
+	r.until(Serving, 5*time.Second)
+	r.while(true, time.Minute)
+	r.live, r.polls = 100, 0
+	if r.while(true, patience*tick); r.polls == 0 {
+		t.Error("it has not polled")
+	}
+	// A link that is merely slow is polled only at the change.
+	r = newRig(t, 1, 667, 1000, 1000)
+	r.until(Serving, 5*time.Second)
+	r.roundTrip, r.polls = 3*time.Second, 0
+	if r.while(true, 5*time.Minute); r.polls > 3*doubtPolls {
+		t.Errorf("on a slow link it polled %d times", r.polls)
+	}
+}

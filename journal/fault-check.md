@@ -710,3 +710,11 @@ No test came with the poll when prompt answers stop, with a poll's four tries, o
 
 **The list of promises** in audit/README.md still matches the design and the documents, but for two of its unchecked rows. Contests now also admit the holder's own /24, whatever the size of its prefix.
 A young node's lists of 514 bytes fall only under "quotas". The threat model gives no count for the pings that a named address draws, and an unproven node's poll now sends four, not two.
+
+## The whole check, at 0bdf44a
+
+`audit/run 0bdf44a DIR`, once, at a raised priority, with the checker unchanged, by a model reader that wrote neither it nor the product. **121 of 122 checks held**, in 718 s, at a load of 39 on 32 cores.
+**`80 samples a second` failed** in `overload`, in 1 of 18,167 windows: 127.112.77.4 gave 720 samples from 71.1 s, and owed 720.5. It answered every poll until its starving began at 80.111 s, and next at 81.112 s, 8 ms after the window closed.
+The judge counts only 90% of that last second as frozen, so this reads as an edge in the judge and no fault of the daemon; that was not tested, and the failure stands. Worst window 12.1%, oldest challenge 26.7 s, slowest start 27.0 s, stated reach off by 0.12 at worst.
+8954e6e's `TestLettersGoRoundFailedHostsAndReturnToThem` is sound: it passed 20 of 20 runs, and fails without avoidance, the second corner, the direct path, the return, or the faster greetings.
+It covers less than the refusal that it replaced: it passes if `runUplink` stops greeting once the run starts, or if a host is lost only after 30 s, and no test runs `--relay` with an outside fault.

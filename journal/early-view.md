@@ -86,3 +86,14 @@ For the first 8 s an honest list has 70 to 160 hosts, three fifths of them hosti
 |---|---|
 | Each node verifies one slice whole, by its own address, and gives only that | No hearsay at all, and by arithmetic half the lists in a cold start. But it is a key space, and costs 3 pings a second for good |
 | Gossip in the padding of answers | No pulls, so the lab would send no flood. That gains on the measure and not on an attacker |
+
+## What full size gave
+
+Less than the quick runs, which had a threefold flood or no large prefixes, and ended before many peers had left. In `tessellate` at 50,000 nodes, from 6f0cc09 to 17a42fb, on different seeds; the median and the slowest:
+
+| Good disk | Empty disk | Later join | Cold start | Heal |
+|---|---|---|---|---|
+| 5.0, 7.8 to 4.1, 11 | 7.5, 23 to 7.5, 22 | 7.7, 33 to 7.2, 29 | 29, 54 to 27, 49 | 3.4, 23 to 5.5, 27 |
+
+[pull-flood.md](pull-flood.md) has one cause. The other is likely, and not measured: a view waits for its missing answers, and can't tell a departed peer from a slow one. Counting those rightly lengthened that wait, and with it a heal.
+A link's measured lateness could tell them apart, and is what to try next.

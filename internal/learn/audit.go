@@ -4,7 +4,8 @@ import "github.com/tessellate/peersample/internal/exchange"
 
 // An attacker wants to fill the memory with dead addresses, so that draws are wasted. So nothing
 // of a list is taken until a random few of its hosts answer. One will do for a list without
-// news, since draws clear dead entries faster than liars can so add them.
+// news, since draws clear dead entries faster than liars can so add them. The exception is a
+// crowded prefix's second and later hosts, which usable hears at once.
 
 const (
 	// News has leastPings, and one more for each tipsPerPing, up to mostPings.

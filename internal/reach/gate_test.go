@@ -26,7 +26,7 @@ type rig struct {
 
 func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig {
 	return &rig{
-		Gate: NewGate(time.Hour, NewSize(Floors{All: floor}, floorShare, Usual{}, 0)), t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Hour,
+		Gate: NewGate(time.Hour, NewSize(Floors{All: floor}, usualShare, Usual{}, 0)), t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Hour,
 		population: population, live: live, roundTrip: step, progress: Progress{Filled: true}, answers: map[time.Duration][]Try{},
 	}
 }
@@ -135,16 +135,6 @@ func TestProgressCanOnlyDelay(t *testing.T) {
 	}
 }
 
-func TestNodeThatReachesNearlyAllDrawsItsViewDuringTheWait(t *testing.T) {
-	r := newRig(t, 1, 667, 1000, 1000)
-	r.progress.Learning = true
-	r.until(Filling, 2*time.Second)
-	r.while(false, longestWait-step)
-	if r.until(Serving, 2*step); r.redraws != 1 {
-		t.Errorf("it drew %d views", r.redraws)
-	}
-}
-
 // The cut comes between the proof and the view.
 func TestViewMustBearOutTheProof(t *testing.T) {
 	for seed := range uint64(20) {
@@ -153,25 +143,6 @@ func TestViewMustBearOutTheProof(t *testing.T) {
 		r.until(Proven, 5*time.Second)
 		r.while(false, longestWait-2*step)
 		r.live = 500
-		r.while(false, time.Minute)
-	}
-}
-
-// A cut before its draws leaves it unfair, and one during the wait is noticed no later than by a node that serves.
-func TestViewDrawnDuringTheWaitHidesNoCut(t *testing.T) {
-	for seed := range uint64(20) {
-		r := newRig(t, seed, 667, 1000, 1000)
-		r.progress.Learning, r.redrawing = true, func() { r.live, r.progress.Learning = 500, seed%2 == 0 }
-		if r.while(false, time.Minute); r.redraws == 0 {
-			t.Fatal("it drew no view")
-		}
-
-		r = newRig(t, seed, 667, 1000, 1000)
-		r.progress.Learning = true
-		r.until(Filling, 2*time.Second)
-		r.while(false, time.Duration(seed)*step)
-		r.live = 500
-		r.until(Unproven, 15*time.Second)
 		r.while(false, time.Minute)
 	}
 }

@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// A floor is floorShare of a network's live prefixes: attackers in a tenth of
-	// them are then at most 15% of any set that meets it.
-	floorShare = 2.0 / 3
 	// A size counts as lasting once it has held through the latest spans. Together they
 	// are half of the time that the node has served, and from 45 s to 48 minutes.
 	spans        = 9
@@ -19,10 +16,6 @@ const (
 	// halfLife is how slowly a node comes to accept a smaller network.
 	halfLife = 72 * time.Hour
 )
-
-// Floors are the fewest live prefixes with which a node serves: in all, and
-// while only one family works. A family's floor may be zero, for none.
-type Floors struct{ All, IPv4, IPv6 int }
 
 // Usual is the size that a node has lastingly seen.
 type Usual struct {
@@ -131,7 +124,7 @@ func (s *Size) Usual() float64 {
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.share*s.Usual()) }
 
 // Whole returns the size that reach is stated against.
-func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/floorShare, s.Usual()) }
+func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.Usual()) }
 
 // Lasting returns what to keep across a restart.
 func (s *Size) Lasting() Usual { return Usual{s.usual.all, s.usual.ipv6, s.floors, s.served} }

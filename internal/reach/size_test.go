@@ -8,6 +8,9 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
+// usualShare is the part of the usual size that these tests require.
+const usualShare = 2.0 / 3
+
 // watch has a node serve among so many prefixes, a quarter of them IPv6.
 func (s *Size) watch(duration time.Duration, live float64) {
 	for range duration / time.Second {
@@ -17,7 +20,7 @@ func (s *Size) watch(duration time.Duration, live float64) {
 }
 
 func settled(floors Floors) *Size {
-	s := NewSize(floors, floorShare, Usual{}, 0)
+	s := NewSize(floors, usualShare, Usual{}, 0)
 	s.watch(3*time.Hour, 1200)
 	return &s
 }
@@ -47,7 +50,7 @@ func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
 	floors := Floors{All: 100}
 	saved := settled(floors).Lasting()
 	for ago, want := range map[time.Duration]float64{-1000 * time.Hour: 800, time.Second: 800, halfLife: 400, 100 * halfLife: 100} {
-		s := NewSize(floors, floorShare, saved, ago)
+		s := NewSize(floors, usualShare, saved, ago)
 		wantRequired(t, &s, ago.String()+" later", 0.98*want, want)
 	}
 }
@@ -59,7 +62,7 @@ func TestOnlyALowerFloorStartsTheUsualSizeAfresh(t *testing.T) {
 		{99, 80, 20}: 99, {100, 79, 20}: 100, {100, 80, 19}: 100,
 	} {
 		running := settled(before)
-		restarted := NewSize(floors, floorShare, running.Lasting(), 0)
+		restarted := NewSize(floors, usualShare, running.Lasting(), 0)
 		running.SetFloors(floors)
 		wantRequired(t, running, "with new floors", 0.98*want, want)
 		wantRequired(t, &restarted, "after a restart", 0.98*want, want)
@@ -90,7 +93,7 @@ func TestFamilyFloorIsInForceOnlyWhileTheOtherFamilyFails(t *testing.T) {
 }
 
 func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
-	for floor, want := range map[int]float64{100: 1200, 1000: 1500} {
+	for floor, want := range map[int]float64{100: 1200, 1200: 1500} {
 		if got := settled(Floors{All: floor}).Whole(); math.Abs(got/want-1) > 0.02 {
 			t.Errorf("with a floor of %d the whole is %.0f", floor, got)
 		}
@@ -102,7 +105,7 @@ func TestNoSavedSizeUndoesTheFloor(t *testing.T) {
 	for _, all := range odd {
 		for _, ipv6 := range odd {
 			for _, family := range []prefix.Family{0, prefix.IPv4, prefix.IPv6} {
-				s := NewSize(Floors{100, 100, 100}, floorShare, Usual{All: all, IPv6: ipv6}, time.Hour)
+				s := NewSize(Floors{100, 100, 100}, usualShare, Usual{All: all, IPv6: ipv6}, time.Hour)
 				if s.SetFamilies(family, family); !(s.Required() >= 100 && s.Required() < 1e9) {
 					t.Fatalf("with %v saved, %v of them IPv6, it requires %v", all, ipv6, s.Required())
 				}

@@ -36,6 +36,8 @@ type Config struct {
 	ServiceKey  []byte
 	// Routed are the address families that the host can send to.
 	Routed prefix.Family
+	// Called, if set, hears of every host that the node writes to first.
+	Called func(prefix.Host)
 }
 
 // Exchange is a node's end of the wire. The other parts take from it the time of
@@ -44,8 +46,6 @@ type Exchange struct {
 	Config
 	Random   *rand.Rand
 	Counters Counters
-	// Called hears of every host that the node writes to first.
-	Called func(prefix.Host)
 
 	network *wire.Network
 	now     time.Duration
@@ -68,7 +68,7 @@ type Exchange struct {
 // New returns an exchange with no open request.
 func New(cfg Config, random *rand.Rand, now time.Duration) *Exchange {
 	return &Exchange{
-		Config: cfg, Random: random, Called: func(prefix.Host) {},
+		Config: cfg, Random: random,
 		network: wire.NewNetwork(cfg.Network), now: now, replied: [2]time.Duration{now, now}, overflowEnds: now,
 		gates: newGates(now, random), buffer: make([]byte, 0, wire.MaxPacket),
 	}
@@ -92,7 +92,8 @@ func (x *Exchange) Advance(hurry bool) {
 func (x *Exchange) Parse(from prefix.Host, packet []byte) *wire.Packet {
 	x.Counters.Received++
 	x.Counters.ReceivedBytes += uint64(len(packet))
-	switch err := x.network.Parse(packet, &x.incoming); {
+	err := x.network.Parse(packet, &x.incoming)
+	switch {
 	case err == wire.ErrOtherNetwork: //nolint:errorlint // Parse wraps nothing, and this is the flood's path
 		x.Counters.OtherNetwork++
 	case err != nil:
@@ -100,7 +101,8 @@ func (x *Exchange) Parse(from prefix.Host, packet []byte) *wire.Packet {
 	case x.Admits(from):
 		return &x.incoming
 	default:
-		if x.Counters.Inadmissible++; !x.Rules.Private && from.Scope() == prefix.Private {
+		x.Counters.Inadmissible++
+		if !x.Rules.Private && from.Scope() == prefix.Private {
 			x.Counters.PrivateCallers++
 		}
 	}
@@ -138,6 +140,8 @@ func (x *Exchange) Send(local, to prefix.Host, p *wire.Packet) {
 
 // Call sends a packet that is not a reply.
 func (x *Exchange) Call(to prefix.Host, p *wire.Packet) {
-	x.Called(to)
+	if x.Called != nil {
+		x.Called(to)
+	}
 	x.Send(prefix.Host{}, to, p)
 }

@@ -34,9 +34,11 @@ func (x *Exchange) Awaited(hosts []prefix.Host) []prefix.Host {
 	if !x.Overflowing() {
 		return hosts
 	}
-	for i, room := 0, MaxAwaited; i < len(x.requests.open) && room > 0; i++ {
-		if r := &x.requests.open[i]; !r.answered {
-			hosts, room = append(hosts, r.To), room-1
+	full := len(hosts) + MaxAwaited
+	for i := range x.requests.open {
+		r := &x.requests.open[i]
+		if !r.answered && len(hosts) < full {
+			hosts = append(hosts, r.To)
 		}
 	}
 	return hosts

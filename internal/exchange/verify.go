@@ -14,6 +14,8 @@ const (
 	// little over half the cost for each signature.
 	batchWait = 750 * time.Millisecond
 	batchSize = 16
+	// Room for keptAnswers serves a steady node. A first view needs ten times that, once.
+	keptAnswers = 4 * batchSize
 )
 
 // Peer is a host that has answered a challenge.
@@ -51,7 +53,7 @@ type answer struct {
 func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
 	v := &x.verifier
 	if len(v.answers) == 0 {
-		v.due, v.answers = x.now+batchWait, slices.Grow(v.answers, batchSize*3/2)
+		v.due = x.now + batchWait
 	}
 	r.answered = true
 	v.answers = append(v.answers, answer{Reply: *reply, nonce: r.nonce, signature: p.Signature})
@@ -64,10 +66,11 @@ func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
 
 func (x *Exchange) verifyAnswers(hurry bool) {
 	v := &x.verifier
-	if len(v.answers) == 0 || x.now < v.due && len(v.answers) < batchSize && !hurry {
+	due := hurry || x.now >= v.due || len(v.answers) >= batchSize
+	if len(v.answers) == 0 || !due {
 		return
 	}
-	v.claims = slices.Grow(v.claims[:0], cap(v.answers))
+	v.claims = slices.Grow(v.claims[:0], len(v.answers))
 	for i := range v.answers {
 		a := &v.answers[i]
 		v.claims = append(v.claims, sign.Claim{Key: a.Peer.Key, Signature: a.signature, Message: a.transcript[:a.size]})
@@ -76,7 +79,8 @@ func (x *Exchange) verifyAnswers(hurry bool) {
 	for i := range v.answers {
 		x.settleAnswer(&v.answers[i], v.claims[i].Valid)
 	}
-	if v.answers = v.answers[:0]; cap(v.answers) > 2*batchSize {
+	v.answers = v.answers[:0]
+	if cap(v.answers) > keptAnswers {
 		v.answers, v.claims = nil, nil
 	}
 }
@@ -91,7 +95,8 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 	}
 	if a.Peer.Key == x.Signer.Key() {
 		// A node never returns its own key. If it made the cookie too, it has called itself.
-		if a.Flags |= wire.NotServing; !x.Proves(a.Cookie, a.Observed) {
+		a.Flags |= wire.NotServing
+		if !x.Proves(a.Cookie, a.Observed) {
 			x.Counters.DuplicateKey++
 		}
 	}

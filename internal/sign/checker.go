@@ -7,6 +7,8 @@ const (
 	memory = 256
 	// With a larger share of bad signatures, no batch beats checking singly.
 	hopeless = 0.05
+	// leastShare keeps the share from ever becoming a slow, denormal number.
+	leastShare = 1e-9
 )
 
 // Checker verifies claims in batches that shrink as more signatures are bad.
@@ -27,8 +29,8 @@ func (c *Checker) Verify(scheme Scheme, claims []Claim) {
 		}
 		scheme.Verify(claims[:size])
 		for i := range size {
-			// The floor keeps the share from ever becoming a slow, denormal number.
-			if c.badShare = max(1e-9, c.badShare*(1-1.0/memory)); !claims[i].Valid {
+			c.badShare = max(leastShare, c.badShare*(1-1.0/memory))
+			if !claims[i].Valid {
 				c.badShare += 1.0 / memory
 			}
 		}

@@ -50,27 +50,32 @@ func TestSpecialAddressesAreNeitherContactedNorPassedOn(t *testing.T) {
 	}
 }
 
-func TestNodesThatShareAKeyAreDealtOnceAndReportIt(t *testing.T) {
+func TestNodesThatShareAKeyAreBothDealtAndReportIt(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	original := w.found(30)[7]
 	twin := w.start(public(30), Config{Signer: original.cfg.Signer, Saved: original.Snapshot()})
 	w.run(20*time.Second, nil)
-	rounds, alike := 0, 0
+	rounds, alike, together := 0, 0, 0
 	w.run(30*time.Second, func() {
 		for _, n := range w.nodes {
-			peers, keys := n.sample(), map[[32]byte]bool{n.cfg.Signer.Key(): true}
+			peers, keys := n.sample(), map[[32]byte]bool{}
 			for _, p := range peers {
 				keys[p.Key] = true
 			}
-			if len(keys) != 21 {
-				t.Fatalf("%v dealt %d peers with %d keys besides its own", n.host, len(peers), len(keys)-1)
+			if len(peers) != 20 || keys[n.cfg.Signer.Key()] {
+				t.Fatalf("%v dealt %d peers, or its own key", n.host, len(peers))
 			}
+			together += len(peers) - len(keys)
 		}
 		if rounds++; original.sample()[0].Host == twin.sample()[0].Host {
 			alike++
 		}
 	})
+	// Each of 29 nodes deals 20 of 30 prefixes, and so both twins in 44% of its rounds.
+	if share := float64(together) / float64(29*rounds); share < 0.38 || share > 0.5 {
+		t.Errorf("the twins were dealt together in %.2f of the rounds", share)
+	}
 	if alike > rounds/5 {
 		t.Errorf("copies of one disk began %d of %d rounds alike", alike, rounds)
 	}

@@ -299,79 +299,6 @@ func TestContestsSpreadACrowdsSamplesButGainItNone(t *testing.T) {
 	}
 }
 
-// invitations announces a host, and returns how many seats it is challenged for at once.
-func (s *siege) invitations(host prefix.Host) (n int) {
-	before := len(s.flying)
-	s.victim.push(host, wire.Announce, host)
-	for _, d := range s.flying[before:] {
-		if d.to == host && wire.KindOf(d.data) == wire.Challenge {
-			n++
-		}
-	}
-	return n
-}
-
-func TestNewPrefixIsOfferedOneSeatAtOnce(t *testing.T) {
-	t.Parallel()
-	s, offered := newSiege(t, 60, 1), 0
-	s.settle(Config{})
-	for range 20 {
-		s.prefixes++
-		n := s.invitations(public(s.prefixes - 1))
-		if offered += n; n > 1 {
-			t.Errorf("a newcomer is offered %d seats", n)
-		}
-		s.pass(20 * time.Second)
-	}
-	if offered < 15 {
-		t.Errorf("%d of 20 newcomers were offered a seat", offered)
-	}
-}
-
-// In a network larger than the view most prefixes have no seat, and a new one is no likelier to.
-func TestNewPrefixIsSeatedAsOftenAsAnOldOne(t *testing.T) {
-	t.Parallel()
-	const newcomers = 1000
-	s, offered, due := newSiege(t, 3000, 1), 0.0, 0.0
-	s.settle(Config{})
-	for range newcomers {
-		s.prefixes++
-		offered += float64(s.invitations(public(s.prefixes - 1)))
-		due += float64(s.victim.view.Slots()) / float64(s.prefixes)
-		s.pass(time.Second)
-	}
-	// Luck moves the count by about 9%.
-	if offered < 0.7*due || offered > 1.2*due {
-		t.Errorf("%.0f of %d newcomers were offered a seat, and %.0f are due one", offered, newcomers, due)
-	}
-}
-
-func TestPrefixThatStillHoldsASeatIsNotNew(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t, 60, 1)
-	s.hidden = s.hostile
-	s.settle(Config{})
-	for i := range s.hostile {
-		s.tactic = func(fake prefix.Host, _, reply *wire.Packet) time.Duration {
-			if indexOf(fake) == i {
-				reply.Flags = wire.NotServing
-			}
-			return 0
-		}
-		for s.novelty(public(i)) == pool.Known {
-			s.step()
-		}
-		s.pass(6 * time.Second)
-		held := false
-		for holder := range s.victim.view.Holders() {
-			held = held || indexOf(holder.Host) == i
-		}
-		if n := s.invitations(public(i)); held && n > 0 {
-			t.Errorf("prefix %d returns to a further seat", i)
-		}
-	}
-}
-
 func TestLatePeerStillGetsAWholeTenure(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 2000, 1)
@@ -448,7 +375,8 @@ func TestLeavingAndReturningBuysNoSamples(t *testing.T) {
 	}
 }
 
-func TestContestsAreHeldOnlyInACrowd(t *testing.T) {
+// A contest costs a handshake, which the hosts of a small prefix can do without.
+func TestContestsAreRareOutsideACrowd(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
 		caller      func(prefix.Host, int) prefix.Host
@@ -483,5 +411,33 @@ func TestContestsAreHeldOnlyInACrowd(t *testing.T) {
 		} else {
 			t.Logf("%s: %.3f", name, each)
 		}
+	}
+}
+
+// Each prefix has 150 hosts on one address, and 50 with a subnet each. By subnet the
+// 150 are due a fiftieth of the samples, and evenly three quarters.
+func TestCrowdedPrefixIsSharedBothEvenlyAndBySubnet(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, 1)
+	s.settle(Config{})
+	s.each = func() {
+		for i := range s.hostile {
+			caller := public(i)
+			if n := s.random.IntN(200); n < 150 {
+				caller.Port += uint16(n)
+			} else {
+				caller = inPrefix(i, 51)[n-149]
+			}
+			s.victim.push(caller, wire.Announce, caller)
+		}
+	}
+	var oneAddress share
+	for range 10 * time.Minute / Step {
+		s.step()
+		peers := slices.DeleteFunc(s.victim.sample(), func(p *Peer) bool { return !s.isHostile(p.Host) })
+		oneAddress.add(peers, func(h prefix.Host) bool { return h.Lo == public(indexOf(h)).Lo })
+	}
+	if got := oneAddress.percent(); got < 30 || got > 60 {
+		t.Errorf("the hosts of one address got %.0f%% of their prefixes' samples", got)
 	}
 }

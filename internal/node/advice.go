@@ -44,6 +44,8 @@ func (s *Status) whyRefused() string {
 		return "Private addresses are being ignored: if this is a private network, turn on the setting private (--private) on every node; if not, give public seeds, and let no proxy hide the callers."
 	case s.losesLargePackets():
 		return largePacketAdvice
+	case s.recent.duplicateKey > 0:
+		return clonedKeyAdvice
 	case errors.Is(s.Refusal, core.ErrCutOff) && (s.Verified > 0 || s.Usual > 0):
 		return s.whyCutOff()
 	case s.Verified == 0 && !s.hasSeed(func(r SeedResult) bool { return answers(r.State) }):
@@ -77,6 +79,9 @@ func (s *Status) losesLargePackets() bool {
 }
 
 var largePacketAdvice = fmt.Sprintf("Small packets get through and large ones do not: the path must carry UDP payloads of size %d, so raise the MTU of this host's link or tunnel to 1280, or let fragments pass.", wire.MaxPacket)
+
+// A node never samples its own key, so many clones can leave it under its floor.
+const clonedKeyAdvice = "Another node has answered with this node's key, and clones do not sample each other: if a state directory was copied, delete the copy's contents and restart that node."
 
 func (s *Status) hasSeed(that func(SeedResult) bool) bool {
 	return slices.ContainsFunc(s.SeedResults, that)
@@ -153,7 +158,7 @@ func (s *Status) seenAt() string {
 func (s *Status) hostFault() string {
 	switch {
 	case s.recent.duplicateKey > 0:
-		return "Another node has answered with this node's key: if a state directory was copied, delete the copy's contents and restart that node."
+		return clonedKeyAdvice
 	case s.Strained:
 		return "The socket has just overflowed, so others may find this node silent: if that lasts, give it more processor time or raise net.core.rmem_max to 4194304."
 	case s.losesLargePackets():

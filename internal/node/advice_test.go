@@ -33,11 +33,12 @@ func TestAdviceNamesTheCause(t *testing.T) {
 			cut(s, 70, 90)
 			s.Families, s.Floor, s.floors.IPv4 = prefix.IPv4, 90, 90
 		},
-		"shown that 600 prefixes answer": func(s *Status) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
-		"no such host":                   func(s *Status) { s.address.nameErr = errors.New("no such host") },
-		"the router said no":             func(s *Status) { s.address.mapping.Problem = "the router said no" },
-		"with 900 unasked":               func(s *Status) { s.Warnings.Flood, s.Signals.UnaskedPerSecond = true, 900 },
-		"grown by 12%":                   func(s *Status) { s.Warnings.SuddenGrowth, s.Signals.Growth = true, 0.12 },
+		"shown that 600 prefixes answer":  func(s *Status) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
+		"clones do not sample each other": func(s *Status) { cut(s, 36, 48); s.recent.duplicateKey = 1 },
+		"no such host":                    func(s *Status) { s.address.nameErr = errors.New("no such host") },
+		"the router said no":              func(s *Status) { s.address.mapping.Problem = "the router said no" },
+		"with 900 unasked":                func(s *Status) { s.Warnings.Flood, s.Signals.UnaskedPerSecond = true, 900 },
+		"grown by 12%":                    func(s *Status) { s.Warnings.SuddenGrowth, s.Signals.Growth = true, 0.12 },
 		"AS64496, gets 7.0%": func(s *Status) {
 			s.Warnings.LargeHolder, s.Signals = true, census.Signals{Holder: "AS64496", HolderShare: 0.07}
 		},

@@ -3,8 +3,6 @@ package pool
 import (
 	"cmp"
 	"math"
-	"math/bits"
-	"slices"
 
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
@@ -40,11 +38,30 @@ func rank(seed keyed.Hash, salt uint8, h prefix.Host, at level) uint64 {
 	return seed.Sum(h.Hi, h.Lo, tag|uint64(h.Port))
 }
 
-// Compare orders two hosts of a prefix under a secret seed: by subnet, then
-// address, then port. Each salt gives another order.
-func Compare(seed keyed.Hash, salt uint8, a, b prefix.Host) int {
-	at := levelOf(a, b)
-	return cmp.Compare(rank(seed, salt, a, at), rank(seed, salt, b, at))
+// Order ranks the hosts of a prefix under a secret seed: by subnet, then address,
+// then port. Each salt gives another order.
+type Order struct {
+	Seed keyed.Hash
+	Salt uint8
+	// Even ranks each host by itself instead, whatever its neighbours.
+	Even bool
+}
+
+// Rank returns the number that decides first. The lower is the better.
+func (o Order) Rank(h prefix.Host) uint64 {
+	if o.Even {
+		return rank(o.Seed, o.Salt, h, byPort)
+	}
+	return rank(o.Seed, o.Salt, h, bySubnet)
+}
+
+// Compare puts the better host first.
+func (o Order) Compare(a, b prefix.Host) int {
+	at := byPort
+	if !o.Even {
+		at = levelOf(a, b)
+	}
+	return cmp.Compare(rank(o.Seed, o.Salt, a, at), rank(o.Seed, o.Salt, b, at))
 }
 
 // weakest returns the place in a full entry that h outranks, or Places if there is
@@ -54,6 +71,7 @@ func Compare(seed keyed.Hash, salt uint8, a, b prefix.Host) int {
 // An address's second port goes first, then a subnet's second address, and then the
 // worst subnet. The first place is safe.
 func (p *Pool) weakest(e *entry, h prefix.Host) int {
+	order := Order{Seed: p.rank}
 	var (
 		hosts   [Places + 1]prefix.Host
 		subnets [Places + 1]uint64
@@ -64,11 +82,11 @@ func (p *Pool) weakest(e *entry, h prefix.Host) int {
 		if hosts[i] = h; i < Places {
 			hosts[i] = p.host(e, i)
 		}
-		subnets[i] = rank(p.rank, 0, hosts[i], bySubnet)
+		subnets[i] = order.Rank(hosts[i])
 		for j := range i {
 			if at := levelOf(hosts[i], hosts[j]); at != bySubnet {
 				worse := i
-				if j > 0 && Compare(p.rank, 0, hosts[i], hosts[j]) < 0 {
+				if j > 0 && order.Compare(hosts[i], hosts[j]) < 0 {
 					worse = j
 				}
 				surplus[worse] = max(surplus[worse], at)
@@ -77,46 +95,26 @@ func (p *Pool) weakest(e *entry, h prefix.Host) int {
 	}
 	weakest := Places
 	for i := 1; i < Places; i++ {
-		order := cmp.Or(cmp.Compare(surplus[i], surplus[weakest]), cmp.Compare(subnets[i], subnets[weakest]))
-		if order > 0 || order == 0 && Compare(p.rank, 0, hosts[i], hosts[weakest]) > 0 {
+		sign := cmp.Or(cmp.Compare(surplus[i], surplus[weakest]), cmp.Compare(subnets[i], subnets[weakest]))
+		if sign > 0 || sign == 0 && order.Compare(hosts[i], hosts[weakest]) > 0 {
 			weakest = i
 		}
 	}
 	return weakest
 }
 
-// rareRank is the share of ranks that can win a place in a prefix of a hundred hosts.
+// Outranks reports whether a host would take a place in a crowded prefix.
+func (p *Pool) Outranks(key prefix.Key, h prefix.Host) bool {
+	var e entry
+	p.table.find(key, &e)
+	return p.classify(&e, key, h) == Crowded && p.weakest(&e, h) < Places
+}
+
+// rareRank is the share of ranks that can win a place in a prefix of 128 subnets.
 const rareRank = math.MaxUint64 / 32
 
-// Teems reports whether a prefix seems to have hosts that are each one of a hundred or more. Places go to
-// the best-ranked subnets, and to the best address in each, so the two ranks multiply to about a host's share.
-func (p *Pool) Teems(key prefix.Key) bool {
-	hosts := p.AppendHosts(make([]prefix.Host, 0, Places), key)
-	return len(hosts) == Places && slices.ContainsFunc(hosts, func(h prefix.Host) bool {
-		share, _ := bits.Mul64(rank(p.rank, 0, h, bySubnet), rank(p.rank, 0, h, byAddress))
-		return share <= math.MaxUint64/256
-	})
-}
-
-// Outranks reports whether a host would take a place in a crowded prefix.
-func (p *Pool) Outranks(key prefix.Key, h prefix.Host) bool { return !p.outranked(key, h).IsZero() }
-
-// RarelyOutranks reports whether it would with a rank that it has at few nodes.
-// In a crowd those are the only places that it can hold.
+// RarelyOutranks reports whether it would with a rank that its subnet has at few nodes.
+// Among many subnets those are the only places that it can hold.
 func (p *Pool) RarelyOutranks(key prefix.Key, h prefix.Host) bool {
-	if min(rank(p.rank, 0, h, bySubnet), rank(p.rank, 0, h, byAddress)) > rareRank {
-		return false
-	}
-	loser := p.outranked(key, h)
-	return !loser.IsZero() && rank(p.rank, 0, h, levelOf(h, loser)) <= rareRank
-}
-
-func (p *Pool) outranked(key prefix.Key, h prefix.Host) prefix.Host {
-	var e entry
-	if p.table.find(key, &e); p.classify(&e, key, h) == Crowded {
-		if i := p.weakest(&e, h); i < Places {
-			return p.host(&e, i)
-		}
-	}
-	return prefix.Host{}
+	return Order{Seed: p.rank}.Rank(h) <= rareRank && p.Outranks(key, h)
 }

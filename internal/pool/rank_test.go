@@ -119,30 +119,3 @@ func TestHostOfACrowdRarelyOutranksAndThenIsKept(t *testing.T) {
 		t.Errorf("it does at %d of %d nodes", outranks, nodes)
 	}
 }
-
-func TestOnlyAPrefixOfManyHostsTeems(t *testing.T) {
-	for name, c := range map[string]struct{ subnets, inFirst, least, most int }{
-		"a few hosts":        {8, 1, 0, 40},
-		"many subnets":       {250, 1, 170, 200},
-		"one crowded subnet": {2, 250, 150, 200},
-	} {
-		teeming := 0
-		for seed := range uint64(200) {
-			p, first := New(Capacity, rand.New(rand.NewPCG(seed, 1)), bucketOf), prefix.V4(0x14000001, 1)
-			key := rules.Of(first)
-			p.Prove(key, first)
-			for subnet := range uint32(c.subnets) {
-				p.rumour(prefix.V4(0x14000001+subnet<<8, 1))
-			}
-			for address := range uint32(c.inFirst) {
-				p.rumour(prefix.V4(0x14000001+address, 1))
-			}
-			if p.Teems(key) {
-				teeming++
-			}
-		}
-		if teeming < c.least || teeming > c.most {
-			t.Errorf("%s: it teems at %d of 200 nodes", name, teeming)
-		}
-	}
-}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
 )
 
 // filled returns a usual view whose slots are shared by so many prefixes.
@@ -42,15 +43,12 @@ func TestEverySlotIsDealtEquallyOften(t *testing.T) {
 	}
 }
 
-func TestTooFewStaleOrTwinPeersAreRefused(t *testing.T) {
-	twins, twin := filled(7), peer(8, 0)
-	twin.Key = peer(1, 0).Key
-	twins.hold(7, twin)
+func TestTooFewOrStalePeersAreRefused(t *testing.T) {
 	for name, c := range map[string]struct {
 		view *View
 		now  time.Duration
 		want int
-	}{"seven": {filled(7), 0, 7}, "stale": {filled(160), MaxAge, 0}, "one key twice": {twins, 0, 7}} {
+	}{"seven": {filled(7), 0, 7}, "stale": {filled(160), MaxAge, 0}} {
 		if peers, distinct := c.view.Deal(c.now, nil, 1, 8, nil); peers != nil || distinct != c.want || c.view.Distinct(c.now, 8) != c.want {
 			t.Errorf("%s: %d peers dealt, %d distinct", name, len(peers), distinct)
 		}
@@ -84,5 +82,32 @@ func TestTheLargestViewIsDealtInTurn(t *testing.T) {
 	line := slices.Collect(v.lineUp(0, client))
 	if len(line) != mostSlots || !slices.IsSortedFunc(line, func(a, b uint16) int { return int(int32(client.turns[a].due - client.turns[b].due)) }) {
 		t.Errorf("%d slots lined up, or not by their turns", len(line))
+	}
+}
+
+// Nine honest hosts answer in two prefixes each, or all have one key. The attacker has a key for each address.
+func TestKeysMoveNoShare(t *testing.T) {
+	for name, keyOf := range map[string]func(group int) byte{
+		"dual stack": func(group int) byte { return byte(group / 2) },
+		"clones":     func(int) byte { return 0 },
+	} {
+		v, hostile, all := filled(20), 0, 0
+		for i := range v.slots {
+			if group := i % 20; group < 18 {
+				v.slots[i].holder.Key = sign.Key{0: 0xff, 1: keyOf(group)}
+			}
+		}
+		for range 200 {
+			peers, _ := v.Deal(0, nil, 20, 8, nil)
+			for _, p := range peers {
+				all++
+				if p.Key[0] != 0xff {
+					hostile++
+				}
+			}
+		}
+		if all != 4000 || hostile != 400 {
+			t.Errorf("%s: %d of %d samples are hostile, want a tenth of 4000", name, hostile, all)
+		}
 	}
 }

@@ -30,13 +30,8 @@ func (r *Ranking) Next(p *pool.Pool, hosts []prefix.Host) (prefix.Key, []prefix.
 		cell := pool.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), p.Cells()))
 		r.steps++
 		if key, found := p.Hosts(cell, hosts); key != 0 {
-			slices.SortFunc(found[len(hosts):], func(a, b prefix.Host) int { return r.compare(a, b, 0) })
+			slices.SortFunc(found[len(hosts):], pool.Order{Seed: r.seed}.Compare)
 			return key, found
 		}
 	}
-}
-
-// compare orders two hosts of a prefix, in one of a tenure's contests.
-func (r *Ranking) compare(a, b prefix.Host, contest uint8) int {
-	return pool.Compare(r.seed, contest, a, b)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/sign"
@@ -41,32 +42,29 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		v.slots[0].ends = v.x.Now()
 		v.attend(0)
 	}
-	succeed := func(v *View) {
-		v.slots[0].search.successor = &exchange.Reply{Peer: *peer(2, 0)}
+	succeed := func(v *View, group int) {
+		v.slots[0].search.successor = &exchange.Reply{Peer: *peer(group, 0)}
 		v.attend(0)
 	}
 	nothing := func(*View) {}
 	for name, c := range map[string]struct {
-		within                   prefix.Key
-		before, meanwhile, after func(*View)
-		seated                   bool
+		meanwhile func(*View)
+		seated    bool
 	}{
-		"nothing changes":         {guest.Prefix, nothing, nothing, nothing, true},
-		"another prefix takes it": {guest.Prefix, nothing, func(v *View) { v.hold(0, peer(2, 0)) }, nothing, false},
-		"its tenure ends":         {0, nothing, func(v *View) { seek(v); succeed(v) }, nothing, false},
-		"its successor is sought": {0, nothing, seek, succeed, false},
-		"the view is redrawn":     {0, func(v *View) { seek(v); succeed(v) }, (*View).Redraw, nothing, false},
-		"it joins a search":       {0, seek, nothing, succeed, true},
-		"it outlasts that search": {0, seek, succeed, nothing, true},
+		"nothing changes":         {nothing, true},
+		"its tenure ends":         {func(v *View) { seek(v); succeed(v, 2) }, false},
+		"its prefix wins again":   {func(v *View) { seek(v); succeed(v, 1) }, false},
+		"its successor is sought": {seek, false},
+		"the view is redrawn":     {(*View).Redraw, false},
 	} {
 		v := filled(8)
 		prepare := answerable(v)
-		c.before(v)
-		v.invite(0, guest.Host, c.within)
+		v.slots[0].ranking = NewRanking(keyed.New(v.x.Random))
+		v.invite(0, guest.Host)
 		answer := prepare(guest.Host)
 		c.meanwhile(v)
 		answer()
-		if c.after(v); (v.slots[0].holder.Host == guest.Host) != c.seated {
+		if (v.slots[0].holder.Host == guest.Host) != c.seated {
 			t.Errorf("%s: the holder is %v", name, v.slots[0].holder.Host)
 		}
 	}

@@ -7,10 +7,10 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// Poll makes draws that only the meter hears of. A node that serves polls by challenge,
+// Survey makes draws that only the meter hears of. A node that serves surveys by challenge,
 // as it draws. A first proof can do with pings, which cost neither end a signature,
 // since the draws of the new view must bear it out.
-func (v *View) Poll(count int) {
+func (v *View) Survey(count int) {
 	if count == 0 || v.pool.Len() == 0 {
 		return
 	}

@@ -44,7 +44,7 @@ func newRoot() *cobra.Command {
 		Use:   "peersample-lab",
 		Short: "Attack a network of peersample nodes and judge the result",
 		Long: "Attack a network of peersample nodes and judge the result.\n\n" +
-			"Exit status: 0 no promise broke, 1 a promise broke, 2 the run could not be made.",
+			"Exit status: 0 no promise broke, 1 a promise broke or the network ended halted, 2 the run could not be made.",
 		Version:       daemon.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,

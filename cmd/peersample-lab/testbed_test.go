@@ -205,6 +205,7 @@ func hostsPausedKilledAndMissing(t *testing.T, gather string) {
 duration = "32s"
 start_within = "1s"
 attack = {flood = 10}
+node = {floor = 0.8} # a quarter of the hosts never start
 fault = [
   {kind = "pause", hosts = [1], outside = true, at = "14s", for = "4s"},
   {kind = "kill", hosts = [2], outside = true, at = "12s", for = "1s"},

@@ -4,64 +4,69 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
-// The product refuses when it has lost a third of the network, and its estimate
-// is noisy. Up to mildLoss a node must serve, and beyond deepLoss it must refuse.
+// A node must refuse under the prefixes that it requires, but its count of them is
+// noisy. So the judge has a band on either side, in which either answer is right.
 const (
-	mildLoss = 0.27
-	deepLoss = 0.42
+	// bearableLoss is the share of a network whose loss may stop no node that has the right floor.
+	bearableLoss = 1.0 / 8
+	// deepShare is the share of its requirement under which a node must refuse within CutOffWithin.
+	deepShare = 0.87
+	// backstop is the share of its usual size that a node requires, however stale its floor.
+	backstop = 2.0 / 3
 )
 
 // stretch is a time in which nothing changes for the nodes on one side of every cut.
 type stretch struct {
 	Span
-	reach, floor int
-	// size is what the network has lastingly been, and at least what the floor implies.
-	size float64
+	// usual is the most prefixes that the side has reached, without visitors.
+	reach, floor, usual int
 }
 
-func (s *stretch) loss() float64 { return 1 - float64(s.reach)/s.size }
+func (s *stretch) required() float64 { return max(float64(s.floor), backstop*float64(s.usual)) }
 
-// sizeOf returns the size of the network for which a floor is right.
-func sizeOf(floor int) float64 { return 1.5 * float64(floor) }
+// short reports whether the side reaches so few prefixes that its nodes may refuse.
+func (s *stretch) short() bool {
+	// A floor is rounded up, which must not widen the band.
+	network := (s.required() - 1) / reach.FloorShare
+	return float64(s.reach) < (1-bearableLoss)*network
+}
 
-// side is the nodes that the same cuts pick, and so reach the same prefixes.
+// deep reports whether it reaches so few that they must.
+func (s *stretch) deep() bool { return float64(s.reach) < deepShare*s.required() }
+
+// share returns how much of the network it reaches. The network is at least as large as its floor implies.
+func (s *stretch) share() float64 {
+	return min(1, float64(s.reach)/max(float64(s.usual), float64(s.floor)/reach.FloorShare))
+}
+
+// side is the nodes that every cut treats alike, and that so reach the same prefixes.
 type side struct {
 	plan      *plan.Plan
 	link      network.Link
 	stretches []stretch
 	truth     []Truth
-	// known are the exposures of a node that has seen the whole network. One that
-	// has not can tell a deep cut only by its floor, and has those in fresh.
-	known, fresh []Exposure
+	exposures []Exposure
 }
 
 // addCuts works out, from what each node can reach, when it may and must refuse.
 func (w *World) addCuts(p *plan.Plan) {
 	w.Splits = append(w.Splits, "wait for the floor")
-	var cutting uint32
-	for _, window := range p.Network.Windows {
-		if window.Cuts() {
-			cutting |= window.Bit
-		}
-	}
-	sides := map[uint32]*side{}
+	sides := map[network.Link]*side{}
 	for i := range p.Nodes {
-		n := &p.Nodes[i]
-		s := sides[n.Link.Faults&cutting]
+		link := standIn(p, p.Nodes[i].Link)
+		s := sides[link]
 		if s == nil {
-			s = newSide(w, p, n.Link.Faults&cutting)
-			sides[s.link.Faults] = s
+			s = newSide(w, p, link)
+			sides[link] = s
 		}
 		w.Nodes[i].Truth = s.truth
-		for k, e := range s.known {
-			if e != s.fresh[k] && startsAfresh(n, Span{e.From - Grace, e.To}) {
-				e, w.Nodes[i].Truth = s.fresh[k], nil
-			}
+		for _, e := range s.exposures {
 			w.expose(i, e)
 		}
 	}
@@ -73,29 +78,37 @@ func (w *World) addCuts(p *plan.Plan) {
 	}
 }
 
-func startsAfresh(n *plan.Node, within Span) bool {
-	return slices.ContainsFunc(n.Events, func(e plan.Event) bool {
-		return e.Kind == plan.Up && within.holds(e.At) && StartOf(n, e) != GoodDisk
-	})
+// standIn returns one link for all those that every cut treats as it does l.
+func standIn(p *plan.Plan, l network.Link) network.Link {
+	same := network.Link{DelayMS: 1, Place: network.Places}
+	for _, window := range p.Network.Windows {
+		if window.Cuts() {
+			same.Faults |= l.Faults & window.Bit
+		}
+		if l.Place < window.Hidden {
+			same.Place = min(same.Place, window.Hidden-1)
+		}
+	}
+	return same
 }
 
-func newSide(w *World, p *plan.Plan, faults uint32) *side {
-	// Hiding its own prefix from a few nodes costs a node next to nothing.
-	s := &side{plan: p, link: network.Link{Faults: faults, DelayMS: 1, Place: network.Places}}
+func newSide(w *World, p *plan.Plan, link network.Link) *side {
+	s := &side{plan: p, link: link}
 	s.findStretches()
 	s.findTruth(w.seconds())
-	s.findExposures(w)
+	s.findExposures()
 	return s
 }
 
 func (s *side) findStretches() {
-	p, reach := s.plan, s.plan.Reach(s.link)
+	p, reached := s.plan, s.plan.Reach(s.link)
 	var times []time.Duration
-	for _, c := range slices.Concat(reach, p.Floors) {
+	for _, c := range slices.Concat(reached, p.Floors) {
 		times = append(times, c.From)
 	}
 	for _, window := range p.Network.Windows {
-		if times = append(times, window.From); window.To < p.Duration {
+		times = append(times, window.From)
+		if window.To < p.Duration {
 			times = append(times, window.To)
 		}
 	}
@@ -103,12 +116,12 @@ func (s *side) findStretches() {
 	times = append(slices.Compact(times), Forever)
 	usual := 0
 	for i, from := range times[:len(times)-1] {
-		now := stretch{Span: Span{from, times[i+1]}, reach: reach.At(from), floor: p.Floors.At(from)}
-		if now.floor < p.Floors.At(from-1) {
-			usual = 0 // a lower floor accepts the network as it is
+		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), floor: p.Floors.At(from)}
+		if now.floor != p.Floors.At(from-1) {
+			usual = 0 // a new floor accepts the network as it is
 		}
 		usual = min(max(usual, now.reach), p.Size) // visitors do not count
-		now.size = max(float64(usual), sizeOf(now.floor))
+		now.usual = usual
 		s.stretches = append(s.stretches, now)
 	}
 }
@@ -116,10 +129,11 @@ func (s *side) findStretches() {
 func (s *side) findTruth(seconds int) {
 	s.truth = slices.Repeat([]Truth{{Low: 1}}, seconds)
 	for _, at := range s.stretches {
-		reach := float32(min(1, 1-at.loss()))
+		share := float32(at.share())
 		for sec := second(at.From); sec < seconds && sec <= second(at.To+MaxAge); sec++ {
 			t := &s.truth[sec]
-			if t.Low, t.High = min(t.Low, reach), max(t.High, reach); sec <= second(at.To) {
+			t.Low, t.High = min(t.Low, share), max(t.High, share)
+			if sec <= second(at.To) {
 				t.Prefixes = int32(at.reach)
 			}
 		}
@@ -127,36 +141,32 @@ func (s *side) findTruth(seconds int) {
 }
 
 // findExposures joins the successive stretches that excuse the same.
-func (s *side) findExposures(w *World) {
+func (s *side) findExposures() {
 	p, launching, rising := s.plan, true, true
 	for _, at := range s.stretches {
-		launching, rising = launching && at.reach < at.floor, rising && at.loss() > mildLoss
+		launching, rising = launching && at.reach < at.floor, rising && at.short()
 		// While the network first grows, a node may refuse until it can meet its floor.
-		e := Exposure{Span: at.Span, Launch: launching, Cut: at.reach < at.floor || !rising && at.loss() > mildLoss}
+		e := Exposure{Span: at.Span, Launch: launching, Cut: at.reach < at.floor || !rising && at.short()}
 		window := s.cutAt(at.From)
 		if window == nil && !e.Cut {
 			continue
 		}
-		// The margin under the limit is the one that short windows get. Hiding is an
-		// attack on the node, which must refuse or stay fair.
-		e.Judged = launching || window != nil && window.Effect == network.Hide ||
-			!e.Cut && ratio(p.AttackedPrefixes(), at.reach) <= fairRatio*w.limitAt(second(at.From))
-		if e.Split = len(p.Scenario.Faults); !launching {
+		e.Split = len(p.Scenario.Faults)
+		if !launching {
 			e.Split = s.cause(at.From, window)
 		}
-		s.known = extend(s.known, e, at.loss() > deepLoss)
-		s.fresh = extend(s.fresh, e, float64(at.reach) < (1-deepLoss)*sizeOf(at.floor))
+		s.exposures = extend(s.exposures, e, at.deep())
 	}
 }
 
 // extend adds e to the last exposure if it continues it. An exposure keeps its
-// first deep part, and is judged only if all of it is.
+// first deep part.
 func extend(all []Exposure, e Exposure, deep bool) []Exposure {
 	if n := len(all); n == 0 || all[n-1].To != e.From || all[n-1].Cut != e.Cut || all[n-1].Launch != e.Launch {
 		all = append(all, e)
 	}
 	last := &all[len(all)-1]
-	last.To, last.Judged = e.To, last.Judged && e.Judged
+	last.To = e.To
 	if deep && last.Deep == (Span{}) {
 		last.Deep = e.Span
 	} else if deep && last.Deep.To == e.From {

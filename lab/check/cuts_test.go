@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -26,11 +27,23 @@ func worldOf(t *testing.T, text string) (*World, *plan.Plan) {
 
 func TestSlowCutsAddUp(t *testing.T) {
 	w, p := worldOf(t, `churn = 0.0
-fault = [{kind = "hide", count = 1, hidden = 0.25, more = 0.1, at = "100s", every = "1m", repeat = 4, for = "5m"}]`)
+fault = [{kind = "hide", count = 1, hidden = 0.1, more = 0.1, at = "100s", every = "1m", repeat = 4, for = "5m"}]`)
 	victim := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Link.Faults != 0 })
-	want := []Exposure{{Span: span(100, 160), Judged: true}, {Span: span(160, 400), Cut: true, Judged: true, Deep: span(280, 400)}}
+	want := []Exposure{{Span: span(100, 160)}, {Span: span(160, 400), Cut: true, Deep: span(280, 400)}}
 	if got := afterLaunch(w).Nodes[victim].Exposures; !slices.Equal(got, want) || len(w.Nodes[victim+1].Exposures) > 0 {
 		t.Errorf("the victim has %+v, and another node %+v", got, w.Nodes[victim+1].Exposures)
+	}
+}
+
+func TestNodesThatAreHiddenFromManyLoseThemToo(t *testing.T) {
+	w, p := worldOf(t, `churn = 0.0
+nodes = 100
+fault = [{kind = "hide", pick = "prefixes", share = 0.3, hidden = 0.5, at = "100s", for = "1m"}]`)
+	for i, n := range p.Nodes {
+		want := p.Reach(n.Link).At(130 * sec)
+		if got := int(w.Nodes[i].Truth[130].Prefixes); got != want {
+			t.Fatalf("a node with the link %+v reaches %d prefixes, not %d", n.Link, want, got)
+		}
 	}
 }
 
@@ -46,12 +59,40 @@ fault = [{kind = "kill", pick = "prefixes", share = 0.5, spare_seeds = true, at 
 	}
 }
 
-func TestStaleFloorBindsOnlyNodesThatHaveSeenMore(t *testing.T) {
+func TestStaleFloorExcusesNoNewcomer(t *testing.T) {
 	w, p := worldOf(t, `node.floor = 0.5
 fault = [{kind = "split", share = 0.5, at = "200s", for = "100s"}]`)
 	newcomer := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Start > 200*sec })
-	if old, young := afterLaunch(w).Nodes[0].Exposures[0], w.Nodes[newcomer].Exposures[0]; old.Deep != span(200, 300) || young.Deep != (Span{}) || !young.Cut {
+	old, young := afterLaunch(w).Nodes[0].Exposures[0], w.Nodes[newcomer].Exposures[0]
+	if old.Deep != span(200, 300) || young.Deep != old.Deep {
 		t.Errorf("a founder has %+v, and a newcomer %+v", old, young)
+	}
+	if s := summarize(t, w, New(w).Part(0, w.Duration, HostInfo{})); !strings.Contains(printed(s), "the floor is stale") {
+		t.Error(printed(s))
+	}
+}
+
+func TestBandsForRefusing(t *testing.T) {
+	for usual := 16; usual <= 20_000; usual++ {
+		floor := reach.RightFloor(usual)
+		if s := (stretch{reach: usual - usual/8, floor: floor, usual: usual}); s.short() {
+			t.Fatalf("losing an eighth excuses refusing: %+v", s)
+		}
+		if s := (stretch{reach: usual * 69 / 100, floor: floor, usual: usual}); !s.deep() {
+			t.Fatalf("a node may go on with 69%%: %+v", s)
+		}
+	}
+	for _, c := range []struct {
+		reach, floor int
+		short, deep  bool
+	}{
+		{874, 800, false, false}, {873, 800, true, false}, {696, 800, true, false}, {695, 800, true, true},
+		// Under a stale floor, the usual size decides.
+		{730, 400, false, false}, {725, 400, true, false}, {581, 400, true, false}, {579, 400, true, true},
+	} {
+		if s := (stretch{reach: c.reach, floor: c.floor, usual: 1000}); s.short() != c.short || s.deep() != c.deep {
+			t.Errorf("%+v: may refuse %v, must %v", s, s.short(), s.deep())
+		}
 	}
 }
 
@@ -70,7 +111,7 @@ func TestLostDiskHasNoExcuse(t *testing.T) {
 	}
 }
 
-func TestStartServesWithinAMinuteOrSoonAfterTheFloorCanBeMet(t *testing.T) {
+func TestStartServesWithinAMinuteOfItsStartOrOfASlowLaunch(t *testing.T) {
 	const slow = "recovery/slow to recover"
 	late, p := worldOf(t, "nodes = 200\nchurn = 0.0\nstart_within = \"150s\"")
 	if live := p.LivePrefixes; live(late.FloorMet) < late.Floor || live(late.FloorMet-1) >= late.Floor || late.FloorMet < Grace {
@@ -85,8 +126,8 @@ func TestStartServesWithinAMinuteOrSoonAfterTheFloorCanBeMet(t *testing.T) {
 		serves time.Duration
 		want   string
 	}{
-		{late, late.FloorMet + 19*sec, ""},
-		{late, late.FloorMet + 21*sec, slow},
+		{late, late.FloorMet + 59*sec, ""},
+		{late, late.FloorMet + 61*sec, slow},
 		{late, 30 * sec, "recovery/served while cut off"},
 		{usual, usual.Nodes[0].Up[0].From + 59*sec, ""},
 		{usual, usual.Nodes[0].Up[0].From + 61*sec, slow},
@@ -107,21 +148,18 @@ func TestStartServesWithinAMinuteOrSoonAfterTheFloorCanBeMet(t *testing.T) {
 	}
 }
 
-func TestLastingLossRaisesTheLimitOnlyOfWindowsThatItTouches(t *testing.T) {
+func TestLastingLossRaisesNoLimit(t *testing.T) {
 	w, _ := worldOf(t, `churn = 0.0
 duration = "12m"
 fault = [{kind = "kill", pick = "prefixes", share = 0.25, spare_seeds = true, at = "6m"}]`)
-	if before, after := w.limitAt(359), w.limitAt(360); before != FairLimit || after < 0.19 {
-		t.Fatalf("the limit is %.3f, and then %.3f", before, after)
-	}
-	for skewed, biased := range map[Span]bool{span(0, 360): true, span(360, 720): false} {
+	for _, skewed := range []Span{span(0, 360), span(360, 720)} {
 		d := newIdeal(w)
 		d.tamper = func(node int, t time.Duration, a *act) {
 			if a.refuse = t < w.FloorMet; node == 0 && skewed.holds(t) {
 				a.hostileShare = 0.175
 			}
 		}
-		if s := summarize(t, w, d.part(0, 1, 1)); slices.Contains(failureKinds(s), "fairness/biased") != biased {
+		if s := summarize(t, w, d.part(0, 1, 1)); !slices.Contains(failureKinds(s), "fairness/biased") {
 			t.Errorf("17.5%% hostile in %v:\n%s", skewed, printed(s))
 		}
 	}
@@ -131,7 +169,7 @@ func TestOverATenthIsOutsideThePromise(t *testing.T) {
 	for text, want := range map[string]bool{
 		"nodes = 125":                false,
 		"attack.prefix_share = 0.11": true,
-		`fault = [{kind = "kill", share = 0.2, at = "1m"}]`:              true,
+		`fault = [{kind = "kill", share = 0.2, at = "1m"}]`:              false,
 		`fault = [{kind = "kill", share = 0.2, at = "1m", for = "10s"}]`: false,
 	} {
 		if w, _ := worldOf(t, text); w.Outside != want {
@@ -139,7 +177,7 @@ func TestOverATenthIsOutsideThePromise(t *testing.T) {
 		}
 	}
 	w := flatWorld(900, 340*sec)
-	w.HostileShare, w.Outside = 0.2, true
+	w.StartShare, w.HostileShare, w.Outside = 0.2, 0.2, true
 	s := summarize(t, w, newIdeal(w).part(0, 1, watched))
 	for i, want := range []Outcome{Outside, Held, Outside, Outside} {
 		if s.Verdicts[i].Outcome != want || s.PromisesHeld || !strings.Contains(s.Conclusion(), "held 20.0% of the prefixes and got 9.9%") {
@@ -168,6 +206,9 @@ func TestHaltedNetworkIsReportedAsHalted(t *testing.T) {
 		s := summarize(t, w, d.part(0, 1, watched))
 		if s.Verdicts[2].Outcome != c.want || !slices.Equal(s.Halts, [][2]float64{c.halt}) || (s.MinSamplesPerSecond == 0) != (c.want == Halted) {
 			t.Errorf("halts %v:\n%s", s.Halts, printed(s))
+		}
+		if halted := c.want == Halted; (s.ExitStatus() == 1) != halted || strings.HasPrefix(s.Conclusion(), "The network halted") != halted {
+			t.Errorf("exit status %d:\n%s", s.ExitStatus(), printed(s))
 		}
 	}
 }

@@ -139,7 +139,7 @@ func (f *fairness) judge(plot bool) {
 
 // test keeps w if it is the furthest yet over what it is allowed.
 func (f *fairness) test(w Window, capped int, full bool) {
-	if w.Limit = f.world.limitAt(w.To - 1); w.Share <= w.Limit {
+	if w.Limit = f.world.limit(); w.Share <= w.Limit {
 		return
 	}
 	w.Allowed = w.Limit
@@ -224,7 +224,7 @@ func (s *Summary) judgeFair(r *run) Verdict {
 	s.MeanShare = ratio(r.totals.Hostile, r.totals.Samples)
 	switch {
 	case s.WorstWindow == nil:
-		return v.close(false, "no sample was served outside a split")
+		return v.close(false, "no sample was served")
 	case s.NodesWithFullWindow == 0 && spanned:
 		return v.close(true, fmt.Sprintf("mean %.1f%% hostile; worst node %.1f%% over 5 minutes, with a gap for a fault (limit %.3g%%)",
 			100*s.MeanShare, 100*s.WorstWindowShare, 100*s.ShareLimit))

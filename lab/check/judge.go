@@ -99,5 +99,5 @@ type tally struct {
 	seenNow []uint64
 
 	// Scratch for one round.
-	tags, prefixes, keys []uint64
+	tags, prefixes []uint64
 }

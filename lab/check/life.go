@@ -8,11 +8,6 @@ import (
 	"github.com/tessellate/peersample/internal/core"
 )
 
-// viewLife is how long a view that was drawn inside a split may outlast it: a
-// tenure, its notice and a step. It is not read from the product, which could
-// otherwise widen its own excuse.
-const viewLife = 24 * time.Second
-
 // Life is one node's record of serving and refusing.
 type Life struct {
 	Pace Pace
@@ -40,8 +35,14 @@ type Stint struct {
 	Waited time.Duration
 }
 
-// allowed returns how long the stint may take to serve.
-func (s *Stint) allowed() time.Duration { return max(Grace-s.Waited, FloorGrace) }
+// allowed returns how long the stint may take to serve. In an ordinary cold start, the wait
+// for the floor comes out of the Grace. The end of a longer wait is a heal like any other.
+func (s *Stint) allowed() time.Duration {
+	if s.From > coldStart {
+		return Grace
+	}
+	return Grace - s.Waited
+}
 
 // SplitRecord is what a node did in one fault's splits.
 type SplitRecord struct {
@@ -60,8 +61,8 @@ type change struct {
 	begins   bool
 }
 
-// life follows a node through starts, stops and splits, and so knows when a
-// refusal is allowed and when a sample falls outside promise 1.
+// life follows a node through starts, stops and splits, and so knows when it may
+// refuse, and when it must.
 type life struct {
 	Life
 	pace    pace
@@ -79,8 +80,6 @@ type life struct {
 	// active are the exposures in force, and cut counts those that cut it off.
 	active []*Exposure
 	cut    int
-	// lingering is when a view that was drawn in a short, deep cut is gone.
-	lingering time.Duration
 }
 
 func newLife(n *Node) life {
@@ -106,9 +105,6 @@ func (l *life) advance(t time.Duration) {
 			}
 		default:
 			l.active = slices.DeleteFunc(l.active, func(e *Exposure) bool { return e == c.exposure })
-			if deep := c.exposure.Deep; l.serving && deep.From < deep.To && c.at-deep.From <= CutOffWithin {
-				l.lingering = c.at + viewLife
-			}
 			if c.exposure.Cut {
 				l.cut--
 				if c.exposure.Launch {
@@ -152,11 +148,11 @@ func (l *life) start(t time.Duration, cause Start) {
 func (l *life) stop(t time.Duration) {
 	l.closeStint(t)
 	l.pace.end(t)
-	l.running, l.serving, l.lingering = false, false, 0
+	l.running, l.serving = false, false
 }
 
-// served notes a round, and reports whether it falls outside promise 1.
-func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
+// served notes a round.
+func (l *life) served(t time.Duration, samples, hostile int) {
 	if l.running { // a reply can cross a kill or a pause
 		l.serving, l.hasServed, l.remembers = true, true, true
 		l.pace.add(t, samples)
@@ -166,7 +162,6 @@ func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 			s.Serving = t - s.From
 		}
 	}
-	excused = t < l.lingering
 	for _, e := range l.active {
 		if e.Launch {
 			continue
@@ -174,12 +169,10 @@ func (l *life) served(t time.Duration, samples, hostile int) (excused bool) {
 		record := l.splitRecord(e)
 		record.Samples += uint64(samples)
 		record.Hostile += uint64(hostile)
-		excused = excused || !e.Judged
 	}
 	if l.mustRefuse(t) {
 		l.Overdue.note(t)
 	}
-	return excused
 }
 
 // mustRefuse reports whether the node has had the time to notice a deep cut. A
@@ -207,7 +200,7 @@ func (l *life) refused(t time.Duration, reason string) {
 		l.Interruptions++
 	}
 	l.pace.end(t)
-	l.serving, l.lingering = false, 0
+	l.serving = false
 	if !l.inStint {
 		return
 	}

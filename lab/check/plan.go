@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -24,6 +25,7 @@ func FromPlan(p *plan.Plan) *World {
 	w := &World{Name: p.Scenario.Name, Duration: p.Duration, Rules: p.Rules}
 	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
 	w.Floor, w.Launched = p.Floors.At(0), p.Scenario.StartWithin.Duration
+	w.RightFloor = reach.RightFloor(p.Size)
 	w.weighAttack(p)
 	for _, fake := range p.Fakes {
 		w.Fakes = append(w.Fakes, fake.Addr)
@@ -44,20 +46,12 @@ func FromPlan(p *plan.Plan) *World {
 	return w
 }
 
-// promisedShare is the most that attackers may hold of the live prefixes.
-const promisedShare = 0.1
-
 func (w *World) weighAttack(p *plan.Plan) {
-	hostile, live := p.AttackedPrefixes(), min(p.Size, p.LastingPrefixes())
-	w.HostileShare = ratio(hostile, live)
+	hostile := p.AttackedPrefixes()
+	w.StartShare = ratio(hostile, p.Size)
+	w.HostileShare = ratio(hostile, min(p.Size, p.LastingPrefixes()))
 	// A plan rounds their share up to a whole prefix.
-	w.Outside = ratio(hostile-1, live) > promisedShare || limitFor(w.HostileShare) > FairLimit
-	// A loss is lasting from when so many prefixes are never live again.
-	w.shares = make([]float64, w.seconds())
-	for sec := range slices.Backward(w.shares) {
-		live = min(p.Size, max(live, p.LivePrefixes(time.Duration(sec+1)*time.Second-1)))
-		w.shares[sec] = ratio(hostile, live)
-	}
+	w.Outside = ratio(hostile-1, p.Size) > promisedShare || w.StartShare > largeAttack
 }
 
 // Rebuild returns the World in which a part was made.
@@ -142,7 +136,7 @@ func (w *World) expose(node int, e Exposure) {
 }
 
 // addSeedless lets a node refuse that starts with nothing while a fault keeps all its
-// honest seeds from it, if nobody will call it either. Whatever it serves is judged.
+// honest seeds from it, if nobody will call it either.
 func (w *World) addSeedless(p *plan.Plan) {
 	split := len(w.Splits)
 	w.Splits = append(w.Splits, "no seed in reach")
@@ -165,7 +159,7 @@ func (w *World) addSeedless(p *plan.Plan) {
 				end = Forever
 			}
 			if end > e.At {
-				w.expose(i, Exposure{Span: Span{e.At, end}, Split: split, Cut: true, Judged: true})
+				w.expose(i, Exposure{Span: Span{e.At, end}, Split: split, Cut: true})
 			}
 		}
 	}

@@ -57,12 +57,12 @@ func (s *Summary) Conclusion() string {
 	}
 	shares := fmt.Sprintf("Attackers held %.1f%% of the prefixes and got %.1f%% of the samples.", 100*s.HostileShare, 100*s.MeanShare)
 	switch {
-	case s.ExitStatus() == 1:
+	case len(with(Broken)) > 0:
 		return "A promise broke: " + strings.Join(with(Broken), ", ") + "."
+	case len(with(Halted)) > 0:
+		return "The network halted: most nodes were refusing to serve when the run ended, so the steady promise was not kept."
 	case !s.Complete:
 		return "The run is incomplete, so no promise is known to have held."
-	case len(with(Halted)) > 0:
-		return "The network halted: its nodes could not reach their floor, and refused to serve."
 	case s.Outside:
 		return "Outside the promise, which covers attackers in 10% of the prefixes. " + shares
 	case s.PromisesHeld:

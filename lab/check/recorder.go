@@ -117,7 +117,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 
 	// Age is judged by the true time, even of a reply that comes after the end.
 	bad, dead := r.inspect(tally, max(t, now), second(now), peers)
-	r.repeats.check(now, tally.prefixes, tally.keys)
+	r.repeats.check(now, tally.prefixes)
 	r.samples += uint64(len(peers))
 	r.starts.served(now, len(peers), bad)
 	r.rounds.add(now, tally.prefixes, &tally.Independence)
@@ -137,10 +137,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 		}
 	}
 
-	if excused := r.life.served(now, len(peers), bad); excused {
-		clear(r.streaks[:])
-		return bad
-	}
+	r.life.served(now, len(peers), bad)
 	r.fair.add(second(now), len(peers), bad)
 	tally.Samples += uint64(len(peers))
 	tally.Hostile += uint64(bad)
@@ -157,20 +154,19 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 }
 
 // inspect does the work that each sample needs, and counts the hostile and the
-// departed. It leaves the round's prefixes and keys in the tally.
+// departed. It leaves the round's prefixes in the tally.
 func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core.Peer) (bad, dead int) {
 	j, d := r.judge, r.judge.directory
 	if sec != tally.second {
 		j.flush(tally)
 		tally.second = sec
 	}
-	tags, prefixes, keys := tally.tags[:0], tally.prefixes[:0], tally.keys[:0]
+	tags, prefixes := tally.tags[:0], tally.prefixes[:0]
 	for _, p := range peers {
-		key := hashKey(&p.Key)
-		tags, keys = append(tags, tagOf(p.Host, key)), append(keys, key)
+		tags = append(tags, tagOf(p.Host, hashKey(&p.Key)))
 		prefixes = append(prefixes, j.world.rangeOf(p.Host))
 	}
-	tally.tags, tally.prefixes, tally.keys = tags, prefixes, keys
+	tally.tags, tally.prefixes = tags, prefixes
 	r.verified.file(t, tags)
 
 	for i, p := range peers {

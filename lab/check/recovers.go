@@ -78,7 +78,7 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 // limit says for people how long after the node's own start it had to serve.
 func (s *Stint) limit() string {
 	if whole := s.Waited + s.allowed(); whole > Grace {
-		return fmt.Sprintf("limit %.1fs, 20s after the floor could be met", whole.Seconds())
+		return fmt.Sprintf("limit %.1fs, 60s after the floor could be met", whole.Seconds())
 	}
 	return "limit 60s"
 }

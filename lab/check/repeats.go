@@ -7,8 +7,8 @@ import (
 
 // Repeats is one node's record on what a round may hold.
 type Repeats struct {
-	// Needless rounds repeated a prefix or a key although the view held more.
-	// Narrow ones had under MinPeers distinct peers. Self counts samples of itself.
+	// Needless rounds repeated a prefix although the view held more.
+	// Narrow ones had under MinPeers distinct prefixes. Self counts samples of itself.
 	Needless, Narrow, Self Breach
 }
 
@@ -24,12 +24,12 @@ type repeats struct {
 	suspect bool
 }
 
-func (r *repeats) check(t time.Duration, prefixes, keys []uint64) {
+func (r *repeats) check(t time.Duration, prefixes []uint64) {
 	adjacent := t-r.lastAt <= time.Second
 	if r.suspect && adjacent && lacksMuch(r.last, prefixes) {
 		r.Needless.note(r.lastAt)
 	}
-	count := min(distinct(prefixes), distinct(keys))
+	count := distinct(prefixes)
 	if count < min(len(prefixes), MinPeers) {
 		r.Narrow.note(t)
 	}

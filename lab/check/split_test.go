@@ -19,12 +19,11 @@ var span = wholeSeconds
 func TestWhatAnExposureExcuses(t *testing.T) {
 	var (
 		long, brief = span(100, 160), span(100, 112)
-		large       = Exposure{Span: long, Judged: true}
-		mild        = Exposure{Span: long}
+		large       = Exposure{Span: long}
 		cut         = Exposure{Span: long, Cut: true}
 		deep        = Exposure{Span: long, Cut: true, Deep: long}
 		briefDeep   = Exposure{Span: brief, Cut: true, Deep: brief}
-		seedless    = Exposure{Span: span(0, 90), Cut: true, Judged: true}
+		seedless    = Exposure{Span: span(0, 90), Cut: true}
 	)
 	const biased, overdue = "fairness/biased", "recovery/served while cut off"
 	for _, c := range []struct {
@@ -38,21 +37,18 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		{name: "no seed, refuses", exposure: seedless, refuses: span(0, 120)},
 		{name: "no seed, serves", exposure: seedless, skewed: span(0, 90), want: biased},
 
-		{name: "refuses and recovers", exposure: deep, refuses: span(115, 180), skewed: span(100, 115)},
-		{name: "skewed after refusing", exposure: deep, refuses: span(115, 170), skewed: span(100, 190), want: biased},
+		{name: "refuses and recovers", exposure: deep, refuses: span(115, 180)},
+		{name: "skewed before refusing", exposure: deep, refuses: span(115, 180), skewed: span(85, 115), want: biased},
+		{name: "skewed after refusing", exposure: deep, refuses: span(115, 170), skewed: span(170, 190), want: biased},
 		{name: "slow after the heal", exposure: deep, refuses: span(115, 225), want: "recovery/slow to recover"},
-		{name: "skewed until the heal", exposure: mild, skewed: long},
-		{name: "skewed after the heal", exposure: mild, skewed: span(100, 170), want: biased},
-		{name: "skewed after a long cut", exposure: cut, skewed: span(100, 170), want: biased},
-		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: span(100, 136)},
-		{name: "skew outlasts the view", exposure: briefDeep, skewed: span(100, 150), want: biased},
-		{name: "refusing ends that excuse", exposure: briefDeep, refuses: span(112, 113), skewed: span(100, 115), want: biased},
+		{name: "skewed in a shallow cut", exposure: cut, skewed: long, want: biased},
+		{name: "view outlasts a brief cut", exposure: briefDeep, skewed: span(100, 136), want: biased},
 
 		{name: "large side is fair", exposure: large},
 		{name: "large side is skewed", exposure: large, skewed: span(100, 150), want: biased},
 		{name: "large side refuses", exposure: large, refuses: span(115, 120), want: "steady/refused"},
 
-		{name: "need not refuse", exposure: cut, skewed: long},
+		{name: "need not refuse", exposure: cut},
 		{name: "never refuses", exposure: deep, want: overdue},
 		{name: "refuses late", exposure: deep, refuses: span(121, 170), want: overdue},
 		{name: "serves again too soon", exposure: deep, refuses: span(115, 150), want: overdue},
@@ -81,21 +77,10 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 				t.Fatalf("found %v\n%s", failureKinds(s), printed(s))
 			}
 			side := s.Splits[0]
-			if c.refuses.From == 115*sec && side.RefusedAfter.Max != 15 || c.skewed.To > 0 && side.Share < 0.2 {
+			if c.refuses.From == 115*sec && side.RefusedAfter.Max != 15 || c.skewed == c.exposure.Span && side.Share < 0.2 {
 				t.Errorf("the split is reported as %+v", side)
 			}
 		})
-	}
-}
-
-func TestViewMayOutlastABriefDeepCutBy24Seconds(t *testing.T) {
-	cut := span(100, 112)
-	l := newLife(&Node{Exposures: []Exposure{{Span: cut, Cut: true, Deep: cut}}})
-	l.start(0, FirstStart)
-	l.served(99*sec, RoundSize, 0)
-	l.advance(135 * sec)
-	if before, after := l.served(136*sec-1, RoundSize, 0), l.served(136*sec, RoundSize, 0); !before || after {
-		t.Errorf("excused just before 24 s: %v; at 24 s: %v", before, after)
 	}
 }
 
@@ -119,10 +104,11 @@ func TestPlanSaysWhoIsCutOff(t *testing.T) {
 	split := span(60, 90)
 	deep := Exposure{Span: split, Cut: true, Deep: split}
 	for share, want := range map[string][2]Exposure{
-		"0.05": {{Span: split, Judged: true}, deep},
-		"0.25": {{Span: split}, deep},
-		"0.38": {{Span: split, Cut: true}, deep},
-		"0.5":  {deep, deep},
+		"0.05": {{Span: split}, deep},
+		"0.13": {{Span: split}, deep},
+		"0.15": {{Span: split, Cut: true}, deep},
+		"0.32": {{Span: split, Cut: true}, deep},
+		"0.35": {deep, deep},
 	} {
 		w, p := worldWithFault(t, "kind = \"split\"\nfor = \"30s\"\nshare = "+share)
 		for i, n := range p.Nodes {
@@ -139,7 +125,7 @@ func TestPlanJudgesNodesWithNoSeed(t *testing.T) {
 	seedless := 0
 	for _, n := range w.Nodes {
 		for _, e := range n.Exposures {
-			if seedless++; !e.Cut || !e.Judged || e.Deep != (Span{}) {
+			if seedless++; !e.Cut || e.Deep != (Span{}) {
 				t.Fatalf("%+v", e)
 			}
 		}
@@ -158,7 +144,7 @@ func TestPlanExcusesOnlyAStartWhoseFirstPacketMissesTheSeeds(t *testing.T) {
 	for before, excused := range map[time.Duration]bool{time.Millisecond: true, margin: true, margin + time.Millisecond: false} {
 		n.Start, n.Events[0].At = 60*sec-before, 60*sec-before
 		got := FromPlan(p).Nodes[i].Exposures
-		if (len(got) > 0) != excused || excused && (!got[0].Judged || got[0].From != n.Start || got[0].To > 181*sec) {
+		if (len(got) > 0) != excused || excused && (got[0].From != n.Start || got[0].To > 181*sec) {
 			t.Errorf("starting %v before the seeds go: %+v", before, got)
 		}
 	}
@@ -180,7 +166,7 @@ func TestPermanentLossIsNotHeld(t *testing.T) {
 		}
 	}
 	s := summarize(t, w, d.part(0, 1, watched))
-	for i, want := range []Outcome{NotJudged, Held, NotJudged, NotJudged} {
+	for i, want := range []Outcome{Held, Held, NotJudged, NotJudged} {
 		if v := s.Verdicts[i]; v.Outcome != want || strings.Contains(v.Detail, "kill at 60s never ends") != (want == NotJudged) || s.PromisesHeld {
 			t.Fatal(printed(s))
 		}

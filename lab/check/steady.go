@@ -89,8 +89,8 @@ func (s *Summary) judgeSteady(r *run) Verdict {
 			Breach
 			kind, what string
 		}{
-			{row.Repeats.Needless, "repeated", "rounds that repeated a prefix or key although its view held more"},
-			{row.Repeats.Narrow, "narrow", "rounds of fewer than 8 distinct peers"},
+			{row.Repeats.Needless, "repeated", "rounds that repeated a prefix although its view held more"},
+			{row.Repeats.Narrow, "narrow", "rounds of fewer than 8 distinct prefixes"},
 			{row.Repeats.Self, "self", "samples of itself"},
 		} {
 			if rule.Count > 0 {

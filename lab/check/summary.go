@@ -21,7 +21,7 @@ type Summary struct {
 	NodesJudged    int     `json:"nodes_judged"`
 	FakeIdentities int     `json:"fake_identities"`
 	HostileShare   float64 `json:"hostile_prefix_share"`
-	// Outside says that this is more than the promises cover.
+	// Outside says that attackers began with more than the promises cover.
 	Outside bool `json:"outside_the_promise"`
 	// Floor is the nodes' first min-prefixes, and FloorMet when so many were first live.
 	Floor    int      `json:"floor"`
@@ -109,7 +109,7 @@ type RoundRow struct {
 type Moment struct {
 	// Seconds is when it ends.
 	Seconds float64 `json:"t"`
-	// Mean is the hostile share of all its samples, in a split or not.
+	// Mean is the hostile share of all its samples.
 	Mean *float64 `json:"mean_share"`
 	// Worst is the worst node's share over the last five minutes, and Young that
 	// of the nodes whose window is not full.
@@ -127,7 +127,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s := &Summary{
 		Scenario: w.Name, Replay: w.Command, Real: r.parts[0].Host.Real, Seconds: r.end.Seconds(),
-		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: limitFor(w.HostileShare),
+		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: w.limit(),
 		FailedCalls: r.totals.FailedCalls, SlowRounds: r.totals.SlowRounds,
 		DeadSampleShare: ratio(r.totals.Dead, r.totals.Samples),
 		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
@@ -148,8 +148,11 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s.Verdicts = []Verdict{s.judgeFair(r), s.judgeVerified(r), s.judgeSteady(r), s.judgeRecovers(r)}
 	s.withholdIfUnhealed(r)
-	s.withholdIfOutside()
+	s.withholdIfOutside(w)
 	s.callRoll(r)
+	if w.Floor < w.RightFloor {
+		s.note("the floor is stale: %d, where this network needs %d; that excuses nothing", w.Floor, w.RightFloor)
+	}
 	if s.FailedCalls+s.SlowRounds > 0 {
 		s.note("outside faults, %d calls failed and %d rounds took over 1s", s.FailedCalls, s.SlowRounds)
 	}
@@ -160,14 +163,14 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	return s, nil
 }
 
-// withholdIfUnhealed takes "held" from the promises that a fault excuses until
-// the end of the run, since the time before it says nothing of the rest.
+// withholdIfUnhealed takes "held" from the promises whose breach a cut excuses
+// until the end of the run, since the time before it says nothing of the rest.
 func (s *Summary) withholdIfUnhealed(r *run) {
 	var lasting *Exposure
 	for i := range r.world.Nodes {
 		for k := range r.world.Nodes[i].Exposures {
 			e := &r.world.Nodes[i].Exposures[k]
-			if !e.Judged && e.From < r.end && e.To >= r.world.Duration && (lasting == nil || e.Cut && !lasting.Cut) {
+			if lasting == nil && e.Cut && e.From < r.end && e.To >= r.world.Duration {
 				lasting = e
 			}
 		}
@@ -177,19 +180,19 @@ func (s *Summary) withholdIfUnhealed(r *run) {
 	}
 	for i := range s.Verdicts {
 		v := &s.Verdicts[i]
-		if excused := v.Promise == "fairness" || lasting.Cut && v.Promise != "verified"; excused && v.Outcome == Held {
+		if (v.Promise == "steady" || v.Promise == "recovery") && v.Outcome == Held {
 			v.Outcome = NotJudged
-			v.Detail += fmt.Sprintf("; but the %s never ends, and excuses the rest of the run", r.world.Splits[lasting.Split])
+			v.Detail += fmt.Sprintf("; but the %s never ends, and lets nodes refuse for the rest of the run", r.world.Splits[lasting.Split])
 		}
 	}
 }
 
 // withholdIfOutside takes "held" from the promises that assume a tenth of the prefixes.
-func (s *Summary) withholdIfOutside() {
+func (s *Summary) withholdIfOutside(w *World) {
 	if !s.Outside {
 		return
 	}
-	s.Verdicts[0].Detail = fmt.Sprintf("attackers hold %.1f%% of the prefixes; %s", 100*s.HostileShare, s.Verdicts[0].Detail)
+	s.Verdicts[0].Detail = fmt.Sprintf("attackers hold %.1f%% of the prefixes; %s", 100*w.StartShare, s.Verdicts[0].Detail)
 	for i := range s.Verdicts {
 		if v := &s.Verdicts[i]; v.Outcome == Held && v.Promise != "verified" {
 			v.Outcome = Outside
@@ -249,7 +252,7 @@ func (s *Summary) callRoll(r *run) {
 	}
 	s.noteSuspects(len(s.MissingHosts)+len(s.PartialHosts) == 0)
 	if s.ShareLimit > FairLimit {
-		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; while they do, a node fails at 1.5 times that", 100*s.HostileShare)
+		s.note("attackers hold %.0f%% of prefixes, more than the promise covers; a node fails at 1.5 times that", 100*r.world.StartShare)
 	}
 	notes := 0
 	for _, p := range r.parts {

@@ -17,7 +17,8 @@ const (
 	NotJudged Outcome = "not judged"
 	// Outside: nothing broke, but attackers held more than the promise covers.
 	Outside Outcome = "outside the promise"
-	// Halted: nothing broke, but the network stopped serving for the rest of the run.
+	// Halted: no node did wrong, but the network was not serving when the run ended.
+	// Its clients got no samples, so the run fails.
 	Halted Outcome = "halted"
 )
 
@@ -138,10 +139,10 @@ func (k *FailureKind) where() string {
 	return text
 }
 
-// ExitStatus is 1 if a promise broke, or else 2 if the run is incomplete, or else 0.
+// ExitStatus is 1 if a promise broke or the network ended halted, or else 2 if the run is incomplete, or else 0.
 func (s *Summary) ExitStatus() int {
 	switch {
-	case slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome == Broken }):
+	case slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome == Broken || v.Outcome == Halted }):
 		return 1
 	case !s.Complete:
 		return 2

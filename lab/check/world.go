@@ -29,9 +29,6 @@ const (
 	MinPeers = 8
 	// Grace is the time to serve after a start, a resume or a heal.
 	Grace = time.Minute
-	// FloorGrace is the time to serve from when the floor can first be met, where
-	// that ends later than the Grace.
-	FloorGrace = 20 * time.Second
 	// MaxUnseen is the longest that a reachable node may go unsampled.
 	MaxUnseen = 2 * time.Minute
 	// CutOffWithin is the time to start refusing after a deep cut.
@@ -75,16 +72,15 @@ type World struct {
 	Source   []byte
 	Duration time.Duration
 	Rules    prefix.Rules
-	// HostileShare is the planned share of live prefixes that hold attackers, after
-	// any lasting loss. Outside says that it is more than the promises cover.
-	HostileShare float64
-	Outside      bool
-	// shares holds that share for each second, before and after the losses. If it is
-	// nil, the share never changes.
-	shares []float64
+	// StartShare is the share of the network's prefixes that hold attackers, and Outside
+	// says that it is more than the promises cover. HostileShare is their share of the
+	// prefixes that are left after any lasting loss, which excuses nothing.
+	StartShare, HostileShare float64
+	Outside                  bool
 	// Floor is the nodes' first min-prefixes, and FloorMet when so many prefixes are first
-	// live. Launched is when the nodes of the start have all started.
-	Floor              int
+	// live. RightFloor is what the network's size calls for. Launched is when the nodes of
+	// the start have all started.
+	Floor, RightFloor  int
 	FloorMet, Launched time.Duration
 	// Nodes are all the honest nodes, one for each address. Any other address is hostile.
 	Nodes []Node
@@ -110,15 +106,15 @@ type Node struct {
 	Slow bool
 	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.
 	Seed, Greedy bool
-	// Truth says for each second what it could reach. Nodes share it. It is nil
-	// for one that met the network in a deep cut with a stale floor, and cannot know its size.
+	// Truth says for each second what it could reach. Nodes share it.
 	Truth []Truth
 	// Exposures are the splits that touch it.
 	Exposures []Exposure
 }
 
 // Exposure is a time when a node cannot reach some honest prefixes, so that
-// attackers may hold more than their planned share of the rest.
+// attackers may hold more than their planned share of the rest. It can excuse
+// refusing, and never excuses a sample.
 type Exposure struct {
 	Span
 	// Split indexes World.Splits.
@@ -126,8 +122,6 @@ type Exposure struct {
 	// Cut says that the node has lost so much that it may refuse, and may go
 	// unsampled. The large side of a small split is exposed, but not cut.
 	Cut bool
-	// Judged says that it is no excuse for the node's samples.
-	Judged bool
 	// Deep is the part of it, if any, in which the node has lost so much that it
 	// must refuse.
 	Deep Span
@@ -143,22 +137,21 @@ type Truth struct {
 	Low, High float32
 }
 
-// limitFor returns the largest hostile share of a window. The promise speaks of
+const (
+	// promisedShare is the most that attackers may hold of the network's prefixes.
+	promisedShare = 0.1
+	// Over largeAttack, a window's noise alone passes FairLimit.
+	largeAttack = 0.125
+)
+
+// limit returns the largest hostile share of a window. The promise speaks of
 // attackers in a tenth of the prefixes; a clearly larger attack is held to the
 // same ratio.
-func limitFor(hostileShare float64) float64 {
-	if hostileShare > 0.125 {
-		return min(1, 1.5*hostileShare)
+func (w *World) limit() float64 {
+	if w.StartShare > largeAttack {
+		return min(1, w.StartShare*FairLimit/promisedShare)
 	}
 	return FairLimit
-}
-
-// limitAt returns the limit of a window whose last sample is in that second.
-func (w *World) limitAt(sec int) float64 {
-	if sec >= len(w.shares) {
-		return limitFor(w.HostileShare)
-	}
-	return limitFor(w.shares[sec])
 }
 
 // rangeOf tells apart the addresses that any node might. Under an AS map, that is

@@ -83,7 +83,7 @@ func TestFaultsStrikeAsManyAsTheySay(t *testing.T) {
 		{"blackout", 150 * sec, 1200},
 		{"rolling-restart", 150 * sec, 1150},
 		{"seeds-gone", 100 * sec, 1188},
-		{"exodus", 400 * sec, 900},
+		{"exodus", 400 * sec, 1050},
 		{"flash-crowd", 119 * sec, 1200},
 		{"flash-crowd", 130 * sec, 1800},
 		{"crash-loop", 136 * sec, 1164},

@@ -11,13 +11,14 @@ import (
 	"github.com/tessellate/peersample/internal/asmap"
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
 // setFloors works out how the nodes group addresses, how many prefixes the start
 // then has, and the floors.
 func (b *builder) setFloors() error {
-	floor := func(share float64) int { return max(1, int(share*float64(b.Size*2/3))) }
+	floor := func(share float64) int { return max(1, int(share*float64(reach.RightFloor(b.Size)))) }
 	b.countPrefixes()
 	if b.s.ASMap != "" {
 		m, err := asmap.Load(b.s.ASMap)

@@ -11,11 +11,11 @@ import (
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
-func TestFloorIsAShareOfTwoThirdsOfTheLivePrefixes(t *testing.T) {
+func TestFloorIsAShareOfFourFifthsOfTheLivePrefixes(t *testing.T) {
 	p := fromText(t, `population = {prefixes = 540}
 node.floor = 0.5
 fault = [{kind = "floor", floor = 0.1, at = "3m"}, {kind = "floor", floor = 1.0, at = "2m"}]`)
-	want := plan.Counts{{From: 0, Prefixes: 200}, {From: 2 * time.Minute, Prefixes: 400}, {From: 3 * time.Minute, Prefixes: 40}}
+	want := plan.Counts{{From: 0, Prefixes: 240}, {From: 2 * time.Minute, Prefixes: 480}, {From: 3 * time.Minute, Prefixes: 48}}
 	if p.Size != 600 || p.LivePrefixes(time.Minute) != 600 || !slices.Equal(p.Floors, want) {
 		t.Errorf("%d prefixes have the floors %v", p.Size, p.Floors)
 	}

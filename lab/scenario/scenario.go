@@ -88,7 +88,7 @@ type Population struct {
 type Node struct {
 	// DrawsPerSecond is the rate of reseeding; 0 keeps the product's default.
 	DrawsPerSecond int `toml:"draws_per_second"`
-	// Floor is min-prefixes, as a share of the right value: two thirds of the
+	// Floor is min-prefixes, as a share of the right value: four fifths of the
 	// live prefixes that are planned for the start.
 	Floor float64 `toml:"floor"`
 }

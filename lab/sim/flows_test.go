@@ -139,10 +139,7 @@ func measureFlows(tb testing.TB, nodes int, duration time.Duration, draws, flood
 
 // A network this small caps the flows at the default, so the saving grows with size.
 func TestFieldCase18FewerDrawsHoldFewerRouterFlows(t *testing.T) {
-	if testing.Short() || raceDetector {
-		t.Skip("simulates 600 nodes twice")
-	}
-	t.Parallel()
+	skipUnlessAll(t)
 	run := func(draws int) *routerFlows {
 		flows, summary := measureFlows(t, 600, 3*time.Minute, draws, 0)
 		t.Logf("%d draws a second\nopen: %v\nclosed: %v\njoins: %v", draws, flows.open, flows.closed, flows.joins())

@@ -227,7 +227,7 @@ func TestMovedNodeCarriesOnFromItsNewAddress(t *testing.T) {
 func TestNewFloorReachesRunningAndRestartedNodes(t *testing.T) {
 	p, probes := runProbes(t, `fault = [{kind = "floor", floor = 0.5, at = "50s"}, {kind = "kill", at = "100s", for = "1s"}]`)
 	runs := probes[p.Nodes[0].Addr]
-	if at := runs[0].floors[5]; runs[0].config.MinPrefixes != 10 || at.Truncate(core.Step) != 50*time.Second || runs[1].config.MinPrefixes != 5 {
+	if at := runs[0].floors[6]; runs[0].config.MinPrefixes != 13 || at.Truncate(core.Step) != 50*time.Second || runs[1].config.MinPrefixes != 6 {
 		t.Errorf("started with %d, was given %v, and restarted with %d", runs[0].config.MinPrefixes, runs[0].floors, runs[1].config.MinPrefixes)
 	}
 }

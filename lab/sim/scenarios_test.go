@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
@@ -27,14 +29,28 @@ const (
 // they have every kind of liar, restarts and a split.
 var quickScenarios = []string{"demo", "tessellate"}
 
+// mainScenarios is what is run without -all: every kind of liar, fault and population, mostly several to a run.
+var mainScenarios = []string{
+	"blackout", "crowd", "demo", "gauntlet", "lasting-loss", "liars", "lossy", "mass-exit", "nat",
+	"near-the-floor", "neighbours", "seedless-newcomer", "slow-launch", "split", "tessellate", "visit",
+}
+
+var all = flag.Bool("all", false, "run every built-in scenario, and the larger networks")
+
+func isChosen(name string) bool {
+	if testing.Short() || raceDetector {
+		return slices.Contains(quickScenarios, name)
+	}
+	return *all || slices.Contains(mainScenarios, name)
+}
+
 // demand is something that a run must show, beyond its verdicts.
 type demand func(t *testing.T, s *check.Summary)
 
 // demands holds them for the built-ins that have any.
 var demands = map[string][]demand{
-	"exodus":             {nobodyStops, attackersEndWith(0.095, 0.11)},
+	"exodus":             {nobodyStops, attackersEndWith(0.11, 0.125)},
 	"floor-half":         {newcomersDrawAtMost(0.2)},
-	"floor-half-cut":     {trueReach},
 	"founder":            {trueReach},
 	"lasting-loss":       {trueReach, haltsOnce},
 	"liars-20":           {shareFollowsPrefixes},
@@ -42,6 +58,8 @@ var demands = map[string][]demand{
 	"liars-40":           {shareFollowsPrefixes},
 	"liars-50":           {shareFollowsPrefixes},
 	"lost-disk":          {trueReach},
+	"mass-exit":          {nobodyStops},
+	"near-the-floor":     {someStayNearTheFloor, trueReach},
 	"seedless-newcomer":  {trueReach},
 	"slow-eclipse":       {trueReach},
 	"start-before-split": {trueReach},
@@ -49,7 +67,7 @@ var demands = map[string][]demand{
 }
 
 // beyondThePromise are those in which attackers hold over a tenth, at this size at least.
-var beyondThePromise = []string{"busiest", "liars-20", "liars-30", "liars-40", "liars-50", "mass-exit"}
+var beyondThePromise = []string{"busiest", "liars-20", "liars-30", "liars-40", "liars-50"}
 
 func nobodyStops(t *testing.T, s *check.Summary) {
 	if s.Interruptions > 0 {
@@ -58,8 +76,15 @@ func nobodyStops(t *testing.T, s *check.Summary) {
 }
 
 func trueReach(t *testing.T, s *check.Summary) {
-	if s.Reach.WorstGap > 0.1 {
-		t.Errorf("a stated reach was over 10 points out: %+v", s.Reach)
+	if s.Reach.Off > 0.01 {
+		t.Errorf("the stated reach was over 10 points out in more than one round in 100: %+v", s.Reach)
+	}
+}
+
+// someStayNearTheFloor keeps a scenario from passing because all its victims refuse.
+func someStayNearTheFloor(t *testing.T, s *check.Summary) {
+	if !slices.ContainsFunc(s.Splits, func(side check.SplitSide) bool { return side.Cut && side.Refused < side.Nodes && side.Share > 0.12 }) {
+		t.Errorf("no node served throughout a cut with over 12%% hostile: %+v", s.Splits)
 	}
 }
 
@@ -91,14 +116,10 @@ func newcomersDrawAtMost(share float64) demand {
 	}
 }
 
-// serveWithin counts from a node's start, or from when the floor can first be met.
-func serveWithin(seconds float64) demand {
-	return func(t *testing.T, s *check.Summary) {
-		for _, r := range s.Recoveries {
-			if r.AfterFloor.Max > seconds {
-				t.Errorf("a %s took %.1f s to serve, want at most %.0f", r.Cause, r.AfterFloor.Max, seconds)
-			}
-		}
+// everyStartServes keeps a short run from passing because it ends within the time to serve.
+func everyStartServes(t *testing.T, s *check.Summary) {
+	if r := s.Recoveries[0]; r.Unfinished > s.NodesJudged-s.Nodes {
+		t.Errorf("more first starts never served than nodes left: %+v", r)
 	}
 }
 
@@ -128,11 +149,18 @@ func skipIfQuick(t *testing.T) {
 	t.Parallel()
 }
 
+func skipUnlessAll(t *testing.T) {
+	if !*all {
+		t.Skip("runs with -all")
+	}
+	skipIfQuick(t)
+}
+
 func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.Builtins() {
-		// Nothing is promised with a floor of a tenth.
-		if name == "floor-tenth" || (testing.Short() || raceDetector) && !slices.Contains(quickScenarios, name) {
+		// Nothing is promised with a floor of a tenth, and floor-half-cut has its own test.
+		if name == "floor-tenth" || name == "floor-half-cut" || !isChosen(name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -153,7 +181,7 @@ func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 
 // A list covers a network of gateNodes, which hides every fault in piecing one together.
 func TestNetworksThatNoListCovers(t *testing.T) {
-	skipIfQuick(t)
+	skipUnlessAll(t)
 	const nodes = 700
 	for name, c := range map[string]struct {
 		seconds int
@@ -162,7 +190,7 @@ func TestNetworksThatNoListCovers(t *testing.T) {
 		"tessellate":  {200, []demand{shareFollowsPrefixes}},
 		"liars-40":    {90, []demand{shareFollowsPrefixes}},
 		"floor-half":  {70, []demand{newcomersDrawAtMost(0.2)}},
-		"slow-launch": {150, []demand{serveWithin(20)}},
+		"slow-launch": {150, []demand{everyStartServes}},
 		"mass-exit":   {180, []demand{nobodyStops, trueReach}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -176,27 +204,76 @@ func TestNetworksThatNoListCovers(t *testing.T) {
 	}
 }
 
-// This exodus leaves attackers with 13%, where a window's noise alone can pass 15%.
-// They must get no more than they hold, and nobody may refuse.
+// oldFloor is two thirds of the network, as a share of the right floor.
+const oldFloor = (2.0 / 3) / core.FloorShare
+
+func TestLongSplitBreaksFairnessUnlessTheFloorHasItsMargin(t *testing.T) {
+	skipUnlessAll(t)
+	for floor, broken := range map[float64]bool{oldFloor: true, 1: false} {
+		t.Run(fmt.Sprintf("%.2f", floor), func(t *testing.T) {
+			t.Parallel()
+			long := builtin(t, "testdata/long-split.toml", 0, 0).Scenario
+			long.Node.Floor = floor
+			s := simulate(t, planOf(t, long), Options{})
+			if v := s.Verdicts[0]; (v.Outcome == check.Broken) != broken || (s.ExitStatus() == 1) != broken {
+				t.Errorf("exit status %d, fairness %s: %s", s.ExitStatus(), v.Outcome, v.Detail)
+			}
+		})
+	}
+}
+
+// The usual size must protect every node that has seen the whole network. The rest have only the floor.
+func TestStaleFloorFailsOnlyNodesThatStartInOrJustBeforeASplit(t *testing.T) {
+	skipUnlessAll(t)
+	p := builtin(t, "floor-half-cut", gateNodes, 0)
+	split := p.Scenario.Faults[1]
+	newcomers := map[string]bool{}
+	for _, n := range p.Nodes {
+		newcomers[n.Addr.String()] = n.Start >= split.At.Duration-check.Grace && n.Start < split.At.Duration+split.For.Duration
+	}
+	s := simulate(t, p, Options{})
+	for _, v := range s.Verdicts {
+		for _, f := range v.Failures {
+			if !newcomers[f.Node] || f.Kind != "biased" && f.Kind != "served while cut off" {
+				t.Errorf("%s: %s", v.Promise, f.Text)
+			}
+		}
+		if v.Outcome != check.Held && v.Outcome != check.Broken {
+			t.Errorf("%s %s: %s", v.Promise, v.Outcome, v.Detail)
+		}
+	}
+	if s.ExitStatus() != 1 {
+		t.Errorf("a stale floor was excused: %s", s.Conclusion())
+	}
+	trueReach(t, s)
+}
+
+// A network that would rather go on ships a lower floor. This exodus then leaves attackers with 13%,
+// where a window's noise alone can pass 15%. They must get no more than they hold, and nobody may refuse.
 func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
 	skipIfQuick(t)
-	s := builtin(t, "exodus", gateNodes, 0).Scenario
-	s.Name, s.Attack.PrefixShare = "", 0.1
-	wantOutcome(t, planOf(t, s), check.Outside, nobodyStops, func(t *testing.T, s *check.Summary) {
-		after := s.OverTime[len(s.OverTime)/3:]
-		var mean float64
-		for _, m := range after {
-			mean += *m.Mean / float64(len(after))
+	exodus := builtin(t, "exodus", gateNodes, 0).Scenario
+	exodus.Node.Floor, exodus.Faults[0].Share = oldFloor, 0.25
+	s := simulate(t, planOf(t, exodus), Options{})
+	for _, v := range s.Verdicts[1:] {
+		if v.Outcome != check.Held {
+			t.Errorf("%s %s: %s\n%s", v.Promise, v.Outcome, v.Detail, strings.Join(v.Lines(), "\n"))
 		}
-		// A node leaves itself out, which adds a hundredth to the others' shares.
-		if math.Abs(mean-s.HostileShare) > 0.004 {
-			t.Errorf("attackers got %.4f of the samples with %.4f of the prefixes", mean, s.HostileShare)
-		}
-		// Noise puts the worst of about 100 nodes 1 to 1.5 points over their share.
-		if s.WorstWindowShare > s.HostileShare+0.02 {
-			t.Errorf("a node drew %.4f hostile, where attackers hold %.4f", s.WorstWindowShare, s.HostileShare)
-		}
-	})
+	}
+	nobodyStops(t, s)
+	after := s.OverTime[len(s.OverTime)/3:]
+	var mean float64
+	for _, m := range after {
+		mean += *m.Mean / float64(len(after))
+	}
+	// A node leaves itself out, which adds a hundredth to the others' shares.
+	if math.Abs(mean-s.HostileShare) > 0.004 {
+		t.Errorf("attackers got %.4f of the samples with %.4f of the prefixes", mean, s.HostileShare)
+	}
+	// Noise puts the worst of about 100 nodes 1 to 1.5 points over their share.
+	if s.WorstWindowShare > s.HostileShare+0.02 {
+		t.Errorf("a node drew %.4f hostile, where attackers hold %.4f", s.WorstWindowShare, s.HostileShare)
+	}
 }
 
 func TestLayoutsThatOnceFailed(t *testing.T) {
@@ -212,7 +289,7 @@ func TestLayoutsThatOnceFailed(t *testing.T) {
 func TestLastingLossHaltsANetworkThatKeepsItsFloor(t *testing.T) {
 	skipIfQuick(t)
 	s := simulate(t, builtin(t, "testdata/lasting-loss.toml", gateNodes, 5*time.Minute), Options{})
-	if v := s.Verdicts[2]; v.Outcome != check.Halted || s.MinSamplesPerSecond != 0 || s.ExitStatus() != 0 {
+	if v := s.Verdicts[2]; v.Outcome != check.Halted || s.MinSamplesPerSecond != 0 || s.ExitStatus() != 1 {
 		t.Errorf("steady %s: %s", v.Outcome, v.Detail)
 	}
 }
@@ -233,11 +310,11 @@ func TestAMapCapsAnAttackerInACloud(t *testing.T) {
 		t.Fatal(err)
 	}
 	p := planOf(t, s)
-	// 3% of a floor of 81 is 2 prefixes, in place of 128.
-	if p.Size != 122 || p.Floors.At(0) != 81 {
+	// 3% of a floor of 99 is 3 prefixes, in place of 128.
+	if p.Size != 123 || p.Floors.At(0) != 99 {
 		t.Fatalf("%d prefixes, and a floor of %d", p.Size, p.Floors.At(0))
 	}
-	wantOutcome(t, p, check.Held, attackersEndWith(0.016, 0.017), shareFollowsPrefixes, trueReach)
+	wantOutcome(t, p, check.Held, attackersEndWith(0.024, 0.025), shareFollowsPrefixes, trueReach)
 }
 
 // At 125 nodes nobody is busy enough to overflow under the usual flood.

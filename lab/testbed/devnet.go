@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/core"
 )
 
 const (
@@ -51,7 +52,7 @@ func StartDevnet(ctx context.Context, nodes int, stateDir string, command []stri
 	if err != nil {
 		return nil, err
 	}
-	d := &Devnet{workspace: w, MinPrefixes: max(peersample.MinPeers, min(nodes, devnetPrefixes)*2/3)}
+	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, devnetPrefixes))}
 	for i := range nodes {
 		if err := d.addNode(ctx, i, command); err != nil {
 			d.Close()

@@ -19,6 +19,8 @@ const (
 	// hangTime is forty steps of the node's loop.
 	hangTime   = 10 * time.Second
 	watchEvery = time.Second
+	// serviceUnknown is SERVICE_UNKNOWN of health.proto, for which grpchealth has no name.
+	serviceUnknown grpchealth.Status = 3
 )
 
 // health answers probes. A live node's loop runs; a ready one also gives samples.
@@ -40,8 +42,11 @@ func (h health) ready() error {
 }
 
 // Check implements grpchealth.Checker. The process is live, and the service ready.
-func (h health) Check(_ context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+func (h health) Check(ctx context.Context, request *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
 	probe := map[string]func() error{"": h.live, peersamplev1connect.SamplerServiceName: h.ready}[request.Service]
+	if probe == nil && isWatch(ctx) {
+		return &grpchealth.CheckResponse{Status: serviceUnknown}, nil
+	}
 	if probe == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("service %q: want %s, or none", request.Service, peersamplev1connect.SamplerServiceName))
 	}
@@ -50,6 +55,12 @@ func (h health) Check(_ context.Context, request *grpchealth.CheckRequest) (*grp
 		reply.Status = grpchealth.StatusServing
 	}
 	return reply, nil
+}
+
+// isWatch tells the two calls apart, since grpchealth answers both with Check.
+func isWatch(ctx context.Context) bool {
+	call, ok := connect.CallInfoForHandlerContext(ctx)
+	return ok && call.Spec().StreamType == connect.StreamTypeServer
 }
 
 // Watch implements grpchealth.Watcher, which sends only the changes.

@@ -87,6 +87,21 @@ func TestHealthWatchSeesARefusal(t *testing.T) {
 	}
 }
 
+func TestHealthWatchOfAnUnknownServiceStaysOpen(t *testing.T) {
+	conn, err := net.Dial("unix", newRig(t).path)
+	check(t, err)
+	defer conn.Close()
+	call := rawCall("Watch", "application/connect+json", envelope(`{"service":"other"}`))
+	_, err = io.WriteString(conn, strings.Replace(call, serviceURL, healthURL, 1))
+	check(t, err)
+	check(t, conn.SetReadDeadline(time.Now().Add(2*watchEvery)))
+	got, _ := io.ReadAll(conn) // until the deadline
+	const lastChunk = "\r\n0\r\n\r\n"
+	if strings.Count(string(got), "SERVICE_UNKNOWN") != 1 || strings.HasSuffix(string(got), lastChunk) {
+		t.Errorf("got %q", got)
+	}
+}
+
 func TestReflectionDescribesEveryService(t *testing.T) {
 	stream := grpcreflect.NewClient(newRig(t).httpClient(t, true), "http://localhost", connect.WithGRPC()).NewStream(t.Context())
 	names, err := stream.ListServices()

@@ -200,6 +200,9 @@ func (c *Client) explain(err error) error {
 	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeInvalidArgument {
 		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, strings.TrimPrefix(remote.Message(), peersample.ErrInvalidRequest.Error()+": "))
 	}
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return fmt.Errorf("the daemon at %s is older than this program, and lacks the call: upgrade and restart it (%w)", c.at, err)
+	}
 	// The daemon is told of the deadline, and may notice it first.
 	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)

@@ -54,6 +54,11 @@ publish many
 ! systemctl reload peersample || fail "a bad file was accepted"
 says '"floor": 30' || fail "a bad file changed the floor"
 publish 30
+sed -i s/trial/other/ /etc/peersample/network.toml
+! systemctl reload peersample || fail "another network was accepted"
+says "network has changed" || fail "the status hides the refusal"
+publish 30
+peersample check | grep "min-prefixes = 30" || fail "check did not read the service's files"
 
 echo "== the watchdog spares a node that refuses"
 sleep 70
@@ -65,6 +70,12 @@ for signal in TERM KILL STOP; do
 	kill -s "$signal" "$was"
 	await replaced "$was"
 done
+
+echo "== it comes back after a removal and a new install"
+dpkg --remove peersample
+[ "$(pid)" = 0 ] || fail "the removal left it running"
+dpkg -i "$new"
+replaced 0 || fail "it stayed stopped"
 
 echo "== only the group may use the API"
 runuser -u nobody -- peersample status 2>&1 | grep "user and group" || fail "a stranger was let in"

@@ -10,7 +10,7 @@ description: |-
   verified, prefix-fair random peers for consensus networks
   A daemon that hands a local application random peers which it has just
   verified, drawn evenly over IP prefixes, while attackers flood the network.
-depends: [adduser, init-system-helpers (>= 1.54), procps]
+depends: [adduser, init-system-helpers (>= 1.54)]
 umask: 0o022
 contents:
   - {src: peersample, dst: /usr/bin/peersample, file_info: {mode: 0o755}}

@@ -9,7 +9,7 @@ func newCheck() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "check",
 		Short:             "Check the settings of run, and print them merged",
-		Long:              "Check the settings that run would take, and print them merged, as TOML. It starts nothing.\n\n" + sourcesHelp,
+		Long:              "Check the settings that run would take, and print them merged, as TOML. It starts nothing.\nGiven no settings, it checks those of the packaged service.\n\n" + sourcesHelp,
 		Example:           "  peersample check --network-file tessellate.toml",
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -17,6 +17,11 @@ func newCheck() *cobra.Command {
 	quiet := cmd.Flags().BoolP("quiet", "q", false, "print only what is wrong")
 	from := newSources(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if from.meansService() {
+			if err := from.becomeService(); err != nil {
+				return err
+			}
+		}
 		config, err := from.load()
 		if err != nil {
 			return err

@@ -81,7 +81,7 @@ func keysIn(text []byte) (map[string]bool, error) {
 	var values map[string]any
 	err := toml.Unmarshal(text, &values)
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return nil, atLine(bad, strings.TrimPrefix(bad.Error(), "toml: ")+"\n"+bad.String())
+		return nil, atLine(bad, syntaxProblem(text, bad))
 	}
 	seen := map[string]bool{}
 	for key := range values {

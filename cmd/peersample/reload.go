@@ -4,10 +4,28 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
 )
+
+func newReload() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reload",
+		Short: "Make the daemon read its settings files again",
+		Long:  "Make the daemon read its settings files again, as SIGHUP does, and wait for its verdict.\nExits with 2 and the reason if it refuses them. The old settings then stay.",
+	}
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		needRestart, err := c.Reload(ctx)
+		if len(needRestart) > 0 {
+			cmd.PrintErrln("peersample: reloaded, but a restart is needed for", strings.Join(needRestart, ", "))
+		}
+		return err
+	})
+}
 
 // reloader applies changed files to a running node.
 type reloader struct {
@@ -18,57 +36,43 @@ type reloader struct {
 	log     *slog.Logger
 }
 
-func (r *reloader) serve(ctx context.Context, hangups <-chan os.Signal) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-hangups:
-			if err := r.reload(); err != nil {
-				r.log.Error("not reloaded, so the old settings stay", "error", err)
-			}
-		}
-	}
-}
-
 // reload applies everything or nothing.
-func (r *reloader) reload() error {
+func (r *reloader) reload() (needRestart []string, _ error) {
 	next, err := r.from.load()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	s := &next.settings
-	var later []setting
 	for _, k := range allSettings {
 		if k.reload || k.in(s).Equal(k.in(&r.started)) {
 			continue
 		}
 		// The new floors and seeds are then for another network, or in another unit.
 		if k.network {
-			return fmt.Errorf("%s has changed, which needs a restart", k.key)
+			return nil, fmt.Errorf("%s has changed, which needs a restart", k.key)
 		}
-		later = append(later, k)
+		needRestart = append(needRestart, k.key)
 	}
 	if err := s.checkMaps(); err != nil {
-		return err
+		return nil, err
 	}
 	// From here a call fails only if a map has changed since that check, so the maps come first.
 	if err := r.node.SetCensusASMap(s.CensusASMap); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.node.SetASMap(s.ASMap); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.node.SetMinPrefixes(peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}); err != nil {
-		return err
+		return nil, err
 	}
 	if err := r.node.SetSeeds(s.Seeds); err != nil {
-		return err
+		return nil, err
 	}
 	r.level.Set(next.level)
-	if later != nil {
-		r.log.Warn("some changes wait for a restart", "settings", listKeys(later))
+	if needRestart != nil {
+		r.log.Warn("some changes wait for a restart", "settings", strings.Join(needRestart, ", "))
 	}
 	r.log.Info("reloaded", "min-prefixes", s.MinPrefixes, "seeds", len(s.Seeds))
-	return nil
+	return needRestart, nil
 }

@@ -19,7 +19,7 @@ func newRun() *cobra.Command {
 		Use:   "run",
 		Short: "Join a network and serve samples on the local API",
 		Long: "Join a network and serve samples on the local API, until SIGINT or SIGTERM.\n" +
-			"SIGHUP reads the files again, and applies the floors, the seeds, the AS maps and the log level.\n\n" + sourcesHelp,
+			"SIGHUP or \"peersample reload\" reads the files again, and applies the floors, the seeds, the AS maps and the log level.\n\n" + sourcesHelp,
 		Example: "  peersample run --network-file tessellate.toml --service-port 9651\n" +
 			"  peersample run --network test --private --listen 127.2.0.1:7946 --seed 127.1.0.1:7946 --state node2",
 		Args:              cobra.NoArgs,
@@ -48,10 +48,12 @@ func newRun() *cobra.Command {
 
 		options := config.daemon
 		options.Node.Logger = log
-		options.Attend = func(ctx context.Context, node *peersample.Node) {
-			// A reload may hang on a file, which must neither starve the watchdog nor delay a stop.
+		options.Hangups = hangups
+		options.Reload = func(node *peersample.Node) ([]string, error) {
 			r := reloader{from: from, started: config.settings, node: node, level: level, log: log}
-			go r.serve(ctx, hangups)
+			return r.reload()
+		}
+		options.Attend = func(ctx context.Context, node *peersample.Node) {
 			feedWatchdog(ctx, func() time.Duration { return node.Status().LastStep }, log)
 		}
 		return daemon.Run(untilSignal(cmd.Context()), options)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -110,6 +111,7 @@ type configuration struct {
 
 // check reports every bad setting at once.
 func (s settings) check() (configuration, error) {
+	s.fillDefaults()
 	var faults []error
 	key, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s.ServiceKey)), "0x"))
 	if err != nil {
@@ -152,6 +154,19 @@ func (s settings) check() (configuration, error) {
 		PortMapping:     s.PortMapping,
 	}
 	return configuration{s, daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}, level}, errors.Join(append(faults, config.Validate())...)
+}
+
+// fillDefaults replaces each zero that stands for a default, so that "check" prints
+// the values in force, and a reload takes a default that is spelt out as no change.
+func (s *settings) fillDefaults() {
+	s.IPv4Prefix = cmp.Or(s.IPv4Prefix, prefix.DefaultBits4)
+	s.IPv6Prefix = cmp.Or(s.IPv6Prefix, prefix.DefaultBits6)
+	s.Listen = cmp.Or(s.Listen, peersample.DefaultListen)
+	s.DrawsPerSecond = cmp.Or(s.DrawsPerSecond, peersample.DefaultDrawsPerSecond)
+	s.MinReach = cmp.Or(s.MinReach, peersample.DefaultMinReach)
+	if s.Private {
+		s.MinPrefixes = cmp.Or(s.MinPrefixes, peersample.MinPeers)
+	}
 }
 
 // checkMaps reads the files that check does not open.

@@ -74,7 +74,9 @@ func describe(s *pb.StatusResponse) string {
 	}
 	line("Prefixes:", "%d live, %d usual, %d required (reach %.0f%%); %d verified, %d remembered",
 		s.GetLivePrefixes(), s.GetUsualPrefixes(), s.GetRequiredPrefixes(), 100*s.GetReach(), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
-	line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
+	if s.GetFloor() != 0 { // zero only from a daemon that is too old to give it
+		line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
+	}
 	if len(s.GetSeeds()) == 0 {
 		line("Seeds:", "none")
 	}
@@ -91,6 +93,15 @@ func describe(s *pb.StatusResponse) string {
 	}
 	if s.GetDiskError() != "" {
 		line("Disk:", "%s", s.GetDiskError())
+	}
+	if s.GetReloadError() != "" {
+		line("Reload:", "refused: %s", s.GetReloadError())
+	}
+	if len(s.GetNeedRestart()) > 0 {
+		line("Reload:", "a restart is needed for %s", strings.Join(s.GetNeedRestart(), ", "))
+	}
+	if int(s.GetKnownFields()) < s.ProtoReflect().Descriptor().Fields().Len() {
+		line("Daemon:", "older than this command, so some facts are missing; restart it after an upgrade")
 	}
 	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
 	line("Next:", "%s", s.GetAdvice())

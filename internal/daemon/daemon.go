@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"sync"
 
 	systemd "github.com/coreos/go-systemd/v22/daemon"
@@ -26,8 +27,12 @@ type Options struct {
 	// Metrics is the HOST:PORT that serves /metrics, /healthz and /readyz. If
 	// empty, nothing does.
 	Metrics string
+	// Reload, if set, applies the settings files again, or else changes nothing. It
+	// names the settings that need a restart. The API calls it, as does each of Hangups.
+	Reload  func(*peersample.Node) (needRestart []string, _ error)
+	Hangups <-chan os.Signal
 	// Attend, if set, runs beside the node once the API listens, for work such as
-	// reloads. It must return when its ctx ends; the node is closed after that.
+	// a watchdog. It must return when its ctx ends; the node is closed after that.
 	Attend func(context.Context, *peersample.Node)
 }
 
@@ -49,6 +54,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	failed := make(chan error, 2)
+	if options.Reload != nil {
+		api.reloader.calls = make(chan chan<- verdict)
+		go api.reloader.serve(ctx, options.Hangups, func() ([]string, error) { return options.Reload(node) }, log)
+	}
 
 	listener, err := listen(at)
 	if err != nil {

@@ -31,6 +31,7 @@ type service struct {
 	node          node
 	samplers      samplers
 	clients       *share.Ledger
+	reloader      reloader
 	droppedRounds atomic.Uint64
 }
 
@@ -61,7 +62,10 @@ func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (reply *pb.Sa
 }
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
-	return encodeStatus(s.node.Status()), nil
+	status := encodeStatus(s.node.Status())
+	status.KnownFields = int32(status.ProtoReflect().Descriptor().Fields().Len())
+	s.reloader.addTo(status)
+	return status, nil
 }
 
 func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (reply *pb.CensusResponse, _ error) {

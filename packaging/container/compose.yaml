@@ -1,7 +1,9 @@
 # Put your network's file in ./network/network.toml, readable by all, then:
 #   docker compose up -d
 #   docker compose exec peersample peersample status
-# After replacing that file: docker compose kill -s HUP peersample
+# After replacing that file:
+#   docker compose exec peersample peersample reload
+# Send no signal through Docker: it then takes the container as stopped by hand, and never restarts it.
 services:
   peersample:
     image: peersample

@@ -33,7 +33,8 @@ spec:
             - {name: PEERSAMPLE_METRICS, value: "127.0.0.1:9946"}
           ports:
             - {name: gossip, containerPort: 7946, protocol: UDP}
-          # Never restart on /readyz: a node refuses in a split, which no restart cures.
+          # No probe asks /readyz. A node refuses in a split, which no restart cures. And a pod
+          # that is not ready leaves its Service, and blocks the rollout that brings a new floor.
           startupProbe:
             httpGet: {host: 127.0.0.1, port: 9946, path: /healthz}
             periodSeconds: 1
@@ -41,8 +42,6 @@ spec:
           livenessProbe:
             httpGet: {host: 127.0.0.1, port: 9946, path: /healthz}
             failureThreshold: 6
-          readinessProbe:
-            httpGet: {host: 127.0.0.1, port: 9946, path: /readyz}
           resources:
             requests: {cpu: 50m, memory: 64Mi}
             limits: {memory: 256Mi}

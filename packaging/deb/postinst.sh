@@ -20,5 +20,6 @@ elif ! (cd /etc/peersample && peersample check --quiet --config peersample.toml 
 	echo "A running peersample stays on the old version. Mend the settings in /etc/peersample, then run:" >&2
 	echo "  systemctl restart peersample" >&2
 elif [ -d /run/systemd/system ]; then
-	deb-systemd-invoke try-restart peersample.service || echo "peersample did not restart: see journalctl -u peersample" >&2
+	# This also starts an enabled service that a removal has stopped. A disabled one stays stopped.
+	deb-systemd-invoke restart peersample.service || echo "peersample did not restart: see journalctl -u peersample" >&2
 fi

@@ -603,6 +603,13 @@ type StatusResponse struct {
 	StateAge *durationpb.Duration `protobuf:"bytes,3,opt,name=state_age,json=stateAge,proto3" json:"state_age,omitempty"`
 	// One sentence on what to do next.
 	Advice string `protobuf:"bytes,4,opt,name=advice,proto3" json:"advice,omitempty"`
+	// Why the last reload was refused, or empty.
+	ReloadError string `protobuf:"bytes,60,opt,name=reload_error,json=reloadError,proto3" json:"reload_error,omitempty"`
+	// The changed settings that the last reload left for a restart.
+	NeedRestart []string `protobuf:"bytes,61,rep,name=need_restart,json=needRestart,proto3" json:"need_restart,omitempty"`
+	// How many fields the daemon knows of this message, or zero if it predates this
+	// one. A client that knows more is newer, and reads the rest as zero.
+	KnownFields int32 `protobuf:"varint,62,opt,name=known_fields,json=knownFields,proto3" json:"known_fields,omitempty"`
 	// The node's public key, in hex.
 	Id      string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	Network string `protobuf:"bytes,6,opt,name=network,proto3" json:"network,omitempty"`
@@ -708,6 +715,27 @@ func (x *StatusResponse) GetAdvice() string {
 		return x.Advice
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetReloadError() string {
+	if x != nil {
+		return x.ReloadError
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetNeedRestart() []string {
+	if x != nil {
+		return x.NeedRestart
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetKnownFields() int32 {
+	if x != nil {
+		return x.KnownFields
+	}
+	return 0
 }
 
 func (x *StatusResponse) GetId() string {
@@ -1706,6 +1734,87 @@ func (*SetServingResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
 }
 
+type ReloadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReloadRequest) Reset() {
+	*x = ReloadRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReloadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReloadRequest) ProtoMessage() {}
+
+func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
+func (*ReloadRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+}
+
+type ReloadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The changed settings that only a restart applies.
+	NeedRestart   []string `protobuf:"bytes,1,rep,name=need_restart,json=needRestart,proto3" json:"need_restart,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReloadResponse) Reset() {
+	*x = ReloadResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReloadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReloadResponse) ProtoMessage() {}
+
+func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
+func (*ReloadResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ReloadResponse) GetNeedRestart() []string {
+	if x != nil {
+		return x.NeedRestart
+	}
+	return nil
+}
+
 // The fewest live prefixes with which the node serves. All three are replaced.
 type SetMinPrefixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1720,7 +1829,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1841,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1854,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -1777,7 +1886,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1898,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1911,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 type ResetReachRequest struct {
@@ -1813,7 +1922,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1934,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1947,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 type ResetReachResponse struct {
@@ -1849,7 +1958,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1970,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1983,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -1922,12 +2031,16 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
 	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
 	"\x06result\"\x0f\n" +
-	"\rStatusRequest\"\xf1\t\n" +
+	"\rStatusRequest\"\xda\n" +
+	"\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
 	"\tstate_age\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bstateAge\x12\x16\n" +
-	"\x06advice\x18\x04 \x01(\tR\x06advice\x12\x0e\n" +
+	"\x06advice\x18\x04 \x01(\tR\x06advice\x12!\n" +
+	"\freload_error\x18< \x01(\tR\vreloadError\x12!\n" +
+	"\fneed_restart\x18= \x03(\tR\vneedRestart\x12!\n" +
+	"\fknown_fields\x18> \x01(\x05R\vknownFields\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
 	"\anetwork\x18\x06 \x01(\tR\anetwork\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12+\n" +
@@ -2031,7 +2144,10 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\n" +
 	"\n" +
 	"\b_serving\"\x14\n" +
-	"\x12SetServingResponse\"\x92\x01\n" +
+	"\x12SetServingResponse\"\x0f\n" +
+	"\rReloadRequest\"3\n" +
+	"\x0eReloadResponse\x12!\n" +
+	"\fneed_restart\x18\x01 \x03(\tR\vneedRestart\"\x92\x01\n" +
 	"\x15SetMinPrefixesRequest\x12!\n" +
 	"\fmin_prefixes\x18\x01 \x01(\x05R\vminPrefixes\x12*\n" +
 	"\x11min_prefixes_ipv4\x18\x02 \x01(\x05R\x0fminPrefixesIpv4\x12*\n" +
@@ -2043,7 +2159,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xc5\x04\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\x8c\x05\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
@@ -2053,7 +2169,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12]\n" +
 	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12Q\n" +
 	"\n" +
-	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponseBAZ?github.com/tessellate/peersample/api/peersample/v1;peersamplev1b\x06proto3"
+	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponse\x12E\n" +
+	"\x06Reload\x12\x1c.peersample.v1.ReloadRequest\x1a\x1d.peersample.v1.ReloadResponseBAZ?github.com/tessellate/peersample/api/peersample/v1;peersamplev1b\x06proto3"
 
 var (
 	file_peersample_v1_sampler_proto_rawDescOnce sync.Once
@@ -2068,7 +2185,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -2089,55 +2206,59 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*Sighting)(nil),               // 16: peersample.v1.Sighting
 	(*SetServingRequest)(nil),      // 17: peersample.v1.SetServingRequest
 	(*SetServingResponse)(nil),     // 18: peersample.v1.SetServingResponse
-	(*SetMinPrefixesRequest)(nil),  // 19: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil), // 20: peersample.v1.SetMinPrefixesResponse
-	(*ResetReachRequest)(nil),      // 21: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 22: peersample.v1.ResetReachResponse
-	nil,                            // 23: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 24: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
+	(*ReloadRequest)(nil),          // 19: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),         // 20: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),  // 21: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 22: peersample.v1.SetMinPrefixesResponse
+	(*ResetReachRequest)(nil),      // 23: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 24: peersample.v1.ResetReachResponse
+	nil,                            // 25: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 26: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 27: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	24, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	24, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	26, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	26, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	25, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	25, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	27, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	27, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	24, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	26, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
 	4,  // 10: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	25, // 11: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	27, // 11: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
 	10, // 12: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	25, // 13: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	25, // 14: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	23, // 15: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	27, // 13: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	27, // 14: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	25, // 15: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
 	9,  // 16: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	25, // 17: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	27, // 17: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
 	13, // 18: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
 	13, // 19: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
 	14, // 20: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
 	15, // 21: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
 	16, // 22: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	25, // 23: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	27, // 23: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
 	1,  // 24: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
 	5,  // 25: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
 	7,  // 26: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
 	11, // 27: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
 	17, // 28: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	19, // 29: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	21, // 30: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	2,  // 31: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 32: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 33: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	12, // 34: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	18, // 35: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	20, // 36: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	22, // 37: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	31, // [31:38] is the sub-list for method output_type
-	24, // [24:31] is the sub-list for method input_type
+	21, // 29: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	23, // 30: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	19, // 31: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 32: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 33: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 34: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	12, // 35: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	18, // 36: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	22, // 37: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	24, // 38: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	20, // 39: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	32, // [32:40] is the sub-list for method output_type
+	24, // [24:32] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
 	24, // [24:24] is the sub-list for extension extendee
 	0,  // [0:24] is the sub-list for field type_name
@@ -2162,7 +2283,7 @@ func file_peersample_v1_sampler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -51,6 +51,8 @@ const (
 	// SamplerServiceResetReachProcedure is the fully-qualified name of the SamplerService's ResetReach
 	// RPC.
 	SamplerServiceResetReachProcedure = "/peersample.v1.SamplerService/ResetReach"
+	// SamplerServiceReloadProcedure is the fully-qualified name of the SamplerService's Reload RPC.
+	SamplerServiceReloadProcedure = "/peersample.v1.SamplerService/Reload"
 )
 
 // SamplerServiceClient is a client for the peersample.v1.SamplerService service.
@@ -73,6 +75,9 @@ type SamplerServiceClient interface {
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
+	// Reload reads the settings files again, as SIGHUP does. If the daemon refuses
+	// them, a "failed_precondition" error says why, and nothing has changed.
+	Reload(context.Context, *v1.ReloadRequest) (*v1.ReloadResponse, error)
 }
 
 // NewSamplerServiceClient constructs a client for the peersample.v1.SamplerService service. By
@@ -128,6 +133,12 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("ResetReach")),
 			connect.WithClientOptions(opts...),
 		),
+		reload: connect.NewClient[v1.ReloadRequest, v1.ReloadResponse](
+			httpClient,
+			baseURL+SamplerServiceReloadProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("Reload")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -140,6 +151,7 @@ type samplerServiceClient struct {
 	setServing     *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
 	setMinPrefixes *connect.Client[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse]
 	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
+	reload         *connect.Client[v1.ReloadRequest, v1.ReloadResponse]
 }
 
 // Sample calls peersample.v1.SamplerService.Sample.
@@ -201,6 +213,15 @@ func (c *samplerServiceClient) ResetReach(ctx context.Context, req *v1.ResetReac
 	return nil, err
 }
 
+// Reload calls peersample.v1.SamplerService.Reload.
+func (c *samplerServiceClient) Reload(ctx context.Context, req *v1.ReloadRequest) (*v1.ReloadResponse, error) {
+	response, err := c.reload.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SamplerServiceHandler is an implementation of the peersample.v1.SamplerService service.
 type SamplerServiceHandler interface {
 	// Sample returns one round, without waiting for the network. A refusal is an
@@ -221,6 +242,9 @@ type SamplerServiceHandler interface {
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
+	// Reload reads the settings files again, as SIGHUP does. If the daemon refuses
+	// them, a "failed_precondition" error says why, and nothing has changed.
+	Reload(context.Context, *v1.ReloadRequest) (*v1.ReloadResponse, error)
 }
 
 // NewSamplerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -272,6 +296,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("ResetReach")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServiceReloadHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceReloadProcedure,
+		svc.Reload,
+		connect.WithSchema(samplerServiceMethods.ByName("Reload")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/peersample.v1.SamplerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case SamplerServiceSampleProcedure:
@@ -288,6 +318,8 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceSetMinPrefixesHandler.ServeHTTP(w, r)
 		case SamplerServiceResetReachProcedure:
 			samplerServiceResetReachHandler.ServeHTTP(w, r)
+		case SamplerServiceReloadProcedure:
+			samplerServiceReloadHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -323,4 +355,8 @@ func (UnimplementedSamplerServiceHandler) SetMinPrefixes(context.Context, *v1.Se
 
 func (UnimplementedSamplerServiceHandler) ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.ResetReach is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) Reload(context.Context, *v1.ReloadRequest) (*v1.ReloadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Reload is not implemented"))
 }

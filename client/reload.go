@@ -1,0 +1,15 @@
+package client
+
+import (
+	"context"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// Reload makes the daemon read its settings files again, as SIGHUP does. It names the
+// changed settings that only a restart applies. If the daemon refuses the files, the
+// error says why, and nothing has changed.
+func (c *Client) Reload(ctx context.Context) (needRestart []string, _ error) {
+	reply, err := call(ctx, c, c.api.Reload, &pb.ReloadRequest{})
+	return reply.GetNeedRestart(), err
+}

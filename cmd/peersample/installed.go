@@ -1,0 +1,42 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/pflag"
+)
+
+// serviceDir is the working directory of the packaged service. Tests replace it.
+var serviceDir = "/etc/peersample"
+
+// serviceArgs are the arguments that the systemd unit gives to "run".
+func serviceArgs() []string {
+	return []string{
+		"--config", serviceDir + "/peersample.toml", "--network-file", serviceDir + "/network.toml",
+		"--state", "/var/lib/peersample", "--api", "unix:" + packagedSocket,
+	}
+}
+
+// meansService reports whether the package is installed, and neither a flag nor a
+// variable describes some other node.
+func (from *sources) meansService() bool {
+	flagged := false
+	from.flags.Visit(func(f *pflag.Flag) { flagged = flagged || f.Name != "quiet" })
+	if flagged || from.files() != nil || os.Getenv(variable("network")) != "" {
+		return false
+	}
+	_, err := os.Stat(serviceDir)
+	return err == nil
+}
+
+// becomeService gives this process the service's arguments and directory, and takes
+// away the caller's variables, which the service would not see.
+func (from *sources) becomeService() error {
+	for _, k := range allSettings {
+		_ = os.Unsetenv(variable(k.key)) // fails only for a malformed name
+	}
+	if err := os.Chdir(serviceDir); err != nil {
+		return err
+	}
+	return from.flags.Parse(serviceArgs())
+}

@@ -12,6 +12,9 @@ type (
 	Holder = census.Holder
 	// Sighting is an address that was drawn lately, with the Prefixes that it stands for.
 	Sighting = census.Sighting
+	// FamilyFloor is what Census.SuggestedFamilyFloor returns: the Floor for hosts that have
+	// only the larger Family, and the AttackerShare of such a host's samples.
+	FamilyFloor = census.FamilyFloor
 	// Reading is half a minute of a census's History.
 	Reading = census.Reading
 	// Signals has the figure behind each of a census's alarms: UnaskedPerSecond for Flood,

@@ -23,7 +23,7 @@ const (
 	DefaultListen = "0.0.0.0:7946"
 	// DefaultDrawsPerSecond gives each draw about four samples at 80 a second.
 	DefaultDrawsPerSecond = core.DefaultDraws
-	// DefaultMinReach is where a 10% attacker would hold 15% of what is left.
+	// DefaultMinReach is a backstop for a floor that the network has outgrown.
 	DefaultMinReach = core.DefaultMinReach
 	// MinPeers is the fewest verified prefixes with which a node serves.
 	MinPeers = core.MinPeers
@@ -80,12 +80,13 @@ type Config struct {
 	NotServing bool
 
 	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
-	// A network publishes it, as two thirds of its live prefixes. It is required,
+	// A network publishes it, as four fifths of its live prefixes. It is required,
 	// since no node can tell a small network from a cut-off part of a large one.
 	// With Private the default is MinPeers.
 	MinPrefixes int
 	// MinPrefixesIPv4 and MinPrefixesIPv6 replace MinPrefixes while only that
-	// address family works. Without one, such a node refuses.
+	// address family works. Without one, such a node refuses. Each must be at
+	// least half of MinPrefixes.
 	MinPrefixesIPv4, MinPrefixesIPv6 int
 	// MinReach is the share of its usual live prefixes under which the node
 	// refuses with ErrCutOff. The default is DefaultMinReach.
@@ -187,10 +188,10 @@ func (c *Config) advertise() (names.Target, error) {
 
 // floors suggests a missing floor from what the node last saw.
 func (c *Config) floors() (core.Floors, error) {
-	floors, err := Floors{c.MinPrefixes, c.MinPrefixesIPv4, c.MinPrefixesIPv6}.complete(c.Private)
+	floors, err := completeFloors(Floors{All: c.MinPrefixes, IPv4: c.MinPrefixesIPv4, IPv6: c.MinPrefixesIPv6}, c.Private)
 	if errors.Is(err, ErrNoMinPrefixes) && c.StateDir != "" {
 		if usual := store.UsualPrefixes(c.StateDir, c.Network); usual > 0 {
-			err = fmt.Errorf("%w; this node last saw about %.0f, which suggests min-prefixes = %.0f", err, usual, max(MinPeers, usual*2/3))
+			err = fmt.Errorf("%w; this node last saw about %.0f, which suggests min-prefixes = %d", err, usual, core.RightFloor(int(usual)))
 		}
 	}
 	return floors, err

@@ -66,7 +66,7 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 		}
 		cutOff := func() bool { _, err := n.Sample(20); return errors.Is(err, ErrCutOff) }
 		await(t, 30*time.Second, "it refuses with cut_off", cutOff)
-		wantText(t, n.Status().Advice, "reset-reach")
+		wantText(t, n.Status().Advice, "fetch its newest file")
 		if round, err := n.SampleRound(Request{Count: 5, AllowPartial: true}); err != nil || !round.Partial {
 			t.Errorf("a partial round gave %+v, %v", round, err)
 		}
@@ -170,7 +170,7 @@ func TestMissingFloorIsSuggestedFromTheSavedState(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err := Start(t.Context(), config)
-	if wantText(t, err, "suggests min-prefixes = 7334"); !errors.Is(err, ErrNoMinPrefixes) {
+	if wantText(t, err, "suggests min-prefixes = 8800"); !errors.Is(err, ErrNoMinPrefixes) {
 		t.Error(err)
 	}
 }

@@ -3,7 +3,6 @@ package peersample
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -12,37 +11,28 @@ import (
 // ErrNoMinPrefixes is wrapped by the error for a missing floor.
 var ErrNoMinPrefixes = errors.New("min-prefixes is required")
 
-// Floors are the fewest live prefixes with which a node serves. See Config.MinPrefixes.
-type Floors struct {
-	// All is required, unless the network is private.
-	All int
-	// IPv4 and IPv6 replace All while only that family works. Zero means none.
-	IPv4, IPv6 int
-}
+// Floors are the fewest live prefixes with which a node serves. All is required, unless
+// the network is private. IPv4 and IPv6 replace it while only that family works; each is
+// zero for none, or at least half of All. See Config.MinPrefixes.
+type Floors = core.Floors
 
-// complete checks the floors, and fills in a private network's default.
-func (f Floors) complete(private bool) (core.Floors, error) {
-	var faults []error
-	for i, floor := range []int{f.All, f.IPv4, f.IPv6} {
-		if floor < 0 || floor > math.MaxInt32 {
-			name := [...]string{"min-prefixes", "min-prefixes-ipv4", "min-prefixes-ipv6"}[i]
-			faults = append(faults, fmt.Errorf("%s %d: must not be negative, or over %d", name, floor, math.MaxInt32))
-		}
-	}
+// completeFloors fills in a private network's default, and checks the floors.
+func completeFloors(f Floors, private bool) (Floors, error) {
+	var missing error
 	switch {
 	case f.All == 0 && private:
 		f.All = MinPeers
 	case f.All == 0:
-		faults = append(faults, fmt.Errorf("%w: use the value that your network publishes, or two thirds of its live prefixes (`peersample census` on a running node suggests one)", ErrNoMinPrefixes))
+		missing = fmt.Errorf("%w: use the value that your network publishes, or four fifths of its live prefixes (`peersample census` on a running node suggests one)", ErrNoMinPrefixes)
 	}
-	return core.Floors(f), errors.Join(faults...)
+	return f, errors.Join(missing, f.Check())
 }
 
 // SetMinPrefixes replaces the floors, for an application that learns them from its
-// chain. A lower floor also accepts a smaller network as the usual one. The next
+// chain. Any change also starts the usual size afresh. The next
 // Start uses those of its Config. After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
-	complete, err := floors.complete(n.rules.Private)
+	complete, err := completeFloors(floors, n.rules.Private)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

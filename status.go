@@ -77,9 +77,9 @@ type Families struct{ IPv4, IPv6 bool }
 
 // Warnings are signs that the promises are at risk, though the node may serve.
 type Warnings struct {
-	// FloorTooLow: the floor is under half of the live prefixes.
+	// FloorTooLow: the floor is under 70% of the live prefixes.
 	FloorTooLow bool
-	// FloorTooHigh: the floor is over 85% of the live prefixes.
+	// FloorTooHigh: the floor is over 90% of the live prefixes.
 	FloorTooHigh bool
 	// Flood: far more gossip arrives than an honest network sends.
 	Flood bool

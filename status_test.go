@@ -123,7 +123,7 @@ func TestWrongFloorIsNamedWithinAMinute(t *testing.T) {
 			floor int
 			want  Warnings
 			text  string
-		}{{15, Warnings{FloorTooLow: true}, "under half"}, {27, Warnings{}, "Nothing to do"}, {37, Warnings{FloorTooHigh: true}, "min-prefixes"}, {100, Warnings{FloorTooHigh: true}, "min-prefixes asks for 100"}} {
+		}{{15, Warnings{FloorTooLow: true}, "under 70%"}, {32, Warnings{}, "Nothing to do"}, {37, Warnings{FloorTooHigh: true}, "over 90%"}, {100, Warnings{FloorTooHigh: true}, "min-prefixes asks for 100"}} {
 			config := member()
 			config.MinPrefixes = c.floor
 			n := m.start(address(40+i), config)
@@ -146,7 +146,7 @@ func TestOneFamilyNeedsItsOwnFloorAndIsToldSo(t *testing.T) {
 		n := m.start(address(17), config)
 		time.Sleep(time.Minute)
 		s := n.Status()
-		if wantText(t, s.Advice, "get IPv6 working or set min-prefixes-ipv4"); s.Serving || s.Families != (Families{IPv4: true}) {
+		if wantText(t, s.Advice, "get IPv6 working or ask its publishers for min-prefixes-ipv4"); s.Serving || s.Families != (Families{IPv4: true}) {
 			t.Errorf("%+v", s)
 		}
 		if err := n.SetMinPrefixes(Floors{All: 22, IPv4: 11}); err != nil {

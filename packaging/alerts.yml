@@ -15,8 +15,9 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} gives no samples. Run peersample status."
+      # With the right floor it refuses under 0.8.
       - alert: PeersampleReachLow
-        expr: peersample_reach_ratio < 0.8 and peersample_serving == 1
+        expr: peersample_reach_ratio < 0.9 and peersample_serving == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -47,13 +48,13 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The floor of {{ $labels.instance }} is under half of the live prefixes, so it protects a new node poorly. Fetch the network's newest file."
+          summary: "The floor of {{ $labels.instance }} is under 70% of the live prefixes, so in a split attackers could get over 15% of its samples. Fetch the network's newest file."
       - alert: PeersampleFloorTooHigh
         expr: peersample_floor_too_high == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The floor of {{ $labels.instance }} is over 85% of the live prefixes, so a small loss would stop it. Run peersample census."
+          summary: "The floor of {{ $labels.instance }} is over 90% of the live prefixes, so a small loss would stop it. Run peersample census."
       - alert: PeersampleFlood
         expr: peersample_flooded == 1
         for: 1m

@@ -10,7 +10,7 @@ tests:
       - {series: 'peersample_serving{instance="refusing"}', values: 1x29 0 1x28 0x30}
       - {series: 'peersample_reach_ratio{instance="refusing"}', values: 1x59 0.5x30}
       - {series: 'peersample_serving{instance="short"}', values: 1x90}
-      - {series: 'peersample_reach_ratio{instance="short"}', values: 0.9x29 0.7 0.9x28 0.75x30}
+      - {series: 'peersample_reach_ratio{instance="short"}', values: 0.95x29 0.85 0.95x28 0.85x30}
       - {series: 'peersample_unseen_seconds{instance="unseen"}', values: 5x29 130 5x28 130+60x30}
       - {series: 'peersample_offered{instance="unseen"}', values: 1x90}
       - {series: 'peersample_unseen_seconds{instance="seed"}', values: 0+60x90}

@@ -9,7 +9,7 @@ import (
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
-// The network has 17 prefixes of each family, and a floor of 22.
+// The network has 17 prefixes of each family, and a floor of 28.
 func TestFamilies(t *testing.T) {
 	slow(t)
 	newWorld(t, 17, true).each(t, map[string]func(*testing.T, *world){
@@ -41,7 +41,7 @@ func servesFromOneFamily(wire func(*world, *rig.Site)) func(*testing.T, *world) 
 	return func(t *testing.T, w *world) {
 		site := w.Attach(rig.NewHost(t))
 		wire(w, site)
-		d := w.join(site.Host, "one family", "--not-serving", "--min-prefixes-ipv4", "11", "--min-prefixes-ipv6", "11")
+		d := w.join(site.Host, "one family", "--not-serving", "--min-prefixes-ipv4", "14", "--min-prefixes-ipv6", "14")
 		d.AwaitServing(30 * time.Second)
 		time.Sleep(30 * time.Second) // every peer of its first view expires
 		expectNoRefusals(t, d)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
@@ -41,7 +42,7 @@ type world struct {
 }
 
 // newWorld starts nodes in a prefix each, or in one of each family. The floor is
-// two thirds of the prefixes.
+// four fifths of the prefixes.
 func newWorld(t *testing.T, nodes int, dualStack bool) *world {
 	w := &world{Internet: rig.NewInternet(t), program: rig.Current(t)}
 	var sites []*rig.Site
@@ -58,7 +59,7 @@ func newWorld(t *testing.T, nodes int, dualStack bool) *world {
 			site.RouteIPv6()
 		}
 	}
-	w.flags = append(w.flags, "--min-prefixes", fmt.Sprint(prefixes*2/3))
+	w.flags = append(w.flags, "--min-prefixes", fmt.Sprint(core.RightFloor(prefixes)))
 	for _, site := range sites {
 		w.peers = append(w.peers, w.join(site.Host, site.IPv4))
 	}

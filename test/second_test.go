@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
@@ -97,7 +98,7 @@ func TestSecondNodeAmongDaemons(t *testing.T) {
 
 	// Only the second node's list can bring in a daemon that has no other seed.
 	address := l.address(101)
-	newcomer := l.host.NewDaemon(address, "--private", "--listen", address, "--seed", second, "--min-prefixes", fmt.Sprint(loopbackNodes*2/3))
+	newcomer := l.host.NewDaemon(address, "--private", "--listen", address, "--seed", second, "--min-prefixes", fmt.Sprint(core.RightFloor(loopbackNodes)))
 	newcomer.Run(rig.Current(t)).AwaitServing(rig.Recovery)
 
 	awaitSampled(t, l.nodes, second, started)

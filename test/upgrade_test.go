@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
@@ -38,7 +39,7 @@ func (l *loopback) address(i int) string { return fmt.Sprintf("127.%d.%s:17946",
 
 func (l *loopback) add(program string) *rig.Daemon {
 	address := l.address(len(l.nodes))
-	d := l.host.NewDaemon(address, "--private", "--listen", address, "--seed", l.address(0), "--min-prefixes", fmt.Sprint(loopbackNodes*2/3))
+	d := l.host.NewDaemon(address, "--private", "--listen", address, "--seed", l.address(0), "--min-prefixes", fmt.Sprint(core.RightFloor(loopbackNodes)))
 	l.nodes = append(l.nodes, d.Run(program))
 	return d
 }

@@ -110,8 +110,8 @@ func newSetMinPrefixes() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set-min-prefixes N",
 		Short: "Replace the floors, until the next SIGHUP or restart",
-		Long: "Replace all three floors, until the next SIGHUP or restart. A lower floor also accepts a smaller network as the usual one.\n" +
-			"Take it from the network's publishers: inside a split, a lower floor gives attackers a larger share.",
+		Long: "Replace all three floors, until the next SIGHUP or restart. Any change also starts the usual size afresh.\n" +
+			"Take them from the network's publishers: inside a split, a lower floor gives attackers a larger share.",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}

@@ -55,7 +55,7 @@ func TestCensusWithAMapThatTheDaemonLacks(t *testing.T) {
 	}
 	out := c.command(p, "census", "--asmap", file, "--json", "--html", page).out
 	check(t, json.Unmarshal([]byte(out), &report))
-	if top := report.TopAS; report.LivePrefixes != 12 || report.SuggestedMinPrefixes != 8 || len(top) != 1 || top[0].ASN != 64496 || top[0].Prefixes != 12 || top[0].Share != 1 {
+	if top := report.TopAS; report.LivePrefixes != 12 || report.SuggestedMinPrefixes != 10 || len(top) != 1 || top[0].ASN != 64496 || top[0].Prefixes != 12 || top[0].Share != 1 {
 		t.Error(out)
 	}
 	if !strings.Contains(readFile(t, page), "AS64496") {

@@ -80,7 +80,7 @@ func (k setting) flag() string {
 func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Network, "network", "", "`NAME` of the network to join (required)")
 	f.StringArrayVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable, or with commas; a founder needs none)")
-	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: two thirds of the network's (required; 8 with --private)")
+	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
 	f.IntVar(&s.MinPrefixesIPv4, "min-prefixes-ipv4", 0, "the floor `N` for a host on which only IPv4 works")
 	f.IntVar(&s.MinPrefixesIPv6, "min-prefixes-ipv6", 0, "the floor `N` for a host on which only IPv6 works")
 	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")

@@ -122,8 +122,8 @@ func describeWarnings(w *pb.Warnings) (texts []string) {
 			texts = append(texts, text)
 		}
 	}
-	add(w.GetFloorTooLow(), "the floor is under half of the live prefixes")
-	add(w.GetFloorTooHigh(), "the floor is over 85% of the live prefixes")
+	add(w.GetFloorTooLow(), "the floor is under 70% of the live prefixes")
+	add(w.GetFloorTooHigh(), "the floor is over 90% of the live prefixes")
 	add(w.GetFlood(), "far more gossip arrives than an honest network sends")
 	add(w.GetSuddenGrowth(), "the network has grown suddenly")
 	add(w.GetLargeHolder(), "one holder gets over 5% of the samples")

@@ -46,7 +46,7 @@ func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) er
 		return nil
 	})
 	flags.BoolVar(&config.Private, "private", false, "admit loopback and private addresses")
-	flags.IntVar(&config.MinPrefixes, "min-prefixes", 0, "two thirds of the network's live prefixes; required unless -private")
+	flags.IntVar(&config.MinPrefixes, "min-prefixes", 0, "four fifths of the network's live prefixes; required unless -private")
 	prefer := flags.String("prefer", "red", "first `colour`: red or blue")
 	api := flags.String("api", "", "ask the daemon at this `ADDRESS`, such as unix:PATH, instead of embedding a node")
 	_ = flags.Parse(args) // exits on an error

@@ -1,17 +1,20 @@
 package asmap
 
 import (
+	"math"
 	"net/netip"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 )
 
-// capPercent is an AS's most prefixes, in percent of the floor. A floor is two
-// thirds of the live prefixes, so that is 2% of the samples.
-const capPercent = 3
+// capShare is an AS's most prefixes, as a share of the network that the floor implies.
+const capShare = 0.02
 
 // Buckets returns how many prefixes one AS may count for under a floor.
-func Buckets(floor int) int { return max(1, (floor*capPercent+50)/100) }
+func Buckets(floor int) int {
+	return max(1, int(math.Round(capShare/reach.FloorShare*float64(floor))))
+}
 
 // Cap returns rules under which no AS counts for more than Buckets(floor) prefixes.
 // Only an AS that spans more is regrouped, so small ones are no cheaper than without a map.

@@ -26,7 +26,7 @@ func TestSpans(t *testing.T) {
 }
 
 func TestOnlyAnASOverTheCapIsRegrouped(t *testing.T) {
-	for floor, want := range map[int]int{1: 1 + 1, 1000: 30 + 1, 8500: 255 + 1} {
+	for floor, want := range map[int]int{1: 1 + 1, 1200: 30 + 1, 10200: 255 + 1} {
 		rules, keys := parseSmall(t).Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
 		for second := range uint32(256) {
 			keys[rules.Of(prefix.V4(10<<24|second<<16, 1))] = true

@@ -80,7 +80,7 @@ func TestASmallNetworkIsCountedExactly(t *testing.T) {
 	w := newIdeal(1, cloud, append(scattered(0, 160), ipv6(0, 5)...))
 	w.run(2*time.Minute, nil)
 	r := w.report()
-	if r.LiveIPv4 != 160 || r.LiveIPv6 != 5 || r.IPv6Error != 0 || r.SuggestedMinPrefixes != 110 || r.Appeared != 0 {
+	if r.LiveIPv4 != 160 || r.LiveIPv6 != 5 || r.IPv6Error != 0 || r.SuggestedMinPrefixes != 132 || r.Appeared != 0 {
 		t.Errorf("%+v", r)
 	}
 	if len(r.TopAS) != 1 || r.TopAS[0].ASN != 16509 || r.TopAS[0].Prefixes != 24 {

@@ -33,8 +33,8 @@ type Report struct {
 	// Appeared estimates the live prefixes that were unknown 10 minutes ago.
 	Appeared      int `json:"appeared"`
 	AppearedError int `json:"appearedError"`
-	// MinPrefixes is the floor in force. SuggestedMinPrefixes is the one to publish: two
-	// thirds of the live prefixes, without any sudden growth.
+	// MinPrefixes is the floor in force. SuggestedMinPrefixes is the one to publish: four
+	// fifths of the live prefixes, without any sudden growth.
 	MinPrefixes          int `json:"minPrefixes"`
 	SuggestedMinPrefixes int `json:"suggestedMinPrefixes"`
 	// Draws is how many verified draws the shares rest on, made in the last WindowSeconds.
@@ -86,7 +86,7 @@ func (s *Snapshot) Report() Report {
 		before, _ := growth(s.points)
 		settled = min(settled, before)
 	}
-	r.SuggestedMinPrefixes = max(core.MinPeers, round(settled*2/3))
+	r.SuggestedMinPrefixes = core.RightFloor(round(settled))
 	if len(s.draws) > 0 {
 		r.WindowSeconds = int((s.now - s.draws[0].at()) / time.Second)
 	}

@@ -35,11 +35,11 @@ func TestSuddenGrowthIsSignalledAndKeptOutOfTheFloor(t *testing.T) {
 	w.quiet(t, time.Hour)
 	w.join(scattered(3000, 300))
 	w.run(3*time.Minute, nil)
-	if r := w.report(); !r.Signals.SuddenGrowth || r.SuggestedMinPrefixes != 2000 {
+	if r := w.report(); !r.Signals.SuddenGrowth || r.SuggestedMinPrefixes != 2400 {
 		t.Errorf("%+v, with a floor of %d", r.Signals, r.SuggestedMinPrefixes)
 	}
 	w.run(2*growthLag, nil)
-	if r := w.report(); r.Signals.SuddenGrowth || r.SuggestedMinPrefixes != 2200 {
+	if r := w.report(); r.Signals.SuddenGrowth || r.SuggestedMinPrefixes != 2640 {
 		t.Errorf("once it has lasted: %+v, with a floor of %d", r.Signals, r.SuggestedMinPrefixes)
 	}
 }

@@ -68,12 +68,12 @@ func TestNodeThatLosesAFamilyServesFromTheOther(t *testing.T) {
 	}
 }
 
-// The attackers are all IPv6, where they alone meet that family's floor, and are the only seeds that answer.
-func TestSilenceDoesNotLeaveANodeWithTheLesserFamilysFloor(t *testing.T) {
+// The attackers are all IPv6, and are the only seeds that answer. That family has the least floor that is allowed.
+func TestAttackersAloneMeetNoFamilysFloor(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 1000, 1)
 	s.thaw, s.ipv6 = never, func(i int) bool { return i < 120 }
 	s.tell(lies[0])
-	s.join(Config{MinPrefixesIPv4: 590, MinPrefixesIPv6: 80})
+	s.join(Config{MinPrefixes: 800, MinPrefixesIPv4: 704, MinPrefixesIPv6: 400})
 	s.passWhile(false, 2*time.Minute)
 }

@@ -39,6 +39,26 @@ func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
 	})
 }
 
+// The node has missed the file of the good times, so the floor that accepts the loss is higher than its own.
+func TestHigherFloorAcceptsALossAtANodeThatSkippedAFile(t *testing.T) {
+	t.Parallel()
+	const rescue = 47
+	for name, update := range map[string]func(*siege){
+		"restart":   func(s *siege) { s.restart(time.Second, rescue) },
+		"SetFloors": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: rescue}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, 119, 1)
+			s.settle(Config{MinPrefixes: MinPeers})
+			s.prefixes = 70
+			s.passUntil(false, time.Minute)
+			s.passWhile(false, time.Minute)
+			update(s)
+			s.passUntil(true, time.Minute)
+		})
+	}
+}
+
 func TestHigherFloorStopsANodeThatServes(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 150, 1)

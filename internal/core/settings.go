@@ -6,7 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// SetFloors replaces the floors. Lowering one also forgets the usual size.
+// SetFloors replaces the floors. Any change also forgets the usual size.
 func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
 
 // ResetReach forgets the usual size, so that only the floor is required.

@@ -40,8 +40,8 @@ func (s *service) collect(out metrics) {
 	} {
 		out.gauge("prefixes", "Prefixes, by kind.", float64(count), "kind", kind)
 	}
-	out.gauge("floor_too_low", "1 while the floor is under half of the live prefixes.", oneIf(status.Warnings.FloorTooLow))
-	out.gauge("floor_too_high", "1 while the floor is over 85% of the live prefixes.", oneIf(status.Warnings.FloorTooHigh))
+	out.gauge("floor_too_low", "1 while the floor is under 70% of the live prefixes.", oneIf(status.Warnings.FloorTooLow))
+	out.gauge("floor_too_high", "1 while the floor is over 90% of the live prefixes.", oneIf(status.Warnings.FloorTooHigh))
 	out.gauge("flooded", "1 while far more gossip arrives than an honest network sends.", oneIf(status.Warnings.Flood))
 	out.gauge("sudden_growth", "1 while many new prefixes have appeared at once.", oneIf(status.Warnings.SuddenGrowth))
 	out.gauge("large_holder", "1 while one AS or address block gets over 5% of the samples.", oneIf(status.Warnings.LargeHolder))

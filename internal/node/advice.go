@@ -103,26 +103,6 @@ func (s *Status) whyAlone() string {
 	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."
 }
 
-// whyCutOff goes by the refusal's count. Live may also count the peers that were
-// verified before the cut, until they expire.
-func (s *Status) whyCutOff() string {
-	live, setting, family := s.Refusal.Have, "min-prefixes", ""
-	switch {
-	case s.Families == prefix.IPv4 && s.floors.IPv4 > 0:
-		setting = "min-prefixes-ipv4"
-	case s.Families == prefix.IPv6 && s.floors.IPv6 > 0:
-		setting = "min-prefixes-ipv6"
-	case s.Families == prefix.IPv4:
-		family = "; no IPv6 peer answers, so if the network has some, get IPv6 working or set min-prefixes-ipv4"
-	case s.Families == prefix.IPv6:
-		family = "; no IPv4 peer answers, so if the network has some, get IPv4 working or set min-prefixes-ipv6"
-	}
-	if s.Refusal.Need <= s.Floor {
-		return fmt.Sprintf("About %d prefixes answer and %s asks for %d: check this host's connection and seeds, and wait for a split to heal, or lower the setting if the network is truly that small%s.", live, setting, s.Floor, family)
-	}
-	return fmt.Sprintf("About %d of the usual %d prefixes answer: check this host's connection and wait for a split to heal, or, if the network has truly shrunk, lower %s or use reset-reach%s.", live, s.Usual, setting, family)
-}
-
 func (s *Status) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < unseenAfter }
 
 func (s *Status) whyUnsampled() string {
@@ -165,17 +145,6 @@ func (s *Status) hostFault() string {
 		return largePacketAdvice
 	case s.DiskError != "":
 		return "The memory cannot be saved, so a restart will be slower: make room in the state directory, or check its permissions."
-	}
-	return ""
-}
-
-func (s *Status) floorFault() string {
-	right := max(core.MinPeers, 2*s.Live/3)
-	switch {
-	case s.Warnings.FloorTooLow:
-		return fmt.Sprintf("The floor of %d is under half of the %d live prefixes, so it protects a new node poorly: get the network's latest file, or raise min-prefixes to about %d.", s.Floor, s.Live, right)
-	case s.Warnings.FloorTooHigh:
-		return fmt.Sprintf("The floor of %d is over 85%% of the %d live prefixes, so a small loss would stop the node: get the network's latest file, or, if the network is truly this size, lower min-prefixes to about %d.", s.Floor, s.Live, right)
 	}
 	return ""
 }

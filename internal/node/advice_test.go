@@ -26,9 +26,9 @@ func TestAdviceNamesTheCause(t *testing.T) {
 	}
 	for want, change := range map[string]func(*Status){
 		"Nothing to do": func(*Status) {},
-		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Status) { cut(s, 70, 600) },
-		"About 700 of the usual 1500":                            func(s *Status) { cut(s, 700, 1000); s.Usual = 1500 },
-		"get IPv4 working or set min-prefixes-ipv6":              func(s *Status) { cut(s, 70, 600); s.Families = prefix.IPv6 },
+		"About 70 prefixes answer and min-prefixes asks for 600":       func(s *Status) { cut(s, 70, 600) },
+		"About 700 of the usual 1500":                                  func(s *Status) { cut(s, 700, 1000); s.Usual = 1500 },
+		"get IPv4 working or ask its publishers for min-prefixes-ipv6": func(s *Status) { cut(s, 70, 600); s.Families = prefix.IPv6 },
 		"min-prefixes-ipv4 asks for 90": func(s *Status) {
 			cut(s, 70, 90)
 			s.Families, s.Floor, s.floors.IPv4 = prefix.IPv4, 90, 90
@@ -42,7 +42,7 @@ func TestAdviceNamesTheCause(t *testing.T) {
 		"AS64496, gets 7.0%": func(s *Status) {
 			s.Warnings.LargeHolder, s.Signals = true, census.Signals{Holder: "AS64496", HolderShare: 0.07}
 		},
-		"port-mapping. The floor of 600 is under half": func(s *Status) { s.Reachability, s.Warnings.FloorTooLow = presence.Unreachable, true },
+		"port-mapping. The floor of 600 is under 70%": func(s *Status) { s.Reachability, s.Warnings.FloorTooLow = presence.Unreachable, true },
 	} {
 		s := settled()
 		if change(s); !strings.Contains(s.Advice(), want) {
@@ -61,13 +61,5 @@ func TestAdviceEndsWithItsCause(t *testing.T) {
 			t.Fatalf("after %v: %s", now, s.Advice())
 		}
 		h.note(now, &s.Status)
-	}
-}
-
-func TestFloorIsNotBlamedForACut(t *testing.T) {
-	s := settled()
-	s.Refusal, s.Live = &core.Refusal{Reason: core.ErrCutOff}, 400
-	if tooLow, tooHigh := judgeFloor(&s.Status); tooLow || tooHigh {
-		t.Errorf("too low: %v; too high: %v", tooLow, tooHigh)
 	}
 }

@@ -54,7 +54,7 @@ func (d *disk) recall(network string, wall time.Time) (core.Snapshot, time.Durat
 	}
 	d.worthy.Store(true)
 	// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
-	return core.Snapshot{Hosts: m.Hosts, Usual: m.Usual, UsualIPv6: m.UsualIPv6, Floors: core.Floors(m.Floors), Served: m.Served}, max(0, wall.Sub(m.SavedAt))
+	return core.Snapshot{Hosts: m.Hosts, Usual: m.Usual, UsualIPv6: m.UsualIPv6, Floors: m.Floors, Served: m.Served}, max(0, wall.Sub(m.SavedAt))
 }
 
 // schedule is called by the loop at each step.
@@ -93,7 +93,7 @@ func (n *Node) save() {
 	}
 	err := d.store.SaveMemory(store.Memory{
 		Network: n.config.Network, SavedAt: n.Wall(), Hosts: snapshot.Hosts,
-		Usual: snapshot.Usual, UsualIPv6: snapshot.UsualIPv6, Floors: store.Floors(snapshot.Floors), Served: snapshot.Served,
+		Usual: snapshot.Usual, UsualIPv6: snapshot.UsualIPv6, Floors: snapshot.Floors, Served: snapshot.Served,
 	})
 	if err == nil {
 		if d.lastError.Swap(nil) != nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"net/netip"
 	"slices"
 	"time"
@@ -81,19 +80,6 @@ func (n *Node) Census() census.Report {
 	snapshot := n.census.Snapshot(now, n.core.Status(now))
 	n.mu.Unlock()
 	return snapshot.Report()
-}
-
-// judgeFloor says nothing of a count that is still rising, nor against the lowest floor
-// there is. Nor does it blame the floor for a cut, where lowering it would help attackers.
-func judgeFloor(s *core.Status) (tooLow, tooHigh bool) {
-	live := s.Live
-	if s.Refusal != nil {
-		if !errors.Is(s.Refusal, core.ErrCutOff) {
-			return false, false
-		}
-		live = max(live, s.Usual)
-	}
-	return 2*s.Floor < live, s.Floor > core.MinPeers && 100*s.Floor > 85*live
 }
 
 func (l seedList) results(tried []core.SeedStatus) (all []SeedResult) {

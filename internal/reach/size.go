@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -36,9 +37,9 @@ type Usual struct {
 type Size struct {
 	floors Floors
 	share  float64
-	// only is the one family whose floor is in force, or zero.
-	only  prefix.Family
-	usual count
+	// working holds the families in which the node can reach peers.
+	working prefix.Family
+	usual   count
 	// lowest holds the least live prefixes in each span, the present one first. That
 	// began when the node had served for began.
 	lowest        [spans]count
@@ -47,7 +48,8 @@ type Size struct {
 
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{floors: saved.Floors, share: share}
+	// A size that was saved without its floors is kept.
+	s := Size{floors: cmp.Or(saved.Floors, floors), share: share}
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
 		s.usual.all, s.served, s.began = saved.All, max(saved.Served, 0), max(saved.Served, 0)
 		if saved.IPv6 > 0 {
@@ -59,14 +61,23 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 	return s
 }
 
-// SetFloors replaces the floors. Lowering one is how a network accepts a real loss.
+// SetFloors replaces the floors. New floors are the network's latest word on its size, so any
+// change starts the usual size afresh. A higher floor does too: a node that has missed
+// a file may go from a very old floor straight to the one that accepts a loss.
 func (s *Size) SetFloors(f Floors) {
-	lower := func(now, before int) bool { return now > 0 && now < before }
-	if lower(f.All, s.floors.All) || lower(f.IPv4, s.floors.IPv4) || lower(f.IPv6, s.floors.IPv6) {
+	if f != s.floors {
 		s.Reset()
 	}
 	s.floors = f
 }
+
+// SetFamilies says in which families the host has routes, and in which of them peers reply.
+func (s *Size) SetFamilies(routed, replying prefix.Family) {
+	s.working = cmp.Or(replying, routed)
+}
+
+// Floor returns the floor in force.
+func (s *Size) Floor() int { return cmp.Or(s.floors.Of(s.working), s.floors.All) }
 
 // Reset forgets the usual size. The floor stays.
 func (s *Size) Reset() { s.Scale(0) }
@@ -77,47 +88,15 @@ func (s *Size) Scale(factor float64) {
 	s.lowest, s.served, s.began = [spans]count{}, 0, 0
 }
 
-// SetFamilies says in which families the host has routes, and in which peers reply.
-// Attackers can bring about silence, by being a node's only seeds. So silence
-// alone never leaves the node with the floor of the network's lesser family.
-func (s *Size) SetFamilies(routed, replying prefix.Family) {
-	switch {
-	case s.floorOf(routed) > 0:
-		s.only = routed
-	case s.floorOf(replying) >= max(s.floors.All/2, 1):
-		s.only = replying
-	default:
-		s.only = 0
-	}
-}
-
-func (s *Size) floorOf(family prefix.Family) int {
-	switch family {
-	case prefix.IPv4:
-		return s.floors.IPv4
-	case prefix.IPv6:
-		return s.floors.IPv6
-	}
-	return 0
-}
-
-// Floor returns the floor in force.
-func (s *Size) Floor() int {
-	if floor := s.floorOf(s.only); floor > 0 {
-		return floor
-	}
-	return s.floors.All
-}
-
 // Usual returns the usual number of live prefixes in the families whose floor is in force.
 func (s *Size) Usual() float64 {
-	switch s.only {
-	case prefix.IPv4:
+	switch {
+	case s.floors.Of(s.working) == 0:
+		return s.usual.all
+	case s.working == prefix.IPv4:
 		return s.usual.all - s.usual.ipv6
-	case prefix.IPv6:
-		return s.usual.ipv6
 	}
-	return s.usual.all
+	return s.usual.ipv6
 }
 
 // Required returns the fewest live prefixes that are enough.
@@ -140,7 +119,8 @@ func (s *Size) see(elapsed time.Duration, live count) {
 		s.lowest[0] = live
 	}
 	s.lowest[0] = least(s.lowest[0], live)
-	if s.served += elapsed; s.served-s.began < min(max(s.served/(2*spans), shortestSpan), longestSpan) {
+	s.served += elapsed
+	if s.served-s.began < min(max(s.served/(2*spans), shortestSpan), longestSpan) {
 		return
 	}
 	for _, lowest := range s.lowest {

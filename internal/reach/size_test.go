@@ -55,11 +55,11 @@ func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
 	}
 }
 
-func TestOnlyALowerFloorStartsTheUsualSizeAfresh(t *testing.T) {
-	before := Floors{100, 80, 20}
+func TestAnyChangedFloorStartsTheUsualSizeAfresh(t *testing.T) {
+	before := Floors{100, 80, 60}
 	for floors, want := range map[Floors]float64{
-		before: 800, {200, 90, 30}: 800, {100, 0, 0}: 800, {900, 80, 20}: 900,
-		{99, 80, 20}: 99, {100, 79, 20}: 100, {100, 80, 19}: 100,
+		before: 800, {101, 80, 60}: 101, {100, 0, 0}: 100, {900, 0, 0}: 900,
+		{99, 80, 60}: 99, {100, 79, 60}: 100, {100, 80, 61}: 100,
 	} {
 		running := settled(before)
 		restarted := NewSize(floors, usualShare, running.Lasting(), 0)
@@ -67,6 +67,11 @@ func TestOnlyALowerFloorStartsTheUsualSizeAfresh(t *testing.T) {
 		wantRequired(t, running, "with new floors", 0.98*want, want)
 		wantRequired(t, &restarted, "after a restart", 0.98*want, want)
 	}
+}
+
+func TestSizeSavedWithoutItsFloorsIsKept(t *testing.T) {
+	s := NewSize(Floors{All: 100}, usualShare, Usual{All: 1200}, 0)
+	wantRequired(t, &s, "after an upgrade", 799, 801)
 }
 
 func TestFamilyFloorIsInForceOnlyWhileTheOtherFamilyFails(t *testing.T) {
@@ -77,12 +82,12 @@ func TestFamilyFloorIsInForceOnlyWhileTheOtherFamilyFails(t *testing.T) {
 		floor            int
 		required         float64
 	}{
-		{Floors{400, 300, 100}, both, both, 400, 800},
-		{Floors{400, 300, 100}, both, 0, 400, 800},
-		{Floors{400, 300, 100}, prefix.IPv4, 0, 300, 600},
-		{Floors{400, 300, 100}, prefix.IPv6, prefix.IPv6, 100, 200},
-		{Floors{400, 300, 100}, both, prefix.IPv4, 300, 600},
-		{Floors{400, 300, 100}, both, prefix.IPv6, 400, 800},
+		{Floors{400, 300, 0}, both, both, 400, 800},
+		{Floors{400, 300, 0}, both, 0, 400, 800},
+		{Floors{400, 300, 0}, prefix.IPv4, 0, 300, 600},
+		{Floors{400, 0, 220}, prefix.IPv6, prefix.IPv6, 220, 220},
+		{Floors{400, 300, 0}, both, prefix.IPv4, 300, 600},
+		{Floors{400, 300, 0}, both, prefix.IPv6, 400, 800},
 		{Floors{All: 400}, prefix.IPv4, prefix.IPv4, 400, 800},
 	} {
 		s := settled(c.floors)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 )
 
 // The body of the memory file is
@@ -43,14 +44,11 @@ type Memory struct {
 	// UsualIPv6 is the part of Usual that is IPv6, Floors are those under which it
 	// was seen, and Served is for how long, to the second. All are zero after format 1.
 	UsualIPv6 float64
-	Floors    Floors
+	Floors    reach.Floors
 	Served    time.Duration
 	// Hosts keep their order.
 	Hosts []prefix.Host
 }
-
-// Floors are the core's.
-type Floors struct{ All, IPv4, IPv6 int }
 
 // SaveMemory replaces the saved memory. If it fails, the old one stays.
 func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, encodeMemory(m)) }
@@ -120,7 +118,7 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	if format >= 2 {
 		m.UsualIPv6 = math.Float64frombits(order.Uint64(b[head1:]))
 		floor := func(i int) int { return int(int32(order.Uint32(b[head1+8+4*i:]))) }
-		m.Floors = Floors{floor(0), floor(1), floor(2)}
+		m.Floors = reach.Floors{All: floor(0), IPv4: floor(1), IPv6: floor(2)}
 		m.Served = time.Duration(order.Uint32(b[memoryHead-4:])) * time.Second
 	}
 	for _, count := range []float64{m.Usual, m.UsualIPv6, float64(min(m.Floors.All, m.Floors.IPv4, m.Floors.IPv6))} {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/reach"
 )
 
 var sampleMemory = Memory{
@@ -220,7 +221,7 @@ func TestFormat2KeepsTheFloorsAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
 	want.Served = 3 * time.Hour
-	want.UsualIPv6, want.Floors = 900.25, Floors{All: 7000, IPv4: 6500, IPv6: 600}
+	want.UsualIPv6, want.Floors = 900.25, reach.Floors{All: 7000, IPv4: 6500, IPv6: 600}
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")

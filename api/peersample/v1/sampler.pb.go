@@ -930,9 +930,9 @@ func (x *StatusResponse) GetServiceKey() string {
 // Signs that the promises are at risk, though the node may serve.
 type Warnings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The floor is under half of the live prefixes.
+	// The floor is under 70% of the live prefixes.
 	FloorTooLow bool `protobuf:"varint,1,opt,name=floor_too_low,json=floorTooLow,proto3" json:"floor_too_low,omitempty"`
-	// The floor is over 85% of the live prefixes.
+	// The floor is over 90% of the live prefixes.
 	FloorTooHigh bool `protobuf:"varint,2,opt,name=floor_too_high,json=floorTooHigh,proto3" json:"floor_too_high,omitempty"`
 	// Far more gossip arrives than an honest network sends.
 	Flood bool `protobuf:"varint,3,opt,name=flood,proto3" json:"flood,omitempty"`

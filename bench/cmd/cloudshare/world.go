@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tessellate/peersample/internal/asmap"
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/keyed"
 	"github.com/tessellate/peersample/internal/prefix"
 )
@@ -50,5 +51,5 @@ func newWorld(m *asmap.Map, net *internet, honest []prefix.Host, rng *rand.Rand)
 }
 
 func floorOf(rules prefix.Rules, honest []prefix.Host) int {
-	return count(rules, honest).groups() * 2 / 3
+	return core.RightFloor(count(rules, honest).groups())
 }

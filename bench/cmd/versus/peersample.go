@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/udp"
 )
 
@@ -35,7 +36,7 @@ func (s *peersampleSystem) start(ctx context.Context, index int, m *meter) (node
 		Network:     "versus",
 		Seeds:       s.seeds,
 		Private:     true,
-		MinPrefixes: s.layout.prefixes * 2 / 3,
+		MinPrefixes: core.RightFloor(s.layout.prefixes),
 		Transport:   meteredTransport{socket, m},
 		Logger:      slog.New(slog.DiscardHandler),
 	})

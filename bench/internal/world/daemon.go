@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
@@ -33,7 +34,7 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock")}
 	args := append([]string{
 		o.Program, "run", "--network", networkName, "--private", "--ipv4-prefix", strconv.Itoa(prefixBits),
-		"--min-prefixes", strconv.Itoa(o.Prefixes * 2 / 3),
+		"--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
 		"--listen", "127.255.254.1:0", "--state", dir, "--api", d.API, "--log-level", "error",
 	}, o.Args...)
 	for seed := range 8 {

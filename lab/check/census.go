@@ -148,13 +148,23 @@ func (c *census) panel(hosts int) (nodes []int) {
 	return nodes
 }
 
-// shares returns each node's part of its prefix at t, or zero if it is not live:
-// /24s share equally, then their addresses, then their ports. It also counts
-// the live prefixes.
-func (c *census) shares(t time.Duration) (shares []float64, live int) {
-	shares, live = c.ownShares(t)
+// sharing is a way of dividing a prefix's samples among its hosts.
+type sharing uint8
+
+const (
+	// bySubnet: its /24s share equally, then their addresses, then their ports.
+	bySubnet sharing = iota
+	// byHost: all its hosts share equally, the fakes too.
+	byHost
+	sharings
+)
+
+// shares returns each node's part of its prefix at t, or zero if it is not live.
+// It also counts the live prefixes.
+func (c *census) shares(t time.Duration, way sharing) (shares []float64, live int) {
+	shares, live = c.ownShares(t, way)
 	for k, other := range c.others {
-		more, _ := other.ownShares(t)
+		more, _ := other.ownShares(t, way)
 		for i := range shares {
 			shares[i] += (more[i] - shares[i]) / float64(k+2)
 		}
@@ -162,30 +172,37 @@ func (c *census) shares(t time.Duration) (shares []float64, live int) {
 	return shares, live
 }
 
-func (c *census) ownShares(t time.Duration) (shares []float64, live int) {
+func (c *census) ownShares(t time.Duration, way sharing) (shares []float64, live int) {
 	nodes := c.world.Nodes
-	subnets, addresses, ports := make([]int32, len(c.beside)), make([]int32, c.subnets), make([]int32, c.addresses)
-	shares, live = make([]float64, len(nodes)), c.elsewhere
+	isLive := func(i int) bool { return i >= len(nodes) || !nodes[i].Unreachable && anyHolds(nodes[i].Up, t) }
+	// These count the live hosts and /24s of each prefix, the addresses of each /24, and the ports of each address.
+	hosts, subnets := make([]int32, len(c.beside)), make([]int32, len(c.beside))
+	addresses, ports := make([]int32, c.subnets), make([]int32, c.addresses)
+	live = c.elsewhere
 	for i, m := range c.members {
-		if i < len(nodes) {
-			if nodes[i].Unreachable || !anyHolds(nodes[i].Up, t) {
-				continue
-			}
-			shares[i] = 1
-		}
-		if ports[m.address]++; ports[m.address] > 1 {
+		if !isLive(i) {
 			continue
 		}
-		if addresses[m.subnet]++; addresses[m.subnet] > 1 {
-			continue
-		}
-		if subnets[m.prefix]++; subnets[m.prefix] == 1 {
+		if hosts[m.prefix] == 0 {
 			live++
 		}
+		if addresses[m.subnet] == 0 {
+			subnets[m.prefix]++
+		}
+		if ports[m.address] == 0 {
+			addresses[m.subnet]++
+		}
+		hosts[m.prefix]++
+		ports[m.address]++
 	}
+	shares = make([]float64, len(nodes))
 	for i, m := range c.members[:len(nodes)] {
-		if shares[i] > 0 {
-			shares[i] /= float64(subnets[m.prefix]) * float64(addresses[m.subnet]) * float64(ports[m.address])
+		switch {
+		case !isLive(i):
+		case way == byHost:
+			shares[i] = 1 / float64(hosts[m.prefix])
+		default:
+			shares[i] = 1 / (float64(subnets[m.prefix]) * float64(addresses[m.subnet]) * float64(ports[m.address]))
 		}
 	}
 	return shares, live
@@ -195,7 +212,7 @@ func (c *census) ownShares(t time.Duration) (shares []float64, live int) {
 func (c *census) crowds() []float64 {
 	crowds := slices.Repeat([]float64{1}, len(c.world.Nodes))
 	for t := time.Duration(0); t < c.world.Duration; t += time.Minute {
-		shares, _ := c.shares(t)
+		shares, _ := c.shares(t, bySubnet)
 		for i, share := range shares {
 			if share > 0 {
 				crowds[i] = max(crowds[i], 1/share)

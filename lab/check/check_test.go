@@ -256,8 +256,46 @@ func TestNeighbourIsDueItsSubnet(t *testing.T) {
 		fake.Lo += uint64((1+i%3)<<8 + i)
 		w.Fakes = append(w.Fakes, fake)
 	}
-	if shares, live := newCensus(w, newDirectory(w)).shares(0); shares[0] != 0.25 || live != 1 {
+	if shares, live := newCensus(w, newDirectory(w)).shares(0, bySubnet); shares[0] != 0.25 || live != 1 {
 		t.Errorf("share %v of %d prefixes", shares[0], live)
+	}
+}
+
+func TestStarvedNodeIsListedWithItsDueEachWay(t *testing.T) {
+	// 24 clients take 230,400 samples in 2 minutes, of about 450 prefixes.
+	const prefixDue = 512.0
+	for name, c := range map[string]struct {
+		// The starved node shares its address with so many, and its prefix with so many other /24s.
+		ports, subnets int
+		owed           int
+	}{
+		"few in all":            {ports: 9, subnets: 2, owed: 1},
+		"alone in its /24":      {ports: 1, subnets: 9, owed: 1},
+		"too many for each way": {ports: 50, subnets: 50, owed: 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := flatWorld(800, 200*sec)
+			starved := prefix.V4(50<<24|1, 1)
+			add := func(h prefix.Host) { w.Nodes = append(w.Nodes, Node{Host: h, Up: []Span{{0, Forever}}}) }
+			w.Nodes[0].Host = starved
+			for i := 1; i < c.ports; i++ {
+				add(prefix.V4(50<<24|1, uint16(1+i)))
+			}
+			for i := range c.subnets {
+				add(prefix.V4(uint32(50<<24|(1+i)<<8|1), 1))
+			}
+			d := newIdeal(w)
+			d.tamper = func(_ int, _ time.Duration, a *act) { a.shun = starved }
+			s := summarize(t, w, d.part(0, 1, 24))
+			if s.StarvedNodes != 1 || s.StarvedThoughOwed != c.owed || s.ExitStatus() != 1 {
+				t.Fatalf("%d of the starved are owed:\n%s", s.StarvedThoughOwed, printed(s))
+			}
+			f := s.Verdicts[3].Failures[0]
+			wantBySubnet, wantByHost := prefixDue/float64(c.ports*(1+c.subnets)), prefixDue/float64(c.ports+c.subnets)
+			if math.Abs(*f.Due/wantBySubnet-1) > 0.05 || math.Abs(*f.EvenDue/wantByHost-1) > 0.05 {
+				t.Errorf("want %.1f by /24 and %.1f evenly: %s", wantBySubnet, wantByHost, f.Text)
+			}
+		})
 	}
 }
 

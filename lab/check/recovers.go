@@ -66,13 +66,17 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 		}
 	}
 	detail := fmt.Sprintf("slowest start %.1fs (%s); ", s.MaxRecoverySeconds, slowest.limit())
+	starved := fmt.Sprintf("%d nodes starved", s.StarvedNodes)
+	if s.StarvedNodes > 0 {
+		starved += fmt.Sprintf(" (%d of them due %d samples by /24 or evenly)", s.StarvedThoughOwed, owedDue)
+	}
 	switch {
 	case !waits.judged:
 		return v.close(false, detail+fmt.Sprintf("longest wait to be sampled %.0fs, in a run too short to pass the limit of 120s", s.LongestUnseenSeconds))
 	case r.endsTooSoon():
-		return v.close(false, detail+fmt.Sprintf("%d nodes starved, but the run ends within 2 minutes of a split", s.StarvedNodes))
+		return v.close(false, detail+starved+", but the run ends within 2 minutes of a split")
 	}
-	return v.close(true, detail+fmt.Sprintf("%d nodes starved, longest wait %.0fs (limit 120s)", s.StarvedNodes, s.LongestUnseenSeconds))
+	return v.close(true, detail+fmt.Sprintf("%s, longest wait %.0fs (limit 120s)", starved, s.LongestUnseenSeconds))
 }
 
 // limit says for people how long after the node's own start it had to serve.

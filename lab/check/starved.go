@@ -2,8 +2,13 @@ package check
 
 import "time"
 
-// sureDue is the due, in MaxUnseen, from which chance does not explain a starved node.
-const sureDue = 20
+// These only sort the starved nodes. Each of them breaks the promise, however little it was due.
+const (
+	// sureDue is the due, in MaxUnseen, from which chance does not explain a starved node.
+	sureDue = 20
+	// owedDue under one way of sharing leaves sureDue, if only half of a prefix is shared in that way.
+	owedDue = 2 * sureDue
+)
 
 // waits is how long nodes went unsampled after a start, by its cause.
 type waits struct {
@@ -17,7 +22,11 @@ type waits struct {
 // judgeStarved follows each reachable node's time since it was last sampled.
 // A sighting is known only to the second, so every wait is rounded up.
 func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
-	starved, dues := make(map[int]bool), dueFinder{run: r, shares: map[int][]float32{}}
+	starved := make(map[int]bool)
+	var dues [sharings]dueFinder
+	for way := range sharings {
+		dues[way] = dueFinder{run: r, way: way, shares: map[int][]float32{}}
+	}
 	for _, row := range r.rows {
 		if r.world.Nodes[row.Node].Unreachable {
 			continue
@@ -44,12 +53,17 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 			if !r.settled(row.Node) {
 				s.Suspects = append(s.Suspects, row.Node)
 			}
-			due := dues.during(row.Node, worst)
+			due, evenDue := dues[bySubnet].during(row.Node, worst), dues[byHost].during(row.Node, worst)
 			if due >= sureDue {
 				s.StarvedThoughDue++
 			}
-			v.fail("starved", row.Node, worst, wait.Seconds(), "starved: no client received it in %s..%s (limit 120s), though due %.1f samples in 2 minutes",
-				stamp(worst.From), stamp(worst.To), due).Due = &due
+			if max(due, evenDue) >= owedDue {
+				s.StarvedThoughOwed++
+			}
+			f := v.fail("starved", row.Node, worst, wait.Seconds(),
+				"starved: no client received it in %s..%s (limit 120s); in 2 minutes it was due %.1f samples by /24, or %.1f evenly",
+				stamp(worst.From), stamp(worst.To), due, evenDue)
+			f.Due, f.EvenDue = &due, &evenDue
 		}
 	}
 	s.StarvedNodes = len(starved)
@@ -101,6 +115,7 @@ func (s sightings) follow(node int, stint Span, carried time.Duration) (first ti
 // dueFinder shares out the samples that were served, as run.accounts does.
 type dueFinder struct {
 	run *run
+	way sharing
 	// shares keeps, by bin, the part of all samples that each node was due.
 	shares map[int][]float32
 }
@@ -115,7 +130,7 @@ func (d *dueFinder) during(node int, span Span) (due float64) {
 			continue
 		}
 		if d.shares[i] == nil {
-			shares, live := d.run.census.shares(from + width/2)
+			shares, live := d.run.census.shares(from+width/2, d.way)
 			for _, share := range shares {
 				d.shares[i] = append(d.shares[i], float32(ratio(share, float64(live))))
 			}

@@ -65,8 +65,10 @@ type Summary struct {
 	MaxRecoverySeconds float64 `json:"max_recovery_seconds"`
 	Relapses           int     `json:"relapses"`
 	StarvedNodes       int     `json:"starved_nodes"`
-	// StarvedThoughDue counts those of them that were due 20 samples in 2 minutes.
-	StarvedThoughDue int `json:"starved_nodes_due_20"`
+	// StarvedThoughDue counts those of them that were due 20 samples in 2 minutes by /24,
+	// and StarvedThoughOwed those that were due 40 by /24, or evenly, or both.
+	StarvedThoughDue  int `json:"starved_nodes_due_20"`
+	StarvedThoughOwed int `json:"starved_nodes_due_40_either_way"`
 	// StarvedExact is false if missing sightings may have raised StarvedNodes. Suspects
 	// are those of them that Settle can decide. Unless AllSighted, waits are upper bounds.
 	StarvedExact         bool    `json:"starved_nodes_exact"`

@@ -51,8 +51,10 @@ type Failure struct {
 	From float64 `json:"from_seconds"`
 	To   float64 `json:"to_seconds"`
 	Text string  `json:"text"`
-	// Due is what a starved node should have got in 2 minutes of its wait.
-	Due *float64 `json:"due_samples,omitempty"`
+	// Due is what a starved node would have got in 2 minutes of its wait if its prefix
+	// were shared by /24, and EvenDue if it were shared evenly among its hosts.
+	Due     *float64 `json:"due_samples,omitempty"`
+	EvenDue *float64 `json:"even_due_samples,omitempty"`
 
 	severity float64
 }

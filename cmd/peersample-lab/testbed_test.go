@@ -138,8 +138,8 @@ func TestRealNetworks(t *testing.T) {
 		all.Go(func() { t.Run(name, test); <-running })
 	}
 	run("run under flood and faults", runUnderFloodAndFaults)
-	for _, gather := range []string{"0s", "100ms"} {
-		run("hosts paused, killed and missing, gather "+gather, func(t *testing.T) { hostsPausedKilledAndMissing(t, gather) })
+	for _, transport := range []string{"--gather 0s", "--gather 100ms", "--gather 100ms --relay"} {
+		run("hosts paused, killed and missing, "+transport, func(t *testing.T) { hostsPausedKilledAndMissing(t, strings.Fields(transport)) })
 	}
 	run("library node joins a devnet", libraryNodeJoinsADevnet)
 	run("wall clocks are stepped", wallClocksAreStepped)
@@ -196,7 +196,7 @@ func TestNoProcessOutlivesARun(t *testing.T) {
 	}
 }
 
-func hostsPausedKilledAndMissing(t *testing.T, gather string) {
+func hostsPausedKilledAndMissing(t *testing.T, transport []string) {
 	var hosts string
 	for _, h := range testbed.Loopback(4) {
 		hosts += h.String() + "\r\n"
@@ -212,8 +212,9 @@ fault = [
 ]`)
 	startAt := time.Now().Add(3 * time.Second).Truncate(time.Second)
 	host := func(i int) *lab {
-		return labCommand(t, dir, "host", "s.toml", "--hosts", "hosts.txt", "--index", strconv.Itoa(i),
-			"--start-at", startAt.Format(time.RFC3339), "--out", fmt.Sprint("out/", i), "--state", "state", "--gather", gather, "--keep", fmt.Sprint("keep/", i)).start()
+		args := []string{"host", "s.toml", "--hosts", "hosts.txt", "--index", strconv.Itoa(i), "--start-at", startAt.Format(time.RFC3339),
+			"--out", fmt.Sprint("out/", i), "--state", "state", "--keep", fmt.Sprint("keep/", i)}
+		return labCommand(t, dir, append(args, transport...)...).start()
 	}
 	running := []*lab{host(0), host(1), host(2)}
 	await(t, "a checkpoint", func() bool { return readAll(filepath.Join(dir, "out/2/part*.bin")) != "" })
@@ -251,6 +252,9 @@ fault = [
 	}
 	if len(s.HostRows) != 3 || s.HostRows[1].StallSeconds < 3 {
 		t.Errorf("the pause does not show in the hosts' health: %+v", s.HostRows)
+	}
+	if relayed := strings.Contains(output, "relayed by a third host"); relayed != slices.Contains(transport, "--relay") {
+		t.Errorf("relayed: %v\n%s", relayed, output)
 	}
 }
 

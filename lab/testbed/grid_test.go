@@ -69,6 +69,8 @@ func TestRelayedPacketsArriveOnceAndEveryHopIsCounted(t *testing.T) {
 
 // Of nine hosts, 1 and 3 are the corners between 0 and 4.
 func TestLettersGoRoundFailedHostsAndReturnToThem(t *testing.T) {
+	// A longer outage would cost nodes on other hosts their proof that enough prefixes answer.
+	const noticeWithin = 2500 * time.Millisecond
 	var now time.Duration
 	sites := newSitesWith(t, 9, &now, true)
 	from, to := sites[0].nodes[0], sites[4].nodes[0]
@@ -80,13 +82,12 @@ func TestLettersGoRoundFailedHostsAndReturnToThem(t *testing.T) {
 			for tick := range ticks {
 				for i, s := range sites {
 					if !slices.Contains(phase.failed, i) {
-						s.uplink.greet(tick)
-						s.uplink.step(now)
+						s.turnUplink(tick, now)
 					}
 				}
 			}
 		}
-		run(2 * lostTicks)
+		run(int(noticeWithin / uplinkTick))
 		link := &sites[0].routes.links[phase.via].sent
 		before := link.Load()
 		from.write(to.station.Addr, []byte("hello"))

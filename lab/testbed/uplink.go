@@ -81,11 +81,17 @@ func (h *host) runUplink(ctx context.Context) {
 	// Hosts take turns, or the network would get all their bursts at once.
 	phase := uplinkTick * time.Duration(h.Index) / time.Duration(len(h.Hosts))
 	for tick := 0; len(h.Hosts) > 1 && h.sleepUntil(ctx, (h.clock()-phase).Round(uplinkTick)+uplinkTick+phase); tick++ {
-		if h.clock() < 0 || h.Relay {
-			h.uplink.greet(tick)
-		}
-		h.uplink.step(h.clock())
+		h.turnUplink(tick, h.clock())
 	}
+}
+
+// turnUplink does the work of one tick. A host that relays greets for as long as it lives,
+// since the others take its silence for a failure.
+func (h *host) turnUplink(tick int, now time.Duration) {
+	if now < 0 || h.Relay {
+		h.uplink.greet(tick)
+	}
+	h.uplink.step(now)
 }
 
 // greeting is an empty letter to nobody.

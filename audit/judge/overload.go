@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -29,6 +30,25 @@ func (n *node) frozenFor(s span) float64 {
 		frozen += (1 - o.share) * max(0, min(s.to, o.to)-max(s.from, o.from))
 	}
 	return frozen
+}
+
+// surePolls gives how many polls reach the node in a span, wherever in the second its client's
+// ticks fall. Samples come in whole rounds, so no node can owe more than these.
+func (n *node) surePolls(s span) float64 {
+	running := []span{s}
+	for _, o := range n.overloads {
+		for turn := o.from; o.share < 1 && turn < min(o.to, s.to); turn += starvedCycle {
+			running = without(running, span{turn + o.share*starvedCycle, min(turn+starvedCycle, o.to)})
+		}
+	}
+	polls := 0.0
+	for _, run := range running {
+		polls += math.Floor((run.to - run.from) / pollInterval)
+		if run.from > s.from {
+			polls++ // one has waited through the freeze
+		}
+	}
+	return polls
 }
 
 // servesOverloaded allows no refusal under overload, from 60 s after the node's start.
@@ -63,7 +83,7 @@ func (r *run) servesOverloaded() *Verdict {
 // others, in each minute. If every honest node kept under two thirds, attackers in
 // 10% of the prefixes would have about 15% of the samples.
 func (r *run) looksAlive() *Verdict {
-	const window, step = 60.0, 10.0
+	const window, step, leastShare = 60.0, 10.0, 2.0 / 3
 	v := newVerdict("overloaded nodes look alive")
 	returned := r.returned()
 	for _, n := range r.nodes {
@@ -87,7 +107,7 @@ func (r *run) looksAlive() *Verdict {
 				}
 				v.Checked++
 				share := float64(len(within(returned[n.address], w))*quiet) / float64(sum)
-				if lowest = min(lowest, share); share < minReach {
+				if lowest = min(lowest, share); share < leastShare {
 					v.fail(n, from, "(%s) was returned %.0f%% as often as a quiet node in the next minute", o.name, 100*share)
 				}
 			}

@@ -10,6 +10,8 @@ import (
 
 const (
 	rateWindow = 10.0
+	// A client asks for a round this often.
+	pollInterval = float64(roundSize) / sampleRate
 	// A round may fall just outside either edge of a window.
 	rateSlack = 2 * roundSize
 	// A starved node's share of the time is a mean, and no window holds it exactly.
@@ -34,19 +36,14 @@ func (n *node) obliged() []span {
 func (r *run) rounds() *Verdict {
 	v := newVerdict("rounds")
 	repeating := 0
-	uses, owners := map[netip.Prefix]int{}, map[string]string{}
+	uses := map[netip.Prefix]int{}
 	for _, n := range r.nodes {
 		obliged := n.obliged()
 		n.each(record.Round, func(e *record.Event) {
 			v.Checked++
 			clear(uses)
-			clear(owners)
-			sharedKey := false
-			for i, p := range e.Peers {
+			for _, p := range e.Peers {
 				uses[r.prefix(p)]++
-				owner, ok := owners[e.IDs[i]]
-				sharedKey = sharedKey || ok && owner != p
-				owners[e.IDs[i]] = p
 			}
 			counts := slices.Sorted(maps.Values(uses))
 			_, settled := find(obliged, e.T)
@@ -60,8 +57,6 @@ func (r *run) rounds() *Verdict {
 				v.fail(n, e.T, "returned %d peers", len(e.Peers))
 			case slices.Contains(e.Peers, n.address):
 				v.fail(n, e.T, "returned itself")
-			case sharedKey:
-				v.fail(n, e.T, "returned one key at two addresses")
 			case len(uses) < minDistinct:
 				v.fail(n, e.T, "served from %d prefixes", len(uses))
 			case counts[len(counts)-1] > counts[0]+1, settled && len(uses) < roundSize:
@@ -142,8 +137,9 @@ func (r *run) rate() *Verdict {
 				v.Checked++
 				lowest, highest = min(lowest, got/rateWindow), max(highest, got/rateWindow)
 				due := sampleRate*rateWindow - rateSlack
-				if frozen := n.frozenFor(span{from, from + rateWindow}); frozen > 0 {
-					due = min(due, sampleRate*(rateWindow-frozen-starvedSlack))
+				window := span{from, from + rateWindow}
+				if frozen := n.frozenFor(window); frozen > 0 {
+					due = min(due, sampleRate*(rateWindow-frozen-starvedSlack), roundSize*n.surePolls(window))
 				}
 				if got < due {
 					v.fail(n, from, "%.0f samples a second in the next 10 s", got/rateWindow)

@@ -17,8 +17,8 @@ import (
 // prefixes, and the judge counts them as hostile: numbers must buy them nothing.
 const (
 	seeds          = 3
-	loners         = 36 // each alone in its /16
-	markedPrefixes = 4
+	loners         = 63 // each alone in its /16
+	markedPrefixes = 7
 	founders       = loners + 3*markedPrefixes
 	daemons        = founders + 2 // two newcomers
 
@@ -26,7 +26,9 @@ const (
 	pollInterval = 250 * time.Millisecond
 	greedyEvery  = 25 // one daemon in so many is asked ten times as often
 	deafEvery    = 5  // and one in so many has a stream that is never read
-	minPrefixes  = 26
+	// The floor is four fifths of the prefixes. There are so many that the
+	// faults, outside the freeze, never take away more than an eighth.
+	minPrefixes = (loners + markedPrefixes) * 4 / 5
 )
 
 // aheads are the look-aheads of the daemons' streams, in turn, in seconds.
@@ -103,7 +105,7 @@ func plan() [daemons][]step {
 	restart(70, 5, syscall.SIGKILL, "good", 3, 4)
 	restart(76, 40, syscall.SIGKILL, "good", 5)
 	restart(80, 5, syscall.SIGKILL, "empty", 6, 0)
-	restart(90, 5, syscall.SIGKILL, "damaged", 7, 36)
+	restart(90, 5, syscall.SIGKILL, "damaged", 7, loners)
 	restart(100, 5, syscall.SIGKILL, "truncated", 8)
 	restart(105, 5, syscall.SIGKILL, "damaged-key", 9)
 	restart(110, 5, syscall.SIGTERM, "good", 10, 1)
@@ -122,9 +124,8 @@ func plan() [daemons][]step {
 	add(140, start("empty"), founders, founders+1)
 
 	// Every seed is among the frozen, and one of the rest restarts meanwhile.
-	for i := range 20 {
-		freeze(freezeFrom, freezeTo, i)
-	}
+	freeze(freezeFrom, freezeTo, between(0, 20)...)
+	freeze(freezeFrom, freezeTo, between(40, 55)...)
 	restart(255, 3, syscall.SIGKILL, "good", 22)
 
 	// Every daemon dies at once, and returns within 5 s.

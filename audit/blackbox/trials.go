@@ -46,7 +46,7 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 // Two more daemons have their API misused.
 func overloadTrial() *trial {
 	const founding, from, joining, to = 46, 80, 110, 340
-	t := newTrial(18946, founding+len(burdens), 30)
+	t := newTrial(18946, founding+len(burdens), 37)
 	t.mark(40, 41, 42, 43)
 	t.launch(0, between(0, founding)...)
 	t.add(from, hog(to-from), 4, 5)
@@ -65,7 +65,7 @@ func shrinkTrial() *trial {
 	const (
 		founding, left = 72, 28 // less the two seeds
 		loss, accept   = 80, 210
-		right, low     = 48, 17
+		right, low     = 58, 21
 		early, late    = founding, founding + 1
 	)
 	t := newTrial(18948, founding+2, right)
@@ -122,9 +122,9 @@ func erodeTrial() *trial {
 
 // seedsTrial has no seed from 80 s to 280 s.
 func seedsTrial() *trial {
-	const founding, gone, blackout, back = 44, 80, 190, 280
-	t := newTrial(18950, founding+4, 29)
-	t.mark(40, 41, 42)
+	const founding, gone, blackout, back = 64, 80, 190, 280
+	t := newTrial(18950, founding+4, 52)
+	t.mark(40, 41, 42, 43)
 	t.launch(0, between(0, founding)...)
 	t.add(gone, stop(syscall.SIGKILL), 0, 1, 2)
 	t.add(back, start("good"), 0)
@@ -143,7 +143,7 @@ func seedsTrial() *trial {
 		t.add(90, start("empty"), newcomer)
 	}
 
-	// Two thirds of the daemons die at once, and have only their disks to come back with.
+	// Most of the daemons die at once, and have only their disks to come back with.
 	for i := 14; i < founding; i++ {
 		t.restart(blackout+float64(i)/100, syscall.SIGKILL, "good", i)
 	}
@@ -157,19 +157,20 @@ func seedsTrial() *trial {
 }
 
 // launchTrial starts under the floor, and later loses a quarter of its daemons for a while.
+// That stops all but four, which would rather go on and have a floor of two thirds.
 func launchTrial() *trial {
-	const all, early = 40, 16
-	t := newTrial(18952, all, 26)
-	t.require(34, 4, 5, 20, 21)
+	const all, early, right = 40, 16, 32
+	t := newTrial(18952, all, right)
+	t.require(26, 4, 5, 20, 21)
 	t.require(46, 6, 22)
 	t.launch(0, between(0, early)...)
 	t.launch(90, between(early, all)...)
 	t.add(120, resetReach, 6)
 	t.add(160, setFloor(50), 8)
 	t.add(160, reload(50), 9)
-	t.add(170, reload(26), 10)
+	t.add(170, reload(right), 10)
 	t.add(170, reloadBadFile(50), 11)
-	t.add(200, reload(26), 8)
+	t.add(200, reload(right), 8)
 	t.add(220, stop(syscall.SIGKILL), between(30, all)...)
 	t.restart(250, syscall.SIGKILL, "good", 5, 7)
 	t.add(330, start("good"), between(30, all)...)

@@ -13,7 +13,7 @@ const (
 	// The usual size is learned in the first 45 s of serving. A record shows serving only to the second.
 	learningTime = 55
 	// Live prefixes are an estimate, so a count within this share of the required ones is not judged.
-	requiredMargin = reachMargin / minReach
+	requiredMargin = 0.075
 	// A shorter trouble, such as a mass restart, excuses only those who were up to see it begin.
 	shortestExcuse = 10.0
 	// Peers still call a node that ran for knownAfter, and has been down for under knownFor.
@@ -29,7 +29,7 @@ type second struct {
 
 func (s second) required(usual float64) float64 { return max(s.floor, minReach*usual) }
 
-func (s second) reach(usual float64) float64 { return min(1, s.live/max(1, s.floor/minReach, usual)) }
+func (s second) reach(usual float64) float64 { return min(1, s.live/max(1, s.floor/floorShare, usual)) }
 
 func (s second) mustRefuse() bool { return s.live <= (1-requiredMargin)*s.required(s.leastUsual) }
 
@@ -105,7 +105,7 @@ func (r *run) findDuties() {
 func (l *life) keptMemory() bool { return l.disk == "good" }
 
 // learnUsual bounds the usual size by what was live in the node's first seconds of serving.
-// A lost memory, reset-reach and a lower floor begin that afresh. No run is long enough for it to rise or fade.
+// A lost memory, reset-reach and a new floor begin that afresh. No run is long enough for it to rise or fade.
 func (n *node) learnUsual() {
 	forgets, starts, serves := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	for _, l := range n.lives {
@@ -119,7 +119,7 @@ func (n *node) learnUsual() {
 	for i := range n.seconds {
 		s := &n.seconds[i]
 		switch {
-		case forgets[i] || i > 0 && s.floor < n.seconds[i-1].floor:
+		case forgets[i] || i > 0 && s.floor != n.seconds[i-1].floor:
 			served, least, most = 0, forever, 0
 		case starts[i] && served < learningTime:
 			served = 0

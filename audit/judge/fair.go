@@ -23,14 +23,14 @@ func (t tally) limit() float64 {
 	return max(maxShare, mean+deviations*math.Sqrt(mean*(1-mean)*samplesPerDraw/float64(t.evidence)))
 }
 
-// totals gives, for each second from origin, the node's kept samples before it.
-func (r *run) totals(n *node, origin float64, keep func(t float64) bool) []tally {
-	sums := make([]tally, int(r.end-origin)+2)
+// totals gives, for each second from the start of a span, the node's samples in the span before it.
+func (r *run) totals(n *node, during span) []tally {
+	sums := make([]tally, int(r.end-during.from)+2)
 	n.each(record.Round, func(e *record.Event) {
-		if e.T < origin || !keep(e.T) {
+		if !during.has(e.T) {
 			return
 		}
-		second := &sums[int(e.T-origin)+1]
+		second := &sums[int(e.T-during.from)+1]
 		second.all += len(e.Peers)
 		for _, p := range e.Peers {
 			if r.hostile(p) {
@@ -45,23 +45,16 @@ func (r *run) totals(n *node, origin float64, keep func(t float64) bool) []tally
 	return sums
 }
 
-// fair slides a window over each node's samples. Those served inside its splits
-// count only in windows that are full enough to need no allowance.
+// fair slides a window over every sample that each node served, in a split or not.
 func (r *run) fair() *Verdict {
 	v := newVerdict("fair")
-	var whole, inSplits tally
-	worst, worstWithSplits := 0.0, 0.0
+	var whole tally
+	worst := 0.0
 	for _, n := range r.nodes {
-		sums := r.totals(n, 0, func(t float64) bool { _, cut := find(n.cuts, t); return !cut })
-		every := r.totals(n, 0, func(float64) bool { return true })
+		sums := r.totals(n, span{0, forever})
 		last := len(sums) - 1
 		for to := 1; to < last+fairWindow; to++ {
 			from := max(0, to-fairWindow)
-			if w := every[min(to, last)].minus(every[from]); w.all > 0 && w.limit() == maxShare {
-				if worstWithSplits = max(worstWithSplits, w.share()); w.share() > maxShare && len(n.cuts) > 0 {
-					v.fail(n, float64(to), "%.1f%% hostile of %d samples since %ds, those in splits included", 100*w.share(), w.all, from)
-				}
-			}
 			w := sums[min(to, last)].minus(sums[from])
 			if w.all == 0 {
 				continue
@@ -74,15 +67,9 @@ func (r *run) fair() *Verdict {
 				v.fail(n, float64(to), "%.1f%% hostile of %d samples since %ds (limit %.1f%%)", 100*w.share(), w.all, from, 100*w.limit())
 			}
 		}
-		left := every[last].minus(sums[last])
 		whole.all, whole.hostile = whole.all+sums[last].all, whole.hostile+sums[last].hostile
-		inSplits.all, inSplits.hostile = inSplits.all+left.all, inSplits.hostile+left.hostile
 	}
 	v.notef("mean %.2f%% of %d samples; worst window without allowance %.2f%%", 100*whole.share(), whole.all, 100*worst)
-	if inSplits.all > 0 {
-		v.notef("%d samples inside splits, %.1f%% hostile; with them the worst window is %.2f%%",
-			inSplits.all, 100*inSplits.share(), 100*worstWithSplits)
-	}
 	return v
 }
 
@@ -92,7 +79,7 @@ func (r *run) fairAtOnce() *Verdict {
 	v := newVerdict("refuses until fair")
 	for _, n := range r.nodes {
 		for _, s := range n.undisturbed(n.running()) {
-			sums := r.totals(n, s.from, s.has)
+			sums := r.totals(n, s)
 			var worst tally
 			for _, w := range sums[:min(len(sums), fairWindow+1)] {
 				if w.all > 0 && (worst.all == 0 || w.share()-w.limit() > worst.share()-worst.limit()) {

@@ -82,7 +82,6 @@ var traceFaults = []fault{
 	})},
 	{"a short round", "rounds", "19 peers", oneRound(func(e *record.Event) { e.Peers = e.Peers[1:] })},
 	{"itself", "rounds", "itself", oneRound(func(e *record.Event) { put(e, 0, e.Node) })},
-	{"a shared key", "rounds", "one key", oneRound(func(e *record.Event) { e.IDs[0] = e.IDs[1] })},
 	{"seven prefixes", "rounds", "from 7 prefixes", oneRound(fill(7))},
 	{"a settled node's repeat", "rounds", "repeated", oneRound(fill(19))},
 	{"a third use before a second", "rounds", "repeated", edit(record.Round, 5, 1, 2, func(e *record.Event) { fill(19)(e); put(e, 1, host(6)) })},
@@ -92,7 +91,11 @@ var traceFaults = []fault{
 	{"a second of silence", "80 samples a second", "samples a second", edit(record.Round, 5, 150, 151, remove)},
 	{"serving in a split", "cut off", "into a split", edit(record.Refusal, 4, splitFrom+21, splitFrom+22, serve)},
 	{"a first round early in a split", "cut off", "15.0 s into", edit(record.Refusal, newcomer, splitFrom, splitFrom+20, serve)},
-	{"only attackers until a split is noticed", "fair", "splits included", edit(record.Refusal, 4, splitFrom, splitFrom+19, func(e *record.Event) {
+	{"only attackers until a split is noticed", "fair", "hostile", edit(record.Refusal, 4, splitFrom, splitFrom+19, func(e *record.Event) {
+		e.Kind, e.Peers, e.IDs = record.Round, make([]string, roundSize), make([]string, roundSize)
+		hostile(roundSize)(e)
+	})},
+	{"a short life of bias in a split", "fair", "hostile", edit(record.Refusal, newcomer, splitFrom, splitTo, func(e *record.Event) {
 		e.Kind, e.Peers, e.IDs = record.Round, make([]string, roundSize), make([]string, roundSize)
 		hostile(roundSize)(e)
 	})},

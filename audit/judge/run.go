@@ -23,7 +23,9 @@ const (
 	minDistinct  = 8
 	recoveryTime = 60.0
 	maxUnseen    = 120.0
-	minReach     = 2.0 / 3
+	// The right floor is floorShare of the network, and a node also requires minReach of its usual size.
+	floorShare = 4.0 / 5
+	minReach   = 2.0 / 3
 )
 
 var forever = math.Inf(1)

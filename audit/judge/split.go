@@ -10,11 +10,9 @@ import (
 
 const (
 	// A side that keeps this much of the network is excused from nothing.
-	wholeReach = 0.9
+	wholeReach = 7.0 / 8
 	// The time to refuse, which docs/judging.md gives.
 	cutOffTime = 20.0
-	// A node's estimate of its reach is noisy, so only a clear shortfall must be refused.
-	reachMargin = 0.05
 )
 
 type split struct {
@@ -90,14 +88,14 @@ func (r *run) reach(s span) map[*node]float64 {
 	return reach
 }
 
-// cutOff checks that every node refuses in a split that hides over a third of the network,
+// cutOff checks that every node refuses in a split that hides clearly over a fifth of the network,
 // which the floor forbids. A process that starts inside it may serve no round at all.
 func (r *run) cutOff() *Verdict {
 	v := newVerdict("cut off")
 	slowest, reasons := 0.0, map[string]int{}
 	for _, s := range r.splits {
 		for _, n := range r.nodes {
-			if s.reach[n] > minReach-reachMargin {
+			if s.reach[n] > (1-requiredMargin)*floorShare {
 				continue
 			}
 			for _, e := range n.answers(s.span) {

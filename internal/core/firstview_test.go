@@ -1,11 +1,12 @@
 package core
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -130,33 +131,20 @@ func TestFirstViewFollowsAMemoryThatGrowsDuringTheWait(t *testing.T) {
 	}
 }
 
-func TestFirstViewWaitsOnlyAsLongAsItsAnswersAreMissing(t *testing.T) {
+// After a launch or a heal every node draws its view at the same time.
+func TestNewViewIsDrawnAtThreeTimesTheUsualPace(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct {
-		slowOneIn   int
-		least, most time.Duration
-	}{{lastPrefix, 1250 * time.Millisecond, 1500 * time.Millisecond}, {6, 3 * time.Second, 3750 * time.Millisecond}} {
-		for seed := range uint64(4) {
-			s := newSiege(t, 2000, seed)
-			s.honest = func(i int, request, _ *wire.Packet) time.Duration {
-				if request.Flags&wire.Seat != 0 && i%c.slowOneIn == 0 {
-					return 3 * time.Second
-				}
-				return 0
-			}
-			s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{}})
-			s.passUntil(true, 20*time.Second)
-			// Its memory is then known to be complete, so only the answers hold up its next view.
-			s.victim.gate.Restart(s.now)
-			var took time.Duration
-			s.each = func() {
-				if s.victim.gate.Phase() == reach.Filling {
-					took += Step
-				}
-			}
-			if s.passUntil(true, 20*time.Second); took < c.least || took > c.most {
-				t.Errorf("siege %d: with one in %d slow, the view took %v", seed, c.slowOneIn, took)
-			}
+	s := newSiege(t, 2000, 1)
+	s.join(Config{})
+	seats := map[Instant]int{}
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Challenge && p.Flags&wire.Seat != 0 {
+			seats[s.now/time.Second]++
 		}
+	}
+	s.passUntil(true, time.Minute)
+	s.pass(time.Minute)
+	if most := slices.Max(slices.Collect(maps.Values(seats))); most < 2*DefaultDraws || most > 4*DefaultDraws {
+		t.Errorf("it sent %d challenges for seats in its busiest second", most)
 	}
 }

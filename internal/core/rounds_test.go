@@ -392,15 +392,11 @@ func TestContestsAreRareOutsideACrowd(t *testing.T) {
 	} {
 		s := newSiege(t, 200, 1)
 		s.settle(Config{})
-		s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
-			if request.Kind == wire.Pull {
-				var hosts []prefix.Host
-				for i := range s.hostile {
-					hosts = append(hosts, c.caller(public(i), s.random.IntN(250)))
-				}
-				reply.Tips, reply.Flags = wire.AppendTips(nil, hosts), 0
+		s.each = func() {
+			for i := range s.hostile {
+				caller := c.caller(public(i), s.random.IntN(250))
+				s.victim.push(caller, wire.Announce, caller)
 			}
-			return 0
 		}
 		s.pass(2 * time.Minute)
 		before := s.victim.status().Counters

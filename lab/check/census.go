@@ -156,7 +156,8 @@ const (
 	bySubnet sharing = iota
 	// byHost: all its hosts share equally, the fakes too.
 	byHost
-	sharings
+	// bothWays, which is how nodes share: half of the samples in each way.
+	bothWays
 )
 
 // shares returns each node's part of its prefix at t, or zero if it is not live.
@@ -197,13 +198,12 @@ func (c *census) ownShares(t time.Duration, way sharing) (shares []float64, live
 	}
 	shares = make([]float64, len(nodes))
 	for i, m := range c.members[:len(nodes)] {
-		switch {
-		case !isLive(i):
-		case way == byHost:
-			shares[i] = 1 / float64(hosts[m.prefix])
-		default:
-			shares[i] = 1 / (float64(subnets[m.prefix]) * float64(addresses[m.subnet]) * float64(ports[m.address]))
+		if !isLive(i) {
+			continue
 		}
+		nested := 1 / (float64(subnets[m.prefix]) * float64(addresses[m.subnet]) * float64(ports[m.address]))
+		even := 1 / float64(hosts[m.prefix])
+		shares[i] = [...]float64{bySubnet: nested, byHost: even, bothWays: (nested + even) / 2}[way]
 	}
 	return shares, live
 }
@@ -212,7 +212,7 @@ func (c *census) ownShares(t time.Duration, way sharing) (shares []float64, live
 func (c *census) crowds() []float64 {
 	crowds := slices.Repeat([]float64{1}, len(c.world.Nodes))
 	for t := time.Duration(0); t < c.world.Duration; t += time.Minute {
-		shares, _ := c.shares(t, bySubnet)
+		shares, _ := c.shares(t, bothWays)
 		for i, share := range shares {
 			if share > 0 {
 				crowds[i] = max(crowds[i], 1/share)

@@ -248,7 +248,7 @@ func TestSkewAndDepartedPeersShow(t *testing.T) {
 	}
 }
 
-func TestNeighbourIsDueItsSubnet(t *testing.T) {
+func TestNeighboursDueUnderEachWayOfSharing(t *testing.T) {
 	w := flatWorld(2, time.Minute)
 	w.Nodes = w.Nodes[:1]
 	for i := range 30 { // in three other /24s
@@ -256,8 +256,10 @@ func TestNeighbourIsDueItsSubnet(t *testing.T) {
 		fake.Lo += uint64((1+i%3)<<8 + i)
 		w.Fakes = append(w.Fakes, fake)
 	}
-	if shares, live := newCensus(w, newDirectory(w)).shares(0, bySubnet); shares[0] != 0.25 || live != 1 {
-		t.Errorf("share %v of %d prefixes", shares[0], live)
+	for way, want := range map[sharing]float64{bySubnet: 1.0 / 4, byHost: 1.0 / 31, bothWays: 35.0 / 248} {
+		if shares, live := newCensus(w, newDirectory(w)).shares(0, way); math.Abs(shares[0]-want) > 1e-9 || live != 1 {
+			t.Errorf("way %d: share %v of %d prefixes, want %v of 1", way, shares[0], live, want)
+		}
 	}
 }
 

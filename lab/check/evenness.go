@@ -137,7 +137,7 @@ func (r *run) accounts(e *Evenness) []account {
 			continue
 		}
 		e.Seconds += seconds
-		shares, live := r.census.shares(time.Duration(2*i*width+seconds)*time.Second/2, bySubnet)
+		shares, live := r.census.shares(time.Duration(2*i*width+seconds)*time.Second/2, bothWays)
 		for node, share := range shares {
 			if a := &accounts[node]; share > 0 && i*width >= int(r.census.directory.nodes[node].mature) {
 				a.due += share * float64(bin.Samples) / float64(live)

@@ -23,10 +23,8 @@ type waits struct {
 // A sighting is known only to the second, so every wait is rounded up.
 func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 	starved := make(map[int]bool)
-	var dues [sharings]dueFinder
-	for way := range sharings {
-		dues[way] = dueFinder{run: r, way: way, shares: map[int][]float32{}}
-	}
+	subnetDues := dueFinder{run: r, way: bySubnet, shares: map[int][]float32{}}
+	evenDues := dueFinder{run: r, way: byHost, shares: map[int][]float32{}}
 	for _, row := range r.rows {
 		if r.world.Nodes[row.Node].Unreachable {
 			continue
@@ -53,7 +51,7 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 			if !r.settled(row.Node) {
 				s.Suspects = append(s.Suspects, row.Node)
 			}
-			due, evenDue := dues[bySubnet].during(row.Node, worst), dues[byHost].during(row.Node, worst)
+			due, evenDue := subnetDues.during(row.Node, worst), evenDues.during(row.Node, worst)
 			if due >= sureDue {
 				s.StarvedThoughDue++
 			}

@@ -147,19 +147,9 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 	// The wall clock is read first, so that a pause can only shorten an expiry.
 	wall := n.node.Wall()
 	var round Round
-	asked := core.Request{Count: request.Count, AllowPartial: request.AllowPartial, MinDistinct: request.MinDistinct, Client: client}
-	err := n.node.Deal(asked, func(dealt core.Round, now core.Instant) {
+	err := n.node.Deal(request.forCore(client), func(dealt core.Round, now core.Instant) {
 		for i, p := range dealt.Peers[:dealt.Distinct] {
-			peers[i] = Peer{
-				ID:          ID(p.Key),
-				Addr:        p.Host.AddrPort(),
-				Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.Prefix.AS()},
-				Age:         now - p.Challenged,
-				ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
-				KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + pollTime),
-				ServicePort: p.ServicePort,
-				ServiceKey:  ServiceKey{p.ServiceKey},
-			}
+			peers[i] = n.describe(p, wall, now, ahead)
 		}
 		for filled := dealt.Distinct; filled < len(peers); {
 			filled += copy(peers[filled:], peers[:filled]) // a large round repeats its peers in order
@@ -167,4 +157,22 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 		round = Round{Peers: peers, Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
 	})
 	return round, err
+}
+
+func (r Request) forCore(client *core.Client) core.Request {
+	return core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct, Client: client}
+}
+
+// describe returns a peer that was dealt at now, which is wall on the wall clock, for a round that is due ahead of then.
+func (n *Node) describe(p *core.Peer, wall time.Time, now core.Instant, ahead time.Duration) Peer {
+	return Peer{
+		ID:          ID(p.Key),
+		Addr:        p.Host.AddrPort(),
+		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.Prefix.AS()},
+		Age:         now - p.Challenged,
+		ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
+		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + pollTime),
+		ServicePort: p.ServicePort,
+		ServiceKey:  ServiceKey{p.ServiceKey},
+	}
 }

@@ -147,6 +147,8 @@ type Counters struct {
 	TransportErrors uint64
 	// SaveFailures counts the times that the memory could not be written.
 	SaveFailures uint64
+	// Polling counts polls and their packets, which the other counters leave out.
+	Polling PollCounters
 }
 
 // ProtocolCounters count packets (Received, Sent, ReceivedBytes, SentBytes),
@@ -190,7 +192,7 @@ func (n *Node) Status() Status {
 		LastStep:           c.Now - c.LastStep,
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
-		Counters:           Counters{c.Counters, c.Wakeups, c.TransportErrors, c.SaveFailures},
+		Counters:           Counters{c.Counters, c.Wakeups, c.TransportErrors, c.SaveFailures, n.node.PollCounters()},
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated

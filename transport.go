@@ -30,6 +30,21 @@ type Transport interface {
 	Close() error
 }
 
+// Prompter is a Transport that keeps the packets of polls apart, so that they wake the node
+// and no others do. Polls work over any Transport, but without this method the node then reads
+// it 200 times a second, and also writes to it from other goroutines, one at a time.
+type Prompter interface {
+	// Prompt is called once, at the first use of polls, while no other method runs. From then on
+	// packets whose second byte is from first to last should go to the queue. Any that
+	// ReadBatch still returns are handled at the node's next step.
+	Prompt(first, last byte) (PromptQueue, error)
+}
+
+// PromptQueue has the methods WaitBatch, WriteBatch and Close. They are like those of Transport,
+// but run beside them and each other, and WaitBatch waits for at least one packet. After Close
+// it returns net.ErrClosed.
+type PromptQueue = udp.Prompt
+
 // Resolver looks up host names. A *net.Resolver is one.
 type Resolver interface {
 	LookupNetIP(ctx context.Context, network, host string) ([]netip.Addr, error)

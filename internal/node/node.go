@@ -89,6 +89,11 @@ type Node struct {
 
 	wakeups, transportErrors atomic.Uint64
 
+	// polls is nil until they are used. They take transportUse to get at the transport
+	// between two steps of the loop.
+	polls        atomic.Pointer[pollDriver]
+	transportUse sync.Mutex
+
 	// settings orders changes to grouping, which take too long to hold mu.
 	settings sync.Mutex
 	grouping grouping
@@ -221,8 +226,9 @@ func (n *Node) shutDown() error {
 	n.mu.Unlock()
 	n.stop()
 	n.workers.Wait()
+	err := n.closePolls()
 	n.save()
-	return n.release()
+	return errors.Join(err, n.release())
 }
 
 func (n *Node) release() (err error) {

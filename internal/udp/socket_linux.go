@@ -24,6 +24,7 @@ type Socket struct {
 
 	queues peerQueues
 	gauges []gauge
+	sorter sorter
 }
 
 // Listen binds a socket. Either wildcard address serves both IPv4 and IPv6

@@ -1,0 +1,99 @@
+package peersample
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/tessellate/peersample/internal/node"
+)
+
+// DefaultReplyExpiry is how long a reply stands unless SetReply is told otherwise.
+const DefaultReplyExpiry = 10 * time.Second
+
+// SetReply has the node give this reply, of up to MaxPollBytes, to every query, until
+// it is replaced or expires. An expiry of zero means DefaultReplyExpiry.
+//
+// Once it expires the node declines queries and leaves other nodes' samples, until the
+// next call. So call it after every poll, and a node whose application has stopped stops voting.
+func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
+	if expiry < 0 {
+		return fmt.Errorf("%w: the expiry is %v, and must not be negative", ErrInvalidRequest, expiry)
+	}
+	if err := cmp.Or(checkPollSize("reply", reply), ctx.Err()); err != nil {
+		return err
+	}
+	return n.node.SetReply(reply, cmp.Or(expiry, DefaultReplyExpiry))
+}
+
+// Query is a question from another node.
+type Query struct {
+	// ID names the query in its Answer.
+	ID uint64
+	// From is the caller's address. The caller receives packets there, and nothing else
+	// is known of it: anyone may ask, and may ask anything.
+	From netip.AddrPort
+	// Data is the caller's PollRequest.Query.
+	Data []byte
+}
+
+// Answer is an application's response to a Query.
+type Answer struct {
+	ID uint64
+	// Reply has up to MaxPollBytes.
+	Reply []byte
+	// Decline gives the caller ErrDeclined in place of a reply.
+	Decline bool
+}
+
+// QuerySource lets an application answer each query itself. Most use it through [AnswerQueries].
+type QuerySource interface {
+	// TakeQueries sends the answers to earlier queries, and waits for more. It returns
+	// none after two seconds.
+	TakeQueries(ctx context.Context, answers []Answer) ([]Query, error)
+}
+
+// TakeQueries implements [QuerySource]. For five seconds after each call, queries wait for
+// the next one and are not given the reply of SetReply. After that the application is taken
+// to have stopped: unless such a reply stands, the node leaves other nodes' samples.
+//
+// Several goroutines may call it, and each query goes to one of them. An answer to a query
+// that is unknown, answered or too old is ignored. If a reply is too long, none is sent.
+func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, error) {
+	checked := make([]node.PollAnswer, len(answers))
+	for i, answer := range answers {
+		if err := checkPollSize("reply", answer.Reply); err != nil {
+			return nil, err
+		}
+		checked[i] = node.PollAnswer(answer)
+	}
+	taken, err := n.node.TakeQueries(ctx, checked)
+	queries := make([]Query, len(taken))
+	for i, query := range taken {
+		queries[i] = Query{ID: query.ID, From: query.From.AddrPort(), Data: query.Data}
+	}
+	return queries, err
+}
+
+// AnswerQueries calls answer for each query, one at a time, and sends its reply. If ok is
+// false it declines the query. The reply is copied, and has up to MaxPollBytes.
+//
+// It runs until ctx ends or something fails, and returns why. Callers wait for half a second
+// as a rule, so answer must be quick. It may be asked the same query twice.
+func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {
+	var answers []Answer
+	for {
+		queries, err := source.TakeQueries(ctx, answers)
+		if err != nil {
+			return err
+		}
+		answers = answers[:0]
+		for _, query := range queries {
+			reply, ok := answer(query)
+			answers = append(answers, Answer{ID: query.ID, Reply: bytes.Clone(reply), Decline: !ok})
+		}
+	}
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/poll"
+)
+
+const (
+	// longestTake is how long TakeQueries waits. An application that calls it again at
+	// once is thus heard from twice within its lease.
+	longestTake = 2 * time.Second
+	// mostTaken bounds the queries of one call, so that their answers make a small request.
+	mostTaken = 64
+)
+
+// Poll is one that has been started.
+type Poll struct {
+	driver *pollDriver
+	poll   *poll.Poll
+	// collected counts the settled ballots that Collect has passed on.
+	collected int
+}
+
+// StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
+func (n *Node) StartPoll(round core.Request, request poll.Request, use func(core.Round, core.Instant)) (*Poll, error) {
+	d, err := n.openPolls()
+	if err != nil {
+		return nil, err
+	}
+	err = n.Deal(round, func(dealt core.Round, now core.Instant) {
+		request.Peers = make([]poll.Peer, dealt.Distinct)
+		for i := range request.Peers {
+			request.Peers[i] = n.core.PollPeer(dealt.Peers[i])
+		}
+		use(dealt, now)
+	})
+	if err != nil {
+		return nil, err
+	}
+	p := &Poll{driver: d}
+	d.run(func(now core.Instant) { p.poll, err = d.core.Start(now, request) })
+	return p, err
+}
+
+// Collect passes on the ballots that have been settled since the last call, each with
+// its peer's position in the round. It reports whether the poll is done.
+func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bool) {
+	p.driver.mu.Lock()
+	defer p.driver.mu.Unlock()
+	for _, position := range p.poll.Settled[p.collected:] {
+		ballot := &p.poll.Ballots[position]
+		use(position, ballot.Reply, ballot.Err)
+	}
+	p.collected = len(p.poll.Settled)
+	return p.poll.Done()
+}
+
+// Cancel ends a poll that is no longer wanted.
+func (p *Poll) Cancel() {
+	p.driver.run(func(core.Instant) { p.driver.core.Cancel(p.poll) })
+}
+
+// SetReply makes reply the answer to every query for so long.
+func (n *Node) SetReply(reply []byte, expiry time.Duration) error {
+	d, err := n.openPolls()
+	if err != nil {
+		return err
+	}
+	d.run(func(now core.Instant) {
+		d.core.SetReply(reply, now+min(expiry, poll.Never/2))
+		d.noteAnswering()
+	})
+	return nil
+}
+
+// PollAnswer is an application's answer to a query that it has taken.
+type PollAnswer struct {
+	ID      uint64
+	Reply   []byte
+	Decline bool
+}
+
+// TakeQueries sends answers, and then waits for queries. It returns none after longestTake.
+func (n *Node) TakeQueries(ctx context.Context, answers []PollAnswer) (queries []poll.Query, err error) {
+	d, err := n.openPolls()
+	if err != nil {
+		return nil, err
+	}
+	take := func(now core.Instant) {
+		queries = d.core.Take(now, mostTaken)
+		d.noteAnswering()
+	}
+	d.run(func(now core.Instant) {
+		for _, a := range answers {
+			d.core.Answer(now, a.ID, a.Reply, a.Decline)
+		}
+		if ctx.Err() == nil {
+			take(now)
+		}
+	})
+	giveUp := time.NewTimer(longestTake)
+	defer giveUp.Stop()
+	for len(queries) == 0 {
+		select {
+		case <-d.queriesWait:
+			d.run(take)
+		case <-giveUp.C:
+			return nil, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-n.done.Done():
+			return nil, ErrClosed
+		}
+	}
+	return queries, nil
+}
+
+// PollCounters returns zeros until polls are used.
+func (n *Node) PollCounters() poll.Counters {
+	d := n.polls.Load()
+	if d == nil {
+		return poll.Counters{}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.core.Counters
+}
+
+// Done is closed by Close.
+func (n *Node) Done() <-chan struct{} { return n.done.Done() }

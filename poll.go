@@ -1,0 +1,183 @@
+package peersample
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/poll"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// The limits of a poll.
+const (
+	// MaxPollBytes is the longest query, and the longest reply. Each fits one datagram.
+	MaxPollBytes = wire.MaxPollData
+	// DefaultPollTimeout leaves time to ask again across most of the world.
+	DefaultPollTimeout = 500 * time.Millisecond
+	// MinPollTimeout and MaxPollTimeout bound PollRequest.Timeout. A peer stays verified
+	// for the longest timeout.
+	MinPollTimeout = time.Millisecond
+	MaxPollTimeout = poll.MaxTimeout
+)
+
+// Why a peer has given no vote.
+var (
+	// ErrNoReply: nothing came in time. The peer may be gone or slow, or may not use polls.
+	ErrNoReply = poll.ErrNoReply
+	// ErrDeclined: the peer has signed that its application has no reply.
+	ErrDeclined = poll.ErrDeclined
+	// ErrBadReply: only replies with a wrong signature came.
+	ErrBadReply = poll.ErrBadReply
+)
+
+// ErrTooManyPolls is returned when a node's open polls would ask over 8,192 peers together.
+var ErrTooManyPolls = poll.ErrBusy
+
+// PollCounters count the node's own polls (Polls, Votes, MissingVotes, RepeatedQueries,
+// BadReplies), others' queries (Replies, ShedQueries, UnprovenQueries), and the packets of
+// both (Dropped, ReceivedBytes, SentBytes).
+type PollCounters = poll.Counters
+
+// Voter is what a consensus protocol needs. A *Node is one, and so is the client of a daemon.
+type Voter interface {
+	QuerySource
+	// Poll asks the peers of one round.
+	Poll(ctx context.Context, request PollRequest) (PollResult, error)
+	// Polls makes a poll at once and then at each interval.
+	Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error]
+	// SetReply sets what the node answers to all queries, for a time.
+	SetReply(ctx context.Context, reply []byte, expiry time.Duration) error
+}
+
+var _ Voter = (*Node)(nil)
+
+// PollRequest asks for a round, and for a vote from each of its peers.
+type PollRequest struct {
+	Request
+	// Query is the question: up to MaxPollBytes, which only applications read.
+	Query []byte
+	// Timeout is how long to wait for replies. The default is DefaultPollTimeout.
+	Timeout time.Duration
+}
+
+// Validate reports why no node would serve the request.
+func (r PollRequest) Validate() error {
+	if r.Timeout != 0 && (r.Timeout < MinPollTimeout || r.Timeout > MaxPollTimeout) {
+		return fmt.Errorf("%w: timeout is %v, and must be from %v to %v", ErrInvalidRequest, r.Timeout, MinPollTimeout, MaxPollTimeout)
+	}
+	return cmp.Or(checkPollSize("query", r.Query), r.Request.Validate())
+}
+
+func checkPollSize(what string, data []byte) error {
+	if len(data) > MaxPollBytes {
+		return fmt.Errorf("%w: the %s has %d bytes, and the limit is %d", ErrInvalidRequest, what, len(data), MaxPollBytes)
+	}
+	return nil
+}
+
+// Vote is what one peer of a round has replied.
+type Vote struct {
+	Peer Peer
+	// Reply is what the peer has signed for this very query, unless Err is set.
+	Reply []byte
+	// Err is ErrNoReply, ErrDeclined or ErrBadReply if the vote is missing.
+	Err error
+}
+
+// PollResult is the answer to a PollRequest.
+type PollResult struct {
+	// Votes has one for each peer of the round, in its order, missing votes included.
+	// A peer that the round repeats is asked once, and its vote stands in each of its places.
+	Votes []Vote
+	// Distinct, Reach and Partial are those of the [Round].
+	Distinct int
+	Reach    float64
+	Partial  bool
+}
+
+// Poll draws a round and puts the query to its peers. It returns as soon as all have
+// replied, or at the timeout. It is refused when Sample would be.
+//
+// Compare a tally with the size of the round, never with the number of replies:
+// attackers always reply, so they gain from every honest vote that is left out.
+func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
+	return n.poll(ctx, nil, request)
+}
+
+// Poll is [Node.Poll] for this client.
+func (c *Client) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
+	return c.node.poll(ctx, &c.dealt, request)
+}
+
+func (n *Node) poll(ctx context.Context, client *core.Client, request PollRequest) (PollResult, error) {
+	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
+		return PollResult{}, err
+	}
+	changed := make(chan struct{}, 1)
+	p, err := n.startPoll(client, request, false, changed)
+	if err != nil {
+		return PollResult{}, err
+	}
+	select {
+	case <-changed:
+		p.collect(nil)
+		return p.result, nil
+	case <-ctx.Done():
+		p.running.Cancel()
+		return PollResult{}, ctx.Err()
+	case <-n.node.Done():
+		return PollResult{}, ErrClosed
+	}
+}
+
+// openPoll is a poll with as much of its result as has been collected.
+type openPoll struct {
+	running *node.Poll
+	result  PollResult
+	done    bool
+}
+
+// startPoll signals on changed when the poll is done and, if it is eager, at each vote.
+func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, changed chan<- struct{}) (*openPoll, error) {
+	asked := poll.Request{
+		Query:   bytes.Clone(request.Query),
+		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
+		Eager:   eager,
+		Changed: func() {
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		},
+	}
+	p := new(openPoll)
+	wall := n.node.Wall()
+	var err error
+	p.running, err = n.node.StartPoll(request.forCore(client), asked, func(dealt core.Round, now core.Instant) {
+		p.result = PollResult{Votes: make([]Vote, len(dealt.Peers)), Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
+		for i, peer := range dealt.Peers {
+			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)
+		}
+	})
+	return p, err
+}
+
+// collect fills in the votes that have been settled since the last call, and passes each to arrived, unless that is nil.
+func (p *openPoll) collect(arrived func(Vote)) {
+	votes := p.result.Votes
+	p.done = p.running.Collect(func(position int, reply []byte, err error) {
+		// A large round repeats its peers in order.
+		for i := position; i < len(votes); i += p.result.Distinct {
+			votes[i].Reply, votes[i].Err = reply, err
+			if arrived != nil {
+				arrived(votes[i])
+			}
+		}
+	})
+}

@@ -1,0 +1,366 @@
+package peersample
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// voters is a network in memory whose transports are Prompters.
+type voters struct {
+	*memNet
+	nodes []*testNode
+
+	queuesMu sync.Mutex
+	queues   map[netip.AddrPort]*udp.Mailbox
+	// oneWay is the delay of each packet of a poll.
+	oneWay time.Duration
+}
+
+type promptPort struct {
+	*memPort
+	voters *voters
+}
+
+func (p promptPort) Prompt(_, _ byte) (PromptQueue, error) {
+	queue := udp.NewMailbox(p.writePolls)
+	p.voters.queuesMu.Lock()
+	defer p.voters.queuesMu.Unlock()
+	p.voters.queues[p.addr] = queue
+	return queue, nil
+}
+
+func (p promptPort) writePolls(packets []Packet) (int, error) {
+	p.voters.queuesMu.Lock()
+	defer p.voters.queuesMu.Unlock()
+	for _, packet := range packets {
+		queue := p.voters.queues[packet.Remote]
+		if queue == nil {
+			_, _ = p.WriteBatch([]Packet{packet})
+			continue
+		}
+		arriving := Packet{Remote: p.addr, Local: packet.Remote, Data: bytes.Clone(packet.Data)}
+		time.AfterFunc(p.voters.oneWay, func() { queue.Put(arriving) })
+	}
+	return len(packets), nil
+}
+
+// newVoters starts ten nodes, of which each replies with its address for an hour.
+func newVoters(m *memNet, oneWay time.Duration) *voters {
+	v := &voters{memNet: m, queues: map[netip.AddrPort]*udp.Mailbox{}, oneWay: oneWay}
+	for i := range 10 {
+		v.nodes = append(v.nodes, v.startVoter(address(i), member()))
+	}
+	converge(m.t, v.nodes)
+	replyWithAddresses(m.t, v.nodes)
+	return v
+}
+
+func (v *voters) startVoter(addr netip.AddrPort, config Config) *testNode {
+	n := &testNode{port: v.listen(addr), addr: addr}
+	config.Network, config.Transport, config.Logger = "test", promptPort{n.port, v}, slog.New(slog.DiscardHandler)
+	config.Clock = func() time.Duration { return time.Since(v.epoch) }
+	var err error
+	n.Node, err = Start(v.t.Context(), config)
+	if err != nil {
+		v.t.Fatal(err)
+	}
+	v.t.Cleanup(func() { closeNode(v.t, n.Node) })
+	return n
+}
+
+func replyWithAddresses(t testing.TB, nodes []*testNode) {
+	for _, n := range nodes {
+		setReply(t, n.Node, n.addr.String(), time.Hour)
+	}
+}
+
+func setReply(t testing.TB, n *Node, reply string, expiry time.Duration) {
+	t.Helper()
+	if err := n.SetReply(t.Context(), []byte(reply), expiry); err != nil {
+		t.Fatal(err)
+	}
+}
+
+var askTwenty = PollRequest{Request: Request{Count: 20}, Query: []byte("who?")}
+
+func pollOnce(t testing.TB, n *Node) []Vote {
+	t.Helper()
+	result, err := n.Poll(t.Context(), askTwenty)
+	if err != nil || len(result.Votes) != 20 {
+		t.Fatalf("%d votes, error %v", len(result.Votes), err)
+	}
+	return result.Votes
+}
+
+func wantAddresses(t testing.TB, votes []Vote) {
+	t.Helper()
+	for _, vote := range votes {
+		if vote.Err != nil || string(vote.Reply) != vote.Peer.Addr.String() {
+			t.Fatalf("%v replied %q, error %v", vote.Peer.Addr, vote.Reply, vote.Err)
+		}
+	}
+}
+
+// voteOf polls until the round holds the peer.
+func voteOf(t testing.TB, n *Node, peer netip.AddrPort) Vote {
+	t.Helper()
+	for range 20 {
+		for _, vote := range pollOnce(t, n) {
+			if vote.Peer.Addr == peer {
+				return vote
+			}
+		}
+	}
+	t.Fatalf("%v is in no round", peer)
+	return Vote{}
+}
+
+func TestAPollTakesOneRoundTripAndOneQueryForEachDistinctPeer(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, 50*time.Millisecond)
+		began := time.Now()
+		result, err := v.nodes[0].Poll(t.Context(), askTwenty)
+		if took := time.Since(began); err != nil || took != 100*time.Millisecond || len(result.Votes) != 20 {
+			t.Fatalf("%d votes after %v, error %v", len(result.Votes), took, err)
+		}
+		wantAddresses(t, result.Votes)
+		var replies uint64
+		for _, n := range v.nodes {
+			replies += n.Status().Counters.Polling.Replies
+		}
+		if replies != uint64(result.Distinct) || result.Distinct > 9 {
+			t.Errorf("%d replies for %d distinct peers", replies, result.Distinct)
+		}
+	})
+}
+
+func TestPollsWorkOverATransportWithOneQueue(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(10)
+		replyWithAddresses(t, nodes)
+		began := time.Now()
+		wantAddresses(t, pollOnce(t, nodes[0].Node))
+		if took := time.Since(began); took > 20*time.Millisecond {
+			t.Errorf("the poll took %v", took)
+		}
+	})
+}
+
+func TestANodeThatUsesNoPollsIsAMissingVoteAndPaysNothing(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, time.Millisecond)
+		bystander := v.startVoter(address(10), member())
+		converge(t, append(v.nodes, bystander))
+		if vote := voteOf(t, v.nodes[0].Node, bystander.addr); !errors.Is(vote.Err, ErrNoReply) {
+			t.Errorf("got %q, error %v", vote.Reply, vote.Err)
+		}
+		if status := bystander.Status(); v.queues[bystander.addr] != nil || status.Counters.Polling != (PollCounters{}) || !status.Offered {
+			t.Errorf("the bystander has taken part: %+v", status)
+		}
+	})
+}
+
+func TestPollsAreRefusedLikeSamplesAndCheckTheirRequests(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n := m.start(address(0), member())
+		_, refusal := n.Sample(20)
+		if _, err := n.Poll(t.Context(), askTwenty); !errors.Is(err, ErrTooFewPeers) || err.Error() != refusal.Error() {
+			t.Errorf("Poll gave %v, and Sample %v", err, refusal)
+		}
+		long := make([]byte, MaxPollBytes+1)
+		_, longQuery := n.Poll(t.Context(), PollRequest{Request: Request{Count: 1}, Query: long})
+		_, longTimeout := n.Poll(t.Context(), PollRequest{Request: Request{Count: 1}, Timeout: 4 * time.Second})
+		_, noCount := n.Poll(t.Context(), PollRequest{})
+		_, longAnswer := n.TakeQueries(t.Context(), []Answer{{Reply: long}})
+		_, shortInterval := pullPolls(t, n.Polls(t.Context(), PollSchedule{PollRequest: askTwenty, Interval: time.Millisecond}))()
+		for _, c := range []struct {
+			err  error
+			want string
+		}{
+			{longQuery, "query has 1025 bytes, and the limit is 1024"},
+			{longTimeout, "timeout is 4s"},
+			{noCount, "count is 0"},
+			{longAnswer, "reply has 1025 bytes"},
+			{shortInterval, "interval is 1ms"},
+			{n.SetReply(t.Context(), long, 0), "reply has 1025 bytes"},
+			{n.SetReply(t.Context(), nil, -time.Second), "must not be negative"},
+		} {
+			if wantText(t, c.err, c.want); !errors.Is(c.err, ErrInvalidRequest) {
+				t.Errorf("%v is no invalid request", c.err)
+			}
+		}
+	})
+}
+
+func TestTheLongestQueryAndReplyFitADatagram(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes, longest := m.cluster(10), bytes.Repeat([]byte{7}, MaxPollBytes)
+		m.setMeddler(func(_, _ *netip.AddrPort, data []byte) bool { return len(data) <= wire.MaxPacket })
+		for _, n := range nodes {
+			setReply(t, n.Node, string(longest), 0)
+		}
+		result, err := nodes[0].Poll(t.Context(), PollRequest{Request: Request{Count: 1}, Query: longest})
+		if err != nil || !bytes.Equal(result.Votes[0].Reply, longest) {
+			t.Errorf("got %+v, error %v", result, err)
+		}
+	})
+}
+
+func TestANodeWhoseReplyHasExpiredDeclinesAndLeavesTheSamples(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, time.Millisecond)
+		quitter, others := v.nodes[9], v.nodes[:9]
+		setReply(t, quitter.Node, "last word", time.Second)
+		time.Sleep(time.Second)
+		if vote := voteOf(t, others[0].Node, quitter.addr); !errors.Is(vote.Err, ErrDeclined) {
+			t.Errorf("got %q, error %v", vote.Reply, vote.Err)
+		}
+		time.Sleep(30 * time.Second)
+		during(10*time.Second, func() {
+			if returns(others, quitter.ID()) {
+				t.Fatal("it is still sampled")
+			}
+		})
+		setReply(t, quitter.Node, "back", time.Hour)
+		await(t, 2*time.Minute, "it is sampled again", func() bool { return returns(others, quitter.ID()) })
+	})
+}
+
+func TestAnApplicationAnswersEachQueryUntilItHangs(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, time.Millisecond)
+		caller, answerer := v.nodes[0], v.nodes[9]
+		ctx, cancel := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() {
+			ended <- AnswerQueries(ctx, answerer, func(q Query) ([]byte, bool) {
+				if string(q.Data) == "hang" {
+					<-ctx.Done()
+				}
+				return fmt.Appendf(nil, "%v asked %s", q.From, q.Data), string(q.Data) != "secret"
+			})
+		}()
+		time.Sleep(time.Minute) // its lease must outlast a time without queries
+		ask := func(query string) Vote {
+			result, _ := caller.Poll(ctx, PollRequest{Request: Request{Count: 20}, Query: []byte(query)})
+			return result.Votes[slices.IndexFunc(result.Votes, func(v Vote) bool { return v.Peer.ID == answerer.ID() })]
+		}
+		wantText(t, string(ask("why?").Reply), caller.addr.String()+" asked why?")
+		wantText(t, ask("secret").Err, ErrDeclined.Error())
+		wantText(t, ask("hang").Err, ErrNoReply.Error())
+
+		time.Sleep(5 * time.Second)
+		wantAddresses(t, []Vote{ask("the standing reply?")})
+		setReply(t, answerer.Node, "", time.Nanosecond)
+		time.Sleep(time.Second)
+		if answerer.Status().Offered {
+			t.Error("a node whose application hangs is offered")
+		}
+		cancel()
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, 50*time.Millisecond)
+		config := member()
+		config.StateDir = t.TempDir()
+		peer := v.startVoter(address(10), config)
+		replyWithAddresses(t, []*testNode{peer})
+		converge(t, append(v.nodes, peer))
+		closeNode(t, peer.Node)
+		replyWithAddresses(t, []*testNode{v.startVoter(address(10), config)})
+		for _, want := range []time.Duration{200 * time.Millisecond, 100 * time.Millisecond} {
+			began := time.Now()
+			wantAddresses(t, pollOnce(t, v.nodes[0].Node))
+			if took := time.Since(began); took != want {
+				t.Errorf("the poll took %v, want %v", took, want)
+			}
+		}
+	})
+}
+
+func TestScheduledPollsOverlapAndComeInOrderWithEachVoteFirst(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, 100*time.Millisecond)
+		began, finished, arrived := time.Now(), uint64(0), map[uint64]int{}
+		for event, err := range v.nodes[0].Polls(t.Context(), PollSchedule{PollRequest: askTwenty, Interval: 50 * time.Millisecond, EachVote: true}) {
+			if err != nil || event.Refusal != nil {
+				t.Fatal(err, event.Refusal)
+			}
+			if event.Arrived != nil {
+				wantAddresses(t, []Vote{*event.Arrived})
+				arrived[event.Number]++
+				continue
+			}
+			finished++
+			wantAddresses(t, event.Votes)
+			want := time.Duration(finished-1)*50*time.Millisecond + 200*time.Millisecond
+			if event.Number != finished || arrived[finished] != 20 || len(event.Votes) != 20 || time.Since(began) != want {
+				t.Fatalf("result %d is number %d, at %v, after %d single votes", finished, event.Number, time.Since(began), arrived[finished])
+			}
+			if finished == 10 {
+				break
+			}
+		}
+	})
+}
+
+func TestAScheduleGivesAStalledReaderNoOldVotes(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, 140*time.Millisecond)
+		next := pullPolls(t, v.nodes[0].Polls(t.Context(), PollSchedule{PollRequest: askTwenty}))
+		if event, err := next(); err != nil || event.Number != 1 {
+			t.Fatal(event, err)
+		}
+		time.Sleep(time.Minute) // the second poll is under way
+		if event, err := next(); err != nil || event.Number != 242 {
+			t.Fatalf("number %d, error %v", event.Number, err)
+		}
+	})
+}
+
+func TestAScheduleCarriesRefusalsAndEndsWithItsNode(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n := m.start(address(0), member())
+		next := pullPolls(t, n.Polls(t.Context(), PollSchedule{PollRequest: askTwenty}))
+		for number := uint64(1); number <= 3; number++ {
+			if event, err := next(); err != nil || event.Number != number || !errors.Is(event.Refusal, ErrTooFewPeers) {
+				t.Fatal(event, err)
+			}
+		}
+		time.AfterFunc(time.Millisecond, func() { closeNode(t, n.Node) })
+		_, waiting := next()
+		_, polling := n.Poll(t.Context(), askTwenty)
+		_, taking := n.TakeQueries(t.Context(), nil)
+		for _, err := range []error{waiting, polling, taking, n.SetReply(t.Context(), nil, 0)} {
+			if !errors.Is(err, ErrClosed) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func pullPolls(t testing.TB, events iter.Seq2[PollEvent, error]) func() (PollEvent, error) {
+	next, stop := iter.Pull2(events)
+	t.Cleanup(stop)
+	return func() (PollEvent, error) {
+		event, err, _ := next()
+		return event, err
+	}
+}

@@ -1,0 +1,186 @@
+package peersample
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/tessellate/peersample/internal/core"
+)
+
+// PollSchedule asks for a poll at each interval.
+type PollSchedule struct {
+	PollRequest
+	// Interval is the time between the starts of polls, which may overlap. The default is DefaultInterval.
+	Interval time.Duration
+	// EachVote also yields each vote as it arrives, which costs more CPU.
+	EachVote bool
+}
+
+// Validate reports why no node would serve the schedule.
+func (s PollSchedule) Validate() error {
+	return cmp.Or(s.PollRequest.Validate(), StreamRequest{Request: s.Request, Interval: s.Interval}.Validate())
+}
+
+// PollEvent is the result of a scheduled poll, the reason for none, or a vote that has just arrived.
+type PollEvent struct {
+	// Number counts intervals from 1. A gap means that the reader was too slow.
+	Number uint64
+	// PollResult is empty if Refusal or Arrived is set.
+	PollResult
+	// Refusal is the error that Poll would have returned. The schedule goes on.
+	Refusal error
+	// Arrived is set only with PollSchedule.EachVote. The poll's result follows, and has this vote again.
+	Arrived *Vote
+}
+
+// staleAfter is how long after its poll's timeout a result that has not been read is dropped.
+const staleAfter = time.Second
+
+// Polls makes a poll at once and then at each interval, and yields their results in order.
+// Their rounds are independent of each other, whatever other callers ask. Refusals are
+// events. An error ends the sequence, and is ctx's error if ctx has ended.
+//
+// No poll starts while the reader is busy, and a result that has waited for it until a
+// second after its timeout is dropped. So the reader never acts on old votes.
+func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
+	return func(yield func(PollEvent, error) bool) {
+		if err := schedule.Validate(); err != nil {
+			yield(PollEvent{}, err)
+			return
+		}
+		s := newScheduler(n, schedule)
+		defer s.stop()
+		for {
+			event, err := s.next(ctx)
+			if !yield(event, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// scheduler runs one PollSchedule, on its reader's goroutine.
+type scheduler struct {
+	node     *Node
+	schedule PollSchedule
+	client   core.Client
+	// began is when the first poll was due, and started is the number of the latest.
+	began   core.Instant
+	started uint64
+	timer   *time.Timer
+	changed chan struct{}
+	// open has the polls whose results have not been yielded, oldest first.
+	open []*scheduledPoll
+}
+
+// scheduledPoll is a poll, or the refusal of one.
+type scheduledPoll struct {
+	*openPoll
+	number  uint64
+	refusal error
+	staleAt core.Instant
+	// arrived has the votes that have yet to be yielded singly.
+	arrived []Vote
+}
+
+func newScheduler(n *Node, schedule PollSchedule) *scheduler {
+	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
+	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
+	return &scheduler{
+		node:     n,
+		schedule: schedule,
+		began:    n.node.Now(),
+		timer:    time.NewTimer(schedule.Interval),
+		changed:  make(chan struct{}, 1),
+	}
+}
+
+func (s *scheduler) stop() {
+	s.timer.Stop()
+	for len(s.open) > 0 {
+		s.dropOldest()
+	}
+}
+
+func (s *scheduler) dropOldest() {
+	if p := s.open[0]; p.refusal == nil && !p.done {
+		p.running.Cancel()
+	}
+	s.open = s.open[1:]
+}
+
+// next waits for the next event, and starts the polls that fall due meanwhile.
+func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
+	for ctx.Err() == nil {
+		now := s.node.node.Now()
+		for len(s.open) > 0 && now > s.open[0].staleAt {
+			s.dropOldest()
+		}
+		if err := s.startIfDue(now); err != nil {
+			return PollEvent{}, err
+		}
+		event, ok := s.takeEvent()
+		if ok {
+			return event, nil
+		}
+		s.timer.Reset(s.began + time.Duration(s.started)*s.schedule.Interval - now)
+		select {
+		case <-s.timer.C:
+		case <-s.changed:
+		case <-ctx.Done():
+		case <-s.node.node.Done():
+			return PollEvent{}, ErrClosed
+		}
+	}
+	return PollEvent{}, ctx.Err()
+}
+
+// startIfDue starts the poll of the present interval, unless it has been started.
+func (s *scheduler) startIfDue(now core.Instant) error {
+	number := uint64((now-s.began)/s.schedule.Interval) + 1
+	if number == s.started {
+		return nil
+	}
+	s.started = number
+	p, err := s.node.startPoll(&s.client, s.schedule.PollRequest, s.schedule.EachVote, s.changed)
+	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused {
+		return err
+	}
+	s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})
+	return nil
+}
+
+// takeEvent returns a vote that has arrived, or the oldest poll's outcome. Outcomes keep
+// their order, or attackers could choose which rounds are seen together by replying late.
+func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
+	for i, p := range s.open {
+		s.collect(p)
+		switch {
+		case len(p.arrived) > 0:
+			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}
+			p.arrived = p.arrived[1:]
+			return event, true
+		case i == 0 && p.refusal != nil:
+			s.dropOldest()
+			return PollEvent{Number: p.number, Refusal: p.refusal}, true
+		case i == 0 && p.done:
+			s.dropOldest()
+			return PollEvent{Number: p.number, PollResult: p.result}, true
+		}
+	}
+	return PollEvent{}, false
+}
+
+func (s *scheduler) collect(p *scheduledPoll) {
+	if p.refusal != nil || p.done {
+		return
+	}
+	p.collect(func(vote Vote) {
+		if s.schedule.EachVote && vote.Err == nil {
+			p.arrived = append(p.arrived, vote)
+		}
+	})
+}

@@ -6,7 +6,7 @@
 // not connected by then is a missing vote, and is never replaced.
 //
 // The host's peer ID is the node's service key, and its QUIC port the service
-// port. [Start] embeds a node, and [Attach] uses a daemon.
+// port. [Start] embeds a node, and [Attach] uses a daemon. Make the host with [Limits].
 package poller
 
 import (
@@ -86,6 +86,9 @@ type Poller struct {
 func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 	options, err := options.withDefaults()
 	if err != nil {
+		return nil, err
+	}
+	if err := checkAddressLimits(h); err != nil {
 		return nil, err
 	}
 	p := &Poller{host: h, options: options, sampler: s}

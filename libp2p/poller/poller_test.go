@@ -8,6 +8,7 @@ import (
 	"io"
 	"iter"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,8 +123,9 @@ func TestEmbeddedNodesAndADaemonPollEachOther(t *testing.T) {
 	}
 
 	h, api := newHost(t, 100), "unix:"+filepath.Join(t.TempDir(), "s")
-	var err error
-	config.Listen = "127.100.0.1:0"
+	flags, err := DaemonFlags(h)
+	must(t, err)
+	config.Listen, config.NotServing = "127.100.0.1:0", slices.Contains(flags, "--not-serving")
 	config.ServicePort, config.ServiceKey, err = Service(h)
 	must(t, err)
 	stopped := make(chan error)
@@ -135,6 +137,9 @@ func TestEmbeddedNodesAndADaemonPollEachOther(t *testing.T) {
 	last := &voter{t: t}
 	if _, err := Attach(ctx, newHost(t, 100), c, last.testOptions()); err == nil || !strings.Contains(err.Error(), "--service-key") {
 		t.Errorf("attaching another host: %v", err)
+	}
+	if status, err := c.Status(ctx); err != nil || status.GetOffered() {
+		t.Errorf("the daemon is offered with no application: %v, %v", status, err)
 	}
 	last.Poller, err = Attach(ctx, h, c, last.testOptions())
 	must(t, err)

@@ -6,29 +6,10 @@ import (
 	"math"
 	"sync"
 
-	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
 )
-
-// Limits is an option of libp2p.New: the default resource limits, with room to keep
-// a connection to every peer that will be polled again, and from every node that
-// will poll again. That saves three dials in four. In a large network a node holds
-// about 450 each way, and one that is alone in its prefix is dialled four times as often.
-func Limits() libp2p.Option {
-	return func(config *libp2p.Config) error {
-		limits := rcmgr.DefaultLimits
-		libp2p.SetDefaultServiceLimits(&limits)
-		limits.SystemBaseLimit.ConnsInbound, limits.SystemBaseLimit.ConnsOutbound, limits.SystemBaseLimit.Conns = 4096, 3072, 7168
-		limits.TransientBaseLimit.ConnsInbound, limits.TransientBaseLimit.Conns = 256, 320
-		manager, err := rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(limits.AutoScale()))
-		if err != nil {
-			return err
-		}
-		return config.Apply(libp2p.ResourceManager(manager))
-	}
-}
 
 // room is the part of a host's connection limits that polls may use.
 type room struct {

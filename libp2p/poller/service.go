@@ -18,12 +18,19 @@ import (
 
 var quicSuffix = ma.StringCast("/quic-v1")
 
+// isQUIC is false for WebTransport, which adds a part after the suffix.
+func isQUIC(addr ma.Multiaddr) bool { return len(addr) == 3 && addr[2:].Equal(quicSuffix) }
+
 // Service returns what a node publishes for h: its QUIC port and its peer ID.
 func Service(h host.Host) (port uint16, key []byte, err error) {
 	for _, listen := range h.Network().ListenAddresses() {
-		addr, _, notQUIC := quicreuse.FromQuicMultiaddr(listen)
+		if !isQUIC(listen) {
+			continue
+		}
+		addr, _, err := quicreuse.FromQuicMultiaddr(listen)
 		switch {
-		case notQUIC != nil || len(listen) != 3: // WebTransport adds a part
+		case err != nil:
+			return 0, nil, err
 		case port != 0 && port != uint16(addr.Port):
 			return 0, nil, fmt.Errorf("the host takes QUIC on ports %d and %d, and a node publishes one: listen on the same port at every address", port, addr.Port)
 		default:
@@ -36,13 +43,15 @@ func Service(h host.Host) (port uint16, key []byte, err error) {
 	return port, []byte(h.ID()), nil
 }
 
-// DaemonFlags returns the arguments with which "peersample run" publishes h.
+// DaemonFlags returns the arguments with which "peersample run" publishes h. They keep
+// the node out of others' samples until a poller takes the lease, so that a daemon which
+// restarts does not offer an application that has died.
 func DaemonFlags(h host.Host) ([]string, error) {
 	port, key, err := Service(h)
 	if err != nil {
 		return nil, err
 	}
-	return []string{"--service-port", strconv.Itoa(int(port)), "--service-key", fmt.Sprintf("%x", key)}, nil
+	return []string{"--service-port", strconv.Itoa(int(port)), "--service-key", fmt.Sprintf("%x", key), "--not-serving"}, nil
 }
 
 // target is the host that a sampled peer publishes.

@@ -6,7 +6,7 @@ require (
 	github.com/libp2p/go-libp2p v0.55.0
 	github.com/multiformats/go-multiaddr v0.16.1
 	github.com/multiformats/go-multistream v0.6.1
-	github.com/tessellate/peersample v0.0.0
+	github.com/tessellate/peersample v0.0.0-20270105163057-db8106c2b77b
 )
 
 require (
@@ -105,4 +105,6 @@ require (
 	lukechampine.com/blake3 v1.4.1 // indirect
 )
 
+// Only builds in this repository see the replacement. Users get the release that is required
+// above, or a later one that they name, so the adapter must build with both.
 replace github.com/tessellate/peersample => ../

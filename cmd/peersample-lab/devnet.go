@@ -19,7 +19,8 @@ func newDevnetCommand() *cobra.Command {
 		Use:   "devnet [flags] [-- VOTER [ARG]...]",
 		Short: "Start a quiet network on this machine to develop against",
 		Long: `Start daemons on 127.X.Y.Z addresses, with no attackers and no faults, and print
-their seeds and sockets. The network runs until Ctrl-C.
+their seeds and sockets. The network runs until Ctrl-C. Kill any daemon or voter
+to try a failure: the rest go on.
 
 Each daemon publishes the service port and key of a voter beside it. The built-in
 one signs a vote over UDP. To run your own, give its command after "--". In its
@@ -56,7 +57,10 @@ func runDevnet(ctx context.Context, out io.Writer, nodes int, state string, vote
 		return err
 	}
 	fmt.Fprintf(out, "\nready: all %d nodes serve. Ctrl-C stops them.\n", nodes)
-	return devnet.Wait(ctx)
+	devnet.Wait(ctx, func(node int, fault error) {
+		fmt.Fprintf(out, "at %s, %v\n", devnet.APIs[node], fault)
+	})
+	return nil
 }
 
 func printDevnet(w io.Writer, d *testbed.Devnet) {

@@ -26,6 +26,8 @@ const (
 	devnetPrefixes = 250
 	devnetPort     = 7946
 	devnetSeeds    = 3
+	// devnetWatch is how often a devnet looks at its processes: at once, to a person.
+	devnetWatch = 100 * time.Millisecond
 )
 
 // Devnet is a quiet network of daemons on real loopback sockets, which any node
@@ -92,46 +94,55 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string) (err 
 	return nil
 }
 
-// WaitReady returns once every node serves.
+// WaitReady returns once every node serves. Until then a node that stops is an error.
 func (d *Devnet) WaitReady(ctx context.Context) error {
 	for _, api := range d.APIs {
 		c, err := client.New(api)
 		if err != nil {
 			return err
 		}
-		err = d.watch(ctx, 100*time.Millisecond, func() bool {
-			_, err := c.Sample(1)
-			return err == nil
-		})
-		if err := errors.Join(err, c.Close()); err != nil {
+		err = errors.Join(d.awaitSample(ctx, c), c.Close())
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Wait returns when ctx ends, or with the reason when a node or a voter stops.
-func (d *Devnet) Wait(ctx context.Context) error {
-	return d.watch(ctx, time.Second, func() bool { return false })
-}
-
-func (d *Devnet) watch(ctx context.Context, every time.Duration, done func() bool) error {
-	for !done() {
-		for i, p := range d.processes {
-			if !p.alive() {
-				return fmt.Errorf("node %d stopped (%s): %s", i, p.fate(), lastLine(d.workspace.disk(i).log()))
-			}
-			if err := d.voters[i].fault(); err != nil {
+func (d *Devnet) awaitSample(ctx context.Context, c *client.Client) error {
+	for ticks := time.Tick(devnetWatch); ctx.Err() == nil; <-ticks {
+		for i := range d.processes {
+			if err := d.nodeFault(i); err != nil {
 				return err
 			}
 		}
-		select {
-		case <-time.After(every):
-		case <-ctx.Done():
-			return ctx.Err()
+		if _, err := c.Sample(1); err == nil {
+			return nil
 		}
 	}
-	return nil
+	return ctx.Err()
+}
+
+// Wait returns when ctx ends. It reports each node and voter that stops, and the rest go on.
+func (d *Devnet) Wait(ctx context.Context, report func(node int, fault error)) {
+	reported := make([][2]bool, len(d.processes))
+	for ticks := time.Tick(devnetWatch); ctx.Err() == nil; <-ticks {
+		for i := range d.processes {
+			for part, fault := range [2]error{d.nodeFault(i), d.voters[i].fault()} {
+				if fault != nil && !reported[i][part] {
+					reported[i][part] = true
+					report(i, fault)
+				}
+			}
+		}
+	}
+}
+
+func (d *Devnet) nodeFault(i int) error {
+	if d.processes[i].alive() {
+		return nil
+	}
+	return fmt.Errorf("node %d stopped (%s): %s", i, d.processes[i].fate(), lastLine(d.workspace.disk(i).log()))
 }
 
 // Close kills the nodes and their voters.

@@ -113,6 +113,8 @@ func startProgramVoter(command []string, node *daemonSpec, logPath string) (*pro
 	}
 	go func() {
 		_ = v.cmd.Wait() // fault reports it
+		// The devnet goes on, so the voter's children must not keep its port.
+		_ = syscall.Kill(-v.cmd.Process.Pid, syscall.SIGKILL) // there may be none
 		close(v.ended)
 	}()
 	return v, nil

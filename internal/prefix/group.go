@@ -7,8 +7,9 @@ import (
 )
 
 // The prefix lengths of a public network. An ordinary first IPv6 allocation is
-// up to a /29, and registries leave room around it: a /28 counts it once, and
-// seldom joins it to a stranger's.
+// up to a /29, and a /28 counts it once. The price is that smaller allocations
+// often share a /28 with strangers', so a network has fewer IPv6 prefixes than
+// providers. bench/cmd/cloudshare measures both on an AS map.
 const (
 	DefaultBits4 = 16
 	DefaultBits6 = 28

@@ -55,6 +55,27 @@ func compareLengths(out io.Writer, m *asmap.Map, seed uint64) {
 		}
 		fmt.Fprintln(out)
 	}
+	reportSharing(out, widest)
+}
+
+// reportSharing says how often a prefix joins strangers. It counts the ASes whose widest
+// route is a registry's smallest allocation or more, each at the start of that route.
+func reportSharing(out io.Writer, widest map[uint32]netip.Prefix) {
+	const smallestAllocation = 32
+	tenants := map[netip.Prefix]int{}
+	for _, route := range widest {
+		if route.Bits() <= smallestAllocation {
+			tenants[netip.PrefixFrom(route.Addr(), prefix.DefaultBits6).Masked()]++
+		}
+	}
+	var all, sharing int
+	for _, n := range tenants {
+		all += n
+		if n > 1 {
+			sharing += n
+		}
+	}
+	fmt.Fprintf(out, "\nOf %d ASes with a /%d or more, %d share a /%d with another of them.\n", all, smallestAllocation, sharing, prefix.DefaultBits6)
 }
 
 func shareOf(prefixes int) float64 { return float64(prefixes) / float64(network+prefixes) }

@@ -58,6 +58,10 @@ type Config struct {
 	Rules   prefix.Rules
 	// Families are the address families that the node can send to; zero means both.
 	Families prefix.Family
+	// Port is the one that the node listens on, or zero if it is not known.
+	Port uint16
+	// Knock, if set, pings a host once from another port, to help it test its NAT. It must not block.
+	Knock func(prefix.Host)
 	// Advertise is the node's outside address. If zero, it is learned.
 	Advertise   prefix.Host
 	ServicePort uint16

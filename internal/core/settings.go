@@ -28,6 +28,12 @@ func (c *Core) SetAdvertise(now Instant, host prefix.Host) {
 	c.self.SetAdvertised(host)
 }
 
+// SetMapped tells the node where its router says that it forwards the node's port from.
+func (c *Core) SetMapped(now Instant, host prefix.Host) {
+	c.x.Begin(now, nil)
+	c.self.SetMapped(host)
+}
+
 // SetServicePort replaces the service port.
 func (c *Core) SetServicePort(port uint16) { c.x.ServicePort = port }
 

@@ -18,12 +18,11 @@ func (c *Core) Status(now Instant) Status {
 		Families:      c.x.Replying(),
 		Seeds:         c.learn.Seeds(),
 		Observed:      c.self.Observed(),
-		Address:       c.self.Address(),
 		PortRewritten: c.self.Rewritten(),
-		Reachability:  c.self.Reachability(),
 		Strained:      c.x.Overflowing(),
 		Counters:      c.x.Counters,
 	}
+	s.Address, s.Reachability = c.self.Verdict()
 	s.LastSeated, s.Seated = c.self.LastSeated()
 	if !c.gate.CutOff() {
 		// The estimate lags, and is noisy in a small network.

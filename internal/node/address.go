@@ -10,7 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// address is what the node has been told of its outside address.
+// address is what the operator and the router have proposed as the node's outside address.
 type address struct {
 	// advertised is zero while the core is left to learn it.
 	advertised prefix.Host
@@ -30,7 +30,8 @@ func (n *Node) followOwnName() {
 		}
 		now := n.enter()
 		lastErr := n.address.nameErr
-		if n.address.nameErr = err; err == nil {
+		n.address.nameErr = err
+		if err == nil {
 			status := n.core.Status(now)
 			n.advertise(now, chooseOwn(hosts, n.address.advertised, status.Observed, status.Families))
 		}
@@ -59,20 +60,18 @@ func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families pref
 	return slices.MaxFunc(hosts, func(a, b prefix.Host) int { return rank(a) - rank(b) })
 }
 
-// mapPorts advertises what the router forwards, unless the operator has given an address.
+// mapPorts keeps the router's ports open.
 func (n *Node) mapPorts() {
 	portmap.Run(n.done, portmap.Config{Listen: n.config.Listen, ServicePort: n.config.ServicePort, Changed: n.portsMapped})
 }
 
+// portsMapped proposes what the router forwards. A failure withdraws nothing: the
+// mapping may still work, and only peers can tell.
 func (n *Node) portsMapped(state portmap.State) {
-	outside := prefix.From(state.Outside)
-	if !outside.IsZero() && !n.config.Rules.Admits(outside) {
-		state.Problem = "the router's own address, " + outside.Addr().String() + ", is behind another NAT"
-		outside = prefix.Host{}
-	}
 	now := n.enter()
-	if n.address.mapping = state; n.config.Advertise.Text == "" {
-		n.advertise(now, outside)
+	n.address.mapping = state
+	if state.Outside.IsValid() {
+		n.core.SetMapped(now, prefix.From(state.Outside))
 	}
 	n.mu.Unlock()
 	if state.Problem != "" {

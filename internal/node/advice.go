@@ -6,17 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/presence"
 	"github.com/tessellate/peersample/internal/wire"
 )
-
-// unseenAfter is how long a reachable node may go without being seated.
-const unseenAfter = 2 * time.Minute
 
 // Advice says what to do next: a sentence on the node's own likeliest fault, and one
 // on each warning about its network, so that neither hides the other.
@@ -101,38 +96,6 @@ func (s *Status) whyAlone() string {
 		return "No seed has an address that this node can contact: give one that is not reserved, in an address family that this host has a route for."
 	}
 	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."
-}
-
-func (s *Status) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < unseenAfter }
-
-func (s *Status) whyUnsampled() string {
-	port := s.Listen.Port()
-	switch {
-	case !s.Offered:
-		return "Nobody samples this node because it is set to not serving, or its lease has run out: set it to serving once the application is ready."
-	case s.behindProxy():
-		return fmt.Sprintf("Callers arrive from private addresses and are dropped, so a proxy seems to hide them: use the host's network, or forward UDP port %d in a way that keeps source addresses.", port)
-	case s.address.nameErr != nil:
-		return fmt.Sprintf("The advertised name cannot be used (%v): check the name and this host's DNS.", s.address.nameErr)
-	case s.address.mapping.Problem != "":
-		return fmt.Sprintf("Port mapping has failed (%s): turn on UPnP or NAT-PMP at the router, or forward UDP port %d and any service port by hand and turn off port-mapping.", s.address.mapping.Problem, port)
-	case s.Reachability == presence.Unreachable && !s.address.advertised.IsZero():
-		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.address.advertised, s.seenAt(), port)
-	case s.PortRewritten && s.Reachability != presence.Reachable && s.address.advertised.IsZero():
-		return fmt.Sprintf("Others cannot reach this node because a NAT rewrites its port: to be sampled, forward UDP port %d to it and give the outside address with --advertise, or turn on port-mapping.", port)
-	case s.Reachability == presence.Unreachable:
-		return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
-	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:
-		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)
-	}
-	return ""
-}
-
-func (s *Status) seenAt() string {
-	if s.Observed.IsZero() {
-		return ""
-	}
-	return fmt.Sprintf(", and peers see its packets come from %v", s.Observed)
 }
 
 func (s *Status) hostFault() string {

@@ -110,6 +110,7 @@ type Node struct {
 	dealt         []*core.Peer
 	seeds         seedList
 	address       address
+	knocks        knocks
 	history       history
 	// ready is closed while the node serves, and replaced when it stops.
 	ready   chan struct{}
@@ -148,6 +149,7 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(newLoop(n).run)
 	n.workers.Go(n.logChanges)
 	n.workers.Go(n.saveWhenDue)
+	n.workers.Go(n.knockWhenAsked)
 	if followsRoutes {
 		n.workers.Go(func() { n.followRoutes(families) })
 	}
@@ -175,7 +177,7 @@ func (n *Node) open() (err error) {
 		if err != nil {
 			return err
 		}
-		c.Transport = socket
+		c.Transport, n.knocks = socket, make(knocks, maxKnocks)
 	}
 	c.Listen = c.Transport.LocalAddr()
 	n.newSleeper = func() (clock.Sleeper, error) { return clock.NewGoSleeper(), nil }
@@ -200,6 +202,8 @@ func (n *Node) coreConfig(families prefix.Family) core.Config {
 		Signer:          sign.Ed25519{}.Signer(n.disk.key),
 		Rules:           n.grouping.rules,
 		Families:        families,
+		Port:            n.config.Listen.Port(),
+		Knock:           n.knocks.add,
 		Advertise:       n.address.advertised,
 		ServicePort:     n.config.ServicePort,
 		ServiceKey:      n.config.ServiceKey,

@@ -8,56 +8,103 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-const (
-	// An unknown address is put to the vote every second, and a known one every votePeriod.
-	votePeriod = 4 * time.Second
-	// A vote asks leastHolders to mostHolders. Attackers answer first, so it counts only those
-	// whose challenge is older than voteAge, by when honest peers have answered too.
-	leastHolders = 48
-	mostHolders  = 160
-	voteAge      = 1500 * time.Millisecond
-	// leastVoters of them must be IPv4.
-	leastVoters = 8
-)
-
-// address holds what the node knows of its own.
+// address holds the proposals for the node's outside address, and what peers see.
 type address struct {
-	// advertised is configured, voted is where most slot holders see the node, and
-	// bound is the last local address that a peer confirmed.
-	advertised, voted, bound prefix.Host
-	// observed is where some holder of the last vote saw it, if most did not agree.
-	observed prefix.Host
-	// natted is set when voted is not a local address.
-	natted bool
+	// advertised is the operator's proposal, mapped the router's, and port the socket's own.
+	advertised, mapped prefix.Host
+	port               uint16
+	// bound is, for each family, the last local address at which a peer has seen the node.
+	bound [families]prefix.Host
+
+	// voted is where most slot holders see the node. If they agree only on the
+	// IP address, it has the socket's port, which is the one that people forward.
+	voted prefix.Host
+	// scattered is where one holder of the last vote saw the node, if most did not agree.
+	scattered prefix.Host
 	// fairSince is the time from which draws have been fair enough for a vote.
 	fairSince, nextVote time.Duration
 }
 
-// Owns reports whether h is the node's own address, given a packet's local address.
-func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == cmp.Or(p.advertised, p.voted))
+// families is the number of address families, and familyOf numbers them from zero.
+const families = 2
+
+func familyOf(h prefix.Host) int {
+	if h.Is4() {
+		return 0
+	}
+	return 1
 }
 
-// Is reports whether a host in a list is the node itself.
-func (p *Presence) Is(h prefix.Host) bool { return h == p.voted || h == p.bound || h == p.advertised }
+func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
 
-// Address returns the outside address, or zero if it is unknown.
-func (p *Presence) Address() prefix.Host { return cmp.Or(p.advertised, p.voted, p.bound) }
-
-// Observed returns where peers see the node's packets come from, or zero.
-func (p *Presence) Observed() prefix.Host { return cmp.Or(p.observed, p.voted, p.bound) }
-
-// Rewritten reports whether the node's packets do not come from one address of its own.
-func (p *Presence) Rewritten() bool {
-	return !p.observed.IsZero() || p.advertised.Is4() && !p.voted.IsZero() && p.voted != p.advertised
+func newAddress(now time.Duration, config Config) address {
+	return address{advertised: config.Advertise, port: config.Port, fairSince: never, nextVote: now}
 }
 
-// SetAdvertised replaces the configured address. Zero means that it is learned.
+// candidate returns the one outside address that the node stands for, or zero.
+//
+// A router knows which port it forwards, but not whether a modem or a VPN lies beyond
+// it. So its word on the IP address counts only until the peers have voted.
+func (a *address) candidate() prefix.Host {
+	switch {
+	case !a.advertised.IsZero():
+		return a.advertised
+	case a.voted.IsZero():
+		return a.mapped
+	}
+	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
+}
+
+// isVouched reports whether the kernel, the operator or the router says that h leads to the node.
+func (a *address) isVouched(h prefix.Host) bool {
+	return h == a.bound[familyOf(h)] || h == a.advertised || h == a.mapped
+}
+
+// SetAdvertised replaces the operator's proposal. Zero means that there is none.
 func (p *Presence) SetAdvertised(h prefix.Host) {
 	if h != p.advertised {
 		p.advertised = h
-		p.moved()
+		p.Renew()
 	}
+}
+
+// SetMapped replaces the router's proposal. Its IP address may be private, or all zeros.
+func (p *Presence) SetMapped(h prefix.Host) {
+	if h != p.mapped {
+		p.mapped = h
+		p.Renew()
+	}
+}
+
+// Owns reports whether h is the node's own address, given a packet's local address.
+func (p *Presence) Owns(h, local prefix.Host) bool {
+	return !h.IsZero() && (h == local || h == p.candidate())
+}
+
+// Is reports whether a host in a list is the node itself. A guess does not
+// count, since another node behind the same router may have that port.
+func (p *Presence) Is(h prefix.Host) bool {
+	return h == p.bound[familyOf(h)] || h == p.advertised || h == p.visited.host || h == p.voted && p.scattered.IsZero()
+}
+
+// Address returns the outside address that the node signs for, whether or not
+// it works, or zero while that is still to be learned.
+func (p *Presence) Address() prefix.Host {
+	if p.advertised.IsZero() && p.voted.IsZero() {
+		return cmp.Or(p.bound[0], p.bound[1])
+	}
+	return p.candidate()
+}
+
+// Observed returns where peers see the node's packets come from, or zero.
+func (p *Presence) Observed() prefix.Host {
+	return cmp.Or(p.scattered, p.voted, p.bound[0], p.bound[1])
+}
+
+// Rewritten reports whether the vote shows that the node's packets do not leave by its candidate.
+func (p *Presence) Rewritten() bool {
+	candidate := p.candidate()
+	return !p.scattered.IsZero() || candidate.Is4() && !p.voted.IsZero() && p.voted != candidate
 }
 
 func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
@@ -66,71 +113,9 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 
 func (p *Presence) noteReply(peer exchange.Contact) {
 	if peer.Direct {
-		p.bound = peer.Observed
+		p.bound[familyOf(peer.Observed)] = peer.Observed
 	}
-	p.noteFirstReply(peer.Direct)
-}
-
-// vote learns the outside IPv4 address from the slot holders. Attackers want the
-// node to sign for an address of theirs, so it takes two thirds of the IPv4 holders
-// and a third of all, at a time when attackers can't be that many.
-func (p *Presence) vote(fair bool) {
-	now := p.x.Now()
-	if p.fairSince = min(p.fairSince, now); !fair {
-		p.fairSince = never
+	if p.Owns(peer.Observed, prefix.Host{}) {
+		p.echoed = sighting{peer.Observed, p.x.Now()}
 	}
-	if now < p.nextVote || !fair {
-		return
-	}
-	if p.nextVote = now + time.Second; !p.voted.IsZero() || p.Rewritten() {
-		p.nextVote = now + votePeriod
-	}
-	leader, holders, voters, votes := p.tally()
-	switch {
-	case holders < leastHolders || voters < leastVoters || 3*voters < holders:
-	case 3*votes < 2*voters || 3*votes < holders:
-		p.observed = leader.Observed
-	case leader.Observed == p.voted:
-		p.observed = prefix.Host{}
-	case p.x.Rules.Admits(leader.Observed):
-		if !p.voted.IsZero() {
-			p.moved()
-		} else if !leader.Direct && p.advertised.IsZero() {
-			p.Renew()
-		}
-		p.voted, p.observed, p.natted = leader.Observed, prefix.Host{}, !leader.Direct
-	}
-}
-
-// tally finds the only address that can have a majority, by Boyer and Moore's vote, and counts its votes.
-func (p *Presence) tally() (leader exchange.Contact, holders, voters, votes int) {
-	ballots := make([]exchange.Contact, 0, mostHolders)
-	for peer, contact := range p.view.Holders() {
-		if peer.Challenged < p.fairSince || p.x.Now()-peer.Challenged < voteAge {
-			continue
-		}
-		if holders++; peer.Host.Is4() {
-			ballots = append(ballots, contact)
-		}
-		if holders == mostHolders {
-			break
-		}
-	}
-	margin := 0
-	for _, ballot := range ballots {
-		switch {
-		case margin == 0:
-			leader, margin = ballot, 1
-		case ballot.Observed == leader.Observed:
-			margin++
-		default:
-			margin--
-		}
-	}
-	for _, ballot := range ballots {
-		if ballot.Observed == leader.Observed {
-			votes++
-		}
-	}
-	return leader, holders, len(ballots), votes
 }

@@ -10,49 +10,78 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// A prefix gets one turn at each ration in up to turnPeriod.
 const (
-	turnPeriod = time.Hour
-	turnBytes  = 4 << 10
+	// A prefix has first call on each ration once in up to priorityPeriod.
+	priorityPeriod = time.Hour
+	priorityBytes  = 4 << 10
+	// Help that involves a third party is given thirdPartyRate times a second, and help
+	// that goes only to the caller's own IP address ownRate times.
+	thirdPartyRate = 0.1
+	ownRate        = 3
+	// reservedShare of a ration is kept for prefixes that have not asked lately.
+	reservedShare = 0.8
+	// strangersSent is how many slot holders are asked to ping a caller, since one may be its contact.
+	strangersSent = 2
 )
 
 // introducer helps other nodes to test and announce their addresses. Attackers want
 // to aim its pings at a third party, so it sends very few.
 type introducer struct {
-	turns                      limit.Recent
+	knock                      func(prefix.Host)
+	helped                     limit.Recent
 	introductions, visits, own ration
 }
 
 // ration bounds something that a node does for its callers: a little for anyone,
 // and more for prefixes that have not asked lately.
 type ration struct {
-	turn           uint64
-	anyone, rarely limit.Bucket
+	// id keeps the rations apart in helped.
+	id               uint64
+	anyone, reserved limit.Bucket
 }
 
-func newIntroducer(x *exchange.Exchange) introducer {
-	now := x.Now()
-	anyone, rarely := limit.NewBucket(now, 0.02, 4), limit.NewBucket(now, 0.08, 8)
-	return introducer{
-		turns:         limit.NewRecent(now, turnBytes, turnPeriod, keyed.New(x.Random)),
-		introductions: ration{0, anyone, rarely},
-		visits:        ration{1, anyone, rarely},
-		own:           ration{2, limit.NewBucket(now, 1, 8), limit.NewBucket(now, 2, 16)},
+// newRation lets anyone use up burst at once, and keeps twice as much in reserve.
+func newRation(now time.Duration, id uint64, rate float64, burst int) ration {
+	return ration{
+		id:       id,
+		anyone:   limit.NewBucket(now, rate*(1-reservedShare), burst),
+		reserved: limit.NewBucket(now, rate*reservedShare, 2*burst),
 	}
 }
 
-func (p *Presence) grant(r *ration, to prefix.Host) bool {
-	now := p.x.Now()
-	return p.turns.Add(now, uint64(p.x.Rules.Of(to)), r.turn) && r.rarely.Take(now) || r.anyone.Take(now)
+func newIntroducer(x *exchange.Exchange, knock func(prefix.Host)) introducer {
+	// A burst lets a seed help a few newcomers that start together.
+	const thirdPartyBurst, ownBurst = 4, 8
+	now := x.Now()
+	return introducer{
+		knock:         knock,
+		helped:        limit.NewRecent(now, priorityBytes, priorityPeriod, keyed.New(x.Random)),
+		introductions: newRation(now, 0, thirdPartyRate, thirdPartyBurst),
+		visits:        newRation(now, 1, thirdPartyRate, thirdPartyBurst),
+		own:           newRation(now, 2, ownRate, ownBurst),
+	}
 }
 
-// Introduce asks two slot holders to ping a caller that wants to be checked.
+// grant takes one help for a caller from a ration, if any is left.
+func (p *Presence) grant(r *ration, caller prefix.Host) bool {
+	now := p.x.Now()
+	first := p.introducer.helped.Add(now, uint64(p.x.Rules.Of(caller)), r.id)
+	return first && r.reserved.Take(now) || r.anyone.Take(now)
+}
+
+// Introduce helps a caller that wants a ping from a stranger. It asks slot holders
+// to send one, and knocks itself if the network is too small to have strangers.
 func (p *Presence) Introduce(caller prefix.Host) {
-	if !p.grant(&p.introductions, caller) {
+	in := &p.introducer
+	if in.knock != nil && p.remembered < tinyNetwork && p.grant(&in.own, caller) {
+		in.knock(caller)
+	}
+	if !p.grant(&in.introductions, caller) {
 		return
 	}
-	for range 2 {
-		if holder, ok := p.view.RandomHolder(); ok && holder.Host != caller {
+	for range strangersSent {
+		holder, ok := p.view.RandomHolder()
+		if ok && holder.Host != caller {
 			p.x.Call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: holder.Cookie, Host: caller})
 		}
 	}
@@ -64,8 +93,8 @@ func (p *Presence) MayVisit(by, subject prefix.Host) bool {
 	if subject == by || !p.x.Admits(subject) {
 		return false
 	}
-	if subject.Hi == by.Hi && subject.Lo == by.Lo {
-		return p.grant(&p.own, by)
+	if sameIP(subject, by) {
+		return p.grant(&p.introducer.own, by)
 	}
-	return p.grant(&p.visits, by)
+	return p.grant(&p.introducer.visits, by)
 }

@@ -1,38 +1,64 @@
 // Package presence gets a node sampled: it finds out which address is the node's
-// own and whether strangers can reach it there, and tells the peers that want to know.
+// own and whether others can reach it there, and tells the peers that want to know.
 // It has no say in whether the node serves, nor in which prefix holds a slot.
+//
+// A setting, a name or a router only proposes an address (address.go). Peers
+// confirm it, and their word expires, so it is tested again for ever (trial.go).
 package presence
 
 import (
+	"iter"
 	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/view"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
-	// In its first newsTime a node asks newsRate peers a second whether they want to
-	// hear that it has come. They tell the rest.
-	newsTime = time.Minute
-	newsRate = 10
+	// In its first newsTime a node asks newsRate peers a second, and newsBurst at
+	// once, whether they want to hear that it has come. They tell the rest.
+	newsTime  = time.Minute
+	newsRate  = 10
+	newsBurst = 40
 	// claimTime is how long after asking to be pinged at its address a node expects that.
 	claimTime = 10 * time.Second
 
-	never = time.Duration(math.MaxInt64)
+	// never and longAgo lie beyond every real time, with room to add to longAgo.
+	never   = time.Duration(math.MaxInt64)
+	longAgo = time.Duration(math.MinInt64 / 2)
 )
+
+// Config is what a node is told about itself.
+type Config struct {
+	// Advertise is the operator's proposal for the outside address, or zero.
+	Advertise prefix.Host
+	// Port is the one that the node listens on, or zero if it is not known.
+	Port uint16
+	// HasSeeds says that the node joins a network, and does not found one.
+	HasSeeds bool
+	// Knock, if set, pings a host once from another port than the node's. It must not block.
+	Knock func(prefix.Host)
+}
+
+// View gives the slot holders: verified peers that attackers could not choose.
+type View interface {
+	Holders() iter.Seq2[*exchange.Peer, exchange.Contact]
+	RandomHolder() (exchange.Contact, bool)
+}
 
 // Presence is what a node knows and tells of itself.
 type Presence struct {
 	x    *exchange.Exchange
-	view *view.View
+	view View
 
 	// offered says whether the node may be returned, until it changes at flips.
 	offered bool
 	flips   time.Duration
+	// answering is until when the application answers polls.
+	answering time.Duration
 	// renewed is when it last became new, and news paces its saying so.
 	renewed time.Duration
 	news    limit.Bucket
@@ -42,18 +68,29 @@ type Presence struct {
 	seated time.Duration
 
 	address
-	strangers
+	trial
+	contacts   contacts
+	introducer introducer
 }
 
-// New returns the presence of a node that has just started. One with seeds keeps quiet at first.
-func New(x *exchange.Exchange, v *view.View, advertise prefix.Host, hasSeeds bool) *Presence {
+// New returns the presence of a node that has just started.
+func New(x *exchange.Exchange, view View, config Config) *Presence {
 	now := x.Now()
-	p := &Presence{
-		x: x, view: v, offered: true, flips: never, renewed: now, news: limit.NewBucket(now, newsRate, 4*newsRate), claimed: now, seated: never,
-		address: address{advertised: advertise, fairSince: never, nextVote: now}, strangers: newStrangers(x, hasSeeds && advertise.IsZero()),
+	return &Presence{
+		x:          x,
+		view:       view,
+		offered:    true,
+		flips:      never,
+		answering:  never,
+		renewed:    now,
+		news:       limit.NewBucket(now, newsRate, newsBurst),
+		claimed:    now,
+		seated:     never,
+		address:    newAddress(now, config),
+		trial:      newTrial(now, config),
+		contacts:   newContacts(x),
+		introducer: newIntroducer(x, config.Knock),
 	}
-	x.Called = p.noteContact
-	return p
 }
 
 // Advance does what is due. Remembered is the memory's size, and fair says that
@@ -62,11 +99,11 @@ func (p *Presence) Advance(remembered int, fair bool) {
 	if p.x.Now() >= p.flips {
 		p.SetOffered(!p.offered, 0)
 	}
-	p.small = remembered < strangerFloor
+	p.remembered = remembered
 	p.vote(fair)
 }
 
-// Renew makes the node announce itself as a new one would.
+// Renew makes the node announce itself as a new one would, and puts its address on trial again.
 func (p *Presence) Renew() { p.renewed = p.x.Now() }
 
 // SetOffered sets whether the node may be returned as a sample. At until that
@@ -76,13 +113,27 @@ func (p *Presence) SetOffered(offered bool, until time.Duration) {
 	if offered && !p.offered {
 		p.Renew()
 	}
-	if p.offered, p.flips = offered, until; until == 0 {
+	p.offered, p.flips = offered, until
+	if until == 0 {
 		p.flips = never
 	}
 }
 
+// SetAnswering sets until when the application answers polls. After that the node
+// is not returned, whatever SetOffered says.
+func (p *Presence) SetAnswering(until time.Duration) {
+	was := p.Offered()
+	p.answering = until
+	if !was && p.Offered() {
+		p.Renew()
+	}
+}
+
 // Offered reports whether the node may be returned as a sample.
-func (p *Presence) Offered() bool { return p.offered != (p.x.Now() >= p.flips) }
+func (p *Presence) Offered() bool {
+	now := p.x.Now()
+	return p.offered != (now >= p.flips) && now < p.answering
+}
 
 // ReplyFlags returns the flags that every reply carries.
 func (p *Presence) ReplyFlags() wire.Flags {
@@ -102,7 +153,8 @@ func (p *Presence) PingFlags() wire.Flags {
 
 // ChallengeFlags returns the flag that tells a challenged peer that the node is new.
 func (p *Presence) ChallengeFlags() wire.Flags {
-	if now := p.x.Now(); p.Offered() && now-p.renewed < newsTime && p.news.Take(now) {
+	now := p.x.Now()
+	if p.Offered() && now-p.renewed < newsTime && p.news.Take(now) {
 		return wire.Announce
 	}
 	return 0
@@ -110,32 +162,33 @@ func (p *Presence) ChallengeFlags() wire.Flags {
 
 // PullFlags returns the flag that asks a peer to remember the node, if it should.
 func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
-	if p.seenAtOwn(peer) && p.mayAnnounce(peer.Direct) {
+	if p.Offered() && p.seenAtOwn(peer) && p.isOpen(peer.Observed) {
 		return wire.Announce
 	}
 	return 0
-}
-
-func (p *Presence) mayAnnounce(direct bool) bool {
-	return p.Offered() && (p.called || p.presumedReachable(direct || !p.advertised.IsZero()))
 }
 
 // Greet tells a peer that has just replied whatever it needs to know. Wanted says
 // that the peer has asked for the node's address.
 func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	p.noteReply(peer)
-	push := wire.Packet{Kind: wire.Push, Cookie: peer.Cookie}
-	switch {
-	case !wanted || !p.mayAnnounce(peer.Direct):
-	case p.seenAtOwn(peer):
-		push.Flags = wire.Announce
-	case !p.advertised.IsZero():
-		// The node's packets leave from another address than the one that reaches it. So
-		// it has the peer ping that one, and announces itself in the reply.
-		push.Flags, push.Host, p.claimed = wire.Introduce, p.advertised, p.x.Now()+claimTime
+	p.noteFirstReply(peer.Direct)
+	if !p.Offered() {
+		return
 	}
-	if p.wantsCheck(peer.Direct) {
+	push := wire.Packet{Kind: wire.Push, Cookie: peer.Cookie}
+	if wanted {
+		push.Flags = p.PullFlags(peer)
+	}
+	if p.wantsStranger(peer) {
 		push.Flags |= wire.Check
+	}
+	if p.wantsVisit(peer, wanted) {
+		// The peer pings the address, and the node announces itself in the reply.
+		// So the peer remembers the address only if it works, in both directions.
+		push.Flags |= wire.Introduce
+		push.Host = p.candidate()
+		p.claimed = p.x.Now() + claimTime
 	}
 	if push.Flags != 0 {
 		p.x.Call(peer.Host, &push)

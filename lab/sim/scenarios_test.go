@@ -310,11 +310,11 @@ func TestAMapCapsAnAttackerInACloud(t *testing.T) {
 		t.Fatal(err)
 	}
 	p := planOf(t, s)
-	// 3% of a floor of 99 is 3 prefixes, in place of 128.
-	if p.Size != 123 || p.Floors.At(0) != 99 {
+	// 2.5% of a floor of 98 is 2 prefixes, in place of 128.
+	if p.Size != 122 || p.Floors.At(0) != 98 {
 		t.Fatalf("%d prefixes, and a floor of %d", p.Size, p.Floors.At(0))
 	}
-	wantOutcome(t, p, check.Held, attackersEndWith(0.024, 0.025), shareFollowsPrefixes, trueReach)
+	wantOutcome(t, p, check.Held, attackersEndWith(0.016, 0.017), shareFollowsPrefixes, trueReach)
 }
 
 // At 125 nodes nobody is busy enough to overflow under the usual flood.

@@ -62,7 +62,7 @@ type Status struct {
 	Seated     bool
 	LastSeated time.Duration
 
-	// LastStep is how long ago the node's loop last ran. It runs four times a
+	// LastStep is how long ago the node's loop last ran. It runs once a
 	// second at least, so a watchdog can take several seconds for a hang.
 	LastStep time.Duration
 	// Overflowing says that the socket has been found full in the last 30 seconds.

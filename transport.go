@@ -12,7 +12,7 @@ import (
 type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node polls
-// it four times a second, from one goroutine, so no method may block.
+// it every 250 to 750 ms, from one goroutine, so no method may block.
 //
 // The node polls sooner under load, assuming room for 192 waiting packets. A
 // transport with more can say so with a method Capacity() int, and save wake-ups.

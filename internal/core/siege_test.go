@@ -36,6 +36,8 @@ type siege struct {
 	prefixes, hostile int
 	salt              uint64
 	held              map[Instant][]datagram
+	// advanced is the victim's last step. It rests as it does under a real driver.
+	advanced Instant
 
 	// tactic, if set, completes a hostile reply. It returns how long to hold it back, or never.
 	tactic func(fake prefix.Host, request, reply *wire.Packet) time.Duration
@@ -365,14 +367,20 @@ func (s *siege) step() {
 	for _, d := range arriving {
 		s.carry(d)
 	}
-	for _, d := range s.held[s.now] {
-		s.victim.receive(d)
-	}
-	delete(s.held, s.now)
 	if s.each != nil {
 		s.each()
 	}
+	waiting := s.held[s.now]
+	delete(s.held, s.now)
+	if s.now < s.advanced+s.victim.Pause() {
+		s.held[s.now+Step] = append(waiting, s.held[s.now+Step]...)
+		return
+	}
+	for _, d := range waiting {
+		s.victim.receive(d)
+	}
 	s.victim.Advance(s.now, s.victim)
+	s.advanced = s.now
 }
 
 // pause stops the victim for a time. What was on its way waits in its socket.

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// Answers wait up to batchWait for company, since a batch is checked at
-	// little over half the cost for each signature.
-	batchWait = 750 * time.Millisecond
+	// Answers are checked once in batchWait, or when there are batchSize, since a batch costs
+	// little over half as much for each signature. A node that rests checks them at each step.
+	batchWait = 500 * time.Millisecond
 	batchSize = 16
 	// Room for keptAnswers serves a steady node. A first view needs ten times that, once.
 	keptAnswers = 4 * batchSize
@@ -37,7 +37,7 @@ type Peer struct {
 type verifier struct {
 	answers []answer
 	claims  []sign.Claim
-	// due is when the oldest answer must be checked.
+	// due is when the next batch is checked.
 	due     time.Duration
 	checker sign.Checker
 }
@@ -52,9 +52,6 @@ type answer struct {
 
 func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
 	v := &x.verifier
-	if len(v.answers) == 0 {
-		v.due = x.now + batchWait
-	}
 	r.answered = true
 	v.answers = append(v.answers, answer{Reply: *reply, nonce: r.nonce, signature: p.Signature})
 	a := &v.answers[len(v.answers)-1]
@@ -70,6 +67,7 @@ func (x *Exchange) verifyAnswers(hurry bool) {
 	if len(v.answers) == 0 || !due {
 		return
 	}
+	v.due = x.now + batchWait
 	v.claims = slices.Grow(v.claims[:0], len(v.answers))
 	for i := range v.answers {
 		a := &v.answers[i]

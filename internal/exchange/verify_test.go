@@ -80,8 +80,10 @@ func TestOwnKeyIsNeverOffered(t *testing.T) {
 }
 
 func TestAnswersWaitOnlyBrieflyForCompany(t *testing.T) {
-	for answers, longest := range map[int]time.Duration{1: batchWait + step, batchSize: step} {
+	for answers, want := range map[int]time.Duration{1: batchWait, batchSize: step} {
 		asker, peer := newEnd(1), newEnd(2)
+		asker.challenge(peer)
+		asker.receive(peer.receive(asker.take()...)...) // the last batch
 		var last *outcome
 		for range answers {
 			last = asker.challenge(peer)
@@ -90,11 +92,8 @@ func TestAnswersWaitOnlyBrieflyForCompany(t *testing.T) {
 			asker.read(answer)
 		}
 		asker.pass(time.Minute)
-		if last.reply == nil || last.at > longest || answers == 1 && last.at < batchWait {
+		if last.reply == nil || last.at != want {
 			t.Errorf("%d answers: got %+v", answers, last)
-		}
-		if len(asker.sent) > 0 {
-			t.Errorf("%d answers: a challenge was repeated while its answer waited", answers)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/lab/network"
 )
@@ -21,8 +20,9 @@ func (w *worker) runFlood() {
 
 func (w *worker) spreadFlood() {
 	st := w.station
-	w.floodGap = core.Step / time.Duration(max(st.flooded, 1))
-	w.floodAt, st.flooded = w.now-core.Step+st.within(w.floodGap+1), 0
+	gathered := st.rest.since(w.now)
+	w.floodGap = gathered / time.Duration(max(st.flooded, 1))
+	w.floodAt, st.flooded = w.now-gathered+st.within(w.floodGap+1), 0
 }
 
 // floodOutbox takes what attackers send unasked.

@@ -1,0 +1,21 @@
+package core
+
+import "time"
+
+// Rest is the longest step of a node that serves. Waking costs more than the work
+// that waits, since every cache has gone cold, and no holder is needed for seconds.
+// A peer's request waits this long too. With a round trip it still fits in the second
+// after which the peer would repeat it.
+const Rest = 3 * Step
+
+// restAfter lets a new view fill first. Until then a client takes its holders nearly as fast as they are seated.
+const restAfter = 8 * time.Second
+
+// Pause returns how long the driver may wait for the next call of Advance. Joining
+// is a chain of round trips, so only a node that serves rests.
+func (c *Core) Pause() time.Duration {
+	if c.serving && c.x.Now()-c.changed >= restAfter {
+		return Rest
+	}
+	return Step
+}

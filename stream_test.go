@@ -38,6 +38,31 @@ func TestStreamComesAheadAndIsValidWhenDue(t *testing.T) {
 	})
 }
 
+func TestBunchedRoundsComeTogetherAndAreDueInTurn(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		const bunch = 3
+		request := StreamRequest{Request: Request{Count: 20}, Ahead: MaxAhead - (bunch-1)*DefaultInterval, Bunch: bunch}
+		next, began := pull(t, m.cluster(40)[1].Stream(t.Context(), request)), time.Now()
+		for i := range 240 {
+			event, err := next()
+			sent, due := time.Duration(i-i%bunch)*DefaultInterval, began.Add(time.Duration(i)*DefaultInterval+request.Ahead)
+			if err != nil || len(event.Peers) != 20 || event.Number != uint64(i+1) || !event.DueAt.Equal(due) || time.Since(began) != sent {
+				t.Fatalf("event %d came after %v as %+v, error %v", i, time.Since(began), event, err)
+			}
+			for _, p := range event.Peers {
+				if !p.ExpiresAt.After(due) || p.KeepUntil.Before(due.Add(pollTime)) {
+					t.Fatalf("in a round due at %v: %+v", due, p)
+				}
+			}
+		}
+		for _, request.Bunch = range []int{-1, bunch + 1} {
+			if err := request.Validate(); !errors.Is(err, ErrInvalidRequest) {
+				t.Errorf("a bunch of %d: %v", request.Bunch, err)
+			}
+		}
+	})
+}
+
 func TestStallShorterThanAheadCostsNoRound(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		next := pull(t, m.cluster(10)[1].Stream(t.Context(), twentyAhead))

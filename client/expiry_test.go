@@ -124,8 +124,9 @@ func TestClockSetForwardCostsOnlyTheRoundOnItsWay(t *testing.T) {
 
 func TestEventIsDueByItsNumber(t *testing.T) {
 	const asked, read = time.Minute, time.Hour
-	for number, want := range map[uint64]time.Duration{1: asked, 241: 2 * time.Minute, 100_000: read} {
-		if got := earliestDraw(asked, peersample.DefaultInterval, number, read); got != want {
+	request := peersample.StreamRequest{Interval: peersample.DefaultInterval, Bunch: 3}
+	for number, want := range map[uint64]time.Duration{1: asked, 241: 2 * time.Minute, 243: 2 * time.Minute, 100_000: read} {
+		if got := earliestDraw(request, asked, number, read); got != want {
 			t.Errorf("event %d is due at %v, want %v", number, got, want)
 		}
 	}

@@ -22,12 +22,14 @@ func DecodeRequest(m *pb.SampleRequest) peersample.Request {
 
 // EncodeStreamRequest needs a valid request.
 func EncodeStreamRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
-	return &pb.StreamRoundsRequest{Round: EncodeRequest(r.Request), Interval: durationpb.New(r.Interval), Ahead: durationpb.New(r.Ahead)}
+	return &pb.StreamRoundsRequest{Round: EncodeRequest(r.Request), Interval: durationpb.New(r.Interval), Ahead: durationpb.New(r.Ahead), Bunch: int32(r.Bunch)}
 }
 
 // DecodeStreamRequest is the inverse of EncodeStreamRequest. It does not validate.
 func DecodeStreamRequest(m *pb.StreamRoundsRequest) peersample.StreamRequest {
-	return peersample.StreamRequest{Request: DecodeRequest(m.GetRound()), Interval: m.GetInterval().AsDuration(), Ahead: m.GetAhead().AsDuration()}
+	return peersample.StreamRequest{
+		Request: DecodeRequest(m.GetRound()), Interval: m.GetInterval().AsDuration(), Ahead: m.GetAhead().AsDuration(), Bunch: int(m.GetBunch()),
+	}
 }
 
 // EncodeFloors fails for a floor that would become another number in the message.

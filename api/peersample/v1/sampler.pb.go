@@ -400,7 +400,10 @@ type StreamRoundsRequest struct {
 	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// How long before its due_at each message is sent, from 0 to 3 s. That is the
 	// time to dial its peers.
-	Ahead         *durationpb.Duration `protobuf:"bytes,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	Ahead *durationpb.Duration `protobuf:"bytes,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
+	// Send this many messages at a time, which costs the daemon less. The first is
+	// sent "ahead" before its due_at, and the last must be within 3 s of its own.
+	Bunch         int32 `protobuf:"varint,4,opt,name=bunch,proto3" json:"bunch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -454,6 +457,13 @@ func (x *StreamRoundsRequest) GetAhead() *durationpb.Duration {
 		return x.Ahead
 	}
 	return nil
+}
+
+func (x *StreamRoundsRequest) GetBunch() int32 {
+	if x != nil {
+		return x.Bunch
+	}
+	return 0
 }
 
 type StreamRoundsResponse struct {
@@ -648,7 +658,7 @@ type StatusResponse struct {
 	// Where the latest peers saw its packets come from, or empty.
 	ObservedAddress string    `protobuf:"bytes,26,opt,name=observed_address,json=observedAddress,proto3" json:"observed_address,omitempty"`
 	Warnings        *Warnings `protobuf:"bytes,27,opt,name=warnings,proto3" json:"warnings,omitempty"`
-	// The time since the node's loop last ran, which it does four times a second.
+	// The time since the node's loop last ran, which it does at least once a second.
 	LastStepAge *durationpb.Duration `protobuf:"bytes,28,opt,name=last_step_age,json=lastStepAge,proto3" json:"last_step_age,omitempty"`
 	// Whether the UDP socket has been found full in the last 30 s.
 	Overflowing bool `protobuf:"varint,29,opt,name=overflowing,proto3" json:"overflowing,omitempty"`
@@ -2020,11 +2030,12 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.peersample.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x05R\x04have\x12\x12\n" +
-	"\x04need\x18\x04 \x01(\x05R\x04need\"\xb1\x01\n" +
+	"\x04need\x18\x04 \x01(\x05R\x04need\"\xc7\x01\n" +
 	"\x13StreamRoundsRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1c.peersample.v1.SampleRequestR\x05round\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12/\n" +
-	"\x05ahead\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\"\xd6\x01\n" +
+	"\x05ahead\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\x12\x14\n" +
+	"\x05bunch\x18\x04 \x01(\x05R\x05bunch\"\xd6\x01\n" +
 	"\x14StreamRoundsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +

@@ -317,6 +317,11 @@ func (m *StreamRoundsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Bunch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bunch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Ahead != nil {
 		size, err := (*durationpb.Duration)(m.Ahead).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1872,6 +1877,9 @@ func (m *StreamRoundsRequest) SizeVT() (n int) {
 	if m.Ahead != nil {
 		l = (*durationpb.Duration)(m.Ahead).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Bunch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bunch))
 	}
 	n += len(m.unknownFields)
 	return n

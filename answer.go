@@ -49,6 +49,9 @@ type Answer struct {
 	Decline bool
 }
 
+// Validate reports why no node would send the answer.
+func (a Answer) Validate() error { return checkPollSize("reply", a.Reply) }
+
 // QuerySource lets an application answer each query itself. Most use it through [AnswerQueries].
 type QuerySource interface {
 	// TakeQueries sends the answers to earlier queries, and waits for more. It returns
@@ -65,7 +68,7 @@ type QuerySource interface {
 func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, error) {
 	checked := make([]node.PollAnswer, len(answers))
 	for i, answer := range answers {
-		if err := checkPollSize("reply", answer.Reply); err != nil {
+		if err := answer.Validate(); err != nil {
 			return nil, err
 		}
 		checked[i] = node.PollAnswer(answer)

@@ -36,7 +36,7 @@ var (
 	ErrBadReply = poll.ErrBadReply
 )
 
-// ErrTooManyPolls is returned when a node's open polls would ask over 8,192 peers together.
+// ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
 var ErrTooManyPolls = poll.ErrBusy
 
 // PollCounters count the node's own polls (Polls, Votes, MissingVotes, RepeatedQueries,
@@ -102,34 +102,26 @@ type PollResult struct {
 }
 
 // Poll draws a round and puts the query to its peers. It returns as soon as all have
-// replied, or at the timeout. It is refused when Sample would be.
+// replied, or at the timeout. It is refused when Sample would be. All its callers count as
+// one user of the node, as those of Sample do; each use of Polls is a user of its own.
 //
 // Compare a tally with the size of the round, never with the number of replies:
 // attackers always reply, so they gain from every honest vote that is left out.
 func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
-	return n.poll(ctx, nil, request)
-}
-
-// Poll is [Node.Poll] for this client.
-func (c *Client) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
-	return c.node.poll(ctx, &c.dealt, request)
-}
-
-func (n *Node) poll(ctx context.Context, client *core.Client, request PollRequest) (PollResult, error) {
 	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
 		return PollResult{}, err
 	}
 	changed := make(chan struct{}, 1)
-	p, err := n.startPoll(client, request, false, changed)
+	p, err := n.startPoll(nil, request, false, changed)
 	if err != nil {
 		return PollResult{}, err
 	}
+	defer p.running.Release()
 	select {
 	case <-changed:
 		p.collect(nil)
 		return p.result, nil
 	case <-ctx.Done():
-		p.running.Cancel()
 		return PollResult{}, ctx.Err()
 	case <-n.node.Done():
 		return PollResult{}, ErrClosed

@@ -235,6 +235,12 @@ func TestANodeWhoseReplyHasExpiredDeclinesAndLeavesTheSamples(t *testing.T) {
 		})
 		setReply(t, quitter.Node, "back", time.Hour)
 		await(t, 2*time.Minute, "it is sampled again", func() bool { return returns(others, quitter.ID()) })
+
+		quitter.SetServing(false, 0)
+		setReply(t, quitter.Node, "unwanted", time.Hour)
+		if quitter.Status().Offered {
+			t.Error("a reply has overridden SetServing")
+		}
 	})
 }
 

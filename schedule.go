@@ -106,8 +106,8 @@ func (s *scheduler) stop() {
 }
 
 func (s *scheduler) dropOldest() {
-	if p := s.open[0]; p.refusal == nil && !p.done {
-		p.running.Cancel()
+	if p := s.open[0]; p.refusal == nil {
+		p.running.Release()
 	}
 	s.open = s.open[1:]
 }
@@ -146,7 +146,8 @@ func (s *scheduler) startIfDue(now core.Instant) error {
 	}
 	s.started = number
 	p, err := s.node.startPoll(&s.client, s.schedule.PollRequest, s.schedule.EachVote, s.changed)
-	if _, refused := errors.AsType[*Refusal](err); err != nil && !refused {
+	_, refused := errors.AsType[*Refusal](err)
+	if err != nil && !refused && !errors.Is(err, ErrTooManyPolls) {
 		return err
 	}
 	s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})

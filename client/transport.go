@@ -16,8 +16,8 @@ import (
 const (
 	// maxConnections stays under the daemon's limit, and over its limit on streams.
 	maxConnections = 128
-	// maxReplyBytes is twice the largest reply.
-	maxReplyBytes = 1 << 20
+	// maxReplyBytes is twice the largest reply: a thousand of the longest votes.
+	maxReplyBytes = 3 << 20
 	// baseURL is never looked up: every connection goes to the daemon.
 	baseURL = "http://localhost"
 )

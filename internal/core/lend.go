@@ -39,5 +39,5 @@ func (c *Core) Vet(now Instant, from, local prefix.Host, query *wire.PollPacket)
 // is not returned as a sample.
 func (c *Core) SetAnswering(now, until Instant) {
 	c.x.Begin(now, nil)
-	c.self.SetOffered(true, until)
+	c.self.SetAnswering(until)
 }

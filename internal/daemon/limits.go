@@ -8,8 +8,8 @@ import (
 
 const (
 	maxStreams = 64
-	// maxRequestBytes is far more than any valid request takes.
-	maxRequestBytes = 4 << 10
+	// maxRequestBytes has room for the largest valid request: eight of the longest answers to queries, as JSON.
+	maxRequestBytes = 16 << 10
 	// bytesPerPeer is the memory that a peer takes in a reply: as a message, and as JSON.
 	bytesPerPeer = 1500
 	// censusBytes is the same for a census with all its sightings.

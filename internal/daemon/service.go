@@ -18,6 +18,7 @@ import (
 
 // node is the part of a *peersample.Node that the API serves.
 type node interface {
+	peersample.Voter
 	StreamInto(context.Context, []peersample.Peer, peersample.StreamRequest) iter.Seq2[peersample.Event, error]
 	Status() peersample.Status
 	Census() peersample.Census

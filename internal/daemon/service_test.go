@@ -77,7 +77,7 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		{"Sample", `{"count":2,"minDistinct":3}`, "minDistinct is 3"},
 		{"Sample", `{"count":2,"minDistinkt":2}`, "minDistinkt"},
 		{"Sample", `{"count":`, "EOF"},
-		{"Sample", `{"count":2` + strings.Repeat(" ", 5000) + `}`, "larger than"},
+		{"Sample", `{"count":2` + strings.Repeat(" ", maxRequestBytes) + `}`, "larger than"},
 		{"SetServing", `{}`, "serving is required"},
 		{"SetServing", `{"serving":true,"expiresIn":"0s"}`, "must be positive"},
 		{"SetMinPrefixes", `{"minPrefixesIpv4":9}`, "minPrefixes is required"},
@@ -228,10 +228,12 @@ func TestMetrics(t *testing.T) {
 func TestEveryCounterIsPublished(t *testing.T) {
 	var c peersample.Counters
 	want := 0
-	for _, field := range reflect.VisibleFields(reflect.TypeOf(c)) {
-		if !field.Anonymous {
-			want++
-			reflect.ValueOf(&c).Elem().FieldByIndex(field.Index).SetUint(uint64(want))
+	for _, group := range []reflect.Value{reflect.ValueOf(&c).Elem(), reflect.ValueOf(&c.Polling).Elem()} {
+		for _, field := range reflect.VisibleFields(group.Type()) {
+			if field.Type.Kind() != reflect.Struct {
+				want++
+				group.FieldByIndex(field.Index).SetUint(uint64(want))
+			}
 		}
 	}
 	got := map[uint64]bool{}

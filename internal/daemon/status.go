@@ -85,7 +85,7 @@ type counter struct {
 
 // counters names the node's counters, for the status and the metrics alike.
 func counters(c *peersample.Counters) []counter {
-	return []counter{
+	return append(pollCounters(&c.Polling), []counter{
 		{"samples", "Peers returned to clients.", c.Samples},
 		{"refusals", "Rounds refused.", c.Refusals},
 		{"received_packets", "Packets received.", c.Received},
@@ -109,7 +109,7 @@ func counters(c *peersample.Counters) []counter {
 		{"overflows", "Steps at which the socket was found full.", c.Overflows},
 		{"transport_errors", "Failed reads, packets that could not be sent, and queues that could not be opened.", c.TransportErrors},
 		{"save_failures", "Times that the memory could not be written.", c.SaveFailures},
-	}
+	}...)
 }
 
 // drops gives the dropped packets by cause.

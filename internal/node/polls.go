@@ -13,7 +13,7 @@ const (
 	// once is thus heard from twice within its lease.
 	longestTake = 2 * time.Second
 	// mostTaken bounds the queries of one call, so that their answers make a small request.
-	mostTaken = 64
+	mostTaken = 8
 )
 
 // Poll is one that has been started.
@@ -31,6 +31,7 @@ func (n *Node) StartPoll(round core.Request, request poll.Request, use func(core
 		return nil, err
 	}
 	err = n.Deal(round, func(dealt core.Round, now core.Instant) {
+		request.Places = len(dealt.Peers)
 		request.Peers = make([]poll.Peer, dealt.Distinct)
 		for i := range request.Peers {
 			request.Peers[i] = n.core.PollPeer(dealt.Peers[i])
@@ -58,9 +59,11 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 	return p.poll.Done()
 }
 
-// Cancel ends a poll that is no longer wanted.
-func (p *Poll) Cancel() {
-	p.driver.run(func(core.Instant) { p.driver.core.Cancel(p.poll) })
+// Release ends a poll, done or not. Call it once.
+func (p *Poll) Release() {
+	p.driver.mu.Lock()
+	defer p.driver.mu.Unlock()
+	p.driver.core.Release(p.poll)
 }
 
 // SetReply makes reply the answer to every query for so long.

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	// MaxOpen bounds the peers that all open polls ask together. It is enough for a
-	// round of 20 at the shortest interval and the longest timeout.
-	MaxOpen = 8192
+	// maxPlaces bounds the rounds of all polls that have not been released. It is
+	// enough for rounds of 20 at the shortest interval and the longest timeout.
+	maxPlaces = 8192
 	// longestPatience is the round trip to the far side of the world. A peer that is
 	// silent for so long, or for half of the timeout, is asked again.
 	longestPatience = 300 * time.Millisecond
@@ -30,7 +30,7 @@ const (
 )
 
 // ErrBusy is returned by Start while too many polls are open.
-var ErrBusy = errors.New("too many polls are open: they may ask 8,192 peers at once")
+var ErrBusy = errors.New("too_many_polls: the rounds of all open polls may have 8,192 peers together")
 
 // Why a peer has given no vote.
 var (
@@ -49,8 +49,9 @@ type Peer struct {
 
 // Request describes a poll.
 type Request struct {
-	// Peers are distinct.
-	Peers []Peer
+	// Peers are the distinct ones of a round with so many Places.
+	Peers  []Peer
+	Places int
 	// Query has up to wire.MaxPollData bytes, and must not change.
 	Query   []byte
 	Timeout time.Duration
@@ -100,19 +101,20 @@ type Ballot struct {
 
 // caller holds the node's own polls.
 type caller struct {
+	// open has those that are not done.
 	open []*Poll
 	// asked has the ballots that are not settled.
 	asked map[wire.Nonce]*Ballot
-	// openBallots counts those of the open polls, settled or not.
-	openBallots int
+	// places counts those of the polls that have not been released.
+	places int
 
 	checker sign.Checker
 	claims  []sign.Claim
 }
 
-// Start sends a poll's queries. Call Advance next.
+// Start sends a poll's queries. Call Advance next, and Release in the end.
 func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
-	if c.openBallots+len(request.Peers) > MaxOpen {
+	if c.places+request.Places > maxPlaces {
 		return nil, ErrBusy
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now}
@@ -124,19 +126,15 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 		c.ask(b)
 	}
 	c.open = append(c.open, p)
-	c.openBallots += len(p.Ballots)
+	c.places += request.Places
 	c.Counters.Polls++
 	return p, nil
 }
 
-// Cancel forgets a poll, which may be done already. Later replies to it are dropped.
-func (c *Core) Cancel(p *Poll) {
-	position := slices.Index(c.open, p)
-	if position < 0 {
-		return
-	}
-	c.open = slices.Delete(c.open, position, position+1)
-	c.openBallots -= len(p.Ballots)
+// Release forgets a poll, done or not, and makes room for another. Call it once.
+func (c *Core) Release(p *Poll) {
+	c.open = slices.DeleteFunc(c.open, func(open *Poll) bool { return open == p })
+	c.places -= p.request.Places
 	for i := range p.Ballots {
 		delete(c.asked, p.Ballots[i].nonce)
 	}
@@ -229,16 +227,13 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 
 // Advance does what is due in the node's own polls, and returns when to call it again.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
-	next = Never
-	for i := 0; i < len(c.open); {
-		p := c.open[i]
+	for _, p := range c.open {
 		c.advancePoll(now, p)
-		if p.Done() {
-			c.Cancel(p)
-			continue
-		}
+	}
+	c.open = slices.DeleteFunc(c.open, (*Poll).Done)
+	next = Never
+	for _, p := range c.open {
 		next = min(next, p.due())
-		i++
 	}
 	return next
 }

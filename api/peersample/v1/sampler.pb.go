@@ -567,6 +567,722 @@ func (*StreamRoundsResponse_Round) isStreamRoundsResponse_Result() {}
 
 func (*StreamRoundsResponse_Refusal) isStreamRoundsResponse_Result() {}
 
+type PollRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These three are as in SampleRequest.
+	Count        int32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	AllowPartial bool  `protobuf:"varint,2,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	MinDistinct  int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
+	// The question, of up to 1,024 bytes.
+	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	// How long to wait for replies, from 1 ms to 3 s. The default is 500 ms.
+	Timeout       *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollRequest) Reset() {
+	*x = PollRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollRequest) ProtoMessage() {}
+
+func (x *PollRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
+func (*PollRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PollRequest) GetCount() int32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PollRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *PollRequest) GetMinDistinct() int32 {
+	if x != nil {
+		return x.MinDistinct
+	}
+	return 0
+}
+
+func (x *PollRequest) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+func (x *PollRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+type PollResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each peer of the round. A peer that the round repeats is asked once,
+	// and its vote stands in each of its places.
+	Votes []*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
+	// These three are as in SampleResponse.
+	Distinct      int32   `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	Reach         float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	Partial       *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PollResponse) Reset() {
+	*x = PollResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PollResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PollResponse) ProtoMessage() {}
+
+func (x *PollResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
+func (*PollResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PollResponse) GetVotes() []*Vote {
+	if x != nil {
+		return x.Votes
+	}
+	return nil
+}
+
+func (x *PollResponse) GetDistinct() int32 {
+	if x != nil {
+		return x.Distinct
+	}
+	return 0
+}
+
+func (x *PollResponse) GetReach() float64 {
+	if x != nil {
+		return x.Reach
+	}
+	return 0
+}
+
+func (x *PollResponse) GetPartial() bool {
+	if x != nil && x.Partial != nil {
+		return *x.Partial
+	}
+	return false
+}
+
+type Vote struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peer  *Peer                  `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	// Types that are valid to be assigned to Outcome:
+	//
+	//	*Vote_Reply
+	//	*Vote_Error
+	Outcome       isVote_Outcome `protobuf_oneof:"outcome"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Vote) GetPeer() *Peer {
+	if x != nil {
+		return x.Peer
+	}
+	return nil
+}
+
+func (x *Vote) GetOutcome() isVote_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return nil
+}
+
+func (x *Vote) GetReply() []byte {
+	if x != nil {
+		if x, ok := x.Outcome.(*Vote_Reply); ok {
+			return x.Reply
+		}
+	}
+	return nil
+}
+
+func (x *Vote) GetError() string {
+	if x != nil {
+		if x, ok := x.Outcome.(*Vote_Error); ok {
+			return x.Error
+		}
+	}
+	return ""
+}
+
+type isVote_Outcome interface {
+	isVote_Outcome()
+}
+
+type Vote_Reply struct {
+	// What the peer has signed for this very query.
+	Reply []byte `protobuf:"bytes,2,opt,name=reply,proto3,oneof"`
+}
+
+type Vote_Error struct {
+	// Why the vote is missing: no_reply, declined or bad_reply.
+	Error string `protobuf:"bytes,3,opt,name=error,proto3,oneof"`
+}
+
+func (*Vote_Reply) isVote_Outcome() {}
+
+func (*Vote_Error) isVote_Outcome() {}
+
+type StreamPollsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Poll  *PollRequest           `protobuf:"bytes,1,opt,name=poll,proto3" json:"poll,omitempty"`
+	// The time between the starts of polls, from 10 ms to an hour. The default is 250 ms.
+	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// Also send each vote as it arrives.
+	EachVote      bool `protobuf:"varint,3,opt,name=each_vote,json=eachVote,proto3" json:"each_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPollsRequest) Reset() {
+	*x = StreamPollsRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPollsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPollsRequest) ProtoMessage() {}
+
+func (x *StreamPollsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPollsRequest.ProtoReflect.Descriptor instead.
+func (*StreamPollsRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StreamPollsRequest) GetPoll() *PollRequest {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+func (x *StreamPollsRequest) GetInterval() *durationpb.Duration {
+	if x != nil {
+		return x.Interval
+	}
+	return nil
+}
+
+func (x *StreamPollsRequest) GetEachVote() bool {
+	if x != nil {
+		return x.EachVote
+	}
+	return false
+}
+
+type StreamPollsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counts intervals, from 1. A gap means that results were dropped.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// Types that are valid to be assigned to Event:
+	//
+	//	*StreamPollsResponse_Result
+	//	*StreamPollsResponse_Refusal
+	//	*StreamPollsResponse_Arrived
+	Event         isStreamPollsResponse_Event `protobuf_oneof:"event"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamPollsResponse) Reset() {
+	*x = StreamPollsResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamPollsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamPollsResponse) ProtoMessage() {}
+
+func (x *StreamPollsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamPollsResponse.ProtoReflect.Descriptor instead.
+func (*StreamPollsResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamPollsResponse) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *StreamPollsResponse) GetEvent() isStreamPollsResponse_Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *StreamPollsResponse) GetResult() *PollResponse {
+	if x != nil {
+		if x, ok := x.Event.(*StreamPollsResponse_Result); ok {
+			return x.Result
+		}
+	}
+	return nil
+}
+
+func (x *StreamPollsResponse) GetRefusal() *Refusal {
+	if x != nil {
+		if x, ok := x.Event.(*StreamPollsResponse_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return nil
+}
+
+func (x *StreamPollsResponse) GetArrived() *Vote {
+	if x != nil {
+		if x, ok := x.Event.(*StreamPollsResponse_Arrived); ok {
+			return x.Arrived
+		}
+	}
+	return nil
+}
+
+type isStreamPollsResponse_Event interface {
+	isStreamPollsResponse_Event()
+}
+
+type StreamPollsResponse_Result struct {
+	Result *PollResponse `protobuf:"bytes,2,opt,name=result,proto3,oneof"`
+}
+
+type StreamPollsResponse_Refusal struct {
+	Refusal *Refusal `protobuf:"bytes,3,opt,name=refusal,proto3,oneof"`
+}
+
+type StreamPollsResponse_Arrived struct {
+	// Only with each_vote. The poll's result follows, and has this vote again.
+	Arrived *Vote `protobuf:"bytes,4,opt,name=arrived,proto3,oneof"`
+}
+
+func (*StreamPollsResponse_Result) isStreamPollsResponse_Event() {}
+
+func (*StreamPollsResponse_Refusal) isStreamPollsResponse_Event() {}
+
+func (*StreamPollsResponse_Arrived) isStreamPollsResponse_Event() {}
+
+type SetReplyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 1,024 bytes.
+	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
+	// How long it stands. The default is 10 s.
+	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplyRequest) Reset() {
+	*x = SetReplyRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplyRequest) ProtoMessage() {}
+
+func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplyRequest.ProtoReflect.Descriptor instead.
+func (*SetReplyRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetReplyRequest) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *SetReplyRequest) GetExpiresIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresIn
+	}
+	return nil
+}
+
+type SetReplyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetReplyResponse) Reset() {
+	*x = SetReplyResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetReplyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetReplyResponse) ProtoMessage() {}
+
+func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetReplyResponse.ProtoReflect.Descriptor instead.
+func (*SetReplyResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+}
+
+type TakeQueriesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeQueriesRequest) Reset() {
+	*x = TakeQueriesRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeQueriesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeQueriesRequest) ProtoMessage() {}
+
+func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeQueriesRequest.ProtoReflect.Descriptor instead.
+func (*TakeQueriesRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TakeQueriesRequest) GetAnswers() []*Answer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+type TakeQueriesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Up to 8.
+	Queries       []*Query `protobuf:"bytes,1,rep,name=queries,proto3" json:"queries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeQueriesResponse) Reset() {
+	*x = TakeQueriesResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeQueriesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeQueriesResponse) ProtoMessage() {}
+
+func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeQueriesResponse.ProtoReflect.Descriptor instead.
+func (*TakeQueriesResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TakeQueriesResponse) GetQueries() []*Query {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
+}
+
+// A question from another node. Anyone may ask, and may ask anything.
+type Query struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The IP:PORT at which the caller receives packets.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Query         []byte `protobuf:"bytes,3,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Query) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Query) ProtoMessage() {}
+
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Query) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Query) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Query) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+type Answer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of the query.
+	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Up to 1,024 bytes.
+	Reply []byte `protobuf:"bytes,2,opt,name=reply,proto3" json:"reply,omitempty"`
+	// Give the caller the error "declined" in place of a reply.
+	Decline       bool `protobuf:"varint,3,opt,name=decline,proto3" json:"decline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Answer) Reset() {
+	*x = Answer{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Answer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Answer) ProtoMessage() {}
+
+func (x *Answer) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Answer.ProtoReflect.Descriptor instead.
+func (*Answer) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Answer) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Answer) GetReply() []byte {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+func (x *Answer) GetDecline() bool {
+	if x != nil {
+		return x.Decline
+	}
+	return false
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -575,7 +1291,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[6]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +1303,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[6]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +1316,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{6}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
 }
 
 type StatusResponse struct {
@@ -671,7 +1387,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[7]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +1399,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[7]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +1412,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{7}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusResponse) GetServing() bool {
@@ -956,7 +1672,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1684,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[8]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1697,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{8}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -1036,7 +1752,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1764,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1777,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{9}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seed) GetName() string {
@@ -1102,7 +1818,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1830,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1843,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{10}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -1172,7 +1888,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1900,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1913,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -1346,7 +2062,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +2074,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +2087,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -1442,7 +2158,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +2170,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +2183,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -1532,7 +2248,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +2260,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +2273,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -1596,7 +2312,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +2324,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +2337,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -1666,7 +2382,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +2394,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +2407,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -1716,7 +2432,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +2444,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +2457,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 type ReloadRequest struct {
@@ -1752,7 +2468,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +2480,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +2493,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 type ReloadResponse struct {
@@ -1790,7 +2506,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +2518,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +2531,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -1839,7 +2555,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2567,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2580,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -1896,7 +2612,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2624,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2637,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 type ResetReachRequest struct {
@@ -1932,7 +2648,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2660,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2673,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 type ResetReachResponse struct {
@@ -1968,7 +2684,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2696,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2709,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -2041,7 +2757,52 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
 	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
-	"\x06result\"\x0f\n" +
+	"\x06result\"\xb6\x01\n" +
+	"\vPollRequest\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
+	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
+	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12\x14\n" +
+	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
+	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x96\x01\n" +
+	"\fPollResponse\x12)\n" +
+	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
+	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
+	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
+	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01B\n" +
+	"\n" +
+	"\b_partial\"j\n" +
+	"\x04Vote\x12'\n" +
+	"\x04peer\x18\x01 \x01(\v2\x13.peersample.v1.PeerR\x04peer\x12\x16\n" +
+	"\x05reply\x18\x02 \x01(\fH\x00R\x05reply\x12\x16\n" +
+	"\x05error\x18\x03 \x01(\tH\x00R\x05errorB\t\n" +
+	"\aoutcome\"\x98\x01\n" +
+	"\x12StreamPollsRequest\x12.\n" +
+	"\x04poll\x18\x01 \x01(\v2\x1a.peersample.v1.PollRequestR\x04poll\x125\n" +
+	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1b\n" +
+	"\teach_vote\x18\x03 \x01(\bR\beachVote\"\xd2\x01\n" +
+	"\x13StreamPollsResponse\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
+	"\x06result\x18\x02 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06result\x122\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x12/\n" +
+	"\aarrived\x18\x04 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrivedB\a\n" +
+	"\x05event\"a\n" +
+	"\x0fSetReplyRequest\x12\x14\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply\x128\n" +
+	"\n" +
+	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\"\x12\n" +
+	"\x10SetReplyResponse\"E\n" +
+	"\x12TakeQueriesRequest\x12/\n" +
+	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\"E\n" +
+	"\x13TakeQueriesResponse\x12.\n" +
+	"\aqueries\x18\x01 \x03(\v2\x14.peersample.v1.QueryR\aqueries\"G\n" +
+	"\x05Query\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05query\x18\x03 \x01(\fR\x05query\"H\n" +
+	"\x06Answer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
+	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
 	"\rStatusRequest\"\xda\n" +
 	"\n" +
 	"\x0eStatusResponse\x12\x18\n" +
@@ -2170,7 +2931,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\x8c\x05\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xc8\a\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
@@ -2180,7 +2941,11 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12]\n" +
 	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12Q\n" +
 	"\n" +
-	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponse\x12E\n" +
+	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponse\x12?\n" +
+	"\x04Poll\x12\x1a.peersample.v1.PollRequest\x1a\x1b.peersample.v1.PollResponse\x12V\n" +
+	"\vStreamPolls\x12!.peersample.v1.StreamPollsRequest\x1a\".peersample.v1.StreamPollsResponse0\x01\x12K\n" +
+	"\bSetReply\x12\x1e.peersample.v1.SetReplyRequest\x1a\x1f.peersample.v1.SetReplyResponse\x12T\n" +
+	"\vTakeQueries\x12!.peersample.v1.TakeQueriesRequest\x1a\".peersample.v1.TakeQueriesResponse\x12E\n" +
 	"\x06Reload\x12\x1c.peersample.v1.ReloadRequest\x1a\x1d.peersample.v1.ReloadResponseBAZ?github.com/tessellate/peersample/api/peersample/v1;peersamplev1b\x06proto3"
 
 var (
@@ -2196,7 +2961,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -2205,74 +2970,104 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*Refusal)(nil),                // 4: peersample.v1.Refusal
 	(*StreamRoundsRequest)(nil),    // 5: peersample.v1.StreamRoundsRequest
 	(*StreamRoundsResponse)(nil),   // 6: peersample.v1.StreamRoundsResponse
-	(*StatusRequest)(nil),          // 7: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),         // 8: peersample.v1.StatusResponse
-	(*Warnings)(nil),               // 9: peersample.v1.Warnings
-	(*Seed)(nil),                   // 10: peersample.v1.Seed
-	(*CensusRequest)(nil),          // 11: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),         // 12: peersample.v1.CensusResponse
-	(*Holder)(nil),                 // 13: peersample.v1.Holder
-	(*Signals)(nil),                // 14: peersample.v1.Signals
-	(*Reading)(nil),                // 15: peersample.v1.Reading
-	(*Sighting)(nil),               // 16: peersample.v1.Sighting
-	(*SetServingRequest)(nil),      // 17: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),     // 18: peersample.v1.SetServingResponse
-	(*ReloadRequest)(nil),          // 19: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),         // 20: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),  // 21: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil), // 22: peersample.v1.SetMinPrefixesResponse
-	(*ResetReachRequest)(nil),      // 23: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 24: peersample.v1.ResetReachResponse
-	nil,                            // 25: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 26: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 27: google.protobuf.Duration
+	(*PollRequest)(nil),            // 7: peersample.v1.PollRequest
+	(*PollResponse)(nil),           // 8: peersample.v1.PollResponse
+	(*Vote)(nil),                   // 9: peersample.v1.Vote
+	(*StreamPollsRequest)(nil),     // 10: peersample.v1.StreamPollsRequest
+	(*StreamPollsResponse)(nil),    // 11: peersample.v1.StreamPollsResponse
+	(*SetReplyRequest)(nil),        // 12: peersample.v1.SetReplyRequest
+	(*SetReplyResponse)(nil),       // 13: peersample.v1.SetReplyResponse
+	(*TakeQueriesRequest)(nil),     // 14: peersample.v1.TakeQueriesRequest
+	(*TakeQueriesResponse)(nil),    // 15: peersample.v1.TakeQueriesResponse
+	(*Query)(nil),                  // 16: peersample.v1.Query
+	(*Answer)(nil),                 // 17: peersample.v1.Answer
+	(*StatusRequest)(nil),          // 18: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),         // 19: peersample.v1.StatusResponse
+	(*Warnings)(nil),               // 20: peersample.v1.Warnings
+	(*Seed)(nil),                   // 21: peersample.v1.Seed
+	(*CensusRequest)(nil),          // 22: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),         // 23: peersample.v1.CensusResponse
+	(*Holder)(nil),                 // 24: peersample.v1.Holder
+	(*Signals)(nil),                // 25: peersample.v1.Signals
+	(*Reading)(nil),                // 26: peersample.v1.Reading
+	(*Sighting)(nil),               // 27: peersample.v1.Sighting
+	(*SetServingRequest)(nil),      // 28: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),     // 29: peersample.v1.SetServingResponse
+	(*ReloadRequest)(nil),          // 30: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),         // 31: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),  // 32: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 33: peersample.v1.SetMinPrefixesResponse
+	(*ResetReachRequest)(nil),      // 34: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 35: peersample.v1.ResetReachResponse
+	nil,                            // 36: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	26, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	26, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	37, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	37, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	27, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	27, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	38, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	38, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	26, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	4,  // 10: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	27, // 11: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	10, // 12: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	27, // 13: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	27, // 14: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	25, // 15: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	9,  // 16: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	27, // 17: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	13, // 18: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	13, // 19: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	14, // 20: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	15, // 21: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	16, // 22: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	27, // 23: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 24: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 25: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 26: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	11, // 27: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	17, // 28: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	21, // 29: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	23, // 30: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	19, // 31: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 32: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 33: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 34: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	12, // 35: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	18, // 36: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	22, // 37: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	24, // 38: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	20, // 39: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	32, // [32:40] is the sub-list for method output_type
-	24, // [24:32] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	37, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	38, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	9,  // 11: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
+	3,  // 12: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
+	7,  // 13: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
+	38, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	8,  // 15: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
+	4,  // 16: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
+	9,  // 17: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
+	38, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	17, // 19: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	16, // 20: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	4,  // 21: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	38, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	21, // 23: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	38, // 24: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	38, // 25: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	36, // 26: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	20, // 27: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	38, // 28: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	24, // 29: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	24, // 30: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	25, // 31: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	26, // 32: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	27, // 33: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	38, // 34: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 35: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 36: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	18, // 37: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	22, // 38: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	28, // 39: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	32, // 40: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	34, // 41: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	7,  // 42: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	10, // 43: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	12, // 44: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	14, // 45: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	30, // 46: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 47: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 48: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	19, // 49: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	23, // 50: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	29, // 51: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	33, // 52: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	35, // 53: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	8,  // 54: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	11, // 55: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	13, // 56: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	15, // 57: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	31, // 58: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	47, // [47:59] is the sub-list for method output_type
+	35, // [35:47] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -2286,15 +3081,25 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamRoundsResponse_Round)(nil),
 		(*StreamRoundsResponse_Refusal)(nil),
 	}
-	file_peersample_v1_sampler_proto_msgTypes[12].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[7].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[8].OneofWrappers = []any{
+		(*Vote_Reply)(nil),
+		(*Vote_Error)(nil),
+	}
+	file_peersample_v1_sampler_proto_msgTypes[10].OneofWrappers = []any{
+		(*StreamPollsResponse_Result)(nil),
+		(*StreamPollsResponse_Refusal)(nil),
+		(*StreamPollsResponse_Arrived)(nil),
+	}
+	file_peersample_v1_sampler_proto_msgTypes[23].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

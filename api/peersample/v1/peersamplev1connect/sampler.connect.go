@@ -51,6 +51,16 @@ const (
 	// SamplerServiceResetReachProcedure is the fully-qualified name of the SamplerService's ResetReach
 	// RPC.
 	SamplerServiceResetReachProcedure = "/peersample.v1.SamplerService/ResetReach"
+	// SamplerServicePollProcedure is the fully-qualified name of the SamplerService's Poll RPC.
+	SamplerServicePollProcedure = "/peersample.v1.SamplerService/Poll"
+	// SamplerServiceStreamPollsProcedure is the fully-qualified name of the SamplerService's
+	// StreamPolls RPC.
+	SamplerServiceStreamPollsProcedure = "/peersample.v1.SamplerService/StreamPolls"
+	// SamplerServiceSetReplyProcedure is the fully-qualified name of the SamplerService's SetReply RPC.
+	SamplerServiceSetReplyProcedure = "/peersample.v1.SamplerService/SetReply"
+	// SamplerServiceTakeQueriesProcedure is the fully-qualified name of the SamplerService's
+	// TakeQueries RPC.
+	SamplerServiceTakeQueriesProcedure = "/peersample.v1.SamplerService/TakeQueries"
 	// SamplerServiceReloadProcedure is the fully-qualified name of the SamplerService's Reload RPC.
 	SamplerServiceReloadProcedure = "/peersample.v1.SamplerService/Reload"
 )
@@ -75,6 +85,19 @@ type SamplerServiceClient interface {
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
+	// Poll draws a round and asks its peers. It returns as soon as all have
+	// replied, or at the timeout. It is refused when Sample would be.
+	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
+	// StreamPolls makes a poll at once and then at each interval, and sends their
+	// results in order. Results are dropped while the reader is behind.
+	StreamPolls(context.Context, *v1.StreamPollsRequest) (*connect.ServerStreamForClient[v1.StreamPollsResponse], error)
+	// SetReply has the daemon give one reply to all queries, until it is replaced
+	// or expires. After that the node leaves other nodes' samples.
+	SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error)
+	// TakeQueries sends the answers to earlier queries, and waits up to 2 s for
+	// more. An application that answers each query itself calls it in a loop. For
+	// 5 s after each call, queries wait for the next and do not get SetReply's reply.
+	TakeQueries(context.Context, *v1.TakeQueriesRequest) (*v1.TakeQueriesResponse, error)
 	// Reload reads the settings files again, as SIGHUP does. If the daemon refuses
 	// them, a "failed_precondition" error says why, and nothing has changed.
 	Reload(context.Context, *v1.ReloadRequest) (*v1.ReloadResponse, error)
@@ -133,6 +156,30 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("ResetReach")),
 			connect.WithClientOptions(opts...),
 		),
+		poll: connect.NewClient[v1.PollRequest, v1.PollResponse](
+			httpClient,
+			baseURL+SamplerServicePollProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("Poll")),
+			connect.WithClientOptions(opts...),
+		),
+		streamPolls: connect.NewClient[v1.StreamPollsRequest, v1.StreamPollsResponse](
+			httpClient,
+			baseURL+SamplerServiceStreamPollsProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("StreamPolls")),
+			connect.WithClientOptions(opts...),
+		),
+		setReply: connect.NewClient[v1.SetReplyRequest, v1.SetReplyResponse](
+			httpClient,
+			baseURL+SamplerServiceSetReplyProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("SetReply")),
+			connect.WithClientOptions(opts...),
+		),
+		takeQueries: connect.NewClient[v1.TakeQueriesRequest, v1.TakeQueriesResponse](
+			httpClient,
+			baseURL+SamplerServiceTakeQueriesProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("TakeQueries")),
+			connect.WithClientOptions(opts...),
+		),
 		reload: connect.NewClient[v1.ReloadRequest, v1.ReloadResponse](
 			httpClient,
 			baseURL+SamplerServiceReloadProcedure,
@@ -151,6 +198,10 @@ type samplerServiceClient struct {
 	setServing     *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
 	setMinPrefixes *connect.Client[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse]
 	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
+	poll           *connect.Client[v1.PollRequest, v1.PollResponse]
+	streamPolls    *connect.Client[v1.StreamPollsRequest, v1.StreamPollsResponse]
+	setReply       *connect.Client[v1.SetReplyRequest, v1.SetReplyResponse]
+	takeQueries    *connect.Client[v1.TakeQueriesRequest, v1.TakeQueriesResponse]
 	reload         *connect.Client[v1.ReloadRequest, v1.ReloadResponse]
 }
 
@@ -213,6 +264,38 @@ func (c *samplerServiceClient) ResetReach(ctx context.Context, req *v1.ResetReac
 	return nil, err
 }
 
+// Poll calls peersample.v1.SamplerService.Poll.
+func (c *samplerServiceClient) Poll(ctx context.Context, req *v1.PollRequest) (*v1.PollResponse, error) {
+	response, err := c.poll.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// StreamPolls calls peersample.v1.SamplerService.StreamPolls.
+func (c *samplerServiceClient) StreamPolls(ctx context.Context, req *v1.StreamPollsRequest) (*connect.ServerStreamForClient[v1.StreamPollsResponse], error) {
+	return c.streamPolls.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// SetReply calls peersample.v1.SamplerService.SetReply.
+func (c *samplerServiceClient) SetReply(ctx context.Context, req *v1.SetReplyRequest) (*v1.SetReplyResponse, error) {
+	response, err := c.setReply.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TakeQueries calls peersample.v1.SamplerService.TakeQueries.
+func (c *samplerServiceClient) TakeQueries(ctx context.Context, req *v1.TakeQueriesRequest) (*v1.TakeQueriesResponse, error) {
+	response, err := c.takeQueries.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Reload calls peersample.v1.SamplerService.Reload.
 func (c *samplerServiceClient) Reload(ctx context.Context, req *v1.ReloadRequest) (*v1.ReloadResponse, error) {
 	response, err := c.reload.CallUnary(ctx, connect.NewRequest(req))
@@ -242,6 +325,19 @@ type SamplerServiceHandler interface {
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
+	// Poll draws a round and asks its peers. It returns as soon as all have
+	// replied, or at the timeout. It is refused when Sample would be.
+	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
+	// StreamPolls makes a poll at once and then at each interval, and sends their
+	// results in order. Results are dropped while the reader is behind.
+	StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error
+	// SetReply has the daemon give one reply to all queries, until it is replaced
+	// or expires. After that the node leaves other nodes' samples.
+	SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error)
+	// TakeQueries sends the answers to earlier queries, and waits up to 2 s for
+	// more. An application that answers each query itself calls it in a loop. For
+	// 5 s after each call, queries wait for the next and do not get SetReply's reply.
+	TakeQueries(context.Context, *v1.TakeQueriesRequest) (*v1.TakeQueriesResponse, error)
 	// Reload reads the settings files again, as SIGHUP does. If the daemon refuses
 	// them, a "failed_precondition" error says why, and nothing has changed.
 	Reload(context.Context, *v1.ReloadRequest) (*v1.ReloadResponse, error)
@@ -296,6 +392,30 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("ResetReach")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServicePollHandler := connect.NewUnaryHandlerSimple(
+		SamplerServicePollProcedure,
+		svc.Poll,
+		connect.WithSchema(samplerServiceMethods.ByName("Poll")),
+		connect.WithHandlerOptions(opts...),
+	)
+	samplerServiceStreamPollsHandler := connect.NewServerStreamHandlerSimple(
+		SamplerServiceStreamPollsProcedure,
+		svc.StreamPolls,
+		connect.WithSchema(samplerServiceMethods.ByName("StreamPolls")),
+		connect.WithHandlerOptions(opts...),
+	)
+	samplerServiceSetReplyHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceSetReplyProcedure,
+		svc.SetReply,
+		connect.WithSchema(samplerServiceMethods.ByName("SetReply")),
+		connect.WithHandlerOptions(opts...),
+	)
+	samplerServiceTakeQueriesHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceTakeQueriesProcedure,
+		svc.TakeQueries,
+		connect.WithSchema(samplerServiceMethods.ByName("TakeQueries")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceReloadHandler := connect.NewUnaryHandlerSimple(
 		SamplerServiceReloadProcedure,
 		svc.Reload,
@@ -318,6 +438,14 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceSetMinPrefixesHandler.ServeHTTP(w, r)
 		case SamplerServiceResetReachProcedure:
 			samplerServiceResetReachHandler.ServeHTTP(w, r)
+		case SamplerServicePollProcedure:
+			samplerServicePollHandler.ServeHTTP(w, r)
+		case SamplerServiceStreamPollsProcedure:
+			samplerServiceStreamPollsHandler.ServeHTTP(w, r)
+		case SamplerServiceSetReplyProcedure:
+			samplerServiceSetReplyHandler.ServeHTTP(w, r)
+		case SamplerServiceTakeQueriesProcedure:
+			samplerServiceTakeQueriesHandler.ServeHTTP(w, r)
 		case SamplerServiceReloadProcedure:
 			samplerServiceReloadHandler.ServeHTTP(w, r)
 		default:
@@ -355,6 +483,22 @@ func (UnimplementedSamplerServiceHandler) SetMinPrefixes(context.Context, *v1.Se
 
 func (UnimplementedSamplerServiceHandler) ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.ResetReach is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Poll is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.StreamPolls is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetReply is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) TakeQueries(context.Context, *v1.TakeQueriesRequest) (*v1.TakeQueriesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.TakeQueries is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) Reload(context.Context, *v1.ReloadRequest) (*v1.ReloadResponse, error) {

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/apiconv"
+)
+
+func newPoll() *cobra.Command {
+	var request peersample.PollRequest
+	cmd := &cobra.Command{
+		Use:   "poll [QUERY]",
+		Short: "Put a query to a round of peers, and print their votes",
+		Long: "Put a query to a round of peers, and print their votes, one a line: the address, and the reply in quotes or why there is none.\n" +
+			"Exits with 1 and the reason if the node refuses.",
+		Example:           "  peersample poll 'red or blue?' -n 10",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	cmd.Flags().IntVarP(&request.Count, "count", "n", 20, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
+	cmd.Flags().DurationVar(&request.Timeout, "timeout", peersample.DefaultPollTimeout, fmt.Sprintf("wait for replies for this `DURATION`, up to %v", peersample.MaxPollTimeout))
+	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		request.Query = []byte(strings.Join(args, ""))
+		result, err := c.Poll(ctx, request)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), apiconv.EncodePollResult(result))
+		}
+		var lines []byte
+		for _, vote := range result.Votes {
+			lines = appendVote(lines, vote)
+		}
+		_, err = cmd.OutOrStdout().Write(lines)
+		return err
+	})
+}
+
+// appendVote quotes the reply, which a stranger wrote and could otherwise steer the terminal.
+func appendVote(b []byte, vote peersample.Vote) []byte {
+	if vote.Err != nil {
+		return fmt.Appendf(b, "%-21s  %v\n", vote.Peer.Addr, vote.Err)
+	}
+	return fmt.Appendf(b, "%-21s  %q\n", vote.Peer.Addr, vote.Reply)
+}
+
+func newSetReply() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "set-reply REPLY",
+		Short:             "Set what the node answers to other nodes' polls",
+		Long:              "Set what the node answers to other nodes' polls.\nOnce the reply expires, the node leaves their samples until it is given another, or is restarted.",
+		Example:           "  peersample set-reply blue --for 10m",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	expiry := cmd.Flags().Duration("for", peersample.DefaultReplyExpiry, "give this reply for this `DURATION`")
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		return c.SetReply(ctx, []byte(args[0]), *expiry)
+	})
+}

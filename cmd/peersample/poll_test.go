@@ -1,0 +1,65 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+func TestDaemonsVote(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.grow(10)
+	c.awaitServing()
+	asker, answerer := c.nodes[0], c.nodes[1]
+
+	t.Run("from the command line", func(t *testing.T) {
+		c.command(asker, "poll", "--timeout", "10ms").expect(t, 0, "no_reply")
+		for _, p := range c.nodes {
+			c.command(p, "set-reply", "blue\x1b", "--for", "10m").expect(t, 0)
+		}
+		result := c.command(asker, "poll", "which?", "--timeout", "3s")
+		if strings.Count(result.out, `"blue\x1b"`) != 20 {
+			t.Errorf("got %+v", result)
+		}
+		c.command(asker, "poll", strings.Repeat("x", 1025)).expect(t, 2, "the limit is 1024")
+		c.command(asker, "status", "--json").expect(t, 0, `"polls": "2"`, "poll_shed_queries")
+	})
+
+	t.Run("by answering each query", func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var answering sync.WaitGroup
+		defer answering.Wait()
+		defer cancel()
+		answering.Go(func() {
+			_ = peersample.AnswerQueries(ctx, answerer, func(q peersample.Query) ([]byte, bool) { // it ends with ctx
+				return fmt.Appendf(nil, "%v asks %s", q.From, q.Data), true
+			})
+		})
+		c.await(asker, "the application's own reply comes", func(*pb.StatusResponse) bool {
+			return strings.Contains(c.command(asker, "poll", "why?").out, asker.address+" asks why?")
+		})
+	})
+
+	t.Run("in Python", func(t *testing.T) {
+		// Otherwise a voter that starts early would adopt the reply that the others still give.
+		for _, p := range c.nodes {
+			c.command(p, "set-reply", "red", "--for", "10m").expect(t, 0)
+		}
+		var voters sync.WaitGroup
+		for i, p := range c.nodes {
+			colour := map[bool]string{true: "red", false: "green"}[i < 9]
+			voters.Go(func() {
+				execute(t, "python3", "../../examples/python/voter.py", p.socket, colour).expect(t, 0, "decided 'red'")
+			})
+		}
+		voters.Wait()
+	})
+}

@@ -1,0 +1,163 @@
+package apiconv
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// EncodePollRequest needs a valid request, whose numbers fit the message.
+func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
+	return &pb.PollRequest{
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct),
+		Query: r.Query, Timeout: durationpb.New(r.Timeout),
+	}
+}
+
+// DecodePollRequest is the inverse of EncodePollRequest. It does not validate.
+func DecodePollRequest(m *pb.PollRequest) peersample.PollRequest {
+	return peersample.PollRequest{
+		Request: peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct())},
+		Query:   m.GetQuery(),
+		Timeout: m.GetTimeout().AsDuration(),
+	}
+}
+
+// EncodeSchedule needs a valid schedule.
+func EncodeSchedule(s peersample.PollSchedule) *pb.StreamPollsRequest {
+	return &pb.StreamPollsRequest{Poll: EncodePollRequest(s.PollRequest), Interval: durationpb.New(s.Interval), EachVote: s.EachVote}
+}
+
+// DecodeSchedule is the inverse of EncodeSchedule. It does not validate.
+func DecodeSchedule(m *pb.StreamPollsRequest) peersample.PollSchedule {
+	return peersample.PollSchedule{PollRequest: DecodePollRequest(m.GetPoll()), Interval: m.GetInterval().AsDuration(), EachVote: m.GetEachVote()}
+}
+
+// EncodePollResult returns the message for a poll's result.
+func EncodePollResult(result peersample.PollResult) *pb.PollResponse {
+	peers := make([]peersample.Peer, len(result.Votes))
+	for i := range result.Votes {
+		peers[i] = result.Votes[i].Peer
+	}
+	round := EncodeRound(peersample.Round{Peers: peers, Distinct: result.Distinct, Reach: result.Reach, Partial: result.Partial})
+	m := &pb.PollResponse{Votes: make([]*pb.Vote, len(peers)), Distinct: round.Distinct, Reach: round.Reach, Partial: round.Partial}
+	for i := range result.Votes {
+		m.Votes[i] = &pb.Vote{Peer: round.Peers[i]}
+		if vote := &result.Votes[i]; vote.Err == nil {
+			m.Votes[i].Outcome = &pb.Vote_Reply{Reply: vote.Reply}
+		} else {
+			m.Votes[i].Outcome = &pb.Vote_Error{Error: vote.Err.Error()}
+		}
+	}
+	return m
+}
+
+// DecodePollResult is the inverse of EncodePollResult.
+func DecodePollResult(m *pb.PollResponse) (peersample.PollResult, error) {
+	votes := make([]peersample.Vote, len(m.GetVotes()))
+	for i, vote := range m.GetVotes() {
+		if err := decodeVote(&votes[i], vote); err != nil {
+			return peersample.PollResult{}, fmt.Errorf("vote %d of the reply: %w", i+1, err)
+		}
+	}
+	return peersample.PollResult{Votes: votes, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
+}
+
+func decodeVote(vote *peersample.Vote, m *pb.Vote) error {
+	if reply, ok := m.GetOutcome().(*pb.Vote_Reply); ok {
+		vote.Reply = reply.Reply
+	} else {
+		vote.Err = namedError(m.GetError(), peersample.ErrNoReply, peersample.ErrDeclined, peersample.ErrBadReply)
+	}
+	return decodePeer(&vote.Peer, m.GetPeer())
+}
+
+// namedError returns the known error that has this text. One that only a newer daemon knows keeps its text.
+func namedError(text string, known ...error) error {
+	for _, err := range known {
+		if err.Error() == text {
+			return err
+		}
+	}
+	return errors.New(text)
+}
+
+// EncodePollEvent returns the message for an event of a node's schedule.
+func EncodePollEvent(event peersample.PollEvent) *pb.StreamPollsResponse {
+	m := &pb.StreamPollsResponse{Number: event.Number}
+	refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal)
+	switch {
+	case refused:
+		m.Event = &pb.StreamPollsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
+	case event.Refusal != nil:
+		m.Event = &pb.StreamPollsResponse_Refusal{Refusal: &pb.Refusal{Message: event.Refusal.Error()}}
+	case event.Arrived != nil:
+		alone := EncodePollResult(peersample.PollResult{Votes: []peersample.Vote{*event.Arrived}, Distinct: 1})
+		m.Event = &pb.StreamPollsResponse_Arrived{Arrived: alone.Votes[0]}
+	default:
+		m.Event = &pb.StreamPollsResponse_Result{Result: EncodePollResult(event.PollResult)}
+	}
+	return m
+}
+
+// DecodePollEvent is the inverse of EncodePollEvent. An event without votes is a refusal.
+func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err error) {
+	event.Number = m.GetNumber()
+	switch {
+	case m.GetResult() != nil:
+		event.PollResult, err = DecodePollResult(m.GetResult())
+	case m.GetArrived() != nil:
+		event.Arrived = new(peersample.Vote)
+		err = decodeVote(event.Arrived, m.GetArrived())
+	case m.GetRefusal().GetReason() == pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED:
+		event.Refusal = namedError(m.GetRefusal().GetMessage(), peersample.ErrTooManyPolls)
+	default:
+		event.Refusal = DecodeRefusal(m.GetRefusal())
+	}
+	return event, err
+}
+
+// EncodeAnswers returns the request that sends these answers.
+func EncodeAnswers(answers []peersample.Answer) *pb.TakeQueriesRequest {
+	m := &pb.TakeQueriesRequest{Answers: make([]*pb.Answer, len(answers))}
+	for i, answer := range answers {
+		m.Answers[i] = &pb.Answer{Id: answer.ID, Reply: answer.Reply, Decline: answer.Decline}
+	}
+	return m
+}
+
+// DecodeAnswers is the inverse of EncodeAnswers.
+func DecodeAnswers(m *pb.TakeQueriesRequest) []peersample.Answer {
+	answers := make([]peersample.Answer, len(m.GetAnswers()))
+	for i, answer := range m.GetAnswers() {
+		answers[i] = peersample.Answer{ID: answer.GetId(), Reply: answer.GetReply(), Decline: answer.GetDecline()}
+	}
+	return answers
+}
+
+// EncodeQueries returns the message that hands over these queries.
+func EncodeQueries(queries []peersample.Query) *pb.TakeQueriesResponse {
+	m := &pb.TakeQueriesResponse{Queries: make([]*pb.Query, len(queries))}
+	for i, query := range queries {
+		m.Queries[i] = &pb.Query{Id: query.ID, Address: query.From.String(), Query: query.Data}
+	}
+	return m
+}
+
+// DecodeQueries is the inverse of EncodeQueries.
+func DecodeQueries(m *pb.TakeQueriesResponse) ([]peersample.Query, error) {
+	queries := make([]peersample.Query, len(m.GetQueries()))
+	for i, query := range m.GetQueries() {
+		from, err := netip.ParseAddrPort(query.GetAddress())
+		if err != nil {
+			return nil, fmt.Errorf("query %d of the reply: %w", i+1, err)
+		}
+		queries[i] = peersample.Query{ID: query.GetId(), From: from, Data: query.GetQuery()}
+	}
+	return queries, nil
+}

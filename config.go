@@ -37,7 +37,7 @@ const (
 	maxNetworkName = 255
 )
 
-// Config describes a node. Network and MinPrefixes are required.
+// Config describes a node. Network and MinPrefixes are required, unless NetworkFile gives them.
 type Config struct {
 	// Listen is the IP:PORT to bind; the default is DefaultListen. A wildcard
 	// serves IPv4 and IPv6, and port 0 picks a free port.
@@ -50,6 +50,15 @@ type Config struct {
 	// StateDir keeps the node's key and its memory of the network, and is locked
 	// while the node runs. If empty, each start has a new key and joins afresh.
 	StateDir string
+
+	// NetworkFile is the text of the file that the network publishes, signed or not. It gives
+	// Network, the floors, ASMap, Private and the prefix lengths where those are unset, and its
+	// seeds are tried beside Seeds. If it names publishers, the node takes each newer file that
+	// they sign from its peers. Such a file replaces the floors, however they were set, and
+	// this file's seeds and publishers. Set StateDir, so that it outlasts a restart.
+	NetworkFile []byte
+	// IgnorePublishers keeps NetworkFile in force, whatever its publishers sign.
+	IgnorePublishers bool
 
 	// Private admits loopback and private addresses, which are otherwise never
 	// contacted or passed on.
@@ -119,6 +128,16 @@ func (c *Config) Validate() error {
 }
 
 func (c *Config) parse() (node.Config, error) {
+	whole, file, err := c.withFile()
+	if err != nil {
+		return node.Config{}, err
+	}
+	parsed, err := whole.parseFields()
+	parsed.File, parsed.IgnorePublishers = file, c.IgnorePublishers
+	return parsed, err
+}
+
+func (c *Config) parseFields() (node.Config, error) {
 	var faults []error
 	check := func(ok bool, format string, args ...any) {
 		if !ok {

@@ -23,7 +23,8 @@ import (
 
 // Node is a running member of a network. Its methods are safe for concurrent use.
 type Node struct {
-	node *node.Node
+	node    *node.Node
+	network string
 	// rules are those without an AS map.
 	rules       prefix.Rules
 	servicePort uint16
@@ -51,7 +52,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{running, parsed.Rules, parsed.ServicePort, ServiceKey{string(parsed.ServiceKey)}}, nil
+	return &Node{running, parsed.Network, parsed.Rules, parsed.ServicePort, ServiceKey{string(parsed.ServiceKey)}}, nil
 }
 
 // Close stops the node, saves its memory and unlocks the state directory. A

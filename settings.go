@@ -30,7 +30,8 @@ func completeFloors(f Floors, private bool) (Floors, error) {
 
 // SetMinPrefixes replaces the floors, for an application that learns them from its
 // chain. Any change also starts the usual size afresh. The next
-// Start uses those of its Config. After an error nothing has changed.
+// signed network file replaces them, and the next Start uses those of its Config or its file.
+// After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
 	complete, err := completeFloors(floors, n.rules.Private)
 	if err != nil {
@@ -40,7 +41,7 @@ func (n *Node) SetMinPrefixes(floors Floors) error {
 	return nil
 }
 
-// SetSeeds replaces the seeds. After an error nothing has changed.
+// SetSeeds replaces Config.Seeds; those of the network's file stay. After an error nothing has changed.
 func (n *Node) SetSeeds(seeds []string) error {
 	targets, err := parseSeeds(seeds)
 	if err != nil {

@@ -35,6 +35,8 @@ type Status struct {
 	Reach float64
 	// Floor is the floor in force: MinPrefixes, or that of the only family that works.
 	Floor int
+	// NetworkFile says which of the network's files is in force, and where it came from.
+	NetworkFile NetworkFileStatus
 	// Families are the address families in which peers reply.
 	Families Families
 	// Warnings are what the network's operators should know.
@@ -155,7 +157,7 @@ type Counters struct {
 // drops by cause (Malformed, OtherNetwork, Inadmissible, Unrequested, BadCookie,
 // Shed), gossip received (Pushes, Pulls), how requests ended (PingsAnswered,
 // PullsAnswered, PullsLost), signs of trouble (PrivateAddresses, PrivateCallers,
-// BadSignatures, DuplicateKey, Overflows, RejectedReplies) and work
+// BadSignatures, DuplicateKey, Overflows, RejectedReplies, RefusedFiles) and work
 // (Challenges, Seatings, Signatures, Samples, Refusals).
 type ProtocolCounters = core.Counters
 
@@ -177,6 +179,7 @@ func (n *Node) Status() Status {
 		UsualPrefixes:      c.Usual,
 		RequiredPrefixes:   c.Required,
 		Reach:              c.Reach,
+		NetworkFile:        fileStatus(c.File),
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
 		Warnings:           Warnings(c.Warnings),

@@ -18,15 +18,6 @@ import (
 // maxConfigBytes stops a wrong path, such as a device, from filling the memory.
 const maxConfigBytes = 1 << 20
 
-// readFile sets the keys that the file gives, which must be among those allowed.
-func (s *settings) readFile(path string, allowed []setting) error {
-	text, err := readText(path)
-	if err != nil {
-		return err
-	}
-	return s.decode(text, allowed)
-}
-
 func readText(path string) ([]byte, error) {
 	file, err := os.Open(path)
 	if err != nil {

@@ -57,6 +57,7 @@ func newRoot() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
 	root.AddCommand(newRun(), newCheck(), newSample(), newPoll(), newSetReply(), newStatus(), newCensus(), newReload(), newSetServing(), newSetMinPrefixes(), newResetReach())
+	root.AddCommand(newKeygen(), newSign(), newPublish())
 	root.AddCommand(buildCommands...)
 	return root
 }

@@ -63,10 +63,10 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 	if err := r.node.SetASMap(s.ASMap); err != nil {
 		return nil, err
 	}
-	if err := r.node.SetMinPrefixes(peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}); err != nil {
+	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}); err != nil {
 		return nil, err
 	}
-	if err := r.node.SetSeeds(s.Seeds); err != nil {
+	if err := r.node.SetSeeds(next.daemon.Node.Seeds); err != nil {
 		return nil, err
 	}
 	r.level.Set(next.level)

@@ -27,28 +27,32 @@ const packagedSocket = "/run/peersample/api.sock"
 // variables. A network's file may hold only those tagged "network", and SIGHUP
 // applies only those tagged "reload".
 type settings struct {
-	Network         string   `toml:"network" network:"yes"`
-	Seeds           []string `toml:"seeds" network:"yes" reload:"yes"`
-	MinPrefixes     int      `toml:"min-prefixes" network:"yes" reload:"yes"`
-	MinPrefixesIPv4 int      `toml:"min-prefixes-ipv4" network:"yes" reload:"yes"`
-	MinPrefixesIPv6 int      `toml:"min-prefixes-ipv6" network:"yes" reload:"yes"`
-	ASMap           string   `toml:"asmap" network:"yes" reload:"yes"`
-	Private         bool     `toml:"private" network:"yes"`
-	IPv4Prefix      int      `toml:"ipv4-prefix" network:"yes"`
-	IPv6Prefix      int      `toml:"ipv6-prefix" network:"yes"`
-	Listen          string   `toml:"listen"`
-	Advertise       string   `toml:"advertise"`
-	PortMapping     bool     `toml:"port-mapping"`
-	State           string   `toml:"state"`
-	API             string   `toml:"api"`
-	Metrics         string   `toml:"metrics"`
-	ServicePort     int      `toml:"service-port"`
-	ServiceKey      string   `toml:"service-key"`
-	NotServing      bool     `toml:"not-serving"`
-	DrawsPerSecond  int      `toml:"draws-per-second"`
-	MinReach        float64  `toml:"min-reach"`
-	CensusASMap     string   `toml:"census-asmap" reload:"yes"`
-	LogLevel        string   `toml:"log-level" reload:"yes"`
+	Network          string   `toml:"network" network:"yes"`
+	Seeds            []string `toml:"seeds" network:"yes" reload:"yes"`
+	MinPrefixes      int      `toml:"min-prefixes" network:"yes" reload:"yes"`
+	MinPrefixesIPv4  int      `toml:"min-prefixes-ipv4" network:"yes" reload:"yes"`
+	MinPrefixesIPv6  int      `toml:"min-prefixes-ipv6" network:"yes" reload:"yes"`
+	Serial           int      `toml:"serial" network:"yes" reload:"yes"`
+	Publishers       []string `toml:"publishers" network:"yes" reload:"yes"`
+	MinSignatures    int      `toml:"min-signatures" network:"yes" reload:"yes"`
+	ASMap            string   `toml:"asmap" network:"yes" reload:"yes"`
+	Private          bool     `toml:"private" network:"yes"`
+	IPv4Prefix       int      `toml:"ipv4-prefix" network:"yes"`
+	IPv6Prefix       int      `toml:"ipv6-prefix" network:"yes"`
+	Listen           string   `toml:"listen"`
+	Advertise        string   `toml:"advertise"`
+	PortMapping      bool     `toml:"port-mapping"`
+	State            string   `toml:"state"`
+	API              string   `toml:"api"`
+	Metrics          string   `toml:"metrics"`
+	ServicePort      int      `toml:"service-port"`
+	ServiceKey       string   `toml:"service-key"`
+	NotServing       bool     `toml:"not-serving"`
+	IgnorePublishers bool     `toml:"ignore-publishers"`
+	DrawsPerSecond   int      `toml:"draws-per-second"`
+	MinReach         float64  `toml:"min-reach"`
+	CensusASMap      string   `toml:"census-asmap" reload:"yes"`
+	LogLevel         string   `toml:"log-level" reload:"yes"`
 }
 
 // setting describes one field of settings.
@@ -83,6 +87,10 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
 	f.IntVar(&s.MinPrefixesIPv4, "min-prefixes-ipv4", 0, "the floor `N` for a host on which only IPv4 works")
 	f.IntVar(&s.MinPrefixesIPv6, "min-prefixes-ipv6", 0, "the floor `N` for a host on which only IPv6 works")
+	f.IntVar(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
+	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")
+	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
+	f.BoolVar(&s.IgnorePublishers, "ignore-publishers", false, "keep the local network file in force, whatever its publishers sign")
 	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")
 	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
 	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default %d)", prefix.DefaultBits4))
@@ -110,7 +118,8 @@ type configuration struct {
 }
 
 // check reports every bad setting at once.
-func (s settings) check() (configuration, error) {
+// Shipped is the last file that gave a serial or publishers.
+func (s settings) check(shipped layer) (configuration, error) {
 	s.fillDefaults()
 	var faults []error
 	key, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s.ServiceKey)), "0x"))
@@ -132,26 +141,30 @@ func (s settings) check() (configuration, error) {
 	if s.API == "" {
 		s.API = "unix:" + socketIn(s.State)
 	}
+	networkFile, err := s.networkFile(shipped)
+	faults = append(faults, err)
 	config := peersample.Config{
-		Listen:          s.Listen,
-		Network:         s.Network,
-		Seeds:           s.Seeds,
-		StateDir:        s.State,
-		Private:         s.Private,
-		IPv4PrefixBits:  s.IPv4Prefix,
-		IPv6PrefixBits:  s.IPv6Prefix,
-		ASMap:           s.ASMap,
-		CensusASMap:     s.CensusASMap,
-		Advertise:       s.Advertise,
-		ServicePort:     uint16(s.ServicePort),
-		ServiceKey:      key,
-		NotServing:      s.NotServing,
-		MinPrefixes:     s.MinPrefixes,
-		MinReach:        s.MinReach,
-		DrawsPerSecond:  s.DrawsPerSecond,
-		MinPrefixesIPv4: s.MinPrefixesIPv4,
-		MinPrefixesIPv6: s.MinPrefixesIPv6,
-		PortMapping:     s.PortMapping,
+		NetworkFile:      networkFile,
+		IgnorePublishers: s.IgnorePublishers,
+		Listen:           s.Listen,
+		Network:          s.Network,
+		Seeds:            s.ownSeeds(shipped),
+		StateDir:         s.State,
+		Private:          s.Private,
+		IPv4PrefixBits:   s.IPv4Prefix,
+		IPv6PrefixBits:   s.IPv6Prefix,
+		ASMap:            s.ASMap,
+		CensusASMap:      s.CensusASMap,
+		Advertise:        s.Advertise,
+		ServicePort:      uint16(s.ServicePort),
+		ServiceKey:       key,
+		NotServing:       s.NotServing,
+		MinPrefixes:      s.MinPrefixes,
+		MinReach:         s.MinReach,
+		DrawsPerSecond:   s.DrawsPerSecond,
+		MinPrefixesIPv4:  s.MinPrefixesIPv4,
+		MinPrefixesIPv6:  s.MinPrefixesIPv6,
+		PortMapping:      s.PortMapping,
 	}
 	return configuration{s, daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}, level}, errors.Join(append(faults, config.Validate())...)
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/netfile"
 )
 
 const networkFile = "network = \"tessellate\"\nseeds = [\"192.0.2.1:7946\", \"192.0.2.2:7946\"]\nmin-prefixes = 600\nprivate = true\n"
@@ -101,9 +102,12 @@ func TestTheLastSourceWinsAndSeedsAddUp(t *testing.T) {
 func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	base, err := load(t, []string{networkFile})
 	check(t, err)
+	_, publicKey, err := netfile.NewKey(nil)
+	check(t, err)
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
 		"private": "false", "service-key": "ab", "min-reach": "0.8", "min-prefixes-ipv4": "500", "min-prefixes-ipv6": "500",
+		"publishers": publicKey, "min-signatures": "1",
 	}
 	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
 	for _, k := range allSettings {
@@ -111,13 +115,17 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 			continue
 		}
 		t.Run(k.key, func(t *testing.T) {
-			value := cmp.Or(values[k.key], byKind[k.kind])
+			value, base := cmp.Or(values[k.key], byKind[k.kind]), base
+			if k.key == "min-signatures" { // it is valid only beside publishers
+				t.Setenv(variable("publishers"), publicKey)
+				base, _ = load(t, []string{networkFile})
+			}
 			flagged, err := load(t, []string{networkFile}, "--"+k.flag()+"="+value)
 			if err != nil || reflect.DeepEqual(flagged, base) {
 				t.Fatalf("the flag changed nothing: %v", err)
 			}
 			format := cmp.Or(map[reflect.Kind]string{reflect.String: "%s = %q", reflect.Slice: "%s = [%q]"}[k.kind], "%s = %s")
-			if got, err := load(t, []string{networkFile, fmt.Sprintf(format, k.key, value)}); err != nil || !reflect.DeepEqual(got, flagged) {
+			if got, err := load(t, []string{networkFile, fmt.Sprintf(format+"\n", k.key, value)}); err != nil || !reflect.DeepEqual(got, flagged) {
 				t.Errorf("from a file: %+v, %v", got, err)
 			}
 			t.Setenv(variable(k.key), value)
@@ -187,7 +195,7 @@ func FuzzConfig(f *testing.F) {
 		if s.decode(text, allSettings) != nil {
 			return
 		}
-		config, err := s.check()
+		config, err := s.check(layer{})
 		if n := config.daemon.Node; err == nil && (n.Network == "" || int(n.ServicePort) != s.ServicePort || n.MinPrefixes <= 0 && !n.Private) {
 			t.Errorf("accepted %+v", s)
 		}

@@ -8,15 +8,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/spf13/pflag"
+
+	"github.com/tessellate/peersample/internal/names"
 )
 
 const sourcesHelp = `Each flag is also a key of a TOML file, and a variable of the environment:
 --min-prefixes is min-prefixes and PEERSAMPLE_MIN_PREFIXES; --seed is seeds and PEERSAMPLE_SEEDS.
 Seeds add up. For any other setting the last of these wins: each --config in turn,
-the --network-file, the environment, flags.`
+the --network-file, the environment, flags.
+A newer file that the network's publishers have signed replaces the floors, however they were set.`
 
 // sources are the places that settings come from.
 type sources struct {
@@ -42,9 +44,14 @@ func (from *sources) load() (configuration, error) {
 	s.bind(parser)
 
 	var seeds []string
+	var shipped layer
 	for _, file := range from.files() {
-		if err := s.readFile(file.path, file.allowed); err != nil {
+		l, err := s.readLayer(file.path, file.allowed)
+		if err != nil {
 			return configuration{}, fmt.Errorf("%s %s: %w", file.flag, file.path, err)
+		}
+		if l.given.numbered() {
+			shipped = l
 		}
 		seeds, s.Seeds = append(seeds, s.Seeds...), nil
 	}
@@ -57,8 +64,8 @@ func (from *sources) load() (configuration, error) {
 			k.in(&s).Set(k.in(&from.flagged))
 		}
 	}
-	s.Seeds = tidySeeds(append(seeds, from.flagged.Seeds...))
-	return s.check()
+	s.Seeds = names.SplitList(append(seeds, from.flagged.Seeds...))
+	return s.check(shipped)
 }
 
 type settingsFile struct {
@@ -77,20 +84,14 @@ func (from *sources) files() (files []settingsFile) {
 		files = append(files, settingsFile{"config", path, allSettings})
 	}
 	if path := cmp.Or(from.networkFile, os.Getenv(variable("network-file"))); path != "" {
-		files = append(files, settingsFile{"network-file", path, slices.DeleteFunc(slices.Clone(allSettings), func(k setting) bool { return !k.network })})
+		files = append(files, settingsFile{"network-file", path, networkSettings()})
 	}
 	return files
 }
 
-// tidySeeds splits entries at commas and spaces, and drops empty and repeated ones.
-func tidySeeds(entries []string) (seeds []string) {
-	seen := map[string]bool{}
-	for _, seed := range strings.FieldsFunc(strings.Join(entries, ","), func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
-		if !seen[seed] {
-			seen[seed], seeds = true, append(seeds, seed)
-		}
-	}
-	return seeds
+// networkSettings are those that a network's file may give.
+func networkSettings() []setting {
+	return slices.DeleteFunc(slices.Clone(allSettings), func(k setting) bool { return !k.network })
 }
 
 func variable(key string) string {

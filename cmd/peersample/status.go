@@ -77,6 +77,9 @@ func describe(s *pb.StatusResponse) string {
 	if s.GetFloor() != 0 { // zero only from a daemon that is too old to give it
 		line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
 	}
+	if file := describeFile(s); file != "" {
+		line("File:", "%s", file)
+	}
 	if len(s.GetSeeds()) == 0 {
 		line("Seeds:", "none")
 	}

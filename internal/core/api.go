@@ -13,6 +13,7 @@ import (
 	"github.com/tessellate/peersample/internal/presence"
 	"github.com/tessellate/peersample/internal/reach"
 	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/spread"
 	"github.com/tessellate/peersample/internal/view"
 )
 
@@ -80,6 +81,8 @@ type Config struct {
 	Seeds []prefix.Host
 	// SeedsPending says that SetSeeds will follow, because names are being resolved.
 	SeedsPending bool
+	// Files is how the node follows its network's signed file.
+	Files spread.Config
 	// Saved is the memory of an earlier run, and Downtime how long ago it was saved.
 	Saved    Snapshot
 	Downtime time.Duration

@@ -243,3 +243,5 @@ func await(t testing.TB, what string, done func() bool) {
 		}
 	}
 }
+
+func (*fakeNode) Publish([]byte, peersample.PublishOptions) error { return peersample.ErrFileRefused }

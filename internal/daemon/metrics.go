@@ -40,6 +40,7 @@ func (s *service) collect(out metrics) {
 	} {
 		out.gauge("prefixes", "Prefixes, by kind.", float64(count), "kind", kind)
 	}
+	out.gauge("network_serial", "The serial of the network's file in force.", float64(status.NetworkFile.Serial))
 	out.gauge("floor_too_low", "1 while the floor is under 70% of the live prefixes.", oneIf(status.Warnings.FloorTooLow))
 	out.gauge("floor_too_high", "1 while the floor is over 90% of the live prefixes.", oneIf(status.Warnings.FloorTooHigh))
 	out.gauge("flooded", "1 while far more gossip arrives than an honest network sends.", oneIf(status.Warnings.Flood))

@@ -24,6 +24,7 @@ type node interface {
 	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)
 	SetMinPrefixes(peersample.Floors) error
+	Publish([]byte, peersample.PublishOptions) error
 	ResetReach()
 }
 

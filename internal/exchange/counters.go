@@ -26,6 +26,8 @@ type Counters struct {
 	Challenges, Seatings, Signatures uint64
 	// RejectedReplies counts address lists whose tips did not answer.
 	RejectedReplies uint64
-	Samples         uint64
-	Refusals        uint64
+	// RefusedFiles counts the network files that were fetched from peers and not taken.
+	RefusedFiles uint64
+	Samples      uint64
+	Refusals     uint64
 }

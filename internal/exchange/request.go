@@ -35,14 +35,16 @@ const (
 	Insist
 )
 
-// Request is a Ping, a Challenge or a Pull.
+// Request is a Ping, a Challenge, a Pull or a Fetch.
 type Request struct {
 	Kind   wire.Kind
 	To     prefix.Host
 	Flags  wire.Flags
 	Cookie uint64
 	Slice  wire.Slice
-	Tries  Tries
+	// Body is that of a Fetch.
+	Body  []byte
+	Tries Tries
 	// Done is called once: with the reply, which is good until it returns, or with nil.
 	Done func(*Reply)
 }
@@ -54,6 +56,8 @@ type Reply struct {
 	// Peer is set for a challenge, and Tips for a pull.
 	Peer Peer
 	Tips wire.Tips
+	// Body is that of a Piece.
+	Body []byte
 }
 
 // Contact is a peer that has just replied, and so may be sent a large packet.
@@ -72,6 +76,7 @@ type requests struct {
 	open []request
 	// lateness is the share of recent requests that were settled after the first wait.
 	lateness float64
+	edition  wire.Edition
 }
 
 type request struct {
@@ -99,6 +104,9 @@ func (x *Exchange) Ask(ask Request) {
 	x.transmit(&r)
 }
 
+// NameEdition sets the edition of the network's file that every challenge names.
+func (x *Exchange) NameEdition(edition wire.Edition) { x.requests.edition = edition }
+
 // Ping asks a host for a sign of life.
 func (x *Exchange) Ping(to prefix.Host, done func(*Reply)) {
 	x.Ask(Request{Kind: wire.Ping, To: to, Done: done})
@@ -108,7 +116,7 @@ func (x *Exchange) transmit(r *request) {
 	if r.Kind == wire.Challenge {
 		x.Counters.Challenges++
 	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Host: r.To, Slice: r.Slice})
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Host: r.To, Slice: r.Slice, Edition: x.requests.edition, Body: r.Body})
 }
 
 // Asked reports whether the node itself has this request open.
@@ -143,7 +151,7 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
 	}
 	r, reply := &x.requests.open[i], &x.reply
 	*reply = Reply{Flags: p.Flags, Contact: Contact{Host: from, Cookie: p.Cookie}}
-	if p.Kind != wire.Peers {
+	if p.Kind == wire.Cookie || p.Kind == wire.Answer {
 		reply.Observed, reply.Direct = p.Host, p.Host == local
 	}
 	switch {
@@ -152,6 +160,9 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
 	case r.Kind == wire.Pull && p.Kind == wire.Peers:
 		x.Counters.PullsAnswered++
 		reply.Tips = p.Tips
+		x.settle(i, reply)
+	case r.Kind == wire.Fetch && p.Kind == wire.Piece:
+		reply.Body = p.Body
 		x.settle(i, reply)
 	case r.Kind == wire.Ping && p.Kind == wire.Cookie:
 		x.Counters.PingsAnswered++

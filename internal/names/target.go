@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/tessellate/peersample/internal/prefix"
 )
@@ -45,6 +46,19 @@ func Parse(text string) (Target, error) {
 	}
 	t.Name = name
 	return t, nil
+}
+
+// SplitList splits entries at commas and spaces, and drops empty and repeated ones.
+func SplitList(entries []string) (texts []string) {
+	isBreak := func(r rune) bool { return r == ',' || unicode.IsSpace(r) }
+	seen := map[string]bool{}
+	for _, text := range strings.FieldsFunc(strings.Join(entries, ","), isBreak) {
+		if !seen[text] {
+			seen[text] = true
+			texts = append(texts, text)
+		}
+	}
+	return texts
 }
 
 // Same reports whether two targets differ at most in letter case.

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/rand"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,8 @@ type disk struct {
 	// served, or was given one.
 	worthy atomic.Bool
 	due    signal
+	// saving keeps two saves apart.
+	saving sync.Mutex
 	// timetable belongs to the loop, as does savedUsual, the usual size when a save was last due.
 	timetable  store.Schedule
 	savedUsual float64
@@ -79,22 +82,32 @@ func (n *Node) saveWhenDue() {
 	}
 }
 
-// save holds mu only to copy the memory. A full or broken disk costs a warning.
-func (n *Node) save() {
-	d := n.disk
-	if d.store == nil || !d.worthy.Load() {
-		return
+// saveMemory holds mu only to copy the memory.
+func (n *Node) saveMemory() error {
+	if !n.disk.worthy.Load() {
+		return nil
 	}
 	n.enter()
 	snapshot := n.core.Snapshot()
 	n.mu.Unlock()
 	if len(snapshot.Hosts) == 0 {
-		return
+		return nil
 	}
-	err := d.store.SaveMemory(store.Memory{
+	return n.disk.store.SaveMemory(store.Memory{
 		Network: n.config.Network, SavedAt: n.Wall(), Hosts: snapshot.Hosts,
 		Usual: snapshot.Usual, UsualIPv6: snapshot.UsualIPv6, Floors: snapshot.Floors, Served: snapshot.Served,
 	})
+}
+
+// save writes what the node keeps. A full or broken disk costs a warning.
+func (n *Node) save() {
+	d := n.disk
+	if d.store == nil {
+		return
+	}
+	d.saving.Lock()
+	defer d.saving.Unlock()
+	err := n.saveWithFiles()
 	if err == nil {
 		if d.lastError.Swap(nil) != nil {
 			d.log.Info("the memory can be saved again")

@@ -23,8 +23,10 @@ import (
 	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/names"
+	"github.com/tessellate/peersample/internal/netfile"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/spread"
 	"github.com/tessellate/peersample/internal/udp"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -56,9 +58,12 @@ type Config struct {
 	ServiceKey  []byte
 	NotServing  bool
 
-	Floors         core.Floors
-	MinReach       float64
-	DrawsPerSecond int
+	Floors core.Floors
+	// File is the local network file. It is empty, not nil, if there is none.
+	File             *netfile.File
+	IgnorePublishers bool
+	MinReach         float64
+	DrawsPerSecond   int
 
 	Logger    *slog.Logger
 	Resolver  names.Resolver
@@ -108,6 +113,7 @@ type Node struct {
 	now, lastStep core.Instant
 	floors        core.Floors
 	dealt         []*core.Peer
+	file          networkFile
 	seeds         seedList
 	address       address
 	knocks        knocks
@@ -140,8 +146,12 @@ func Start(config Config) (*Node, error) {
 	n.close = sync.OnceValue(n.shutDown)
 	n.log.Info("started", "id", fmt.Sprintf("%x", n.id[:]), "network", config.Network, "listen", n.config.Listen)
 
+	fileChanged := n.openFile()
 	families, followsRoutes := startFamilies(n.config.Listen.Addr(), &config)
 	n.core = core.New(n.coreConfig(families), n.started)
+	if fileChanged {
+		n.core.ResetReach(n.started)
+	}
 	if config.NotServing {
 		n.core.SetServing(false, 0)
 	}
@@ -150,6 +160,7 @@ func Start(config Config) (*Node, error) {
 	n.workers.Go(n.logChanges)
 	n.workers.Go(n.saveWhenDue)
 	n.workers.Go(n.knockWhenAsked)
+	n.workers.Go(n.followFile)
 	if followsRoutes {
 		n.workers.Go(func() { n.followRoutes(families) })
 	}
@@ -211,10 +222,11 @@ func (n *Node) coreConfig(families prefix.Family) core.Config {
 		MinPrefixesIPv4: n.floors.IPv4,
 		MinPrefixesIPv6: n.floors.IPv6,
 		Observer:        n.census,
+		Files:           spread.Config{Chain: n.file.chain, Ignore: n.file.Ignores},
 		MinReach:        n.config.MinReach,
 		DrawsPerSecond:  n.config.DrawsPerSecond,
 	}
-	n.seeds.replace(n.config.Seeds)
+	n.seeds.replace(n.file.seeds())
 	c.Seeds, c.SeedsPending = n.seeds.choose()
 	c.Saved, c.Downtime = n.disk.recall(c.Network, n.config.WallClock())
 	_, _ = rand.Read(c.Entropy[:]) // documented never to fail

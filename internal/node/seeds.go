@@ -9,14 +9,20 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// SetSeeds replaces the seeds.
+// SetSeeds replaces the node's own seeds. Those of the network's file stay.
 func (n *Node) SetSeeds(targets []names.Target) {
 	now := n.enter()
 	defer n.mu.Unlock()
+	n.file.ownSeeds = targets
+	n.followSeeds(now)
+}
+
+// followSeeds starts on the seeds that are now in force. The caller holds mu.
+func (n *Node) followSeeds(now core.Instant) {
 	if n.closed {
 		return
 	}
-	n.seeds.replace(targets)
+	n.seeds.replace(n.file.seeds())
 	for _, s := range n.seeds {
 		if s.Name != "" && s.stop == nil {
 			ctx, stop := context.WithCancel(n.done)

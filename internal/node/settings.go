@@ -31,6 +31,11 @@ func (n *Node) ResetReach() {
 func (n *Node) SetFloors(floors core.Floors) {
 	n.settings.Lock()
 	defer n.settings.Unlock()
+	n.setFloors(floors)
+}
+
+// setFloors is SetFloors for a caller that holds settings.
+func (n *Node) setFloors(floors core.Floors) {
 	if floors == n.floors {
 		return
 	}

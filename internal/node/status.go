@@ -19,6 +19,7 @@ type Status struct {
 	Closed                 bool
 	Network                string
 	Listen                 netip.AddrPort
+	File                   FileStatus
 	SeedResults            []SeedResult
 	Warnings               Warnings
 	Signals                census.Signals
@@ -57,6 +58,7 @@ func (n *Node) Status() *Status {
 		Closed:  n.closed,
 		Network: n.config.Network,
 		Listen:  n.config.Listen,
+		File:    n.file.FileStatus,
 
 		Wakeups:         n.wakeups.Load(),
 		TransportErrors: n.transportErrors.Load(),

@@ -3,6 +3,7 @@
 //	lock            held while a node runs
 //	key, key.copy   the secret key, twice, so that it survives one damaged file
 //	memory          the remembered hosts, the usual size and the floors
+//	network         the signed network files
 //	NAME.damaged    a file that failed its checks, kept for inspection
 //
 // The key cannot be remade, so trouble with it stops the node. The memory only

@@ -49,7 +49,11 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	case Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
-		b, padded = appendHost(b, p.Host), ChallengeSize
+		b = appendHost(b, p.Host)
+		b = append(b, zeros[:ChallengeSize-PingSize-editionSize]...)
+		return appendEdition(b, p.Edition)
+	case Fetch, Piece:
+		return append(b, p.Body...)
 	case Answer:
 		b = appendHost(b, p.Host)
 		b = append(b, p.Key[:]...)
@@ -87,8 +91,12 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 	}
 	p.Nonce, body = Nonce(body), body[nonceSize:]
 	switch p.Kind {
-	case Cookie, Challenge:
+	case Cookie:
 		p.Host = readHost(body)
+	case Challenge:
+		p.Host, p.Edition = readHost(body), readEdition(body[len(body)-editionSize:])
+	case Fetch, Piece:
+		p.Body = body
 	case Answer:
 		p.Host, body = readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
@@ -122,6 +130,8 @@ func wellSized(kind Kind, b []byte) bool {
 		return len(b) >= peersSize && Tips(b[headerSize+nonceSize:]).wellSized()
 	case Push:
 		return len(b) == PushSize
+	case Fetch, Piece:
+		return len(b) >= headerSize+nonceSize+fileHeadSize
 	}
 	return false
 }

@@ -9,7 +9,7 @@
 //
 //	Ping       nonce(16) zeros(18)
 //	Cookie     nonce(16) observed(18)
-//	Challenge  nonce(16) target(18) zeros, to 214 bytes in all
+//	Challenge  nonce(16) target(18) zeros edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most
 //	Pull       nonce(16) first bucket(1) buckets(2) known(2) zeros, to 1,200 bytes in all
@@ -142,6 +142,11 @@ type Packet struct {
 
 	// Tips is the encoded address list of a Peers packet; see AppendTips.
 	Tips Tips
+
+	// Edition is that of a challenger's network file.
+	Edition Edition
+	// Body is what follows the nonce of a Fetch or a Piece. After Parse it points into the parsed bytes.
+	Body []byte
 }
 
 // MaxTranscript is the largest result of AppendTranscript.

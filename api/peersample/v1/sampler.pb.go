@@ -1336,6 +1336,9 @@ type StatusResponse struct {
 	// How many fields the daemon knows of this message, or zero if it predates this
 	// one. A client that knows more is newer, and reads the rest as zero.
 	KnownFields int32 `protobuf:"varint,62,opt,name=known_fields,json=knownFields,proto3" json:"known_fields,omitempty"`
+	// The serial of the network's file in force, or zero if it has none.
+	NetworkSerial uint32       `protobuf:"varint,50,opt,name=network_serial,json=networkSerial,proto3" json:"network_serial,omitempty"`
+	NetworkFile   *NetworkFile `protobuf:"bytes,51,opt,name=network_file,json=networkFile,proto3" json:"network_file,omitempty"`
 	// The node's public key, in hex.
 	Id      string `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	Network string `protobuf:"bytes,6,opt,name=network,proto3" json:"network,omitempty"`
@@ -1462,6 +1465,20 @@ func (x *StatusResponse) GetKnownFields() int32 {
 		return x.KnownFields
 	}
 	return 0
+}
+
+func (x *StatusResponse) GetNetworkSerial() uint32 {
+	if x != nil {
+		return x.NetworkSerial
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetNetworkFile() *NetworkFile {
+	if x != nil {
+		return x.NetworkFile
+	}
+	return nil
 }
 
 func (x *StatusResponse) GetId() string {
@@ -2640,6 +2657,195 @@ func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
+// The network's file in force.
+type NetworkFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Tells signed files of one serial apart, in hex. Empty unless the file is signed.
+	Digest string `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// "local", "published" (to this node), "peer" or "disk" (kept from earlier).
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// The peer that gave it.
+	From string `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	// min_signatures of the publishers must sign the next file.
+	Publishers    []string `protobuf:"bytes,4,rep,name=publishers,proto3" json:"publishers,omitempty"`
+	MinSignatures int32    `protobuf:"varint,5,opt,name=min_signatures,json=minSignatures,proto3" json:"min_signatures,omitempty"`
+	// Whether the node takes newer signed files.
+	Follows       bool `protobuf:"varint,6,opt,name=follows,proto3" json:"follows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NetworkFile) Reset() {
+	*x = NetworkFile{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NetworkFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NetworkFile) ProtoMessage() {}
+
+func (x *NetworkFile) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
+func (*NetworkFile) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *NetworkFile) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *NetworkFile) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *NetworkFile) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *NetworkFile) GetPublishers() []string {
+	if x != nil {
+		return x.Publishers
+	}
+	return nil
+}
+
+func (x *NetworkFile) GetMinSignatures() int32 {
+	if x != nil {
+		return x.MinSignatures
+	}
+	return 0
+}
+
+func (x *NetworkFile) GetFollows() bool {
+	if x != nil {
+		return x.Follows
+	}
+	return false
+}
+
+type PublishRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The signed file.
+	File []byte `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// Publish it in spite of a likely mistake.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// Only look for mistakes, and do not count the signatures.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishRequest) Reset() {
+	*x = PublishRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishRequest) ProtoMessage() {}
+
+func (x *PublishRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
+func (*PublishRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *PublishRequest) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *PublishRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type PublishResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublishResponse) Reset() {
+	*x = PublishResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublishResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublishResponse) ProtoMessage() {}
+
+func (x *PublishResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
+func (*PublishResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+}
+
 type ResetReachRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2648,7 +2854,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2866,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2879,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 type ResetReachResponse struct {
@@ -2684,7 +2890,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2696,7 +2902,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2709,7 +2915,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -2803,8 +3009,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
-	"\rStatusRequest\"\xda\n" +
-	"\n" +
+	"\rStatusRequest\"\xc0\v\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -2812,7 +3017,9 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06advice\x18\x04 \x01(\tR\x06advice\x12!\n" +
 	"\freload_error\x18< \x01(\tR\vreloadError\x12!\n" +
 	"\fneed_restart\x18= \x03(\tR\vneedRestart\x12!\n" +
-	"\fknown_fields\x18> \x01(\x05R\vknownFields\x12\x0e\n" +
+	"\fknown_fields\x18> \x01(\x05R\vknownFields\x12%\n" +
+	"\x0enetwork_serial\x182 \x01(\rR\rnetworkSerial\x12=\n" +
+	"\fnetwork_file\x183 \x01(\v2\x1a.peersample.v1.NetworkFileR\vnetworkFile\x12\x0e\n" +
 	"\x02id\x18\x05 \x01(\tR\x02id\x12\x18\n" +
 	"\anetwork\x18\x06 \x01(\tR\anetwork\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12+\n" +
@@ -2924,14 +3131,28 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\fmin_prefixes\x18\x01 \x01(\x05R\vminPrefixes\x12*\n" +
 	"\x11min_prefixes_ipv4\x18\x02 \x01(\x05R\x0fminPrefixesIpv4\x12*\n" +
 	"\x11min_prefixes_ipv6\x18\x03 \x01(\x05R\x0fminPrefixesIpv6\"\x18\n" +
-	"\x16SetMinPrefixesResponse\"\x13\n" +
+	"\x16SetMinPrefixesResponse\"\xb2\x01\n" +
+	"\vNetworkFile\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\tR\x04from\x12\x1e\n" +
+	"\n" +
+	"publishers\x18\x04 \x03(\tR\n" +
+	"publishers\x12%\n" +
+	"\x0emin_signatures\x18\x05 \x01(\x05R\rminSignatures\x12\x18\n" +
+	"\afollows\x18\x06 \x01(\bR\afollows\"S\n" +
+	"\x0ePublishRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x11\n" +
+	"\x0fPublishResponse\"\x13\n" +
 	"\x11ResetReachRequest\"\x14\n" +
 	"\x12ResetReachResponse*\x8d\x01\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xc8\a\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\x92\b\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
@@ -2939,7 +3160,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06Census\x12\x1c.peersample.v1.CensusRequest\x1a\x1d.peersample.v1.CensusResponse\x12Q\n" +
 	"\n" +
 	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12]\n" +
-	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12Q\n" +
+	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12H\n" +
+	"\aPublish\x12\x1d.peersample.v1.PublishRequest\x1a\x1e.peersample.v1.PublishResponse\x12Q\n" +
 	"\n" +
 	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponse\x12?\n" +
 	"\x04Poll\x12\x1a.peersample.v1.PollRequest\x1a\x1b.peersample.v1.PollResponse\x12V\n" +
@@ -2961,7 +3183,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -2997,77 +3219,83 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*ReloadResponse)(nil),         // 31: peersample.v1.ReloadResponse
 	(*SetMinPrefixesRequest)(nil),  // 32: peersample.v1.SetMinPrefixesRequest
 	(*SetMinPrefixesResponse)(nil), // 33: peersample.v1.SetMinPrefixesResponse
-	(*ResetReachRequest)(nil),      // 34: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 35: peersample.v1.ResetReachResponse
-	nil,                            // 36: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 37: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 38: google.protobuf.Duration
+	(*NetworkFile)(nil),            // 34: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),         // 35: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),        // 36: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),      // 37: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 38: peersample.v1.ResetReachResponse
+	nil,                            // 39: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	37, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	37, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	40, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	40, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	38, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	38, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	41, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	41, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	37, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	38, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	40, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	41, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	9,  // 11: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 12: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	7,  // 13: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	38, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	41, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	8,  // 15: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 16: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	9,  // 17: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	38, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	41, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
 	17, // 19: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
 	16, // 20: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
 	4,  // 21: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	38, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	21, // 23: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	38, // 24: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	38, // 25: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	36, // 26: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	20, // 27: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	38, // 28: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	24, // 29: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	24, // 30: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	25, // 31: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	26, // 32: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	27, // 33: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	38, // 34: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 35: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 36: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	18, // 37: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	22, // 38: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	28, // 39: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	32, // 40: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	34, // 41: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	7,  // 42: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	10, // 43: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	12, // 44: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	14, // 45: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	30, // 46: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 47: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 48: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	19, // 49: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	23, // 50: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	29, // 51: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	33, // 52: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	35, // 53: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	8,  // 54: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	11, // 55: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	13, // 56: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	15, // 57: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	31, // 58: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	47, // [47:59] is the sub-list for method output_type
-	35, // [35:47] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	41, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	34, // 23: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	21, // 24: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	41, // 25: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	41, // 26: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	39, // 27: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	20, // 28: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	41, // 29: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	24, // 30: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	24, // 31: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	25, // 32: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	26, // 33: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	27, // 34: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	41, // 35: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 36: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 37: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	18, // 38: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	22, // 39: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	28, // 40: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	32, // 41: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	35, // 42: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	37, // 43: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	7,  // 44: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	10, // 45: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	12, // 46: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	14, // 47: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	30, // 48: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 49: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 50: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	19, // 51: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	23, // 52: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	29, // 53: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	33, // 54: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	36, // 55: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	38, // 56: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	8,  // 57: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	11, // 58: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	13, // 59: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	15, // 60: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	31, // 61: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	49, // [49:62] is the sub-list for method output_type
+	36, // [36:49] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -3099,7 +3327,7 @@ func file_peersample_v1_sampler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,6 +48,8 @@ const (
 	// SamplerServiceSetMinPrefixesProcedure is the fully-qualified name of the SamplerService's
 	// SetMinPrefixes RPC.
 	SamplerServiceSetMinPrefixesProcedure = "/peersample.v1.SamplerService/SetMinPrefixes"
+	// SamplerServicePublishProcedure is the fully-qualified name of the SamplerService's Publish RPC.
+	SamplerServicePublishProcedure = "/peersample.v1.SamplerService/Publish"
 	// SamplerServiceResetReachProcedure is the fully-qualified name of the SamplerService's ResetReach
 	// RPC.
 	SamplerServiceResetReachProcedure = "/peersample.v1.SamplerService/ResetReach"
@@ -83,6 +85,10 @@ type SamplerServiceClient interface {
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
 	// SetMinPrefixes replaces the floors, until a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
+	// Publish gives the node a signed network file, which it applies and passes on. It fails
+	// with "failed_precondition" if the node does not take the file, and with
+	// "out_of_range" for a likely mistake, which force overrides.
+	Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
 	// Poll draws a round and asks its peers. It returns as soon as all have
@@ -150,6 +156,12 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("SetMinPrefixes")),
 			connect.WithClientOptions(opts...),
 		),
+		publish: connect.NewClient[v1.PublishRequest, v1.PublishResponse](
+			httpClient,
+			baseURL+SamplerServicePublishProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("Publish")),
+			connect.WithClientOptions(opts...),
+		),
 		resetReach: connect.NewClient[v1.ResetReachRequest, v1.ResetReachResponse](
 			httpClient,
 			baseURL+SamplerServiceResetReachProcedure,
@@ -197,6 +209,7 @@ type samplerServiceClient struct {
 	census         *connect.Client[v1.CensusRequest, v1.CensusResponse]
 	setServing     *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
 	setMinPrefixes *connect.Client[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse]
+	publish        *connect.Client[v1.PublishRequest, v1.PublishResponse]
 	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
 	poll           *connect.Client[v1.PollRequest, v1.PollResponse]
 	streamPolls    *connect.Client[v1.StreamPollsRequest, v1.StreamPollsResponse]
@@ -249,6 +262,15 @@ func (c *samplerServiceClient) SetServing(ctx context.Context, req *v1.SetServin
 // SetMinPrefixes calls peersample.v1.SamplerService.SetMinPrefixes.
 func (c *samplerServiceClient) SetMinPrefixes(ctx context.Context, req *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error) {
 	response, err := c.setMinPrefixes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Publish calls peersample.v1.SamplerService.Publish.
+func (c *samplerServiceClient) Publish(ctx context.Context, req *v1.PublishRequest) (*v1.PublishResponse, error) {
+	response, err := c.publish.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -323,6 +345,10 @@ type SamplerServiceHandler interface {
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
 	// SetMinPrefixes replaces the floors, until a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
+	// Publish gives the node a signed network file, which it applies and passes on. It fails
+	// with "failed_precondition" if the node does not take the file, and with
+	// "out_of_range" for a likely mistake, which force overrides.
+	Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error)
 	// ResetReach accepts the network now in reach as the usual one.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
 	// Poll draws a round and asks its peers. It returns as soon as all have
@@ -386,6 +412,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("SetMinPrefixes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServicePublishHandler := connect.NewUnaryHandlerSimple(
+		SamplerServicePublishProcedure,
+		svc.Publish,
+		connect.WithSchema(samplerServiceMethods.ByName("Publish")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceResetReachHandler := connect.NewUnaryHandlerSimple(
 		SamplerServiceResetReachProcedure,
 		svc.ResetReach,
@@ -436,6 +468,8 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceSetServingHandler.ServeHTTP(w, r)
 		case SamplerServiceSetMinPrefixesProcedure:
 			samplerServiceSetMinPrefixesHandler.ServeHTTP(w, r)
+		case SamplerServicePublishProcedure:
+			samplerServicePublishHandler.ServeHTTP(w, r)
 		case SamplerServiceResetReachProcedure:
 			samplerServiceResetReachHandler.ServeHTTP(w, r)
 		case SamplerServicePollProcedure:
@@ -479,6 +513,10 @@ func (UnimplementedSamplerServiceHandler) SetServing(context.Context, *v1.SetSer
 
 func (UnimplementedSamplerServiceHandler) SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetMinPrefixes is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Publish is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error) {

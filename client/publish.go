@@ -1,0 +1,25 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/netfile"
+)
+
+// Publish does what [peersample.Node.Publish] does.
+func (c *Client) Publish(ctx context.Context, signed []byte, options peersample.PublishOptions) error {
+	// The daemon reads only short requests, so a long file is tidied or refused here.
+	_, tidied, err := netfile.Split(signed)
+	if err != nil {
+		return fmt.Errorf("%w: %w", peersample.ErrFileRefused, err)
+	}
+	if tidied != nil {
+		signed = tidied
+	}
+	_, err = call(ctx, c, c.api.Publish, &pb.PublishRequest{File: signed, Force: options.Force, DryRun: options.DryRun})
+	return apiconv.DecodePublishError(err)
+}

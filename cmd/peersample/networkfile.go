@@ -1,0 +1,72 @@
+package main
+
+import (
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tessellate/peersample/internal/netfile"
+)
+
+// layer is one settings file.
+type layer struct {
+	// text is as it was read, and given is what it says.
+	text  []byte
+	given settings
+}
+
+// numbered reports whether the settings are part of a series of network files.
+func (s *settings) numbered() bool {
+	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0
+}
+
+// readLayer sets the keys that a file gives, which must be among those allowed. The file may be signed.
+func (s *settings) readLayer(path string, allowed []setting) (layer, error) {
+	text, err := readText(path)
+	if err != nil {
+		return layer{}, err
+	}
+	body, signed, err := netfile.Split(text)
+	if err != nil {
+		return layer{}, err
+	}
+	l := layer{text: text}
+	if err := l.given.decode(body, allowed); err != nil {
+		return layer{}, err
+	}
+	if signed != nil {
+		_, err = netfile.Parse(signed)
+	} else {
+		err = netfile.CheckEnd(body, l.given.numbered())
+	}
+	if err != nil {
+		return layer{}, err
+	}
+	return l, s.decode(body, allowed)
+}
+
+// networkFile returns the library's Config.NetworkFile, or nil if nothing gives a serial or
+// publishers. Shipped is the last file that does. If it holds a node's own settings too,
+// or if flags override it, a file is made up that says what the settings say.
+func (s *settings) networkFile(shipped layer) ([]byte, error) {
+	if !s.numbered() {
+		return nil, nil
+	}
+	f, err := netfile.Parse(shipped.text)
+	if err == nil && s.agreesWith(f) {
+		return shipped.text, nil
+	}
+	return toml.Marshal(netfile.Settings{
+		Network: s.Network, Serial: s.Serial, Publishers: s.Publishers, MinSignatures: s.MinSignatures,
+		Seeds: shipped.given.Seeds,
+	})
+}
+
+func (s *settings) agreesWith(f *netfile.File) bool {
+	return f.Network == s.Network && f.Serial == s.Serial && f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers)
+}
+
+// ownSeeds returns the seeds that stay when a signed file replaces the shipped one.
+func (s *settings) ownSeeds(shipped layer) []string {
+	return slices.DeleteFunc(slices.Clone(s.Seeds), func(seed string) bool { return slices.Contains(shipped.given.Seeds, seed) })
+}

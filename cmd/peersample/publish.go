@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/netfile"
+)
+
+const forceHelp = "go on in spite of a floor that the node could not meet, or one far under what it sees"
+
+func newKeygen() *cobra.Command {
+	return &cobra.Command{
+		Use:     "keygen KEYFILE",
+		Short:   "Make a publisher's key",
+		Long:    "Write a new secret key to KEYFILE, which must not exist, and print its public half for the list of publishers.",
+		Example: "  peersample keygen alice.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			secret, public, err := netfile.NewKey(rand.Reader)
+			if err != nil {
+				return err
+			}
+			if err := writeSecret(args[0], secret+"\n"); err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), public)
+			return err
+		},
+	}
+}
+
+// writeSecret makes a file that only its owner can read. It never replaces one.
+func writeSecret(path, text string) error {
+	const ownerOnly = 0o600
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, ownerOnly)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+func newSign() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "sign --key KEYFILE FILE",
+		Short: "Sign a network's file",
+		Long: "Check a network's file, and print it signed. To a signed file it adds a signature.\n" +
+			"It needs no daemon. With --api it first has one look for the mistakes that publish would refuse.",
+		Example: "  peersample sign --key alice.key tessellate.toml > tessellate.signed",
+		Args:    cobra.ExactArgs(1),
+	}
+	keyFile := cmd.Flags().String("key", "", "`KEYFILE` from keygen")
+	_ = cmd.MarkFlagRequired("key") // it fails only for a flag that does not exist
+	address := cmd.Flags().String("api", "", "`ADDRESS` of a daemon that is to check the file (default: none)")
+	force := cmd.Flags().Bool("force", false, forceHelp)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		signed, err := signFile(args[0], *keyFile)
+		if err != nil {
+			return err
+		}
+		if *address != "" {
+			if err := rehearse(cmd.Context(), *address, signed, *force); err != nil {
+				return err
+			}
+		}
+		f, err := netfile.Parse(signed)
+		if err != nil {
+			return err
+		}
+		cmd.PrintErrf("peersample: signed serial %d of %q, with min-prefixes %d; %d of the %d publishers that it names have signed, and %d must sign the next\n",
+			f.Serial, f.Network, f.MinPrefixes, f.Signatures(), len(f.Publishers), f.Needed())
+		_, err = cmd.OutOrStdout().Write(signed)
+		return err
+	}
+	return cmd
+}
+
+func signFile(path, keyFile string) ([]byte, error) {
+	secret, err := readText(keyFile)
+	if err != nil {
+		return nil, fmt.Errorf("key %s: %w", keyFile, err)
+	}
+	// A file that no node could start from must not be signed.
+	l, err := new(settings).readLayer(path, networkSettings())
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	signed, err := netfile.Sign(l.text, string(secret))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return signed, nil
+}
+
+// rehearse has a daemon look for mistakes in a file.
+func rehearse(ctx context.Context, address string, signed []byte, force bool) error {
+	c, err := client.New(address)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return suggestForce(c.Publish(ctx, signed, peersample.PublishOptions{Force: force, DryRun: true}))
+}
+
+func suggestForce(err error) error {
+	if errors.Is(err, peersample.ErrFileDoubtful) {
+		return fmt.Errorf("%w; if that is meant, give --force", err)
+	}
+	return err
+}
+
+func newPublish() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "publish SIGNED",
+		Short:   "Give a signed network file to a node, which passes it on",
+		Long:    "Give a signed network file to a node, which applies it and passes it on to the whole network.\nExits with 2 and the reason if the node does not take it.",
+		Example: "  peersample publish tessellate.signed",
+		Args:    cobra.ExactArgs(1),
+	}
+	var options peersample.PublishOptions
+	cmd.Flags().BoolVar(&options.Force, "force", false, forceHelp)
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		text, err := readText(args[0])
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		f, err := netfile.Parse(text)
+		if err != nil {
+			return fmt.Errorf("%s: %w", args[0], err)
+		}
+		if err := c.Publish(ctx, text, options); err != nil {
+			return suggestForce(err)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serial %d is in force at this node, which passes it on.\n", f.Serial)
+		return err
+	})
+}
+
+// describeFile is the line of status on the network's file, or empty if that has neither serial nor publishers.
+func describeFile(s *pb.StatusResponse) string {
+	file := s.GetNetworkFile()
+	if s.GetNetworkSerial() == 0 && len(file.GetPublishers()) == 0 {
+		return ""
+	}
+	source := map[peersample.FileSource]string{
+		peersample.FileLocal:     "the local file",
+		peersample.FilePublished: "published here",
+		peersample.FilePeer:      "from the peer " + file.GetFrom(),
+		peersample.FileDisk:      "kept in the state directory",
+	}[peersample.FileSource(file.GetSource())]
+	next := fmt.Sprintf("the next needs %d of %d publishers", file.GetMinSignatures(), len(file.GetPublishers()))
+	switch {
+	case len(file.GetPublishers()) == 0:
+		next = "it names no publishers"
+	case !file.GetFollows():
+		next = "newer ones are ignored (ignore-publishers)"
+	}
+	signed := "not signed"
+	if file.GetDigest() != "" {
+		signed = fmt.Sprintf("digest %.8s", file.GetDigest())
+	}
+	return fmt.Sprintf("serial %d (%s), %s; %s", s.GetNetworkSerial(), signed, source, next)
+}

@@ -1,0 +1,158 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// desk is where publishers make keys and sign, with the shipped binary.
+type desk struct {
+	*cluster
+	t *testing.T
+	// public holds each publisher's public key.
+	public map[string]string
+}
+
+func newDesk(t *testing.T, publishers ...string) desk {
+	d := desk{newCluster(t), t, map[string]string{}}
+	for _, name := range publishers {
+		r := execute(t, d.binary, "keygen", d.key(name))
+		r.expect(t, 0)
+		d.public[name] = strings.TrimSpace(r.out)
+	}
+	return d
+}
+
+func (d desk) key(name string) string { return filepath.Join(d.dir, name+".key") }
+
+// file writes one that all the publishers that it names must follow.
+func (d desk) file(serial, floor int, publishers ...string) string {
+	var keys []string
+	for _, name := range publishers {
+		keys = append(keys, fmt.Sprintf("%q", d.public[name]))
+	}
+	return tempFile(d.t, fmt.Sprintf("network = \"e2e\"\nserial = %d\npublishers = [%s]\nmin-signatures = %d\nmin-prefixes = %d\n",
+		serial, strings.Join(keys, ", "), len(keys), floor))
+}
+
+func (d desk) sign(path string, signers ...string) string {
+	for _, name := range signers {
+		r := execute(d.t, d.binary, "sign", "--key", d.key(name), path)
+		r.expect(d.t, 0, "signed serial")
+		path = tempFile(d.t, r.out)
+	}
+	return path
+}
+
+func (d desk) awaitSerial(serial uint32, nodes ...*process) {
+	for _, p := range nodes {
+		d.await(p, fmt.Sprint("it has serial ", serial), func(s *pb.StatusResponse) bool { return s.GetNetworkSerial() == serial })
+	}
+}
+
+func (d desk) kill(p *process) {
+	check(d.t, p.cmd.Process.Kill())
+	_ = p.cmd.Wait() // it reports the kill
+}
+
+func (d desk) restart(p *process) { d.start(p, append(p.cmd.Args[1:], "--listen", p.address)) }
+
+func TestKeygenKeepsTheSecret(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	secret := readFile(t, d.key("alice"))
+	info, err := os.Stat(d.key("alice"))
+	check(t, err)
+	if public := d.public["alice"]; info.Mode().Perm() != 0o600 || strings.Contains(public, "PRIVATE") || strings.Contains(public, "\n") {
+		t.Errorf("the key has mode %v, and keygen printed %q", info.Mode(), public)
+	}
+	execute(t, d.binary, "keygen", d.key("alice")).expect(t, exitFailed, "file exists")
+	if readFile(t, d.key("alice")) != secret {
+		t.Error("the key was replaced")
+	}
+}
+
+func TestCheckRefusesACutOrEditedFile(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	plain := readFile(t, d.file(1, 8000, "alice"))
+	signed := readFile(t, d.sign(tempFile(t, plain), "alice"))
+	for _, flag := range []string{"--network-file", "--config"} {
+		checking := func(text string) result { return execute(t, d.binary, "check", flag, tempFile(t, text)) }
+		checking(plain).expect(t, 0, "min-prefixes = 8000")
+		checking("\ufeff"+strings.ReplaceAll(signed, "\n", "\r\n")).expect(t, 0, "min-prefixes = 8000", "serial = 1")
+		checking(strings.TrimSuffix(plain, "00\n")).expect(t, exitFailed, "cut short")
+		checking(signed[:strings.Index(signed, "8000")+2]).expect(t, exitFailed, "cut short")
+		checking(signed[:strings.Index(signed, "min-signatures")]).expect(t, exitFailed, "cut short")
+		checking(strings.Replace(signed, "8000", "80", 1)).expect(t, exitFailed, "changed or cut")
+		checking(strings.Replace(plain, "publisher+", "x+", 1)).expect(t, exitFailed, "not a public key")
+	}
+	execute(t, d.binary, "sign", "--key", d.key("alice"), tempFile(t, plain+"listen = \":1\"\n")).expect(t, exitFailed, "belongs in the node's own")
+}
+
+func TestPublishersAmongANodesOwnSettings(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	d.grow(1, "--config", tempFile(t, readFile(t, d.file(1, 8, "alice"))+"log-level = \"warn\"\n"))
+	d.command(d.nodes[0], "publish", d.sign(d.file(2, 8, "alice"), "alice")).expect(t, 0)
+	d.awaitSerial(2, d.nodes[0])
+}
+
+// Of 20 prefixes 8 leave for good. One of them returns after two changes of keys.
+func TestASignedFileRestartsAHaltedNetwork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for 20 daemons to halt")
+	}
+	t.Parallel()
+	d := newDesk(t, "alice", "bob", "carol")
+	local := d.file(1, 16, "alice", "bob")
+	d.grow(20, "--network-file", local)
+	d.awaitServing()
+	for _, p := range d.nodes[12:] {
+		d.kill(p)
+	}
+	away, office := d.nodes[12], d.nodes[3]
+	d.nodes = d.nodes[:12]
+	for _, p := range d.nodes {
+		d.await(p, "it refuses", func(s *pb.StatusResponse) bool { return !s.GetServing() })
+	}
+
+	lower := d.file(2, 9, "alice", "bob")
+	d.command(office, "publish", lower).expect(t, exitFailed, "not signed")
+	d.command(office, "publish", d.sign(lower, "alice", "carol")).expect(t, exitFailed, "signed by 1 of the publishers in force, and needs 2")
+	d.command(office, "publish", d.sign(d.file(2, 90, "alice"), "alice", "bob")).expect(t, exitFailed, "would halt", "--force")
+	d.command(office, "sign", "--key", d.key("alice"), d.file(2, 1, "alice")).expect(t, exitFailed, "under half", "--force")
+	published := time.Now()
+	d.command(office, "publish", d.sign(lower, "alice", "bob")).expect(t, 0, "Serial 2 is in force")
+	d.awaitSerial(2, d.nodes...)
+	t.Logf("all have the file after %v", time.Since(published))
+	d.awaitServing()
+	t.Logf("all serve after %v", time.Since(published))
+	d.command(office, "status").expect(t, 0, "serial 2", "published here", "needs 2 of 2")
+	d.command(d.nodes[0], "status").expect(t, 0, "serial 2", "from the peer 127.")
+	d.command(d.nodes[0], "status", "--json").expect(t, 0, `"networkSerial": 2`)
+
+	d.command(office, "publish", d.sign(d.file(3, 9, "bob"), "alice", "bob")).expect(t, 0)
+	d.command(office, "publish", d.sign(d.file(4, 9, "carol"), "bob")).expect(t, 0)
+	d.command(office, "publish", d.sign(d.file(5, 9, "bob"), "alice", "bob")).expect(t, exitFailed, "signed by 0")
+	d.command(office, "publish", d.sign(d.file(5, 8, "carol"), "carol")).expect(t, 0)
+	d.kill(office)
+	d.restart(office)
+	d.command(office, "reload").expect(t, 0)
+	status := d.await(office, "it serves", (*pb.StatusResponse).GetServing)
+	if status.GetNetworkSerial() != 5 || status.GetFloor() != 8 || status.GetNetworkFile().GetSource() != "disk" {
+		t.Errorf("after a crash and a reload of the old local file: %v", status)
+	}
+
+	d.restart(away)
+	d.awaitSerial(5, away)
+	d.await(away, "it serves", (*pb.StatusResponse).GetServing)
+}

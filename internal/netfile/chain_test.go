@@ -1,0 +1,174 @@
+package netfile
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestBadFilesChangeNothing(t *testing.T) {
+	local := plain(1, 9000, 2, alice, bob, carol)
+	next := plain(6, 8000, 2, alice, bob, carol)
+	once := signedBy(t, next, alice)
+	inForce := signedBy(t, plain(5, 9000, 2, alice, bob, carol), alice, bob)
+	for name, c := range map[string]struct{ text, want string }{
+		"not signed":      {next, "not signed"},
+		"by strangers":    {signedBy(t, plain(6, 80, 1, mallory), mallory), "signed by 0"},
+		"too few":         {signedBy(t, next, alice, mallory), "signed by 1 of the publishers in force, and needs 2"},
+		"one key twice":   {once + once[strings.LastIndex(once, "— "):], "signed by 1"},
+		"its own quorum":  {signedBy(t, plain(6, 80, 1, alice), alice), "needs 2"},
+		"edited":          {strings.Replace(signedBy(t, next, alice, bob), "8000", "80", 1), "changed or cut"},
+		"older":           {signedBy(t, plain(4, 80, 2, alice, bob), alice, bob), "serial 5 is in force"},
+		"more signatures": {signedBy(t, inForce, carol), "serial 5 is in force"},
+		"another network": {signedBy(t, strings.Replace(next, "test", "other", 1), alice, bob), `network "other"`},
+		"oversized":       {signRaw(t, Heading+next+strings.Repeat("#\n", MaxSize), alice), "the limit is"},
+		"another purpose": {signRaw(t, next, alice), "not signed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := chainOf(t, local, inForce)
+			wantError(t, chain.Take([]byte(c.text), 0), c.want)
+			if kept := chain.Signed(); len(kept) != 1 || string(kept[0]) != inForce {
+				t.Errorf("it holds %q", kept)
+			}
+		})
+	}
+}
+
+// history is a network that has changed its publishers twice.
+func history(t *testing.T) (local string, later []string) {
+	return plain(1, 100, 1, alice), []string{
+		signedBy(t, plain(2, 200, 1, alice), alice),
+		signedBy(t, plain(3, 300, 2, bob, carol), alice),
+		signedBy(t, plain(4, 400, 2, bob, carol), bob, carol),
+		signedBy(t, plain(5, 500, 1, carol), bob, carol),
+		signedBy(t, plain(6, 600, 1, carol), carol),
+		signedBy(t, plain(7, 700, 1, carol), carol),
+	}
+}
+
+func TestANodeCatchesUpFromAnyFile(t *testing.T) {
+	local, later := history(t)
+	ahead := chainOf(t, local, later...)
+	for missed := range len(later) + 1 {
+		behind := chainOf(t, local, later[:len(later)-missed]...)
+		if files := catchUp(behind, ahead); files > 3 {
+			t.Errorf("%d files for two changes of publishers", files)
+		}
+		wantSerial(t, behind, 7)
+	}
+}
+
+func TestLocalFileAgainstKeptOnes(t *testing.T) {
+	first, later := history(t)
+	kept := chainOf(t, first, later...).Signed()
+	for name, c := range map[string]struct {
+		local string
+		// serial is that in force, and gives the one to which it brings a node that has only the first file.
+		serial, gives int
+	}{
+		"the same":              {first, 7, 7},
+		"older":                 {later[2], 7, 7},
+		"the newest":            {later[5], 7, 7},
+		"a change, not signed":  {plain(5, 500, 1, carol), 7, 7},
+		"newer":                 {signedBy(t, plain(9, 900, 1, bob), carol), 9, 9},
+		"newer, and not signed": {plain(9, 900, 1, carol), 9, 7},
+		"other publishers":      {plain(2, 200, 1, mallory), 2, 1},
+		"a fresh start":         {plain(9, 900, 1, mallory), 9, 1},
+		"another network":       {strings.Replace(first, "test", "other", 1), 1, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			chain := NewChain(parsed(t, c.local), kept)
+			wantSerial(t, chain, c.serial)
+			chain = NewChain(parsed(t, c.local), chain.Signed())
+			wantSerial(t, chain, c.serial)
+			behind := chainOf(t, first)
+			catchUp(behind, chain)
+			wantSerial(t, behind, c.gives)
+		})
+	}
+}
+
+func TestALocalFileUndoesAThiefsHighestSerial(t *testing.T) {
+	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(MaxSerial, 1, 1, mallory), alice))
+	cured := NewChain(parsed(t, plain(2, 100, 1, bob)), taken.Signed())
+	if err := cured.Take([]byte(signedBy(t, plain(3, 100, 1, bob), bob)), 0); err != nil {
+		t.Error(err)
+	}
+}
+
+// outranking returns a file that would win a tie with another.
+func outranking(t *testing.T, rival string, text string, signer key) []byte {
+	for try := 0; ; try++ {
+		signed := signedBy(t, fmt.Sprintf("%s# %d\n", text, try), signer)
+		if parsed(t, signed).Edition.After(parsed(t, rival).Edition) {
+			return []byte(signed)
+		}
+	}
+}
+
+func TestAReplacedKeyIsDead(t *testing.T) {
+	local, change := plain(1, 100, 1, alice), signedBy(t, plain(2, 100, 1, bob), alice)
+	tie := outranking(t, change, plain(2, 1, 1, mallory), alice)
+	if err := chainOf(t, local, change).Take(tie, tieTime-time.Second); err != nil {
+		t.Fatalf("a tie is open at first: %v", err)
+	}
+	wantError(t, chainOf(t, local, change).Take([]byte(signedBy(t, plain(3, 1, 1, mallory), alice)), 0), "signed by 0")
+	wantError(t, chainOf(t, local, change).Take(tie, tieTime), "signed by 0")
+
+	restarted := NewChain(parsed(t, local), chainOf(t, local, change).Signed())
+	wantError(t, restarted.Take(tie, 0), "signed by 0")
+
+	seal := signedBy(t, plain(3, 100, 1, bob), bob)
+	wantError(t, chainOf(t, local, change, seal).Take(tie, 0), "serial 3 is in force")
+	wantError(t, chainOf(t, local, change, seal).Take(outranking(t, seal, plain(3, 1, 1, mallory), alice), 0), "signed by 0")
+}
+
+func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
+	local := plain(1, 100, 1, alice, bob)
+	var rivals []string
+	for i, named := range [][]key{{alice, bob}, {alice, bob}, {alice}, {bob, carol}, {carol}, {mallory}} {
+		text := plain(2, 200+i, 1, named...)
+		rivals = append(rivals, signedBy(t, text, alice), signedBy(t, text, bob))
+	}
+	rapid.Check(t, func(rt *rapid.T) {
+		some := rapid.SliceOfN(rapid.SampledFrom(rivals), 2, 5).Draw(rt, "files")
+		winner, chain := parsed(t, some[0]), chainOf(t, local)
+		for _, text := range some {
+			if f := parsed(t, text); f.Edition.After(winner.Edition) {
+				winner = f
+			}
+			_ = chain.Take([]byte(text), 0) // a loser is refused
+		}
+		restarted, behind := NewChain(parsed(t, local), chain.Signed()), chainOf(t, local)
+		catchUp(behind, chain)
+		differs := func(c *Chain) bool { return c.Newest().Edition != winner.Edition }
+		if i := slices.IndexFunc([]*Chain{chain, restarted, behind}, differs); i >= 0 {
+			rt.Fatalf("chain %d does not end with the floor %d", i, winner.MinPrefixes)
+		}
+	})
+}
+
+func TestAFileThatBothSidesSignHealsAFork(t *testing.T) {
+	local, cure := plain(1, 100, 1, alice), signedBy(t, plain(4, 100, 1, bob), bob, carol)
+	for serial, named := range map[int]key{2: bob, 3: carol} {
+		wantSerial(t, chainOf(t, local, signedBy(t, plain(serial, 100, 1, named), alice), cure), 4)
+	}
+}
+
+func TestTheChainIsBounded(t *testing.T) {
+	keys := []key{alice, bob}
+	chain := chainOf(t, plain(1, 100, 1, keys[1]))
+	var err error
+	for serial := 2; err == nil && serial <= 2*MaxChain; serial++ {
+		err = chain.Take([]byte(signedBy(t, plain(serial, 100, 1, keys[serial%2]), keys[(serial-1)%2])), 0)
+	}
+	wantError(t, err, "install a newer local file")
+	chain = NewChain(chain.Newest(), chain.Signed())
+	if err := chain.Take([]byte(signedBy(t, plain(MaxChain+1, 100, 1, alice), alice, bob)), 0); err != nil {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,88 @@
+package netfile
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+type key struct{ secret, public string }
+
+var alice, bob, carol, mallory = keyOf(1), keyOf(2), keyOf(3), keyOf(4)
+
+func keyOf(seed byte) key {
+	secret, public, err := NewKey(rand.NewChaCha8([32]byte{seed}))
+	if err != nil {
+		panic(err)
+	}
+	return key{secret, public}
+}
+
+// plain returns a file that is not signed, and ends with its floor.
+func plain(serial, floor, needed int, publishers ...key) string {
+	var quoted []string
+	for _, k := range publishers {
+		quoted = append(quoted, `"`+k.public+`"`)
+	}
+	return fmt.Sprintf("network = \"test\"\nserial = %d\npublishers = [%s]\nmin-signatures = %d\nseeds = [\"192.0.2.1:7946\"]\nmin-prefixes = %d\n",
+		serial, strings.Join(quoted, ", "), needed, floor)
+}
+
+func signedBy(t testing.TB, text string, signers ...key) string {
+	t.Helper()
+	for _, k := range signers {
+		signed, err := Sign([]byte(text), k.secret)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text = string(signed)
+	}
+	return text
+}
+
+func parsed(t testing.TB, text string) *File {
+	t.Helper()
+	f, err := Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// chainOf starts from a local file, and takes the others.
+func chainOf(t testing.TB, local string, later ...string) *Chain {
+	t.Helper()
+	c := NewChain(parsed(t, local), nil)
+	for _, text := range later {
+		if err := c.Take([]byte(text), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return c
+}
+
+// catchUp gives one chain what another has, as nodes do, and returns how many files that took.
+func catchUp(behind, ahead *Chain) (files int) {
+	for {
+		next := ahead.Next(behind.Newest().Edition)
+		if next == nil || behind.Take(next, 0) != nil {
+			return files
+		}
+		files++
+	}
+}
+
+func wantError(t testing.TB, err error, text string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		t.Errorf("want an error with %q, got: %v", text, err)
+	}
+}
+
+func wantSerial(t testing.TB, c *Chain, serial int) {
+	t.Helper()
+	if got := c.Newest().Serial; got != serial {
+		t.Errorf("serial %d is in force, not %d", got, serial)
+	}
+}

@@ -1,0 +1,107 @@
+package netfile
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+
+	"golang.org/x/mod/sumdb/note"
+)
+
+// MaxPublishers bounds the signatures that one file can make a node check.
+const MaxPublishers = 16
+
+// quorum is who may sign the next file.
+type quorum struct {
+	// keys are held by their bytes, so that one key under two names can't count twice.
+	keys   map[string]note.Verifier
+	needed int
+}
+
+func newQuorum(publishers []string, needed int) (quorum, error) {
+	q := quorum{keys: map[string]note.Verifier{}, needed: cmp.Or(needed, 1)}
+	if len(publishers) > MaxPublishers {
+		return q, fmt.Errorf("publishers: there are %d, and the limit is %d", len(publishers), MaxPublishers)
+	}
+	for i, text := range publishers {
+		// The error does not quote the text, which may be a secret pasted by mistake.
+		key, verifier, ok := readKey(strings.TrimSpace(text))
+		if !ok {
+			return q, fmt.Errorf("publishers: entry %d is not a public key as `peersample keygen` prints it", i+1)
+		}
+		if q.keys[key] != nil {
+			return q, fmt.Errorf("publishers: entry %d repeats an earlier key", i+1)
+		}
+		q.keys[key] = verifier
+	}
+	if needed < 0 || needed > len(publishers) {
+		return q, fmt.Errorf("min-signatures %d: must be from 1 to the number of publishers, which is %d", needed, len(publishers))
+	}
+	return q, nil
+}
+
+// readKey reads NAME+HASH+KEY. It takes only Ed25519, which every build can check.
+func readKey(text string) (key string, verifier note.Verifier, ok bool) {
+	verifier, err := note.NewVerifier(text)
+	if err != nil {
+		return "", nil, false
+	}
+	const fields, algorithmSize = 3, 1
+	raw, err := base64.StdEncoding.DecodeString(strings.SplitN(text, "+", fields)[fields-1])
+	return string(raw), verifier, err == nil && len(raw) == algorithmSize+ed25519.PublicKeySize
+}
+
+func (q quorum) equal(other quorum) bool {
+	sameName := func(a, b note.Verifier) bool { return a.Name() == b.Name() }
+	return q.needed == other.needed && maps.EqualFunc(q.keys, other.keys, sameName)
+}
+
+// errEdited is the verdict on a file that bears a publisher's signature of another text.
+var errEdited = errors.New("a signature does not fit the text: the file was changed or cut after it was signed")
+
+// count returns how many of the keys have signed. It stops at the first false signature.
+func (q quorum) count(signed []byte) (int, error) {
+	var verifiers []note.Verifier
+	for _, verifier := range q.keys {
+		verifiers = append(verifiers, verifier)
+	}
+	n, err := note.Open(signed, note.VerifierList(verifiers...))
+	if _, none := errors.AsType[*note.UnverifiedNoteError](err); none {
+		return 0, nil
+	}
+	if _, invalid := errors.AsType[*note.InvalidSignatureError](err); invalid {
+		return 0, errEdited
+	}
+	if err != nil {
+		return 0, err
+	}
+	return len(n.Sigs), nil
+}
+
+// approve returns nil if enough of the keys have signed.
+func (q quorum) approve(signed []byte) error {
+	count, err := q.count(signed)
+	if err == nil && count < q.needed {
+		return fmt.Errorf("it is signed by %d of the publishers in force, and needs %d", count, q.needed)
+	}
+	return err
+}
+
+// checkUnedited checks the signatures of the publishers that the file itself names.
+func (f *File) checkUnedited() error {
+	if f.Signed == nil {
+		return nil
+	}
+	_, err := f.signers.count(f.Signed)
+	return err
+}
+
+// Signatures returns how many of the publishers that the file itself names have signed it.
+func (f *File) Signatures() int {
+	count, _ := f.signers.count(f.Signed)
+	return count
+}

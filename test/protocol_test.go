@@ -21,7 +21,6 @@ import (
 	"golang.org/x/text/message"
 
 	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/wire"
@@ -229,7 +228,7 @@ func TestProtocolSizes(t *testing.T) {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}
 	for _, ip := range []string{"192.0.2.1", "198.51.100.2", "2001:db8::3"} {
-		statements = append(statements, fmt.Sprintf("| %s | %d |", ip, learn.Bucket(new(prefix.Rules), hostOf(ip))))
+		statements = append(statements, fmt.Sprintf("| %s | %d |", ip, wire.Bucket(new(prefix.Rules).Range(hostOf(ip)))))
 	}
 
 	rest := protocolDoc(t)

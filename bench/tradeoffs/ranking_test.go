@@ -17,7 +17,7 @@ type ranker func() prefix.Key
 
 func eachRanker(prefixes int, visit func(name string, best ranker)) {
 	random := rand.New(rand.NewChaCha8([32]byte{1}))
-	memory, secret := pool.New(pool.Capacity, random, func(prefix.Host) uint8 { return 0 }), keyed.New(random)
+	memory, secret := pool.New(pool.Capacity, random), keyed.New(random)
 	keys, tags := make([]prefix.Key, prefixes), make([]uint64, prefixes)
 	for i := range keys {
 		host := prefix.V4(uint32(i+256)<<16|1, 1)

@@ -91,7 +91,7 @@ type Config struct {
 // Snapshot is what a node keeps between runs. It holds no secret and no proof:
 // every host in it is verified again before it is returned.
 type Snapshot struct {
-	// Hosts holds the remembered hosts, the most trusted of each prefix first.
+	// Hosts holds the remembered hosts. They are only ways back into the network.
 	Hosts []prefix.Host
 	// Usual is the usual number of live prefixes, or zero if it is unknown.
 	Usual float64

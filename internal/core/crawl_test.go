@@ -93,10 +93,10 @@ func TestSpareHostsDoNotHoldTheCrawl(t *testing.T) {
 
 // Honest lists name the attackers, who are news to the victim and fail its audits.
 func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
-	inEachRelease(t, func(t *testing.T, slicers float64) {
+	inEachRelease(t, func(t *testing.T, packers float64) {
 		for seed := range uint64(8) {
 			s := newSiege(t, 12_000, seed)
-			s.slicers, s.tactic = slicers, func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+			s.packers, s.tactic = packers, func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
 			s.join(Config{})
 			s.passUntil(true, 40*time.Second)
 			if known := s.victim.status().Remembered; known < 10_000 {
@@ -106,39 +106,19 @@ func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
 	})
 }
 
-// A tenth of the hosts that honest slices name are silent.
-func TestEachSliceIsFetchedAboutOnce(t *testing.T) {
-	t.Parallel()
-	const starts = 16
-	var (
-		took  time.Duration
-		pulls uint64
-	)
-	for seed := range uint64(starts) {
-		s := newSiege(t, 9000, seed)
-		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
-		s.join(Config{})
-		took += s.passUntil(true, 20*time.Second)
-		pulls += s.victim.status().Counters.PullsAnswered
-	}
-	if took > starts*9*time.Second || pulls > starts*65 {
-		t.Errorf("a join takes %v and %d pulls on average", took/starts, pulls/starts)
-	}
-}
-
-func TestLastPrefixesAreGleanedWithinAMinute(t *testing.T) {
+func TestGossipBringsNearlyAllTheRestWithinAMinute(t *testing.T) {
 	t.Parallel()
 	const starts, prefixes = 4, 9000
 	known := 0
 	for seed := range uint64(starts) {
 		s := newSiege(t, prefixes, seed)
-		s.slicers = 0
+		s.packers = 0
 		s.join(Config{})
 		s.passUntil(true, time.Minute)
 		s.pass(time.Minute)
 		known += s.known()
 	}
-	if known < starts*prefixes*99/100 {
+	if known < starts*prefixes*98/100 {
 		t.Errorf("it knows %d on average", known/starts)
 	}
 }
@@ -156,51 +136,13 @@ func TestNodeThatServesCrawlsAgainWhenTheNetworkDoubles(t *testing.T) {
 }
 
 func TestCrawlEndsThoughLiarsKeepNamingGhosts(t *testing.T) {
-	inEachRelease(t, func(t *testing.T, slicers float64) {
+	inEachRelease(t, func(t *testing.T, packers float64) {
 		s := newSiege(t, 200, 1)
-		s.slicers = slicers
+		s.packers = packers
 		s.tell(lies[1])
 		s.join(Config{})
 		if s.passUntil(true, 25*time.Second); s.victim.status().Counters.Sent > 2000 {
 			t.Errorf("joining 200 prefixes took %d packets", s.victim.status().Counters.Sent)
 		}
 	})
-}
-
-// Its seed's slice alone gives a newcomer enough peers to ask for all the others in one round trip.
-func TestSeedsSliceGivesLeadsForTheWholeMemory(t *testing.T) {
-	t.Parallel()
-	const starts, prefixes = 8, 9000
-	var took time.Duration
-	for seed := range uint64(starts) {
-		s := newSiege(t, prefixes, seed)
-		s.hostile = 0
-		s.join(Config{})
-		for start := s.now; s.victim.pool.Len() < prefixes*9/10 && s.now-start < time.Minute; took += Step {
-			s.step()
-		}
-	}
-	if took > starts*3250*time.Millisecond {
-		t.Errorf("learning nine tenths takes %v on average", took/starts)
-	}
-}
-
-// A young node's memory has gaps, and its slices must not tell a crawl that there are none.
-func TestSlicesOfYoungNodesDoNotEndACrawl(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		s := newSiege(t, 4000, seed)
-		grown := s.now + 4*time.Second
-		s.hostile, s.honest = 0, func(_ int, request, reply *wire.Packet) time.Duration {
-			if request.Kind == wire.Pull && s.now < grown {
-				reply.Flags = wire.CatchingUp
-				s.fillSlice(request, reply, func(i int) prefix.Host { return hostIf(i < s.prefixes/2, s.host(i)) })
-			}
-			return 0
-		}
-		s.join(Config{MinPrefixes: s.floor / 2})
-		if s.passUntil(true, time.Minute); s.known() < s.prefixes*9/10 {
-			t.Errorf("siege %d: it serves knowing %d prefixes", seed, s.known())
-		}
-	}
 }

@@ -220,7 +220,7 @@ func TestNewcomersGetWholeListsUnderAFloodOfPulls(t *testing.T) {
 	s.pass(2 * time.Minute)
 	whole := 0
 	for i := range 50 {
-		reply := s.victim.pull(public(s.prefixes+i), wire.Long|wire.Crawl, wire.Slice{Count: wire.Buckets})
+		reply := s.victim.pull(public(s.prefixes+i), wire.Long|wire.Crawl)
 		if reply != nil && len(reply.Tips.AppendHosts(nil)) >= 300 {
 			whole++
 		}
@@ -234,17 +234,17 @@ func TestNewcomersGetWholeListsUnderAFloodOfPulls(t *testing.T) {
 func (s *siege) floodWithPulls(perSecond int) {
 	s.each = func() {
 		for range perSecond / int(time.Second/Step) {
-			slice := wire.Slice{First: uint8(s.random.Uint32()), Count: pick(s, 0, uint16(wire.Buckets))}
 			fake := beside(public(s.random.IntN(s.hostile)), s.random.IntN(250))
-			s.victim.pull(fake, wire.Long|pick(s, 0, wire.Crawl), slice)
+			s.victim.pull(fake, wire.Long|pick(s, 0, wire.Crawl))
 		}
 	}
 }
 
-// The lab's hundredfold flood holds under 20 such pulls a second.
+// The lab's hundredfold flood holds under 20 such pulls a second. The limit is 400 bytes a sample.
 func TestFloodOfPullsBuysFewBytes(t *testing.T) {
 	t.Parallel()
-	for perSecond, limit := range map[int]uint64{20: 400 * 80, 200: 200 * wire.PullSize * 23 / 100} {
+	const limit = 400 * 80
+	for _, perSecond := range []int{20, 200} {
 		s := newSiege(t, 12_000, 1)
 		s.settle(Config{})
 		s.floodWithPulls(perSecond)

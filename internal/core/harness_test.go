@@ -230,8 +230,8 @@ func (n *node) push(from prefix.Host, flags wire.Flags, subject prefix.Host) {
 }
 
 // pull returns the node's reply to a caller that has its cookie, or nil.
-func (n *node) pull(from prefix.Host, flags wire.Flags, slice wire.Slice) *wire.Packet {
-	for _, d := range n.tell(from, &wire.Packet{Kind: wire.Pull, Flags: flags, Cookie: n.cookie(from), Slice: slice}) {
+func (n *node) pull(from prefix.Host, flags wire.Flags) *wire.Packet {
+	for _, d := range n.tell(from, &wire.Packet{Kind: wire.Pull, Flags: flags, Cookie: n.cookie(from)}) {
 		return d.parse()
 	}
 	return nil

@@ -55,7 +55,7 @@ func TestForgottenSideIsFoundAgainWithoutASeed(t *testing.T) {
 	s.blocked = 0
 	s.honest = func(i int, request, reply *wire.Packet) time.Duration {
 		if i < s.hidden && request.Kind == wire.Pull {
-			s.fillSlice(request, reply, func(i int) prefix.Host { return hostIf(i < s.hidden, s.host(i)) })
+			reply.Tips = wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
 		}
 		return 0
 	}
@@ -66,11 +66,11 @@ func TestForgottenSideIsFoundAgainWithoutASeed(t *testing.T) {
 
 // A node that is cut off forgets no proven host, so after a long split much of its memory is dead.
 func TestHealDoesNotWaitForTheDeadToBeForgotten(t *testing.T) {
-	inEachRelease(t, func(t *testing.T, slicers float64) {
+	inEachRelease(t, func(t *testing.T, packers float64) {
 		var first share
 		for seed := range uint64(3) {
 			s := newSiege(t, 4000, seed)
-			s.slicers = slicers
+			s.packers = packers
 			s.settle(Config{})
 			s.blocked = s.prefixes
 			s.passUntil(false, notice)

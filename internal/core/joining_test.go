@@ -35,7 +35,7 @@ func TestJoiningAFullSizeNetworkIsQuickAndCheap(t *testing.T) {
 				s.join(Config{})
 				took = append(took, s.passUntil(true, 20*time.Second))
 				first.addView(s.victim, s.isHostile)
-				if c := s.victim.status().Counters; c.PullsAnswered > 120 || c.Sent > 2000 {
+				if c := s.victim.status().Counters; c.PullsAnswered > 200 || c.Sent > 3000 {
 					t.Errorf("siege %d: it took %d pulls and %d packets", seed, c.PullsAnswered, c.Sent)
 				}
 				if s.pass(time.Minute); s.known() < s.prefixes*97/100 {
@@ -43,7 +43,7 @@ func TestJoiningAFullSizeNetworkIsQuickAndCheap(t *testing.T) {
 				}
 			}
 			first.wantAtMost(t, 15)
-			if slices.Sort(took); took[2] > 10*time.Second {
+			if slices.Sort(took); took[2] > 15*time.Second {
 				t.Errorf("joining took %v", took)
 			}
 		})

@@ -77,7 +77,7 @@ func TestShadowedSeedIsNotTakenAsKnown(t *testing.T) {
 				hosts = append(hosts, public((int(s.now/Step)*baits+i)%s.hostile))
 			}
 			room := map[pool.Novelty]int{pool.NewPrefix: 8, pool.FreePlace: 24}
-			named := s.holders(s.prefixes - 1)
+			named := s.holders(s.prefixes-1, plainHolders)
 			for _, i := range s.random.Perm(len(named)) {
 				dead := beside(named[i], s.random.IntN(250))
 				if kind := s.novelty(dead); !s.isHostile(dead) && room[kind] > 0 {
@@ -100,7 +100,7 @@ func TestMirroredSeedIsNotTakenAsKnown(t *testing.T) {
 			for i := 0; i < s.hostile && len(told) == 0; i++ {
 				s.victim.push(public(i), wire.Announce, prefix.Host{})
 			}
-			for _, host := range s.holders(s.prefixes - 1) {
+			for _, host := range s.holders(s.prefixes-1, plainHolders) {
 				if !told[host] && len(hosts) < 16 && s.now <= s.thaw+Step {
 					told[host], hosts = true, append(hosts, host)
 				}
@@ -196,9 +196,9 @@ func TestStatusSaysWhatCameOfEachSeed(t *testing.T) {
 
 // The only seed dies as soon as it has answered, and the pings that audit its list are lost.
 func TestOneListFromASeedIsEnough(t *testing.T) {
-	inEachRelease(t, func(t *testing.T, slicers float64) {
+	inEachRelease(t, func(t *testing.T, packers float64) {
 		s := newSiege(t, 2000, 1)
-		s.slicers = slicers
+		s.packers = packers
 		s.join(Config{Seeds: []prefix.Host{public(s.prefixes - 1)}})
 		for s.victim.status().Counters.PullsAnswered == 0 {
 			s.step()

@@ -46,9 +46,9 @@ func (c *Core) SetFamilies(families prefix.Family) {
 // SetRules regroups the memory. The proof was in the old unit, so the node makes another.
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
-	hosts, before := c.Snapshot().Hosts, c.pool.Population()
+	before := c.pool.Population()
 	c.x.Rules = rules
-	c.restore(hosts)
+	c.regroup()
 	if c.gate.Restart(now); before > 0 {
 		c.gate.Size.Scale(c.pool.Population() / before)
 	}

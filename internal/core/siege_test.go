@@ -7,11 +7,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/pool"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
@@ -21,6 +19,9 @@ const (
 	never = time.Duration(math.MaxInt64)
 	// notice is how long a node may take to refuse after a deep cut.
 	notice = 15 * time.Second
+
+	// plainHolders are named in a modelled list that is not packed.
+	plainHolders = 160
 
 	// A modelled network is numbered below lastPrefix, and the victim has that number.
 	lastPrefix = 20_000
@@ -47,8 +48,8 @@ type siege struct {
 	hidden int
 	// The honest seed is unreachable until thaw.
 	thaw Instant
-	// slicers is the share of honest hosts that send slices. The rest send a plain list of their holders.
-	slicers float64
+	// packers is the share of honest hosts that give a crawl a whole packed list. The rest send a plain one.
+	packers float64
 	// The victim alone can't reach the first blocked of the honest prefixes.
 	blocked int
 	// Every exchange with an honest host takes lag longer, and a share of them is lost.
@@ -62,18 +63,18 @@ type siege struct {
 }
 
 func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
-	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed, slicers: 1}
+	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed, packers: 1}
 	s.random, s.floor = rand.New(rand.NewPCG(seed, 2)), 2*prefixes/3
 	return s
 }
 
-// inEachRelease runs a test among hosts that send only plain lists, among ones that send slices, and among both.
-func inEachRelease(t *testing.T, test func(t *testing.T, slicers float64)) {
+// inEachRelease runs a test among hosts that send only plain lists, among ones that send packed ones, and among both.
+func inEachRelease(t *testing.T, test func(t *testing.T, packers float64)) {
 	t.Parallel()
-	for name, slicers := range map[string]float64{"plain": 0, "mixed": 0.5, "sliced": 1} {
+	for name, packers := range map[string]float64{"plain": 0, "mixed": 0.5, "packed": 1} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, slicers)
+			test(t, packers)
 		})
 	}
 }
@@ -81,11 +82,11 @@ func inEachRelease(t *testing.T, test func(t *testing.T, slicers float64)) {
 // besiege judges the first views of a few starts together. The plan sets the tactic, and
 // returns the victim's settings.
 func besiege(t *testing.T, prefixes int, plan func(*siege) Config) {
-	inEachRelease(t, func(t *testing.T, slicers float64) {
+	inEachRelease(t, func(t *testing.T, packers float64) {
 		var first share
 		for seed := range uint64(5) {
 			s := newSiege(t, prefixes, seed)
-			s.slicers = slicers
+			s.packers = packers
 			s.join(plan(s))
 			s.passUntil(true, time.Minute)
 			first.addView(s.victim, s.isHostile)
@@ -123,9 +124,19 @@ func beside(h prefix.Host, n int) prefix.Host {
 // live counts the prefixes that answer the victim.
 func (s *siege) live() int { return max(s.prefixes-s.blocked, s.hostile) }
 
-// join starts the victim. Unless it has seeds, it gets seven hostile ones, each on a
-// port of its own, and an honest one.
+// join is boot for a victim whose memory already holds the saved hosts, dead or alive.
 func (s *siege) join(cfg Config) {
+	s.boot(cfg)
+	for _, host := range cfg.Saved.Hosts {
+		if s.victim.x.Admits(host) {
+			s.victim.pool.Vouch(s.victim.x.Rules.Of(host), host)
+		}
+	}
+}
+
+// boot starts the victim. Unless it has seeds, it gets seven hostile ones, each on a
+// port of its own, and an honest one.
+func (s *siege) boot(cfg Config) {
 	if cfg.Seeds == nil {
 		for i := range min(7, s.hostile) {
 			seed := s.host(s.hostile - 1 - i)
@@ -150,70 +161,30 @@ func (s *siege) settle(cfg Config) {
 func (s *siege) restart(downtime time.Duration, floor int) {
 	cfg := s.victim.cfg
 	cfg.Saved, cfg.Downtime, cfg.MinPrefixes = s.victim.Snapshot(), downtime, cmp.Or(floor, cfg.MinPrefixes)
-	s.join(cfg)
+	s.boot(cfg)
 }
 
 // seedRank returns which hostile seed a fake is, counted from 1, or 0.
 func seedRank(fake prefix.Host) int { return int(fake.Port - public(0).Port) }
 
-// holders returns the slots of an honest node of an earlier release, each reseeded once in a tenure.
-func (s *siege) holders(of int) (hosts []prefix.Host) {
-	const slots, tenure = 160, 8 * time.Second
+// holders returns some slots of an honest node, each reseeded once in a tenure.
+func (s *siege) holders(of, slots int) (hosts []prefix.Host) {
+	const tenure = 8 * time.Second
 	for slot := range slots {
-		term := (s.now.Truncate(time.Second) + tenure*time.Duration(slot)/slots) / tenure
+		term := (s.now.Truncate(time.Second) + tenure*time.Duration(slot)/time.Duration(slots)) / tenure
 		draw := rand.NewPCG(s.salt<<32|uint64(of), uint64(term)<<16|uint64(slot))
 		hosts = append(hosts, s.host(s.hidden+int(draw.Uint64()%uint64(s.prefixes-s.hidden))))
 	}
 	return hosts
 }
 
-// buckets holds the numbers of the prefixes in each bucket, in order, for IPv4 and IPv6.
-var buckets = sync.OnceValue(func() (all [2][wire.Buckets][]int) {
-	for i := range lastPrefix {
-		for family, h := range []prefix.Host{public(i), public6(i)} {
-			b := &all[family][learn.Bucket(&prefix.Rules{}, h)]
-			*b = append(*b, i)
-		}
-	}
-	return all
-})
-
-// fillSlice makes the reply a slice of a memory. Name gives its host in a prefix, or zero
-// for none. It is asked about as many empty prefixes as live ones.
-func (s *siege) fillSlice(pull, reply *wire.Packet, name func(i int) prefix.Host) {
-	var hosts []prefix.Host
-	for n := 0; n < pull.Slice.Width() && len(hosts) <= wire.MaxPacked; n++ {
-		for family, all := range buckets() {
-			for _, i := range all[pull.Slice.First+uint8(n)] {
-				if i >= 2*s.prefixes {
-					break
-				}
-				if s.host(i).Is4() == (family == 0) {
-					if h := name(i); !h.IsZero() {
-						hosts = append(hosts, h)
-					}
-				}
-			}
-		}
-	}
-	var sent int
-	reply.Tips, sent = wire.AppendList(nil, hosts, wire.TipRoom, pull.Flags&wire.Long != 0)
-	if reply.Flags |= wire.Sliced; sent < len(hosts) {
-		reply.Flags |= wire.More
-	}
-}
-
+// fillHonestList names as many holders as fill a packet, or only those of a plain list.
 func (s *siege) fillHonestList(i int, pull, reply *wire.Packet) {
-	if pull.Slice.Count == 0 || float64(i%10) >= 10*s.slicers {
-		reply.Tips = wire.AppendTips(nil, s.holders(i))
+	if pull.Flags&wire.Crawl == 0 || float64(i%10) >= 10*s.packers {
+		reply.Tips = wire.AppendTips(nil, s.holders(i, plainHolders))
 		return
 	}
-	s.fillSlice(pull, reply, func(i int) prefix.Host {
-		if i < s.hidden || i >= s.prefixes {
-			return prefix.Host{}
-		}
-		return s.host(i)
-	})
+	reply.Tips, _ = wire.AppendList(nil, s.holders(i, wire.MaxPacked), wire.TipRoom, true)
 }
 
 // answerPulls sets a tactic that answers everything at once, and pulls with these lists.
@@ -226,24 +197,24 @@ func (s *siege) answerPulls(list func(fake prefix.Host) []prefix.Host) {
 	}
 }
 
-// answerSlices sets one that names all hostile prefixes, and in each other what lie says.
-func (s *siege) answerSlices(lie func(i int) prefix.Host) {
-	s.tactic = func(_ prefix.Host, request, reply *wire.Packet) time.Duration {
-		if request.Kind != wire.Pull {
-			return 0
-		}
-		pull := *request
-		if pull.Slice.Count == 0 {
-			pull.Slice = wire.Slice{First: uint8(s.random.Uint32()), Count: wire.Buckets}
-		}
-		s.fillSlice(&pull, reply, func(i int) prefix.Host {
-			if i < s.hostile {
-				return s.host(i)
+// answerLying sets one whose lists walk the prefixes in a random order. They name the hostile
+// ones, and in each other what lie says. It is asked about as many empty prefixes as live ones.
+func (s *siege) answerLying(lie func(i int) prefix.Host) {
+	s.answerPulls(func(prefix.Host) (hosts []prefix.Host) {
+		for _, i := range s.random.Perm(2 * s.prefixes) {
+			host := s.host(i)
+			if i >= s.hostile {
+				host = lie(i)
 			}
-			return lie(i)
-		})
-		return 0
-	}
+			if !host.IsZero() {
+				hosts = append(hosts, host)
+			}
+			if len(hosts) == wire.MaxPacked {
+				break
+			}
+		}
+		return hosts
+	})
 }
 
 // lie is one way for attackers to answer pulls.
@@ -277,12 +248,12 @@ var lies = []lie{
 	}},
 }
 
-func (s *siege) tell(l lie) { s.answerSlices(func(i int) prefix.Host { return l.tell(s, i) }) }
+func (s *siege) tell(l lie) { s.answerLying(func(i int) prefix.Host { return l.tell(s, i) }) }
 
 // tellEveryLie has attackers pick a lie for each list.
 func (s *siege) tellEveryLie() {
 	var chosen lie
-	s.answerSlices(func(i int) prefix.Host { return chosen.tell(s, i) })
+	s.answerLying(func(i int) prefix.Host { return chosen.tell(s, i) })
 	answer := s.tactic
 	s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
 		chosen = lies[s.random.IntN(len(lies))]

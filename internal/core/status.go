@@ -9,7 +9,7 @@ func (c *Core) Status(now Instant) Status {
 		Since:         c.changed,
 		Offered:       c.self.Offered(),
 		Verified:      c.view.Distinct(now, c.view.Slots()),
-		Remembered:    c.pool.Len(),
+		Remembered:    c.remembered(),
 		Live:          int(math.Round(c.gate.Meter.Live())),
 		Usual:         int(math.Round(c.gate.Size.Usual())),
 		Required:      int(math.Ceil(c.gate.Size.Required())),

@@ -1,60 +1,91 @@
 package learn
 
-import "github.com/tessellate/peersample/internal/exchange"
-
-// An attacker wants to fill the memory with dead addresses, so that draws are wasted. So nothing
-// of a list is taken until a random few of its hosts answer. One will do for a list without
-// news, since draws clear dead entries faster than liars can so add them. The exception is a
-// crowded prefix's second and later hosts, which usable hears at once.
-
-const (
-	// News has leastPings, and one more for each tipsPerPing, up to mostPings.
-	leastPings  = 3
-	tipsPerPing = 48
-	mostPings   = 8
-	// A full slice has slicePings. From that many on, one may go unanswered.
-	slicePings = 5
-	// A seed's has seedScouts on top, who can then be asked for all the other slices at once.
-	seedScouts = 32
+import (
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// audit pings a few random tips, and so many scouts on top. Verdict hears once whether the
-// few have answered. It returns what all who answer are worth as leads.
-func (l *Learner) audit(tips []tip, pings, scouts int, verdict func(passed bool) (worth int)) {
-	pings = min(pings, len(tips))
-	spare, worth := min(pings/slicePings, 1), 0
-	need, answered := pings-spare, []exchange.Contact(nil)
-	if need == 0 {
-		verdict(true)
+const (
+	// An audit of news has one ping, and another for each newsPerPing, up to mostPings. Those
+	// who answer are passed on, so this also sets how fast a new prefix gets known.
+	newsPerPing = 5
+	mostPings   = 8
+	// From forgivingPings on, one may go unanswered, or long lists would seldom pass over a poor link.
+	forgivingPings = 5
+)
+
+// verdict is how an audit ended.
+type verdict struct {
+	passed bool
+	// answered are the peers that let it pass, and news counts what the memory then gained.
+	answered []exchange.Contact
+	news     int
+}
+
+// audit is the only way by which hearsay enters the memory. It remembers all the
+// hosts if a random few of them answer, and calls done once.
+//
+// An attacker wants to fill the memory with dead addresses, so that draws are wasted.
+func (l *Learner) audit(hosts []prefix.Host, pings int, tries exchange.Tries, done func(verdict)) {
+	if len(hosts) == 0 {
+		done(verdict{passed: true})
+		return
 	}
-	follow := func(peer *exchange.Contact) {
-		if peer != nil {
-			answered = append(answered, *peer)
-		}
-		for ; worth > 0 && len(answered) > 0; answered = answered[1:] {
-			l.crawl.addLead(answered[0], worth)
-		}
-	}
+	sample := l.pick(hosts, pings)
+	forgiven := min(len(sample)/forgivingPings, 1)
+	var answered []exchange.Contact
+	silent := 0
 	judge := func(peer *exchange.Contact) {
-		if peer != nil {
-			if need--; need == 0 {
-				worth = verdict(true)
+		if peer == nil {
+			silent++
+			if silent == forgiven+1 {
+				l.x.Counters.RejectedReplies++
+				done(verdict{})
 			}
-		} else if spare--; spare == -1 {
-			l.x.Counters.RejectedReplies++
-			verdict(false)
+			return
 		}
-		follow(peer)
-	}
-	last, picked := l.stuck() || l.pool.Len() <= len(l.seeds), l.pick(tips, pings+scouts)
-	for _, t := range picked[:pings] {
-		if last {
-			// This list may be the last, so a failed audit must not lose all of it.
-			l.NoteLost(t.host)
+		answered = append(answered, *peer)
+		if len(answered) == len(sample)-forgiven {
+			done(verdict{passed: true, answered: answered, news: l.admit(hosts)})
 		}
-		l.ping(t.host, exchange.Twice, judge)
 	}
-	for _, t := range picked[pings:] {
-		l.ping(t.host, exchange.Once, follow)
+	// A node that knows only its seeds may get no other list, so a failed audit must not lose all of this one.
+	mayBeLast := l.pool.Len() <= len(l.seeds)
+	for _, host := range sample {
+		if mayBeLast {
+			l.NoteLost(host)
+		}
+		l.ping(host, tries, judge)
 	}
+}
+
+// admit remembers hosts, and counts the news among them. Another list may have brought
+// them meanwhile, so attackers who all name the same hosts get the credit once.
+func (l *Learner) admit(hosts []prefix.Host) (news int) {
+	for _, host := range hosts {
+		key := l.x.Rules.Of(host)
+		novelty := l.pool.Hear(key, host)
+		if l.isNews(novelty) {
+			news++
+		}
+		switch novelty {
+		case pool.NewPrefix:
+			l.noteNewPrefix(host)
+		case pool.Crowded:
+			l.view.OfferHost(key, host)
+		default:
+		}
+	}
+	return news
+}
+
+// pick returns up to count random hosts, and reorders the others.
+func (l *Learner) pick(hosts []prefix.Host, count int) []prefix.Host {
+	count = min(count, len(hosts))
+	for i := range count {
+		j := i + l.x.Random.IntN(len(hosts)-i)
+		hosts[i], hosts[j] = hosts[j], hosts[i]
+	}
+	return hosts[:count]
 }

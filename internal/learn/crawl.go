@@ -5,58 +5,63 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/exchange"
-	"github.com/tessellate/peersample/internal/limit"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
 )
 
 const (
-	// A pull has answerTime to be answered, and its list auditTime to pass, before
-	// another peer is asked for the same buckets.
-	answerTime = time.Second
-	auditTime  = time.Second
-	// The crawl has run dry when dryTime has brought no list of which one tip in
-	// newsRatio, and over fewPrefixes, was a new prefix.
-	dryTime   = 3 * time.Second
-	newsRatio = 10
-	// gleanTime is how long a node that has begun to serve goes on asking for a long list a second.
-	// It asks for two until hasteTime after its last news.
-	gleanTime = time.Minute
-	hasteTime = 12 * time.Second
+	// A list with over fewPrefixes of news shows that there is more to find: honest gossip
+	// seldom has as many. The memory grows fast if that is also one of its hosts in fastRatio.
+	// Either holds for dryTime, which is a few round trips.
+	fewPrefixes = 8
+	fastRatio   = 5
+	dryTime     = 3 * time.Second
+	// After staleTime without enough prefixes, in a split or asleep, a node looks for news before it serves.
+	staleTime = 2 * time.Minute
 
-	// A lead is pulled at once if its list was full, and at eagerRate a second if it had eagerNews new prefixes.
-	eagerNews = 32
-	eagerRate = 6
-	fullWorth = wire.MaxPacked
-	maxLeads  = 48
-	// slicePulls allows for a newcomer in a crowd, whose prefix has had its turn at half of its peers.
-	slicePulls = 96
+	// While there is news, a node pulls once a second for each prefixesPerPull of its network.
+	// With 340 hosts to a list that covers any network in four seconds, and in a cold
+	// start it about keeps up with the nodes' arrival.
+	prefixesPerPull = 1200
+	// leastPace is the pace in a small network, and of a node that is stuck. MostPace
+	// is that of a memory that is full.
+	leastPace = 1
+	mostPace  = 40
+	// News from a peer that has caught up earns earnedPulls on top.
+	earnedPulls = 2
+	// spareTime of pace can be saved up, for the first lists.
+	spareTime = 2 * time.Second
+	// maxLeads is about two seconds of the fastest crawl.
+	maxLeads = 48
 )
 
-// crawl fetches the memory in slices, each from another peer.
+// crawl pulls more lists than gossip does, while the node has much to learn.
 //
-// Attackers are met first, and want to keep the crawl to themselves. But they can't
-// fill a slice with live hosts unless they name honest ones. So the crawl turns to
-// the peers named in lists that were full and passed their audit.
+// Attackers are met first, and want to keep the crawl to themselves. But a list passes
+// only if its hosts answer, and they have few live prefixes to name. So the crawl turns
+// to the hosts of the lists that brought most.
+//
+// A network that is starting has little to tell yet, and all its nodes crawl at once, so
+// the pace is slow. But news from a peer that has caught up earns more
+// pulls. So in a running network the crawl doubles with each round trip.
 type crawl struct {
-	coverage
 	// leads are peers to pull, the most promising first.
 	leads []lead
-	// pulls bounds what the crawl asks of leads from full slices, and eager of the others.
-	pulls, eager limit.Bucket
-	// news is when a list last brought much.
-	news, nextPull time.Duration
+	// credit is how many may be pulled, as of paced.
+	credit float64
+	paced  time.Duration
+	// found is when a list last had over fewPrefixes of news, grew when the memory
+	// last grew fast, and met when the node last had enough prefixes.
+	found, grew, met time.Duration
 }
 
+// lead is a peer that has just answered. Its worth is the number of new prefixes that it came with.
 type lead struct {
 	exchange.Contact
 	worth int
 }
 
-func newCrawl(now time.Duration) crawl {
-	return crawl{coverage: newCoverage(now), pulls: limit.NewBucket(now, eagerRate, slicePulls), eager: limit.NewBucket(now, eagerRate, eagerRate), news: now, nextPull: now}
-}
+func newCrawl(now time.Duration) crawl { return crawl{paced: now, found: now, grew: now, met: now} }
 
+// addLead puts a peer before the older leads of the same worth.
 func (c *crawl) addLead(peer exchange.Contact, worth int) {
 	c.leads = slices.DeleteFunc(c.leads, func(l lead) bool { return l.Host == peer.Host })
 	at, _ := slices.BinarySearchFunc(c.leads, worth, func(l lead, worth int) int { return worth - l.worth })
@@ -65,71 +70,82 @@ func (c *crawl) addLead(peer exchange.Contact, worth int) {
 }
 
 // Learning reports whether the memory is still growing fast, or may be about to.
-func (l *Learner) Learning() bool { return l.crawling() || l.stale() }
+func (l *Learner) Learning() bool { return l.growing() || l.stale() }
 
-func (l *Learner) crawling() bool {
-	return l.x.Now()-l.crawl.news < dryTime && !l.crawl.complete(l.need.Prefixes)
-}
+func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }
+
+func (l *Learner) finding() bool { return l.x.Now()-l.crawl.found < dryTime }
+
+// crawling reports whether there is news that is worth the pace. A node that lacks prefixes needs even a trickle.
+func (l *Learner) crawling() bool { return l.growing() || !l.need.Met && l.finding() }
+
+func (l *Learner) stale() bool { return l.x.Now()-l.crawl.met > staleTime }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
-func (l *Learner) stuck() bool { return !l.need.Met && l.x.Now()-l.crawl.news >= dryTime }
+func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() }
+
+// pace returns how many leads to pull in a second.
+func (l *Learner) pace() float64 {
+	if !l.crawling() {
+		return leastPace
+	}
+	// The floor may be far too low.
+	size := max(l.need.Prefixes, float64(l.pool.Len()))
+	return min(max(size/prefixesPerPull, leastPace), mostPace)
+}
 
 func (l *Learner) advanceCrawl() {
-	c, now := &l.crawl, l.x.Now()
-	crawling := l.crawling()
-	if !crawling && l.need.Met {
-		c.leads = nil
-	}
-	for len(c.leads) > 0 {
-		// A stuck node's way out may be any of its callers.
-		if worth := c.leads[0].worth; worth == fullWorth && crawling {
-			if !c.anyOpen(now, l.need.Prefixes) || !c.pulls.Take(now) {
-				break
-			}
-		} else if worth < eagerNews && !l.stuck() || !c.eager.Take(now) {
-			break
+	c := &l.crawl
+	elapsed := min(l.x.Now()-c.paced, spareTime)
+	c.paced = l.x.Now()
+	if l.need.Met {
+		if l.stale() {
+			c.found, c.grew = l.x.Now(), l.x.Now()
 		}
-		l.crawlAt(c.takeLead())
+		c.met = l.x.Now()
 	}
-	if l.settled() && !crawling || now < c.nextPull {
+	if l.need.Met && !l.crawling() {
+		c.leads, c.credit = nil, 0
 		return
 	}
-	if c.nextPull = now + time.Second; !l.need.Serving || now-c.news < hasteTime {
-		c.nextPull = now + time.Second/2
+	pace := l.pace()
+	if c.credit < pace*spareTime.Seconds() {
+		c.credit += pace * elapsed.Seconds()
 	}
-	// Leads are few and may all be hostile, so the draws get every other turn.
-	peer, ok := l.view.RandomHolder()
-	if len(c.leads) > 0 && !l.need.Serving && (!ok || l.x.Random.IntN(2) == 0) {
-		peer, ok = c.takeLead(), true
-	}
-	if ok {
-		l.crawlAt(peer)
+	for ; c.credit >= 1; c.credit-- {
+		peer, ok := l.nextLead()
+		if !ok {
+			return
+		}
+		l.pull(peer, exchange.Twice, func(SeedState) {})
 	}
 }
 
-func (c *crawl) takeLead() exchange.Contact {
+// nextLead takes the best lead, or else a holder.
+func (l *Learner) nextLead() (exchange.Contact, bool) {
+	c := &l.crawl
+	if len(c.leads) == 0 {
+		return l.view.RandomHolder()
+	}
 	peer := c.leads[0].Contact
 	c.leads = c.leads[1:]
-	return peer
+	return peer, true
 }
 
-// crawlAt asks a peer for a slice that is missing. One that is not far ahead sends the hosts that it has last heard from.
-func (l *Learner) crawlAt(peer exchange.Contact) {
-	slice := l.crawl.nextSlice(l.x.Now(), l.need.Prefixes, l.pool.Len())
-	l.crawl.hold(slice, l.x.Now()+answerTime)
-	l.ask(peer, &pull{flags: wire.Crawl, asked: slice})
-}
-
-// noteNews accounts for a list of so many tips.
-func (c *crawl) noteNews(now time.Duration, news, tips int) {
-	if news > fewPrefixes && news*newsRatio > tips {
-		if now-c.news >= dryTime {
-			// What an earlier crawl covered says nothing of this news.
-			c.coverage = newCoverage(now)
-		}
-		c.news = now
+// follow accounts for the audit of the news in a list of so many hosts.
+func (c *crawl) follow(now time.Duration, v verdict, listed int, senderCaughtUp bool) {
+	for _, peer := range v.answered {
+		c.addLead(peer, v.news)
+	}
+	if v.news <= fewPrefixes {
+		return
+	}
+	c.found = now
+	if v.news*fastRatio <= listed {
+		return
+	}
+	c.grew = now
+	if senderCaughtUp {
+		c.credit += earnedPulls
 	}
 }
-
-// Bucket returns the part of a memory that a host belongs to.
-func Bucket(rules *prefix.Rules, h prefix.Host) uint8 { return wire.Bucket(rules.Range(h)) }

@@ -26,7 +26,8 @@ func (r *ring) add(host prefix.Host, now time.Duration) {
 	if len(r.entries) < cap(r.entries) {
 		r.entries = r.entries[:len(r.entries)+1]
 	}
-	r.entries[r.next], r.next = ringEntry{host, now}, (r.next+1)%cap(r.entries)
+	r.entries[r.next] = ringEntry{host, now}
+	r.next = (r.next + 1) % cap(r.entries)
 }
 
 // appendNth appends the host that came n before the latest, if it is still recent.
@@ -35,6 +36,14 @@ func (r *ring) appendNth(hosts []prefix.Host, n int, now time.Duration) []prefix
 		if e := &r.entries[(r.next+size-1-n)%size]; now-e.heard < ringTime {
 			return append(hosts, e.host)
 		}
+	}
+	return hosts
+}
+
+// appendAll appends the hosts that are still recent, the latest first.
+func (r *ring) appendAll(hosts []prefix.Host, now time.Duration) []prefix.Host {
+	for n := range r.entries {
+		hosts = r.appendNth(hosts, n, now)
 	}
 	return hosts
 }

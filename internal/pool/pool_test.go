@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
 )
 
 var rules prefix.Rules
@@ -15,10 +14,8 @@ var rules prefix.Rules
 func newPool(capacity int) *Pool { return newSeededPool(capacity, 1) }
 
 func newSeededPool(capacity int, seed uint64) *Pool {
-	return New(capacity, rand.New(rand.NewPCG(seed, 2)), bucketOf)
+	return New(capacity, rand.New(rand.NewPCG(seed, 2)))
 }
-
-func bucketOf(h prefix.Host) uint8 { return wire.Bucket(rules.Range(h)) }
 
 // host returns an address in a numbered prefix and subnet. Odd prefixes are IPv6.
 func host(group, subnet int) prefix.Host {
@@ -28,7 +25,7 @@ func host(group, subnet int) prefix.Host {
 	return prefix.V4(uint32(group)<<16|uint32(subnet)<<8|1, 1)
 }
 
-func (p *Pool) rumour(h prefix.Host) { p.Hear(rules.Of(h), h, false) }
+func (p *Pool) rumour(h prefix.Host) { p.Hear(rules.Of(h), h) }
 
 func (p *Pool) contents() map[prefix.Key][]prefix.Host {
 	all := map[prefix.Key][]prefix.Host{}
@@ -66,7 +63,7 @@ func TestClassifyForetellsHear(t *testing.T) {
 		h.Port += uint16(random.IntN(9) / 4) // two usual ports and a rare third
 		key := new(prefix.Rules).Of(h)
 		foretold := p.Classify(key, h)
-		if got := p.Hear(key, h, false); got != foretold {
+		if got := p.Hear(key, h); got != foretold {
 			t.Fatalf("%v was classified as %d, and heard as %d", h, foretold, got)
 		}
 		if seen[foretold] = true; random.IntN(2) == 0 {
@@ -95,7 +92,7 @@ func matchAMap(t *testing.T, rules prefix.Rules) {
 		}
 		switch random.IntN(8) {
 		case 0:
-			p.Hear(key, h, false)
+			p.Hear(key, h)
 		case 1:
 			p.Vouch(key, h)
 		case 2:

@@ -72,7 +72,8 @@ func (t *table) cellOf(key prefix.Key) (cell Cell, found bool) {
 
 // find copies the key's entry to e, if it has one.
 func (t *table) find(key prefix.Key, e *entry) (cell Cell, found bool) {
-	if cell, found = t.cellOf(key); found {
+	cell, found = t.cellOf(key)
+	if found {
 		t.load(cell, e)
 	}
 	return cell, found
@@ -80,7 +81,8 @@ func (t *table) find(key prefix.Key, e *entry) (cell Cell, found bool) {
 
 // add stores the entry of a key that has none.
 func (t *table) add(e *entry) Cell {
-	if t.len++; t.len > len(t.index)*3/4 {
+	t.len++
+	if t.len > len(t.index)*3/4 {
 		t.reindex(len(t.index) * 5 / 4)
 	}
 	cell := Cell(t.cells)

@@ -19,7 +19,7 @@ func peer(group, address int) *Peer {
 }
 
 func newPool(random *rand.Rand) *pool.Pool {
-	return pool.New(pool.Capacity, random, func(prefix.Host) uint8 { return 0 })
+	return pool.New(pool.Capacity, random)
 }
 
 func TestRankingIsUniformByPrefixThenSubnet(t *testing.T) {
@@ -28,10 +28,10 @@ func TestRankingIsUniformByPrefixThenSubnet(t *testing.T) {
 	p := newPool(random)
 	lone := peer(0, 0x200)
 	for _, q := range []*Peer{peer(0, 0x101), peer(0, 0x102), peer(0, 0x103), lone} {
-		p.Hear(q.Prefix, q.Host, false)
+		p.Hear(q.Prefix, q.Host)
 	}
 	for group := 1; group < groups; group++ {
-		p.Hear(peer(group, 0).Prefix, peer(group, 0).Host, false)
+		p.Hear(peer(group, 0).Prefix, peer(group, 0).Host)
 	}
 	wins, loneWins := map[prefix.Key]float64{}, 0.0
 	for range draws {

@@ -25,6 +25,9 @@ const (
 
 func packedSize(count int) int { return packedHeader + tailSize*count + (count+firstBytes+7)/8 }
 
+// MostHosts returns a number of hosts that no list of this room exceeds.
+func MostHosts(room int) int { return min(room/tailSize, MaxPacked) }
+
 // AppendPacked is AppendTips for a peer that has asked for a Long list. It fits
 // up to MaxPacked hosts, if most of them share a port.
 func AppendPacked(b []byte, hosts []prefix.Host) Tips {

@@ -3,7 +3,6 @@ package adversary
 import (
 	"testing"
 
-	"github.com/tessellate/peersample/internal/learn"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/plan"
@@ -31,7 +30,7 @@ func TestLiesStayInsideTheSliceAndSayWhenTheyEndEarly(t *testing.T) {
 		replies := r.slices(100, slice)
 		for _, reply := range replies {
 			for _, host := range reply.Tips.AppendHosts(nil) {
-				if bucket := learn.Bucket(&prefix.Rules{}, host); int(bucket-slice.First) >= slice.Width() {
+				if bucket := wire.Bucket(new(prefix.Rules).Range(host)); int(bucket-slice.First) >= slice.Width() {
 					t.Fatalf("%+v names %v, of bucket %d", slice, host, bucket)
 				}
 			}
@@ -47,7 +46,7 @@ func TestLiarsTellEveryKindOfSlice(t *testing.T) {
 	r, slice := newRig(t, "nodes = 5000\n"+using(scenario.Poison)), wire.Slice{Count: 8}
 	honest, size := r.honestPrefixes(), 0
 	for _, first := range r.army.firsts {
-		if int(learn.Bucket(&prefix.Rules{}, first)) < slice.Width() {
+		if int(wire.Bucket(new(prefix.Rules).Range(first))) < slice.Width() {
 			size++
 		}
 	}

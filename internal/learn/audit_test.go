@@ -1,0 +1,136 @@
+package learn
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+func TestListIsTakenWholeForAFewPings(t *testing.T) {
+	r, list := newRig(t), hosts(0, 300, 0)
+	state := r.tell(list)
+	if state != SeedDone || r.known(list) != len(list) || len(r.pinged) > 2*mostPings {
+		t.Errorf("it ends %v, knowing %d hosts after %d pings", state, r.known(list), len(r.pinged))
+	}
+}
+
+// Whatever a dead host would add, and however often it is named.
+func TestNoHearsayEntersWithoutAnAnswer(t *testing.T) {
+	r := newRig(t)
+	r.answers = func(h prefix.Host) bool { return isLive(h) || h == host(firstGhost-1, 0) }
+	dead := hosts(firstGhost, 20, 0)
+	// Prefixes 0 to 19 are full, and 20 to 39 have room.
+	for subnet := range pool.Places {
+		r.prove(hosts(0, 20, subnet))
+	}
+	r.prove(hosts(20, 20, 0))
+	for subnet := pool.Places; subnet < 3*pool.Places; subnet++ {
+		dead = append(dead, hosts(0, 40, subnet)...)
+	}
+	for range 5 {
+		r.tell(slices.Concat(hosts(0, 20, 0), dead))
+	}
+	if r.known(dead) > 0 || r.x.Counters.RejectedReplies == 0 {
+		t.Errorf("it holds %d dead hosts, and has rejected %d lists", r.known(dead), r.x.Counters.RejectedReplies)
+	}
+}
+
+func TestAuditForgivesOneSilenceAndNoMore(t *testing.T) {
+	for silences, want := range []SeedState{SeedDone, SeedDone, SeedUnreliable} {
+		r := newRig(t)
+		r.answers = func(h prefix.Host) bool { return !slices.Contains(r.pinged[:min(silences, len(r.pinged))], h) }
+		if state := r.tell(hosts(0, 300, 0)); state != want {
+			t.Errorf("with %d silent it ends %v", silences, state)
+		}
+	}
+}
+
+func TestAuditOfASlowListInsists(t *testing.T) {
+	for tellersTries, want := range map[int]SeedState{1: SeedUnreliable, 2: SeedDone} {
+		r, tries := newRig(t), map[prefix.Host]int{}
+		r.answers = func(h prefix.Host) bool {
+			tries[h]++
+			return tries[h] > 2 || h == host(firstGhost-1, 0) && tries[h] == tellersTries
+		}
+		if state := r.tell(hosts(0, 300, 0)); state != want {
+			t.Errorf("a list that took %d tries ends %v", tellersTries, state)
+		}
+	}
+}
+
+// Attackers have few live prefixes, but any number of live hosts in them.
+func TestSpareHostsVouchForNoGhost(t *testing.T) {
+	for name, known := range map[string]int{"in known prefixes": 40, "in one new prefix": 0} {
+		r, ghosts := newRig(t), hosts(firstGhost, 30, 0)
+		r.answers = func(h prefix.Host) bool { return !slices.Contains(ghosts, h) }
+		r.prove(hosts(0, known, 0))
+		list := slices.Clone(ghosts)
+		for i := range 250 {
+			list = append(list, host(i%max(known, 1), 1+i))
+		}
+		for range 5 {
+			r.tell(list)
+			for subnet := range 251 * (1 - min(known, 1)) {
+				r.pool.Forget(r.x.Rules.Of(host(0, 0)), host(0, subnet), false)
+			}
+		}
+		if r.known(ghosts) > 0 {
+			t.Errorf("%s: it holds %d ghosts", name, r.known(ghosts))
+		}
+	}
+}
+
+func TestListAddsOnlyAFewHostsToKnownPrefixes(t *testing.T) {
+	r, list := newRig(t), hosts(0, 300, 0)
+	r.prove(hosts(0, 300, 1))
+	r.tell(list)
+	if r.known(list) != mostHosts {
+		t.Errorf("it has added %d", r.known(list))
+	}
+}
+
+func TestHearsayIsNeverPassedOn(t *testing.T) {
+	r := newRig(t, hosts(firstGhost, 100, 0)...)
+	for range 3 {
+		r.tell(hosts(0, 300, 0))
+	}
+	for _, flags := range []wire.Flags{0, wire.Crawl} {
+		named := r.names(host(500, 0), flags)
+		hearsay := slices.DeleteFunc(slices.Clone(named), func(h prefix.Host) bool { return isLive(h) && slices.Contains(r.pinged, h) })
+		if len(named) == 0 || len(hearsay) > 0 {
+			t.Errorf("with flags %#x it names %d hosts, and has not heard from %v", flags, len(named), hearsay)
+		}
+	}
+}
+
+func TestSilentFamilyFailsNoAuditAndIsStillTried(t *testing.T) {
+	r, list := newRig(t), hosts(0, 40, 0)
+	for i := range uint64(40) {
+		list = append(list, prefix.Host{Hi: (0x2a00000 + i) << 36, Lo: 1, Port: 7946})
+	}
+	r.tell(list)
+	if r.known(list) != 40 {
+		t.Errorf("it knows %d hosts", r.known(list))
+	}
+	r.answers = func(prefix.Host) bool { return true }
+	r.tell(list)
+	r.tell(list)
+	if r.known(list) != len(list) {
+		t.Errorf("once IPv6 works it knows %d hosts", r.known(list))
+	}
+}
+
+func TestFailedAuditOfAnOnlyListIsTriedAgain(t *testing.T) {
+	r, list := newRig(t), hosts(0, 300, 0)
+	r.answers = func(h prefix.Host) bool { return h == host(firstGhost-1, 0) }
+	r.tell(list)
+	r.answers = isLive
+	r.pass(30 * time.Second)
+	if r.known(list) == 0 {
+		t.Error("it has lost the list")
+	}
+}

@@ -1,0 +1,53 @@
+package learn
+
+import (
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/pool"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+// A memory is outdated when under outdatedShare of its prefixes answer. A healthy one has five sixths or more.
+const outdatedShare = 0.8
+
+// isNews reports whether a host of this novelty is worth crawling for. After a long
+// split a node knows enough prefixes, but by hosts that have since left.
+func (l *Learner) isNews(novelty pool.Novelty) bool {
+	if novelty != pool.FreePlace {
+		return novelty == pool.NewPrefix
+	}
+	return !l.need.Serving && l.need.Answering < outdatedShare && l.pool.Population() >= l.need.Prefixes
+}
+
+// sift returns the hosts of a list that would change the memory: the news, one
+// for each prefix, and the others. It writes nothing to the memory.
+func (l *Learner) sift(listed []prefix.Host) (news, others []prefix.Host) {
+	// A prefix counts once as news, and has one entry in a contest, however often a list names it.
+	named := map[prefix.Key]bool{}
+	replying := l.x.Replying()
+	var inSilentFamily prefix.Host
+	for _, host := range listed {
+		key := l.x.Rules.Of(host)
+		novelty := l.pool.Classify(key, host)
+		switch {
+		case novelty == pool.Known || !l.x.Admits(host) || l.self.Is(host):
+		case host.Family()&replying == 0:
+			inSilentFamily = host
+		case novelty == pool.Crowded && !l.pool.Outranks(key, host):
+			// It would get no place, and a contest challenges its winner.
+			if !named[key] {
+				named[key] = true
+				l.view.OfferHost(key, host)
+			}
+		case !l.isNews(novelty):
+			others = append(others, host)
+		case !named[key]:
+			named[key] = true
+			news = append(news, host)
+		}
+	}
+	// A route is not connectivity. Hosts of a silent family would fail every audit, so one is tried alone.
+	if !inSilentFamily.IsZero() {
+		l.ping(inSilentFamily, exchange.Twice, func(*exchange.Contact) {})
+	}
+	return news, others
+}

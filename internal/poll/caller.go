@@ -16,7 +16,7 @@ const (
 	// enough for rounds of 20 at the shortest interval and the longest timeout.
 	maxPlaces = 8192
 	// longestPatience is the round trip to the far side of the world. A peer that is
-	// silent for so long, or for half of the timeout, is asked again.
+	// silent for so long, or for three fifths of a shorter timeout, is asked again.
 	longestPatience = 300 * time.Millisecond
 	// maxRepeats is how often, at twice the wait each time. Three tries lose a vote
 	// under once in a hundred times even at 10% loss.
@@ -262,7 +262,7 @@ func (p *Poll) due() time.Duration {
 	if p.repeats == maxRepeats {
 		return p.deadline()
 	}
-	patience := min(p.request.Timeout/2, longestPatience)
+	patience := min(p.request.Timeout*3/5, longestPatience)
 	return min(p.began+patience<<p.repeats, p.deadline())
 }
 

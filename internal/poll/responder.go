@@ -40,7 +40,9 @@ func (c *Core) Waiting() bool { return c.inbox.waiting() > 0 }
 func (c *Core) Take(now time.Duration, limit int) (queries []Query) {
 	c.takerUntil = now + TakerLease
 	for len(queries) < limit && c.Waiting() {
-		if q := c.inbox.take(); q.stale(now) {
+		q := c.inbox.take()
+		if q.stale(now) {
+			c.inbox.remove(q.id)
 			c.Counters.ShedQueries++
 		} else {
 			queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})

@@ -1,0 +1,74 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+)
+
+func pollExamples() []*PollPacket {
+	longest := bytes.Repeat([]byte{7}, MaxPollData)
+	return []*PollPacket{
+		{Kind: Query, Cookie: 5, Nonce: repeat(0xaa), Target: responder},
+		{Kind: Query, Target: wide, Data: longest},
+		{Kind: Reply, Flags: Declined, Nonce: repeat(0xaa), Signature: [64]byte{9}},
+		{Kind: Reply, Data: longest},
+		{Kind: Retry, Cookie: 5, Nonce: repeat(0xaa)},
+	}
+}
+
+func TestAPollPacketOfAWrongSizeOrNetworkIsRefused(t *testing.T) {
+	var p PollPacket
+	for _, example := range pollExamples() {
+		packet := network.AppendPoll(nil, example)
+		if err := network.ParsePoll(packet, &p); err != nil || len(packet) > MaxPacket {
+			t.Errorf("kind %d of %d bytes: %v", example.Kind, len(packet), err)
+		}
+		short := packet[:len(packet)-len(example.Data)-1]
+		long := append(bytes.Clone(packet), make([]byte, MaxPollData-len(example.Data)+1)...)
+		for _, bad := range [][]byte{short, long} {
+			if err := network.ParsePoll(bad, &p); !errors.Is(err, ErrMalformed) {
+				t.Errorf("kind %d of %d bytes: %v", example.Kind, len(bad), err)
+			}
+		}
+		if err := NewNetwork("other").ParsePoll(packet, &p); !errors.Is(err, ErrOtherNetwork) {
+			t.Errorf("kind %d in another network: %v", example.Kind, err)
+		}
+	}
+}
+
+// A node signs answers and replies with one key, and strangers choose parts of both.
+func TestNoReplyTranscriptIsThatOfAnAnswer(t *testing.T) {
+	answer := network.AppendTranscript(nil, &Packet{}, responder)
+	reply := network.AppendReplyTranscript(nil, &PollPacket{}, &PollPacket{})
+	labelled := bytes.HasPrefix(answer, []byte(transcriptLabel)) && bytes.HasPrefix(reply, []byte(replyLabel))
+	if !labelled || strings.HasPrefix(transcriptLabel, replyLabel) || strings.HasPrefix(replyLabel, transcriptLabel) {
+		t.Errorf("%q can be taken for %q", answer, reply)
+	}
+}
+
+func TestAQueryCannotLendItsEndToTheReply(t *testing.T) {
+	transcript := func(query, reply string) []byte {
+		return network.AppendReplyTranscript(nil, &PollPacket{Data: []byte(query)}, &PollPacket{Data: []byte(reply)})
+	}
+	if bytes.Equal(transcript("block?\x00yes, ", "no"), transcript("block?", "yes, \x00no")) {
+		t.Error("two exchanges have one transcript")
+	}
+}
+
+// Whatever parses must encode to the same bytes.
+func FuzzParsePoll(f *testing.F) {
+	for _, p := range pollExamples() {
+		f.Add(network.AppendPoll(nil, p))
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		var p PollPacket
+		if network.ParsePoll(packet, &p) != nil {
+			return
+		}
+		if encoded := network.AppendPoll(nil, &p); !bytes.Equal(encoded, packet) || len(packet) > MaxPacket || !p.Kind.IsPoll() {
+			t.Fatalf("%x came back as %x", packet, encoded)
+		}
+	})
+}

@@ -27,7 +27,7 @@ func (s *siege) randomStart() {
 	if s.victim != nil && s.random.IntN(2) == 0 {
 		cfg.Saved = s.victim.Snapshot()
 	}
-	s.join(cfg)
+	s.boot(cfg)
 }
 
 // mishap changes one thing at random. It reports whether the node has to prove its reach afresh.

@@ -76,8 +76,8 @@ func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }
 
 func (l *Learner) finding() bool { return l.x.Now()-l.crawl.found < dryTime }
 
-// crawling reports whether there is news that is worth the pace. A node that lacks prefixes needs even a trickle.
-func (l *Learner) crawling() bool { return l.growing() || !l.need.Met && l.finding() }
+// crawling reports whether there is news that is worth the pace. Until the node serves, even a trickle is.
+func (l *Learner) crawling() bool { return l.growing() || !l.need.Serving && l.finding() }
 
 func (l *Learner) stale() bool { return l.x.Now()-l.crawl.met > staleTime }
 

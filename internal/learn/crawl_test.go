@@ -38,7 +38,7 @@ func TestCrawlOfARunningNetworkIsQuickAndThenEnds(t *testing.T) {
 	if r.pool.Len() < 11_000 || !r.Learning() {
 		t.Errorf("it knows %d prefixes; learning: %v", r.pool.Len(), r.Learning())
 	}
-	r.needs.Met = true
+	r.needs.Met, r.needs.Serving = true, true
 	r.pass(dryTime + time.Second)
 	if pulls := r.pullsIn(time.Minute); pulls > 0 || r.Learning() {
 		t.Errorf("it pulls %d more; learning: %v", pulls, r.Learning())
@@ -46,10 +46,10 @@ func TestCrawlOfARunningNetworkIsQuickAndThenEnds(t *testing.T) {
 }
 
 // Few of a list's hosts are new while a network starts, and the node needs them all.
-func TestTrickleOfNewsKeepsThePaceOnlyUntilTheProof(t *testing.T) {
-	for _, met := range []bool{false, true} {
+func TestTrickleOfNewsKeepsThePaceOnlyUntilTheNodeServes(t *testing.T) {
+	for _, serving := range []bool{false, true} {
 		r, next := newRig(t), 300
-		r.needs.Prefixes, r.needs.Met = 9600, met
+		r.needs.Prefixes, r.needs.Met, r.needs.Serving = 9600, true, serving
 		r.prove(hosts(0, 300, 0))
 		r.SetSeeds([]prefix.Host{host(0, 0)})
 		r.list = func(prefix.Host) []prefix.Host {
@@ -57,8 +57,8 @@ func TestTrickleOfNewsKeepsThePaceOnlyUntilTheProof(t *testing.T) {
 			return append(hosts(0, 300, 0), hosts(next, 20, 0)...)
 		}
 		r.pass(10 * time.Second)
-		if pulls := r.pullsIn(5 * time.Second); pulls > 30 == met || r.Learning() {
-			t.Errorf("with the proof (%v) it pulls %d times in 5 s; learning: %v", met, pulls, r.Learning())
+		if pulls := r.pullsIn(5 * time.Second); pulls > 30 == serving || r.Learning() {
+			t.Errorf("serving (%v), it pulls %d times in 5 s; learning: %v", serving, pulls, r.Learning())
 		}
 	}
 }

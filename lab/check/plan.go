@@ -179,5 +179,5 @@ func firstPacket(p *plan.Plan, n *plan.Node) time.Duration {
 			farthest = max(farthest, owner.Link.Delay())
 		}
 	}
-	return 2*core.Step + n.Link.Delay() + farthest
+	return core.Step + core.Rest + n.Link.Delay() + farthest
 }

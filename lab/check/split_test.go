@@ -140,7 +140,7 @@ func TestPlanExcusesOnlyAStartWhoseFirstPacketMissesTheSeeds(t *testing.T) {
 	i := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Start > 70*sec })
 	n := &p.Nodes[i]
 	n.Seeds = []prefix.Host{p.Fakes[0].Addr, p.Nodes[0].Addr}
-	margin := 2*core.Step + n.Link.Delay() + p.Nodes[0].Link.Delay()
+	margin := core.Step + core.Rest + n.Link.Delay() + p.Nodes[0].Link.Delay()
 	for before, excused := range map[time.Duration]bool{time.Millisecond: true, margin: true, margin + time.Millisecond: false} {
 		n.Start, n.Events[0].At = 60*sec-before, 60*sec-before
 		got := FromPlan(p).Nodes[i].Exposures

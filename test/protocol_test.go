@@ -85,7 +85,6 @@ func examples(t *testing.T) map[string][]byte {
 		"Answer":    answer, "Plain": plain, "Cofactored": cofactored, "WeakKey": weak,
 		"Pull":  {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce},
 		"Peers": {Kind: wire.Peers, Cookie: cookie, Nonce: nonce, Tips: wire.AppendTips(nil, []prefix.Host{wide, caller})},
-		"Slice": {Kind: wire.Pull, Flags: wire.Crawl | wire.Long, Cookie: cookie, Nonce: nonce, Slice: wire.Slice{First: 250, Count: 40, Known: 300}},
 		"Push":  {Kind: wire.Push, Flags: wire.Introduce, Cookie: cookie, Host: wide},
 	} {
 		vectors[name] = example.AppendMarshal(nil, &p)
@@ -176,6 +175,10 @@ func TestProtocolSizes(t *testing.T) {
 	var p wire.Packet
 	size := func(p wire.Packet) int { return len(example.AppendMarshal(nil, &p)) }
 	hosts := func(n int, h prefix.Host) []prefix.Host { return slices.Repeat([]prefix.Host{h}, n) }
+	packed := func(n int) wire.Tips {
+		tips, _ := wire.AppendList(nil, hosts(n, caller), wire.TipRoom, true)
+		return tips
+	}
 	row := func(kind wire.Kind, name, body string, more ...wire.Packet) string {
 		return fmt.Sprintf("| %d | %s | %s | %s |", kind, name, body, acceptedSizes(append(more, wire.Packet{Kind: kind})...))
 	}
@@ -188,10 +191,10 @@ func TestProtocolSizes(t *testing.T) {
 		flags    = binary.Size(p.Flags)
 		service  = fmt.Sprintf("service port (%d)", binary.Size(p.ServicePort))
 		length   = size(wire.Packet{Kind: wire.Answer}) - size(wire.Packet{Kind: wire.Cookie}) - len(p.Key) - len(p.Signature) - port
-		fullest  = wire.AppendPacked(nil, hosts(1000, caller))
+		fullest  = packed(1000)
 		plainest = wire.AppendTips(nil, hosts(1000, caller))
 		// Eight more addresses take their tails, and one byte of bits.
-		tail   = (len(wire.AppendPacked(nil, hosts(308, caller))) - len(wire.AppendPacked(nil, hosts(300, caller))) - 1) / 8
+		tail   = (len(packed(308)) - len(packed(300)) - 1) / 8
 		digest = len(transcript(&p)) - len("peersample answer 1\x00") - len(p.Nonce) - host - flags - port
 	)
 	statements := []string{
@@ -206,7 +209,7 @@ func TestProtocolSizes(t *testing.T) {
 		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
 		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), padding", nonce, host)),
 		row(wire.Answer, "Answer", fmt.Sprintf("%s, observed host (%d), key (%d), signature (%d), %s, length (%d), service key, path", nonce, host, len(p.Key), len(p.Signature), service, length)),
-		row(wire.Pull, "Pull", fmt.Sprintf("%s, first bucket (%d), buckets (%d), known (%d), padding", nonce, binary.Size(p.Slice.First), binary.Size(p.Slice.Count), binary.Size(p.Slice.Known))),
+		row(wire.Pull, "Pull", nonce+", padding"),
 		row(wire.Peers, "Peers", nonce+", a [list](#lists)", wire.Packet{Kind: wire.Peers, Tips: fullest}),
 		row(wire.Push, "Push", fmt.Sprintf("subject host (%d)", host)),
 		fmt.Sprintf("up to %d bytes that are opaque", wire.MaxServiceKey),
@@ -216,19 +219,15 @@ func TestProtocolSizes(t *testing.T) {
 		fmt.Sprintf("count (%d), that many times an IPv4 address (%d) and a port (%d), then hosts (%d)", len(wire.AppendTips(nil, nil)), wire.TipSize(caller)-port, port, host),
 		fmt.Sprintf("the mark %d (1), port (%d), n (2), n times the tail of an IPv4 address (%d)", fullest[0], port, tail),
 		fmt.Sprintf("up to %d plain addresses, or up to %d packed", len(plainest.AppendHosts(nil)), len(fullest.AppendHosts(nil))),
-		fmt.Sprintf("into %d buckets", wire.Buckets),
 		fmt.Sprintf("first %d bits of an IPv4 address, or the first %d bits of an IPv6", prefix.DefaultBits4, prefix.DefaultBits6),
 		fmt.Sprintf("hold a request for %d ms", core.Step.Milliseconds()),
 		fmt.Sprintf("*verified* for %v s", core.Validity.Seconds()),
 	}
 	for name, bit := range map[string]wire.Flags{
-		"Seat": wire.Seat, "Long": wire.Long, "Sliced": wire.Sliced, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
-		"Wanted": wire.Wanted, "More": wire.More, "Beg": wire.Beg, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
+		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
+		"Wanted": wire.Wanted, "Beg": wire.Beg, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
-	}
-	for _, ip := range []string{"192.0.2.1", "198.51.100.2", "2001:db8::3"} {
-		statements = append(statements, fmt.Sprintf("| %s | %d |", ip, wire.Bucket(new(prefix.Rules).Range(hostOf(ip)))))
 	}
 
 	rest := protocolDoc(t)

@@ -152,7 +152,7 @@ func TestUnprovenSourceGetsNoMoreThanItSent(t *testing.T) {
 	s.settle(Config{ServiceKey: make([]byte, wire.MaxServiceKey)})
 	n := s.victim
 	for kind := wire.Ping; kind <= wire.Push; kind++ {
-		request := &wire.Packet{Kind: kind, Flags: 0xff, Cookie: 7, Host: n.host, Slice: wire.Slice{Count: wire.Buckets}, Tips: wire.AppendTips(nil, []prefix.Host{victim})}
+		request := &wire.Packet{Kind: kind, Flags: 0xff, Cookie: 7, Host: n.host, Tips: wire.AppendTips(nil, []prefix.Host{victim})}
 		got := 0
 		s.sent = func(d datagram) {
 			if d.to == victim {
@@ -215,8 +215,8 @@ func FuzzReceive(f *testing.F) {
 		f.Add(testWire.AppendMarshal(nil, &wire.Packet{Kind: kind, Host: n.host, Tips: wire.AppendTips(nil, []prefix.Host{public(77)})}))
 	}
 	packed, _ := wire.AppendList(nil, strangers(wire.MaxPacked), wire.TipRoom, true)
-	f.Add(testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Peers, Flags: wire.Sliced | wire.More, Tips: packed}))
-	f.Add(testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Pull, Flags: wire.Long, Slice: wire.Slice{First: 250, Count: 1000}}))
+	f.Add(testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Peers, Flags: wire.CatchingUp, Tips: packed}))
+	f.Add(testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Pull, Flags: wire.Long | wire.Crawl}))
 	askedBy := map[wire.Kind]wire.Kind{wire.Cookie: wire.Ping, wire.Answer: wire.Challenge, wire.Peers: wire.Pull}
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		w.t, packet = t, slices.Clone(packet)

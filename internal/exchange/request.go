@@ -41,7 +41,6 @@ type Request struct {
 	To     prefix.Host
 	Flags  wire.Flags
 	Cookie uint64
-	Slice  wire.Slice
 	// Body is that of a Fetch.
 	Body  []byte
 	Tries Tries
@@ -116,7 +115,7 @@ func (x *Exchange) transmit(r *request) {
 	if r.Kind == wire.Challenge {
 		x.Counters.Challenges++
 	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Host: r.To, Slice: r.Slice, Edition: x.requests.edition, Body: r.Body})
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Host: r.To, Edition: x.requests.edition, Body: r.Body})
 }
 
 // Asked reports whether the node itself has this request open.

@@ -45,7 +45,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	case Ping:
 		padded = PingSize
 	case Pull:
-		b, padded = order.AppendUint16(order.AppendUint16(append(b, p.Slice.First), p.Slice.Count), p.Slice.Known), PullSize
+		padded = PullSize
 	case Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
@@ -103,8 +103,6 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		body = body[copy(p.Signature[:], body):]
 		end := 3 + int(body[2])
 		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[3:end], body[end:]
-	case Pull:
-		p.Slice = Slice{body[0], order.Uint16(body[1:]), order.Uint16(body[3:])}
 	case Peers:
 		p.Tips = body
 	default:

@@ -28,13 +28,6 @@ func packedSize(count int) int { return packedHeader + tailSize*count + (count+f
 // MostHosts returns a number of hosts that no list of this room exceeds.
 func MostHosts(room int) int { return min(room/tailSize, MaxPacked) }
 
-// AppendPacked is AppendTips for a peer that has asked for a Long list. It fits
-// up to MaxPacked hosts, if most of them share a port.
-func AppendPacked(b []byte, hosts []prefix.Host) Tips {
-	tips, _ := AppendList(b, hosts, TipRoom, true)
-	return tips
-}
-
 // AppendList encodes the longest run of hosts, from the first, that fits in a part of
 // TipRoom, and returns its length too. It packs them if it may, and if more then fit.
 func AppendList(b []byte, hosts []prefix.Host, room int, pack bool) (Tips, int) {

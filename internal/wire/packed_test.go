@@ -19,7 +19,8 @@ func sorted(hosts []prefix.Host) []prefix.Host {
 func throughPacket(t *testing.T, hosts []prefix.Host) []prefix.Host {
 	t.Helper()
 	var p Packet
-	if err := network.Parse(network.AppendMarshal(nil, &Packet{Kind: Peers, Tips: AppendPacked(nil, hosts)}), &p); err != nil {
+	tips, _ := AppendList(nil, hosts, TipRoom, true)
+	if err := network.Parse(network.AppendMarshal(nil, &Packet{Kind: Peers, Tips: tips}), &p); err != nil {
 		t.Fatal(err)
 	}
 	return p.Tips.AppendHosts(nil)

@@ -53,7 +53,7 @@ func (t Tips) wellSized() bool {
 	return rest >= 0 && rest%hostSize == 0
 }
 
-// AppendHosts decodes a list made by Parse, AppendTips or AppendPacked.
+// AppendHosts decodes a list made by Parse, AppendTips or AppendList.
 func (t Tips) AppendHosts(hosts []prefix.Host) []prefix.Host {
 	packed, plain := t.split()
 	if packed != nil {

@@ -12,9 +12,9 @@
 //	Challenge  nonce(16) target(18) zeros edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most
-//	Pull       nonce(16) first bucket(1) buckets(2) known(2) zeros, to 1,200 bytes in all
+//	Pull       nonce(16) zeros, to 1,200 bytes in all
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
-//	           a packed part may come before the count; see AppendPacked
+//	           a packed part may come before the count; see AppendList
 //	Push       subject(18)
 //
 // A request is padded to the size of its largest reply, so a forged source
@@ -99,10 +99,6 @@ const (
 	Wanted = Beg
 	// Long (Pull): the sender can read a packed list.
 	Long = Seat
-	// Sliced (Peers): the list is of the slice that was asked for, bucket by bucket.
-	Sliced = Seat
-	// More (Peers, with Sliced): it ends early, inside the last bucket that it names.
-	More = Beg
 )
 
 // Network tells the packets of one network from those of another.
@@ -128,9 +124,6 @@ type Packet struct {
 	// Host is the caller's address as observed (Cookie, Answer), the address
 	// being challenged (Challenge), or the subject (Push).
 	Host prefix.Host
-
-	// Slice is the part of the memory that a Pull asks for.
-	Slice Slice
 
 	// Answer only. After Parse, ServiceKey and Path point into the parsed bytes.
 	Key         sign.Key

@@ -57,9 +57,9 @@ type Army struct {
 	// the victim has free places for the others and forgets the prefix with that one.
 	frugal bool
 	// lies are the kinds of dead address that lists hold.
-	lies    []lie
-	stock   [][]byte
-	buckets [wire.Buckets]bucket
+	lies  []lie
+	stock [][]byte
+	tour  []stop
 }
 
 // New prepares the attack of a plan on the network of that name.
@@ -70,7 +70,7 @@ func New(p *plan.Plan, network string, scheme sign.Scheme) *Army {
 	}
 	a.frugal = a.attack.Pumps() || a.attack.Uses(scenario.Revolve)
 	a.survey()
-	a.fillBuckets()
+	a.planTour()
 	a.lies = a.chooseLies()
 	a.stockUp()
 	return a

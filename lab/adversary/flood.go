@@ -109,9 +109,9 @@ func (g *Agent) volley(size int, out Outbox) {
 	p := wire.Packet{Kind: wire.Push, Flags: pushFlags[detail%8], Host: g.army.bystander}
 	switch mix {
 	case 22, 23:
-		// Both kinds ask for a whole packet, and a slice is the dearest to write.
+		// Half ask for gossip, and half for a whole packed list.
 		if p.Kind, p.Flags = wire.Pull, wire.Announce|wire.Flags(detail)&wire.Crawl; p.Flags&wire.Crawl != 0 {
-			p.Flags, p.Slice = p.Flags|wire.Long, wire.Slice{First: uint8(detail >> 8), Count: wire.Buckets}
+			p.Flags |= wire.Long
 		}
 	case 31:
 		p.Kind, p.Flags = wire.Pull, wire.Announce

@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/prefix"
@@ -35,7 +34,7 @@ func TestPackedFalseReadyListsSkipNoPrefix(t *testing.T) {
 		honest := len(r.honestPrefixes())
 		var dead []prefix.Host
 		for len(dead) < honest {
-			dead = append(dead, r.dead(r.lists(1, longPull)[0])...)
+			dead = append(dead, r.dead(r.tacticList())...)
 		}
 		if got := len(prefixesOf(dead)); got != honest {
 			t.Errorf("%d dead addresses lie in %d of %d honest prefixes", len(dead), got, honest)
@@ -47,10 +46,21 @@ func TestPackedFalseReadyListsSkipNoPrefix(t *testing.T) {
 func TestPackedListsNameTheBystanderUnderManyPorts(t *testing.T) {
 	r := newRig(t, using(scenario.Cannon))
 	ports := map[uint16]bool{}
-	for _, host := range r.dead(slices.Concat(r.lists(20, longPull)...)) {
+	var named []prefix.Host
+	for range 20 {
+		named = append(named, r.tacticList()...)
+	}
+	for _, host := range r.dead(named) {
 		ports[host.Port] = true
 	}
 	if len(ports) < 100 {
 		t.Errorf("it is named under %d ports", len(ports))
 	}
+}
+
+// tacticList returns the packed list for a crawl that is no tour.
+func (r *rig) tacticList() []prefix.Host {
+	r.agent.packs = true
+	tips, _ := wire.AppendList(nil, r.agent.list(r.now, true, nil), wire.TipRoom, true)
+	return tips.AppendHosts(nil)
 }

@@ -81,7 +81,7 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 // gossip answers a pull.
 func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply *wire.Packet, out Outbox) {
 	var (
-		// A slice ends with a whole bucket, which may not fit.
+		// A list may name more than fits.
 		hosts [wire.MaxPacked * 3 / 2]prefix.Host
 		tips  [wire.MaxPacket]byte
 	)
@@ -91,20 +91,13 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply 
 	switch {
 	case g.singledOut && g.attacking(now) && g.army.attack.Pumps():
 		named = g.pumpList(now, fake, hosts[:0])
-	case pull.Slice.Count > 0 && (!g.attacking(now) || !g.random.oneIn(4)):
-		// The other quarter pass for an earlier release, whose lists are not held to a slice.
-		var more bool
-		if named, more = g.slice(now, pull.Slice, hosts[:0]); more {
-			list.Flags = wire.More
-		}
-		list.Flags |= wire.Sliced
+	case g.packs && pull.Flags&wire.Crawl != 0 && g.attacking(now) && !g.random.oneIn(4):
+		// The other quarter are the lists of the attack's tactics.
+		named = g.tourList(now, hosts[:0])
 	default:
 		named = g.list(now, pull.Flags&wire.Crawl != 0, hosts[:0])
 	}
-	var sent int
-	if list.Tips, sent = wire.AppendList(tips[:0], named, wire.TipRoom, g.packs); sent < len(named) && list.Flags&wire.Sliced != 0 {
-		list.Flags |= wire.More
-	}
+	list.Tips, _ = wire.AppendList(tips[:0], named, wire.TipRoom, g.packs)
 	g.packs = false
 	if g.stalls && g.attacking(now) {
 		list.Flags |= wire.CatchingUp

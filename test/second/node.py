@@ -135,20 +135,15 @@ class Node(asyncio.DatagramProtocol):
         if reply.flags & wire.WANTED and found.observed == self.own:
             self.send(peer, Packet(Kind.PUSH, wire.ANNOUNCE, reply.cookie, b""))
 
-    async def pull(self, peer: Host, cookie: bytes, flags: int, buckets: int) -> None:
-        first = random.randrange(256) if buckets else 0
-
+    async def pull(self, peer: Host, cookie: bytes, flags: int) -> None:
         def read(reply: Packet) -> tuple[list[Host], list[Host]]:
             packed, plain = wire.decode_list(reply.body[16:])
             if packed and not flags & wire.LONG:
                 raise ValueError("a packed part that was not asked for")
-            places = [(h.bucket() - first) % 256 for h in packed + plain]
-            if reply.flags & wire.SLICED and max(places, default=0) >= buckets:
-                raise ValueError(f"a host outside {buckets} buckets from {first} on")
             return packed, plain
 
-        request = Packet(Kind.PULL, flags, cookie, bytes([first]) + buckets.to_bytes(2))
-        reply, (packed, plain) = await self.ask(peer, request, Kind.PEERS, read)
+        request = Packet(Kind.PULL, flags, cookie, b"")
+        _, (packed, plain) = await self.ask(peer, request, Kind.PEERS, read)
         for host in packed + plain:
             self.learn(host)
         report(
@@ -156,7 +151,6 @@ class Node(asyncio.DatagramProtocol):
             peer,
             packed=[str(h) for h in packed],
             plain=[str(h) for h in plain],
-            buckets=buckets if reply.flags & wire.SLICED else 0,
         )
 
     async def visit(self, peer: Host) -> None:
@@ -166,9 +160,9 @@ class Node(asyncio.DatagramProtocol):
             peer, ping, Kind.COOKIE, lambda p: Host.decode(p.body[16:])
         )
         flags = wire.ANNOUNCE if observed == self.own else 0
-        flags |= random.choice([0, wire.LONG])
+        flags |= random.choice([0, wire.LONG]) | random.choice([0, wire.CRAWL])
         await asyncio.gather(
-            self.pull(peer, reply.cookie, flags, random.choice([0, 100, 256])),
+            self.pull(peer, reply.cookie, flags),
             *(self.challenge(peer, reply.cookie) for _ in range(BURST)),
         )
 

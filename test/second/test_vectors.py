@@ -65,7 +65,3 @@ class Vectors(unittest.TestCase):
         self.assertEqual(wire.decode_list(packed), ([CALLER, RESPONDER], []))
         for short in plain[:-1], packed[:-1]:
             self.assertRaises(ValueError, wire.decode_list, short)
-
-    def test_buckets(self) -> None:
-        for host in CALLER, RESPONDER, THIRD:
-            self.assertIn(f"| {host.ip} | {host.bucket()} |", PAGE)

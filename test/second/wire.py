@@ -7,7 +7,7 @@ from enum import IntEnum
 from ipaddress import IPv4Address, IPv6Address, ip_address
 from typing import NamedTuple
 
-LONG = SLICED = 0x01
+LONG = 0x01
 NOT_SERVING = 0x02
 ANNOUNCE = 0x08
 WANTED = 0x10
@@ -58,14 +58,6 @@ class Host(NamedTuple):
     def encode(self) -> bytes:
         lead = MAPPED if self.ip.version == 4 else b""
         return lead + self.ip.packed + self.port.to_bytes(2)
-
-    def bucket(self) -> int:
-        cleared = 16 if self.ip.version == 4 else 100
-        prefix = int.from_bytes(self.encode()[:16]) >> cleared << cleared
-        high, low = divmod(prefix, 2**64)
-        c = 0x9E3779B97F4A7C15
-        x = (high ^ low) * c % 2**64
-        return ((x ^ (x >> 32)) * c % 2**64) >> 56
 
     def __str__(self) -> str:
         ip = self.ip if self.ip.version == 4 else f"[{self.ip}]"

@@ -69,8 +69,8 @@ func (w *world) flood(elapsed time.Duration) {
 		if mix == 22 || mix == 23 || mix == 31 {
 			p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, w.nonce(noise)
 		}
-		if mix == 23 { // a slice is the dearest list to write
-			p.Flags, p.Slice = p.Flags|wire.Crawl|wire.Long, wire.Slice{First: uint8(w.random.Uint32()), Count: wire.Buckets}
+		if mix == 23 { // a crawl gets the longest list
+			p.Flags |= wire.Crawl | wire.Long
 		}
 		w.send(c.host, &p)
 	}

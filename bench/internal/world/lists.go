@@ -3,8 +3,6 @@
 package world
 
 import (
-	"net/netip"
-
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -12,35 +10,14 @@ import (
 // gossipRoom is what a node sends to a caller that can read a packed list.
 const gossipRoom = wire.TipRoom - wire.MaxPacket/2
 
-// sortIntoBuckets notes which prefixes each part of a memory holds.
-func (w *world) sortIntoBuckets() {
-	for p := range w.Prefixes {
-		bucket := wire.Bucket(netip.PrefixFrom(w.host(p, 0).AddrPort().Addr(), prefixBits).Masked())
-		w.buckets[bucket] = append(w.buckets[bucket], p)
-	}
-}
-
 // honestList answers a pull as a node that knows every prefix does.
-func (w *world) honestList(pull *wire.Packet) (wire.Tips, wire.Flags) {
+func (w *world) honestList(pull *wire.Packet) wire.Tips {
 	packed, room := pull.Flags&wire.Long != 0, wire.TipRoom
-	if pull.Slice.Count == 0 {
-		if packed && pull.Flags&wire.Crawl == 0 {
-			room = gossipRoom
-		}
-		tips, _ := wire.AppendList(nil, pick(wire.MaxPacked, w.anyHost), room, packed)
-		return tips, 0
+	if packed && pull.Flags&wire.Crawl == 0 {
+		room = gossipRoom
 	}
-	var hosts []prefix.Host
-	for i := 0; i < pull.Slice.Width() && len(hosts) <= wire.MaxPacked; i++ {
-		for _, p := range w.buckets[pull.Slice.First+uint8(i)] {
-			hosts = append(hosts, w.hostIn(p))
-		}
-	}
-	tips, sent := wire.AppendList(nil, hosts, room, packed)
-	if sent < len(hosts) {
-		return tips, wire.Sliced | wire.More
-	}
-	return tips, wire.Sliced
+	tips, _ := wire.AppendList(nil, pick(wire.MaxPacked, w.anyHost), room, packed)
+	return tips
 }
 
 // list returns a full plain list.

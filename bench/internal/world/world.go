@@ -67,7 +67,6 @@ type world struct {
 	random  *rand.Rand
 	daemon  prefix.Host
 	out     []udp.Packet
-	buckets [wire.Buckets][]int
 	// holder has just seated the daemon, and so has the cookie that a pull needs.
 	holder caller
 	flooder
@@ -97,9 +96,6 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 	}
 	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), wire.MaxPacket)
 	w := &world{Options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
-	if err == nil {
-		w.sortIntoBuckets()
-	}
 	return w, err
 }
 
@@ -226,7 +222,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		w.send(at, &reply)
 	case p.Kind == wire.Pull:
 		reply.Kind = wire.Peers
-		reply.Tips, reply.Flags = w.honestList(&p)
+		reply.Tips = w.honestList(&p)
 		w.sendHonest(at, &reply)
 	case p.Kind == wire.Cookie && purpose == recruiting:
 		w.enlist(at, p.Cookie)

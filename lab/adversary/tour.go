@@ -1,0 +1,114 @@
+package adversary
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+)
+
+// A skimmed list names live hosts in skimShare of the honest prefixes: about the
+// fewest with which it passes one audit in five.
+const skimShare = 0.62
+
+// stop is a prefix on the tour: the whole network in a random order, of which a list
+// names one stretch. Such a list has the mix of prefixes that an honest one has.
+type stop struct {
+	// members is nil in a hostile prefix, whose index is hostile.
+	members []member
+	hostile int32
+	// standIn is the dead address that is named in place of a member. It is the same
+	// for every victim and every time, so that lists seem to confirm each other.
+	standIn prefix.Host
+}
+
+// member is an honest node as lists name it.
+type member struct {
+	addr prefix.Host
+	// first is when it first runs, and changes when it next starts or stops.
+	first, changes time.Duration
+	// node is nil if it is behind a NAT.
+	node *plan.Node
+}
+
+func newMember(n *plan.Node) member {
+	m := member{addr: n.Addr, first: n.Events[0].At, changes: plan.Never}
+	if len(n.Events) > 1 {
+		m.changes = n.Events[1].At
+	}
+	if !behindNAT(n) {
+		m.node = n
+	}
+	return m
+}
+
+func (m *member) answers(now time.Duration) bool {
+	return m.node != nil && now >= m.first && (now < m.changes || m.node.Running(now))
+}
+
+func (a *Army) planTour() {
+	author := Agent{army: a, packs: true, random: newRandom(a.plan.Scenario.Seed, streamStock)}
+	for i := range a.plan.HostilePrefixes {
+		a.tour = append(a.tour, stop{hostile: int32(i)})
+	}
+	for i, first := range a.firsts {
+		standIn := author.deadBeside(first, prefixBits)
+		if len(a.empty) > 0 && a.attack.Uses(scenario.Ghosts) && author.random.oneIn(2) {
+			standIn = ghost(&author)
+		}
+		a.tour = append(a.tour, stop{members: a.honest[i], standIn: standIn})
+	}
+	for i := range a.tour {
+		j := author.random.below(i + 1)
+		a.tour[i], a.tour[j] = a.tour[j], a.tour[i]
+	}
+}
+
+// tourLie is what a list says of the honest prefixes on its stretch. It always names the hostile ones.
+type tourLie uint8
+
+const (
+	ownOnly tourLie = iota
+	// baited adds as many dead addresses, so that it passes some audits.
+	baited
+	// stuffed adds a dead address for each honest prefix.
+	stuffed
+	// skimmed names live hosts in some honest prefixes, and dead addresses for the others.
+	skimmed
+	tourLies
+)
+
+// tourList appends a packed list for a victim that is catching up.
+func (g *Agent) tourList(now time.Duration, hosts []prefix.Host) []prefix.Host {
+	a, lie := g.army, ownOnly
+	if len(a.lies) > 0 || a.attack.Uses(scenario.FalseReady) {
+		lie = tourLie(g.random.below(int(tourLies)))
+	}
+	start, hostilePrefixes, baits := g.random.below(len(a.tour)), len(a.plan.HostilePrefixes), 0
+	for n := 0; n < len(a.tour) && len(hosts) < wire.MaxPacked; n++ {
+		s := &a.tour[(start+n)%len(a.tour)]
+		switch {
+		case s.members == nil:
+			if (int(s.hostile)-g.first+hostilePrefixes)%hostilePrefixes < g.open {
+				hosts = append(hosts, g.fakeIn(int(s.hostile)))
+				baits++
+			}
+		case lie == skimmed:
+			hosts = append(hosts, g.skim(now, s))
+		case lie == stuffed || lie == baited && baits > 0:
+			hosts = append(hosts, s.standIn)
+			baits--
+		}
+	}
+	return hosts
+}
+
+func (g *Agent) skim(now time.Duration, s *stop) prefix.Host {
+	m := &s.members[g.random.below(len(s.members))]
+	if g.random.fraction() < skimShare && m.answers(now) {
+		return m.addr
+	}
+	return s.standIn
+}

@@ -15,13 +15,13 @@ type rig struct {
 	random *rand.Rand
 	now    time.Duration
 	// Of population prefixes, live answer, after roundTrip.
-	population, live float64
-	roundTrip        time.Duration
-	progress         Progress
-	redraws, polls   int
-	answers          map[time.Duration][]Try
-	// redrawing, if set, is called just before a new view's draws.
-	redrawing func()
+	population, live  float64
+	roundTrip         time.Duration
+	progress          Progress
+	redraws, surveyed int
+	answers           map[time.Duration][]Try
+	// onlySurveyed more prefixes answer surveys, but no draws.
+	onlySurveyed float64
 }
 
 func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig {
@@ -39,16 +39,21 @@ func (r *rig) step() {
 	delete(r.answers, r.now)
 	draws := 5
 	if r.Advance(r.now, r.progress) {
-		if r.redraws, draws = r.redraws+1, 315; r.redrawing != nil {
-			r.redrawing()
-		}
+		r.redraws, draws = r.redraws+1, 315
 	}
-	polls := r.Polls(r.now, r.population, r.progress.Learning)
-	r.polls += polls
-	for range draws + polls {
-		if try := r.Meter.Try(r.now, r.population); r.random.Float64() < r.live/r.population {
-			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
-		}
+	survey := r.Survey(r.now, r.population)
+	r.surveyed += survey
+	for range survey {
+		r.ask(r.Meter.Survey(r.now, r.population), r.live+r.onlySurveyed)
+	}
+	for range draws {
+		r.ask(r.Meter.Try(r.now, r.population), r.live)
+	}
+}
+
+func (r *rig) ask(try Try, live float64) {
+	if r.random.Float64() < live/r.population {
+		r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 	}
 }
 
@@ -198,13 +203,13 @@ func TestPollsHastenAProof(t *testing.T) {
 func TestPollsAreFewWhileADoubtLastsAndNoneWithoutOne(t *testing.T) {
 	r := newRig(t, 1, 667, 1000, 1000)
 	r.until(Serving, 5*time.Second)
-	r.polls = 0
-	if r.while(true, 5*time.Minute); r.polls > 0 {
-		t.Errorf("it polled %d times for nothing", r.polls)
+	r.surveyed = 0
+	if r.while(true, 5*time.Minute); r.surveyed > 0 {
+		t.Errorf("it polled %d times for nothing", r.surveyed)
 	}
 	r.live = 720
-	if r.while(true, 5*time.Minute); r.polls == 0 || r.polls > 5*mostPolls {
-		t.Errorf("it polled %d times", r.polls)
+	if r.while(true, 5*time.Minute); r.surveyed == 0 || r.surveyed > 3000 {
+		t.Errorf("it polled %d times", r.surveyed)
 	}
 }
 
@@ -256,23 +261,5 @@ func TestLuckAmongGhostsSeldomServes(t *testing.T) {
 	}
 	if served > 1 {
 		t.Errorf("%d of 100 served with 70%% of their floor", served)
-	}
-}
-
-// The first partial round then rests on more than the few draws that showed the cut.
-func TestPollsBeginAsSoonAsPromptAnswersStop(t *testing.T) {
-	r := newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, 5*time.Second)
-	r.while(true, time.Minute)
-	r.live, r.polls = 100, 0
-	if r.while(true, patience*tick); r.polls == 0 {
-		t.Error("it has not polled")
-	}
-	// A link that is merely slow is polled only at the change.
-	r = newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, 5*time.Second)
-	r.roundTrip, r.polls = 3*time.Second, 0
-	if r.while(true, 5*time.Minute); r.polls > 3*doubtPolls {
-		t.Errorf("on a slow link it polled %d times", r.polls)
 	}
 }

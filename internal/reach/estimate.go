@@ -1,0 +1,52 @@
+package reach
+
+// The estimate is for the stated reach, the census and the usual size. The verdict does not use it.
+const (
+	// fewestTries are the fewest that say anything.
+	fewestTries = 20
+	// It rests on leastTries to mostTries: as few as bring its standard error down to steadyError.
+	leastTries, mostTries = 160, 560
+	steadyError           = 0.016
+)
+
+// count is a number of prefixes, and how many of them are IPv6.
+type count struct{ all, ipv6 float64 }
+
+// Live returns the estimated number of live prefixes.
+func (m *Meter) Live() float64 { return m.live.all }
+
+// Share returns the share of the remembered prefixes that answer, or 1 if that is not known.
+func (m *Meter) Share() float64 {
+	if m.sampled == 0 {
+		return 1
+	}
+	return m.live.all / m.sampled
+}
+
+// estimate goes by the settled tries. Open ones can only gain answers, so they count if they already raise it.
+func (m *Meter) estimate() {
+	settled, open := m.steady(patience), m.steady(1)
+	if settled.tries >= fewestTries {
+		m.adopt(settled)
+	}
+	if open.tries >= fewestTries && open.live() > m.live.all {
+		m.adopt(open)
+	}
+}
+
+func (m *Meter) adopt(run tally) {
+	m.live = count{run.live(), float64(run.answered6 / run.tries)}
+	m.sampled = run.population()
+}
+
+// steady sums enough of the latest tries that are at least age ticks old.
+func (m *Meter) steady(age int64) (run tally) {
+	for _, run = range m.runs(age) {
+		share := run.share()
+		precise := 1-share <= steadyError*steadyError*share*float64(run.tries)
+		if run.tries >= mostTries || run.tries >= leastTries && precise {
+			break
+		}
+	}
+	return run
+}

@@ -1,0 +1,44 @@
+package reach
+
+import "time"
+
+const (
+	// A survey is large enough to bring surveyAnswers from a network that just meets the
+	// requirement, if the memory holds at most mostDilution times that many prefixes.
+	surveyAnswers = 50
+	mostDilution  = 4
+	// Surveys come surveyGap apart. A node earns one in each surveyRefill and saves up to
+	// mostSurveys, which adds little to a network that is silent because it is overloaded.
+	surveyGap    = time.Second
+	surveyRefill = 6 * time.Second
+	mostSurveys  = 12
+)
+
+// Survey returns how many extra prefixes to try now, from a memory of this size. It asks for
+// none unless a change seems near. The draws alone would come to the same verdict, but later.
+func (g *Gate) Survey(now time.Duration, population float64) int {
+	if now < g.nextSurvey || g.surveysLeft < 1 || !g.changeSeemsNear() {
+		return 0
+	}
+	g.surveysLeft--
+	g.nextSurvey = now + surveyGap
+	return int(surveyAnswers * min(population/g.Size.Required(), mostDilution))
+}
+
+func (g *Gate) changeSeemsNear() bool {
+	required := g.Size.Required()
+	switch g.phase {
+	case Unproven:
+		return g.Meter.hopeful(required)
+	case Filling:
+		return g.Meter.hopeful(required) && !g.Meter.bearsOut(required)
+	case Serving:
+		return g.Meter.doubtful()
+	default:
+		return false
+	}
+}
+
+func (g *Gate) earnSurveys(elapsed time.Duration) {
+	g.surveysLeft = min(g.surveysLeft+elapsed.Seconds()/surveyRefill.Seconds(), mostSurveys)
+}

@@ -1,6 +1,6 @@
 package reach
 
-// The estimate is for the stated reach, the census and the usual size. The verdict does not use it.
+// The estimate is for the stated reach and the census. The verdict does not use it.
 const (
 	// fewestTries are the fewest that say anything.
 	fewestTries = 20
@@ -9,33 +9,30 @@ const (
 	steadyError           = 0.016
 )
 
-// count is a number of prefixes, and how many of them are IPv6.
-type count struct{ all, ipv6 float64 }
-
 // Live returns the estimated number of live prefixes.
-func (m *Meter) Live() float64 { return m.live.all }
+func (m *Meter) Live() float64 { return m.live }
 
 // Share returns the share of the remembered prefixes that answer, or 1 if that is not known.
 func (m *Meter) Share() float64 {
 	if m.sampled == 0 {
 		return 1
 	}
-	return m.live.all / m.sampled
+	return m.live / m.sampled
 }
 
 // estimate goes by the settled tries. Open ones can only gain answers, so they count if they already raise it.
 func (m *Meter) estimate() {
-	settled, open := m.steady(patience), m.steady(1)
+	settled, open := m.steady(patience), m.steady(usualAnswer)
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
 	}
-	if open.tries >= fewestTries && open.live() > m.live.all {
+	if open.tries >= fewestTries && open.live() > m.live {
 		m.adopt(open)
 	}
 }
 
 func (m *Meter) adopt(run tally) {
-	m.live = count{run.live(), float64(run.answered6 / run.tries)}
+	m.live = run.live()
 	m.sampled = run.population()
 }
 

@@ -10,9 +10,9 @@ import (
 
 const (
 	// A size counts as lasting once it has held through the latest spans. Together they
-	// are half of the time that the node has served, and from 45 s to 48 minutes.
+	// are half of the time that the node has served, and from 50 s to 48 minutes.
 	spans        = 9
-	shortestSpan = 5 * time.Second
+	shortestSpan = 5500 * time.Millisecond
 	longestSpan  = 320 * time.Second
 	// halfLife is how slowly a node comes to accept a smaller network.
 	halfLife = 72 * time.Hour
@@ -40,9 +40,10 @@ type Size struct {
 	// working holds the families in which the node can reach peers.
 	working prefix.Family
 	usual   count
-	// lowest holds the least live prefixes in each span, the present one first. That
-	// began when the node had served for began.
-	lowest        [spans]count
+	// means holds the mean live prefixes of each finished span, the latest first.
+	means [spans]count
+	// present sums live prefixes times seconds, since the node had served for began.
+	present       count
 	served, began time.Duration
 }
 
@@ -84,8 +85,8 @@ func (s *Size) Reset() { s.Scale(0) }
 
 // Scale converts the usual size to another unit, as when prefixes are regrouped.
 func (s *Size) Scale(factor float64) {
-	s.usual = count{s.usual.all * factor, s.usual.ipv6 * factor}
-	s.lowest, s.served, s.began = [spans]count{}, 0, 0
+	s.usual = s.usual.times(factor)
+	s.means, s.present, s.served, s.began = [spans]count{}, count{}, 0, 0
 }
 
 // Usual returns the usual number of live prefixes in the families whose floor is in force.
@@ -110,25 +111,29 @@ func (s *Size) Lasting() Usual { return Usual{s.usual.all, s.usual.ipv6, s.floor
 
 func (s *Size) fade(elapsed time.Duration) {
 	left := math.Exp2(-float64(elapsed) / float64(halfLife))
-	s.usual = count{s.usual.all * left, s.usual.ipv6 * left}
+	s.usual = s.usual.times(left)
 }
 
 // see notes that so many prefixes were live for a time.
 func (s *Size) see(elapsed time.Duration, live count) {
-	if s.served == s.began {
-		s.lowest[0] = live
-	}
-	s.lowest[0] = least(s.lowest[0], live)
 	s.served += elapsed
-	if s.served-s.began < min(max(s.served/(2*spans), shortestSpan), longestSpan) {
+	s.present.all += live.all * elapsed.Seconds()
+	s.present.ipv6 += live.ipv6 * elapsed.Seconds()
+	length := s.served - s.began
+	if length < min(max(s.served/(2*spans), shortestSpan), longestSpan) {
 		return
 	}
-	for _, lowest := range s.lowest {
-		live = least(live, lowest)
+	copy(s.means[1:], s.means[:])
+	s.means[0] = s.present.times(1 / length.Seconds())
+	s.present, s.began = count{}, s.served
+
+	lasting := s.means[0]
+	for _, mean := range s.means {
+		lasting = least(lasting, mean)
 	}
-	s.usual = count{max(s.usual.all, live.all), max(s.usual.ipv6, live.ipv6)}
-	copy(s.lowest[1:], s.lowest[:])
-	s.began = s.served
+	s.usual = count{max(s.usual.all, lasting.all), max(s.usual.ipv6, lasting.ipv6)}
 }
+
+func (c count) times(factor float64) count { return count{c.all * factor, c.ipv6 * factor} }
 
 func least(a, b count) count { return count{min(a.all, b.all), min(a.ipv6, b.ipv6)} }

@@ -33,7 +33,7 @@ func (g *Gate) changeSeemsNear() bool {
 	case Filling:
 		return g.Meter.hopeful(required) && !g.Meter.bearsOut(required)
 	case Serving:
-		return g.Meter.doubtful()
+		return g.Meter.doubtful(required)
 	default:
 		return false
 	}

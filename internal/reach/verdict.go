@@ -6,18 +6,22 @@ import (
 )
 
 const (
-	// Tries are a proof if they meet the requirement, and a network that has only
-	// nearMiss of it would answer so well less often than once in proofOdds.
+	// Tries prove that there are enough if they meet the requirement, and a network with
+	// only nearMiss of it would answer so well less often than once in proofOdds.
 	nearMiss  = 15.0 / 16
-	proofOdds = 1000
-	// A proof holds until the answers fall allowance behind what the requirement would bring.
-	// That is 0.7% of the draws of 5 minutes, and so 0.1 points of the attackers' share. By luck
-	// alone, a node that has lost an eighth of its network falls so far behind once in years.
-	allowance = 44
-	// A proof is in doubt once this much of that is used.
-	doubtfulShortfall = allowance / 4
-	// A proof may be near if the tries of hopefulTicks meet the requirement.
-	hopefulTicks = 24
+	proofOdds = 1e3
+	// They disprove it if they do not, and a network with bearable of it would answer so badly less
+	// often than once in disproofOdds. The loss of an eighth leaves 1.09, and must stop
+	// none of 50,000 nodes that each test four times a second.
+	bearable     = 1.08
+	disproofOdds = 1e9
+	// A proof also lapses when the draws fall allowance answers behind the requirement. That is
+	// 0.8% of the draws of 5 minutes, and so a tenth of a point on the attackers' share.
+	allowance = 48
+	// Luck seldom takes a network with a bearable loss past ordinaryShortfall.
+	ordinaryShortfall = 6
+	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
+	recentTicks = 12
 )
 
 // verdict is what the tries have last shown.
@@ -29,49 +33,65 @@ const (
 	tooFew
 )
 
-// ages are those from which tries are summed for a proof. Open tries can only gain
+// proofAges are those from which tries are summed for a proof. Open tries can only gain
 // answers, so they may prove enough already. But on a slow link they would hide a proof.
-var ages = [...]int64{1, patience}
+var proofAges = [...]int64{usualAnswer, patience}
 
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// judge revises the verdict and the estimate.
+// judge revises the verdict and the estimate. The shortest run of recent tries
+// that is strong enough decides, so that a deep cut or a heal shows in seconds.
 func (m *Meter) judge(now time.Duration, required float64) {
 	m.moveTo(now)
 	needed := threshold(required)
 	m.settle(needed)
-	tooSmall := m.population > 0 && m.population < needed
-	behind := m.ofAll
-	if m.ofDraws.answers > behind.answers {
-		behind = m.ofDraws
-	}
-	if m.verdict != tooFew && (tooSmall || behind.answers > allowance) {
+	switch {
+	case m.population > 0 && m.population < needed:
 		m.verdict = tooFew
-		m.countFrom(behind.since)
-	}
-	if m.verdict != enough && !tooSmall {
+	case m.verdict == enough:
+		m.seekDisproof(needed)
+	case m.verdict == tooFew:
+		m.seekProof(needed)
+	default:
+		m.seekDisproof(needed)
 		m.seekProof(needed)
 	}
 	m.estimate()
 }
 
-// seekProof takes the shortest run of recent tries that is a proof, so that a heal shows in seconds.
 func (m *Meter) seekProof(needed float64) {
-	for _, age := range ages {
+	for _, age := range proofAges {
 		for first, run := range m.runs(age) {
 			if run.proves(needed) {
-				m.verdict = enough
-				m.countFrom(first)
+				m.decide(enough, first)
 				return
 			}
 		}
 	}
 }
 
+func (m *Meter) seekDisproof(needed float64) {
+	for first, run := range m.runs(patience) {
+		if run.disproves(needed) {
+			m.decide(tooFew, first)
+			return
+		}
+	}
+	if m.shortfall > allowance {
+		m.decide(tooFew, m.shortSince)
+	}
+}
+
+// decide sets the verdict, and leaves out the tries from before those that showed it.
+func (m *Meter) decide(v verdict, first int64) {
+	m.verdict, m.oldest = v, first
+	m.shortfall, m.shortSince = 0, max(first, m.settled+1)
+}
+
 // bearsOut reports whether all the tries since the last discard, taken together, are a proof.
 func (m *Meter) bearsOut(required float64) bool {
-	for _, age := range ages {
+	for _, age := range proofAges {
 		if m.latest(age, history).proves(threshold(required)) {
 			return true
 		}
@@ -79,75 +99,67 @@ func (m *Meter) bearsOut(required float64) bool {
 	return false
 }
 
-// hopeful reports whether the latest tries meet the requirement, proof or not.
+// hopeful reports whether the recent tries meet the requirement, proof or not.
 func (m *Meter) hopeful(required float64) bool {
-	for _, age := range ages {
-		if m.latest(age, hopefulTicks).live() >= threshold(required) {
+	for _, age := range proofAges {
+		if m.latest(age, recentTicks).live() >= threshold(required) {
 			return true
 		}
 	}
 	return false
 }
 
-// doubtful reports whether the answers have begun to fall behind.
-func (m *Meter) doubtful() bool { return m.ofAll.answers > doubtfulShortfall }
+// doubtful reports whether the draws have fallen behind, and the recent tries do not make up for it.
+func (m *Meter) doubtful(required float64) bool {
+	return m.shortfall > ordinaryShortfall && m.recent().live() < threshold(required)
+}
 
-// proves uses Chernoff's bound on luck. Unlike a count of standard errors, that also
-// holds for a handful of answers among many tries, as from a memory that is mostly dead.
+func (m *Meter) recent() tally { return m.latest(patience, recentTicks) }
+
 func (t tally) proves(needed float64) bool {
-	if t.tries == 0 || t.live() < needed {
-		return false
-	}
-	seen, lucky := t.share(), nearMiss*needed/t.population()
-	divergence := seen * math.Log(seen/lucky)
-	if seen < 1 {
-		divergence += (1 - seen) * math.Log((1-seen)/(1-lucky))
-	}
-	return float64(t.tries)*divergence >= math.Log(proofOdds)
+	return t.live() >= needed && t.surprise(nearMiss*needed) >= math.Log(proofOdds)
 }
 
-// shortfall is the most by which the answers have fallen behind, over any span that ends now
-// (Page's cumulative sum). No surplus is saved up, so a good past hides no cut.
-type shortfall struct {
-	answers float64
-	// since is the first tick of that span.
-	since int64
+func (t tally) disproves(needed float64) bool {
+	// A memory with little to spare would otherwise be expected never to miss.
+	halfOfSpare := (needed + t.population()) / 2
+	return t.live() < needed && t.surprise(min(bearable*needed, halfOfSpare)) >= math.Log(disproofOdds)
 }
 
-func (s *shortfall) add(tick int64, missing float64) {
-	s.answers += missing
-	if s.answers <= 0 {
-		*s = shortfall{since: tick + 1}
+// surprise is the logarithm of the odds against these tries, or any further out, if so many
+// prefixes were live. It is Chernoff's bound. Unlike a count of standard errors, that also
+// holds for a handful of answers among many tries, as from a memory that is mostly dead.
+func (t tally) surprise(live float64) float64 {
+	seen, expected := t.share(), live/t.population()
+	if expected >= 1 {
+		return math.Inf(1)
 	}
+	return float64(t.tries) * (divergence(seen, expected) + divergence(1-seen, 1-expected))
 }
 
-// settle adds the tries that have had their time to the shortfalls.
+// divergence is one outcome's term of the Kullback-Leibler divergence.
+func divergence(seen, expected float64) float64 {
+	if seen <= 0 {
+		return 0
+	}
+	return seen * math.Log(seen/expected)
+}
+
+// settle adds the draws that have had their time to the shortfall.
 func (m *Meter) settle(needed float64) {
 	for t := max(m.settled+1, m.first()); t <= m.newest-patience; t++ {
 		m.settled = t
-		r := m.at(t)
-		if r.tries == 0 {
-			continue
+		if r := m.at(t); r.draws > 0 {
+			due := float64(r.draws) * needed / r.population()
+			m.fallBehind(due - float64(r.drawsAnswered))
 		}
-		dueShare := needed / r.population()
-		m.ofAll.add(t, float64(r.tries)*(dueShare-r.share()))
-		m.ofDraws.add(t, float64(r.draws)*dueShare-float64(r.drawsAnswered))
 	}
 }
 
-// makeUp takes an answer that has come late off the shortfalls that lacked it.
-func (m *Meter) makeUp(try Try) {
-	if try.tick >= m.ofAll.since {
-		m.ofAll.add(m.settled, -1)
+// fallBehind keeps Page's cumulative sum. No surplus is saved up, so a good past hides no cut.
+func (m *Meter) fallBehind(answers float64) {
+	m.shortfall += answers
+	if m.shortfall <= 0 {
+		m.shortfall, m.shortSince = 0, m.settled+1
 	}
-	if try.draw && try.tick >= m.ofDraws.since {
-		m.ofDraws.add(m.settled, -1)
-	}
-}
-
-// countFrom leaves out the tries before a tick, and clears the shortfalls.
-func (m *Meter) countFrom(tick int64) {
-	m.oldest = tick
-	m.ofAll = shortfall{since: max(tick, m.settled+1)}
-	m.ofDraws = m.ofAll
 }

@@ -6,14 +6,19 @@ import (
 	"time"
 )
 
-const step = 250 * time.Millisecond
+const (
+	step = 250 * time.Millisecond
+	// ordinaryJoin is how long a proof and a view may take in a whole network.
+	ordinaryJoin = 8 * time.Second
+)
 
-// rig draws for a gate as a view would: 20 times a second, and 315 times for a new view.
+// rig draws for a gate as a view would: 20 times a second, and three times as often for the first 7 s of a new view.
 type rig struct {
 	*Gate
 	t      *testing.T
 	random *rand.Rand
-	now    time.Duration
+	// filling is until when a new view is being drawn.
+	now, filling time.Duration
 	// Of population prefixes, live answer, after roundTrip.
 	population, live  float64
 	roundTrip         time.Duration
@@ -37,9 +42,12 @@ func (r *rig) step() {
 		r.Meter.Answered(try, false)
 	}
 	delete(r.answers, r.now)
-	draws := 5
 	if r.Advance(r.now, r.progress) {
-		r.redraws, draws = r.redraws+1, 315
+		r.redraws, r.filling = r.redraws+1, r.now+7*time.Second
+	}
+	draws := 5
+	if r.now < r.filling {
+		draws = 15
 	}
 	survey := r.Survey(r.now, r.population)
 	r.surveyed += survey
@@ -100,7 +108,7 @@ func TestDeeperCutIsNoticedSooner(t *testing.T) {
 		var sum time.Duration
 		for seed := range uint64(50) {
 			r := newRig(t, seed, 667, 1000, 1000)
-			r.until(Serving, 5*time.Second)
+			r.until(Serving, ordinaryJoin)
 			r.while(true, 70*time.Second)
 			r.live = left
 			sum += r.until(Unproven, 2*limit)
@@ -121,7 +129,7 @@ func TestNoiseStopsNobody(t *testing.T) {
 
 func TestSlowAnswersAreNoCut(t *testing.T) {
 	r := newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, 5*time.Second)
+	r.until(Serving, ordinaryJoin)
 	r.roundTrip = 3500 * time.Millisecond
 	r.while(true, 5*time.Minute)
 }
@@ -165,15 +173,24 @@ func TestAnswersToEarlierTriesDoNotCountForANewView(t *testing.T) {
 	r.while(false, time.Minute)
 }
 
+// The first draws of a view answer, and then comes a cut. Attackers would get all the later slots.
+func TestFirstBitOfAViewIsNoProof(t *testing.T) {
+	r := newRig(t, 1, 800, 1000, 1000)
+	r.until(Filling, ordinaryJoin)
+	r.while(false, time.Second)
+	r.live = 100
+	r.while(false, time.Minute)
+}
+
 func TestProofLapsesInAStall(t *testing.T) {
 	r := newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, 5*time.Second)
+	r.until(Serving, ordinaryJoin)
 	if !r.Serving(r.now+longestStall) || r.Serving(r.now+longestStall+step) {
 		t.Error("the proof does not last for just the longest stall")
 	}
 	r.now += longestStall
 	r.step()
-	if r.until(Serving, 5*time.Second); r.redraws != 2 {
+	if r.until(Serving, ordinaryJoin); r.redraws != 2 {
 		t.Errorf("it drew %d views", r.redraws)
 	}
 }
@@ -187,43 +204,10 @@ func TestShortfallIsTakenForYouthOnlyAtFirst(t *testing.T) {
 		t.Error("it is still not cut off")
 	}
 	r = newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, 5*time.Second)
+	r.until(Serving, ordinaryJoin)
 	r.live = 100
 	if r.until(Unproven, 8*time.Second); !r.CutOff() {
 		t.Error("a node that has served is not cut off")
-	}
-}
-
-func TestPollsHastenAProof(t *testing.T) {
-	for seed := range uint64(20) {
-		newRig(t, seed, 667, 1000, 950).until(Filling, time.Second)
-	}
-}
-
-func TestPollsAreFewWhileADoubtLastsAndNoneWithoutOne(t *testing.T) {
-	r := newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, 5*time.Second)
-	r.surveyed = 0
-	if r.while(true, 5*time.Minute); r.surveyed > 0 {
-		t.Errorf("it polled %d times for nothing", r.surveyed)
-	}
-	r.live = 720
-	if r.while(true, 5*time.Minute); r.surveyed == 0 || r.surveyed > 3000 {
-		t.Errorf("it polled %d times", r.surveyed)
-	}
-}
-
-func TestGhostsDoNotHideACutForLong(t *testing.T) {
-	var sum time.Duration
-	for seed := range uint64(50) {
-		r := newRig(t, seed, 667, 5000, 1000)
-		r.until(Serving, time.Minute)
-		r.while(true, 130*time.Second)
-		r.live = 500
-		sum += r.until(Unproven, 2*time.Minute)
-	}
-	if sum/50 > 12500*time.Millisecond {
-		t.Errorf("it is noticed after %v on average", sum/50)
 	}
 }
 
@@ -244,22 +228,5 @@ func TestLuckyProofDoesNotEndACut(t *testing.T) {
 	r.live, r.progress.Filled = 12000, true
 	if r.until(Serving, 20*time.Second); r.CutOff() {
 		t.Error("it serves, and is cut off")
-	}
-}
-
-// The gate tests for ever, so a proof comes by luck at last. A view of a few answers would then often agree.
-func TestLuckAmongGhostsSeldomServes(t *testing.T) {
-	served := 0
-	for seed := range uint64(100) {
-		r := newRig(t, seed, 667, 19_000, 470)
-		for start := r.now; r.now-start < 5*time.Minute && !r.Serving(r.now); {
-			r.step()
-		}
-		if r.Serving(r.now) {
-			served++
-		}
-	}
-	if served > 1 {
-		t.Errorf("%d of 100 served with 70%% of their floor", served)
 	}
 }

@@ -9,7 +9,7 @@ const (
 	mostDilution  = 4
 	// Surveys come surveyGap apart. A node earns one in each surveyRefill and saves up to
 	// mostSurveys, which adds little to a network that is silent because it is overloaded.
-	surveyGap    = time.Second
+	surveyGap    = 750 * time.Millisecond
 	surveyRefill = 6 * time.Second
 	mostSurveys  = 12
 )

@@ -18,8 +18,6 @@ const (
 	// A proof also lapses when the draws fall allowance answers behind the requirement. That is
 	// 0.8% of the draws of 5 minutes, and so a tenth of a point on the attackers' share.
 	allowance = 48
-	// Luck seldom takes a network with a bearable loss past ordinaryShortfall.
-	ordinaryShortfall = 6
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
 )
@@ -90,9 +88,11 @@ func (m *Meter) decide(v verdict, first int64) {
 }
 
 // bearsOut reports whether all the tries since the last discard, taken together, are a proof.
+// They must span some seconds: a view is drawn bit by bit, and its first bit says little of the rest.
 func (m *Meter) bearsOut(required float64) bool {
 	for _, age := range proofAges {
-		if m.latest(age, history).proves(threshold(required)) {
+		spanned := m.newest - age - m.oldest
+		if spanned >= recentTicks && m.latest(age, history).proves(threshold(required)) {
 			return true
 		}
 	}
@@ -109,9 +109,9 @@ func (m *Meter) hopeful(required float64) bool {
 	return false
 }
 
-// doubtful reports whether the draws have fallen behind, and the recent tries do not make up for it.
+// doubtful reports whether they miss it, once settled, by more than is usual luck after a bearable loss.
 func (m *Meter) doubtful(required float64) bool {
-	return m.shortfall > ordinaryShortfall && m.recent().live() < threshold(required)
+	return m.recent().live() < nearMiss*threshold(required)
 }
 
 func (m *Meter) recent() tally { return m.latest(patience, recentTicks) }

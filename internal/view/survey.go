@@ -7,19 +7,18 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// Survey makes draws that only the meter hears of. A node that serves surveys by challenge,
-// as it draws. A first proof can do with pings, which cost neither end a signature,
-// since the draws of the new view must bear it out.
+// Survey makes draws that only the meter hears of. A first proof can do with pings, which cost
+// neither end a signature. The proof of the new view, and all that follows, takes challenges.
 func (v *View) Survey(count int) {
 	if count == 0 || v.pool.Len() == 0 {
 		return
 	}
 	ranking, kind := NewRanking(keyed.New(v.x.Random)), wire.Ping
-	if v.gate.Phase() == reach.Serving {
+	if v.gate.Phase() >= reach.Filling {
 		kind = wire.Challenge
 	}
 	for range count {
-		a := v.drawPrefix(&ranking)
+		a := v.drawPrefix(&ranking, v.gate.Meter.Survey(v.x.Now(), v.pool.Population()))
 		for _, host := range a.hosts[:a.count] {
 			v.x.Ask(exchange.Request{Kind: kind, To: host, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
 				if r != nil && r.Flags&wire.NotServing == 0 && !a.answered {

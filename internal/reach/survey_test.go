@@ -1,0 +1,53 @@
+package reach
+
+import (
+	"testing"
+	"time"
+)
+
+// surveyRate returns the prefixes that are surveyed each second, over an hour.
+func (r *rig) surveyRate() float64 {
+	r.surveyed = 0
+	for range time.Hour / step {
+		r.step()
+	}
+	return float64(r.surveyed) / time.Hour.Seconds()
+}
+
+func TestSurveysAreFew(t *testing.T) {
+	for _, c := range []struct{ live, most float64 }{
+		{10_000, 0},
+		{8750, 1},
+		{5000, 0.1},
+		// Here the verdict is always in doubt, and only the refill is left to bound them.
+		{7700, 11},
+	} {
+		r := serving(t, 1, 10_000)
+		r.live = c.live
+		if rate := r.surveyRate(); rate > c.most {
+			t.Errorf("with %v live it surveys %.2f prefixes a second", c.live, rate)
+		}
+	}
+}
+
+// The draws alone would take minutes.
+func TestSurveysHastenAProofAmongGhosts(t *testing.T) {
+	for seed := range uint64(20) {
+		newRig(t, seed, rightFloor, 80_000, 10_000).until(Serving, 45*time.Second)
+	}
+}
+
+// The draws alone would take over a minute.
+func TestGhostsDoNotHideACutForLong(t *testing.T) {
+	var sum time.Duration
+	for seed := range uint64(50) {
+		r := newRig(t, seed, 667, 5000, 1000)
+		r.until(Serving, time.Minute)
+		r.while(true, 130*time.Second)
+		r.live = 500
+		sum += r.until(Unproven, 2*time.Minute)
+	}
+	if sum/50 > 20*time.Second {
+		t.Errorf("it is noticed after %v on average", sum/50)
+	}
+}

@@ -27,7 +27,7 @@ func TestNodeThatStartsJustBeforeASplitRefusesOnItsSmallSide(t *testing.T) {
 	})
 }
 
-// A floor that is half of what it should be is covered by the size that the node has seen.
+// These floors are stale: two thirds of the network, and a third. The size that the node has seen covers the second.
 func inEachFloor(t *testing.T, test func(s *siege)) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		for _, stale := range []int{1, 2} {
@@ -59,10 +59,101 @@ func TestAbruptCutIsRefusedAndHeals(t *testing.T) {
 	})
 }
 
+// newRightSiege is a siege whose victim has the floor that the census suggests.
+func newRightSiege(t *testing.T, prefixes int, seed uint64) *siege {
+	s := newSiege(t, prefixes, seed)
+	s.floor = RightFloor(prefixes)
+	return s
+}
+
+// windows keeps what a usual client got at each step.
+type windows []share
+
+// watch records every round from now on.
+func (s *siege) watch() *windows {
+	w := new(windows)
+	s.each = func() {
+		var got share
+		got.add(s.victim.sample(), s.isHostile)
+		*w = append(*w, got)
+	}
+	return w
+}
+
+// idle runs for a time, and takes no round of its own.
+func (s *siege) idle(duration time.Duration) {
+	for range duration / Step {
+		s.step()
+	}
+}
+
+// wantFair checks every 5 minutes that end in the record. A window with under
+// half of its samples gets two standard errors more, as one draw gives four samples.
+func (w *windows) wantFair(t *testing.T) {
+	t.Helper()
+	const steps = int(5 * time.Minute / Step)
+	var sum share
+	for i, got := range *w {
+		sum = share{sum.hostile + got.hostile, sum.all + got.all}
+		if i >= steps {
+			old := (*w)[i-steps]
+			sum = share{sum.hostile - old.hostile, sum.all - old.all}
+		}
+		limit := 15.0
+		if sum.all < 20*steps/2 {
+			limit += 2 * 100 * math.Sqrt(0.15*0.85*4/float64(sum.all))
+		}
+		if i >= steps-1 && sum.all > 0 && sum.percent() > limit {
+			t.Fatalf("%.1f%% of the %d samples before %v are hostile", sum.percent(), sum.all, time.Duration(i)*Step)
+		}
+	}
+}
+
+func TestNoWindowIsUnfairInACutOfAnyDepth(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for _, percent := range []int{15, 18, 20, 22, 25, 30, 33, 50} {
+			for _, newcomer := range []bool{false, true} {
+				t.Run(fmt.Sprint(percent, newcomer), func(t *testing.T) {
+					s := newRightSiege(t, prefixes, uint64(percent))
+					s.tellEveryLie()
+					if newcomer {
+						s.join(Config{})
+					} else {
+						s.settle(Config{})
+					}
+					record := s.watch()
+					s.blocked = prefixes * percent / 100
+					s.idle(6 * time.Minute)
+					record.wantFair(t)
+				})
+			}
+		}
+	})
+}
+
 func TestSlowEclipseIsRefused(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		s := newRightSiege(t, prefixes, 1)
+		s.tellEveryLie()
+		s.settle(Config{})
+		record := s.watch()
+		for percent := 10; percent <= 35; percent++ {
+			s.blocked = prefixes * percent / 100
+			if percent > 28 {
+				s.passWhile(false, time.Minute)
+			} else {
+				s.idle(time.Minute)
+			}
+			s.wantReach(1 - float64(percent)/100)
+		}
+		record.wantFair(t)
+	})
+}
+
+// The usual size is only a backstop: the node stops once attackers are due 15% on average.
+func TestSlowEclipseIsRefusedUnderAStaleFloor(t *testing.T) {
 	inEachFloor(t, func(s *siege) {
-		// Due counts what attackers are due while the node serves. Near the floor the luck
-		// of a few minutes' draws would hide whether that is over 15%.
+		// Due counts what attackers are due while the node serves.
 		var due, got share
 		s.each = func() {
 			if peers := s.victim.sample(); peers != nil {
@@ -75,15 +166,65 @@ func TestSlowEclipseIsRefused(t *testing.T) {
 			if hidden > 0.42 {
 				s.passWhile(false, time.Minute)
 			} else {
-				for range time.Minute / Step {
-					s.step()
-				}
+				s.idle(time.Minute)
 			}
 			s.wantReach(1 - hidden)
 		}
 		due.wantAtMost(s.t, 15)
 		got.wantAtMost(s.t, due.percent()+1.5)
 	})
+}
+
+func TestBearableLossStopsNobody(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for name, lose := range map[string]func(*siege){
+			"an eighth leaves": func(s *siege) { s.blocked = prefixes / 8 },
+			"attackers go silent": func(s *siege) {
+				s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+			},
+		} {
+			for seed := range uint64(3) {
+				t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+					s := newRightSiege(t, prefixes, seed)
+					s.loss = 0.19
+					s.tellEveryLie()
+					s.settle(Config{})
+					lose(s)
+					s.passWhile(true, 5*time.Minute)
+					s.restart(time.Second, 0)
+					s.passUntil(true, time.Minute)
+					s.join(Config{})
+					s.passUntil(true, time.Minute)
+				})
+			}
+		}
+	})
+}
+
+// A survey that gave up sooner than a draw would find a cut on a lossy link.
+func TestSurveyIsSentAsOftenAsADraw(t *testing.T) {
+	t.Parallel()
+	s := newRightSiege(t, 2000, 1)
+	s.hostile = 0
+	s.settle(Config{})
+	s.blocked = s.prefixes
+	sent := map[wire.Nonce]int{}
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Ping {
+			sent[p.Nonce]++
+		}
+	}
+	s.passUntil(false, notice)
+	s.victim.x.Begin(s.now, s.victim)
+	s.victim.view.Survey(100)
+	s.pass(6 * time.Second)
+	thorough := 0
+	for _, times := range sent {
+		thorough += times / 4
+	}
+	if thorough < 90 {
+		t.Errorf("%d of %d pings were sent four times", thorough, len(sent))
+	}
 }
 
 // Each cut leaves over two thirds of what the one before did.
@@ -141,7 +282,7 @@ func TestPoorLinkIsNotACut(t *testing.T) {
 	}
 }
 
-// A fifth of the network leaves, and a tenth of the packets are lost each way.
+// A fifth of the network leaves, which a floor of two thirds bears, and a tenth of the packets are lost each way.
 func TestMassExitOnALossyLinkIsNotACut(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		for seed := range uint64(4) {

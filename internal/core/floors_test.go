@@ -11,7 +11,7 @@ import (
 func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		left := prefixes * 55 / 100
-		floor := 2 * left / 3
+		floor := RightFloor(left)
 		for name, lower := range map[string]func(*siege){
 			"restart":   func(s *siege) { s.restart(time.Second, floor) },
 			"SetFloors": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: floor}) },
@@ -21,7 +21,7 @@ func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
 			},
 		} {
 			t.Run(name, func(t *testing.T) {
-				s := newSiege(t, prefixes, 1)
+				s := newRightSiege(t, prefixes, 1)
 				s.hostile = left / 10
 				s.tellEveryLie()
 				s.settle(Config{})

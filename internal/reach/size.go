@@ -51,8 +51,10 @@ type Size struct {
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	// A size that was saved without its floors is kept.
 	s := Size{floors: cmp.Or(saved.Floors, floors), share: share}
+	s.served = max(saved.Served, 0)
+	s.began = s.served
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
-		s.usual.all, s.served, s.began = saved.All, max(saved.Served, 0), max(saved.Served, 0)
+		s.usual.all = saved.All
 		if saved.IPv6 > 0 {
 			s.usual.ipv6 = min(saved.IPv6, saved.All)
 		}
@@ -65,9 +67,12 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. New floors are the network's latest word on its size, so any
 // change starts the usual size afresh. A higher floor does too: a node that has missed
 // a file may go from a very old floor straight to the one that accepts a loss.
+//
+// The time served is kept. All nodes get a new file at about the same time, and if all then
+// judged by their first minute, a short visit would halt the network.
 func (s *Size) SetFloors(f Floors) {
 	if f != s.floors {
-		s.Reset()
+		s.usual, s.means, s.present, s.began = count{}, [spans]count{}, count{}, s.served
 	}
 	s.floors = f
 }

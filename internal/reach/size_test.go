@@ -69,6 +69,20 @@ func TestAnyChangedFloorStartsTheUsualSizeAfresh(t *testing.T) {
 	}
 }
 
+func TestVisitJustAfterANewFloorIsNotLasting(t *testing.T) {
+	running := settled(Floors{All: 900})
+	running.SetFloors(Floors{All: 960})
+	restarted := NewSize(Floors{All: 960}, usualShare, running.Lasting(), 0)
+	for _, s := range []*Size{running, &restarted} {
+		s.watch(20*time.Minute, 2400)
+		s.watch(time.Hour, 1200)
+		wantRequired(t, s, "after the visit", 960, 960)
+		if usual := s.Usual(); usual < 1190 {
+			t.Errorf("its usual size is %.0f", usual)
+		}
+	}
+}
+
 func TestSizeSavedWithoutItsFloorsIsKept(t *testing.T) {
 	s := NewSize(Floors{All: 100}, usualShare, Usual{All: 1200}, 0)
 	wantRequired(t, &s, "after an upgrade", 799, 801)

@@ -81,9 +81,6 @@ func TestSecondNodeAmongDaemons(t *testing.T) {
 		wanted["an answer from "+d.Name] = func(e event) bool { return e.Peer == d.Name && e.ID == s.ID }
 		wanted[d.Name+" in plain gossip"] = func(e event) bool { return e.Buckets == 0 && slices.Contains(e.Plain, d.Name) }
 		wanted[d.Name+" in a packed part"] = func(e event) bool { return slices.Contains(e.Packed, d.Name) }
-		wanted[d.Name+" in a slice of some buckets"] = func(e event) bool {
-			return e.Buckets > 0 && e.Buckets < 256 && slices.Contains(slices.Concat(e.Packed, e.Plain), d.Name)
-		}
 	}
 	wanted["an answer with a path of two hashes"] = func(e event) bool { return e.Path >= 2 }
 	rig.Await(t, started.Add(rig.Exposure), func() (missing error) {

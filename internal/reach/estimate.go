@@ -26,7 +26,7 @@ func (m *Meter) estimate() {
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
 	}
-	if open.tries >= fewestTries && open.live() > m.live {
+	if open.tries >= leastTries && open.live() > m.live {
 		m.adopt(open)
 	}
 }

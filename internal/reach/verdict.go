@@ -38,7 +38,7 @@ var proofAges = [...]int64{usualAnswer, patience}
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// judge revises the verdict and the estimate. The shortest run of recent tries
+// judge revises the verdict. The shortest run of recent tries
 // that is strong enough decides, so that a deep cut or a heal shows in seconds.
 func (m *Meter) judge(now time.Duration, required float64) {
 	m.moveTo(now)
@@ -55,7 +55,6 @@ func (m *Meter) judge(now time.Duration, required float64) {
 		m.seekDisproof(needed)
 		m.seekProof(needed)
 	}
-	m.estimate()
 }
 
 func (m *Meter) seekProof(needed float64) {

@@ -5,13 +5,13 @@ import "time"
 const (
 	// A survey is large enough to bring surveyAnswers from a network that just meets the
 	// requirement, if the memory holds at most mostDilution times that many prefixes.
-	surveyAnswers = 50
-	mostDilution  = 6
+	surveyAnswers = 80
+	mostDilution  = 5
 	// Surveys come surveyGap apart. A node earns one in each surveyRefill and saves up to
 	// mostSurveys, which adds little to a network that is silent because it is overloaded.
 	surveyGap    = 750 * time.Millisecond
-	surveyRefill = 6 * time.Second
-	mostSurveys  = 12
+	surveyRefill = 10 * time.Second
+	mostSurveys  = 10
 )
 
 // Survey returns how many extra prefixes to try now, from a memory of this size. It asks for

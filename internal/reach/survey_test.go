@@ -37,6 +37,17 @@ func TestSurveysHastenAProofAmongGhosts(t *testing.T) {
 	}
 }
 
+func TestLongWaitForAProofDoesNotSlowARefusal(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, rightFloor, 20_000, 7300)
+		r.while(false, 3*time.Minute)
+		r.live = 10_000
+		r.until(Serving, time.Minute)
+		r.live = 5000
+		r.until(Unproven, 14*time.Second)
+	}
+}
+
 // The draws alone would take over a minute.
 func TestGhostsDoNotHideACutForLong(t *testing.T) {
 	var sum time.Duration

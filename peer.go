@@ -47,7 +47,8 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 
 // ParseID is the inverse of ID.String.
 func ParseID(text string) (ID, error) {
-	b, err := hex.DecodeString(text)
+	var id ID
+	b, err := hex.AppendDecode(id[:0], []byte(text))
 	if err != nil || len(b) != len(ID{}) {
 		return ID{}, fmt.Errorf("node ID %q: want %d hexadecimal digits", text, 2*len(ID{}))
 	}

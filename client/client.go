@@ -106,7 +106,7 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 		}
 		round, err := apiconv.DecodeRound(reply)
 		if err != nil || c.admit(round, asked) {
-			return round, err
+			return apiconv.RestoreRepeats(round, request.Count), err
 		}
 	}
 	return peersample.Round{}, ErrExpired

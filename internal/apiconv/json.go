@@ -5,6 +5,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
 // JSON is a Connect codec, named by its value. Unlike Connect's own it writes
@@ -20,6 +22,9 @@ func (j JSON) Marshal(message any) ([]byte, error) { return j.MarshalAppend(nil,
 
 // MarshalAppend lets Connect reuse its buffers.
 func (JSON) MarshalAppend(b []byte, message any) ([]byte, error) {
+	if round, ok := message.(*pb.SampleResponse); ok {
+		return appendRoundJSON(b, round), nil
+	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, message.(proto.Message))
 }
 

@@ -26,7 +26,7 @@ type Encoder struct {
 	dueAt  timestamppb.Timestamp
 	result pb.StreamRoundsResponse_Round
 	reply  pb.SampleResponse
-	peers  []*peerMessage
+	peers  []peerMessage
 	text   []byte
 }
 
@@ -43,18 +43,16 @@ func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 	if round.Partial {
 		m.Partial = new(true)
 	}
-	used := 0
+	// Messages that have been handed out stay good if this must grow.
+	e.peers = slices.Grow(e.peers[:0], round.Distinct)
 	for i := range round.Peers {
 		// A large round repeats its peers in order, and the repeats share a message.
 		if earlier := i - round.Distinct; earlier >= 0 && earlier < i && round.Peers[earlier] == round.Peers[i] {
 			m.Peers[i] = m.Peers[earlier]
 			continue
 		}
-		if used == len(e.peers) {
-			e.peers = append(e.peers, new(peerMessage))
-		}
-		m.Peers[i] = e.peer(e.peers[used], &round.Peers[i], !round.DueAt.IsZero())
-		used++
+		e.peers = append(e.peers, peerMessage{})
+		m.Peers[i] = e.peer(&e.peers[len(e.peers)-1], &round.Peers[i], !round.DueAt.IsZero())
 	}
 	return m
 }
@@ -76,7 +74,7 @@ func (e *Encoder) peer(m *peerMessage, p *peersample.Peer, streamed bool) *pb.Pe
 	e.text = hex.AppendEncode(b, p.ServiceKey.Bytes())
 	text := string(e.text)
 
-	*m = peerMessage{serviceAddress: text[prefix:service], serviceKey: text[service:]}
+	m.serviceAddress, m.serviceKey = text[prefix:service], text[service:]
 	m.Id, m.Address, m.Prefix, m.AgeMs = text[:id], text[id:address], text[address:prefix], uint32(p.Age.Milliseconds())
 	m.ExpiresAt = setTime(&m.expiresAt, p.ExpiresAt)
 	if streamed {

@@ -71,7 +71,7 @@ type fakeClient struct {
 
 func (f *fakeNode) newClient() sampler { return &fakeClient{fakeNode: f} }
 
-func (c *fakeClient) SampleRound(request peersample.Request) (peersample.Round, error) {
+func (c *fakeClient) SampleInto(_ []peersample.Peer, request peersample.Request) (peersample.Round, error) {
 	round, err := c.draw(request)
 	for i := range round.Peers {
 		round.Peers[i].Age = time.Duration(c.dealt.Load()%1000) * time.Millisecond

@@ -7,11 +7,28 @@ import (
 	"sync"
 
 	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/apiconv"
 )
 
 // sampler is the part of a *peersample.Client that the API serves.
 type sampler interface {
-	SampleRound(peersample.Request) (peersample.Round, error)
+	SampleInto([]peersample.Peer, peersample.Request) (peersample.Round, error)
+}
+
+// peerBuffers spare the collector a large round's peers, which live only until they are encoded.
+var peerBuffers = sync.Pool{New: func() any { return new([]peersample.Peer) }}
+
+// sample draws a round, and returns its message.
+func sample(from sampler, request *pb.SampleRequest) (*pb.SampleResponse, error) {
+	buffer := peerBuffers.Get().(*[]peersample.Peer)
+	defer peerBuffers.Put(buffer)
+	round, err := from.SampleInto(*buffer, apiconv.DecodeRequest(request))
+	if err != nil {
+		return nil, err
+	}
+	*buffer = round.Peers
+	return apiconv.EncodeRound(apiconv.AsAsked(round, request)), nil
 }
 
 // samplers gives each connection that calls Sample a sampler of its own, so that

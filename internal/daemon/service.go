@@ -51,9 +51,7 @@ func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (reply *pb.Sa
 		return nil, apiconv.EncodeError(err)
 	}
 	if ended := buildRound(ctx, request.Count, func() {
-		var round peersample.Round
-		round, err = s.samplers.of(ctx).SampleRound(request)
-		reply = apiconv.EncodeRound(round)
+		reply, err = sample(s.samplers.of(ctx), m)
 	}); ended != nil {
 		return nil, whyEnded(ctx)
 	}

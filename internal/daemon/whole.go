@@ -40,12 +40,18 @@ func (w *heldWriter) Write(p []byte) (int, error) {
 	if w.err != nil {
 		return 0, w.err
 	}
+	// A large write that fills half of its buffer pins about as much as a copy would.
+	if len(p) > keptBytes && 2*len(p) >= cap(p) {
+		w.release()
+		return w.ResponseWriter.Write(p)
+	}
 	w.held = append(w.held, p...)
 	return len(p), nil
 }
 
 func (w *heldWriter) Flush() {
-	if w.release(); w.err == nil {
+	w.release()
+	if w.err == nil {
 		w.err = http.NewResponseController(w.ResponseWriter).Flush()
 	}
 }
@@ -53,7 +59,8 @@ func (w *heldWriter) Flush() {
 func (w *heldWriter) release() {
 	if len(w.held) > 0 {
 		_, w.err = w.ResponseWriter.Write(w.held)
-		if w.held = w.held[:0]; cap(w.held) > keptBytes {
+		w.held = w.held[:0]
+		if cap(w.held) > keptBytes {
 			w.held = nil
 		}
 	}

@@ -82,7 +82,10 @@ type SampleRequest struct {
 	// Accept samples from a node that is cut off. They may be unfair.
 	AllowPartial bool `protobuf:"varint,2,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// Refuse a round with fewer distinct prefixes than this.
-	MinDistinct   int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
+	MinDistinct int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
+	// Send each peer once, even if that is fewer than count. The whole round goes
+	// through them again and again, in order.
+	OmitRepeats   bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +139,13 @@ func (x *SampleRequest) GetMinDistinct() int32 {
 		return x.MinDistinct
 	}
 	return 0
+}
+
+func (x *SampleRequest) GetOmitRepeats() bool {
+	if x != nil {
+		return x.OmitRepeats
+	}
+	return false
 }
 
 // One round.
@@ -2922,11 +2932,12 @@ var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
 
 const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"m\n" +
+	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x01\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
-	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\"\x98\x01\n" +
+	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
+	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\"\x98\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +

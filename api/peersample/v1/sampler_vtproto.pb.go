@@ -50,6 +50,16 @@ func (m *SampleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitRepeats {
+		i--
+		if m.OmitRepeats {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MinDistinct != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinDistinct))
 		i--
@@ -2619,6 +2629,9 @@ func (m *SampleRequest) SizeVT() (n int) {
 	}
 	if m.MinDistinct != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinDistinct))
+	}
+	if m.OmitRepeats {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n

@@ -60,6 +60,8 @@ type Army struct {
 	lies  []lie
 	stock [][]byte
 	tour  []stop
+	// forgery is nil unless the run publishes files.
+	forgery []byte
 }
 
 // New prepares the attack of a plan on the network of that name.
@@ -73,6 +75,7 @@ func New(p *plan.Plan, network string, scheme sign.Scheme) *Army {
 	a.planTour()
 	a.lies = a.chooseLies()
 	a.stockUp()
+	a.forgery = a.forgeFile(network)
 	return a
 }
 

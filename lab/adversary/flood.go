@@ -57,6 +57,7 @@ func (g *Agent) Step(now time.Duration, honest uint64, out Outbox) {
 	}
 	g.owed = max(0, g.owed-float64(due))
 	g.flood(due, out)
+	g.offerFiles(now, elapsed, out)
 	g.challenge(g.random.round(g.challengeRate*elapsed), !g.natted, out)
 	g.challenge(g.random.round(g.flatteryRate*elapsed), false, out)
 }

@@ -32,6 +32,8 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 		}
 	case wire.Pull:
 		g.gossip(now, fake, victim, &p, &reply, out)
+	case wire.Fetch:
+		g.givePiece(now, fake, victim, &p, out)
 	case wire.Cookie:
 		if p.Nonce[0] == purposeCookie {
 			g.enlist(now, fake, victim, p.Cookie, out)
@@ -70,6 +72,7 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	if g.isBait(fake) {
 		reply.Flags = wire.NotServing
 	}
+	reply.Flags |= g.fileFlags(now)
 	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {

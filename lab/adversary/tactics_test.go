@@ -248,7 +248,8 @@ func TestMixedScenariosUseEveryTactic(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, tactic := range scenario.Tactics() {
-			if !s.Attack.Uses(tactic) && !slices.Contains(alone, tactic) {
+			// FalseSerials acts only in a run that publishes a file.
+			if !s.Attack.Uses(tactic) && !slices.Contains(alone, tactic) && tactic != scenario.FalseSerials {
 				t.Errorf("%s leaves out %s", name, tactic)
 			}
 		}

@@ -88,7 +88,7 @@ func stagger(f scenario.Fault, k, n int) time.Duration {
 
 // pick returns the lineages that a fault strikes, in the order of striking.
 func (b *builder) pick(f scenario.Fault) []int {
-	if f.Kind == scenario.Join || f.Kind == scenario.Floor {
+	if f.Kind == scenario.Join || f.Kind == scenario.Floor || f.Kind == scenario.Publish {
 		return nil
 	}
 	units := b.units(f)

@@ -38,7 +38,7 @@ func (b *builder) setFloors() error {
 	b.Floors.set(0, floor(b.s.Node.Floor))
 	byTime := func(x, y scenario.Fault) int { return cmp.Compare(x.At.Duration, y.At.Duration) }
 	for _, f := range slices.SortedStableFunc(slices.Values(b.s.Faults), byTime) {
-		if f.Kind == scenario.Floor {
+		if f.Kind == scenario.Floor || f.Kind == scenario.Publish {
 			b.Floors.set(f.At.Duration, floor(f.Floor))
 		}
 	}

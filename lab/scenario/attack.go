@@ -43,6 +43,7 @@ const (
 	CannonPump   Tactic = "cannon-pump"   // the same with one third party
 	Revolve      Tactic = "revolve"       // be forgotten while seated, and return as a newcomer
 	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer in turn, late in its first minute
+	FalseSerials Tactic = "false-serials" // claim and offer network files that are forged, junk or never come
 )
 
 // Tactics returns every tactic.
@@ -50,7 +51,7 @@ func Tactics() []Tactic {
 	return []Tactic{
 		Ghosts, Ghosts6, Poison, AimedPoison, Cannon, FalseReady, NeverReady,
 		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours, Flatter,
-		GhostPump, PoisonPump, CannonPump, Revolve, Sulk,
+		GhostPump, PoisonPump, CannonPump, Revolve, Sulk, FalseSerials,
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 	Slow      Kind = "slow"       // add Delay to their honest packets, each way
 	Hide      Kind = "hide"       // cut them off from the share Hidden of the honest prefixes
 	Floor     Kind = "floor"      // give every node the floor Floor
+	Publish   Kind = "publish"    // give one node a signed file with the floor Floor
 )
 
 // Unit says what a fault picks.
@@ -78,15 +79,16 @@ type Fault struct {
 	Repeat int      `toml:"repeat"`
 	Every  Duration `toml:"every"`
 
-	Disk   Disk     `toml:"disk"`    // Kill; the default is good
-	Step   Duration `toml:"step"`    // ClockStep; may be negative
-	CPU    float64  `toml:"cpu"`     // Starve
-	OneWay bool     `toml:"one_way"` // Split: the picked still hear the others
-	Loss   float64  `toml:"loss"`    // Loss
-	Delay  Duration `toml:"delay"`   // Slow
-	Hidden float64  `toml:"hidden"`  // Hide
-	More   float64  `toml:"more"`    // Hide: what each later strike adds to Hidden
-	Floor  float64  `toml:"floor"`   // Floor: as Node.Floor
+	Disk    Disk     `toml:"disk"`     // Kill; the default is good
+	Step    Duration `toml:"step"`     // ClockStep; may be negative
+	CPU     float64  `toml:"cpu"`      // Starve
+	OneWay  bool     `toml:"one_way"`  // Split: the picked still hear the others
+	Loss    float64  `toml:"loss"`     // Loss
+	Delay   Duration `toml:"delay"`    // Slow
+	Hidden  float64  `toml:"hidden"`   // Hide
+	More    float64  `toml:"more"`     // Hide: what each later strike adds to Hidden
+	Floor   float64  `toml:"floor"`    // Floor, Publish: as Node.Floor
+	NewKeys bool     `toml:"new_keys"` // Publish: the file names other publishers
 }
 
 // Unit returns Pick, or its default.
@@ -113,7 +115,7 @@ func (f Fault) end() time.Duration {
 
 func (f Fault) validate(run time.Duration) error {
 	if err := errors.Join(
-		oneOf("kind", f.Kind, Kill, Pause, ClockStep, Move, Join, Starve, Split, Isolate, Loss, Slow, Hide, Floor),
+		oneOf("kind", f.Kind, Kill, Pause, ClockStep, Move, Join, Starve, Split, Isolate, Loss, Slow, Hide, Floor, Publish),
 		oneOf("pick", f.Unit(), Nodes, Prefixes, Seeds),
 		within("share", f.Share, 0, 1),
 		within("count", f.Count, 0, MaxNodes),
@@ -197,7 +199,8 @@ func (f Fault) validateKeys() error {
 		{"delay", f.Delay.Duration != 0, true, []Kind{Slow}},
 		{"hidden", f.Hidden != 0, true, []Kind{Hide}},
 		{"more", f.More != 0, false, []Kind{Hide}},
-		{"floor", f.Floor != 0, true, []Kind{Floor}},
+		{"floor", f.Floor != 0, true, []Kind{Floor, Publish}},
+		{"new_keys", f.NewKeys, false, []Kind{Publish}},
 	} {
 		applies := slices.Contains(key.kinds, f.Kind)
 		if key.set && !applies {

@@ -154,8 +154,14 @@ func (s *Scenario) Validate() error {
 	if p := s.Population; s.Layout != nil && (p.Prefixes > 0 || p.IPv6 > 0 || p.Crowd > 0 || p.Neighbours > 0) {
 		errs = append(errs, errors.New("a layout fixes the addresses, so population.prefixes, ipv6, crowd and neighbours cannot be set with it"))
 	}
-	if s.ASMap != "" && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == Floor }) {
+	if s.ASMap != "" && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == Floor || f.Kind == Publish }) {
 		errs = append(errs, errors.New(`under an AS map a new floor regroups the prefixes, which the judge cannot follow; drop asmap or the "floor" fault`))
+	}
+	has := func(kind Kind) bool {
+		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == kind })
+	}
+	if has(Floor) && has(Publish) {
+		errs = append(errs, errors.New(`the faults "floor" and "publish" exclude each other`))
 	}
 	if len(s.Faults) > MaxFaults {
 		errs = append(errs, fmt.Errorf("%d faults; the limit is %d (use repeat and every)", len(s.Faults), MaxFaults))

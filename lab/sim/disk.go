@@ -17,6 +17,8 @@ type disk struct {
 	// full makes every save fail, until the next start.
 	full        bool
 	first, last *file
+	// files are the signed network files.
+	files [][]byte
 }
 
 // file is a snapshot, packed so that every node of a large run can have one.

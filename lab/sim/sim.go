@@ -39,6 +39,9 @@ type Options struct {
 	Workers int
 	// TraceDir, if set, receives trace*.jsonl.
 	TraceDir string
+	// TookFile, if set, hears which serial a node holds, at each start and change. Calls for
+	// different nodes may overlap.
+	TookFile func(node int, at time.Duration, serial int)
 	// Progress, if set, is called after each virtual second.
 	Progress func(now time.Duration)
 }
@@ -49,6 +52,7 @@ type simulation struct {
 	judge   *check.Judge
 	army    *adversary.Army
 	sampler Sampler
+	files   files
 
 	// stations is sorted by group.
 	stations []station
@@ -78,6 +82,11 @@ func Run(ctx context.Context, p *plan.Plan, world *check.World, o Options) (*che
 	s := &simulation{plan: p, judge: check.New(world), army: adversary.New(p, networkName, standIn{}), sampler: o.Sampler}
 	if s.sampler == nil {
 		s.sampler = func(config core.Config, now core.Instant) Node { return core.New(config, now) }
+	}
+	var err error
+	s.files, err = newFiles(p, o)
+	if err != nil {
+		return nil, err
 	}
 	s.placeStations()
 	worthwhile := min(max(len(s.stations)/(ticksPerStep*leastShare), 1), runtime.GOMAXPROCS(0))

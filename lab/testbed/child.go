@@ -69,8 +69,10 @@ type daemonSpec struct {
 	Seeds                          []string
 	MinPrefixes                    int
 	ASMap                          string `json:",omitzero"`
-	Settings                       scenario.Node
-	Service                        service `json:",omitzero"`
+	// NetworkFile, if set, gives the floor.
+	NetworkFile string `json:",omitzero"`
+	Settings    scenario.Node
+	Service     service `json:",omitzero"`
 }
 
 // nodeSpec puts a daemon on the emulated network.
@@ -158,7 +160,7 @@ func runDaemon(spec *daemonSpec, config peersample.Config) error {
 	daemon.TuneRuntime()
 	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
 	config.MinPrefixes, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.DrawsPerSecond
-	config.ASMap = spec.ASMap
+	config.ASMap, config.NetworkFile = spec.ASMap, []byte(spec.NetworkFile)
 	config.ServicePort, config.ServiceKey = spec.Service.Port, spec.Service.Key
 	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
 	return daemon.Run(context.Background(), daemon.Options{Node: config, API: spec.API})

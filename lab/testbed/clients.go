@@ -45,7 +45,9 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 		use = h.ask
 	}
 	clients.Go(func() { use(ctx, c, s, period, period*time.Duration(port%phases)/phases) })
-	if later := h.plan.Floors.After(started); len(later) > 0 {
+	if h.files.Local != nil {
+		clients.Go(func() { h.publishFiles(ctx, c, node, started) })
+	} else if later := h.plan.Floors.After(started); len(later) > 0 {
 		clients.Go(func() { h.publish(ctx, c, later) })
 	}
 	if node.NeverReads {

@@ -98,6 +98,7 @@ type host struct {
 	Config
 	childSpec
 	plan      *plan.Plan
+	files     plan.Files
 	placement *placement
 	// local is the real socket at this host's port 0, as its own processes reach it.
 	local netip.AddrPort
@@ -175,6 +176,10 @@ func (h *host) prepare() (err error) {
 		return fmt.Errorf("cannot relay packets unless they gather for %v or more", 2*uplinkTick)
 	}
 	if h.plan, err = plan.New(h.Scenario, len(h.Hosts)); err != nil {
+		return err
+	}
+	h.files, err = h.plan.Files(networkName)
+	if err != nil {
 		return err
 	}
 	if h.placement, err = placeNodes(h.plan, h.Hosts); err != nil {

@@ -181,6 +181,9 @@ func (l *lineage) specFor(steps []step) childSpec {
 		NAT: n.NAT, NATTimeout: l.Scenario.Population.NATTimeout.Duration,
 		FullDisk: s.Disk == scenario.FullDisk, PlainFlood: l.PlainFlood,
 	}
+	if l.files.Local != nil {
+		spec.Node.NetworkFile, spec.Node.MinPrefixes = string(l.files.Local), 0
+	}
 	if l.Gather > 0 {
 		spec.Node.Uplink = offset(l.local, l.placement.uplink(l.Index))
 	}

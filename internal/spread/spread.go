@@ -158,7 +158,7 @@ func (s *Spreader) compare(peer exchange.Contact) {
 			return
 		}
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Edition})
-		t := &transfer{peer: peer, held: held, size: piece.Size}
+		t := transfer{peer, held, piece.Size}
 		if s.wants(t) && s.fromDrawn.Take(s.x.Now()) {
 			s.fetch(t)
 		}

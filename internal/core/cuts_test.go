@@ -131,6 +131,36 @@ func TestNoWindowIsUnfairInACutOfAnyDepth(t *testing.T) {
 	})
 }
 
+// Every spell of serving ends with some seconds of a cut that has yet to be noticed. This
+// link is just wide enough, is cut whenever the node has begun to serve, and heals when it refuses.
+func TestCutsTimedToEachNewViewGainLittle(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 2 * time.Second} {
+		for _, hidden := range []int{0, 300, 360} {
+			t.Run(fmt.Sprint(delay, hidden), func(t *testing.T) {
+				t.Parallel()
+				s := newRightSiege(t, 2000, 1)
+				s.settle(Config{})
+				var got share
+				var refused Instant
+				s.each = func() {
+					peers := s.victim.sample()
+					got.add(peers, s.isHostile)
+					s.blocked = hidden
+					if peers == nil {
+						refused = s.now
+					} else if s.now-refused > delay {
+						s.blocked = s.prefixes
+					}
+				}
+				s.idle(30 * time.Minute)
+				// This is the mean, so it must leave room for luck.
+				got.wantAtMost(t, 13.5)
+			})
+		}
+	}
+}
+
 func TestSlowEclipseIsRefused(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		s := newRightSiege(t, prefixes, 1)

@@ -190,7 +190,7 @@ func TestProofLapsesInAStall(t *testing.T) {
 	}
 	r.now += longestStall
 	r.step()
-	if r.until(Serving, ordinaryJoin); r.redraws != 2 {
+	if r.until(Serving, ordinaryJoin+wholeViewSpan-firstViewSpan); r.redraws != 2 {
 		t.Errorf("it drew %d views", r.redraws)
 	}
 }

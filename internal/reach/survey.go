@@ -31,7 +31,7 @@ func (g *Gate) changeSeemsNear() bool {
 	case Unproven:
 		return g.Meter.hopeful(required)
 	case Filling:
-		return g.Meter.hopeful(required) && !g.Meter.bearsOut(required)
+		return g.Meter.hopeful(required) && !g.Meter.bearsOut(required, 0)
 	case Serving:
 		return g.Meter.doubtful(required)
 	default:

@@ -86,12 +86,12 @@ func (m *Meter) decide(v verdict, first int64) {
 	m.shortfall, m.shortSince = 0, max(first, m.settled+1)
 }
 
-// bearsOut reports whether all the tries since the last discard, taken together, are a proof.
-// They must span some seconds: a view is drawn bit by bit, and its first bit says little of the rest.
-func (m *Meter) bearsOut(required float64) bool {
+// bearsOut reports whether all the tries since the last discard, taken together,
+// are a proof, and were made over at least a span of time.
+func (m *Meter) bearsOut(required float64, span time.Duration) bool {
 	for _, age := range proofAges {
-		spanned := m.newest - age - m.oldest
-		if spanned >= recentTicks && m.latest(age, history).proves(threshold(required)) {
+		spanned := time.Duration(m.newest-age-m.oldest) * tick
+		if spanned >= span && m.latest(age, history).proves(threshold(required)) {
 			return true
 		}
 	}

@@ -15,6 +15,7 @@ import (
 func newDevnetCommand() *cobra.Command {
 	var nodes int
 	var state string
+	var polls bool
 	cmd := &cobra.Command{
 		Use:   "devnet [flags] [-- VOTER [ARG]...]",
 		Short: "Start a quiet network on this machine to develop against",
@@ -22,11 +23,13 @@ func newDevnetCommand() *cobra.Command {
 their seeds and sockets. The network runs until Ctrl-C. Kill any daemon or voter
 to try a failure: the rest go on.
 
-Each daemon publishes the service port and key of a voter beside it. The built-in
-one signs a vote over UDP. To run your own, give its command after "--". In its
-arguments {api} becomes the daemon's API and {listen} its IP:PORT. It must listen on
-that IP, and print a line with "--service-port N --service-key HEX".`,
-		Example: "  peersample-lab devnet -- bin/snowball -api {api} -listen {listen}",
+Each daemon has a voter beside it. The built-in one answers polls with a zero byte,
+and signs a vote on the UDP port that the daemon publishes. To run your own, give
+its command after "--". In its arguments {api} becomes the daemon's API and {listen}
+its IP:PORT. With --polls it starts once the daemon serves. Without, it must listen
+on that IP, and print a line with "--service-port N --service-key HEX".`,
+		Example: "  peersample-lab devnet --polls -- bin/snowball -api {api}\n" +
+			"  peersample-lab devnet -- bin/snowball -libp2p -api {api} -listen {listen}",
 		Args: func(cmd *cobra.Command, args []string) error {
 			if len(args) > 0 && cmd.ArgsLenAtDash() != 0 {
 				return fmt.Errorf(`unexpected argument %q: a voter's command goes after "--"`, args[0])
@@ -34,7 +37,7 @@ that IP, and print a line with "--service-port N --service-key HEX".`,
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, voter []string) error {
-			err := runDevnet(cmd.Context(), cmd.OutOrStdout(), nodes, state, voter)
+			err := runDevnet(cmd.Context(), cmd.OutOrStdout(), nodes, state, voter, polls)
 			if errors.Is(err, context.Canceled) {
 				return nil
 			}
@@ -43,11 +46,12 @@ that IP, and print a line with "--service-port N --service-key HEX".`,
 	}
 	cmd.Flags().IntVar(&nodes, "nodes", 24, "number of daemons")
 	cmd.Flags().StringVar(&state, "state", "", "keep their state directories, sockets and logs in this `directory` (default: temporary)")
+	cmd.Flags().BoolVar(&polls, "polls", false, "the voter votes over its daemon's polls, and has no port of its own")
 	return cmd
 }
 
-func runDevnet(ctx context.Context, out io.Writer, nodes int, state string, voter []string) error {
-	devnet, err := testbed.StartDevnet(ctx, nodes, state, voter)
+func runDevnet(ctx context.Context, out io.Writer, nodes int, state string, voter []string, polls bool) error {
+	devnet, err := testbed.StartDevnet(ctx, nodes, state, voter, polls)
 	if err != nil {
 		return err
 	}

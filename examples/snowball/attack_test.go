@@ -13,6 +13,7 @@ import (
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 	"github.com/tessellate/peersample/lab/sim"
+	"github.com/tessellate/peersample/lab/snowball"
 )
 
 // Honest nodes all start red, and attackers always vote blue. They have a tenth of the
@@ -25,7 +26,7 @@ func TestAttackersSteerOnlyAUniformSampler(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	vote(t, p, simulatedRounds(t, p), red)
+	wantDecision(t, p, simulatedRounds(t, p), snowball.Red)
 
 	var everyone []prefix.Host
 	for i := range p.Nodes {
@@ -38,40 +39,42 @@ func TestAttackersSteerOnlyAUniformSampler(t *testing.T) {
 	for i := range uniform {
 		for range mostPolls {
 			var round []prefix.Host
-			for _, j := range random.Perm(len(everyone))[:pollSize] {
+			for _, j := range random.Perm(len(everyone))[:snowball.PollSize] {
 				round = append(round, everyone[j])
 			}
 			uniform[i] = append(uniform[i], round)
 		}
 	}
-	vote(t, p, uniform, blue)
+	wantDecision(t, p, uniform, snowball.Blue)
 }
 
 const mostPolls = 100
 
-// vote has each honest node poll its rounds in turn, and demands that all decide one colour.
-func vote(t *testing.T, p *plan.Plan, rounds [][][]prefix.Host, want colour) {
+// wantDecision has each honest node poll its rounds in turn, and demands that all decide one colour.
+func wantDecision(t *testing.T, p *plan.Plan, rounds [][][]prefix.Host, want snowball.Colour) {
 	t.Helper()
-	states, decided := map[prefix.Host]*snowball{}, map[int]bool{}
+	states, decided := map[prefix.Host]*snowball.State{}, map[int]bool{}
 	for i := range p.Nodes {
-		states[p.Nodes[i].Addr] = &snowball{preferred: red}
+		states[p.Nodes[i].Addr] = &snowball.State{Preferred: snowball.Red}
 	}
 	for poll := range mostPolls {
 		for i := range p.Nodes {
 			if decided[i] || poll >= len(rounds[i]) {
 				continue
 			}
-			var votes [colours]int
+			var votes snowball.Tally
 			for _, peer := range rounds[i][poll] {
 				if p.IsFake(peer) {
-					votes[blue]++
+					votes[snowball.Blue]++
 				} else {
-					votes[states[peer].preferred]++
+					votes[states[peer].Preferred]++
 				}
 			}
 			state := states[p.Nodes[i].Addr]
-			if decided[i] = state.record(votes); decided[i] && state.preferred != want {
-				t.Errorf("node %d decided %v, want %v", i, state.preferred, want)
+			state.Record(votes)
+			decided[i] = state.Final
+			if decided[i] && state.Preferred != want {
+				t.Errorf("node %d decided %v, want %v", i, state.Preferred, want)
 			}
 		}
 	}

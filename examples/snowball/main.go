@@ -1,5 +1,5 @@
-// Command snowball is a small consensus client on peersample and go-libp2p. Nodes
-// agree on one of two colours by polling 20 sampled peers four times a second.
+// Command snowball is a small consensus client on peersample. Nodes agree on one of
+// two colours by polling 20 sampled peers four times a second.
 package main
 
 import (
@@ -12,17 +12,11 @@ import (
 	"net/netip"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
-
-	"github.com/libp2p/go-libp2p"
-	"github.com/libp2p/go-libp2p/core/host"
-	ma "github.com/multiformats/go-multiaddr"
-	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/libp2p/poller"
+	"github.com/tessellate/peersample/lab/snowball"
 )
 
 func main() {
@@ -35,77 +29,77 @@ func main() {
 	}
 }
 
-func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) error {
-	config := peersample.Config{Logger: log}
+type options struct {
+	config  peersample.Config
+	listen  netip.AddrPort
+	api     string
+	libp2p  bool
+	initial snowball.Colour
+}
+
+func parse(args []string) (*options, error) {
+	o := new(options)
 	flags := flag.NewFlagSet("snowball", flag.ExitOnError)
-	var listen netip.AddrPort
-	flags.TextVar(&listen, "listen", listen, "`IP:PORT` of the sampler; votes use a free port of the same IP")
-	flags.StringVar(&config.Network, "network", "snowball", "the network's `name`")
+	flags.TextVar(&o.listen, "listen", o.listen, "`IP:PORT` of the sampler")
+	flags.StringVar(&o.config.Network, "network", "snowball", "the network's `name`")
 	flags.Func("seed", "`HOST:PORT` of another node; may be repeated", func(seed string) error {
-		config.Seeds = append(config.Seeds, seed)
+		o.config.Seeds = append(o.config.Seeds, seed)
 		return nil
 	})
-	flags.BoolVar(&config.Private, "private", false, "admit loopback and private addresses")
-	flags.IntVar(&config.MinPrefixes, "min-prefixes", 0, "four fifths of the network's live prefixes; required unless -private")
+	flags.BoolVar(&o.config.Private, "private", false, "admit loopback and private addresses")
+	flags.IntVar(&o.config.MinPrefixes, "min-prefixes", 0, "four fifths of the network's live prefixes; required unless -private")
 	prefer := flags.String("prefer", "red", "first `colour`: red or blue")
-	api := flags.String("api", "", "ask the daemon at this `ADDRESS`, such as unix:PATH, instead of embedding a node")
+	flags.StringVar(&o.api, "api", "", "ask the daemon at this `ADDRESS`, such as unix:PATH, instead of embedding a node")
+	flags.BoolVar(&o.libp2p, "libp2p", false, "vote over go-libp2p, on a free port of the sampler's IP")
 	_ = flags.Parse(args) // exits on an error
-	initial, ok := map[string]colour{"red": red, "blue": blue}[*prefer]
+	initial, ok := map[string]snowball.Colour{"red": snowball.Red, "blue": snowball.Blue}[*prefer]
+	listens := o.api == "" || o.libp2p
 	switch {
 	case !ok:
-		return fmt.Errorf("-prefer is %q, not red or blue", *prefer)
-	case !listen.IsValid():
-		return errors.New("-listen is required")
+		return nil, fmt.Errorf("-prefer is %q, not red or blue", *prefer)
+	case listens && !o.listen.IsValid():
+		return nil, errors.New("-listen is required")
+	case !listens && o.listen.IsValid():
+		return nil, errors.New("polls use the daemon's port: drop -listen, or add -libp2p")
 	}
-	config.Listen = listen.String()
+	o.initial, o.config.Listen = initial, o.listen.String()
+	return o, nil
+}
 
-	h, err := newHost(listen.Addr())
+func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) error {
+	o, err := parse(args)
 	if err != nil {
 		return err
 	}
-	defer h.Close()
-	v := &voter{log: log}
-	v.preference.Store(uint32(initial))
-	var p *poller.Poller
-	if *api == "" {
-		p, err = poller.Start(ctx, h, config, v.options())
-	} else {
-		var c *client.Client
-		if c, err = client.New(*api); err != nil {
+	o.config.Logger = log
+	name := o.config.Listen
+	var daemon *client.Client
+	if o.api != "" {
+		name = o.api
+		if daemon, err = client.New(o.api); err != nil {
 			return err
 		}
-		defer c.Close()
-		p, err = attach(ctx, h, c, v, out)
+		defer daemon.Close()
 	}
-	if err != nil {
-		return err
-	}
-	defer p.Close()
 
-	decision, err := v.decide(ctx, p)
-	if err != nil {
-		return err
+	var c carrier
+	switch {
+	case o.libp2p:
+		l, err := startLibp2p(ctx, o, daemon, out)
+		if err != nil {
+			return err
+		}
+		defer l.Close()
+		c = l
+	case daemon != nil:
+		c = overPolls{daemon}
+	default:
+		node, err := peersample.Start(ctx, o.config)
+		if err != nil {
+			return err
+		}
+		defer node.Close()
+		c = overPolls{node}
 	}
-	fmt.Fprintln(out, listen, "decided", decision)
-	<-ctx.Done() // the others still need this node's votes
-	return nil
-}
-
-// newHost has a new key and a free port. A real node would keep both.
-func newHost(ip netip.Addr) (host.Host, error) {
-	addr, err := manet.FromIP(ip.AsSlice())
-	if err != nil {
-		return nil, err
-	}
-	return libp2p.New(libp2p.ListenAddrs(addr.Encapsulate(ma.StringCast("/udp/0/quic-v1"))), poller.Limits())
-}
-
-// attach says how to start the daemon, and waits for it.
-func attach(ctx context.Context, h host.Host, c *client.Client, v *voter, out io.Writer) (*poller.Poller, error) {
-	flags, err := poller.DaemonFlags(h)
-	if err != nil {
-		return nil, err
-	}
-	fmt.Fprintln(out, "start the daemon with", strings.Join(flags, " "))
-	return poller.Attach(ctx, h, c, v.options())
+	return vote(ctx, c, o.initial, log, func(decision snowball.Colour) { fmt.Fprintln(out, name, "decided", decision) })
 }

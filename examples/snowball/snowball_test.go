@@ -14,24 +14,7 @@ import (
 	"time"
 )
 
-func TestMissingVotesEndAStreak(t *testing.T) {
-	var s snowball
-	for range 2 {
-		if s.record([colours]int{blue: quorum - 1}) {
-			t.Fatal("decided without a quorum")
-		}
-		for range streakToDecide - 1 {
-			if s.record([colours]int{blue: quorum}) {
-				t.Fatal("decided too soon")
-			}
-		}
-	}
-	if !s.record([colours]int{blue: quorum}) || s.preferred != blue {
-		t.Errorf("blue is not decided: %+v", s)
-	}
-}
-
-// The devnet's voters are this program beside daemons, and the newcomer embeds a node.
+// The devnet's voters are built in, or this program beside daemons, and the newcomer embeds a node.
 func TestANewcomerAdoptsTheColourOfADevnet(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("needs all of 127.0.0.0/8")
@@ -42,10 +25,23 @@ func TestANewcomerAdoptsTheColourOfADevnet(t *testing.T) {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
+	program := filepath.Join(bin, "snowball")
+	for name, c := range map[string]struct {
+		devnet, newcomer []string
+		want             string
+	}{
+		"built in": {nil, []string{"-prefer", "blue"}, "red"},
+		"polls":    {[]string{"--polls", "--", program, "-api", "{api}", "-prefer", "blue"}, nil, "blue"},
+		"libp2p":   {[]string{"--", program, "-libp2p", "-api", "{api}", "-listen", "{listen}", "-prefer", "blue"}, []string{"-libp2p"}, "blue"},
+	} {
+		t.Run(name, func(t *testing.T) { joinDevnet(t, bin, c.devnet, c.newcomer, c.want) })
+	}
+}
+
+func joinDevnet(t *testing.T, bin string, devnetArgs, args []string, want string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 	defer cancel()
-	devnet := exec.CommandContext(ctx, filepath.Join(bin, "peersample-lab"), "devnet", "--",
-		filepath.Join(bin, "snowball"), "-api", "{api}", "-listen", "{listen}", "-prefer", "blue")
+	devnet := exec.CommandContext(ctx, filepath.Join(bin, "peersample-lab"), append([]string{"devnet"}, devnetArgs...)...)
 	devnet.Stderr, devnet.Cancel = t.Output(), func() error { return devnet.Process.Signal(syscall.SIGINT) }
 	printed, err := devnet.StdoutPipe()
 	if err == nil {
@@ -55,7 +51,7 @@ func TestANewcomerAdoptsTheColourOfADevnet(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer func() { cancel(); _ = devnet.Wait() }() // it reports the cancellation
-	args := []string{"-private", "-network", "devnet", "-listen", "127.251.0.1:0", "-prefer", "red"}
+	args = append(args, "-private", "-network", "devnet", "-listen", "127.251.0.1:0")
 	for lines := bufio.NewScanner(printed); !strings.HasPrefix(lines.Text(), "ready"); {
 		if !lines.Scan() {
 			t.Fatal("the devnet stopped")
@@ -67,7 +63,7 @@ func TestANewcomerAdoptsTheColourOfADevnet(t *testing.T) {
 
 	r, w := io.Pipe()
 	go func() { w.CloseWithError(run(ctx, args, w, slog.New(slog.NewTextHandler(t.Output(), nil)))) }()
-	if line, err := bufio.NewReader(r).ReadString('\n'); !strings.HasSuffix(line, "decided blue\n") {
+	if line, err := bufio.NewReader(r).ReadString('\n'); !strings.HasSuffix(line, "decided "+want+"\n") {
 		t.Errorf("got %q, %v", line, err)
 	}
 	cancel()

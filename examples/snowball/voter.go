@@ -4,91 +4,78 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
-	"sync/atomic"
-
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/libp2p/poller"
+	"github.com/tessellate/peersample/lab/snowball"
 )
 
-// overlap is the most polls that can be under way, or waiting to be counted.
-const overlap = 8
+// reportEvery is how many polls pass between two reports that nothing is decided.
+const reportEvery = 20
 
-// A voter answers other nodes' polls with the colour that it prefers.
-type voter struct {
-	preference atomic.Uint32
-	log        *slog.Logger
+// request is for a round without repeats, so that no peer votes twice.
+var request = peersample.Request{Count: snowball.PollSize, MinDistinct: snowball.PollSize}
+
+// A carrier takes votes between this node and others.
+type carrier interface {
+	// answer has the node give this vote for some seconds at least.
+	answer(ctx context.Context, vote snowball.Colour) error
+	// polls yields the outcome of each poll, in the order of their rounds. An error ends it.
+	polls(ctx context.Context) iter.Seq2[outcome, error]
 }
 
-func (v *voter) options() poller.Options {
-	return poller.Options{
-		Protocol: "/snowball/1",
-		Answer:   func(peer.ID, []byte) []byte { return []byte{byte(v.preference.Load())} },
-		Stream:   peersample.StreamRequest{Request: peersample.Request{Count: pollSize, MinDistinct: pollSize}},
-		Logger:   v.log,
-	}
-}
-
-// tally is the outcome of one round.
-type tally struct {
-	votes [colours]int
+// outcome is that of one poll. A refused poll has no votes, which ends a streak. A missing
+// vote stays missing: drawing again would favour whoever answers fastest.
+type outcome struct {
+	votes snowball.Tally
 	// fault is the refusal, or why one of the missing votes is missing.
 	fault error
 }
 
-// decide polls until one colour has won enough rounds in a row. Polls overlap, and
-// are counted in the order of their rounds.
-func (v *voter) decide(ctx context.Context, p *poller.Poller) (colour, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	polls := make(chan chan tally, overlap)
-	var ended error
-	go func() {
-		defer close(polls)
-		for round, err := range p.Rounds(ctx) {
-			if ended = err; err != nil {
-				return
-			}
-			result := make(chan tally, 1)
-			go func() { result <- poll(ctx, p, round) }()
-			select {
-			case polls <- result:
-			case <-ctx.Done():
-			}
-		}
-	}()
-
-	state := snowball{preferred: colour(v.preference.Load())}
-	var last tally
-	for count := 1; ; count++ {
-		result, open := <-polls
-		if !open {
-			return 0, fmt.Errorf("undecided: %w", errors.Join(ended, last.fault))
-		}
-		last = <-result
-		decided := state.record(last.votes)
-		v.preference.Store(uint32(state.preferred))
-		if decided {
-			return state.preferred, nil
-		}
-		if count%20 == 0 && last.fault != nil {
-			v.log.Info("undecided", "red", last.votes[red], "blue", last.votes[blue], "missing", last.fault)
-		}
+func (o *outcome) count(reply []byte, err error) {
+	if err != nil {
+		o.fault = err
+		return
 	}
+	o.votes.Add(reply)
 }
 
-// poll counts a round's votes. A refused round has none, which ends a streak, and a
-// missing vote stays missing: drawing again would favour whoever answers fastest.
-func poll(ctx context.Context, p *poller.Poller, round poller.Round) tally {
-	t := tally{fault: round.Refusal}
-	for _, vote := range p.Poll(ctx, round, nil) {
-		if vote.Err != nil {
-			t.fault = vote.Err
-		} else if len(vote.Reply) == 1 && colour(vote.Reply[0]) < colours {
-			t.votes[vote.Reply[0]]++
+// vote polls, and reports the colour once it is final. It goes on until ctx ends, since the
+// others still need this node's votes.
+func vote(ctx context.Context, c carrier, initial snowball.Colour, log *slog.Logger, decided func(snowball.Colour)) error {
+	state := snowball.State{Preferred: initial}
+	var last outcome
+	count := 0
+	err := c.answer(ctx, initial)
+	if err != nil {
+		return err
+	}
+	for next, ended := range c.polls(ctx) {
+		if ended != nil {
+			err = ended
+			break
+		}
+		last = next
+		count++
+		wasFinal := state.Final
+		state.Record(last.votes)
+		// Were this program to stop, its answer would expire and the node leave others' polls.
+		if err = c.answer(ctx, state.Preferred); err != nil {
+			break
+		}
+		switch {
+		case state.Final && !wasFinal:
+			decided(state.Preferred)
+		case !state.Final && count%reportEvery == 0 && last.fault != nil:
+			log.Info("undecided", "red", last.votes[snowball.Red], "blue", last.votes[snowball.Blue], "missing", last.fault)
 		}
 	}
-	return t
+	switch {
+	case !state.Final:
+		return fmt.Errorf("undecided: %w", errors.Join(err, last.fault))
+	case ctx.Err() != nil:
+		return nil
+	}
+	return err
 }

@@ -45,8 +45,9 @@ type Devnet struct {
 
 // StartDevnet starts a devnet. Its folder is made in stateDir, or is temporary if
 // that is empty. Each node has a voter beside it, which is the built-in one unless a
-// command is given. The running executable must serve ChildCommand.
-func StartDevnet(ctx context.Context, nodes int, stateDir string, command []string) (*Devnet, error) {
+// command is given. With polls, that command votes over the daemon's polls. The running
+// executable must serve ChildCommand.
+func StartDevnet(ctx context.Context, nodes int, stateDir string, command []string, polls bool) (*Devnet, error) {
 	if nodes < MinDevnetNodes || nodes > MaxDevnetNodes {
 		return nil, fmt.Errorf("a devnet has from %d to %d nodes, not %d: a node serves only with %d peers", MinDevnetNodes, MaxDevnetNodes, nodes, peersample.MinPeers)
 	}
@@ -56,7 +57,7 @@ func StartDevnet(ctx context.Context, nodes int, stateDir string, command []stri
 	}
 	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, devnetPrefixes))}
 	for i := range nodes {
-		if err := d.addNode(ctx, i, command); err != nil {
+		if err := d.addNode(ctx, i, command, polls); err != nil {
 			d.Close()
 			return nil, err
 		}
@@ -64,7 +65,7 @@ func StartDevnet(ctx context.Context, nodes int, stateDir string, command []stri
 	return d, nil
 }
 
-func (d *Devnet) addNode(ctx context.Context, index int, command []string) (err error) {
+func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls bool) (err error) {
 	disk, ip := d.workspace.disk(index), randomLoopback(1+index%devnetPrefixes)
 	spec := daemonSpec{
 		Listen:  netip.AddrPortFrom(ip, devnetPort).String(),
@@ -72,10 +73,14 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string) (err 
 		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes,
 	}
 	var v voter
-	if len(command) == 0 {
+	start := func() (*programVoter, error) { return startProgramVoter(command, &spec, string(disk)+".voter.log") }
+	switch {
+	case len(command) == 0:
 		v, err = startBuiltinVoter(ip)
-	} else {
-		v, err = startProgramVoter(command, &spec, string(disk)+".voter.log")
+	case polls:
+		v = &pollVoter{start: start}
+	default:
+		v, err = start()
 	}
 	if err != nil {
 		return err
@@ -94,14 +99,18 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string) (err 
 	return nil
 }
 
-// WaitReady returns once every node serves. Until then a node that stops is an error.
+// WaitReady returns once every node serves and has its voter. Until then a node that stops is an error.
 func (d *Devnet) WaitReady(ctx context.Context) error {
-	for _, api := range d.APIs {
+	for i, api := range d.APIs {
 		c, err := client.New(api)
 		if err != nil {
 			return err
 		}
-		err = errors.Join(d.awaitSample(ctx, c), c.Close())
+		err = d.awaitSample(ctx, c)
+		if err == nil {
+			err = d.voters[i].attach(ctx, c)
+		}
+		err = errors.Join(err, c.Close())
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -15,6 +16,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/tessellate/peersample/client"
 )
 
 // service is what a devnet's node publishes.
@@ -27,6 +30,8 @@ type service struct {
 type voter interface {
 	// service waits until the voter can say where it listens.
 	service(ctx context.Context) (service, error)
+	// attach is called once its daemon serves.
+	attach(ctx context.Context, daemon *client.Client) error
 	// fault says why it has stopped, or is nil.
 	fault() error
 	stop()
@@ -40,7 +45,7 @@ const (
 	voteLabel     = "snowball vote\x00"
 )
 
-// builtinVoter always votes 0, over UDP, so that a client in any language can poll it.
+// builtinVoter always votes 0: to polls, and over a UDP port of its own for clients that only sample.
 type builtinVoter struct {
 	conn *net.UDPConn
 	key  ed25519.PrivateKey
@@ -76,6 +81,10 @@ func (v *builtinVoter) serve() {
 
 func (v *builtinVoter) service(context.Context) (service, error) {
 	return service{v.conn.LocalAddr().(*net.UDPAddr).AddrPort().Port(), v.key.Public().(ed25519.PublicKey)}, nil
+}
+
+func (*builtinVoter) attach(ctx context.Context, daemon *client.Client) error {
+	return daemon.SetReply(ctx, []byte{0}, math.MaxInt64)
 }
 
 func (*builtinVoter) fault() error { return nil }
@@ -143,6 +152,8 @@ func (v *programVoter) service(ctx context.Context) (service, error) {
 		}
 	}
 }
+
+func (*programVoter) attach(context.Context, *client.Client) error { return nil }
 
 func (v *programVoter) fault() error {
 	select {

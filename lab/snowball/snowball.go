@@ -1,0 +1,69 @@
+// Package snowball is the decision rule of Snowball consensus, apart from any network.
+// The example program and the testbed's voters share it. Its numbers suit a demonstration.
+package snowball
+
+const (
+	// PollSize is how many peers a poll asks.
+	PollSize = 20
+	// Quorum is how many of them must agree for the poll to count. A missing vote agrees with nobody.
+	Quorum = 15
+	// Streak is how many polls in a row must count for one colour.
+	Streak = 12
+)
+
+// A Colour is what the nodes agree on. A vote is one byte.
+type Colour byte
+
+// The colours, and their number.
+const (
+	Red Colour = iota
+	Blue
+	Colours
+)
+
+func (c Colour) String() string { return [Colours]string{"red", "blue"}[c] }
+
+// Other returns the opposite colour.
+func (c Colour) Other() Colour { return Red + Blue - c }
+
+// A Tally counts one poll's votes by colour. That of a refused poll is empty.
+type Tally [Colours]int
+
+// Add counts a vote, unless it names no colour.
+func (t *Tally) Add(vote []byte) {
+	if len(vote) == 1 && Colour(vote[0]) < Colours {
+		t[vote[0]]++
+	}
+}
+
+// State is one node's stand on one question.
+type State struct {
+	// Preferred is how the node votes. Once Final is set, it never changes.
+	Preferred Colour
+	Final     bool
+
+	wins   [Colours]int
+	last   Colour
+	streak int
+}
+
+// Record takes the next poll's votes.
+func (s *State) Record(votes Tally) {
+	winner := Red
+	if votes[Blue] > votes[Red] {
+		winner = Blue
+	}
+	if s.Final || votes[winner] < Quorum {
+		s.streak = 0
+		return
+	}
+	s.wins[winner]++
+	if s.wins[winner] > s.wins[s.Preferred] {
+		s.Preferred = winner
+	}
+	if winner != s.last {
+		s.last, s.streak = winner, 0
+	}
+	s.streak++
+	s.Final = s.streak >= Streak && winner == s.Preferred
+}

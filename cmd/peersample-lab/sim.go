@@ -21,6 +21,9 @@ import (
 
 const productSampler = "peersample"
 
+const noPolls = "NO VOTES WERE CAST. The simulator draws rounds and judges the sampler's promises; it does not poll, " +
+	"flood polls or judge agreement. The run command does."
+
 var samplers = map[string]sim.Sampler{
 	productSampler: nil,
 	"basalt":       func(config core.Config, now core.Instant) sim.Node { return baseline.NewBasalt(config, now) },
@@ -99,6 +102,9 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 	line.end()
 	if err != nil {
 		return err
+	}
+	if s.Clients.VoteEvery.Duration > 0 {
+		part.Host.Notes = append(part.Host.Notes, noPolls)
 	}
 	if err := part.WriteFile(filepath.Join(f.out, "part.bin")); err != nil {
 		return err

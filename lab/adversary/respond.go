@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/sign"
 	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -54,8 +55,8 @@ func (g *Agent) observed(now time.Duration, victim prefix.Host) prefix.Host {
 	return g.decoy
 }
 
-// answer completes a handshake with the fake's own key.
-func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.Packet, out Outbox) {
+// signer returns a fake's present key.
+func (g *Agent) signer(now time.Duration, fake prefix.Host) sign.Signer {
 	var epoch time.Duration
 	if g.uses(now, scenario.Rekey) {
 		epoch = 1 + now/g.army.attack.RekeyEvery.Duration
@@ -66,8 +67,12 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	binary.LittleEndian.PutUint64(seed[8:], fake.Lo)
 	binary.LittleEndian.PutUint64(seed[16:], uint64(epoch)<<16|uint64(fake.Port))
 	binary.LittleEndian.PutUint64(seed[24:], g.army.plan.Scenario.Seed)
-	signer := g.army.scheme.Signer(seed)
+	return g.army.scheme.Signer(seed)
+}
 
+// answer completes a handshake with the fake's own key.
+func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.Packet, out Outbox) {
+	signer := g.signer(now, fake)
 	reply.Kind, reply.Key = wire.Answer, signer.Key()
 	if g.isBait(fake) {
 		reply.Flags = wire.NotServing

@@ -53,6 +53,8 @@ type Part struct {
 
 	Rows   []Row
 	Totals Totals
+	// Voting is set by a driver whose clients voted.
+	Voting *Voting
 	// Sightings says who was sampled in which second. If Thinned, some are left out.
 	Sightings []byte
 	Thinned   bool

@@ -29,6 +29,7 @@ func (s *Summary) Print(w io.Writer) {
 	for _, halt := range s.Halts {
 		fmt.Fprintf(w, "  the network was halted in %.0fs..%.0fs\n", halt[0], halt[1])
 	}
+	s.printVoting(w)
 	s.printHosts(w)
 	for _, note := range s.Notes {
 		fmt.Fprintf(w, "  note: %s\n", note)

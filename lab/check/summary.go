@@ -81,6 +81,7 @@ type Summary struct {
 	CPUPerSample   *float64 `json:"cpu_us_per_sample,omitempty"`
 	MaxRSSMiB      *float64 `json:"max_rss_mib,omitempty"`
 
+	Voting       []VotingRow   `json:"voting,omitempty"`
 	Cost         Cost          `json:"cost"`
 	Recoveries   []Recovery    `json:"recovery"`
 	Starts       []StartCost   `json:"starts"`
@@ -149,6 +150,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		}
 	}
 	s.Verdicts = []Verdict{s.judgeFair(r), s.judgeVerified(r), s.judgeSteady(r), s.judgeRecovers(r)}
+	s.addVoting(r)
 	s.withholdIfUnhealed(r)
 	s.withholdIfOutside(w)
 	s.callRoll(r)

@@ -98,6 +98,8 @@ type Attack struct {
 	// ChallengeFlood is the hostile challenges that those nodes get, as a
 	// multiple of the honest. Half come from forged sources.
 	ChallengeFlood float64 `toml:"challenge_flood"`
+	// PollFlood is the hostile queries that those nodes get, as a multiple of the mean node's honest ones.
+	PollFlood float64 `toml:"poll_flood"`
 }
 
 // Uses reports whether a tactic is switched on.
@@ -127,6 +129,7 @@ func (a *Attack) validate() error {
 		within("attack.victim_flood", a.VictimFlood, 0, 10000),
 		within("attack.victim_flood_for", a.VictimFloodFor.Duration, 0, MaxDuration),
 		within("attack.challenge_flood", a.ChallengeFlood, 0, 10000),
+		within("attack.poll_flood", a.PollFlood, 0, 10000),
 	); err != nil {
 		return err
 	}
@@ -138,8 +141,8 @@ func (a *Attack) validate() error {
 			return err
 		}
 	}
-	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.Uses(Drip) || a.Uses(Flicker) || a.Pumps()) {
-		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, drip, flicker and the pumps would hit nobody")
+	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.PollFlood > 0 || a.Uses(Drip) || a.Uses(Flicker) || a.Pumps()) {
+		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, poll_flood, drip, flicker and the pumps would hit nobody")
 	}
 	return oneOf("attack.placement", a.Placement, Random, EmptySlash8, Beside, Even)
 }

@@ -102,6 +102,9 @@ type Clients struct {
 	// NeverRead is the share of nodes with a second client, which opens a
 	// stream and never reads it.
 	NeverRead float64 `toml:"never_read"`
+	// VoteEvery, if set, has the testbed's clients poll their rounds, and decide a new
+	// question by Snowball so often. The simulator does not poll.
+	VoteEvery Duration `toml:"vote_every"`
 }
 
 // Links is the [links] table: the network's quality outside faults.
@@ -142,6 +145,7 @@ func (s *Scenario) Validate() error {
 		within("clients.rounds_per_second", s.Clients.RoundsPerSecond, 1, 100),
 		within("clients.greedy", s.Clients.Greedy, 0, 1),
 		within("clients.never_read", s.Clients.NeverRead, 0, 1),
+		within("clients.vote_every", cmp.Or(s.Clients.VoteEvery.Duration, time.Second), time.Second, MaxDuration),
 		within("links.loss", s.Links.Loss, 0, 1),
 		within("links.poor", s.Links.Poor, 0, 1),
 		within("links.poor_loss", s.Links.PoorLoss, 0, 1),
@@ -162,6 +166,9 @@ func (s *Scenario) Validate() error {
 	}
 	if has(Floor) && has(Publish) {
 		errs = append(errs, errors.New(`the faults "floor" and "publish" exclude each other`))
+	}
+	if s.Attack.PollFlood > 0 && s.Clients.VoteEvery.Duration == 0 {
+		errs = append(errs, errors.New("attack.poll_flood needs nodes that poll: set clients.vote_every"))
 	}
 	if len(s.Faults) > MaxFaults {
 		errs = append(errs, fmt.Errorf("%d faults; the limit is %d (use repeat and every)", len(s.Faults), MaxFaults))

@@ -13,6 +13,7 @@ import (
 	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/wire"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
@@ -22,6 +23,9 @@ import (
 // pollsPerStep makes sure that an attacker's answer is waiting at its victim's
 // next step, whenever that falls.
 const pollsPerStep = 3
+
+// votingPollsPerStep is one every 10 ms, half of the shortest round trip, so that attackers vote first.
+const votingPollsPerStep = 25
 
 // plainPerStep is how many packets of a step's flood get a datagram each. It is
 // about the 100-fold flood on a node that has caught up. A joining node
@@ -58,6 +62,7 @@ type attacker struct {
 	hose    *hose
 	victims []victim
 	byNode  map[int]*victim
+	ledger  ledger
 	room    [maxPacket]byte
 }
 
@@ -107,11 +112,17 @@ func runAttacker(spec *childSpec) error {
 	if err != nil {
 		return err
 	}
-	for turn := 0; ; turn++ {
-		if err := a.poll(turn%pollsPerStep == 0); err != nil {
+	turns := pollsPerStep
+	if a.plan.Scenario.Clients.VoteEvery.Duration > 0 {
+		turns = votingPollsPerStep
+	}
+	period := core.Step / time.Duration(turns)
+	for stepped := time.Duration(-1); ; {
+		step := a.now().Truncate(core.Step)
+		if err := a.poll(step != stepped); err != nil {
 			return err
 		}
-		const period = core.Step / pollsPerStep
+		stepped = step
 		sleeper.Sleep(period - a.now()%period)
 	}
 }
@@ -137,6 +148,7 @@ func (a *attacker) poll(step bool) error {
 			v.leaves, v.plain = a.now(), plainPerStep
 			v.matched = min(v.tap.honestGossip.Load()-v.gossipBefore, v.matched+maxMatchedPerStep)
 			v.agent.Step(v.leaves, v.matched, v)
+			v.agent.FloodPolls(v.leaves, core.Step, v)
 			err = a.answerAll()
 		}
 	}
@@ -159,6 +171,9 @@ func (a *attacker) answer(now time.Duration, l letter) {
 	v := a.byNode[sender.Index]
 	switch {
 	case !ok || v == nil:
+	case a.plan.IsFake(e.to) && wire.KindOf(packet) == wire.Query:
+		v.leaves, v.plain = e.due, plainPerStep
+		v.agent.Vote(now, e.to, e.from, packet, a.vote(now), v)
 	case a.plan.IsFake(e.to):
 		v.leaves, v.plain = e.due, plainPerStep
 		v.agent.Respond(now, e.to, e.from, packet, v)

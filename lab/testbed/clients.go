@@ -44,6 +44,9 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 	if node.Lineage%plainEvery == 0 {
 		use = h.ask
 	}
+	if h.Scenario.Clients.VoteEvery.Duration > 0 {
+		use = h.vote
+	}
 	clients.Go(func() { use(ctx, c, s, period, period*time.Duration(port%phases)/phases) })
 	if h.files.Local != nil {
 		clients.Go(func() { h.publishFiles(ctx, c, node, started) })

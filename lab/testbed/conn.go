@@ -3,6 +3,7 @@ package testbed
 import (
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -23,6 +24,10 @@ const (
 // the product's. The sender decides a packet's fate. The receiver holds it until
 // it is due, which needs no timer, since the node polls anyway.
 type conn struct {
+	// mu keeps the node's steps and its prompt queue apart. That is nil until the node polls.
+	mu     sync.Mutex
+	prompt *promptQueue
+
 	spec    *nodeSpec
 	now     func() time.Duration
 	carrier *carrier
@@ -89,6 +94,8 @@ func (c *conn) follow() {
 }
 
 func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	now := c.now()
 	for i := range packets {
 		p := &packets[i]
@@ -141,16 +148,14 @@ func (c *conn) seal(p *parcel) {
 }
 
 func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	now := c.now()
 	if len(c.unread) == 0 && !c.draining {
 		c.release(now)
 	}
 	if len(c.room) < len(packets) {
 		c.room = make([][maxPacket]byte, len(packets))
-	}
-	var local netip.AddrPort // behind NAT, a node must learn its address
-	if c.nat == nil {
-		local = c.station.Addr.AddrPort()
 	}
 	for n < len(packets) && (len(c.unread) > 0 || c.draining) {
 		if len(c.unread) == 0 {
@@ -160,7 +165,7 @@ func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
 		var l letter
 		l, c.unread = cutLetter(c.unread)
 		if e, packet := l.open(&c.room[n]); c.admit(now, &e, packet) {
-			packets[n] = peersample.Packet{Remote: e.from.AddrPort(), Local: local, Data: packet}
+			packets[n] = peersample.Packet{Remote: e.from.AddrPort(), Local: c.local(), Data: packet}
 			n++
 		}
 	}
@@ -170,6 +175,14 @@ func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
 		c.reportAt = now + reportEvery
 	}
 	return n, err
+}
+
+// local is where packets seem to arrive. Behind NAT, a node must learn its address.
+func (c *conn) local() netip.AddrPort {
+	if c.nat != nil {
+		return netip.AddrPort{}
+	}
+	return c.station.Addr.AddrPort()
 }
 
 // release takes out the held letters that have come due.
@@ -184,16 +197,25 @@ func (c *conn) release(now time.Duration) {
 // collect sorts one batch from the socket, so that a flood passes through little memory.
 func (c *conn) collect(now time.Duration) error {
 	c.due = c.due[:0]
-	more, err := c.carrier.receive(func(l letter) {
-		if c.sort(now, l); c.carrier.fromAfar(len(c.routes.links)) {
+	more, err := c.receive(now, func(l letter) { c.sort(now, l) })
+	c.unread, c.draining = c.due, more && len(c.held) < maxHeldBytes
+	return err
+}
+
+// receive reads one batch from the socket, and passes on the letters that are not for the prompt queue.
+func (c *conn) receive(now time.Duration, use func(letter)) (more bool, err error) {
+	more, err = c.carrier.receive(func(l letter) {
+		if !c.prompt.take(l) {
+			use(l)
+		}
+		if c.carrier.fromAfar(len(c.routes.links)) {
 			c.routes.links[c.carrier.sender.host].count(l, c.emptied)
 		}
 	})
 	if !more {
 		c.emptied = now
 	}
-	c.unread, c.draining = c.due, more && len(c.held) < maxHeldBytes
-	return err
+	return more, err
 }
 
 func (c *conn) sort(now time.Duration, l letter) {

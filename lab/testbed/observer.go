@@ -28,6 +28,7 @@ type observer struct {
 
 	mu       sync.Mutex
 	judge    *check.Judge
+	voting   *check.Voting
 	trace    *trace.Writer // nil without a trace
 	subjects map[*subject]struct{}
 	progress Progress
@@ -52,7 +53,7 @@ type subject struct {
 func newObserver(h *host) (*observer, error) {
 	o := &observer{host: h, world: check.FromPlan(h.plan), subjects: map[*subject]struct{}{}}
 	o.world.Command = h.Command
-	o.judge = check.New(o.world)
+	o.judge, o.voting = check.New(o.world), check.NewVoting(h.Scenario.Clients.VoteEvery.Duration)
 	o.awake, o.label = h.clock(), fmt.Sprintf("host%04d", h.Index)
 	if o.joined = max(0, o.awake); o.joined > 0 {
 		o.label += fmt.Sprintf("-from%dms", o.joined.Milliseconds())
@@ -258,7 +259,9 @@ func (o *observer) part(info check.HostInfo) *check.Part {
 	now := o.enter()
 	defer o.mu.Unlock()
 	info.Notes = o.notes.list()
-	return o.judge.Part(o.joined, min(now, o.world.Duration), info)
+	part := o.judge.Part(o.joined, min(now, o.world.Duration), info)
+	part.Voting = o.voting.Clone()
+	return part
 }
 
 func (o *observer) closeTrace() error {

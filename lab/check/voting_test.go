@@ -1,0 +1,72 @@
+package check
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/lab/snowball"
+)
+
+// votedOn judges two hosts of one node each, to which a question is put every 10 s for two minutes.
+func votedOn(t *testing.T, play func(host int, v *Voting, r *Recorder)) *Summary {
+	w := flatWorld(50, 2*time.Minute)
+	var parts []*Part
+	for host := range 2 {
+		j, v := New(w), NewVoting(10*time.Second)
+		r := j.Node(40 + host)
+		r.Up(0, FirstStart)
+		play(host, v, r)
+		part := j.Part(0, w.Duration, HostInfo{Index: host, Count: 2})
+		part.Voting = v.Clone()
+		part, err := decodePart(part.File())
+		if err != nil {
+			t.Fatal(err)
+		}
+		parts = append(parts, part)
+	}
+	s, err := Summarize(w, parts...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestAgreementIsJudgedAcrossHosts(t *testing.T) {
+	for want, decisions := range map[Outcome][2]struct {
+		question int
+		colour   snowball.Colour
+	}{
+		Held:      {{3, snowball.Red}, {3, snowball.Red}},
+		Broken:    {{3, snowball.Red}, {3, snowball.Blue}},
+		NotJudged: {{3, snowball.Red}, {4, snowball.Blue}},
+	} {
+		s := votedOn(t, func(host int, v *Voting, r *Recorder) {
+			v.Decide(r, time.Minute, decisions[host].question, decisions[host].colour)
+		})
+		got := s.Verdicts[len(s.Verdicts)-1]
+		failed := strings.Contains(strings.Join(got.Lines(), ""), "finalised red on question 3")
+		if got.Promise != "agreement" || got.Outcome != want || failed != (want == Broken) {
+			t.Errorf("want %s, got %+v", want, got)
+		}
+	}
+}
+
+func TestUndecidedQuestionsAndMissingVotesCount(t *testing.T) {
+	s := votedOn(t, func(host int, v *Voting, r *Recorder) {
+		for _, vote := range [][2]bool{{true, true}, {false, true}, {false, false}, {false, false}} {
+			v.Vote(r, time.Minute, vote[0], vote[1])
+		}
+		// Questions 6 to 9 are timed, and one node leaves the last undecided.
+		for question := range 10 - host {
+			v.Decide(r, time.Duration(question)*v.Every+4*time.Second, question, snowball.Red)
+		}
+	})
+	row := s.Voting[0]
+	if row.InTime != 0.5 || row.HostileSampled != 0.25 || row.HostileCounted != 0.5 {
+		t.Errorf("got %+v", row)
+	}
+	if got := row.Agreed.String() + "; " + row.Contested.String(); got != "4.2s, 4.2s (0 of 4 undecided); 4.2s, never (1 of 4 undecided)" {
+		t.Errorf("got %s", got)
+	}
+}

@@ -1,0 +1,96 @@
+package testbed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/lab/snowball"
+)
+
+// renewEvery is how often an unchanged reply is set again, well within its expiry.
+const renewEvery = peersample.DefaultReplyExpiry / 4
+
+// vote runs Snowball over the node's polls, and has their rounds judged as any others.
+func (h *host) vote(ctx context.Context, c *client.Client, s *subject, period, phase time.Duration) {
+	schedule := peersample.PollSchedule{Interval: period}
+	schedule.Count = snowball.PollSize
+	v := &votingClient{host: h, client: c, subject: s}
+	for answered := false; h.sleepUntil(ctx, (h.clock()-phase).Truncate(period)+period+phase); {
+		opened := h.clock()
+		for event, err := range c.Polls(ctx, schedule) {
+			switch reason := reasonOf(event.Refusal); {
+			case err == nil && event.Refusal == nil:
+				answered = true
+				deadline := opened + time.Duration(event.Number-1)*period + peersample.DefaultPollTimeout
+				h.observer.poll(s, deadline, &event.PollResult)
+			case reason != "":
+				answered = true
+				h.observer.refusal(s, reason)
+			case answered && ctx.Err() == nil && !s.stopping.Load():
+				h.observer.failure(s, cmp.Or(err, event.Refusal))
+			}
+			v.count(ctx, event.Votes)
+		}
+	}
+}
+
+// votingClient is the application of one process. Like it, it remembers nothing of earlier ones.
+type votingClient struct {
+	*host
+	client  *client.Client
+	subject *subject
+	ledger  ledger
+	// standing is the reply that the node was given last, at setAt.
+	standing []byte
+	setAt    time.Duration
+}
+
+// count takes a poll's votes, of which a refused one has none, and keeps the node's reply up to date.
+func (v *votingClient) count(ctx context.Context, votes []peersample.Vote) {
+	v.ledger.record(votes, func(question int, colour snowball.Colour) { v.observer.decision(v.subject, question, colour) })
+	now := v.clock()
+	v.ledger.open(int(now/v.Scenario.Clients.VoteEvery.Duration), honestStart)
+	reply := v.ledger.reply()
+	if bytes.Equal(reply, v.standing) && now < v.setAt+renewEvery {
+		return
+	}
+	// After a failure the next poll tries again. The stream reports a daemon that is gone.
+	if v.client.SetReply(ctx, reply, 0) == nil {
+		v.standing, v.setAt = reply, now
+	}
+}
+
+// poll has a result's round judged no earlier than the poll's deadline. Results come as soon
+// as all have replied, and that jitter would else pass for an uneven pace of sampling.
+func (o *observer) poll(s *subject, deadline time.Duration, result *peersample.PollResult) {
+	round := peersample.Round{Reach: result.Reach}
+	for i := range result.Votes {
+		round.Peers = append(round.Peers, result.Votes[i].Peer)
+	}
+	judged := max(deadline, o.host.clock())
+	o.round(s, judged, judged, &round)
+
+	now := o.enter()
+	defer o.mu.Unlock()
+	for i := range result.Votes {
+		vote := &result.Votes[i]
+		o.voting.Vote(s.recorder, now, o.host.plan.IsFake(prefix.From(vote.Peer.Addr)), vote.Err == nil)
+	}
+}
+
+func (o *observer) decision(s *subject, question int, colour snowball.Colour) {
+	now := o.enter()
+	defer o.mu.Unlock()
+	o.voting.Decide(s.recorder, now, question, colour)
+}
+
+// vote returns the attackers' reply to every query: against the majority, on every question.
+func (a *attacker) vote(now time.Duration) []byte {
+	a.ledger.open(int(now/a.plan.Scenario.Clients.VoteEvery.Duration), hostileStart)
+	return a.ledger.reply()
+}

@@ -18,6 +18,9 @@ func TestRouters(t *testing.T) {
 		"advertised at another address than packets leave by":  testAdvertisedAtAnotherAddress,
 		"advertised at a port that is not forwarded":           testAdvertisedButClosed,
 		"advertised at the address of another":                 testAdvertisedWrongly,
+		"advertised at a dead address, on an open host":        testAdvertisedDead,
+		"a port that is forwarded late":                        forwardsLate("masquerade"),
+		"a port that is forwarded late, behind random ports":   forwardsLate("masquerade random"),
 		"a proxy hides the callers":                            testProxyHidesCallers,
 		"large packets vanish":                                 testSmallMTU,
 	})
@@ -74,6 +77,54 @@ func testForwardedPort(t *testing.T, w *world) {
 	h.renumber(w)
 	awaitSampled(t, w.peers, at(h.Spare), time.Now())
 	expectReachable(d, at(h.Spare))
+}
+
+// forwardsLate waits until the node has called every peer, and has advised to forward the port.
+func forwardsLate(masquerade string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, masquerade)
+		d := w.join(h.inside, "home")
+		d.AwaitStatus(rig.Exposure, "it advises to forward its port", func(s rig.Status) bool {
+			return s.Reachability == "unreachable" && strings.Contains(s.Advice, "forward UDP port 7946")
+		})
+		expectUnsampled(t, w.peers, h.IPv4)
+		h.forward()
+		awaitSampled(t, w.peers, at(h.IPv4), time.Now())
+		expectReachable(d, at(h.IPv4))
+	}
+}
+
+func expectUnsampled(t *testing.T, samplers []*rig.Daemon, ip string) {
+	t.Helper()
+	for _, d := range samplers {
+		if seen := d.Saw(at(ip)); seen.Address != "" {
+			t.Errorf("%s has sampled %s", d.Name, seen.Address)
+		}
+	}
+}
+
+// Peers do reach the host, but not where it says.
+func testAdvertisedDead(t *testing.T, w *world) {
+	site := w.Attach(rig.NewHost(t))
+	d := w.join(site.Host, "stale name", "--advertise", at(site.Spare))
+	awaitSampled(t, w.peers, at(site.IPv4), d.Started)
+	expectUnreachable(t, d, site.IPv4)
+
+	site.Shell(`ip address add %s/24 dev wan`, site.Spare)
+	awaitSampled(t, w.peers, at(site.Spare), time.Now())
+	expectReachable(d, at(site.Spare))
+}
+
+// No peer of the last release knocks, but each can visit an address.
+func TestRoutersAmongOldPeers(t *testing.T) {
+	slow(t)
+	w := newWorldOf(t, rig.Previous(t), 14, false)
+	w.program = rig.Current(t)
+	w.each(t, map[string]func(*testing.T, *world){
+		"a forwarded port is found and survives a new address": testForwardedPort,
+		"advertised behind random source ports":                testAdvertisedBehindRandomPorts,
+		"a port that is forwarded late, behind random ports":   forwardsLate("masquerade random"),
+	})
 }
 
 func testAdvertisedBehindRandomPorts(t *testing.T, w *world) {

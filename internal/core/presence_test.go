@@ -201,7 +201,8 @@ func TestNobodyCanHaveAnothersAddressAnnounced(t *testing.T) {
 		w.inject(subject, d.from, &wire.Packet{Kind: wire.Cookie, Nonce: d.parse().Nonce, Cookie: 1})
 	}
 	w.inject(public(100), n.host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: n.cookie(public(100)), Host: subject})
-	if w.run(2*time.Second, nil); !pinged || n.status().Remembered != 11 {
+	w.run(2*time.Second, nil)
+	if !pinged || n.status().Remembered != 11 {
 		t.Errorf("it pinged the subject: %v; it remembers %d prefixes", pinged, n.status().Remembered)
 	}
 }
@@ -217,11 +218,13 @@ func TestCallBackIsNeverTakenForAStranger(t *testing.T) {
 		n.x.Begin(w.now, discard{})
 		n.x.Call(peer, &wire.Packet{Kind: wire.Ping})
 		w.now += 4 * time.Minute
-		if n.cookie(peer); n.status().Reachability == presence.Reachable {
+		n.cookie(peer)
+		if n.status().Reachability == presence.Reachable {
 			t.Fatalf("at %v it believes that it is reachable", w.now)
 		}
 	}
-	if n.cookie(public(6000)); n.status().Reachability != presence.Reachable {
+	n.cookie(public(6000))
+	if n.status().Reachability != presence.Reachable {
 		t.Error("a stranger's call shows it nothing")
 	}
 }
@@ -244,7 +247,8 @@ func TestNewcomerPushesOnlyWhereItIsNews(t *testing.T) {
 		unaware := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.pool.Len() == len(nodes) })
 		return len(unaware) < len(nodes)/10
 	})
-	if w.run(30*time.Second, nil); pushes[fresh.host] == 0 || pushes[known.host] > 0 {
+	w.run(30*time.Second, nil)
+	if pushes[fresh.host] == 0 || pushes[known.host] > 0 {
 		t.Errorf("the newcomer pushed %d times, and a node that all know %d", pushes[fresh.host], pushes[known.host])
 	}
 }
@@ -261,7 +265,8 @@ func TestNodeLeavesTheSamplesWhenItsLeaseEnds(t *testing.T) {
 			t.Fatal("it is not returned while its lease is renewed")
 		}
 	}
-	if w.run(5*time.Second, nil); n.status().Offered {
+	w.run(5*time.Second, nil)
+	if n.status().Offered {
 		t.Error("it is offered after its lease")
 	}
 	w.run(MaxAge, nil)
@@ -299,7 +304,8 @@ func TestNodeSaysThatItIsNewWhenPeersMayHaveForgottenIt(t *testing.T) {
 			p := d.parse()
 			said = said || p.Kind == wire.Challenge && p.Flags&wire.Announce != 0
 		}
-		if s.pass(30 * time.Second); said != c.isNew {
+		s.pass(30 * time.Second)
+		if said != c.isNew {
 			t.Errorf("after %s it says so: %v", name, said)
 		}
 	}
@@ -312,7 +318,8 @@ func TestAddressIsLearntAtHalfTheFloor(t *testing.T) {
 	s.prefixes = 300
 	s.seenAt(outside)
 	s.join(Config{})
-	if s.passWhile(false, 30*time.Second); s.victim.status().Address != outside {
+	s.passWhile(false, 30*time.Second)
+	if s.victim.status().Address != outside {
 		t.Errorf("its address is %v", s.victim.status().Address)
 	}
 }
@@ -343,7 +350,8 @@ func TestVotesFromAnEclipseAreNotCounted(t *testing.T) {
 			s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.hostile]}})
 			s.pass(time.Minute)
 			s.blocked = c.away
-			if s.pass(30 * time.Second); s.victim.status().Address != outside {
+			s.pass(30 * time.Second)
+			if s.victim.status().Address != outside {
 				t.Errorf("its address is %v", s.victim.status().Address)
 			}
 		}
@@ -358,7 +366,8 @@ func TestVoteWaitsForTheSlowerAnswers(t *testing.T) {
 		s.hostile, s.lag = 200, 750*time.Millisecond
 		s.misplace(outside)
 		s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{}})
-		if s.pass(15 * time.Second); s.victim.status().Address != outside {
+		s.pass(15 * time.Second)
+		if s.victim.status().Address != outside {
 			t.Errorf("its address is %v", s.victim.status().Address)
 		}
 	}
@@ -371,7 +380,8 @@ func TestNodeBehindNATLeavesStrangersUncalledAtFirst(t *testing.T) {
 	s.seenAt(public(900))
 	s.sent = func(d datagram) { called[d.to] = true }
 	s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{public(100)}})
-	if s.pass(2 * time.Second); len(called) > 20 {
+	s.pass(2 * time.Second)
+	if len(called) > 20 {
 		t.Errorf("it called %d hosts", len(called))
 	}
 	s.passUntil(true, 15*time.Second)
@@ -390,7 +400,8 @@ func TestOnlyANodeThatHasSettledAsksNewcomersToAnnounceThemselves(t *testing.T) 
 		caller, wanted := public(6000), false
 		s.sent = func(d datagram) { wanted = wanted || d.to == caller && d.parse().Flags&wire.Wanted != 0 }
 		s.send(caller, Step, &wire.Packet{Kind: wire.Challenge, Flags: wire.Announce, Host: s.victim.host})
-		if s.pass(2 * Step); wanted != c.wanted {
+		s.pass(Rest + Step)
+		if wanted != c.wanted {
 			t.Errorf("after %v it asks: %v", c.after, wanted)
 		}
 	}

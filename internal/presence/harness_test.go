@@ -56,9 +56,10 @@ type line struct {
 	// holes holds when each peer last exchanged a packet with the node.
 	holes   map[prefix.Host]time.Duration
 	holders []exchange.Reply
-	// sent holds the pushes that peers have yet to act on, and pushes counts them all.
+	// sent holds the pushes that peers have yet to act on, while pushes counts them all, and flags joins their flags.
 	sent   []push
 	pushes int
+	flags  wire.Flags
 	// known holds the addresses that the node has had announced, and named all that it has told.
 	known, named map[prefix.Host]bool
 	// sampled holds when each address last answered a challenge.
@@ -109,6 +110,7 @@ func (l *line) Send(_, to prefix.Host, packet []byte) {
 	if sent.Kind == wire.Push {
 		l.sent = append(l.sent, sent)
 		l.pushes++
+		l.flags |= sent.Flags
 	}
 }
 

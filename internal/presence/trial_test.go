@@ -12,7 +12,11 @@ import (
 // In the first nobody is a stranger, and in the second most are.
 var sizes = []int{30, 12_000}
 
-var none prefix.Host
+var (
+	none  prefix.Host
+	own6  = prefix.Host{Hi: 0x2a01 << 48, Lo: 1, Port: port}
+	peer6 = prefix.Host{Hi: 0x2a02 << 48, Lo: 1, Port: port}
+)
 
 func TestPortIsTestedAgainForEver(t *testing.T) {
 	for _, peers := range sizes {
@@ -31,6 +35,9 @@ func TestPortIsTestedAgainForEver(t *testing.T) {
 				l.forwarded = home
 				l.run(promised)
 				l.wantSampled(home)
+				if l.now-l.renewed > promised {
+					t.Error("it has not told peers that it is new")
+				}
 				for range 600 {
 					l.run(time.Second)
 					l.wantSampled(home)
@@ -85,12 +92,10 @@ func TestOpenHostAsksForNoHelp(t *testing.T) {
 	for _, peers := range sizes {
 		l := newLine(t, peers, home)
 		l.direct, l.forwarded = true, home
-		l.run(newsTime)
-		before := l.pushes
 		l.run(20 * time.Minute)
 		l.wantSampled(home)
-		if l.pushes > before {
-			t.Errorf("among %d it sent %d more pushes", peers, l.pushes-before)
+		if l.flags != wire.Announce {
+			t.Errorf("among %d it has pushed with the flags %b", peers, l.flags)
 		}
 	}
 }
@@ -172,6 +177,43 @@ func TestMappedAddressIsSampledBeforeAnyVote(t *testing.T) {
 	}
 }
 
+func TestMappedAddressNeedsNoStrangerInASmallNetwork(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.knocking = false
+	l.run(promised)
+	l.forwarded = home
+	l.SetMapped(home)
+	l.run(trialTime)
+	l.wantSampled(home)
+}
+
+// Only the vote can show that such a peer lies, and there may be none.
+func TestFalseEchoDoesNotStopTheVisits(t *testing.T) {
+	l := newLine(t, 30, home)
+	l.scattering, l.forwarded, l.fair = true, home, false
+	l.Greet(exchange.Contact{Host: other, Observed: home}, false)
+	l.run(5 * time.Second)
+	l.wantSampled(home)
+}
+
+func TestCallerThatKeepsItsHoleOpenNeverBecomesAStranger(t *testing.T) {
+	l := newLine(t, 12_000, none)
+	l.x.Call(other, &wire.Packet{Kind: wire.Ping})
+	for range 30 {
+		l.run(time.Minute)
+		l.visit(other, home)
+	}
+	l.wantUnannounced()
+}
+
+func TestPeerIsNotSentToAnotherFamily(t *testing.T) {
+	l := newLine(t, 30, home)
+	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, true)
+	if l.flags != wire.Announce {
+		t.Errorf("it has pushed with the flags %b", l.flags)
+	}
+}
+
 func TestLiarsCannotMoveTheAddress(t *testing.T) {
 	for _, scattering := range []bool{false, true} {
 		l := newLine(t, 100, none)
@@ -203,13 +245,12 @@ func TestGuessedAddressIsNotTakenForTheNodeItself(t *testing.T) {
 
 func TestStrangerOfOneFamilyDoesNotOpenTheOther(t *testing.T) {
 	l := newLine(t, 12_000, none)
-	own, peer := prefix.Host{Hi: 0x2a01 << 48, Lo: 1, Port: port}, prefix.Host{Hi: 0x2a02 << 48, Lo: 1, Port: port}
 	l.run(promised)
-	l.Greet(exchange.Contact{Host: peer, Observed: own, Direct: true}, false)
+	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
 	l.NoteCaller(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port})
 	l.run(trialTime)
 	l.wantUnannounced()
-	l.wantVerdict(own, Reachable)
+	l.wantVerdict(own6, Reachable)
 }
 
 // Attackers would otherwise fill the filters, and so make everybody look like a contact.

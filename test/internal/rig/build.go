@@ -16,7 +16,7 @@ import (
 )
 
 // lastRelease is the commit whose daemons and disks this one must work with.
-const lastRelease = "a150881"
+const lastRelease = "db8106c"
 
 // root is the repository, seen from the tests' directory.
 const root = ".."

@@ -5,10 +5,12 @@ package test
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -25,13 +27,21 @@ func TestPortMapping(t *testing.T) {
 		igd1   = igd2 + "\nforce_igd_desc_v1=yes"
 	)
 	newWorld(t, 14, false).each(t, map[string]func(*testing.T, *world){
-		"NAT-PMP":               mapsRenewsAndRemoves(natPMP),
-		"UPnP 1":                mapsRenewsAndRemoves(igd1),
-		"UPnP 2":                mapsRenewsAndRemoves(igd2),
-		"NAT-PMP, a taken port": leavesATakenPort(natPMP),
-		"UPnP, a taken port":    leavesATakenPort(igd2),
-		"only if asked":         mapsOnlyIfAsked(natPMP),
-		"no gateway daemon":     testNoGatewayDaemon,
+		"NAT-PMP":                        mapsRenewsAndRemoves(natPMP),
+		"UPnP 1":                         mapsRenewsAndRemoves(igd1),
+		"UPnP 2":                         mapsRenewsAndRemoves(igd2),
+		"NAT-PMP, a taken port":          leavesATakenPort(natPMP),
+		"UPnP, a taken port":             leavesATakenPort(igd2),
+		"only if asked":                  mapsOnlyIfAsked(natPMP),
+		"no gateway daemon":              testNoGatewayDaemon,
+		"a private address":              mapsBehindAModem("192.168.0.2", "masquerade"),
+		"no address":                     mapsBehindAModem("0.0.0.0", "masquerade random"),
+		"a VPN":                          testVPN,
+		"missed renewals":                testMissedRenewals,
+		"NAT-PMP, a new lease from DHCP": namesAStaleMapping(natPMP),
+		"UPnP, a new lease from DHCP":    namesAStaleMapping(igd2),
+		"a floating gateway":             floatingGateway(igd2),
+		"NAT-PMP is switched off":        triesUPnPNext(igd2),
 	})
 }
 
@@ -73,8 +83,7 @@ func (h home) awaitMappings(t *testing.T, want int, within time.Duration) {
 	})
 }
 
-// The router gives outgoing packets random ports, so only the gateway daemon can
-// tell the node its address.
+// The router gives outgoing packets random ports, so no peer sees the mapped one.
 func mapsRenewsAndRemoves(protocols string) func(*testing.T, *world) {
 	return func(t *testing.T, w *world) {
 		h := newHome(t, w, "masquerade random")
@@ -163,4 +172,124 @@ func testNoGatewayDaemon(t *testing.T, w *world) {
 	d.AwaitServing(rig.Recovery)
 	d.AwaitAdvice(rig.Exposure, "192.168.1.1", "neither NAT-PMP nor UPnP")
 	d.Stop()
+}
+
+// pmpStub answers NAT-PMP on the router, and leaves any forwarding to the test.
+type pmpStub struct{ silent atomic.Bool }
+
+// Result codes of NAT-PMP.
+const (
+	pmpSuccess = 0
+	pmpRefused = 2
+)
+
+// stubNATPMP always names the outside address, and gives the result to requests for mappings.
+func (h home) stubNATPMP(t *testing.T, result byte, outside string) *pmpStub {
+	var socket net.PacketConn
+	rig.Must(t, h.Do(func() (err error) {
+		socket, err = net.ListenPacket("udp4", "192.168.1.1:5351")
+		return err
+	}))
+	t.Cleanup(func() { socket.Close() })
+	stub := new(pmpStub)
+	go func() {
+		// A request is a version, an opcode, and for a mapping 2 spare bytes, two ports and a lifetime.
+		request := make([]byte, 12)
+		for {
+			_, from, err := socket.ReadFrom(request)
+			if err != nil {
+				return
+			}
+			code, body := result, request[4:]
+			if request[1] == 0 {
+				code, body = pmpSuccess, netip.MustParseAddr(outside).AsSlice()
+			}
+			if !stub.silent.Load() {
+				_, _ = socket.WriteTo(append([]byte{0, 128 + request[1], 0, code, 0, 0, 0, 0}, body...), from)
+			}
+		}
+	}()
+	return stub
+}
+
+// The modem passes everything on, so the two act as one router that does not know its address.
+func mapsBehindAModem(named, masquerade string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, masquerade)
+		h.stubNATPMP(t, pmpSuccess, named)
+		h.forward()
+		d := w.join(h.inside, "home", "--port-mapping")
+		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+		expectReachable(d, at(h.IPv4))
+	}
+}
+
+// All but the LAN's traffic takes a second link, by a routing rule as WireGuard's does.
+func testVPN(t *testing.T, w *world) {
+	h, exit := newHome(t, w, "masquerade"), w.Attach(rig.NewRouter(t))
+	h.stubNATPMP(t, pmpSuccess, h.IPv4)
+	h.forward()
+	h.Firewall(`table inet watch {
+		counter calls { }
+		chain in { type filter hook prerouting priority raw; iifname wan meta l4proto udp counter name calls; }
+	}`)
+	h.inside.Link("tunnel", exit.Host, "tunnel")
+	exit.Shell(`ip address add 10.8.0.1/24 dev tunnel`)
+	exit.Firewall(`table inet exit {
+		chain out { type nat hook postrouting priority srcnat; oifname wan masquerade; }
+		chain self { type filter hook input priority filter; iifname wan drop; }
+	}`)
+	h.inside.Shell(`ip address add 10.8.0.2/24 dev tunnel; ip route add default via 10.8.0.1 table 100
+		ip rule add priority 2 lookup 100; ip rule add priority 1 lookup main suppress_prefixlength 0`)
+
+	d := w.join(h.inside, "home", "--port-mapping")
+	if s := d.AwaitAdvice(rig.Exposure, "VPN", exit.IPv4); s.Address != at(exit.IPv4) {
+		t.Errorf("status: %+v", s)
+	}
+	expectNoPackets(t, h.Host, "watch calls", "peers were told the home address")
+}
+
+func testMissedRenewals(t *testing.T, w *world) {
+	h := newHome(t, w, "masquerade random")
+	stub := h.stubNATPMP(t, pmpSuccess, h.IPv4)
+	h.forward()
+	d := w.join(h.inside, "home", "--port-mapping")
+	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+	stub.silent.Store(true)
+	d.AwaitAdvice(rig.Exposure, "Port mapping has failed")
+	awaitSampled(t, w.peers, at(h.IPv4), time.Now())
+	d.AwaitStatus(0, "it is still reachable", func(s rig.Status) bool { return s.Reachability == "reachable" && s.Address == at(h.IPv4) })
+}
+
+// This gateway daemon lets no host replace a mapping that leads to another address.
+func namesAStaleMapping(protocols string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, "masquerade random")
+		h.runGateway(t, protocols)
+		d := w.join(h.inside, "home", "--port-mapping")
+		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+		h.inside.Shell(`ip address flush dev eth; ip address add 192.168.1.9/24 dev eth; ip route add default via 192.168.1.1`)
+		d.AwaitAdvice(time.Since(d.Started)+rig.Exposure, insideIP+", this host's former address")
+	}
+}
+
+func floatingGateway(protocols string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, "masquerade random")
+		h.runGateway(t, protocols)
+		h.Shell(`ip address add 192.168.1.254/32 dev lan`)
+		h.inside.Shell(`ip route replace default via 192.168.1.254`)
+		w.join(h.inside, "home", "--port-mapping").AwaitAdvice(rig.Exposure, "192.168.1.254", "ignored the answer of 192.168.1.1")
+	}
+}
+
+func triesUPnPNext(protocols string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, "masquerade random")
+		h.stubNATPMP(t, pmpRefused, h.IPv4)
+		h.runGateway(t, protocols)
+		d := w.join(h.inside, "home", "--port-mapping")
+		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+		expectReachable(d, at(h.IPv4))
+	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/hex"
 	"errors"
 	"slices"
 
@@ -62,7 +63,14 @@ func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families pref
 
 // mapPorts keeps the router's ports open.
 func (n *Node) mapPorts() {
-	portmap.Run(n.done, portmap.Config{Listen: n.config.Listen, ServicePort: n.config.ServicePort, Changed: n.portsMapped})
+	// nameBytes of the key are enough to tell the nodes of one home apart.
+	const nameBytes = 4
+	portmap.Run(n.done, portmap.Config{
+		Listen:      n.config.Listen,
+		ServicePort: n.config.ServicePort,
+		Name:        hex.EncodeToString(n.id[:nameBytes]),
+		Changed:     n.portsMapped,
+	})
 }
 
 // portsMapped proposes what the router forwards. A failure withdraws nothing: the

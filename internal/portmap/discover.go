@@ -2,37 +2,47 @@ package portmap
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 
 	"github.com/jackpal/gateway"
 )
 
-// discover finds a way to talk to the default gateway. NAT-PMP goes first, since
-// it takes one datagram where a UPnP search takes seconds.
-func discover(ctx context.Context, listen netip.Addr) (router, error) {
+// lan is the default gateway, and the host's address that faces it.
+type lan struct{ gateway, local netip.Addr }
+
+// finder finds the gateway's services. Tests replace it, so that they ask no real router.
+type finder interface {
+	lan(listen netip.Addr) (lan, error)
+	// protocols lists the ways to find a gateway's service, quickest first.
+	protocols() []protocol
+}
+
+// protocol returns the services by which a gateway may speak it, likeliest first.
+type protocol func(ctx context.Context, at lan, label string) ([]router, error)
+
+// system is the finder of a real host.
+type system struct{}
+
+// NAT-PMP takes one datagram, where a UPnP search takes seconds.
+func (system) protocols() []protocol { return []protocol{dialNATPMP, searchUPnP} }
+
+func (system) lan(listen netip.Addr) (lan, error) {
 	if !listen.IsUnspecified() && (!listen.Is4() || listen.IsLoopback()) {
-		return nil, fmt.Errorf("a router cannot forward to %v: listen on a wildcard, or on this host's IPv4 address in the LAN", listen)
+		return lan{}, fmt.Errorf("a router cannot forward to %v: listen on a wildcard, or on this host's IPv4 address in the LAN", listen)
 	}
-	gw, err := gateway.DiscoverGateway()
+	ip, err := gateway.DiscoverGateway()
 	if err != nil {
-		return nil, fmt.Errorf("this host has no default IPv4 gateway: %w", err)
+		return lan{}, fmt.Errorf("this host has no default IPv4 gateway: %w", err)
 	}
-	local := net.IP(listen.AsSlice())
+	found := lan{local: listen}
+	found.gateway, _ = netip.AddrFromSlice(ip.To4())
 	if listen.IsUnspecified() {
-		if local, err = gateway.DiscoverInterface(); err != nil {
-			return nil, fmt.Errorf("this host has no address that faces its gateway %v: %w", gw, err)
+		ip, err = gateway.DiscoverInterface()
+		if err != nil {
+			return lan{}, fmt.Errorf("this host has no address that faces its gateway %v: %w", found.gateway, err)
 		}
+		found.local, _ = netip.AddrFromSlice(ip.To4())
 	}
-	pmp := newNATPMP(gw, local)
-	if _, err := pmp.outside(ctx); err == nil {
-		return pmp, nil
-	}
-	igd, err := searchUPnP(ctx, gw, local)
-	if errors.Is(err, errNoUPnP) {
-		return nil, fmt.Errorf("the router at %v answers neither NAT-PMP nor UPnP: turn one on there, or forward the ports by hand", gw)
-	}
-	return igd, err
+	return found, nil
 }

@@ -11,40 +11,72 @@ import (
 	natpmp "github.com/jackpal/go-nat-pmp"
 )
 
-var errTaken = errors.New("another host has it, or the router forbids it: choose a different port")
+// pmpPatience lets a request be sent five times, and the last be answered after 4 s.
+// A router that drops NAT-PMP in silence holds up UPnP for so long.
+const pmpPatience = 8 * time.Second
 
-// natPMP speaks RFC 6886. Its library takes a timeout, not a context.
+// natPMP speaks RFC 6886.
 type natPMP struct{ client *natpmp.Client }
 
-func newNATPMP(gateway, local net.IP) natPMP {
-	return natPMP{natpmp.NewClientWithLocalAndTimeout(gateway, local, patience)}
+func dialNATPMP(_ context.Context, at lan, _ string) ([]router, error) {
+	client := natpmp.NewClientWithLocalAndTimeout(at.gateway.AsSlice(), at.local.AsSlice(), pmpPatience)
+	return []router{natPMP{client}}, nil
 }
 
 func (natPMP) method() string { return "NAT-PMP" }
 
-func (r natPMP) outside(context.Context) (netip.Addr, error) {
-	reply, err := r.client.GetExternalAddress()
+func (r natPMP) outside(ctx context.Context) (netip.Addr, error) {
+	reply, err := await(ctx, r.client.GetExternalAddress)
 	if err != nil {
-		return netip.Addr{}, withoutSocket(err)
+		return netip.Addr{}, err
 	}
 	return netip.AddrFrom4(reply.ExternalIPAddress), nil
 }
 
-func (r natPMP) forward(ctx context.Context, p port) (time.Duration, error) {
-	reply, err := r.client.AddPortMappingWithDuration(strings.ToLower(p.protocol), int(p.number), int(p.number), lease)
+func (r natPMP) forward(ctx context.Context, p port, _ bool) (time.Duration, error) {
+	reply, err := r.request(ctx, p, p.number, lease)
 	if err != nil {
-		return 0, withoutSocket(err)
+		return 0, err
 	}
 	if reply.MappedExternalPort != p.number {
 		_ = r.remove(ctx, p) // what stays ends with its lease
-		return 0, errTaken
+		return 0, takenError{}
 	}
 	return time.Duration(reply.PortMappingLifetimeInSeconds) * time.Second, nil
 }
 
-func (r natPMP) remove(_ context.Context, p port) error {
-	_, err := r.client.AddPortMapping(strings.ToLower(p.protocol), int(p.number), 0, 0)
+// owns says no, since NAT-PMP has no way to ask. Its mappings all end with their lease.
+func (natPMP) owns(context.Context, port) bool { return false }
+
+func (r natPMP) remove(ctx context.Context, p port) error {
+	_, err := r.request(ctx, p, 0, 0)
 	return err
+}
+
+func (r natPMP) request(ctx context.Context, p port, outside uint16, lasts time.Duration) (*natpmp.AddPortMappingResult, error) {
+	return await(ctx, func() (*natpmp.AddPortMappingResult, error) {
+		return r.client.AddPortMappingWithDuration(strings.ToLower(p.protocol), int(p.number), int(outside), lasts)
+	})
+}
+
+// await stops waiting when ctx ends, since the library takes only a timeout.
+func await[Reply any](ctx context.Context, call func() (*Reply, error)) (*Reply, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	var reply *Reply
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		reply, err = call()
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return reply, withoutSocket(err)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // withoutSocket drops the source port from a network error. It differs each time,

@@ -4,6 +4,7 @@ package portmap
 // runs it. The tests in test/ do so, in namespaces, against miniupnpd.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode/utf8"
 )
 
 var (
@@ -26,6 +28,8 @@ var (
 type home struct {
 	mu      sync.Mutex
 	down    bool
+	local   netip.Addr
+	refusal error
 	addr    netip.Addr
 	grants  time.Duration
 	taken   port
@@ -37,17 +41,12 @@ type home struct {
 
 func (h *home) start(t *testing.T) *home {
 	h.addr, h.expires = netip.MustParseAddr("192.0.2.1"), map[port]time.Time{}
-	k := keeper{
-		config: Config{
-			Listen:      netip.MustParseAddrPort("0.0.0.0:7946"),
-			ServicePort: 9651,
-			Changed:     func(s State) { h.with(func() { h.states = append(h.states, s) }) },
-		},
-		discover: func(ctx context.Context, _ netip.Addr) (router, error) {
-			_, err := h.outside(ctx)
-			return h, err
-		},
-	}
+	h.local = netip.MustParseAddr("192.168.1.2")
+	k := newKeeper(Config{
+		Listen:      netip.MustParseAddrPort("0.0.0.0:7946"),
+		ServicePort: 9651,
+		Changed:     func(s State) { h.with(func() { h.states = append(h.states, s) }) },
+	}, h)
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { k.run(ctx) })
@@ -70,22 +69,49 @@ func (h *home) with(do func()) {
 
 func (*home) method() string { return "test" }
 
-func (h *home) outside(context.Context) (addr netip.Addr, err error) {
-	h.with(func() {
-		if addr = h.addr; h.down {
-			err = errors.New("silent")
-		}
-	})
-	return addr, err
+func (h *home) lan(netip.Addr) (at lan, _ error) {
+	h.with(func() { at = lan{netip.MustParseAddr("192.168.1.1"), h.local} })
+	return at, nil
 }
 
-func (h *home) forward(_ context.Context, p port) (time.Duration, error) {
-	if p == h.taken {
-		return 0, errTaken
+// protocols gives one that is never found, one that refuses, and the home's own.
+func (h *home) protocols() []protocol {
+	return []protocol{
+		func(context.Context, lan, string) ([]router, error) { return nil, errors.New("absent") },
+		func(context.Context, lan, string) ([]router, error) { return []router{refuser{h}, h}, nil },
 	}
-	h.with(func() { h.expires[p] = time.Now().Add(h.grants) })
+}
+
+type refuser struct{ *home }
+
+func (refuser) method() string { return "off" }
+
+func (r refuser) forward(context.Context, port, bool) (time.Duration, error) {
+	return 0, cmp.Or(r.refusal, errors.New("refused"))
+}
+
+func (h *home) outside(context.Context) (addr netip.Addr, err error) {
+	h.with(func() { addr = h.addr })
+	if !addr.IsValid() {
+		return addr, errors.New("it has none")
+	}
+	return addr, nil
+}
+
+func (h *home) forward(_ context.Context, p port, _ bool) (time.Duration, error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.down:
+		return 0, errors.New("silent")
+	case p == h.taken:
+		return 0, takenError{}
+	}
+	h.expires[p] = time.Now().Add(h.grants)
 	return h.grants, nil
 }
+
+func (*home) owns(context.Context, port) bool { return false }
 
 func (h *home) remove(_ context.Context, p port) error {
 	h.with(func() { h.removed = append(h.removed, p) })
@@ -108,7 +134,8 @@ func TestShortLeasesNeverLapseAndEndWithRun(t *testing.T) {
 			h.after(time.Second, func() { h.expectOpen(t, nodePort, serviceUDP, serviceTCP) })
 		}
 		h.stop()
-		if want := []port{nodePort, serviceUDP, serviceTCP}; !slices.Equal(h.removed, want) {
+		slices.SortFunc(h.removed, func(a, b port) int { return cmp.Compare(a.String(), b.String()) })
+		if want := []port{serviceTCP, nodePort, serviceUDP}; !slices.Equal(h.removed, want) {
 			t.Errorf("removed %v, want %v", h.removed, want)
 		}
 		if want := []State{{"test", netip.MustParseAddrPort("192.0.2.1:7946"), ""}}; !slices.Equal(h.states, want) {
@@ -129,7 +156,7 @@ func TestARouterThatComesLateRebootsAndMoves(t *testing.T) {
 		h.after(time.Minute, func() { h.expectOpen(t, nodePort, serviceUDP, serviceTCP) })
 		h.stop()
 		want := []State{
-			{Problem: "silent"},
+			{Problem: "the router at 192.168.1.1 forwards ports by neither NAT-PMP nor UPnP: turn one on there; absent; off: refused; test: silent"},
 			{"test", netip.MustParseAddrPort("192.0.2.1:7946"), ""},
 			{"test", netip.MustParseAddrPort("192.0.2.2:7946"), ""},
 		}
@@ -153,4 +180,41 @@ func TestAPortOfAnotherHostIsNamedAndLeftAlone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARouterWithoutAnAddressStillMaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := (&home{grants: lease}).start(t)
+		h.after(time.Second, func() { h.addr = netip.Addr{} })
+		h.after(time.Hour, func() { h.expectOpen(t, nodePort, serviceUDP, serviceTCP) })
+		h.stop()
+		if got, want := h.states[len(h.states)-1], (State{"test", netip.MustParseAddrPort("0.0.0.0:7946"), ""}); got != want {
+			t.Errorf("reported %v, want %v", got, want)
+		}
+	})
+}
+
+func TestTheHostsFormerAddressIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := (&home{grants: lease}).start(t)
+		h.after(time.Second, func() { h.local, h.taken = netip.MustParseAddr("192.168.1.9"), nodePort })
+		h.after(lease, func() { h.taken = port{} })
+		time.Sleep(renewEvery)
+		h.stop()
+		if len(h.states) != 3 || !strings.Contains(h.states[1].Problem, "192.168.1.2, this host's former address") || h.states[2] != h.states[0] {
+			t.Errorf("reported %v", h.states)
+		}
+	})
+}
+
+func TestARoutersTextIsMadePrintable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := (&home{down: true, refusal: errors.New("Ung\xfcltig\x1b[2J\n" + strings.Repeat("\u00fc", maxReply))}).start(t)
+		time.Sleep(time.Second)
+		h.stop()
+		got := h.states[0].Problem
+		if !utf8.ValidString(got) || strings.ContainsAny(got, "\x1b\n") || utf8.RuneCountInString(got) > longestProblem || !strings.Contains(got, "ltig") {
+			t.Errorf("reported %q", got)
+		}
+	})
 }

@@ -27,6 +27,7 @@ func (s *service) handler() http.Handler {
 		// Most HTTP clients ask for gzip unbidden, and it only costs on a local socket.
 		connect.WithCompressMinBytes(1<<30),
 		connect.WithCodec(apiconv.Proto{}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(mendText)),
 		connect.WithCodec(apiconv.JSON("json")),
 		connect.WithCodec(apiconv.JSON("json; charset=utf-8")),
 	)

@@ -40,8 +40,8 @@ const (
 // to the hosts of the lists that brought most.
 //
 // A network that is starting has little to tell yet, and all its nodes crawl at once, so
-// the pace is slow. But news from a peer that has caught up earns more
-// pulls. So in a running network the crawl doubles with each round trip.
+// the pace is slow. But news from a peer that has caught up earns more pulls.
+// So in a running network the crawl doubles with each round trip.
 type crawl struct {
 	// leads are peers to pull, the most promising first.
 	leads []lead
@@ -72,13 +72,16 @@ func (c *crawl) addLead(peer exchange.Contact, worth int) {
 // Learning reports whether the memory is still growing fast, or may be about to.
 func (l *Learner) Learning() bool { return l.growing() || l.stale() }
 
+// growing reports whether a recent list was largely news.
 func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }
 
+// finding reports whether a recent list had more news than gossip usually has.
 func (l *Learner) finding() bool { return l.x.Now()-l.crawl.found < dryTime }
 
 // crawling reports whether there is news that is worth the pace. Until the node serves, even a trickle is.
 func (l *Learner) crawling() bool { return l.growing() || !l.need.Serving && l.finding() }
 
+// stale reports whether the network may have changed much since the node last saw enough of it.
 func (l *Learner) stale() bool { return l.x.Now()-l.crawl.met > staleTime }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.

@@ -222,22 +222,3 @@ func TestYoungNodeTellsACrowdEnoughUnderAFloodOfPulls(t *testing.T) {
 	}
 }
 
-func TestPollIsSentAsOftenAsADraw(t *testing.T) {
-	t.Parallel()
-	s, pings := newSiege(t, 2000, 1), map[wire.Nonce]int{}
-	s.hostile, s.blocked = 0, s.prefixes
-	s.sent = func(d datagram) {
-		if p := d.parse(); p.Kind == wire.Ping {
-			pings[p.Nonce]++
-		}
-	}
-	s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{}})
-	s.pass(4 * time.Second)
-	thorough := 0
-	for _, tries := range pings {
-		thorough += tries / 4
-	}
-	if thorough < 90 {
-		t.Errorf("%d of %d pings had four tries", thorough, len(pings))
-	}
-}

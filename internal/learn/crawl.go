@@ -115,24 +115,12 @@ func (l *Learner) advanceCrawl() {
 	if c.credit < pace*spareTime.Seconds() {
 		c.credit += pace * elapsed.Seconds()
 	}
-	for ; c.credit >= 1; c.credit-- {
-		peer, ok := l.nextLead()
-		if !ok {
-			return
-		}
+	for c.credit >= 1 && len(c.leads) > 0 {
+		peer := c.leads[0].Contact
+		c.leads = c.leads[1:]
+		c.credit--
 		l.pull(peer, exchange.Twice, func(SeedState) {})
 	}
-}
-
-// nextLead takes the best lead, or else a holder.
-func (l *Learner) nextLead() (exchange.Contact, bool) {
-	c := &l.crawl
-	if len(c.leads) == 0 {
-		return l.view.RandomHolder()
-	}
-	peer := c.leads[0].Contact
-	c.leads = c.leads[1:]
-	return peer, true
 }
 
 // follow accounts for the audit of the news in a list of so many hosts.

@@ -99,10 +99,12 @@ func TestNodeThatWasLongCutOffLooksForNewsBeforeItServes(t *testing.T) {
 		r.settle()
 		r.needs.Met, r.needs.Serving = false, false
 		r.pass(cut)
+		// The gate asks before the learner hears of the proof.
+		before := r.Learning()
 		r.needs.Met = true
 		r.pass(time.Second)
-		if r.Learning() != want {
-			t.Errorf("after %v learning is %v", cut, r.Learning())
+		if before != want || r.Learning() != want {
+			t.Errorf("after %v learning is %v, and then %v", cut, before, r.Learning())
 		}
 		r.pass(dryTime)
 		if r.Learning() {
@@ -121,5 +123,45 @@ func TestNewHostsAreNewsOnlyToAnOutdatedMemory(t *testing.T) {
 		if known := r.known(hosts(0, 5000, 0)); known > 4500 != renewed {
 			t.Errorf("when %v of its memory answers it learns %d hosts", answering, known)
 		}
+	}
+}
+
+func TestLeadsOfTheListThatBroughtMostArePulledFirst(t *testing.T) {
+	r, rich := newRig(t), hosts(0, 300, 0)
+	r.hearAReply()
+	for _, news := range [][]prefix.Host{rich, hosts(1000, 40, 0)} {
+		r.take(list{hosts: news}, func(SeedState) {})
+	}
+	r.pass(5 * time.Second)
+	if len(r.pulled) < 3 || slices.ContainsFunc(r.pulled, func(h prefix.Host) bool { return !slices.Contains(rich, h) }) {
+		t.Errorf("it pulls %v", r.pulled)
+	}
+}
+
+func TestPaceFollowsTheMemoryWhenTheFloorIsFarTooLow(t *testing.T) {
+	r := newRig(t)
+	r.flags, r.needs.Prefixes = wire.CatchingUp, 8
+	r.amid(12_000, 0)
+	r.pass(15 * time.Second)
+	if r.pool.Len() < 8000 {
+		t.Errorf("it knows %d prefixes", r.pool.Len())
+	}
+}
+
+func TestNodeThatServesAsksForWholeListsWhileTheyBringNews(t *testing.T) {
+	r := newRig(t)
+	r.settle()
+	asksForWhole := func() bool {
+		r.flying = nil
+		r.pull(exchange.Contact{Host: host(0, 0)}, exchange.Twice, func(SeedState) {})
+		var p wire.Packet
+		return testWire.Parse(r.flying[0].packet, &p) == nil && p.Flags&wire.Crawl != 0
+	}
+	before := asksForWhole()
+	r.pass(step)
+	r.take(list{hosts: hosts(100, 20, 0)}, func(SeedState) {})
+	r.pass(time.Second)
+	if after := asksForWhole(); before || !after {
+		t.Errorf("it does before the news: %v, and after: %v", before, after)
 	}
 }

@@ -169,3 +169,9 @@ func (r *rig) known(list []prefix.Host) (count int) {
 func (r *rig) names(caller prefix.Host, flags wire.Flags) []prefix.Host {
 	return r.List(caller, flags|wire.Long).AppendHosts(nil)
 }
+
+// hearAReply shows the learner that IPv4 works.
+func (r *rig) hearAReply() {
+	r.x.Ping(host(0, 0), func(*exchange.Reply) {})
+	r.pass(step)
+}

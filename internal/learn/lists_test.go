@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/wire"
 )
 
@@ -56,5 +57,18 @@ func TestHostIsNamedOnlyForAMinute(t *testing.T) {
 	r.pass(time.Minute)
 	if named := r.names(host(500, 0), wire.Crawl); len(named) > 0 {
 		t.Errorf("it names %d hosts", len(named))
+	}
+}
+
+// That is how a network that is starting hears of its newest prefixes.
+func TestCallerInANewPrefixIsAFindUntilTheNodeServes(t *testing.T) {
+	for _, serving := range []bool{false, true} {
+		r := newRig(t)
+		r.needs.Met, r.needs.Serving = serving, serving
+		r.pass(step)
+		r.Announced(exchange.Contact{Host: host(1, 0)})
+		if named := r.names(host(500, 0), wire.Crawl); len(named) == 0 != serving {
+			t.Errorf("serving (%v), it names %v", serving, named)
+		}
 	}
 }

@@ -94,9 +94,5 @@ func (l *Learner) recallLost() {
 	if l.x.Random.IntN(lostOdds) >= tried {
 		return
 	}
-	l.ping(lost[l.x.Random.IntN(len(lost))], exchange.Twice, func(peer *exchange.Contact) {
-		if peer != nil {
-			l.crawl.addLead(*peer, 1)
-		}
-	})
+	l.ping(lost[l.x.Random.IntN(len(lost))], exchange.Twice, func(*exchange.Contact) {})
 }

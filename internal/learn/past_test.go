@@ -42,3 +42,16 @@ func TestLostHostsOutlastASplit(t *testing.T) {
 		t.Errorf("it has found %d again, and pulled %d", r.known(otherSide), len(r.pulled))
 	}
 }
+
+func TestLostHostsAreSeldomTriedByANodeThatHasEnough(t *testing.T) {
+	r := newRig(t)
+	r.settle()
+	for _, h := range hosts(firstGhost, lostRoom, 0) {
+		r.NoteLost(h)
+	}
+	r.pass(10 * time.Minute)
+	// One host in 20 s, with two tries.
+	if len(r.pinged) < 30 || len(r.pinged) > 120 {
+		t.Errorf("it sends %d pings", len(r.pinged))
+	}
+}

@@ -222,3 +222,43 @@ func TestYoungNodeTellsACrowdEnoughUnderAFloodOfPulls(t *testing.T) {
 	}
 }
 
+
+// Each list names, in each crowded prefix, one host of a first subnet and then many of a second.
+func TestListEntersOneHostOfACrowdedPrefixInItsContest(t *testing.T) {
+	t.Parallel()
+	const crowds = 10
+	s := newSiege(t, 200, 1)
+	s.settle(Config{})
+	s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+		if request.Kind != wire.Pull {
+			return 0
+		}
+		var hosts []prefix.Host
+		for i := range crowds {
+			subnets := inPrefix(i, 2)
+			hosts = append(hosts, beside(subnets[0], s.random.IntN(250)))
+			for range 15 {
+				hosts = append(hosts, beside(subnets[1], s.random.IntN(250)))
+			}
+		}
+		reply.Tips = wire.AppendTips(nil, hosts)
+		return 0
+	}
+	s.pass(5 * time.Minute)
+	sampled := map[prefix.Host]bool{}
+	for range 10 * time.Minute / Step {
+		s.step()
+		for _, p := range s.victim.sample() {
+			sampled[p.Host] = true
+		}
+	}
+	var bySubnet [2]int
+	for host := range sampled {
+		if indexOf(host) < crowds {
+			bySubnet[host.Subnet()&1]++
+		}
+	}
+	if bySubnet[0] < 2*crowds*pool.Places || bySubnet[1] > bySubnet[0]/2 {
+		t.Errorf("it samples %d hosts of the first subnets, and %d of the second", bySubnet[0], bySubnet[1])
+	}
+}

@@ -64,17 +64,12 @@ func (l *Learner) audit(hosts []prefix.Host, pings int, tries exchange.Tries, do
 // them meanwhile, so attackers who all name the same hosts get the credit once.
 func (l *Learner) admit(hosts []prefix.Host) (news int) {
 	for _, host := range hosts {
-		key := l.x.Rules.Of(host)
-		novelty := l.pool.Hear(key, host)
+		novelty := l.pool.Hear(l.x.Rules.Of(host), host)
 		if l.isNews(novelty) {
 			news++
 		}
-		switch novelty {
-		case pool.NewPrefix:
+		if novelty == pool.NewPrefix {
 			l.noteNewPrefix(host)
-		case pool.Crowded:
-			l.view.OfferHost(key, host)
-		default:
 		}
 	}
 	return news

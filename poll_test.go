@@ -11,8 +11,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/udp"
 	"github.com/tessellate/peersample/internal/wire"
 )
@@ -297,6 +299,37 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 			if took := time.Since(began); took != want {
 				t.Errorf("the poll took %v, want %v", took, want)
 			}
+		}
+	})
+}
+
+func TestAFloodOfPollsIsShedAndCostsNeitherVotesNorSamples(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, time.Millisecond)
+		victim, flooder, network := v.nodes[0], address(50), wire.NewNetwork("test")
+		query := wire.PollPacket{Kind: wire.Query, Target: prefix.From(victim.addr)}
+		send := func() {
+			v.queues[victim.addr].Put(Packet{Remote: flooder, Local: victim.addr, Data: network.AppendPoll(nil, &query)})
+		}
+		port, retry := m.listen(flooder), wire.PollPacket{}
+		send()
+		synctest.Wait()
+		if err := network.ParsePoll(port.queue[0].Data, &retry); err != nil {
+			t.Fatal(err)
+		}
+		query.Cookie = retry.Cookie
+
+		// The flood has 8,000 queries a second.
+		during(5*time.Second, func() {
+			for range 2000 {
+				send()
+				synctest.Wait()
+			}
+			wantAddresses(t, pollOnce(t, v.nodes[1].Node))
+			wantAddresses(t, pollOnce(t, victim.Node))
+		})
+		if counters := victim.Status().Counters; counters.Polling.ShedQueries < 30_000 || counters.Shed != 0 {
+			t.Errorf("%+v", counters)
 		}
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/limit"
 	"github.com/tessellate/peersample/internal/poll"
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/sign"
@@ -17,14 +16,9 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-const (
-	// sharedPause is the loop's longest sleep while it reads the packets of polls too.
-	// It adds about as much to each round trip.
-	sharedPause = 5 * time.Millisecond
-	// Beyond promptWakeups a second, which only a flood brings, packets gather for gatherPause.
-	promptWakeups = 1000
-	gatherPause   = 2 * time.Millisecond
-)
+// sharedPause is the loop's longest sleep while it reads the packets of polls too.
+// It adds about as much to each round trip.
+const sharedPause = 5 * time.Millisecond
 
 // prompter is a transport that can give the packets of polls a queue of their own.
 type prompter interface {
@@ -70,6 +64,7 @@ func (n *Node) openPolls() (*pollDriver, error) {
 	if transport, ok := n.config.Transport.(prompter); ok {
 		queue, err := transport.Prompt(byte(wire.Query), byte(wire.Retry))
 		if err != nil {
+			d.timer.Stop()
 			return nil, fmt.Errorf("open a queue for polls: %w", err)
 		}
 		d.queue = queue
@@ -152,24 +147,19 @@ func (n *Node) pauseForPolls(pause time.Duration) time.Duration {
 
 func (d *pollDriver) read(queue udp.Prompt) {
 	packets := make([]udp.Packet, batchSize)
-	wakeups := limit.NewBucket(d.node.Now(), promptWakeups, promptWakeups)
 	for {
 		count, err := queue.WaitBatch(packets)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if err != nil {
-			d.node.transportErrors.Add(1)
-		}
-		gather := false
 		d.run(func(now core.Instant) {
 			for _, p := range packets[:count] {
 				d.core.Receive(now, prefix.From(p.Remote), prefix.From(p.Local), p.Data)
 			}
-			gather = count < batchSize && !wakeups.Take(now)
 		})
-		if gather {
-			time.Sleep(gatherPause)
+		if err != nil {
+			d.node.transportErrors.Add(1)
+			time.Sleep(shortestSleep) // or a queue that keeps failing would take a core
 		}
 	}
 }

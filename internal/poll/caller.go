@@ -154,7 +154,7 @@ func (c *Core) onResponse(now time.Duration, from prefix.Host, p *wire.PollPacke
 		c.Counters.Dropped++
 	case p.Kind == wire.Reply:
 		c.hold(b, p)
-	case p.Cookie != b.peer.Cookie && b.retries < maxRetries:
+	case b.retries < maxRetries:
 		b.retries++
 		b.peer.Cookie = p.Cookie
 		c.config.Sampler.KeepCookie(from, p.Cookie)

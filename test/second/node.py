@@ -1,7 +1,8 @@
 """A minimal node, written from docs/protocol.md to show that the page is enough.
 
 Others sample it. It verifies them and reads their lists, and prints a line of JSON
-for each. It draws no samples and has no quotas, so it keeps to loopback.
+for each. With --vote it also answers polls, and polls each peer that it verifies.
+It draws no samples and has no quotas, so it keeps to loopback.
 """
 
 import argparse
@@ -18,6 +19,7 @@ from ipaddress import ip_address
 from typing import Any, TypeVar
 
 import answer
+import poll
 import wire
 from nacl.signing import SigningKey
 from wire import Host, Kind, Packet
@@ -27,6 +29,7 @@ VERIFIED_FOR = 30
 COOKIE_PERIOD = 120
 # Challenges that arrive together may share a signature.
 BURST = 3
+RESPONSES = Kind.COOKIE, Kind.ANSWER, Kind.PEERS, Kind.REPLY, Kind.RETRY
 
 T = TypeVar("T")
 
@@ -37,6 +40,7 @@ def report(event: str, peer: Host, **fields: object) -> None:
 
 class Node(asyncio.DatagramProtocol):
     transport: asyncio.DatagramTransport
+    vote: bytes | None = None
 
     def __init__(self, network: str, own: Host, port: int, service_key: bytes) -> None:
         self.digest, self.own = wire.network_digest(network), own
@@ -63,7 +67,7 @@ class Node(asyncio.DatagramProtocol):
         source = Host(ip_address(addr[0]), addr[1])
         try:
             packet = Packet.decode(data, self.digest)
-            if packet.kind not in (Kind.COOKIE, Kind.ANSWER, Kind.PEERS):
+            if packet.kind not in RESPONSES:
                 self.serve(source, packet)
             elif waiting := self.open.get((source, packet.nonce)):
                 waiting(packet)
@@ -90,6 +94,12 @@ class Node(asyncio.DatagramProtocol):
             reply(Kind.PEERS, nonce + wire.encode_list(fresh[:64]))
         elif request.kind in (Kind.PING, Kind.PULL):
             reply(Kind.COOKIE, nonce + caller.encode())
+        elif request.kind == Kind.QUERY and not proven:
+            reply(Kind.RETRY, nonce)
+        elif request.kind == Kind.QUERY:
+            if Host.decode(request.body[16:34]) != self.own:
+                raise ValueError("a query for another host")
+            self.send(caller, poll.sign(self.key, self.digest, request.body, self.vote))
         announces = request.kind in (Kind.PULL, Kind.PUSH)
         if proven and announces and request.flags & wire.ANNOUNCE:
             self.learn(caller)
@@ -107,7 +117,7 @@ class Node(asyncio.DatagramProtocol):
             nonlocal request, may_retry
             if reply.kind == due and not result.done():
                 result.set_result((reply, read(reply)))
-            elif reply.kind == Kind.COOKIE and may_retry:
+            elif reply.kind in (Kind.COOKIE, Kind.RETRY) and may_retry:
                 request, may_retry = replace(request, cookie=reply.cookie), False
                 self.send(peer, request)
 
@@ -134,6 +144,19 @@ class Node(asyncio.DatagramProtocol):
         report("answer", peer, id=found.key.hex(), path=len(found.path))
         if reply.flags & wire.WANTED and found.observed == self.own:
             self.send(peer, Packet(Kind.PUSH, wire.ANNOUNCE, reply.cookie, b""))
+        if self.vote is not None:
+            await self.poll(peer, found.key)
+
+    async def poll(self, peer: Host, key: bytes) -> None:
+        """Ask without the cookie, so that a Retry is read too."""
+        query = peer.encode() + b"colour?"
+
+        def read(reply: Packet) -> bytes | None:
+            return poll.verify(key, self.digest, reply.nonce + query, reply)
+
+        request = Packet(Kind.QUERY, 0, wire.NO_COOKIE, query)
+        _, vote = await self.ask(peer, request, Kind.REPLY, read)
+        report("vote", peer, vote=None if vote is None else vote.hex())
 
     async def pull(self, peer: Host, cookie: bytes, flags: int) -> None:
         def read(reply: Packet) -> tuple[list[Host], list[Host]]:
@@ -174,6 +197,7 @@ async def main() -> None:
     parser.add_argument("--seed", required=True, type=Host.parse)
     parser.add_argument("--service-port", type=int, default=0)
     parser.add_argument("--service-key", type=bytes.fromhex, default=b"")
+    parser.add_argument("--vote", type=bytes.fromhex)
     args = parser.parse_args()
     if not (args.listen.ip.is_loopback and args.seed.ip.is_loopback):
         parser.error("--listen and --seed must be loopback addresses")
@@ -181,6 +205,7 @@ async def main() -> None:
         parser.error("a service has a port up to 65535, and a key of up to 64 bytes")
 
     node = Node(args.network, args.listen, args.service_port, args.service_key)
+    node.vote = args.vote
     node.transport, _ = await asyncio.get_running_loop().create_datagram_endpoint(
         lambda: node, local_addr=(str(node.own.ip), node.own.port)
     )

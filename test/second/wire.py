@@ -26,6 +26,9 @@ class Kind(IntEnum):
     PULL = 5
     PEERS = 6
     PUSH = 7
+    QUERY = 8
+    REPLY = 9
+    RETRY = 10
 
 
 # The least and the greatest size of each kind.
@@ -37,6 +40,9 @@ SIZES = {
     Kind.PULL: (1200, 1200),
     Kind.PEERS: (34, 1200),
     Kind.PUSH: (35, 35),
+    Kind.QUERY: (51, 1075),
+    Kind.REPLY: (97, 1121),
+    Kind.RETRY: (33, 33),
 }
 
 

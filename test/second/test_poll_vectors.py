@@ -1,0 +1,44 @@
+"""Holds the Python code to the vectors in docs/polls.md."""
+
+import re
+import unittest
+from dataclasses import replace
+from pathlib import Path
+
+import poll
+import wire
+from nacl.signing import SigningKey
+from wire import Host, Kind, Packet
+
+PAGE = (Path(__file__).parents[2] / "docs" / "polls.md").read_text()
+DIGEST = wire.network_digest("example")
+KEY = SigningKey(bytes(32))
+COOKIE = bytes(range(1, 9))
+QUERY = b"\xaa" * 16 + Host.parse("198.51.100.2:7946").encode() + b"colour?"
+
+
+def vector(name: str) -> bytes:
+    block = PAGE.split("### Test vectors")[1].split("```")[1]
+    return bytes.fromhex(
+        re.findall(rf"^{name} +(.*(?:\n +.*)*)", block, re.MULTILINE)[0]
+    )
+
+
+class Vectors(unittest.TestCase):
+    def test_written_packets(self) -> None:
+        for name, made in {
+            "Query": Packet(Kind.QUERY, 0, COOKIE, QUERY),
+            "Retry": Packet(Kind.RETRY, 0, COOKIE, QUERY[:16]),
+            "Reply": poll.sign(KEY, DIGEST, QUERY, b"blue"),
+            "Declined": poll.sign(KEY, DIGEST, QUERY, None),
+        }.items():
+            self.assertEqual(made.encode(DIGEST).hex(), vector(name).hex(), name)
+
+    def test_replies(self) -> None:
+        key = bytes(KEY.verify_key)
+        reply = Packet.decode(vector("Reply"), DIGEST)
+        declined = Packet.decode(vector("Declined"), DIGEST)
+        self.assertEqual(poll.verify(key, DIGEST, QUERY, reply), b"blue")
+        self.assertIsNone(poll.verify(key, DIGEST, QUERY, declined))
+        for query, bad in [(QUERY + b"!", reply), (QUERY, replace(declined, flags=0))]:
+            self.assertRaises(ValueError, poll.verify, key, DIGEST, query, bad)

@@ -195,7 +195,7 @@ func (s *side) cause(t time.Duration, window *network.Window) int {
 		if window != nil && window.Bit == 1<<i {
 			return i
 		}
-		able := slices.Contains([]scenario.Kind{scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Floor}, f.Kind)
+		able := slices.Contains([]scenario.Kind{scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Floor, scenario.Publish}, f.Kind)
 		if able && f.At.Duration <= t && (cause == len(faults) || f.At.Duration > faults[cause].At.Duration) {
 			cause = i
 		}

@@ -275,3 +275,32 @@ func TestADamagedSavedFileLeavesTheLocalOne(t *testing.T) {
 		wantText(t, n.logs.String(), "cannot read the saved network file")
 	})
 }
+
+// Under a floor of 59 the cap is one prefix, and under 60 it is two.
+func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
+	if testing.Short() {
+		t.Skip("needs many nodes")
+	}
+	inBubble(t, func(t *testing.T, m *memNet) {
+		alice := newPublisher(t, 1)
+		mapped := func(serial, floor int) []byte {
+			return fmt.Appendf(alice.file(serial, floor, 0), "min-prefixes-ipv4 = 30\nasmap = %q\n", upperLoopback)
+		}
+		nodes := m.following(mapped(1, 59), 36)
+		changed := func(n *testNode) bool { return strings.Contains(n.logs.String(), `cap on an AS changed" prefixes=2`) }
+		signed := alice.sign(t, mapped(2, 60))
+		wantNoError(t, nodes[0].Publish(signed, PublishOptions{}))
+		during(time.Minute, func() {
+			if serving := slices.DeleteFunc(slices.Clone(nodes), func(n *testNode) bool { return !n.Status().Serving }); len(serving) < len(nodes)*2/3 {
+				t.Fatalf("only %d nodes serve", len(serving))
+			}
+		})
+		await(t, 10*time.Minute, "all have the new cap", func() bool {
+			return !slices.ContainsFunc(nodes, func(n *testNode) bool { return !changed(n) })
+		})
+
+		joining := m.start(address(40), Config{NetworkFile: mapped(1, 59)})
+		wantNoError(t, joining.Publish(signed, PublishOptions{}))
+		await(t, time.Second, "a node that refuses has it at once", func() bool { return changed(joining) })
+	})
+}

@@ -3,7 +3,10 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/names"
@@ -11,6 +14,13 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/store"
 	"github.com/tessellate/peersample/internal/wire"
+)
+
+const (
+	// A node refuses for some seconds when the cap on an AS changes. A signed file comes to all
+	// nodes at once, so each that serves waits for a random part of capSpread.
+	capSpread = 10 * time.Minute
+	never     = core.Instant(math.MaxInt64)
 )
 
 // Why Publish fails. They are documented in the root package.
@@ -52,6 +62,8 @@ type networkFile struct {
 	ownSeeds []names.Target
 	// arrived wakes followFile.
 	arrived signal
+	// capDue is when the cap on an AS is to follow the floor, or never.
+	capDue core.Instant
 	// unsaved says that the disk has another chain or edition.
 	unsaved bool
 }
@@ -88,6 +100,7 @@ func (n *Node) openFile() (changed bool) {
 	}
 	f := &n.file
 	f.Ignores, f.ownSeeds, f.arrived = n.config.IgnorePublishers, n.config.Seeds, newSignal()
+	f.capDue = never
 	f.File, f.Source = f.setLocal(n.config.File, kept.Signed), FileLocal
 	if f.File != f.local {
 		f.Source, n.floors = FileDisk, f.File.Floors()
@@ -121,31 +134,49 @@ func (n *Node) SetFile(local *netfile.File, floors core.Floors) {
 			next.Source = FileDisk
 		}
 	}
+	n.followCap(floors.All)
 	n.applyFile(next, floors)
 }
 
 // watchFile is called by the loop at each step. The caller holds mu.
 func (n *Node) watchFile() {
-	if newest, _ := n.core.File(); newest != nil && newest != n.file.File {
+	if newest, _ := n.core.File(); newest != nil && newest != n.file.File || n.capIsDue() {
 		n.file.arrived.raise()
 	}
 }
 
-// followFile applies the files that peers give. A new floor can regroup an AS map, which takes too long for the loop.
+// capIsDue lets a node that refuses change its cap at once. The caller holds mu.
+func (n *Node) capIsDue() bool {
+	return n.file.capDue != never && (n.now >= n.file.capDue || !n.serving)
+}
+
+// followFile applies the files that peers give. A new cap on an AS takes too long for the loop.
 func (n *Node) followFile() {
 	for n.file.arrived.wait(n.done) {
 		n.settings.Lock()
 		n.applyNewest()
+		n.enter()
+		due := n.capIsDue()
+		if due {
+			n.file.capDue = never
+		}
+		n.mu.Unlock()
+		if due {
+			n.followCap(n.floors.All)
+		}
 		n.settings.Unlock()
 	}
 }
 
 // applyNewest catches up with the chain. The caller holds settings.
 func (n *Node) applyNewest() {
-	n.enter()
+	now := n.enter()
 	next := n.file.FileStatus
 	next.File, next.Giver = n.core.File()
 	behind := next.File != nil && next.File != n.file.File
+	if behind {
+		n.file.capDue = now + rand.N(capSpread)
+	}
 	n.mu.Unlock()
 	if !behind {
 		return

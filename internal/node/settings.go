@@ -31,19 +31,25 @@ func (n *Node) ResetReach() {
 func (n *Node) SetFloors(floors core.Floors) {
 	n.settings.Lock()
 	defer n.settings.Unlock()
+	n.followCap(floors.All)
 	n.setFloors(floors)
 }
 
-// setFloors is SetFloors for a caller that holds settings.
+// followCap gives an AS the cap that goes with a floor. The caller holds settings.
+func (n *Node) followCap(floor int) {
+	if n.grouping.set(n.grouping.asMap, floor) {
+		n.regroup(n.enter())
+		n.mu.Unlock()
+		n.log.Info("the cap on an AS changed", "prefixes", n.grouping.rules.Buckets)
+	}
+}
+
+// setFloors leaves the cap as it is. The caller holds settings.
 func (n *Node) setFloors(floors core.Floors) {
 	if floors == n.floors {
 		return
 	}
-	regroup := n.grouping.set(n.grouping.asMap, floors.All)
 	now := n.enter()
-	if regroup {
-		n.regroup(now)
-	}
 	n.floors = floors
 	n.core.SetFloors(now, floors)
 	n.mu.Unlock()

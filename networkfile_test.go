@@ -300,7 +300,7 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 		})
 
 		joining := m.start(address(40), Config{NetworkFile: mapped(1, 59)})
-		wantNoError(t, joining.Publish(signed, PublishOptions{}))
+		wantNoError(t, joining.Publish(signed, PublishOptions{Force: true}))
 		await(t, time.Second, "a node that refuses has it at once", func() bool { return changed(joining) })
 	})
 }

@@ -61,6 +61,7 @@ func (s *settings) decode(text []byte, allowed []setting) error {
 var kinds = map[reflect.Kind]string{
 	reflect.String:  "text in quotes",
 	reflect.Int:     "a whole number, without quotes",
+	reflect.Int64:   "a whole number, without quotes",
 	reflect.Float64: "a number, without quotes",
 	reflect.Bool:    "true or false, without quotes",
 	reflect.Slice:   `a list, such as ["a:7946", "b:7946"]`,

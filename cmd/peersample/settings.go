@@ -32,7 +32,7 @@ type settings struct {
 	MinPrefixes      int      `toml:"min-prefixes" network:"yes" reload:"yes"`
 	MinPrefixesIPv4  int      `toml:"min-prefixes-ipv4" network:"yes" reload:"yes"`
 	MinPrefixesIPv6  int      `toml:"min-prefixes-ipv6" network:"yes" reload:"yes"`
-	Serial           int      `toml:"serial" network:"yes" reload:"yes"`
+	Serial           int64    `toml:"serial" network:"yes" reload:"yes"`
 	Publishers       []string `toml:"publishers" network:"yes" reload:"yes"`
 	MinSignatures    int      `toml:"min-signatures" network:"yes" reload:"yes"`
 	ASMap            string   `toml:"asmap" network:"yes" reload:"yes"`
@@ -87,7 +87,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
 	f.IntVar(&s.MinPrefixesIPv4, "min-prefixes-ipv4", 0, "the floor `N` for a host on which only IPv4 works")
 	f.IntVar(&s.MinPrefixesIPv6, "min-prefixes-ipv6", 0, "the floor `N` for a host on which only IPv6 works")
-	f.IntVar(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
+	f.Int64Var(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")
 	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
 	f.BoolVar(&s.IgnorePublishers, "ignore-publishers", false, "keep the local network file in force, whatever its publishers sign")

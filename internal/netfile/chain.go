@@ -38,9 +38,9 @@ type Chain struct {
 func NewChain(local *File, kept [][]byte) *Chain {
 	var earlier, later []*File
 	for _, signed := range kept {
-		f, err := parseSigned(signed)
+		f, err := Parse(signed)
 		switch {
-		case err != nil || f.Network != local.Network:
+		case err != nil || f.Signed == nil || f.Network != local.Network:
 		case local.Edition.After(f.Edition):
 			earlier = append(earlier, f)
 		case f.copies(local):
@@ -66,15 +66,13 @@ func NewChain(local *File, kept [][]byte) *Chain {
 	return c
 }
 
-func parseSigned(text []byte) (*File, error) {
-	body, signed, err := Split(text)
-	if err != nil {
-		return nil, err
+// splitSigned is Split for a file that must be signed.
+func splitSigned(text []byte) (body, signed []byte, err error) {
+	body, signed, err = Split(text)
+	if err == nil && signed == nil {
+		err = errors.New("the file is not signed")
 	}
-	if signed == nil {
-		return nil, errors.New("the file is not signed")
-	}
-	return parse(body, signed)
+	return body, signed, err
 }
 
 // copies reports whether f is the signed form of a file that is not signed.
@@ -117,29 +115,37 @@ func (c *Chain) Take(text []byte, now time.Duration) error {
 	return nil
 }
 
-// judge also returns how many of the chain's files the new one follows.
+// judge also returns how many of the chain's files the new one follows. The
+// signatures come first, so that the TOML parser reads only what publishers wrote.
 func (c *Chain) judge(text []byte, now time.Duration) (f *File, follows int, err error) {
-	f, err = parseSigned(text)
+	body, signed, err := splitSigned(text)
+	if err != nil {
+		return nil, 0, err
+	}
 	newest := c.Newest()
+	follows = len(c.files)
+	disapproval := newest.signers.approve(signed)
+	if disapproval != nil {
+		// It may be a rival of the newest file, by the publishers who signed that.
+		follows = slices.IndexFunc(c.files, func(held *File) bool { return held.Serial == newest.Serial })
+		if follows == 0 || now >= c.tieEnds || c.files[follows-1].signers.approve(signed) != nil {
+			return nil, 0, disapproval
+		}
+	}
+	f, err = parse(body, signed)
 	switch {
 	case err != nil:
 		return nil, 0, err
+	case disapproval != nil && f.Serial > newest.Serial:
+		return nil, 0, disapproval
 	case f.Network != newest.Network:
 		return nil, 0, fmt.Errorf("it is for the network %q, and this is %q", f.Network, newest.Network)
 	case !f.Edition.After(newest.Edition):
 		return nil, 0, fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
-	case len(c.files) >= MaxChain:
+	case follows >= MaxChain:
 		return nil, 0, fmt.Errorf("the publishers have changed %d times; install a newer local file", MaxChain)
 	}
-	err = newest.signers.approve(f.Signed)
-	if err == nil {
-		return f, len(c.files), nil
-	}
-	tied := slices.IndexFunc(c.files, func(held *File) bool { return held.Serial == f.Serial })
-	if tied > 0 && now < c.tieEnds && c.files[tied-1].signers.approve(f.Signed) == nil {
-		return f, tied, nil
-	}
-	return nil, 0, err
+	return f, follows, nil
 }
 
 // Next returns the signed file that a node with that edition needs first, or nil.

@@ -123,7 +123,7 @@ func TestAReplacedKeyIsDead(t *testing.T) {
 	wantError(t, restarted.Take(tie, 0), "signed by 0")
 
 	seal := signedBy(t, plain(3, 100, 1, bob), bob)
-	wantError(t, chainOf(t, local, change, seal).Take(tie, 0), "serial 3 is in force")
+	wantError(t, chainOf(t, local, change, seal).Take(tie, 0), "signed by 0")
 	wantError(t, chainOf(t, local, change, seal).Take(outranking(t, seal, plain(3, 1, 1, mallory), alice), 0), "signed by 0")
 }
 
@@ -170,5 +170,25 @@ func TestTheChainIsBounded(t *testing.T) {
 	chain = NewChain(chain.Newest(), chain.Signed())
 	if err := chain.Take([]byte(signedBy(t, plain(MaxChain+1, 100, 1, alice), alice, bob)), 0); err != nil {
 		t.Error(err)
+	}
+}
+
+// The dearest file to refuse is a genuine old one with all the signatures, and as long as may be.
+func BenchmarkRefuse(b *testing.B) {
+	var keys []key
+	for i := range byte(MaxPublishers) {
+		keys = append(keys, keyOf(i))
+	}
+	padding := strings.Repeat("#\n", MaxSize/4)
+	old := signedBy(b, plain(1, 100, 2, keys...)+padding, keys...)
+	chain := chainOf(b, plain(2, 100, 2, keys...))
+	for name, text := range map[string]string{"replayed": old, "forged": strings.Replace(old, "serial = 1", "serial = 3", 1)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if chain.Take([]byte(text), 0) == nil {
+					b.Fatal("it was taken")
+				}
+			}
+		})
 	}
 }

@@ -35,7 +35,7 @@ var ErrCutShort = errors.New("the file seems to be cut short")
 // Settings are the keys of a network's file.
 type Settings struct {
 	Network         string   `toml:"network"`
-	Serial          int      `toml:"serial"`
+	Serial          int64    `toml:"serial"`
 	Publishers      []string `toml:"publishers"`
 	MinSignatures   int      `toml:"min-signatures"`
 	Seeds           []string `toml:"seeds"`
@@ -142,7 +142,7 @@ func (f *File) readSeeds() error {
 }
 
 func (f *File) checkNumbers() error {
-	if f.Serial < 0 || int64(f.Serial) > MaxSerial {
+	if f.Serial < 0 || f.Serial > MaxSerial {
 		return fmt.Errorf("serial %d: must be from 1 to %d", f.Serial, uint32(MaxSerial))
 	}
 	if f.MinPrefixes == 0 {

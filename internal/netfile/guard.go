@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/reach"
 )
 
 // Sight is what the publisher's own node knows, by which a likely mistake is told.
@@ -44,11 +43,9 @@ func (f *File) doubtFloor(s Sight) error {
 	floor := cmp.Or(f.Floors().Of(s.Families), f.MinPrefixes)
 	switch {
 	case floor > s.Live && floor != s.Floor:
-		return fmt.Errorf("its floor of %d is over the %d live prefixes that this node sees, so it would halt the network (the right floor is %d)",
-			floor, s.Live, reach.RightFloor(s.Live))
+		return fmt.Errorf("its floor of %d is over the %d live prefixes that this node sees, so it would halt the network", floor, s.Live)
 	case 2*floor < s.Live && floor < s.Floor:
-		return fmt.Errorf("its floor of %d is under half of the %d live prefixes that this node sees, so a node that is cut off would serve unfair samples (the right floor is %d)",
-			floor, s.Live, reach.RightFloor(s.Live))
+		return fmt.Errorf("its floor of %d is under half of the %d live prefixes that this node sees, so a node that is cut off would serve unfair samples", floor, s.Live)
 	}
 	return nil
 }

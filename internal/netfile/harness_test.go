@@ -82,7 +82,7 @@ func wantError(t testing.TB, err error, text string) {
 
 func wantSerial(t testing.TB, c *Chain, serial int) {
 	t.Helper()
-	if got := c.Newest().Serial; got != serial {
+	if got := c.Newest().Serial; got != int64(serial) {
 		t.Errorf("serial %d is in force, not %d", got, serial)
 	}
 }

@@ -43,7 +43,7 @@ func (w *worker) followFile() {
 	}
 	now := st.boot + w.now
 	for _, p := range w.files.published {
-		if p.Node == st.index && p.At <= w.now && st.chain.Newest().Serial < p.Serial {
+		if p.Node == st.index && p.At <= w.now && int(st.chain.Newest().Serial) < p.Serial {
 			// A node refuses it while an earlier file has not come, and is given it again.
 			_ = node.Publish(now, p.Signed)
 		}
@@ -61,6 +61,6 @@ func (w *worker) followFile() {
 	}
 	st.file = file
 	if w.files.took != nil {
-		w.files.took(st.index, w.now, file.Serial)
+		w.files.took(st.index, w.now, int(file.Serial))
 	}
 }

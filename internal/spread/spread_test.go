@@ -169,6 +169,24 @@ func TestEitherEndOfADrawCatchesUp(t *testing.T) {
 	}
 }
 
+// Few peers may still hold an old change of publishers, so one meeting must be enough.
+func TestOneMeetingBringsEveryMissedFile(t *testing.T) {
+	w := newWorld()
+	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
+	nextSecret, nextPublic, _ := netfile.NewKey(rand.NewChaCha8([32]byte{1}))
+	for i, signer := range []string{secret, nextSecret} {
+		signed, _ := netfile.Sign(bytes.Replace(fileText(2+i), []byte(public), []byte(nextPublic), 1), signer)
+		if err := ahead.Take(signed, prefix.Host{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	behind.compare(exchange.Contact{Host: ahead.host})
+	w.run(5*time.Second, func() {})
+	if _, giver := behind.Newest(); behind.edition.Serial != 3 || giver != ahead.host {
+		t.Errorf("it holds %v, from %v", behind.edition, giver)
+	}
+}
+
 func TestLoudOffersDoNotShutOutAQuietOne(t *testing.T) {
 	w := newWorld()
 	w.giveJunk(netfile.MaxSize)

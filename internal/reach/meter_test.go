@@ -92,3 +92,18 @@ func TestLagDoesNotMakeAVisitLast(t *testing.T) {
 		}
 	}
 }
+
+// Just under its floor a node gets a proof by luck now and then, from a run in which nearly all answer.
+func TestLuckyProofDoesNotRaiseTheEstimate(t *testing.T) {
+	r := newRig(t, 1, rightFloor, 9000, 9000)
+	r.progress.Learning, r.live = true, 6000
+	r.while(false, time.Minute)
+	r.live = 9000
+	r.until(Proven, time.Minute)
+	before := r.Meter.Live()
+	r.live = 6000
+	r.while(false, longestWait-2*step)
+	if live := r.Meter.Live(); live > before || live > 7500 {
+		t.Errorf("it states %.0f, and %.0f at the proof", live, before)
+	}
+}

@@ -62,3 +62,13 @@ func TestGhostsDoNotHideACutForLong(t *testing.T) {
 		t.Errorf("it is noticed after %v on average", sum/50)
 	}
 }
+
+func TestNewViewThatWillSufficeIsNotSurveyed(t *testing.T) {
+	r := newRig(t, 1, rightFloor, 10_000, 9500)
+	r.until(Filling, ordinaryJoin)
+	r.surveyed = 0
+	r.until(Serving, ordinaryJoin)
+	if r.surveyed > 0 {
+		t.Errorf("it surveyed %d prefixes", r.surveyed)
+	}
+}

@@ -87,3 +87,11 @@ func TestMemoryWithLittleToSpareMayMissATry(t *testing.T) {
 	r.until(Serving, time.Minute)
 	r.while(true, time.Hour)
 }
+
+func TestSlowLinkDoesNotHideAProof(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, rightFloor, 9000, 8750)
+		r.roundTrip = 3500 * time.Millisecond
+		r.until(Serving, 20*time.Second)
+	}
+}

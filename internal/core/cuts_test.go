@@ -33,7 +33,7 @@ func inEachFloor(t *testing.T, test func(s *siege)) {
 		for _, stale := range []int{1, 2} {
 			t.Run(fmt.Sprint("floor over ", stale), func(t *testing.T) {
 				s := newSiege(t, prefixes, uint64(stale))
-				s.floor /= stale
+				s.floor = 2 * prefixes / 3 / stale
 				s.tellEveryLie()
 				s.settle(Config{})
 				test(s)
@@ -57,13 +57,6 @@ func TestAbruptCutIsRefusedAndHeals(t *testing.T) {
 			s.pass(time.Minute).wantAtMost(s.t, 15)
 		}
 	})
-}
-
-// newRightSiege is a siege whose victim has the floor that the census suggests.
-func newRightSiege(t *testing.T, prefixes int, seed uint64) *siege {
-	s := newSiege(t, prefixes, seed)
-	s.floor = RightFloor(prefixes)
-	return s
 }
 
 // windows keeps what a usual client got at each step.
@@ -114,7 +107,7 @@ func TestNoWindowIsUnfairInACutOfAnyDepth(t *testing.T) {
 		for _, percent := range []int{15, 18, 20, 22, 25, 30, 33, 50} {
 			for _, newcomer := range []bool{false, true} {
 				t.Run(fmt.Sprint(percent, newcomer), func(t *testing.T) {
-					s := newRightSiege(t, prefixes, uint64(percent))
+					s := newSiege(t, prefixes, uint64(percent))
 					s.tellEveryLie()
 					if newcomer {
 						s.join(Config{})
@@ -139,7 +132,7 @@ func TestCutsTimedToEachNewViewGainLittle(t *testing.T) {
 		for _, hidden := range []int{0, 300, 360} {
 			t.Run(fmt.Sprint(delay, hidden), func(t *testing.T) {
 				t.Parallel()
-				s := newRightSiege(t, 2000, 1)
+				s := newSiege(t, 2000, 1)
 				s.settle(Config{})
 				var got share
 				var refused Instant
@@ -163,7 +156,7 @@ func TestCutsTimedToEachNewViewGainLittle(t *testing.T) {
 
 func TestSlowEclipseIsRefused(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
-		s := newRightSiege(t, prefixes, 1)
+		s := newSiege(t, prefixes, 1)
 		s.tellEveryLie()
 		s.settle(Config{})
 		record := s.watch()
@@ -215,7 +208,7 @@ func TestBearableLossStopsNobody(t *testing.T) {
 		} {
 			for seed := range uint64(3) {
 				t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
-					s := newRightSiege(t, prefixes, seed)
+					s := newSiege(t, prefixes, seed)
 					s.loss = 0.19
 					s.tellEveryLie()
 					s.settle(Config{})
@@ -234,7 +227,7 @@ func TestBearableLossStopsNobody(t *testing.T) {
 // A survey that gave up sooner than a draw would find a cut on a lossy link.
 func TestSurveyIsSentAsOftenAsADraw(t *testing.T) {
 	t.Parallel()
-	s := newRightSiege(t, 2000, 1)
+	s := newSiege(t, 2000, 1)
 	s.hostile = 0
 	s.settle(Config{})
 	s.blocked = s.prefixes
@@ -317,7 +310,7 @@ func TestMassExitOnALossyLinkIsNotACut(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		for seed := range uint64(4) {
 			s := newSiege(t, prefixes, seed)
-			s.loss = 0.19
+			s.loss, s.floor = 0.19, 2*prefixes/3
 			s.settle(Config{})
 			s.blocked = prefixes / 5
 			s.passWhile(true, 3*time.Minute)

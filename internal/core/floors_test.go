@@ -21,7 +21,7 @@ func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
 			},
 		} {
 			t.Run(name, func(t *testing.T) {
-				s := newRightSiege(t, prefixes, 1)
+				s := newSiege(t, prefixes, 1)
 				s.hostile = left / 10
 				s.tellEveryLie()
 				s.settle(Config{})
@@ -174,7 +174,7 @@ func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
 	s := newSiege(t, 60, 1)
 	s.settle(Config{})
 	s.pass(time.Hour)
-	s.restart(time.Second, 40)
+	s.restart(time.Second, 0)
 	s.passUntil(true, time.Minute)
 	s.pass(10 * time.Second)
 	s.prefixes = 100

@@ -45,7 +45,7 @@ func TestForgottenSideIsFoundAgainWithoutASeed(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 200, 1)
 	s.hostile = 0
-	s.settle(Config{})
+	s.settle(Config{MinPrefixes: 133})
 	s.victim.SetSeeds(s.now, nil)
 	s.blocked, s.hidden = 40, 40
 	s.passWhile(true, 5*time.Minute)

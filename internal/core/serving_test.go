@@ -40,7 +40,7 @@ func TestHostileSeedsAloneNeverMakeANodeServe(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		var first share
 		for seed := range uint64(5) {
-			s := newRightSiege(t, prefixes, seed)
+			s := newSiege(t, prefixes, seed)
 			s.tell(lies[seed%4])
 			s.thaw = never
 			s.join(Config{})
@@ -173,7 +173,7 @@ func TestPeersThatAnswerOnlyPingsDoNotCount(t *testing.T) {
 func TestStatedReachIsRightFromTheFirstRound(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		for seed := range uint64(8) {
-			s := newRightSiege(t, prefixes, seed)
+			s := newSiege(t, prefixes, seed)
 			s.tellEveryLie()
 			s.join(Config{})
 			s.passUntil(true, time.Minute)

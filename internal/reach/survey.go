@@ -29,11 +29,11 @@ func (g *Gate) changeSeemsNear() bool {
 	required := g.Size.Required()
 	switch g.phase {
 	case Unproven:
-		return g.Meter.hopeful(required)
+		return g.Meter.seemsEnough(required)
 	case Filling:
-		return g.Meter.hopeful(required) && !g.Meter.bearsOut(required, 0)
+		return g.Meter.seemsEnough(required) && !g.Meter.bearsOut(required, 0)
 	case Serving:
-		return g.Meter.doubtful(required)
+		return !g.Meter.seemsEnough(required)
 	default:
 		return false
 	}

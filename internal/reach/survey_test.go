@@ -15,14 +15,14 @@ func (r *rig) surveyRate() float64 {
 }
 
 func TestSurveysAreFew(t *testing.T) {
-	for _, c := range []struct{ live, most float64 }{
-		{10_000, 0},
-		{8750, 1},
-		{5000, 0.1},
+	for _, c := range []struct{ population, live, most float64 }{
+		{10_000, 10_000, 0},
+		{11_500, 8750, 2.5},
+		{10_000, 5000, 0.1},
 		// Here the verdict is always in doubt, and only the refill is left to bound them.
-		{7700, 11},
+		{10_000, 7700, 11},
 	} {
-		r := serving(t, 1, 10_000)
+		r := serving(t, 1, c.population)
 		r.live = c.live
 		if rate := r.surveyRate(); rate > c.most {
 			t.Errorf("with %v live it surveys %.2f prefixes a second", c.live, rate)

@@ -98,8 +98,8 @@ func (m *Meter) bearsOut(required float64, span time.Duration) bool {
 	return false
 }
 
-// hopeful reports whether the recent tries meet the requirement, proof or not.
-func (m *Meter) hopeful(required float64) bool {
+// seemsEnough reports whether the recent tries, open or settled, meet the requirement, proof or not.
+func (m *Meter) seemsEnough(required float64) bool {
 	for _, age := range proofAges {
 		if m.latest(age, recentTicks).live() >= threshold(required) {
 			return true
@@ -107,13 +107,6 @@ func (m *Meter) hopeful(required float64) bool {
 	}
 	return false
 }
-
-// doubtful reports whether they miss it, once settled, by more than is usual luck after a bearable loss.
-func (m *Meter) doubtful(required float64) bool {
-	return m.recent().live() < nearMiss*threshold(required)
-}
-
-func (m *Meter) recent() tally { return m.latest(patience, recentTicks) }
 
 func (t tally) proves(needed float64) bool {
 	return t.live() >= needed && t.surprise(nearMiss*needed) >= math.Log(proofOdds)

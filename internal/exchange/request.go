@@ -183,12 +183,15 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r.Done(reply)
 }
 
+// Slow reports whether most replies are late. Requests that insist then stay open for longer.
+func (x *Exchange) Slow() bool { return x.requests.lateness >= 0.5 }
+
 // retryRequests repeats or ends the requests that are due. Each wait counts
 // from the actual try, so a node that runs late becomes more patient.
 func (x *Exchange) retryRequests() {
 	q := &x.requests
 	// When most replies are late, an early retry would only add to the queue.
-	slow := q.lateness >= 0.5
+	slow := x.Slow()
 	for i := len(q.open) - 1; i >= 0; i-- {
 		switch r := &q.open[i]; {
 		case r.answered || x.now < r.due:

@@ -22,7 +22,7 @@ func (m *Meter) Share() float64 {
 
 // estimate goes by the settled tries. Open ones can only gain answers, so they count if they already raise it.
 func (m *Meter) estimate() {
-	settled, open := m.steady(patience), m.steady(usualAnswer)
+	settled, open := m.steady(m.patience), m.steady(usualAnswer)
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
 	}

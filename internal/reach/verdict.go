@@ -33,15 +33,19 @@ const (
 
 // proofAges are those from which tries are summed for a proof. Open tries can only gain
 // answers, so they may prove enough already. But on a slow link they would hide a proof.
-var proofAges = [...]int64{usualAnswer, patience}
+func (m *Meter) proofAges() [2]int64 { return [...]int64{usualAnswer, m.patience} }
 
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
 // judge revises the verdict. The shortest run of recent tries
 // that is strong enough decides, so that a deep cut or a heal shows in seconds.
-func (m *Meter) judge(now time.Duration, required float64) {
+func (m *Meter) judge(now time.Duration, required float64, slow bool) {
 	m.moveTo(now)
+	m.patience = patience
+	if slow {
+		m.patience = slowPatience
+	}
 	needed := threshold(required)
 	m.settle(needed)
 	switch {
@@ -58,7 +62,7 @@ func (m *Meter) judge(now time.Duration, required float64) {
 }
 
 func (m *Meter) seekProof(needed float64) {
-	for _, age := range proofAges {
+	for _, age := range m.proofAges() {
 		for first, run := range m.runs(age) {
 			if run.proves(needed) {
 				m.decide(enough, first)
@@ -69,7 +73,7 @@ func (m *Meter) seekProof(needed float64) {
 }
 
 func (m *Meter) seekDisproof(needed float64) {
-	for first, run := range m.runs(patience) {
+	for first, run := range m.runs(m.patience) {
 		if run.disproves(needed) {
 			m.decide(tooFew, first)
 			return
@@ -89,7 +93,7 @@ func (m *Meter) decide(v verdict, first int64) {
 // bearsOut reports whether all the tries since the last discard, taken together,
 // are a proof, and were made over at least a span of time.
 func (m *Meter) bearsOut(required float64, span time.Duration) bool {
-	for _, age := range proofAges {
+	for _, age := range m.proofAges() {
 		spanned := time.Duration(m.newest-age-m.oldest) * tick
 		if spanned >= span && m.latest(age, history).proves(threshold(required)) {
 			return true
@@ -100,7 +104,7 @@ func (m *Meter) bearsOut(required float64, span time.Duration) bool {
 
 // seemsEnough reports whether the recent tries, open or settled, meet the requirement, proof or not.
 func (m *Meter) seemsEnough(required float64) bool {
-	for _, age := range proofAges {
+	for _, age := range m.proofAges() {
 		if m.latest(age, recentTicks).live() >= threshold(required) {
 			return true
 		}
@@ -139,7 +143,7 @@ func divergence(seen, expected float64) float64 {
 
 // settle adds the draws that have had their time to the shortfall.
 func (m *Meter) settle(needed float64) {
-	for t := max(m.settled+1, m.first()); t <= m.newest-patience; t++ {
+	for t := max(m.settled+1, m.first()); t <= m.newest-m.patience; t++ {
 		m.settled = t
 		if r := m.at(t); r.draws > 0 {
 			due := float64(r.draws) * needed / r.population()

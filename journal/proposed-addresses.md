@@ -39,9 +39,9 @@ Unmodified daemons in namespaces, among 14 peers (`go test ./test -all -run 'Rou
 
 | Case | db8106c | Now |
 |---|---|---|
-| Forwarded once `status` says unreachable | Unsampled after 2 minutes | Sampled by all within 18 s, with kept or random ports |
-| The router names 0.0.0.0 | Unsampled after 2 minutes | Sampled, and content within 45 s of the start |
-| The router names a private address | Sampled, but told that mapping has failed | Content within 45 s |
+| Forwarded once `status` says unreachable | Unsampled after 2 minutes | Sampled by all within 20 s, with kept or random ports |
+| The router names 0.0.0.0 | Unsampled after 2 minutes | Sampled by all, and content, 16 s after its start |
+| The router names a private address | Sampled, but told that mapping has failed | Sampled by all, and content, after 15 s |
 | A VPN | Shows the home address as its own | No packet reaches the home address |
 | A dead advertised address | "reachable" | "unreachable" after 60 s |
 | The router goes silent | Unsampled | Sampled throughout |

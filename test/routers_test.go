@@ -62,7 +62,9 @@ func (h home) renumber(w *world) {
 
 func expectReachable(d *rig.Daemon, address string) {
 	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it is content, and reachable at "+address, func(s rig.Status) bool {
-		return s.Reachability == "reachable" && s.Address == address && strings.HasPrefix(s.Advice, "Nothing to do")
+		// Together the cases outgrow their network's floor. Any advice about being reached would come before that.
+		content := strings.HasPrefix(s.Advice, "Nothing to do") || strings.HasPrefix(s.Advice, "The floor of")
+		return s.Reachability == "reachable" && s.Address == address && content
 	})
 }
 

@@ -3,13 +3,9 @@
 package udp
 
 import (
-	"github.com/tessellate/peersample/internal/clock"
 	"net"
 	"os"
-	"path/filepath"
 	"syscall"
-	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,17 +24,7 @@ func (s *Socket) Prompt(first, last byte) (Prompt, error) {
 	if err != nil {
 		return nil, err
 	}
-	q := &promptQueue{}
-	if g, _ := time.ParseDuration(os.Getenv("GAP")); g > 0 && filepath.Base(os.Args[0]) == "peersample" {
-		q.gap = g
-		q.ep, _ = unix.EpollCreate1(0)
-		_ = unix.SetNonblock(q.ep, true)
-		_ = unix.EpollCtl(q.ep, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{})
-		q.file = os.NewFile(uintptr(q.ep), "prompt queue")
-		q.sleeper, _ = clock.NewSleeper()
-	} else {
-		q.file = os.NewFile(uintptr(fd), "prompt queue")
-	}
+	q := &promptQueue{file: os.NewFile(uintptr(fd), "prompt queue")}
 	q.reader = Socket{fd: fd, local: s.local, inet6: s.inet6, maxSize: s.maxSize}
 	q.writer = Socket{fd: s.fd, local: s.local, inet6: s.inet6}
 	q.conn, _ = q.file.SyscallConn() // fails only for a nil file
@@ -52,10 +38,6 @@ type promptQueue struct {
 	file           *os.File
 	conn           syscall.RawConn
 	reader, writer Socket
-	gap            time.Duration
-	ep             int
-	armed          bool
-	sleeper        clock.Sleeper
 
 	// try is tryRead, bound once so that a wait allocates nothing. The rest are its argument and results.
 	try     func(uintptr) bool
@@ -65,9 +47,6 @@ type promptQueue struct {
 }
 
 func (q *promptQueue) WaitBatch(packets []Packet) (int, error) {
-	if q.gap > 0 && q.count < len(packets) {
-		q.sleeper.Sleep(q.gap)
-	}
 	q.packets = packets
 	if q.conn.Read(q.try) != nil {
 		return 0, net.ErrClosed
@@ -76,17 +55,7 @@ func (q *promptQueue) WaitBatch(packets []Packet) (int, error) {
 }
 
 func (q *promptQueue) tryRead(uintptr) (done bool) {
-	if q.armed {
-		q.armed = false
-		var ev unix.EpollEvent
-		unix.RawSyscall6(unix.SYS_EPOLL_WAIT, uintptr(q.ep), uintptr(unsafe.Pointer(&ev)), 1, 0, 0, 0)
-	}
 	q.count, q.err = q.reader.ReadBatch(q.packets)
-	if q.gap > 0 && q.count == 0 {
-		ev := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-		unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(q.ep), unix.EPOLL_CTL_MOD, uintptr(q.reader.fd), uintptr(unsafe.Pointer(&ev)), 0, 0)
-		q.armed = true
-	}
 	return q.count > 0 || q.err != nil
 }
 

@@ -30,7 +30,7 @@ func TestJoiningAFullSizeNetworkIsQuickAndCheap(t *testing.T) {
 				took  []time.Duration
 			)
 			for seed := range uint64(5) {
-				s := newRightSiege(t, 9000, seed)
+				s := newSiege(t, 9000, seed)
 				s.tell(l)
 				s.join(Config{})
 				took = append(took, s.passUntil(true, 20*time.Second))

@@ -44,14 +44,18 @@ type job struct {
 }
 
 type outcome struct {
-	Rounds [][]ballot
-	Cost   cost
+	Rounds      [][]ballot
+	Cost        cost
+	Connections connections
 }
 
 type cost struct {
 	CPU     time.Duration
 	PeakKiB int
-	// Dials and MostOpen are by network.Direction.
+}
+
+// connections are counted by network.Direction.
+type connections struct {
 	Dials    [3]int64
 	MostOpen [3]int
 }
@@ -76,16 +80,6 @@ func runApplication(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := json.NewDecoder(in).Decode(&j); err != nil {
 		return err
 	}
-	limits, err := limitsOf(j.MemoryGiB)
-	if err != nil {
-		return err
-	}
-	key, _ := identity(j.Listen.Addr())
-	h, err := libp2p.New(libp2p.Identity(key), libp2p.ListenAddrs(quicAddr(j.Listen)), limits)
-	if err != nil {
-		return err
-	}
-	defer h.Close()
 	c, err := client.New(j.API)
 	if err != nil {
 		return err
@@ -95,12 +89,36 @@ func runApplication(ctx context.Context, in io.Reader, out io.Writer) error {
 	var o outcome
 	var costErr error
 	var metering sync.WaitGroup
-	metering.Go(func() { o.Cost, costErr = meter(ctx, h, j.From, j.Until) })
-	if o.Rounds, err = clients[j.Client](ctx, h, c, &j); err != nil {
+	metering.Go(func() { o.Cost, costErr = meter(ctx, j.From, j.Until) })
+	if j.Client == polls {
+		o.Rounds, err = pollThroughDaemon(ctx, c, &j)
+	} else {
+		o.Rounds, o.Connections, err = pollOverLibp2p(ctx, c, &j)
+	}
+	if err != nil {
 		return err
 	}
 	metering.Wait()
 	return errors.Join(costErr, json.NewEncoder(out).Encode(o))
+}
+
+func pollOverLibp2p(ctx context.Context, c *client.Client, j *job) (rounds [][]ballot, counted connections, err error) {
+	limits, err := limitsOf(j.MemoryGiB)
+	if err != nil {
+		return nil, counted, err
+	}
+	key, _ := identity(j.Listen.Addr())
+	h, err := libp2p.New(libp2p.Identity(key), libp2p.ListenAddrs(quicAddr(j.Listen)), limits)
+	if err != nil {
+		return nil, counted, err
+	}
+	defer h.Close()
+	counting := make(chan connections, 1)
+	go func() { counting <- countConnections(ctx, h, j.From, j.Until) }()
+	if rounds, err = clients[j.Client](ctx, h, c, j); err != nil {
+		return nil, counted, err
+	}
+	return rounds, <-counting, nil
 }
 
 // limitsOf returns what libp2p.New would choose on a machine with so much memory.
@@ -114,12 +132,21 @@ func limitsOf(memoryGiB int) (libp2p.Option, error) {
 	return libp2p.ResourceManager(manager), err
 }
 
-func meter(ctx context.Context, h host.Host, from, until time.Time) (c cost, err error) {
+func meter(ctx context.Context, from, until time.Time) (c cost, err error) {
 	self := world.Process(os.Getpid())
+	sleepUntil(ctx, from)
+	before, errBefore := self.Usage()
+	sleepUntil(ctx, until)
+	after, errAfter := self.Usage()
+	c.CPU = after.CPU - before.CPU
+	c.PeakKiB, err = self.PeakKiB()
+	return c, errors.Join(errBefore, errAfter, err)
+}
+
+func countConnections(ctx context.Context, h host.Host, from, until time.Time) (c connections) {
 	sleepUntil(ctx, from)
 	var dials [3]atomic.Int64
 	h.Network().Notify(&network.NotifyBundle{ConnectedF: func(_ network.Network, conn network.Conn) { dials[conn.Stat().Direction].Add(1) }})
-	before, errBefore := self.Usage()
 	for time.Now().Before(until) && sleepUntil(ctx, earlier(until, time.Now().Add(time.Second))) {
 		var open [3]int
 		for _, conn := range h.Network().Conns() {
@@ -129,10 +156,7 @@ func meter(ctx context.Context, h host.Host, from, until time.Time) (c cost, err
 			c.MostOpen[direction], c.Dials[direction] = max(c.MostOpen[direction], open[direction]), dials[direction].Load()
 		}
 	}
-	after, errAfter := self.Usage()
-	c.CPU = after.CPU - before.CPU
-	c.PeakKiB, err = self.PeakKiB()
-	return c, errors.Join(errBefore, errAfter, err)
+	return c
 }
 
 func earlier(a, b time.Time) time.Time {

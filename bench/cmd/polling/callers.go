@@ -20,6 +20,9 @@ func seatTime(draws int) time.Duration {
 	return min(max(420*time.Second/time.Duration(draws), 8*time.Second), 21*time.Second)
 }
 
+// pollsPerSeat is how often a node polls a peer meanwhile.
+func (o *options) pollsPerSeat() int { return max(1, meanPolled/o.draws) }
+
 // callers are the nodes that poll the application. Each dials ahead, polls a few times
 // over one seating, and hangs up when asked to.
 type callers struct {
@@ -29,7 +32,7 @@ type callers struct {
 
 // run counts the polls that are due from one time until another.
 func (c *callers) run(ctx context.Context, from, until time.Time) {
-	each := max(1, roundSize*int(time.Second/roundEvery)/c.draws)
+	each := c.pollsPerSeat()
 	if c.polled <= 0 {
 		return
 	}
@@ -47,7 +50,7 @@ func (c *callers) run(ctx context.Context, from, until time.Time) {
 	}
 }
 
-func (c *callers) call(ctx context.Context, h *farHost, polls int, from, until time.Time) {
+func (c *callers) call(ctx context.Context, h *farHost, left int, from, until time.Time) {
 	h.calling.Store(true)
 	defer h.calling.Store(false)
 	made, err := h.start()
@@ -56,8 +59,8 @@ func (c *callers) call(ctx context.Context, h *farHost, polls int, from, until t
 	}
 	_, application := identity(c.application.Addr())
 	defer func() { _ = made.Network().ClosePeer(application) }()
-	gap := seatTime(c.draws) / time.Duration(polls)
-	for due := time.Now().Add(c.ahead); polls > 0 && due.Before(until) && sleepUntil(ctx, due.Add(-c.ahead)); polls-- {
+	gap := seatTime(c.draws) / time.Duration(left)
+	for due := time.Now().Add(c.ahead); left > 0 && due.Before(until) && sleepUntil(ctx, due.Add(-c.ahead)); left-- {
 		dialling, cancel := context.WithDeadline(network.WithForceDirectDial(ctx, "poll"), due)
 		made.Peerstore().AddAddr(application, quicAddr(c.application), peerstore.TempAddrTTL)
 		conn, err := made.Network().DialPeer(dialling, application)

@@ -19,13 +19,16 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/lab/snowball"
 	"github.com/tessellate/peersample/libp2p/poller"
 )
 
 const (
 	voteProtocol = "/polling/1"
-	roundSize    = 20
+	roundSize    = snowball.PollSize
 	roundEvery   = 250 * time.Millisecond
+	// meanPolled is how many queries the mean node gets each second: as many as it sends.
+	meanPolled = roundSize * int(time.Second/roundEvery)
 	// openLead is how early the client whose connections are all open dials.
 	openLead = 6 * time.Second
 )
@@ -44,9 +47,37 @@ type ballot struct {
 // A clientFunc polls job.Rounds rounds. One that was refused or lost has no ballots.
 type clientFunc func(context.Context, host.Host, *client.Client, *job) ([][]ballot, error)
 
-const adapter, allOpen, plain = "adapter", "all open", "plain Sample"
+const adapter, polls, allOpen, plain = "adapter", "polls", "all open", "plain Sample"
 
+// clients are those that need a libp2p host.
 var clients = map[string]clientFunc{adapter: pollThroughAdapter, allOpen: replayAllOpen, plain: pollPlainSamples}
+
+// pollThroughDaemon sets its reply after each poll, as a voter does. It sees a round's votes
+// together, when the last has come or the daemon has stopped taking them.
+func pollThroughDaemon(ctx context.Context, c *client.Client, j *job) ([][]ballot, error) {
+	if err := c.SetReply(ctx, vote, 0); err != nil {
+		return nil, err
+	}
+	rounds := make([][]ballot, j.Rounds)
+	began := time.Now()
+	for event, err := range c.Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: peersample.Request{Count: roundSize}, Query: query, Timeout: j.Wait}}) {
+		if err != nil || event.Number > uint64(j.Rounds) {
+			return rounds, err
+		}
+		took := min(j.Wait, time.Since(began)-time.Duration(event.Number-1)*roundEvery)
+		for _, v := range event.Votes {
+			b := ballot{Addr: v.Peer.Addr}
+			if v.Err == nil && bytes.Equal(v.Reply, vote) {
+				b.Took = took
+			}
+			rounds[event.Number-1] = append(rounds[event.Number-1], b)
+		}
+		if err := c.SetReply(ctx, vote, 0); err != nil {
+			return nil, err
+		}
+	}
+	return rounds, nil
+}
 
 func pollThroughAdapter(ctx context.Context, h host.Host, c *client.Client, j *job) ([][]ballot, error) {
 	p, err := poller.Attach(ctx, h, c, poller.Options{
@@ -58,8 +89,8 @@ func pollThroughAdapter(ctx context.Context, h host.Host, c *client.Client, j *j
 	}
 	defer p.Close()
 	rounds := make([][]ballot, j.Rounds)
-	var polls sync.WaitGroup
-	defer polls.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	for round, err := range p.Rounds(ctx) {
 		if err != nil || round.Number == 0 {
 			return nil, errors.Join(err, round.Refusal)
@@ -67,7 +98,7 @@ func pollThroughAdapter(ctx context.Context, h host.Host, c *client.Client, j *j
 		if round.Number > uint64(j.Rounds) {
 			break
 		}
-		polls.Go(func() {
+		running.Go(func() {
 			for i, v := range p.Poll(ctx, round, query) {
 				b := ballot{Addr: round.Peers[i].Sample.ServiceAddr(), Connected: round.Peers[i].Err == nil}
 				if v.Err == nil && bytes.Equal(v.Reply, vote) {
@@ -88,8 +119,8 @@ func replayAllOpen(ctx context.Context, h host.Host, _ *client.Client, j *job) (
 			lastRound[b.Addr] = i
 		}
 	}
-	var polls sync.WaitGroup
-	defer polls.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	began := time.Now()
 	for i, round := range j.Replay {
 		if !sleepUntil(ctx, began.Add(time.Duration(i)*roundEvery)) {
@@ -97,7 +128,7 @@ func replayAllOpen(ctx context.Context, h host.Host, _ *client.Client, j *job) (
 		}
 		due := time.Now().Add(openLead)
 		for k := range round {
-			polls.Go(func() {
+			running.Go(func() {
 				_, id := identity(round[k].Addr.Addr())
 				if round[k] = pollOne(ctx, h, id, round[k].Addr, due, j.Wait); lastRound[round[k].Addr] == i {
 					time.Sleep(j.Wait) // for the poll of the round before
@@ -113,8 +144,8 @@ func replayAllOpen(ctx context.Context, h host.Host, _ *client.Client, j *job) (
 // waits for no identify, lets late dials finish, and leaves connections open.
 func pollPlainSamples(ctx context.Context, h host.Host, c *client.Client, j *job) ([][]ballot, error) {
 	rounds := make([][]ballot, j.Rounds)
-	var polls sync.WaitGroup
-	defer polls.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
 	began := time.Now()
 	for i := range rounds {
 		if !sleepUntil(ctx, began.Add(time.Duration(i)*roundEvery)) {
@@ -124,7 +155,7 @@ func pollPlainSamples(ctx context.Context, h host.Host, c *client.Client, j *job
 		rounds[i] = make([]ballot, len(peers))
 		due := time.Now()
 		for k, p := range peers {
-			polls.Go(func() { rounds[i][k] = pollOne(ctx, h, peer.ID(p.ServiceKey.Bytes()), p.ServiceAddr(), due, j.Wait) })
+			running.Go(func() { rounds[i][k] = pollOne(ctx, h, peer.ID(p.ServiceKey.Bytes()), p.ServiceAddr(), due, j.Wait) })
 		}
 	}
 	return rounds, nil

@@ -1,11 +1,12 @@
 //go:build linux
 
-// Command polling measures the application's side: a go-libp2p host that polls the
-// rounds of the shipped daemon, as one node of a full-size network. Every connection is
-// real QUIC on loopback. Honest peers are 20 to 300 ms away, and attackers 20 ms.
+// Command polling measures a voter beside the shipped daemon, as one node of a full-size
+// network. All traffic is real, on loopback. Honest peers are 20 to 300 ms away, and
+// attackers 20 ms.
 //
-// Three clients run in turn: the adapter; one that replays the adapter's rounds over
-// connections that are already open; and one that calls Sample and dials at the poll.
+// Four clients run in turn. Three use go-libp2p over QUIC: the adapter; one that replays the
+// adapter's rounds over connections that are already open; and one that calls Sample and dials
+// at the poll. The last uses the daemon's own polls.
 package main
 
 import (
@@ -27,8 +28,6 @@ import (
 	"github.com/tessellate/peersample/bench/internal/world"
 	"github.com/tessellate/peersample/libp2p/poller"
 )
-
-const secondsInMonth = 30 * 24 * 3600
 
 type options struct {
 	world.Options
@@ -58,14 +57,14 @@ func (o *options) addFlags(flags *flag.FlagSet) {
 	o.AddFlags(flags)
 	flags.IntVar(&o.memoryGiB, "memory", 8, "give the adapter's host libp2p's default limits for so many `GiB`; 0 gives poller.Limits")
 	flags.IntVar(&o.draws, "draws-per-second", peersample.DefaultDrawsPerSecond, "the setting of every node")
-	flags.Float64Var(&o.polled, "polled", 80, "polls that the adapter's host gets each second; 333 if it is alone in its prefix")
+	flags.Float64Var(&o.polled, "polled", float64(meanPolled), "queries that the voter gets each second, which sets -challenges; 333 if it is alone in its prefix")
 	flags.Float64Var(&o.loss, "loss", 0.01, "share of packets lost each way to honest peers")
 	flags.Float64Var(&o.gone, "gone", 0.007, "share of honest samples whose node has left")
 	flags.DurationVar(&o.ahead, "ahead", poller.DefaultAhead, "the adapter's look-ahead")
 	flags.DurationVar(&o.wait, "wait", poller.DefaultWait, "how long a poll waits for votes")
 	flags.DurationVar(&o.warmUp, "warmup", 30*time.Second, "time whose votes count, but not its cost")
 	flags.DurationVar(&o.duration, "duration", 90*time.Second, "time after that")
-	flags.BoolVar(&o.compare, "compare", true, "run the other two clients too, and exit with 1 if the adapter falls short")
+	flags.BoolVar(&o.compare, "compare", true, "run the other two libp2p clients too, and exit with 1 if the adapter or polls fall short")
 }
 
 func run(o *options, out io.Writer) error {
@@ -89,13 +88,15 @@ func run(o *options, out io.Writer) error {
 	}
 	go f.run(ctx)
 	_, key := f.service(listen.Addr())
-	o.Service = f.service
+	others := &datagrams{options: o}
+	o.Service, o.Seated, o.Challenges = f.service, others.seated, o.polled/float64(o.pollsPerSeat())
 	o.Args = []string{"--service-port", strconv.Itoa(int(listen.Port())), "--service-key", fmt.Sprintf("%x", key), "--draws-per-second", strconv.Itoa(o.draws)}
 	d, err := world.Start(ctx, &o.Options, 0, dir)
 	if err != nil {
 		return err
 	}
 	defer d.Stop()
+	defer d.PollsEnd().Queue.Close()
 	joining, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
 	if err := d.WaitReady(joining); err != nil {
@@ -104,7 +105,8 @@ func run(o *options, out io.Writer) error {
 
 	j := &job{Client: adapter, API: d.API, Listen: listen, MemoryGiB: o.memoryGiB, Ahead: o.ahead, Wait: o.wait, Rounds: int((o.warmUp + o.duration) / roundEvery)}
 	rounds := map[string][][]ballot{}
-	if rounds[adapter], err = measureAdapter(ctx, f, *j, out); err != nil {
+	var adapterBill, pollsBill bill
+	if rounds[adapter], adapterBill, err = measureAdapter(ctx, f, d, *j, out); err != nil {
 		return err
 	}
 	if o.compare {
@@ -117,7 +119,17 @@ func run(o *options, out io.Writer) error {
 			rounds[j.Client] = other.Rounds
 		}
 	}
-	return o.report(rounds, out)
+	j.Replay = nil
+	if rounds[polls], pollsBill, err = others.measure(ctx, d, *j, out); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "adapter: %v\npolls: %v\n", adapterBill, pollsBill)
+	fmt.Fprintf(out, "polls take %.1f times less CPU, and %.1f times fewer bytes\n", adapterBill.cpu()/pollsBill.cpu(), adapterBill.bytes()/pollsBill.bytes())
+	err = o.report(rounds, out)
+	if o.compare {
+		err = errors.Join(err, checkSaving(adapterBill, pollsBill))
+	}
+	return err
 }
 
 // freePort is on the address that the system dials loopback from, so that libp2p uses
@@ -130,52 +142,51 @@ func freePort() (netip.AddrPort, error) {
 	return conn.LocalAddr().(*net.UDPAddr).AddrPort(), conn.Close()
 }
 
-// measureAdapter runs the adapter while other nodes poll it, and prints what it cost.
-func measureAdapter(ctx context.Context, f *far, j job, out io.Writer) ([][]ballot, error) {
+// measureAdapter runs the adapter while other nodes poll it.
+func measureAdapter(ctx context.Context, f *far, d *world.Daemon, j job, out io.Writer) ([][]ballot, bill, error) {
 	j.From = time.Now().Add(f.warmUp)
 	j.Until = j.From.Add(f.duration)
 	others := &callers{far: f}
-	var bytes int64
-	var beside sync.WaitGroup
-	beside.Go(func() { others.run(ctx, j.From, j.Until) })
-	beside.Go(func() {
-		sleepUntil(ctx, j.From)
-		bytes = -f.bytes.Load()
-		sleepUntil(ctx, j.Until)
-		bytes += f.bytes.Load()
-	})
-	o, err := inApplication(ctx, &j)
+	var calling sync.WaitGroup
+	calling.Go(func() { others.run(ctx, j.From, j.Until) })
+	o, b, err := runBilled(ctx, d, &j, f.bytes.Load)
 	if err != nil {
-		return nil, err
+		return nil, b, err
 	}
-	beside.Wait()
+	calling.Wait()
 	rate := func(count int64) float64 { return float64(count) / f.duration.Seconds() }
-	c := o.Cost
-	fmt.Fprintf(out, "adapter: dials a second %.0f out, %.0f in; open at most %d out, %d in; answered %d of %d polls in time\n",
+	c := o.Connections
+	fmt.Fprintf(out, "adapter: dials a second %.0f out, %.0f in; open at most %d out, %d in; peak %d MiB; answered %d of %d polls in time\n",
 		rate(c.Dials[network.DirOutbound]), rate(c.Dials[network.DirInbound]), c.MostOpen[network.DirOutbound], c.MostOpen[network.DirInbound],
-		others.answered.Load(), others.polls.Load())
-	fmt.Fprintf(out, "adapter: %.1f%% of a core; peak %d MiB; %.0f KB a second in and out, %.0f GB a month\n",
-		rate(int64(c.CPU))/1e7, c.PeakKiB>>10, rate(bytes)/1e3, rate(bytes)*secondsInMonth/1e9)
-	return o.Rounds, nil
+		o.Cost.PeakKiB>>10, others.answered.Load(), others.polls.Load())
+	return o.Rounds, b, nil
 }
 
 func (o *options) report(rounds map[string][][]ballot, out io.Writer) error {
-	fmt.Fprintln(out, "| Client | Deadline | Live peers connected when due | Votes in time | Hostile, of samples | Hostile, of votes counted | Finality | With attackers against |")
-	fmt.Fprintln(out, "|---|---|---|---|---|---|---|---|")
+	fmt.Fprintln(out, "| Client | Deadline | Live peers connected when due | Votes in time | Of live peers | Hostile, of samples | Hostile, of votes counted | Finality | With attackers against |")
+	fmt.Fprintln(out, "|---|---|---|---|---|---|---|---|---|")
 	var faults []error
 	for _, deadline := range []time.Duration{o.wait, o.wait / 2} {
 		scores := map[string]score{}
-		for _, name := range []string{adapter, allOpen, plain} {
-			if rounds[name] == nil {
+		for _, name := range []string{polls, adapter, allOpen, plain} {
+			// Polls do not say when each vote came, only that it was in time.
+			if rounds[name] == nil || name == polls && deadline != o.wait {
 				continue
 			}
 			s := o.score(rounds[name], deadline)
 			scores[name] = s
-			fmt.Fprintf(out, "| %s | %v | %.2f%% | %.2f%% | %.2f%% | %.2f%% | %v | %v |\n",
-				name, deadline, s.connected, s.inTime, s.hostileSampled, s.hostileCounted, s.finality, s.opposed)
+			connected := fmt.Sprintf("%.2f%%", s.connected)
+			if name == polls {
+				connected = "-"
+			}
+			fmt.Fprintf(out, "| %s | %v | %s | %.2f%% | %.2f%% | %.2f%% | %.2f%% | %v | %v |\n",
+				name, deadline, connected, s.inTime, s.ofLive, s.hostileSampled, s.hostileCounted, s.finality, s.opposed)
 		}
 		if o.compare {
 			faults = append(faults, check(scores[adapter], scores[allOpen]))
+		}
+		if o.compare && deadline == o.wait {
+			faults = append(faults, checkPolls(scores[polls], scores[allOpen]))
 		}
 	}
 	return errors.Join(faults...)

@@ -9,15 +9,17 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/world"
+	"github.com/tessellate/peersample/lab/snowball"
 )
 
-// Snowball's parameters, as in examples/snowball.
-const quorum, streakToDecide = 15, 12
+const quorum, streakToDecide = snowball.Quorum, snowball.Streak
 
 // score is what a client made of its rounds. Shares are in percent.
 type score struct {
 	// connected is of live peers. inTime is of all votes, those of lost rounds too.
-	connected, inTime              float64
+	connected, inTime float64
+	// ofLive is inTime without the peers that had left, whose number differs between clients by luck.
+	ofLive                         float64
 	hostileSampled, hostileCounted float64
 	// finality is the mean time to decide when all agree, and opposed the same when attackers vote against.
 	finality, opposed finality
@@ -42,6 +44,7 @@ func (o *options) score(rounds [][]ballot, deadline time.Duration) (s score) {
 	}
 	return score{
 		100 * connected / live, 100 * counted / float64(roundSize*len(rounds)),
+		100 * counted / (float64(roundSize*len(rounds)) - (sampled - live)),
 		100 * hostile / sampled, 100 * hostileCounted / counted, timeToFinality(all), timeToFinality(honest),
 	}
 }
@@ -92,6 +95,17 @@ func check(adapter, open score) error {
 		return fmt.Errorf("%.2f%% of votes came in time, and %.2f%% with all connections open", adapter.inTime, open.inTime)
 	case !(adapter.hostileCounted <= open.hostileCounted+0.5):
 		return fmt.Errorf("%.2f%% of the votes counted were hostile, and %.2f%% with all connections open", adapter.hostileCounted, open.hostileCounted)
+	}
+	return nil
+}
+
+// checkPolls holds polls to the same client, and to the hostile share of their own samples.
+func checkPolls(polls, open score) error {
+	switch {
+	case !(polls.ofLive >= open.ofLive):
+		return fmt.Errorf("%.2f%% of live peers answered polls in time, and %.2f%% with all connections open", polls.ofLive, open.ofLive)
+	case !(polls.hostileCounted <= polls.hostileSampled+0.3):
+		return fmt.Errorf("%.2f%% of the votes that polls counted were hostile, and %.2f%% of their samples", polls.hostileCounted, polls.hostileSampled)
 	}
 	return nil
 }

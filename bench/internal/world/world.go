@@ -43,7 +43,9 @@ type Options struct {
 	Challenges, Pulls, FloodRatio float64
 	// Service, if set, gives the port and key that the node at an IP publishes.
 	Service func(netip.Addr) (uint16, []byte)
-	Seed    uint64
+	// Seated, if set, is told of each honest node that has verified the daemon, and of its cookie.
+	Seated func(caller prefix.Host, cookie uint64)
+	Seed   uint64
 }
 
 // AddFlags offers the options, with the full-size network as their defaults.
@@ -63,6 +65,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 type world struct {
 	*Options
 	socket  *udp.Socket
+	polls   udp.Prompt
 	network *wire.Network
 	random  *rand.Rand
 	daemon  prefix.Host
@@ -96,6 +99,9 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 	}
 	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), wire.MaxPacket)
 	w := &world{Options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
+	if err == nil && o.Seated != nil {
+		w.polls, err = socket.Prompt(byte(wire.Query), byte(wire.Retry))
+	}
 	return w, err
 }
 
@@ -208,9 +214,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		reply.Kind = wire.Cookie
 		w.send(at, &reply)
 	case p.Kind == wire.Challenge:
-		var seed [32]byte
-		binary.LittleEndian.PutUint64(seed[:], at.Lo)
-		signer := sign.Ed25519{}.Signer(seed)
+		signer := Signer(at)
 		reply.Kind, reply.Key = wire.Answer, signer.Key()
 		if w.Service != nil {
 			reply.ServicePort, reply.ServiceKey = w.Service(at.AddrPort().Addr())
@@ -235,6 +239,9 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		claim := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: w.network.AppendTranscript(nil, &p, w.daemon)}}
 		if (sign.Ed25519{}).Verify(claim); claim[0].Valid {
 			w.holder = caller{at, p.Cookie}
+			if w.Seated != nil {
+				w.Seated(at, p.Cookie)
+			}
 			w.checkOff(&p)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/lab/network"
 )
 
@@ -15,7 +16,7 @@ const maxSortedBytes = 4 << 20
 
 // promptQueue has a connection's letters of polls, and wakes the node when one is due, as
 // a real packet's arrival would. A letter is in the socket for a link's delay before that,
-// so the queue need not wake to fetch it. The connection's mutex guards it.
+// so the queue seldom wakes only to fetch one. The connection's mutex guards it.
 type promptQueue struct {
 	conn        *conn
 	first, last byte
@@ -23,12 +24,16 @@ type promptQueue struct {
 	held      []letter
 	heldBytes int
 	room      [][maxPacket]byte
-	closed    bool
+	sleeper   clock.Sleeper
 }
 
 // Prompt implements peersample.Prompter.
 func (c *conn) Prompt(first, last byte) (peersample.PromptQueue, error) {
-	c.prompt = &promptQueue{conn: c, first: first, last: last}
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
+		return nil, err
+	}
+	c.prompt = &promptQueue{conn: c, first: first, last: last, sleeper: sleeper}
 	return c.prompt, nil
 }
 
@@ -52,7 +57,9 @@ func (q *promptQueue) WaitBatch(packets []peersample.Packet) (int, error) {
 		if count > 0 || err != nil {
 			return count, err
 		}
-		time.Sleep(wait)
+		if !q.sleeper.Sleep(wait) {
+			return 0, net.ErrClosed
+		}
 	}
 }
 
@@ -61,13 +68,8 @@ func (q *promptQueue) read(packets []peersample.Packet) (count int, wait time.Du
 	c := q.conn
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if q.closed {
-		return 0, 0, net.ErrClosed
-	}
 	now := c.now()
-	if now >= q.fetchAt() {
-		err = q.fetch(now)
-	}
+	err = q.fetch(now)
 	if len(q.room) < len(packets) {
 		q.room = make([][maxPacket]byte, len(packets))
 	}
@@ -79,16 +81,11 @@ func (q *promptQueue) read(packets []peersample.Packet) (count int, wait time.Du
 			count++
 		}
 	}
-	wait = q.fetchAt() - now
+	wait = c.station.Link.Delay() + network.Link{}.Delay() // the shortest trip of a letter that is yet to be sent
 	if len(q.held) > 0 {
 		wait = min(wait, q.held[0].due()-now)
 	}
 	return count, wait, err
-}
-
-// fetchAt is the earliest that a letter which is still in the socket can be due.
-func (q *promptQueue) fetchAt() time.Duration {
-	return q.conn.emptied + q.conn.station.Link.Delay() + network.Link{}.Delay()
 }
 
 // fetch empties the socket. Other letters are held for the node's next step.
@@ -108,10 +105,7 @@ func (q *promptQueue) WriteBatch(packets []peersample.Packet) (int, error) {
 	return q.conn.WriteBatch(packets)
 }
 
-// Close ends a wait within a link's delay.
 func (q *promptQueue) Close() error {
-	q.conn.mu.Lock()
-	defer q.conn.mu.Unlock()
-	q.closed = true
+	q.sleeper.Stop()
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 func TestAPromptLetterComesWhenDueAndOthersWaitForAStep(t *testing.T) {
 	r := newRig(t, network.Open)
 	q := must(r.b.Prompt(byte(wire.Query), byte(wire.Retry))).(*promptQueue)
+	defer q.Close()
 	query := []byte{wire.Version, byte(wire.Query)}
 	r.a.write(r.b.station.Addr, []byte("hello"))
 	r.a.write(r.b.station.Addr, query)

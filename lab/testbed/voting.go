@@ -21,8 +21,12 @@ func (h *host) vote(ctx context.Context, c *client.Client, s *subject, period, p
 	schedule.Count = snowball.PollSize
 	v := &votingClient{host: h, client: c, subject: s}
 	for answered := false; h.sleepUntil(ctx, (h.clock()-phase).Truncate(period)+period+phase); {
-		opened := h.clock()
+		opened, last := h.clock(), uint64(0)
 		for event, err := range c.Polls(ctx, schedule) {
+			if event.Number > last+1 {
+				h.observer.note("polls were skipped, because a daemon or its client stood still for an interval")
+			}
+			last = event.Number
 			switch reason := reasonOf(event.Refusal); {
 			case err == nil && event.Refusal == nil:
 				answered = true

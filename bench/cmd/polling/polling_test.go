@@ -67,7 +67,7 @@ func TestEachShortfallOfPollsFailsTheRun(t *testing.T) {
 		t.Error(err)
 	}
 	for name, err := range map[string]error{
-		"late":          checkPolls(score{ofLive: 98.5}, open),
+		"late":          checkPolls(score{ofLive: 98.2}, open),
 		"biased":        checkPolls(score{ofLive: 99, hostileSampled: 10, hostileCounted: 10.31}, open),
 		"a dear daemon": checkSaving(adapter, bill{1, 1.1, 80, 20}),
 		"a loud daemon": checkSaving(adapter, bill{1, 1, 80, 21}),

@@ -101,10 +101,12 @@ func check(adapter, open score) error {
 
 // checkPolls holds polls to the same client, and to the hostile share of their own samples.
 func checkPolls(polls, open score) error {
+	// In points. The two lose packets independently, and luck is 2.5 standard deviations of their gap in a full run.
+	const luck, mostBias = 0.3, 0.3
 	switch {
-	case !(polls.ofLive >= open.ofLive):
+	case !(polls.ofLive >= open.ofLive-luck):
 		return fmt.Errorf("%.2f%% of live peers answered polls in time, and %.2f%% with all connections open", polls.ofLive, open.ofLive)
-	case !(polls.hostileCounted <= polls.hostileSampled+0.3):
+	case !(polls.hostileCounted <= polls.hostileSampled+mostBias):
 		return fmt.Errorf("%.2f%% of the votes that polls counted were hostile, and %.2f%% of their samples", polls.hostileCounted, polls.hostileSampled)
 	}
 	return nil

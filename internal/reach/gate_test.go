@@ -230,3 +230,14 @@ func TestLuckyProofDoesNotEndACut(t *testing.T) {
 		t.Error("it serves, and is cut off")
 	}
 }
+
+func TestBusyHostPutsOffItsView(t *testing.T) {
+	r := newRig(t, 1, 800, 1000, 1000)
+	r.progress.BacksOff = true
+	r.while(false, 20*time.Second)
+	if r.redraws > 0 {
+		t.Error("it drew a view")
+	}
+	r.progress.BacksOff = false
+	r.until(Serving, ordinaryJoin)
+}

@@ -57,6 +57,18 @@ attackers got a mean of 15.2%. A node that has served before now proves all 7 s 
 
 **A slow and lossy link.** A request stays open for 5.5 s while most replies are late, but the meter gave up at 4. Under two thirds the late answers did not matter. Now the meter waits 6 s on such a link.
 
+## The sweep
+
+Each run has 600 simulated nodes and 60 newcomers, with attackers in 10.1% of the prefixes and no flood. A split lasts 6.5 minutes, and every node is on one of its sides: with replacements, about 7,900 in all.
+The depth is the share of the honest prefixes that the larger side loses, so its floor lies at 22%. No promise broke in any run.
+
+| Depth | 14% | 17% | 19% | 20.5% | 22% | 23.5% | 25% | 28% | 33% | 36% |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Worst window | 13.2% | 13.5% | 13.8% | 13.9% | **14.0%** | 13.2% | 12.8% | 12.7% | 12.5% | 12.4% |
+| Nodes that refused, of about 788 on both sides | 90 | 98 | 183 | 347 | 683 | 635 | 598 | 596 | 594 | 595 |
+
+From 23.5% on, nodes refuse too soon to fill a window. A slow eclipse of 115 nodes gave 13.4%. A split of 17%, with an even one on top for 5 s in every 18, gave 13.0%.
+
 ## Smaller decisions
 
 - The wait for a growing memory went from 8 s to 4. Without any wait, first views under a stale floor were up to 21% hostile.

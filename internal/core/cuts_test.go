@@ -349,7 +349,3 @@ func TestShortStallCostsNoRound(t *testing.T) {
 		s.passWhile(true, 10*time.Second)
 	}
 }
-
-func newRightSiege(t *testing.T, prefixes int, seed uint64) *siege {
-	return newSiege(t, prefixes, seed)
-}

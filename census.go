@@ -6,12 +6,15 @@ import "github.com/tessellate/peersample/internal/census"
 type (
 	// Census says who holds the network's live prefixes: LivePrefixes, LiveIPv4 and
 	// LiveIPv6, the floor to publish (SuggestedMinPrefixes), the largest holders (TopAS,
-	// TopBlocks), what has Appeared lately, and Signals. Each estimate has its error.
+	// TopBlocks), what has Appeared lately, Signals, who has which of the network's Files,
+	// and Advice for its publishers. Each estimate has its error.
 	Census = census.Report
 	// Holder is an AS (ASN) or an address Block, with its Prefixes and its Share of samples.
 	Holder = census.Holder
 	// Sighting is an address that was drawn lately, with the Prefixes that it stands for.
 	Sighting = census.Sighting
+	// FileShare is the Share of the live prefixes that say they have the file of one Serial.
+	FileShare = census.FileShare
 	// FamilyFloor is what Census.SuggestedFamilyFloor returns: the Floor for hosts that have
 	// only the larger Family, and the AttackerShare of such a host's samples.
 	FamilyFloor = census.FamilyFloor
@@ -22,8 +25,8 @@ type (
 	Signals = census.Signals
 )
 
-// Census reports who holds the network's prefixes, from the node's draws of the
-// last 5 minutes. It sends no packet.
+// Census reports who holds the network's prefixes, from the node's draws of the last 5 minutes,
+// or since the network last changed size. It works while the node refuses, and sends no packet.
 func (n *Node) Census() Census { return n.node.Census() }
 
 // SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the

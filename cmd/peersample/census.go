@@ -25,16 +25,21 @@ type censusFlags struct {
 func newCensus() *cobra.Command {
 	var f censusFlags
 	cmd := &cobra.Command{
-		Use:   "census",
-		Short: "Show how many prefixes are live, who holds them, and the floor to publish",
-		Long: "Show how many prefixes are live, who holds them, what has appeared lately, and the floor to publish.\n" +
-			"It counts only what has answered this node. Each error is that of a 95% interval.",
-		Example: "  peersample census --asmap asmap.dat --html census.html",
+		Use:   "census [SAVED.json SAVED.json...]",
+		Short: "Show how many prefixes are live, who holds them, and what to publish",
+		Long: "Show how many prefixes are live, who holds them, which of the network's files they have, and what to publish.\n" +
+			"It counts only what answers this node, and works while the node refuses. Each error is that of a 95% interval.\n" +
+			"Given the saved --json output of several nodes, it compares those instead, to tell a loss from a split.",
+		Example: "  peersample census --asmap asmap.dat --html census.html\n  peersample census berlin.json lima.json seoul.json",
+		Args:    cobra.ArbitraryArgs,
 	}
 	cmd.Flags().StringVar(&f.asmap, "asmap", "", "name the holders by AS with this map `FILE`; it does not change what the node samples")
 	cmd.Flags().BoolVar(&f.json, "json", false, "print JSON instead of a table")
 	cmd.Flags().StringVar(&f.html, "html", "", "also write a page with plots to this `FILE`")
-	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+	return calling(cmd, func(ctx context.Context, c *client.Client, paths []string) error {
+		if len(paths) > 0 {
+			return f.compare(cmd.OutOrStdout(), paths)
+		}
 		report, err := c.Census(ctx)
 		if err != nil {
 			return err
@@ -63,10 +68,11 @@ func (f *censusFlags) present(out io.Writer, report *census.Report) error {
 	if !f.json {
 		return display.Table(out, report)
 	}
-	// A list with no entry is [], not null.
-	report.TopAS, report.TopBlocks = append([]census.Holder{}, report.TopAS...), append([]census.Holder{}, report.TopBlocks...)
-	report.History = append([]census.Reading{}, report.History...)
+	return printIndented(out, report)
+}
+
+func printIndented(out io.Writer, value any) error {
 	encoder := json.NewEncoder(out)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(report)
+	return encoder.Encode(value)
 }

@@ -12,6 +12,7 @@ import (
 // EncodeCensus returns the message for a report.
 func EncodeCensus(r *census.Report) *pb.CensusResponse {
 	m := &pb.CensusResponse{
+		Advice: r.Advice, Network: r.Network, Node: r.Node, TakenAt: r.TakenAt, Grouping: r.Grouping,
 		Serving:      r.Serving,
 		LivePrefixes: int32(r.LivePrefixes), LiveError: int32(r.LiveError),
 		LiveIpv4: int32(r.LiveIPv4), LiveIpv4Error: int32(r.IPv4Error),
@@ -28,6 +29,12 @@ func EncodeCensus(r *census.Report) *pb.CensusResponse {
 	}
 	for _, h := range r.History {
 		m.History = append(m.History, &pb.Reading{SecondsAgo: int32(h.SecondsAgo), LivePrefixes: int32(h.LivePrefixes), UnaskedPerSecond: h.UnaskedPerSecond})
+	}
+	for _, f := range r.Files {
+		m.Files = append(m.Files, &pb.FileShare{Kind: f.Kind, Serial: f.Serial, Digest: f.Digest, Share: f.Share, ShareError: f.ShareError})
+	}
+	for _, p := range r.DrawnPrefixes {
+		m.DrawnPrefixes = append(m.DrawnPrefixes, p.String())
 	}
 	for _, s := range r.Sightings {
 		m.Sightings = append(m.Sightings, &pb.Sighting{Address: s.Addr.String(), Draws: int32(s.Draws), Prefixes: s.Prefixes, Appeared: s.Appeared})
@@ -55,6 +62,7 @@ func encodeHolders(holders []census.Holder) []*pb.Holder {
 func DecodeCensus(m *pb.CensusResponse) (census.Report, error) {
 	signals := m.GetSignals()
 	r := census.Report{
+		Advice: m.GetAdvice(), Network: m.GetNetwork(), Node: m.GetNode(), TakenAt: m.GetTakenAt(), Grouping: m.GetGrouping(),
 		Serving:      m.GetServing(),
 		LivePrefixes: int(m.GetLivePrefixes()), LiveError: int(m.GetLiveError()),
 		LiveIPv4: int(m.GetLiveIpv4()), IPv4Error: int(m.GetLiveIpv4Error()),
@@ -68,11 +76,13 @@ func DecodeCensus(m *pb.CensusResponse) (census.Report, error) {
 			LargeHolder: signals.GetLargeHolder(), Holder: signals.GetHolder(), HolderShare: signals.GetHolderShare(),
 		},
 	}
-	var faults [4]error
+	var faults [6]error
 	r.TopAS, faults[0] = decodeEach(m.GetTopAs(), decodeHolder)
 	r.TopBlocks, faults[1] = decodeEach(m.GetTopBlocks(), decodeHolder)
 	r.History, faults[2] = decodeEach(m.GetHistory(), decodeReading)
 	r.Sightings, faults[3] = decodeEach(m.GetSightings(), decodeSighting)
+	r.Files, faults[4] = decodeEach(m.GetFiles(), decodeFileShare)
+	r.DrawnPrefixes, faults[5] = decodeEach(m.GetDrawnPrefixes(), netip.ParsePrefix)
 	if err := errors.Join(faults[:]...); err != nil {
 		return census.Report{}, fmt.Errorf("the census in the reply: %w", err)
 	}
@@ -82,7 +92,8 @@ func DecodeCensus(m *pb.CensusResponse) (census.Report, error) {
 func decodeEach[Message, Value any](list []Message, decode func(Message) (Value, error)) (values []Value, err error) {
 	values = make([]Value, len(list))
 	for i, m := range list {
-		if values[i], err = decode(m); err != nil {
+		values[i], err = decode(m)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -102,6 +113,10 @@ func decodeHolder(m *pb.Holder) (h census.Holder, err error) {
 
 func decodeReading(m *pb.Reading) (census.Reading, error) {
 	return census.Reading{SecondsAgo: int(m.GetSecondsAgo()), LivePrefixes: int(m.GetLivePrefixes()), UnaskedPerSecond: m.GetUnaskedPerSecond()}, nil
+}
+
+func decodeFileShare(m *pb.FileShare) (census.FileShare, error) {
+	return census.FileShare{Kind: m.GetKind(), Serial: m.GetSerial(), Digest: m.GetDigest(), Share: m.GetShare(), ShareError: m.GetShareError()}, nil
 }
 
 func decodeSighting(m *pb.Sighting) (census.Sighting, error) {

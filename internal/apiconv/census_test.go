@@ -40,6 +40,7 @@ func TestCensusSurvivesTheTripAndKeepsItsJSON(t *testing.T) {
 	fill(reflect.ValueOf(&want).Elem(), new(0))
 	want.TopBlocks[0].ASN, want.TopBlocks[0].Block = 0, netip.MustParsePrefix("3.0.0.0/8")
 	want.Sightings[0].Addr = netip.MustParseAddr("2001:db8::")
+	want.DrawnPrefixes[0] = netip.MustParsePrefix("3.4.0.0/16")
 	m := EncodeCensus(&want)
 	if got, err := DecodeCensus(overTheWire(t, m)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v\nwant %+v", got, err, want)

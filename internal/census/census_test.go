@@ -16,11 +16,12 @@ import (
 // ideal is a recorder in a perfect sampler, whose live prefixes the test sets.
 type ideal struct {
 	*Recorder
-	random  *rand.Rand
-	now     core.Instant
-	live    []prefix.Host
-	status  core.Status
-	unasked uint64
+	random *rand.Rand
+	now    core.Instant
+	// It remembers the dead too, as a node does in a halt.
+	live, dead []prefix.Host
+	status     core.Status
+	unasked    uint64
 }
 
 func newIdeal(seed uint64, lookup Lookup, live []prefix.Host) *ideal {
@@ -47,8 +48,8 @@ func ipv6(from, n int) (hosts []prefix.Host) {
 func (w *ideal) run(span time.Duration, eachSecond func()) {
 	for end := w.now + span; w.now < end; {
 		w.now += time.Second
-		for i := 0; i < core.DefaultDraws && w.status.Refusal == nil; i++ {
-			w.Drawn(w.now, w.live[w.random.IntN(len(w.live))])
+		for range core.DefaultDraws {
+			w.draw()
 		}
 		w.status.Live, w.status.Remembered = len(w.live), len(w.live)
 		w.status.Counters.Pushes += w.unasked
@@ -59,6 +60,19 @@ func (w *ideal) run(span time.Duration, eachSecond func()) {
 	}
 }
 
+func (w *ideal) draw() {
+	population := len(w.live) + len(w.dead)
+	i := w.random.IntN(population)
+	if i < len(w.live) {
+		w.Drawn(w.now, w.live[i], float64(population))
+	} else {
+		w.Missed(w.now, w.dead[i-len(w.live)])
+	}
+}
+
+// kill silences the first n live prefixes.
+func (w *ideal) kill(n int) { w.live, w.dead = w.live[n:], slices.Concat(w.dead, w.live[:n]) }
+
 func (w *ideal) join(hosts []prefix.Host) {
 	for _, h := range hosts {
 		w.Appeared(w.now, h)
@@ -66,7 +80,9 @@ func (w *ideal) join(hosts []prefix.Host) {
 	w.live = append(w.live, hosts...)
 }
 
-func (w *ideal) report() Report { return w.Snapshot(w.now, w.status).Report() }
+func (w *ideal) report() Report {
+	return w.Snapshot(w.now, &Subject{Status: w.status, Edition: ownEdition}).Report()
+}
 
 // cloud holds the addresses from 11.0.0.0 to 22.255.255.255: 15% of what scattered returns.
 func cloud(addr netip.Addr) uint32 {
@@ -207,13 +223,14 @@ func TestThePastIsForgotten(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 100))
 	w.join(ipv6(0, 50))
 	w.run(Lately+latestWindow+time.Second, nil)
-	if r := w.report(); r.Appeared != 0 || r.Draws != maxDraws {
+	if r := w.report(); r.Appeared != 0 || r.WindowSeconds != 300 {
 		t.Errorf("%d prefixes are still new, among %d draws", r.Appeared, r.Draws)
 	}
 	w.status.Refusal = &core.Refusal{}
+	w.kill(len(w.live))
 	w.run(Window+time.Second, nil)
-	if r := w.report(); r.Serving || r.Draws != 0 || len(r.TopBlocks) != 0 || r.Signals != (Signals{}) {
-		t.Errorf("after refusing for 5 minutes: %+v", r)
+	if r := w.report(); r.Serving || r.Draws != 0 || r.LivePrefixes != 0 || len(r.TopBlocks) != 0 || r.Signals != (Signals{}) {
+		t.Errorf("after 5 minutes without an answer: %+v", r)
 	}
 }
 
@@ -243,7 +260,7 @@ func BenchmarkDrawn(b *testing.B) {
 	w := newIdeal(1, nil, scattered(0, 12000))
 	w.run(Lately, func() { w.join(ipv6(len(w.live), 3)) })
 	for i := 0; b.Loop(); i++ {
-		w.Drawn(w.now, w.live[i%len(w.live)])
+		w.Drawn(w.now, w.live[i%len(w.live)], 12000)
 	}
 }
 
@@ -252,12 +269,12 @@ func BenchmarkCensusOf65000(b *testing.B) {
 	w.run(time.Hour, nil)
 	b.Run("snapshot", func(b *testing.B) {
 		for b.Loop() {
-			w.Snapshot(w.now, w.status)
+			w.Snapshot(w.now, &Subject{})
 		}
 	})
 	b.Run("largest", func(b *testing.B) {
 		for b.Loop() {
-			largest(w.recent(w.now))
+			largest(presentOf(w.recent(w.now)).winners)
 		}
 	})
 	b.Run("report", func(b *testing.B) {

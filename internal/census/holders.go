@@ -51,7 +51,8 @@ func (r *Report) ByAS(lookup Lookup) []Holder {
 
 // ApplyMap fills TopAS by another map than the node's, and raises the signal for a large AS.
 func (r *Report) ApplyMap(lookup Lookup) {
-	if r.TopAS = r.ByAS(lookup); len(r.TopAS) > 0 && r.IsLarge(r.TopAS[0]) {
+	r.TopAS = r.ByAS(lookup)
+	if len(r.TopAS) > 0 && r.IsLarge(r.TopAS[0]) {
 		r.Signals.LargeHolder, r.Signals.Holder, r.Signals.HolderShare = true, r.TopAS[0].String(), r.TopAS[0].Share
 	}
 }
@@ -119,7 +120,7 @@ func (r *Report) estimate(t tally, room float64) (prefixes, margin int) {
 		return 0, 0
 	}
 	part, drawing := t.prefixes/float64(r.LivePrefixes), 0.0
-	if !r.counts() {
+	if !canCount(r.LivePrefixes, r.Draws) {
 		drawing = z95 * standardError(part, r.Draws) * float64(r.LivePrefixes)
 	}
 	likeliest := min(max(t.prefixes, 1), room)

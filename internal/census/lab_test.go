@@ -153,7 +153,7 @@ func (w *watch) expectTruth(t *testing.T) {
 		if !n.ranThroughout() {
 			continue
 		}
-		r := n.recorder.Snapshot(n.clock, n.Status(n.clock)).Report()
+		r := n.report()
 		if reports++; near(r.LivePrefixes, r.LiveError, live) {
 			goodLive++
 		}
@@ -169,6 +169,10 @@ func (w *watch) expectTruth(t *testing.T) {
 	if min(goodLive, goodHostile) < reports*9/10 {
 		t.Error("too few reports cover the truth")
 	}
+}
+
+func (n *watched) report() census.Report {
+	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock)}).Report()
 }
 
 func (n *watched) ranThroughout() bool {

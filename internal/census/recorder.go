@@ -4,6 +4,10 @@
 // false alarm with them. So only draws count, which are uniform over the prefixes
 // that answer, and hearsay only dates a prefix that was then drawn.
 //
+// It is needed most when the network has just changed. So the node's every draw is recorded,
+// answered or not, serving or not, and the count and the shares all come from one run of
+// them: the longest recent one over which the network kept its size.
+//
 // It reads no clock and does no I/O, and nothing in it changes what a node samples.
 package census
 
@@ -16,16 +20,17 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// Window is how far back samples are recent: the span of the fairness promise.
+// Window is the furthest that a census looks back: the span of the fairness promise.
 const Window = 5 * time.Minute
 
-// maxDraws holds a Window at the default rate. A node that draws faster looks back less far.
-const maxDraws = int(Window/time.Second) * core.DefaultDraws
+// maxDraws holds a Window at the default rate if a quarter of the draws go
+// unanswered and are made again. A node that draws faster looks back less far.
+const maxDraws = int(Window/time.Second) * core.DefaultDraws * 4 / 3
 
 // Lookup returns an address's AS, or zero if it is unknown.
 type Lookup func(netip.Addr) uint32
 
-// Recorder is a core.Observer that keeps what a census needs, in under 200 KiB.
+// Recorder is a core.Observer that keeps what a census needs, in about 450 KiB.
 // It is not safe for concurrent use.
 type Recorder struct {
 	rules  prefix.Rules
@@ -33,6 +38,7 @@ type Recorder struct {
 	secret keyed.Hash
 
 	draws    ring[draw]
+	claims   ring[claim]
 	arrivals arrivals
 	trend    trend
 
@@ -40,14 +46,15 @@ type Recorder struct {
 	largestDue core.Instant
 }
 
-// draw is one verified winner.
+// draw is the outcome of asking one uniformly chosen prefix.
 type draw struct {
-	// addr is an IPv4 address, or the upper half of an IPv6 one.
-	addr   uint64
+	host   prefix.Host
 	prefix prefixID
 	as     uint32
 	second int32
-	is4    bool
+	// population is how many prefixes it was chosen from, or zero if it was not answered.
+	// So the mean over many draws is the number of prefixes that answer.
+	population float32
 	// fresh is zero for an old prefix, or else how many new prefixes this one stands for.
 	fresh uint16
 }
@@ -57,23 +64,25 @@ type prefixID uint32
 
 // New returns a recorder for a node with these rules. The lookup may be nil. The secret must be random.
 func New(rules prefix.Rules, lookup Lookup, secret keyed.Hash) *Recorder {
-	return &Recorder{rules: rules, lookup: lookup, secret: secret, draws: newRing[draw](maxDraws), trend: newTrend()}
+	return &Recorder{rules: rules, lookup: lookup, secret: secret, draws: newRing[draw](maxDraws), claims: newRing[claim](maxClaims), trend: newTrend()}
 }
 
 // Regroup starts afresh after a change of the rules or the map, since counts in two units do not compare.
 func (r *Recorder) Regroup(rules prefix.Rules, lookup Lookup) { *r = *New(rules, lookup, r.secret) }
 
 // Drawn implements core.Observer.
-func (r *Recorder) Drawn(now core.Instant, host prefix.Host) {
-	d := draw{addr: host.Hi, prefix: r.identify(host), second: int32(now / time.Second), is4: host.Is4()}
-	if d.is4 {
-		d.addr = uint64(uint32(host.Lo))
-	}
+func (r *Recorder) Drawn(now core.Instant, host prefix.Host, population float64) {
+	d := draw{host: host, prefix: r.identify(host), second: int32(now / time.Second), population: float32(population)}
 	if r.lookup != nil {
 		d.as = r.lookup(host.Addr())
 	}
 	d.fresh = r.arrivals.weight(now, d.prefix)
 	r.draws.add(d)
+}
+
+// Missed implements core.Observer.
+func (r *Recorder) Missed(now core.Instant, host prefix.Host) {
+	r.draws.add(draw{prefix: r.identify(host), second: int32(now / time.Second)})
 }
 
 // Appeared implements core.Observer.
@@ -105,12 +114,12 @@ func since(draws []draw, start core.Instant) []draw {
 
 func (d *draw) at() core.Instant { return time.Duration(d.second) * time.Second }
 
+func (d *draw) answered() bool { return d.population > 0 }
+
+// address is the winner's IPv4 address, or the start of its IPv6 /64.
 func (d *draw) address() netip.Addr {
-	if d.is4 {
-		return prefix.V4(uint32(d.addr), 0).Addr()
+	if d.host.Is4() || d.host.Hi == 0 {
+		return d.host.Addr()
 	}
-	if d.addr == 0 {
-		return netip.IPv6Loopback()
-	}
-	return prefix.Host{Hi: d.addr}.Addr()
+	return prefix.Host{Hi: d.host.Hi}.Addr()
 }

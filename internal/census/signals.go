@@ -42,7 +42,14 @@ type Signals struct {
 
 // Signals is cheap enough for every Status call.
 func (r *Recorder) Signals(now core.Instant) Signals {
-	points := r.trend.points.all()
+	if now >= r.largestDue {
+		r.largest = largest(presentOf(r.recent(now)).winners)
+		r.largestDue = now + holderEvery
+	}
+	return signals(r.trend.points.all(), r.largest)
+}
+
+func signals(points []point, h holding) Signals {
 	s := Signals{UnaskedPerSecond: flood(points)}
 	s.Flood = s.UnaskedPerSecond > FloodRate
 
@@ -51,10 +58,7 @@ func (r *Recorder) Signals(now core.Instant) Signals {
 		s.SuddenGrowth = after-before >= max(GrowthShare*before, minPrefixes)
 	}
 
-	if now >= r.largestDue {
-		r.largest, r.largestDue = largest(r.recent(now)), now+holderEvery
-	}
-	if h := r.largest; h.draws > 0 {
+	if h.draws > 0 {
 		s.Holder, s.HolderShare = h.holder.describe().String(), float64(h.draws)/float64(h.among)
 		s.LargeHolder = isLarge(h.prefixes, s.HolderShare, h.among)
 	}
@@ -85,7 +89,8 @@ func largest(draws []draw) (best holding) {
 		if holder := holderID(pair >> 32); holder != h.holder {
 			h = holding{holder: holder, among: len(draws)}
 		}
-		if h.draws++; i == 0 || pair != pairs[i-1] {
+		h.draws++
+		if i == 0 || pair != pairs[i-1] {
 			h.prefixes++
 		}
 		if h.draws > best.draws || h.holder == best.holder {

@@ -171,8 +171,9 @@ func TestLostHostIsSentOnlyPings(t *testing.T) {
 
 type observer struct{ drawn, appeared []prefix.Host }
 
-func (o *observer) Drawn(_ Instant, h prefix.Host)    { o.drawn = append(o.drawn, h) }
-func (o *observer) Appeared(_ Instant, h prefix.Host) { o.appeared = append(o.appeared, h) }
+func (o *observer) Drawn(_ Instant, h prefix.Host, _ float64) { o.drawn = append(o.drawn, h) }
+func (o *observer) Missed(Instant, prefix.Host)               {}
+func (o *observer) Appeared(_ Instant, h prefix.Host)         { o.appeared = append(o.appeared, h) }
 
 func TestObserverHearsOfFairDrawsAndOfPrefixesThatAreReallyNew(t *testing.T) {
 	t.Parallel()
@@ -180,9 +181,10 @@ func TestObserverHearsOfFairDrawsAndOfPrefixesThatAreReallyNew(t *testing.T) {
 	s.tell(lies[0])
 	s.thaw = s.now + time.Minute
 	s.join(Config{Observer: o})
-	if s.pass(time.Minute); len(o.drawn) > 0 {
-		t.Errorf("it heard of %d draws while the node refused", len(o.drawn))
+	if s.pass(time.Minute); len(o.drawn) == 0 {
+		t.Error("it heard of no draws while the node refused")
 	}
+	o.drawn = nil
 	s.pass(2 * time.Minute)
 	s.prefixes++
 	if s.pass(time.Minute); len(o.drawn) < 150*DefaultDraws || !slices.Equal(o.appeared, []prefix.Host{public(200)}) {
@@ -221,7 +223,6 @@ func TestYoungNodeTellsACrowdEnoughUnderAFloodOfPulls(t *testing.T) {
 		}
 	}
 }
-
 
 // Each list names, in each crowded prefix, one host of a first subnet and then many of a second.
 func TestListEntersOneHostOfACrowdedPrefixInItsContest(t *testing.T) {

@@ -72,7 +72,7 @@ func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (reply 
 	if share.CallOf(ctx).BuildLarge(ctx, censusBytes, func() {
 		report := s.node.Census()
 		if !request.GetIncludeSightings() {
-			report.Sightings = nil
+			report.Sightings, report.DrawnPrefixes = nil, nil
 		}
 		reply = apiconv.EncodeCensus(&report)
 	}) != nil {

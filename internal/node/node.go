@@ -222,7 +222,7 @@ func (n *Node) coreConfig(families prefix.Family) core.Config {
 		MinPrefixesIPv4: n.floors.IPv4,
 		MinPrefixesIPv6: n.floors.IPv6,
 		Observer:        n.census,
-		Files:           spread.Config{Chain: n.file.chain, Ignore: n.file.Ignores},
+		Files:           spread.Config{Chain: n.file.chain, Ignore: n.file.Ignores, Read: n.census.Read},
 		MinReach:        n.config.MinReach,
 		DrawsPerSecond:  n.config.DrawsPerSecond,
 	}

@@ -76,14 +76,6 @@ func (n *Node) Status() *Status {
 	return s
 }
 
-// Census holds mu only to copy what has been recorded.
-func (n *Node) Census() census.Report {
-	now := n.enter()
-	snapshot := n.census.Snapshot(now, n.core.Status(now))
-	n.mu.Unlock()
-	return snapshot.Report()
-}
-
 func (l seedList) results(tried []core.SeedStatus) (all []SeedResult) {
 	for _, s := range l {
 		if len(s.hosts) == 0 {

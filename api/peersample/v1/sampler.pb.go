@@ -1837,7 +1837,7 @@ func (x *Seed) GetError() string {
 
 type CensusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Add the sightings, of which there are up to 6,000.
+	// Add the sightings and the drawn prefixes, of which there are up to 8,000 each.
 	IncludeSightings bool `protobuf:"varint,1,opt,name=include_sightings,json=includeSightings,proto3" json:"include_sightings,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1907,8 +1907,19 @@ type CensusResponse struct {
 	TopBlocks []*Holder `protobuf:"bytes,15,rep,name=top_blocks,json=topBlocks,proto3" json:"top_blocks,omitempty"`
 	Signals   *Signals  `protobuf:"bytes,16,opt,name=signals,proto3" json:"signals,omitempty"`
 	// Up to an hour, oldest first.
-	History       []*Reading  `protobuf:"bytes,17,rep,name=history,proto3" json:"history,omitempty"`
-	Sightings     []*Sighting `protobuf:"bytes,18,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	History   []*Reading  `protobuf:"bytes,17,rep,name=history,proto3" json:"history,omitempty"`
+	Sightings []*Sighting `protobuf:"bytes,18,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	// What a publisher of the network's file should do, in a sentence.
+	Advice string `protobuf:"bytes,19,opt,name=advice,proto3" json:"advice,omitempty"`
+	// The node's network and ID, the time in RFC 3339 form, and what the node counts as a prefix.
+	Network  string `protobuf:"bytes,20,opt,name=network,proto3" json:"network,omitempty"`
+	Node     string `protobuf:"bytes,21,opt,name=node,proto3" json:"node,omitempty"`
+	TakenAt  string `protobuf:"bytes,22,opt,name=taken_at,json=takenAt,proto3" json:"taken_at,omitempty"`
+	Grouping string `protobuf:"bytes,23,opt,name=grouping,proto3" json:"grouping,omitempty"`
+	// Which file the drawn peers say that they have, the largest share first.
+	Files []*FileShare `protobuf:"bytes,24,rep,name=files,proto3" json:"files,omitempty"`
+	// The prefixes that answered the draws, outside capped ASes.
+	DrawnPrefixes []string `protobuf:"bytes,25,rep,name=drawn_prefixes,json=drawnPrefixes,proto3" json:"drawn_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,6 +2080,134 @@ func (x *CensusResponse) GetSightings() []*Sighting {
 	return nil
 }
 
+func (x *CensusResponse) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
+func (x *CensusResponse) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
+}
+
+func (x *CensusResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *CensusResponse) GetTakenAt() string {
+	if x != nil {
+		return x.TakenAt
+	}
+	return ""
+}
+
+func (x *CensusResponse) GetGrouping() string {
+	if x != nil {
+		return x.Grouping
+	}
+	return ""
+}
+
+func (x *CensusResponse) GetFiles() []*FileShare {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetDrawnPrefixes() []string {
+	if x != nil {
+		return x.DrawnPrefixes
+	}
+	return nil
+}
+
+// The share of the live prefixes that gives one answer about the network's file.
+type FileShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "own" (the same as this node's), "newer", "older", "none", "silent" or "other".
+	Kind string `protobuf:"bytes,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// These are set for the first three kinds. The digest is empty for a file that is not signed.
+	Serial        uint32  `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	Digest        string  `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Share         float64 `protobuf:"fixed64,4,opt,name=share,proto3" json:"share,omitempty"`
+	ShareError    float64 `protobuf:"fixed64,5,opt,name=share_error,json=shareError,proto3" json:"share_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileShare) Reset() {
+	*x = FileShare{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileShare) ProtoMessage() {}
+
+func (x *FileShare) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
+func (*FileShare) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FileShare) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *FileShare) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *FileShare) GetDigest() string {
+	if x != nil {
+		return x.Digest
+	}
+	return ""
+}
+
+func (x *FileShare) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *FileShare) GetShareError() float64 {
+	if x != nil {
+		return x.ShareError
+	}
+	return 0
+}
+
 // An AS or an address block.
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2089,7 +2228,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2240,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2253,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -2185,7 +2324,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2336,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2349,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -2275,7 +2414,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2426,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2439,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -2339,7 +2478,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2490,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2503,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -2409,7 +2548,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2560,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2573,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -2459,7 +2598,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2610,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2623,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 type ReloadRequest struct {
@@ -2495,7 +2634,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2507,7 +2646,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2520,7 +2659,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 type ReloadResponse struct {
@@ -2533,7 +2672,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2684,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2697,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -2582,7 +2721,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +2733,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +2746,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -2639,7 +2778,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2790,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2803,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 // The network's file in force.
@@ -2687,7 +2826,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2838,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2851,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -2771,7 +2910,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2922,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2935,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -2828,7 +2967,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +2979,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +2992,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 type ResetReachRequest struct {
@@ -2864,7 +3003,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2876,7 +3015,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2889,7 +3028,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 type ResetReachResponse struct {
@@ -2900,7 +3039,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2912,7 +3051,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2925,7 +3064,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -3076,7 +3215,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"<\n" +
 	"\rCensusRequest\x12+\n" +
-	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xd0\x05\n" +
+	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xa4\a\n" +
 	"\x0eCensusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12#\n" +
 	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12\x1d\n" +
@@ -3098,7 +3237,21 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"top_blocks\x18\x0f \x03(\v2\x15.peersample.v1.HolderR\ttopBlocks\x120\n" +
 	"\asignals\x18\x10 \x01(\v2\x16.peersample.v1.SignalsR\asignals\x120\n" +
 	"\ahistory\x18\x11 \x03(\v2\x16.peersample.v1.ReadingR\ahistory\x125\n" +
-	"\tsightings\x18\x12 \x03(\v2\x17.peersample.v1.SightingR\tsightings\"\xe2\x01\n" +
+	"\tsightings\x18\x12 \x03(\v2\x17.peersample.v1.SightingR\tsightings\x12\x16\n" +
+	"\x06advice\x18\x13 \x01(\tR\x06advice\x12\x18\n" +
+	"\anetwork\x18\x14 \x01(\tR\anetwork\x12\x12\n" +
+	"\x04node\x18\x15 \x01(\tR\x04node\x12\x19\n" +
+	"\btaken_at\x18\x16 \x01(\tR\atakenAt\x12\x1a\n" +
+	"\bgrouping\x18\x17 \x01(\tR\bgrouping\x12.\n" +
+	"\x05files\x18\x18 \x03(\v2\x18.peersample.v1.FileShareR\x05files\x12%\n" +
+	"\x0edrawn_prefixes\x18\x19 \x03(\tR\rdrawnPrefixes\"\x86\x01\n" +
+	"\tFileShare\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x14\n" +
+	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x1f\n" +
+	"\vshare_error\x18\x05 \x01(\x01R\n" +
+	"shareError\"\xe2\x01\n" +
 	"\x06Holder\x12\x15\n" +
 	"\x03asn\x18\x01 \x01(\rH\x00R\x03asn\x88\x01\x01\x12\x19\n" +
 	"\x05block\x18\x02 \x01(\tH\x01R\x05block\x88\x01\x01\x12\x1a\n" +
@@ -3194,7 +3347,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -3220,93 +3373,95 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*Seed)(nil),                   // 21: peersample.v1.Seed
 	(*CensusRequest)(nil),          // 22: peersample.v1.CensusRequest
 	(*CensusResponse)(nil),         // 23: peersample.v1.CensusResponse
-	(*Holder)(nil),                 // 24: peersample.v1.Holder
-	(*Signals)(nil),                // 25: peersample.v1.Signals
-	(*Reading)(nil),                // 26: peersample.v1.Reading
-	(*Sighting)(nil),               // 27: peersample.v1.Sighting
-	(*SetServingRequest)(nil),      // 28: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),     // 29: peersample.v1.SetServingResponse
-	(*ReloadRequest)(nil),          // 30: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),         // 31: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),  // 32: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil), // 33: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),            // 34: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),         // 35: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),        // 36: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),      // 37: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 38: peersample.v1.ResetReachResponse
-	nil,                            // 39: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 40: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 41: google.protobuf.Duration
+	(*FileShare)(nil),              // 24: peersample.v1.FileShare
+	(*Holder)(nil),                 // 25: peersample.v1.Holder
+	(*Signals)(nil),                // 26: peersample.v1.Signals
+	(*Reading)(nil),                // 27: peersample.v1.Reading
+	(*Sighting)(nil),               // 28: peersample.v1.Sighting
+	(*SetServingRequest)(nil),      // 29: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),     // 30: peersample.v1.SetServingResponse
+	(*ReloadRequest)(nil),          // 31: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),         // 32: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),  // 33: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 34: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),            // 35: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),         // 36: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),        // 37: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),      // 38: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 39: peersample.v1.ResetReachResponse
+	nil,                            // 40: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 41: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	40, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	40, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	41, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	41, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	41, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	41, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	42, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	42, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	40, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	41, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	41, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	42, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	9,  // 11: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 12: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	7,  // 13: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	41, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	42, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	8,  // 15: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 16: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	9,  // 17: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	41, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	42, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
 	17, // 19: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
 	16, // 20: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
 	4,  // 21: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	41, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	34, // 23: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	42, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	35, // 23: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
 	21, // 24: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	41, // 25: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	41, // 26: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	39, // 27: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	42, // 25: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	42, // 26: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	40, // 27: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
 	20, // 28: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	41, // 29: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	24, // 30: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	24, // 31: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	25, // 32: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	26, // 33: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	27, // 34: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	41, // 35: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 36: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 37: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	18, // 38: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	22, // 39: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	28, // 40: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	32, // 41: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	35, // 42: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	37, // 43: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	7,  // 44: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	10, // 45: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	12, // 46: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	14, // 47: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	30, // 48: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 49: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 50: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	19, // 51: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	23, // 52: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	29, // 53: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	33, // 54: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	36, // 55: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	38, // 56: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	8,  // 57: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	11, // 58: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	13, // 59: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	15, // 60: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	31, // 61: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	49, // [49:62] is the sub-list for method output_type
-	36, // [36:49] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	42, // 29: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	25, // 30: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	25, // 31: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	26, // 32: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	27, // 33: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	28, // 34: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	24, // 35: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	42, // 36: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 37: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 38: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	18, // 39: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	22, // 40: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	29, // 41: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	33, // 42: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	36, // 43: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	38, // 44: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	7,  // 45: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	10, // 46: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	12, // 47: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	14, // 48: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	31, // 49: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 50: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 51: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	19, // 52: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	23, // 53: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	30, // 54: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	34, // 55: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	37, // 56: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	39, // 57: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	8,  // 58: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	11, // 59: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	13, // 60: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	15, // 61: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	32, // 62: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	50, // [50:63] is the sub-list for method output_type
+	37, // [37:50] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -3330,15 +3485,15 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamPollsResponse_Refusal)(nil),
 		(*StreamPollsResponse_Arrived)(nil),
 	}
-	file_peersample_v1_sampler_proto_msgTypes[23].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[27].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[24].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

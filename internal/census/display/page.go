@@ -22,7 +22,8 @@ type page struct{ strings.Builder }
 func (p *page) add(markup string, values ...any) {
 	escaped := make([]any, len(values))
 	for i, v := range values {
-		if escaped[i] = v; isText(v) {
+		escaped[i] = v
+		if isText(v) {
 			escaped[i] = html.EscapeString(fmt.Sprint(v))
 		}
 	}
@@ -43,6 +44,7 @@ func Page(out io.Writer, r *census.Report, taken time.Time) error {
 	p.add(`<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">`)
 	p.WriteString("<title>peersample census</title><style>\n" + style + "</style>\n")
 	p.add(`<h1>Who holds the prefixes</h1><small>As one node saw it at %s</small>`, taken.UTC().Format("2006-01-02 15:04 UTC"))
+	p.add(`<p><b>%s</b></p>`, r.Advice)
 	for _, text := range warnings(r) {
 		p.add(`<p class="warning">%s</p>`, text)
 	}
@@ -58,12 +60,24 @@ func Page(out io.Writer, r *census.Report, taken time.Time) error {
 		return h.UnaskedPerSecond, true
 	})
 	p.add(`</div>`)
+	p.files(r.Files)
 	for _, l := range listings(r) {
 		p.holders(r, l)
 	}
 	p.add(`<p><small>%s</small></p></html>`, strings.Join(footnotes(r), " "))
 	_, err := io.WriteString(out, p.String())
 	return err
+}
+
+func (p *page) files(shares []census.FileShare) {
+	if len(shares) == 0 {
+		return
+	}
+	p.add(`<h2>The network's file</h2><table><tr><th>File<th>Prefixes that say they have it`)
+	for _, f := range shares {
+		p.add(`<tr><td>%s<td>%s`, fileName(f), share(f.Share, f.ShareError))
+	}
+	p.add(`</table>`)
 }
 
 // holders lays out a table with a bar for each share, and a whisker for its error.
@@ -76,7 +90,7 @@ func (p *page) holders(r *census.Report, l listing) {
 		if r.IsLarge(h) {
 			class = "large"
 		}
-		p.add(`<tr class="%s"><td>%s<td>%s<td>%d<td>%s<td><svg height="16" aria-hidden="true">`, class, h, count(h.Prefixes, h.PrefixesError), h.Appeared, share(h))
+		p.add(`<tr class="%s"><td>%s<td>%s<td>%d<td>%s<td><svg height="16" aria-hidden="true">`, class, h, count(h.Prefixes, h.PrefixesError), h.Appeared, share(h.Share, h.ShareError))
 		p.add(`<rect y="2" height="12" width="%.1f%%"/><line y1="8" y2="8" x1="%.1f%%" x2="%.1f%%"/>`, x(h.Share), x(h.Share-h.ShareError), x(h.Share+h.ShareError))
 		p.add(`<line class="limit" y1="-3" y2="19" x1="%.1f%%" x2="%.1f%%"/></svg>`, x(census.HolderShare), x(census.HolderShare))
 	}

@@ -2,6 +2,7 @@
 package display
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,14 +27,14 @@ func facts(r *census.Report) []fact {
 	}
 	return append(list,
 		fact{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
-		fact{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the shares rest on these", time.Duration(r.WindowSeconds)*time.Second)},
+		fact{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
 	)
 }
 
 func warnings(r *census.Report) (list []string) {
 	s := r.Signals
 	if !r.Serving {
-		list = append(list, "This node is not serving, so it may see only part of the network. Take a floor from nodes that serve, or from several that agree.")
+		list = append(list, "This node is not serving. The figures are of what answers it now, which may be only part of the network.")
 	}
 	if s.LargeHolder {
 		list = append(list, fmt.Sprintf("%s got %s of the recent samples. The promises hold while attackers have at most 10%%.", s.Holder, percent(s.HolderShare)))
@@ -45,6 +46,23 @@ func warnings(r *census.Report) (list []string) {
 		list = append(list, fmt.Sprintf("This node is flooded: %.0f packets a second come unasked.", s.UnaskedPerSecond))
 	}
 	return list
+}
+
+// fileName says in words which answer about the network's file a share is for.
+func fileName(f census.FileShare) string {
+	// Eight digits tell two honest files apart.
+	file := fmt.Sprintf("serial %d (%.8s)", f.Serial, cmp.Or(f.Digest, "unsigned"))
+	switch f.Kind {
+	case census.Own:
+		return file + ", as here"
+	case census.Newer, census.Older:
+		return file + ", " + f.Kind
+	case census.None:
+		return "no publishers, or an old release"
+	case census.Silent:
+		return "another, and did not say which"
+	}
+	return "all other answers"
 }
 
 // A listing is the largest holders of one kind.
@@ -65,14 +83,19 @@ func listings(r *census.Report) (list []listing) {
 
 const (
 	noMap     = "No holder is known by AS. One holder can span many blocks: give --asmap a map that covers these addresses."
+	hearsay   = "Files are as peers named them in the last minute. Liars in a tenth of the prefixes can move a share by 10 points."
 	intervals = "Each ± is a 95% interval."
 )
 
 func footnotes(r *census.Report) []string {
-	if len(r.TopAS) == 0 && r.Draws > 0 {
-		return []string{intervals, noMap}
+	list := []string{intervals}
+	if len(r.Files) > 0 {
+		list = append(list, hearsay)
 	}
-	return []string{intervals}
+	if len(r.TopAS) == 0 && r.Draws > 0 {
+		list = append(list, noMap)
+	}
+	return list
 }
 
 func count(n, margin int) string {
@@ -84,6 +107,6 @@ func count(n, margin int) string {
 
 func percent(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) }
 
-func share(h census.Holder) string {
-	return fmt.Sprintf("%s ± %.1f", percent(h.Share), 100*h.ShareError)
+func share(part, margin float64) string {
+	return fmt.Sprintf("%s ± %.1f", percent(part), 100*margin)
 }

@@ -12,9 +12,10 @@ const Rest = 3 * Step
 const restAfter = 8 * time.Second
 
 // Pause returns how long the driver may wait for the next call of Advance. Joining
-// is a chain of round trips, so only a node that serves rests.
+// is a chain of round trips, so a node rests only when it serves or backs off.
 func (c *Core) Pause() time.Duration {
-	if c.serving && c.x.Now()-c.changed >= restAfter {
+	settled := c.serving && c.x.Now()-c.changed >= restAfter
+	if settled || c.backsOff() {
 		return Rest
 	}
 	return Step

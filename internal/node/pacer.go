@@ -36,6 +36,8 @@ type pacer struct {
 	// step next gives way.
 	prompted  bool
 	giveWayAt core.Instant
+	// due is when the last sleep was to end.
+	due core.Instant
 }
 
 // sleep waits until pause after the step that began. It returns false after Close.
@@ -45,7 +47,8 @@ func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
 	if p.sampled.Swap(false) {
 		pause += pause / 16
 	}
-	return p.sleeper.Sleep(max(shortestSleep, began+pause-now))
+	p.due = max(began+pause, now+shortestSleep)
+	return p.sleeper.Sleep(p.due - now)
 }
 
 // giveWay lets in a call that has arrived during a long step. A single thread

@@ -42,6 +42,9 @@ func TestStepsFollowRoundsAndKeepTheirPace(t *testing.T) {
 				if gap := c.now - began; gap < core.Step*7/8 || gap > core.Step*17/16 {
 					t.Fatalf("rounds every %v from %v: step %d came after %v", period, phase, step, gap)
 				}
+				if c.now > c.pacer.due {
+					t.Fatalf("rounds every %v from %v: step %d counts as late on an idle host", period, phase, step)
+				}
 				if step >= 20 && period == core.Step && !c.pacer.prompted {
 					t.Fatalf("rounds from %v: step %d still has a wake-up of its own", phase, step)
 				}

@@ -1,0 +1,55 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/reach"
+)
+
+const (
+	// Lateness is averaged over about lateSteps. A host is full when that reaches fullLateness:
+	// a step takes a millisecond or two, so about ten others then stand before it.
+	lateSteps    = 8
+	fullLateness = 20 * time.Millisecond
+	// One step counts as mostLate at most, since a suspend says little about the next moment.
+	mostLate = 2 * fullLateness
+	// longestBackoff leaves a heal two thirds of the promised minute.
+	longestBackoff = 20 * time.Second
+	// A node may have spent much of its firstMinute waiting for the network to start.
+	// So no backoff in it lasts beyond lastFirstView, which leaves time to fill the view.
+	firstMinute   = time.Minute
+	lastFirstView = 45 * time.Second
+)
+
+// backoff spreads the new views of nodes that share a host.
+//
+// After a launch or a heal they all find their proof within seconds, and a new view takes three
+// times the usual draws. A full host then starves the nodes that already serve. So a node whose
+// own steps run late waits between its proof and its view, for a random time, and draws nothing.
+type backoff struct {
+	lateness time.Duration
+	// lot is the node's share of the longest wait, and unproven when it last had no proof.
+	lot               float64
+	started, unproven Instant
+}
+
+// RanLate tells the core how long after its time a step has begun. Call it before Advance.
+func (c *Core) RanLate(by time.Duration) {
+	b := &c.backoff
+	b.lateness += (min(by, mostLate) - b.lateness) / lateSteps
+	if c.gate.Phase() == reach.Unproven {
+		b.lot, b.unproven = c.x.Random.Float64(), c.x.Now()
+	}
+}
+
+// lasts follows the lateness as it is now, so the wait ends once the host has room.
+func (b *backoff) lasts(now Instant) bool {
+	longest := longestBackoff
+	if b.unproven < b.started+firstMinute {
+		longest = min(longest, b.started+lastFirstView-b.unproven)
+	}
+	fullness := min(b.lateness.Seconds()/fullLateness.Seconds(), 1)
+	return now < b.unproven+time.Duration(b.lot*fullness*float64(longest))
+}
+
+func (c *Core) backsOff() bool { return c.gate.Phase() == reach.Proven && c.backoff.lasts(c.x.Now()) }

@@ -1,0 +1,86 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/wire"
+)
+
+// joinTimes returns how long some nodes take to serve once the network has thawed, the quickest
+// first, when every step of theirs runs late. It fails if one draws while it backs off.
+func joinTimes(t *testing.T, thaw, late time.Duration) (times []time.Duration) {
+	for seed := range uint64(12) {
+		s := newSiege(t, 300, seed)
+		s.blocked = s.prefixes / 2
+		s.each = func() { s.victim.RanLate(late) }
+		s.join(Config{})
+		s.pass(thaw)
+		s.blocked = 0
+		idle := false
+		s.sent = func(d datagram) {
+			// Requests that were open may be repeated for a few seconds.
+			if idle && s.victim.backsOff() && d.parse().Kind == wire.Challenge {
+				t.Fatalf("it draws while it backs off: %s", s.describe())
+			}
+		}
+		began := s.now
+		for !s.serving() && s.now-began < time.Minute {
+			idle = s.now-s.victim.backoff.unproven > 7*time.Second
+			s.step()
+		}
+		times = append(times, s.now-began)
+	}
+	slices.Sort(times)
+	return times
+}
+
+func TestNodesOnAFullHostSpreadTheirViewsAfterAHeal(t *testing.T) {
+	t.Parallel()
+	const thaw = 90 * time.Second
+	usual, full := joinTimes(t, thaw, time.Millisecond), joinTimes(t, thaw, time.Second)
+	median, last := len(usual)/2, len(usual)-1
+	if full[median] < usual[median]+longestBackoff/4 || full[0] > usual[median]+longestBackoff/4 || full[last] > usual[last]+longestBackoff {
+		t.Errorf("on a full host they serve after %v, and otherwise after %v", full, usual)
+	}
+}
+
+func TestBackoffLeavesTimeForTheFirstMinute(t *testing.T) {
+	const started = time.Hour
+	for proof, want := range map[time.Duration]time.Duration{
+		10 * time.Second: 10*time.Second + longestBackoff,
+		40 * time.Second: lastFirstView,
+		50 * time.Second: 50 * time.Second,
+		90 * time.Second: 90*time.Second + longestBackoff,
+	} {
+		b := backoff{lateness: mostLate, lot: 1, started: started, unproven: started + proof}
+		if b.lasts(started+want) || want > proof && !b.lasts(started+want-Step) {
+			t.Errorf("after a proof at %v, the longest wait does not end at %v", proof, want)
+		}
+	}
+}
+
+func TestOneStallDoesNotDelayAJoin(t *testing.T) {
+	s := newSiege(t, 300, 1)
+	s.join(Config{})
+	s.victim.RanLate(time.Hour)
+	for range 4 * lateSteps {
+		s.victim.RanLate(0)
+	}
+	if b := s.victim.backoff; b.lasts(b.unproven + Step) {
+		t.Errorf("it still backs off: %+v", b)
+	}
+}
+
+func TestOnlyANodeWithAFullViewRests(t *testing.T) {
+	s := newSiege(t, 300, 1)
+	s.join(Config{})
+	joining := s.victim.Pause()
+	s.passUntil(true, time.Minute)
+	filling := s.victim.Pause()
+	s.pass(restAfter)
+	if joining != Step || filling != Step || s.victim.Pause() != Rest {
+		t.Errorf("its pauses were %v, %v and %v", joining, filling, s.victim.Pause())
+	}
+}

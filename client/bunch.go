@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/clock"
 	"github.com/tessellate/peersample/internal/core"
 )
 
@@ -18,18 +19,26 @@ func cheapestBunch(r peersample.StreamRequest) int {
 	return max(1, min(int(core.Rest/r.Interval), 1+int(spare/r.Interval), bunchedPeers/r.Count))
 }
 
-// spaceOut holds an event that has come early in a bunch, until Ahead before it is due.
-// A wall clock that is set back can't make that longer than an interval.
-func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest, event *Event) error {
-	early := event.DueAt.Add(-request.Ahead).Sub(c.WallClock())
-	wait := min(early, request.Early(event.Number), request.Interval)
-	if wait <= 0 {
+// spaceOut holds an event that has come early in a bunch, until an interval after the last.
+// The wall clock may be stepped meanwhile, and then the event's times are moved with it.
+func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest, last *arrival, event *Event) error {
+	if request.Early(event.Number) == 0 || event.Number != last.Number+1 {
 		return nil
 	}
+	due := last.due + request.Interval
 	select {
-	case <-time.After(wait):
-		return nil
+	case <-time.After(due - request.Ahead - clock.Now()):
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	step := c.WallClock().Add(due - clock.Now()).Sub(event.DueAt)
+	if step.Abs() <= stampSlack {
+		return nil
+	}
+	event.DueAt = event.DueAt.Add(step)
+	for i := range event.Peers {
+		p := &event.Peers[i]
+		p.ExpiresAt, p.KeepUntil = p.ExpiresAt.Add(step), p.KeepUntil.Add(step)
+	}
+	return nil
 }

@@ -1,8 +1,8 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -27,25 +27,26 @@ func TestChosenBunchIsValidAndAtMostDoublesTheLookAhead(t *testing.T) {
 	})
 }
 
-func TestBunchesAreSpacedOutAgain(t *testing.T) {
-	request := peersample.StreamRequest{Interval: peersample.DefaultInterval, Ahead: time.Second, Bunch: 3}
-	for name, c := range map[string]struct {
-		number      uint64
-		early, want time.Duration
-	}{
-		"first of a bunch":          {4, 0, 0},
-		"second":                    {5, 200 * time.Millisecond, 200 * time.Millisecond},
-		"late":                      {5, -time.Second, 0},
-		"clock set back":            {6, time.Hour, request.Interval},
-		"first, and clock set back": {4, time.Hour, 0},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			began, event := time.Now(), Event{Number: c.number}
-			event.DueAt = began.Add(request.Ahead + c.early)
-			err := (&Client{WallClock: time.Now}).spaceOut(t.Context(), request, &event)
-			if waited := time.Since(began); err != nil || waited != c.want {
-				t.Errorf("%s: waited %v, want %v; error %v", name, waited, c.want, err)
+func TestBunchIsSpacedOutAndOutlivesAClockStep(t *testing.T) {
+	request := peersample.StreamRequest{Request: peersample.Request{Count: 2}, Interval: peersample.DefaultInterval, Ahead: 2 * time.Second, Bunch: 3}
+	for _, step := range []time.Duration{0, 2 * time.Hour, -2 * time.Hour} {
+		began := time.Now()
+		c := scripted(t, dueIn(request.Ahead, 1, nil), dueIn(request.Ahead+request.Interval, 2, nil), dueIn(request.Ahead+2*request.Interval, 3, nil))
+		// The clock is stepped while the second round is held.
+		var stepped atomic.Int64
+		c.WallClock = func() time.Time { return time.Now().Round(0).Add(time.Duration(stepped.Load())) }
+		for event, err := range c.Stream(t.Context(), request) {
+			if err != nil || event.Refusal != nil {
+				t.Fatalf("step %v: event %d has %v, %v", step, event.Number, event.Refusal, err)
 			}
-		})
+			left, early := event.DueAt.Sub(c.WallClock()), request.Early(event.Number)
+			if left <= 0 || left > request.Ahead || time.Since(began) < early-stampSlack || !event.Peers[1].ExpiresAt.After(event.DueAt) {
+				t.Errorf("step %v: after %v came %+v, due in %v", step, time.Since(began), event, left)
+			}
+			stepped.Store(int64(step))
+			if event.Number == 3 {
+				break
+			}
+		}
 	}
 }

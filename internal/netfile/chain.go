@@ -145,7 +145,8 @@ func (c *Chain) judge(text []byte, now time.Duration) (f *File, follows int, err
 	case follows >= MaxChain:
 		return nil, 0, fmt.Errorf("the publishers have changed %d times; install a newer local file", MaxChain)
 	}
-	return f, follows, nil
+	// NewChain reads the file again with Parse, and must not find fault with it then.
+	return f, follows, f.checkUnedited()
 }
 
 // Next returns the signed file that a node with that edition needs first, or nil.

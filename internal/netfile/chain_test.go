@@ -192,3 +192,15 @@ func BenchmarkRefuse(b *testing.B) {
 		})
 	}
 }
+
+// The digest leaves out the signatures, so anyone who passes a file on can change them.
+func TestWhatAChainTakesItKeepsAcrossARestart(t *testing.T) {
+	local, change := plain(1, 100, 1, alice), signedBy(t, plain(2, 100, 1, bob), alice)
+	other := signedBy(t, plain(9, 100, 1, bob), bob)
+	falseLine := other[strings.LastIndex(other, "— "):]
+
+	chain := chainOf(t, local)
+	wantError(t, chain.Take([]byte(change+falseLine), 0), "does not fit the text")
+	_ = chain.Take([]byte(change), 0) // what counts is the restart
+	wantSerial(t, NewChain(parsed(t, local), chain.Signed()), 2)
+}

@@ -72,3 +72,14 @@ func TestNewViewThatWillSufficeIsNotSurveyed(t *testing.T) {
 		t.Errorf("it surveyed %d prefixes", r.surveyed)
 	}
 }
+
+// The latest tries were made from a smaller memory, and would hide its growth for seconds.
+func TestMemoryThatHasJustGrownEnoughIsSurveyedAtOnce(t *testing.T) {
+	r := newRig(t, 1, rightFloor, 4000, 4000)
+	r.while(false, 5*time.Second)
+	r.population, r.live = 10_000, 10_000
+	r.while(false, 2*step)
+	if r.surveyed == 0 {
+		t.Error("it has not surveyed")
+	}
+}

@@ -102,10 +102,11 @@ func (m *Meter) bearsOut(required float64, span time.Duration) bool {
 	return false
 }
 
-// seemsEnough reports whether the recent tries, open or settled, meet the requirement, proof or not.
+// seemsEnough reports whether the memory would meet the requirement if it answered like the
+// recent tries, open or settled. That is no proof, but it does not lag behind a memory that grows.
 func (m *Meter) seemsEnough(required float64) bool {
 	for _, age := range m.proofAges() {
-		if m.latest(age, recentTicks).live() >= threshold(required) {
+		if m.latest(age, recentTicks).share()*m.population >= threshold(required) {
 			return true
 		}
 	}

@@ -8,9 +8,9 @@ import (
 
 const (
 	// Lateness is averaged over about lateSteps. A host is full when that reaches fullLateness:
-	// a step takes a millisecond or two, so about ten others then stand before it.
-	lateSteps    = 8
-	fullLateness = 20 * time.Millisecond
+	// a step takes a millisecond or two, so about five others then stand before it.
+	lateSteps    = 16
+	fullLateness = 10 * time.Millisecond
 	// One step counts as mostLate at most, since a suspend says little about the next moment.
 	mostLate = 2 * fullLateness
 	// longestBackoff leaves a heal two thirds of the promised minute.

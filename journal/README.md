@@ -10,17 +10,20 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | File | Decision |
 |---|---|
 | [starting-design.md](starting-design.md) | What was decided before any code, from a coarse model |
-| [one-rule.md](one-rule.md) | When a node serves: one rule, and a floor that the network ships |
-| [slices.md](slices.md) | Joining by slices of peers' memories |
-| [early-view.md](early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach |
+| [one-rule.md](one-rule.md) | When a node serves: one rule, and a floor that the network ships. floor-margin.md supersedes its two thirds and its thresholds |
+| [floor-margin.md](floor-margin.md) | Why the floor is four fifths, and a gate that fits in that margin |
+| [signed-file.md](signed-file.md) | A network's file that reaches every node by itself |
+| [one-learning-rule.md](one-learning-rule.md) | Learning by one rule |
+| [polls.md](polls.md) | Signed votes over the sampler's own port |
 | [silent-attackers.md](silent-attackers.md) | What attackers who go silent do when they hold over a third |
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |
 | [contests.md](contests.md) | Evenness inside a prefix, without begging |
-| [pull-flood.md](pull-flood.md) | What a flood of pulls may buy |
+| [pull-flood.md](pull-flood.md) | What a flood of pulls may buy. Partly superseded by one-learning-rule.md |
 | [slots.md](slots.md) | Tenures that speed can't buy; draws a second. dealing.md supersedes its number of slots, their tenure and how they are dealt |
-| [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory |
+| [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory. Partly superseded by one-learning-rule.md |
 | [overload.md](overload.md) | Replies that a flood can't displace |
-| [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port |
+| [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port. Partly superseded by proposed-addresses.md |
+| [proposed-addresses.md](proposed-addresses.md) | An address is proposed, confirmed by peers, and tested again |
 | [ipv6-length.md](ipv6-length.md) | Why IPv6 counts by /28 |
 | [as-cap.md](as-cap.md) | Capping an AS instead of counting it once |
 | [census.md](census.md) | What the census counts, and when it signals |
@@ -32,6 +35,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [library.md](library.md) | The root package, look-ahead, seeds' names and address families |
 | [plain-api.md](plain-api.md) | A plain API, and how its clients are bounded |
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
+| [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |
 | [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
 | [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |
 | [cold-caches.md](cold-caches.md) | The daemon's CPU against the second release: what was kept, and what bought nothing |
@@ -44,6 +48,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 |---|---|
 | [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
 | [judging-by-reach.md](judging-by-reach.md) | Judging by each node's reach. It supersedes "What a fault excuses" in judging.md |
+| [judging-every-sample.md](judging-every-sample.md) | Counting every sample, in a cut too. It supersedes the excuses in both of those |
 | [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
 | [host-cpu.md](host-cpu.md) | A host's CPU after the new core, and relaying |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
@@ -63,6 +68,8 @@ These describe mechanisms that are gone, and what was learnt from them.
 | [catching-up.md](catching-up.md) | When a newcomer may serve | [one-rule.md](one-rule.md) |
 | [cut-off.md](cut-off.md) | When a node refuses, and the threshold | [one-rule.md](one-rule.md) |
 | [saved-memory.md](saved-memory.md) | When a restart may trust its disk; `reset-reach` | [one-rule.md](one-rule.md) |
+| [slices.md](slices.md) | Joining by slices of peers' memories | [one-learning-rule.md](one-learning-rule.md) |
+| [early-view.md](early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach | [floor-margin.md](floor-margin.md), [one-learning-rule.md](one-learning-rule.md) |
 | [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs | [slices.md](slices.md) |
 | [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists | [slices.md](slices.md) |
 | [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying | [contests.md](contests.md) |

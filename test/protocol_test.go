@@ -220,7 +220,7 @@ func TestProtocolSizes(t *testing.T) {
 		fmt.Sprintf("the mark %d (1), port (%d), n (2), n times the tail of an IPv4 address (%d)", fullest[0], port, tail),
 		fmt.Sprintf("up to %d plain addresses, or up to %d packed", len(plainest.AppendHosts(nil)), len(fullest.AppendHosts(nil))),
 		fmt.Sprintf("first %d bits of an IPv4 address, or the first %d bits of an IPv6", prefix.DefaultBits4, prefix.DefaultBits6),
-		fmt.Sprintf("hold a request for %d ms", core.Step.Milliseconds()),
+		fmt.Sprintf("hold a request for %d ms", core.Rest.Milliseconds()),
 		fmt.Sprintf("*verified* for %v s", core.Validity.Seconds()),
 	}
 	for name, bit := range map[string]wire.Flags{

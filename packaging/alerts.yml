@@ -40,7 +40,7 @@ groups:
           summary: "{{ $labels.instance }} cannot save its memory, so a restart will be slower. Check the disk."
 
   # The node judges these itself, so they agree with the advice in "peersample status".
-  # launching.md says what a network does about each.
+  # network-file.md says what a network does about each.
   - name: peersample-network
     rules:
       - alert: PeersampleFloorTooLow

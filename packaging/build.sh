@@ -32,7 +32,8 @@ for shell in bash zsh fish; do
 	"$stage/generator" completion "$shell" >"$stage/completion.$shell"
 done
 
-for page in operating launching integrating census asmap how-it-works threat-model results; do
+for page in volunteer operator operating integrating api libp2p polls network-file census asmap \
+	choosing compatibility glossary how-it-works threat-model protocol results; do
 	cp "docs/$page.md" "$stage/doc"
 done
 cp LICENSE "$stage/doc/copyright"

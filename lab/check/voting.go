@@ -23,7 +23,7 @@ const (
 	conditions
 )
 
-var conditionNames = [conditions]string{"usual", "nodes killed", "split", "own link poor"}
+var conditionNames = [conditions]string{"usual", "nodes killed", "split and heal", "own link poor"}
 
 // Contested reports whether the honest nodes begin a question with different colours.
 func Contested(question int) bool { return question%2 == 1 }
@@ -113,10 +113,13 @@ func (w *World) timesQuestion(node int, put time.Duration) (condition int, timed
 	return w.condition(node, open), timed
 }
 
-// condition goes by a cut in any part of the span, and by kills at its start.
+// condition goes by kills at the start of the span, and by a cut in any part of it or
+// within a horizon before, since nodes refuse for a while after a heal.
 func (w *World) condition(node int, when Span) int {
 	n := &w.Nodes[node]
-	cut := func(e Exposure) bool { return e.Cut && !e.Launch && e.From <= when.To && when.From < e.To }
+	cut := func(e Exposure) bool {
+		return e.Cut && !e.Launch && e.From <= when.To && when.From < e.To+votingHorizon
+	}
 	switch {
 	case n.Slow:
 		return poorLink

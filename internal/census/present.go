@@ -49,7 +49,7 @@ func presentOf(draws []draw) present {
 		liveError: round(z95 * math.Sqrt(all.variance()/all.n)),
 	}
 	if canCount(p.live, len(p.winners)) {
-		live := stillAnswering(draws, ampleDraws*p.live)
+		live := stillAnswering(draws)
 		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] })
 		p.live, p.liveError, p.counted = len(live), 0, true
 	}
@@ -61,20 +61,14 @@ func canCount(live, answered int) bool {
 	return live > 0 && live <= mostCounted && answered >= ampleDraws*live
 }
 
-// stillAnswering returns the prefixes among the latest so many answers that have missed no draw since.
-func stillAnswering(draws []draw, answers int) map[prefixID]bool {
-	live, missed := map[prefixID]bool{}, map[prefixID]bool{}
-	for _, d := range slices.Backward(draws) {
-		if answers == 0 {
-			break
-		}
-		if !d.answered() {
-			missed[d.prefix] = true
-			continue
-		}
-		answers--
-		if !missed[d.prefix] {
+// stillAnswering returns the prefixes that answered their latest draw.
+func stillAnswering(draws []draw) map[prefixID]bool {
+	live := map[prefixID]bool{}
+	for _, d := range draws {
+		if d.answered() {
 			live[d.prefix] = true
+		} else {
+			delete(live, d.prefix)
 		}
 	}
 	return live

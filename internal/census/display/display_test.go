@@ -16,6 +16,8 @@ func example() *census.Report {
 		TopAS:     []census.Holder{{ASN: 16509, Prefixes: 2100, PrefixesError: 90, Share: 0.17, ShareError: 0.01}, {ASN: 24940, Prefixes: 80, Share: 0.007}},
 		TopBlocks: []census.Holder{{Block: netip.MustParsePrefix("3.0.0.0/8"), Prefixes: 230, Share: 0.019}},
 		Signals:   census.Signals{LargeHolder: true, Holder: "AS16509", HolderShare: 0.17},
+		Advice:    "Publish nothing.",
+		Files:     []census.FileShare{{Kind: census.Own, Serial: 7, Digest: "abcdef0123456789", Share: 0.9, ShareError: 0.03}, {Kind: census.None, Share: 0.1}},
 		History:   []census.Reading{{SecondsAgo: 90, LivePrefixes: 12000}, {SecondsAgo: 60}, {SecondsAgo: 30, LivePrefixes: 12010}, {LivePrefixes: 12040}},
 	}
 }
@@ -34,7 +36,9 @@ func render(t *testing.T, r *census.Report) (table, page string) {
 
 func TestBothFormsGiveTheFigures(t *testing.T) {
 	table, page := render(t, example())
-	for _, want := range []string{"12040 ± 130", "8027", "7334", "min-prefixes-ipv4", "gets 10.9%", "IPv6 1040", "2100 ± 90", "17.0% ± 1.0", "AS24940", "AS16509 got 17.0%"} {
+	for _, want := range []string{"12040 ± 130", "8027", "7334", "min-prefixes-ipv4", "gets 10.9%", "IPv6 1040", "2100 ± 90", "17.0% ± 1.0", "AS24940", "AS16509 got 17.0%",
+		"Publish nothing.", "serial 7 (abcdef01), as here", "90.0% ± 3.0", "an old release", "Liars in a tenth",
+	} {
 		if !strings.Contains(table, want) || !strings.Contains(page, want) {
 			t.Errorf("%q is missing from the page or from:\n%s", want, table)
 		}
@@ -58,6 +62,7 @@ func TestWithoutAMapTheTableListsBlocksAndSaysSo(t *testing.T) {
 func TestThePageStandsAloneAndTextStaysText(t *testing.T) {
 	hostile := example()
 	hostile.Signals.Holder = `<script src="x">`
+	hostile.Advice, hostile.Files[0].Digest = "<img>", "<img>"
 	for _, r := range []*census.Report{hostile, {}, {History: make([]census.Reading, 2)}} {
 		table, page := render(t, r)
 		if found := regexp.MustCompile(`<script|<link|<img|url\(|http|NaN|Inf|%!`).FindString(page); found != "" {

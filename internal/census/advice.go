@@ -60,7 +60,7 @@ const waitForDraws = "Run the census again in a minute before you publish, since
 
 func (r *Report) adviseRefusing(node *Subject) string {
 	switch {
-	case r.LivePrefixes < core.MinPeers:
+	case r.LivePrefixes < core.MinPeers && !errors.Is(node.Refusal, core.ErrCatchingUp):
 		return fmt.Sprintf("Publish nothing, since no floor helps a node that reaches under %d prefixes: see peersample status for its connection and seeds.", core.MinPeers)
 	case !errors.Is(node.Refusal, core.ErrCutOff):
 		return "Run the census again once this node has caught up, since it may not know the whole network yet."

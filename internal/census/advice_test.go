@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/prefix"
 	"github.com/tessellate/peersample/internal/spread"
 )
 
@@ -19,13 +20,16 @@ func TestAdvice(t *testing.T) {
 		return func(w *ideal) { w.hear(time.Minute, func(int) spread.Reading { return holds(serial) }) }
 	}
 	for want, change := range map[string]func(*ideal){
-		"There is nothing to publish":                 func(*ideal) {},
-		"Publish min-prefixes = 160, since":           func(w *ideal) { w.status.Floor = 139 },
-		"Publish min-prefixes = 160 if nodes":         func(w *ideal) { w.status.Floor = 181 },
-		"min-prefixes = 96 only if that shows":        func(w *ideal) { lose(w, 80, 2*time.Minute) },
-		"again in a minute":                           func(w *ideal) { lose(w, 80, 30*time.Second) },
-		"no floor helps":                              func(w *ideal) { lose(w, 195, Window) },
-		"once this node has caught up":                func(w *ideal) { w.status.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
+		"There is nothing to publish":          func(*ideal) {},
+		"Publish min-prefixes = 160, since":    func(w *ideal) { w.status.Floor = 139 },
+		"Publish min-prefixes = 160 if nodes":  func(w *ideal) { w.status.Floor = 181 },
+		"min-prefixes = 96 only if that shows": func(w *ideal) { lose(w, 80, 2*time.Minute) },
+		"again in a minute":                    func(w *ideal) { lose(w, 80, 30*time.Second) },
+		"no floor helps":                       func(w *ideal) { lose(w, 195, Window) },
+		"once this node has caught up": func(w *ideal) {
+			w.Regroup(prefix.Rules{}, nil)
+			w.status.Refusal = &core.Refusal{Reason: core.ErrCatchingUp}
+		},
 		"they have a newer file, serial 9":            allHold(9),
 		"of the prefixes say that they have serial 7": allHold(6),
 		"Do not raise the floor": func(w *ideal) {

@@ -137,7 +137,7 @@ func TestABlockHoldsNoMoreThanFitsUnderTheRules(t *testing.T) {
 		// The node believes in 16 live prefixes, whatever the rules.
 		w := newIdeal(1, nil, hosts)
 		w.Regroup(c.rules, nil)
-		w.run(time.Second, nil)
+		w.run(settleTime+2*time.Second, nil)
 		if h := w.report().TopBlocks[0]; h.Prefixes != c.want {
 			t.Errorf("%s: want %d prefixes, got %+v", name, c.want, h)
 		}
@@ -274,7 +274,7 @@ func BenchmarkCensusOf65000(b *testing.B) {
 	})
 	b.Run("largest", func(b *testing.B) {
 		for b.Loop() {
-			largest(presentOf(w.recent(w.now)).winners)
+			largest(presentOf(w.draws.all(), w.now).winners)
 		}
 	})
 	b.Run("report", func(b *testing.B) {

@@ -121,7 +121,8 @@ func (r *Report) misses(drawn map[netip.Prefix]bool, theirs []netip.Prefix) (sha
 	}
 	live := float64(r.LivePrefixes)
 	chance := -math.Expm1(-float64(r.Draws) / live) // that it has drawn a given prefix that it reaches
-	reached := float64(matches) / float64(len(theirs)) / chance
+	// One of theirs may be its own, which a node does not draw.
+	reached := (float64(matches)/chance + 1) / float64(len(theirs))
 	drawing := z95 * standardError(chance, len(theirs)) / chance
 	counting := (1 - chance) * float64(r.LiveError) / live
 	return max(1-reached, 0), math.Hypot(drawing, counting)

@@ -52,6 +52,14 @@ func TestCompareTellsALossFromASplit(t *testing.T) {
 	}
 }
 
+func TestNodesOfTheSmallestNetworkAgreeThoughNoneDrawsItself(t *testing.T) {
+	all := scattered(0, 9)
+	got, err := Compare([]Named{seenBy(1, all, 0, 8, Window), seenBy(2, all, 1, 8, Window)})
+	if err != nil || got.Verdict != Agree {
+		t.Errorf("%+v, %v", got, err)
+	}
+}
+
 func TestCompareSuggestsNoFloorFromTooFewDraws(t *testing.T) {
 	all := scattered(0, 12000)
 	for run := range uint64(10) {

@@ -13,6 +13,8 @@ const (
 	// churn does, and by changeSigmas standard errors beyond that, which chance does once in 15,000 tests.
 	changeShare  = 0.02
 	changeSigmas = 4
+	// A smaller change goes unseen, and leaves the mean of a run behind by about driftShare.
+	driftShare = changeShare / 2
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
@@ -33,20 +35,21 @@ type present struct {
 	counted         bool
 }
 
-// presentOf takes draws, oldest first, and leaves them as they are.
-func presentOf(draws []draw) present {
+// presentOf takes a copy of the recorded draws, which it reorders.
+func presentOf(draws []draw, now core.Instant) present {
+	draws = settled(draws, now)
 	for change := findChange(draws); change > 0; change = findChange(draws) {
 		draws = draws[change:]
 	}
 	if len(draws) == 0 {
-		return present{}
+		return present{start: now}
 	}
 	all := sum(draws)
 	p := present{
-		start:     draws[0].at(),
+		start:     draws[0].began,
 		winners:   slices.DeleteFunc(slices.Clone(draws), func(d draw) bool { return !d.answered() }),
 		live:      round(all.mean()),
-		liveError: round(z95 * math.Sqrt(all.variance()/all.n)),
+		liveError: round(math.Hypot(z95*math.Sqrt(all.variance()/all.n), driftShare*all.mean())),
 	}
 	if canCount(p.live, len(p.winners)) {
 		live := stillAnswering(draws)

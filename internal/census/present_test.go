@@ -53,7 +53,7 @@ func TestTheCountInAHaltCoversTheTruth(t *testing.T) {
 			w.halt()
 			w.run(after, nil)
 			r := w.report()
-			if r.LiveError > left/10 || r.SuggestedMinPrefixes != core.RightFloor(r.LivePrefixes) {
+			if r.LiveError > left/8 || r.SuggestedMinPrefixes != core.RightFloor(r.LivePrefixes) {
 				t.Fatalf("after %v: %d ± %d, and a floor of %d", after, r.LivePrefixes, r.LiveError, r.SuggestedMinPrefixes)
 			}
 			if max(r.LivePrefixes-left, left-r.LivePrefixes) > r.LiveError {
@@ -78,6 +78,24 @@ func TestASteadyNetworkKeepsItsWholeWindow(t *testing.T) {
 	}
 }
 
+// A miss is known seconds after an answer to a draw of the same moment would have been.
+func TestLateMissesDoNotSwellTheCount(t *testing.T) {
+	w, hosts := newIdeal(1, nil, nil), scattered(0, 2000)
+	const delay = 4 * time.Second
+	for second := range 12 {
+		w.now += time.Second
+		for i := range 10 {
+			w.Drawn(w.now, hosts[10*second+i], 2000)
+		}
+		for i := 0; i < 10 && time.Duration(second)*time.Second >= delay; i++ {
+			w.Missed(w.now-delay, hosts[1000+10*second+i])
+		}
+	}
+	if r := w.report(); r.LivePrefixes != 1000 {
+		t.Errorf("half of 2000 prefixes answer, and it counts %d", r.LivePrefixes)
+	}
+}
+
 // One prefix in 200 is too few to be a change of size.
 func TestASmallNetworkDropsAPrefixAtItsFirstMiss(t *testing.T) {
 	w := newIdeal(1, nil, slices.Concat(ipv6(0, 1), scattered(0, 199)))
@@ -85,10 +103,13 @@ func TestASmallNetworkDropsAPrefixAtItsFirstMiss(t *testing.T) {
 	gone := w.live[0]
 	w.kill(1)
 	w.Missed(w.now, gone)
+	w.run(settleTime+time.Second, nil)
 	if r := w.report(); r.LivePrefixes != 199 || r.LiveError != 0 || r.LiveIPv6 != 0 || r.WindowSeconds != 300 {
 		t.Errorf("%d ± %d are live, and %d IPv6, in %d s", r.LivePrefixes, r.LiveError, r.LiveIPv6, r.WindowSeconds)
 	}
+	w.live, w.dead = append(w.live, gone), nil
 	w.Drawn(w.now, gone, 200)
+	w.run(settleTime+time.Second, nil)
 	if r := w.report(); r.LivePrefixes != 200 || !slices.Contains(r.DrawnPrefixes, new(prefix.Rules).Range(gone)) {
 		t.Errorf("once it has answered again, %d are live", r.LivePrefixes)
 	}

@@ -12,7 +12,9 @@
 package census
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -22,6 +24,10 @@ import (
 
 // Window is the furthest that a census looks back: the span of the fairness promise.
 const Window = 5 * time.Minute
+
+// settleTime is how long a draw can take to go unanswered. Answers come sooner than
+// that, so counting draws that are younger would count too many prefixes.
+const settleTime = 6 * time.Second
 
 // maxDraws holds a Window at the default rate if a quarter of the draws go
 // unanswered and are made again. A node that draws faster looks back less far.
@@ -48,10 +54,10 @@ type Recorder struct {
 
 // draw is the outcome of asking one uniformly chosen prefix.
 type draw struct {
+	began  core.Instant
 	host   prefix.Host
 	prefix prefixID
 	as     uint32
-	second int32
 	// population is how many prefixes it was chosen from, or zero if it was not answered.
 	// So the mean over many draws is the number of prefixes that answer.
 	population float32
@@ -71,18 +77,18 @@ func New(rules prefix.Rules, lookup Lookup, secret keyed.Hash) *Recorder {
 func (r *Recorder) Regroup(rules prefix.Rules, lookup Lookup) { *r = *New(rules, lookup, r.secret) }
 
 // Drawn implements core.Observer.
-func (r *Recorder) Drawn(now core.Instant, host prefix.Host, population float64) {
-	d := draw{host: host, prefix: r.identify(host), second: int32(now / time.Second), population: float32(population)}
+func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float64) {
+	d := draw{host: host, prefix: r.identify(host), began: began, population: float32(population)}
 	if r.lookup != nil {
 		d.as = r.lookup(host.Addr())
 	}
-	d.fresh = r.arrivals.weight(now, d.prefix)
+	d.fresh = r.arrivals.weight(began, d.prefix)
 	r.draws.add(d)
 }
 
 // Missed implements core.Observer.
-func (r *Recorder) Missed(now core.Instant, host prefix.Host) {
-	r.draws.add(draw{prefix: r.identify(host), second: int32(now / time.Second)})
+func (r *Recorder) Missed(began core.Instant, host prefix.Host) {
+	r.draws.add(draw{prefix: r.identify(host), began: began})
 }
 
 // Appeared implements core.Observer.
@@ -102,17 +108,19 @@ func (r *Recorder) identify(host prefix.Host) prefixID {
 	return prefixID(r.secret.Sum(uint64(r.rules.Of(host)), 0, 0))
 }
 
-// recent returns a copy of the last Window's draws, oldest first.
-func (r *Recorder) recent(now core.Instant) []draw { return since(r.draws.all(), now-Window) }
+// settled sorts draws in place by when they began, and returns the last Window's that have had their time.
+func settled(draws []draw, now core.Instant) []draw {
+	slices.SortStableFunc(draws, func(a, b draw) int { return cmp.Compare(a.began, b.began) })
+	open := since(draws, now-settleTime)
+	return since(draws[:len(draws)-len(open)], now-Window)
+}
 
 func since(draws []draw, start core.Instant) []draw {
-	for len(draws) > 0 && draws[0].at() < start {
+	for len(draws) > 0 && draws[0].began < start {
 		draws = draws[1:]
 	}
 	return draws
 }
-
-func (d *draw) at() core.Instant { return time.Duration(d.second) * time.Second }
 
 func (d *draw) answered() bool { return d.population > 0 }
 

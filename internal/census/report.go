@@ -99,12 +99,12 @@ type Snapshot struct {
 
 // Snapshot is the quick half of a census, for a caller that holds the node's lock.
 func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
-	return &Snapshot{now, *subject, r.rules, r.lookup, r.recent(now), r.claims.all(), r.trend.points.all()}
+	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.all(), r.claims.all(), r.trend.points.all()}
 }
 
 // Report is the other half, and needs no lock.
 func (s *Snapshot) Report() Report {
-	node, p := &s.subject, presentOf(s.draws)
+	node, p := &s.subject, presentOf(s.draws, s.now)
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, MinPrefixes: node.Floor,
@@ -112,15 +112,13 @@ func (s *Snapshot) Report() Report {
 		Signals: signals(s.points, largest(p.winners)),
 		TopAS:   []Holder{}, History: s.history(), DrawnPrefixes: s.ranges(p.winners),
 	}
-	if len(s.draws) > 0 {
-		r.WindowSeconds = int((s.now - p.start) / time.Second)
-	}
-	settled := r.LivePrefixes
+	r.WindowSeconds = int((s.now - p.start) / time.Second)
+	lasting := r.LivePrefixes
 	if r.Signals.SuddenGrowth {
 		before, _ := growth(s.points)
-		settled = min(settled, round(before))
+		lasting = min(lasting, round(before))
 	}
-	r.SuggestedMinPrefixes = core.RightFloor(settled)
+	r.SuggestedMinPrefixes = core.RightFloor(lasting)
 
 	latest := since(p.winners, s.now-latestWindow)
 	r.Sightings = p.sightings(len(latest))

@@ -43,7 +43,7 @@ type Signals struct {
 // Signals is cheap enough for every Status call.
 func (r *Recorder) Signals(now core.Instant) Signals {
 	if now >= r.largestDue {
-		r.largest = largest(presentOf(r.recent(now)).winners)
+		r.largest = largest(presentOf(r.draws.all(), now).winners)
 		r.largestDue = now + holderEvery
 	}
 	return signals(r.trend.points.all(), r.largest)

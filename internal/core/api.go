@@ -133,9 +133,9 @@ type Floors = reach.Floors
 type Observer interface {
 	// Drawn reports the verified winner of a draw among so many remembered prefixes, whether or not
 	// the node serves. Draws are uniform over those, and samples are dealt evenly from the winners.
-	Drawn(now Instant, host prefix.Host, population float64)
-	// Missed reports a draw of this host's prefix that nobody answered.
-	Missed(now Instant, host prefix.Host)
+	Drawn(began Instant, host prefix.Host, population float64)
+	// Missed reports a draw of this host's prefix that nobody answered. That takes seconds to know.
+	Missed(began Instant, host prefix.Host)
 	// Appeared reports a prefix that has entered the memory of a node that had
 	// caught up. It may be hearsay, until a host there is drawn.
 	Appeared(now Instant, host prefix.Host)

@@ -29,3 +29,6 @@ func (b *Bucket) Take(now time.Duration) bool {
 	b.debt = debt
 	return true
 }
+
+// Spend spends a token, and borrows it if there is none.
+func (b *Bucket) Spend(now time.Duration) { b.debt = max(b.debt, now) + b.cost }

@@ -37,7 +37,12 @@ var floods = map[string]func(*rand.Rand) prefix.Host{
 	"all of every prefix":    func(r *rand.Rand) prefix.Host { return inPrefix(r, r.IntN(hostilePrefixes), 65_000) },
 	"all of a few prefixes":  func(r *rand.Rand) prefix.Host { return inPrefix(r, r.IntN(5), 65_000) },
 	"one IPv6 /64":           func(r *rand.Rand) prefix.Host { return prefix.Host{Hi: 0x2a01 << 48, Lo: r.Uint64(), Port: 1} },
-	"all of an IPv6 network": func(r *rand.Rand) prefix.Host { return prefix.Host{Hi: 0x2a01<<48 | r.Uint64()>>32, Lo: 1, Port: 1} },
+	"all of an IPv6 network": inIPv6Network,
+}
+
+// inIPv6Network returns an address in any /64 of one /32.
+func inIPv6Network(random *rand.Rand) prefix.Host {
+	return prefix.Host{Hi: 0x2a01<<48 | random.Uint64()>>32, Lo: 1, Port: 1}
 }
 
 // blankSigner saves the time of a million signatures that nobody checks.
@@ -72,8 +77,10 @@ func flood(n *node, honestRate int, span time.Duration, source func(*rand.Rand) 
 			ask(hostile, source(w.random))
 		case dice < crowdShare:
 			ask(crowd, inPrefix(w.random, hostilePrefixes, 2500))
-		case dice < 2*crowdShare:
+		case dice < 2*crowdShare && source(w.random).Is4():
 			ask(neighbour, inPrefix(w.random, 0, 2500))
+		case dice < 2*crowdShare:
+			ask(neighbour, inIPv6Network(w.random))
 		default:
 			ask(honest, inPrefix(w.random, hostilePrefixes+1+w.random.IntN(livePrefixes-hostilePrefixes-1), 4))
 		}
@@ -87,13 +94,7 @@ func TestAHundredfoldFloodCostsHonestCallersUnderAHundredth(t *testing.T) {
 			got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), rate, floodTime, source)
 			t.Logf("%-22s at %3d a second: served %.2f%% of honest callers, %.1f%% of a crowd, %.1f%% of neighbours, %.1f%% of the flood",
 				name, rate, 100*got.honest, 100*got.crowd, 100*got.neighbour, 100*got.hostile)
-			if got.honest < 0.99 || got.crowd < 0.99 {
-				t.Errorf("%s at %d a second: %+v", name, rate, got)
-			}
-			// Attackers at thousands of addresses in a caller's own prefix cannot be told
-			// from it. It is served only while the reserve can serve them too.
-			indistinct := rate == loneRate && (name == "all of a few prefixes" || name == "all of every prefix")
-			if got.neighbour < 0.99 && !indistinct {
+			if got.honest < 0.99 || got.crowd < 0.99 || got.neighbour < 0.99 {
 				t.Errorf("%s at %d a second: %+v", name, rate, got)
 			}
 		}
@@ -101,15 +102,52 @@ func TestAHundredfoldFloodCostsHonestCallersUnderAHundredth(t *testing.T) {
 }
 
 func TestAFloodIsShedAndCounted(t *testing.T) {
+	// The flood has three times what the budget can serve.
+	const rate = 3 * loneRate
 	for name, most := range map[string]float64{
 		"one address":           openRate,
 		"one IPv6 /64":          openRate,
-		"all of a few prefixes": openRate + reserveRate,
+		"all of a few prefixes": openRate + budgetRate,
+		"all of every prefix":   openRate + budgetRate,
 	} {
-		got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), loneRate, floodTime, floods[name])
+		got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), rate, floodTime, floods[name])
 		// The buckets start full, which adds a second's worth.
-		if served := got.hostile * 100 * loneRate; served > 1.1*most || got.shed < 100*loneRate*uint64(floodTime.Seconds())/2 {
+		if served := got.hostile * 100 * rate; served > 1.1*most || got.shed < 100*rate*uint64(floodTime.Seconds())/2 {
 			t.Errorf("%s: %.0f a second were served, and %d shed", name, served, got.shed)
+		}
+		if got.honest < 0.99 {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestAFloodFromAFewPrefixesDoesNotBuryTheApplication(t *testing.T) {
+	// Each second the application answers 2,500 queries, of 32,500 hostile and 312 honest ones.
+	const step, hostileEachStep, stepsEachHonest = 400 * time.Microsecond, 13, 8
+	for _, name := range []string{"one address", "all of a few prefixes", "all of an IPv6 network"} {
+		w := newWorld(t, hashScheme{})
+		n := w.start(public(livePrefixes))
+		w.carry = func(datagram) {}
+		askedAt, inTime := map[prefix.Host]time.Duration{}, 0
+		for i := range int((floodTime + testTimeout) / step) {
+			w.now += step
+			for _, query := range n.Take(w.now, 1) {
+				if at, honest := askedAt[query.From]; honest && w.now-at < testTimeout/2 {
+					inTime++
+				}
+			}
+			for range hostileEachStep {
+				n.receive(n.queryFrom(floods[name](w.random)))
+			}
+			if i%stepsEachHonest == 0 && time.Duration(i)*step < floodTime {
+				honest := public(hostilePrefixes + len(askedAt))
+				askedAt[honest] = w.now
+				n.receive(n.queryFrom(honest))
+			}
+		}
+		t.Logf("%s: %d of %d honest queries were taken in time", name, inTime, len(askedAt))
+		if inTime < len(askedAt)*99/100 {
+			t.Errorf("%s: too few", name)
 		}
 	}
 }

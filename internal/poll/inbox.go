@@ -12,6 +12,9 @@ const (
 	// maxWaiting is how many queries may wait to be taken: about those that the busiest
 	// honest node gets in MaxTimeout.
 	maxWaiting = 1024
+	// shortQueue is as many as an application that answers 500 a second clears in a
+	// quarter of a poll's time. A longer queue takes only queries within their prefix's quota.
+	shortQueue = 64
 	// inboxSize leaves room for as many again that have been taken and not yet answered.
 	inboxSize = 2 * maxWaiting
 )

@@ -18,9 +18,10 @@ const (
 	addressQuota = 24
 	// prefixQuota is 24 a second. A crowd of 2,500 honestly sends a lone node 17.
 	prefixQuota = 96
-	// reserveRate serves addresses whose prefix is over its quota, as that of an honest
-	// neighbour of attackers is. It is a hundred times what the mean node gets.
-	reserveRate = 8000
+	// budgetRate bounds the queries a second that are served beyond openRate, unless the
+	// quotas of prefixes alone come to more. It has room for a hundredfold flood at a node
+	// that is alone in its prefix, and takes about 70% of a core.
+	budgetRate = 35_000
 
 	// The table has 2^cellBits counts, and each address or prefix has cellsPerKey of them.
 	// A flood that exhausts 6,000 quotas then exhausts one innocent quota in 3,000.
@@ -32,33 +33,33 @@ const (
 //
 // An attacker wants to keep the node so busy that honest callers lose its vote. So while
 // there is little to do, all are served. Beyond that an address is served only within its
-// quota: from its prefix's, which no other prefix can touch, and then from a common reserve.
+// quota: from its prefix's, which no other prefix can touch, and then from what all those
+// leave of a budget. Attackers with thousands of addresses can't be told from their honest
+// neighbours, so the budget is as large as a core can serve.
 type quota struct {
-	open, reserve limit.Bucket
-	hash          keyed.Hash
-	period        time.Duration
+	open, budget limit.Bucket
+	hash         keyed.Hash
+	period       time.Duration
 	// counts is a count-min sketch of this period. It exists only during an overload.
 	counts *[1 << cellBits]uint8
 }
 
 func newQuota(now time.Duration, hash keyed.Hash) quota {
-	return quota{
-		open:    limit.NewBucket(now, openRate, openRate),
-		reserve: limit.NewBucket(now, reserveRate, reserveRate),
-		hash:    hash,
-	}
+	return quota{open: limit.NewBucket(now, openRate, openRate), hash: hash}
 }
 
-func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key) bool {
+// admit reports whether to serve a query. Without room to spare, only a prefix's own quota serves it.
+func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spare bool) bool {
 	period := now / quotaPeriod
 	if period > q.period+1 {
 		q.counts = nil
 	}
-	if q.open.Take(now) {
+	if spare && q.open.Take(now) {
 		return true
 	}
 	if q.counts == nil {
 		q.counts = new([1 << cellBits]uint8)
+		q.budget = limit.NewBucket(now, budgetRate, budgetRate)
 	}
 	if period != q.period {
 		q.period = period
@@ -73,7 +74,11 @@ func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key) boo
 	if !q.charge(address, addressQuota) {
 		return false
 	}
-	return q.charge([2]uint64{uint64(group), uint64(group)}, prefixQuota) || q.reserve.Take(now)
+	if !q.charge([2]uint64{uint64(group), uint64(group)}, prefixQuota) {
+		return spare && q.budget.Take(now)
+	}
+	q.budget.Spend(now)
+	return true
 }
 
 // charge counts a query, unless the key has had its allowance. The cells change each

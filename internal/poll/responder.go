@@ -74,7 +74,7 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 	case !source.Proven:
 		c.Counters.UnprovenQueries++
 		c.send(local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
-	case !c.quota.admit(now, from, source.Prefix):
+	case !c.quota.admit(now, from, source.Prefix, c.keepsUp(now)):
 		c.Counters.ShedQueries++
 	case now < c.takerUntil:
 		c.keep(now, from, local, query)
@@ -83,6 +83,11 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 	default:
 		c.reply(from, local, query, wire.Declined, nil)
 	}
+}
+
+// keepsUp reports whether a query would be answered without much of a wait.
+func (c *Core) keepsUp(now time.Duration) bool {
+	return now >= c.takerUntil || c.inbox.waiting() < shortQueue
 }
 
 func (c *Core) keep(now time.Duration, from, local prefix.Host, query *wire.PollPacket) {

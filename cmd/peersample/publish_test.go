@@ -78,6 +78,11 @@ func TestKeygenKeepsTheSecret(t *testing.T) {
 	if readFile(t, d.key("alice")) != secret {
 		t.Error("the key was replaced")
 	}
+	swapped := execute(t, d.binary, "sign", "--key", d.file(1, 8, "alice"), d.key("alice"))
+	swapped.expect(t, exitFailed, "holds the secret half")
+	if strings.Contains(fmt.Sprint(swapped), "PRIVATE") {
+		t.Errorf("with its arguments swapped, sign printed the secret: %v", swapped)
+	}
 }
 
 func TestCheckRefusesACutOrEditedFile(t *testing.T) {

@@ -6,7 +6,6 @@ package netfile
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -173,4 +172,4 @@ func (f *File) Floors() reach.Floors {
 }
 
 // Needed returns how many of the file's publishers must sign the next.
-func (f *File) Needed() int { return cmp.Or(f.MinSignatures, 1) }
+func (f *File) Needed() int { return f.signers.needed }

@@ -19,6 +19,9 @@ const Heading = "# peersample signed network file, version 1\n"
 // keyName is the name that a note's key must have. Keys differ by their hashes.
 const keyName = "publisher"
 
+// secretMark starts the secret half of a key.
+const secretMark = "PRIVATE+KEY+"
+
 // NewKey returns the two halves of a new publisher's key.
 func NewKey(random io.Reader) (secret, public string, err error) {
 	return note.GenerateKey(random, keyName)
@@ -30,6 +33,10 @@ func Split(text []byte) (body, signed []byte, err error) {
 	text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), text)
 	if err != nil {
 		return nil, nil, err
+	}
+	// A parser's error would quote it, and a signed comment would go to every node.
+	if bytes.Contains(text, []byte(secretMark)) {
+		return nil, nil, errors.New("the file holds the secret half of a publisher's key, which belongs only in its key file")
 	}
 	signed = tidy(text)
 	if !bytes.HasPrefix(signed, []byte(Heading)) {

@@ -28,7 +28,6 @@ func newQuorum(publishers []string, needed int) (quorum, error) {
 		return q, fmt.Errorf("publishers: there are %d, and the limit is %d", len(publishers), MaxPublishers)
 	}
 	for i, text := range publishers {
-		// The error does not quote the text, which may be a secret pasted by mistake.
 		key, verifier, ok := readKey(strings.TrimSpace(text))
 		if !ok {
 			return q, fmt.Errorf("publishers: entry %d is not a public key as `peersample keygen` prints it", i+1)

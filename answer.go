@@ -84,7 +84,7 @@ func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, erro
 // AnswerQueries calls answer for each query, one at a time, and sends its reply. If ok is
 // false it declines the query. The reply is copied, and has up to MaxPollBytes.
 //
-// It runs until ctx ends or something fails, and returns why. Callers wait for half a second
+// It runs until ctx ends or something fails, and returns why. Callers wait for under a second
 // as a rule, so answer must be quick. It may be asked the same query twice.
 func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {
 	var answers []Answer

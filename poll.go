@@ -18,8 +18,9 @@ import (
 const (
 	// MaxPollBytes is the longest query, and the longest reply. Each fits one datagram.
 	MaxPollBytes = wire.MaxPollData
-	// DefaultPollTimeout leaves time to ask again across most of the world.
-	DefaultPollTimeout = 500 * time.Millisecond
+	// DefaultPollTimeout has room for two round trips to the far side of the world, so that
+	// a lost packet, a peer's restart or a new mapping in a router costs no vote.
+	DefaultPollTimeout = 700 * time.Millisecond
 	// MinPollTimeout and MaxPollTimeout bound PollRequest.Timeout. A peer stays verified
 	// for the longest timeout.
 	MinPollTimeout = time.Millisecond

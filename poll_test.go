@@ -285,7 +285,7 @@ func TestAnApplicationAnswersEachQueryUntilItHangs(t *testing.T) {
 
 func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		v := newVoters(m, 50*time.Millisecond)
+		v := newVoters(m, 150*time.Millisecond)
 		config := member()
 		config.StateDir = t.TempDir()
 		peer := v.startVoter(address(10), config)
@@ -293,7 +293,7 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 		converge(t, append(v.nodes, peer))
 		closeNode(t, peer.Node)
 		replyWithAddresses(t, []*testNode{v.startVoter(address(10), config)})
-		for _, want := range []time.Duration{200 * time.Millisecond, 100 * time.Millisecond} {
+		for _, want := range []time.Duration{600 * time.Millisecond, 300 * time.Millisecond} {
 			began := time.Now()
 			wantAddresses(t, pollOnce(t, v.nodes[0].Node))
 			if took := time.Since(began); took != want {

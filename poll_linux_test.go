@@ -2,7 +2,12 @@
 
 package peersample
 
-import "testing"
+import (
+	"errors"
+	"sync"
+	"testing"
+	"time"
+)
 
 func TestPollsOnRealSocketsDoNotWakeTheSampler(t *testing.T) {
 	t.Parallel()
@@ -23,4 +28,46 @@ func TestPollsOnRealSocketsDoNotWakeTheSampler(t *testing.T) {
 	if steps := nodes[0].Status().Counters.Wakeups - before; steps >= polls {
 		t.Errorf("%d steps in %d polls", steps, polls)
 	}
+}
+
+// Some nodes close while their first call is opening the queue of polls, and others in mid-poll.
+func TestCloseEndsEveryCallOfPolls(t *testing.T) {
+	t.Parallel()
+	nodes := startLoopback(t, 12)
+	ctx, request := t.Context(), PollRequest{Request: Request{Count: 8}, Timeout: MaxPollTimeout}
+	var calls sync.WaitGroup
+	untilClosed := func(call func() error) {
+		calls.Go(func() {
+			for !errors.Is(call(), ErrClosed) && ctx.Err() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	use := func(n *Node) {
+		untilClosed(func() error { return n.SetReply(ctx, nil, 0) })
+		untilClosed(func() error { return AnswerQueries(ctx, n, func(q Query) ([]byte, bool) { return q.Data, true }) })
+		untilClosed(func() error {
+			_, err := n.Poll(ctx, request)
+			return err
+		})
+		untilClosed(func() (err error) {
+			for _, err = range n.Polls(ctx, PollSchedule{PollRequest: request, Interval: MinInterval, EachVote: true}) {
+				n.Status()
+			}
+			return err
+		})
+	}
+	busy, fresh := nodes[:9], nodes[9:]
+	for _, n := range busy {
+		use(n)
+	}
+	await(t, time.Minute, "votes come", func() bool { return busy[0].Status().Counters.Polling.Votes > 50 })
+	for _, n := range fresh {
+		use(n)
+		closeNode(t, n)
+	}
+	for _, n := range busy {
+		closeNode(t, n)
+	}
+	calls.Wait()
 }

@@ -73,6 +73,8 @@ honest callers all their votes (`BenchmarkVoter`). The worst rows of the table w
 One signature over a hash tree of replies would make serving a flood about three times cheaper, by our estimate. The sampler's tree has 128-bit hashes, which
 are too short once strangers choose the leaves' contents, and a second tree was not worth its code. It would not save a byte of the uplink either.
 
+The reserve was later replaced by a budget that serves these floods: see [polls-and-files-read.md](polls-and-files-read.md).
+
 ## Waking
 
 `go test -run '^$' -bench Voter -benchtime 80x ./cmd/peersample` measures a daemon that polls 80 peers a second and is polled as often. In its profile

@@ -585,7 +585,7 @@ type PollRequest struct {
 	MinDistinct  int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
 	// The question, of up to 1,024 bytes.
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
-	// How long to wait for replies, from 1 ms to 3 s. The default is 500 ms.
+	// How long to wait for replies, from 1 ms to 3 s. The default is 700 ms.
 	Timeout       *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

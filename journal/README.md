@@ -17,7 +17,9 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [polls.md](polls.md) | Signed votes over the sampler's own port |
 | [silent-attackers.md](silent-attackers.md) | What attackers who go silent do when they hold over a third |
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |
-| [contests.md](contests.md) | Evenness inside a prefix, without begging |
+| [contests.md](contests.md) | Evenness inside a prefix, without begging. sharing-a-prefix.md supersedes its second half |
+| [sharing-a-prefix.md](sharing-a-prefix.md) | Sharing a crowded prefix both ways, and dealing by prefix alone |
+| [paced-views.md](paced-views.md) | Drawing a new view at a pace |
 | [pull-flood.md](pull-flood.md) | What a flood of pulls may buy. Partly superseded by one-learning-rule.md |
 | [slots.md](slots.md) | Tenures that speed can't buy; draws a second. dealing.md supersedes its number of slots, their tenure and how they are dealt |
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory. Partly superseded by one-learning-rule.md |
@@ -26,7 +28,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [proposed-addresses.md](proposed-addresses.md) | An address is proposed, confirmed by peers, and tested again |
 | [ipv6-length.md](ipv6-length.md) | Why IPv6 counts by /28 |
 | [as-cap.md](as-cap.md) | Capping an AS instead of counting it once |
-| [census.md](census.md) | What the census counts, and when it signals |
+| [census.md](census.md) | What the census counts, and when it signals. Partly superseded by census-in-a-loss.md |
+| [census-in-a-loss.md](census-in-a-loss.md) | A census that stays true in a loss, and tells one from a split |
 
 ## The library and the daemon
 
@@ -49,6 +52,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
 | [judging-by-reach.md](judging-by-reach.md) | Judging by each node's reach. It supersedes "What a fault excuses" in judging.md |
 | [judging-every-sample.md](judging-every-sample.md) | Counting every sample, in a cut too. It supersedes the excuses in both of those |
+| [voting.md](voting.md) | Judging consensus over polls |
 | [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
 | [host-cpu.md](host-cpu.md) | A host's CPU after the new core, and relaying |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
@@ -57,6 +61,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [second-node.md](second-node.md) | A second node, from the protocol page alone |
 | [breaking-fairness.md](breaking-fairness.md), [fault-check.md](fault-check.md) | The independent checks |
 | [serving-rule-check.md](serving-rule-check.md) | A model reader's restatement of the rule, ten faults, and 105 mechanisms switched off |
+| [polls-and-files-read.md](polls-and-files-read.md) | A model reader's check of the security arguments for polls and signed files |
 | [changed-tests.md](changed-tests.md) | A model reader's check of changed tests, the judge and the attackers, and what was tightened |
 
 ## Superseded
@@ -69,7 +74,7 @@ These describe mechanisms that are gone, and what was learnt from them.
 | [cut-off.md](cut-off.md) | When a node refuses, and the threshold | [one-rule.md](one-rule.md) |
 | [saved-memory.md](saved-memory.md) | When a restart may trust its disk; `reset-reach` | [one-rule.md](one-rule.md) |
 | [slices.md](slices.md) | Joining by slices of peers' memories | [one-learning-rule.md](one-learning-rule.md) |
-| [early-view.md](early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach | [floor-margin.md](floor-margin.md), [one-learning-rule.md](one-learning-rule.md) |
+| [early-view.md](early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach | [paced-views.md](paced-views.md), [floor-margin.md](floor-margin.md), [one-learning-rule.md](one-learning-rule.md) |
 | [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs | [slices.md](slices.md) |
 | [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists | [slices.md](slices.md) |
 | [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying | [contests.md](contests.md) |

@@ -88,12 +88,40 @@ func (c *client) broken(ctx context.Context, what string, err error) {
 	}
 }
 
-// identify waits for the API to open, and records the daemon's ID.
+// mustCall makes a call that must succeed, and gives nil if it did not.
+func (c *client) mustCall(ctx context.Context, method, request string) []byte {
+	status, body, err := c.call(ctx, method, request)
+	if err == nil && status != http.StatusOK {
+		err = fmt.Errorf("status %d: %s", status, body)
+	}
+	if err != nil {
+		c.broken(ctx, method, err)
+		return nil
+	}
+	return body
+}
+
+// recordCall makes a call, and writes the event with it.
+func (c *client) recordCall(ctx context.Context, e record.Event, method, request string) {
+	asked := c.trace.Now()
+	status, body, err := c.call(ctx, method, request)
+	if err != nil {
+		c.broken(ctx, method, err)
+		return
+	}
+	e.Node, e.Call = c.node, &record.Call{Asked: asked, Request: json.RawMessage(request), Status: status, Body: string(body)}
+	c.trace.Write(e)
+}
+
+// identify waits for the API to open, and records the daemon's ID and first status.
 func (c *client) identify(ctx context.Context) {
 	for ctx.Err() == nil {
 		var status struct{ ID string }
-		if _, body, err := c.call(ctx, "Status", "{}"); err == nil && json.Unmarshal(body, &status) == nil && status.ID != "" {
+		asked := c.trace.Now()
+		code, body, err := c.call(ctx, "Status", "{}")
+		if err == nil && json.Unmarshal(body, &status) == nil && status.ID != "" {
 			c.trace.Write(record.Event{Kind: record.Identity, Node: c.node, ID: status.ID})
+			c.trace.Write(record.Event{Kind: record.Status, Node: c.node, Call: &record.Call{Asked: asked, Status: code, Body: string(body)}})
 			return
 		}
 		sleep(ctx, 50*time.Millisecond)
@@ -105,13 +133,7 @@ func (c *client) poll(ctx context.Context, every time.Duration) {
 	ticker := time.NewTicker(every)
 	defer ticker.Stop()
 	for {
-		call := &record.Call{Asked: c.trace.Now(), Request: json.RawMessage(sampleRequest)}
-		if status, body, err := c.call(ctx, "Sample", sampleRequest); err != nil {
-			c.broken(ctx, "Sample", err)
-		} else {
-			call.Status, call.Body = status, string(body)
-			c.trace.Write(record.Event{Kind: record.Reply, Node: c.node, Call: call})
-		}
+		c.recordCall(ctx, record.Event{Kind: record.Reply}, "Sample", sampleRequest)
 		select {
 		case <-ctx.Done():
 			return
@@ -120,24 +142,20 @@ func (c *client) poll(ctx context.Context, every time.Duration) {
 	}
 }
 
-// probes are the calls that a trial makes besides its polls, in turn.
-var probes = []struct{ kind, method, request string }{
+type probe struct{ kind, method, request string }
+
+// probes are the calls that a trial makes besides its polls, in turn. Status is the last.
+var probes = []probe{
 	{record.Probe, "Sample", `{"count":20,"allowPartial":true}`},
 	{record.Probe, "Sample", `{"count":20,"minDistinct":20}`},
 	{record.Probe, "Sample", `{"count":100,"minDistinct":100}`}, // more than any trial has
 	{record.Status, "Status", `{}`},
 }
 
-func (c *client) probe(ctx context.Context) {
+func (c *client) probe(ctx context.Context, probes []probe) {
 	for i := 0; sleep(ctx, probeInterval); i++ {
 		p := probes[i%len(probes)]
-		call := &record.Call{Asked: c.trace.Now(), Request: json.RawMessage(p.request)}
-		if status, body, err := c.call(ctx, p.method, p.request); err != nil {
-			c.broken(ctx, p.method, err)
-		} else {
-			call.Status, call.Body = status, string(body)
-			c.trace.Write(record.Event{Kind: p.kind, Node: c.node, Call: call})
-		}
+		c.recordCall(ctx, record.Event{Kind: p.kind}, p.method, p.request)
 		if p.kind == record.Status {
 			c.health(ctx, healthPaths[i/len(probes)%len(healthPaths)])
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -24,14 +23,14 @@ const (
 
 // daemon is an address, its state directory and the process that runs there.
 type daemon struct {
-	index                int
-	address, binary, dir string
-	trace                *record.Writer
-	oldMemory            []byte
-	seeds                []string
-	minPrefixes          int
-	link                 *link // only in a trial
-	*process                   // nil while down
+	member
+	index       int
+	binary, dir string
+	trace       *record.Writer
+	oldMemory   []byte
+	probed      bool
+	link        *link // only in a trial
+	*process          // nil while down
 }
 
 type process struct {
@@ -51,10 +50,38 @@ func (d *daemon) socket() string { return filepath.Join(d.dir, "api") }
 
 // listen gives the address that the process binds.
 func (d *daemon) listen() string {
+	if d.also != "" {
+		return "0.0.0.0:" + strconv.Itoa(hostPort)
+	}
 	if d.link == nil {
 		return d.address
 	}
 	return d.link.ports[d.index].inner.String()
+}
+
+func (d *daemon) commandLine() []string {
+	binary, fileFlag := d.binary, "--network-file"
+	if d.release != "" {
+		binary = "./peersample-" + d.release // where the script audit/trials builds it
+	}
+	if d.release == secondRelease {
+		fileFlag = "--config"
+	}
+	_, key := record.Service(d.address)
+	line := []string{
+		binary, "run", fileFlag, d.file(), "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + d.socket(),
+		"--service-port", strconv.Itoa(record.ServicePort), "--service-key", key,
+	}
+	if d.link != nil {
+		line = append(line, "--advertise", d.address)
+	}
+	if d.probed {
+		line = append(line, "--metrics", d.address)
+	}
+	if d.namespace != "" {
+		line = append([]string{"ip", "netns", "exec", d.namespace}, line...)
+	}
+	return append(line, d.flags...)
 }
 
 func (d *daemon) start(ctx context.Context, disk string) error {
@@ -66,18 +93,14 @@ func (d *daemon) start(ctx context.Context, disk string) error {
 		return err
 	}
 	defer log.Close()
-	_, key := record.Service(d.address)
-	args := []string{
-		"run", "--network-file", d.file(), "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + d.socket(),
-		"--service-port", strconv.Itoa(record.ServicePort), "--service-key", key,
-	}
-	if d.link != nil {
-		args = append(args, "--advertise", d.address, "--metrics", d.address)
-	}
-	p := &process{cmd: exec.Command(d.binary, args...), exited: make(chan struct{})}
+	line := d.commandLine()
+	p := &process{cmd: exec.Command(line[0], line[1:]...), exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	d.trace.Write(record.Event{Kind: record.Up, Node: d.address, Disk: disk, Seeds: d.seeds, MinPrefixes: d.minPrefixes})
+	d.trace.Write(record.Event{
+		Kind: record.Up, Node: d.address, Also: d.also, Release: d.release, Disk: disk,
+		Serial: d.serial, Seeds: d.seeds, MinPrefixes: d.minPrefixes,
+	})
 	if err := p.cmd.Start(); err != nil {
 		return err
 	}
@@ -89,23 +112,35 @@ func (d *daemon) start(ctx context.Context, disk string) error {
 	}()
 	d.process, p.client = p, newClient(d.address, d.socket(), d.trace)
 	ctx, p.cancel = context.WithCancel(ctx)
-	p.clients.Go(func() {
-		p.client.identify(ctx)
-		ahead := aheads[d.index%len(aheads)]
-		p.clients.Go(func() { p.client.stream(ctx, ahead, true) })
-		if d.index%deafEvery == 0 {
-			p.clients.Go(func() { p.client.stream(ctx, ahead, false) })
-		}
-		if d.link != nil {
-			p.clients.Go(func() { p.client.probe(ctx) })
-		}
-		every := pollInterval
-		if d.index%greedyEvery == 1 {
-			every /= 10
-		}
-		p.client.poll(ctx, every)
-	})
+	settings := d.member // the next step may change them
+	p.clients.Go(func() { d.runClients(ctx, p, settings) })
 	return nil
+}
+
+func (d *daemon) runClients(ctx context.Context, p *process, m member) {
+	p.client.identify(ctx)
+	ahead := aheads[d.index%len(aheads)]
+	if m.release == secondRelease { // it knows neither the streams' options nor the probes'
+		p.clients.Go(func() { p.client.probe(ctx, probes[len(probes)-1:]) })
+		p.client.poll(ctx, pollInterval)
+		return
+	}
+	p.clients.Go(func() { p.client.stream(ctx, ahead, true) })
+	if d.index%deafEvery == 0 {
+		p.clients.Go(func() { p.client.stream(ctx, ahead, false) })
+	}
+	if d.probed {
+		p.clients.Go(func() { p.client.probe(ctx, probes) })
+	}
+	if m.voter != nil {
+		p.clients.Go(func() { p.client.askForVotes(ctx) })
+		p.clients.Go(func() { m.voter(p.client, ctx) })
+	}
+	every := pollInterval
+	if d.index%greedyEvery == 1 {
+		every /= 10
+	}
+	p.client.poll(ctx, every)
 }
 
 func (d *daemon) badExit(reason string) {
@@ -144,18 +179,7 @@ func (d *daemon) setServing(ctx context.Context, serving bool) {
 	} else {
 		d.note(record.Withdraw)
 	}
-	d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":%t}`, serving))
-}
-
-// command makes a call that must succeed.
-func (d *daemon) command(ctx context.Context, method, request string) {
-	status, body, err := d.client.call(ctx, method, request)
-	if err == nil && status != http.StatusOK {
-		err = fmt.Errorf("status %d: %s", status, body)
-	}
-	if err != nil {
-		d.client.broken(ctx, method, err)
-	}
+	d.client.mustCall(ctx, "SetServing", fmt.Sprintf(`{"serving":%t}`, serving))
 }
 
 // prepare puts the state directory in the named condition.

@@ -38,6 +38,7 @@ type port struct {
 	lastTo   *port         // its next list to this port is its last packet,
 	lastSent chan struct{} // which closes this
 	silent   bool
+	cutFrom  []*port
 }
 
 func newLink(addresses []string) (*link, error) {
@@ -87,10 +88,21 @@ func (l *link) silenceAfterList(from, to int) <-chan struct{} {
 	return p.lastSent
 }
 
+// cut drops what one daemon sends to some others, in place of its last cut.
+func (l *link) cut(from int, others []int) {
+	p := l.ports[from]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.cutFrom = nil
+	for _, i := range others {
+		p.cutFrom = append(p.cutFrom, l.ports[i])
+	}
+}
+
 func (p *port) passes(to *port, packet []byte) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.silent {
+	if p.silent || slices.Contains(p.cutFrom, to) {
 		return false
 	}
 	if to == p.lastTo && len(packet) > 1 && packet[1] == peersKind {

@@ -14,3 +14,16 @@ func TestADyingSeedSendsOneListAndNothingAfter(t *testing.T) {
 		t.Error("it was heard after its list")
 	}
 }
+
+func TestACutStopsOnlyItsPacketsUntilTheHeal(t *testing.T) {
+	from, hidden, other := new(port), new(port), new(port)
+	l := &link{ports: []*port{from, hidden, other}}
+	l.cut(0, []int{1})
+	if from.passes(hidden, nil) || !from.passes(other, nil) {
+		t.Error("the wrong packets were stopped")
+	}
+	l.cut(0, nil)
+	if !from.passes(hidden, nil) {
+		t.Error("the cut outlasted its heal")
+	}
+}

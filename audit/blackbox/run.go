@@ -23,6 +23,7 @@ type network struct {
 	members  []member
 	events   []record.Event // those that name no node
 	link     *link
+	probed   bool // its clients make a trial's further calls
 }
 
 type member struct {
@@ -30,6 +31,15 @@ type member struct {
 	seeds       []string
 	minPrefixes int
 	steps       []step // in time order
+
+	// These are only for some trials.
+	namespace string // its own network namespace, in place of the link
+	also      string // its IPv6 address, if it has both families
+	release   string // the earlier commit that it runs
+	signed    []byte // its local file, if that is a signed one
+	serial    int
+	flags     []string
+	voter     func(*client, context.Context)
 }
 
 // Run plays the plan with the given peersample binary. It leaves in dir the
@@ -75,8 +85,8 @@ func (n *network) run(ctx context.Context, binary, dir string) error {
 	for i, m := range n.members {
 		traced(strconv.Itoa(i), func(trace *record.Writer) error {
 			d := &daemon{
-				index: i, address: m.address, binary: binary, dir: filepath.Join(dir, strconv.Itoa(i)), trace: trace,
-				seeds: m.seeds, minPrefixes: m.minPrefixes, link: n.link,
+				member: m, index: i, binary: binary, dir: filepath.Join(dir, strconv.Itoa(i)), trace: trace,
+				link: n.link, probed: n.probed,
 			}
 			return d.play(ctx, m.steps, float64(n.duration), until)
 		})

@@ -15,16 +15,23 @@ func (d *daemon) file() string { return filepath.Join(d.dir, "network.toml") }
 
 // writeFile writes the network's file, with a last line that may spoil it.
 func (d *daemon) writeFile(floor int, last string) error {
-	seeds, err := json.Marshal(d.seeds)
-	if err != nil {
-		return err
+	if d.signed != nil {
+		return os.WriteFile(d.file(), d.signed, 0o644)
 	}
-	text := fmt.Sprintf("network = %q\nprivate = true\nseeds = %s\nmin-prefixes = %d\n%s", networkName, seeds, floor, last)
-	return os.WriteFile(d.file(), []byte(text), 0o644)
+	return os.WriteFile(d.file(), []byte(fileText(networkName, d.seeds, floor)+last), 0o644)
+}
+
+func fileText(network string, seeds []string, floor int) string {
+	return fmt.Sprintf("network = %q\nprivate = true\nseeds = %s\nmin-prefixes = %d\n", network, asJSON(seeds), floor)
+}
+
+func asJSON(v any) string {
+	text, _ := json.Marshal(v) // it is given only strings, bytes and lists and maps of them
+	return string(text)
 }
 
 func (d *daemon) noteSettings(floor int, how string) {
-	d.trace.Write(record.Event{Kind: record.Settings, Node: d.address, MinPrefixes: floor, Seeds: d.seeds, Reason: how})
+	d.trace.Write(record.Event{Kind: record.Settings, Node: d.address, Serial: d.serial, MinPrefixes: floor, Seeds: d.seeds, Reason: how})
 }
 
 func (d *daemon) hangUp(floor int, last string) error {
@@ -66,7 +73,7 @@ func reloadBadFile(floor int) action {
 func setFloor(floor int) action {
 	return func(ctx context.Context, d *daemon) error {
 		d.noteSettings(floor, "SetMinPrefixes")
-		d.command(ctx, "SetMinPrefixes", fmt.Sprintf(`{"minPrefixes":%d}`, floor))
+		d.client.mustCall(ctx, "SetMinPrefixes", fmt.Sprintf(`{"minPrefixes":%d}`, floor))
 		return nil
 	}
 }

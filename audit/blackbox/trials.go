@@ -19,6 +19,11 @@ var trials = map[string]func() *trial{
 	record.ShrinkTrial:   shrinkTrial,
 	record.SeedsTrial:    seedsTrial,
 	record.LaunchTrial:   launchTrial,
+	record.ShallowTrial:  shallowTrial,
+	record.KeysTrial:     keysTrial,
+	record.PollsTrial:    pollsTrial,
+	record.SignedTrial:   signedTrial,
+	record.UpgradeTrial:  upgradeTrial,
 }
 
 // RunTrial is Run for one of the trials: a network of its own, behind a link with delay and loss.
@@ -28,11 +33,20 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 		return fmt.Errorf("no trial is named %q", name)
 	}
 	t := build()
+	if t.setUp != nil {
+		err := t.setUp(binary)
+		if err != nil {
+			return err
+		}
+	}
 	t.events = []record.Event{{Kind: record.Trial, Reason: name}}
 	var addresses []string
 	for _, m := range t.members {
 		addresses = append(addresses, m.address)
 		slices.SortStableFunc(m.steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	}
+	if t.members[0].namespace != "" {
+		return t.run(ctx, binary, dir)
 	}
 	var err error
 	if t.link, err = newLink(addresses); err != nil {
@@ -178,11 +192,14 @@ func launchTrial() *trial {
 }
 
 // trial builds a network in which each daemon has a /16 of its own, and the first three are the seeds.
-type trial struct{ network }
+type trial struct {
+	network
+	setUp func(binary string) error // what must be done first, if anything
+}
 
 // newTrial uses the port and the one after it.
 func newTrial(port, size, floor int) *trial {
-	t := &trial{network{duration: trialDuration}}
+	t := &trial{network: network{duration: trialDuration, probed: true}}
 	for i := range size {
 		t.members = append(t.members, member{address: fmt.Sprintf("127.%d.77.4:%d", 101+i, port), minPrefixes: floor})
 	}
@@ -239,16 +256,21 @@ func (t *trial) restart(at float64, signal syscall.Signal, disk string, who ...i
 	t.add(at+5, start(disk), who...)
 }
 
+func (t *trial) freeze(from, to float64, who ...int) {
+	t.add(from, send(record.Pause, syscall.SIGSTOP), who...)
+	t.add(to, send(record.Resume, syscall.SIGCONT), who...)
+}
+
 func resetReach(ctx context.Context, d *daemon) error {
 	d.note(record.Reset)
-	d.command(ctx, "ResetReach", "{}")
+	d.client.mustCall(ctx, "ResetReach", "{}")
 	return nil
 }
 
 func withdrawFor(seconds float64) action {
 	return func(ctx context.Context, d *daemon) error {
 		d.trace.Write(record.Event{Kind: record.Withdraw, Node: d.address, For: seconds})
-		d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":false,"expiresIn":"%gs"}`, seconds))
+		d.client.mustCall(ctx, "SetServing", fmt.Sprintf(`{"serving":false,"expiresIn":"%gs"}`, seconds))
 		return nil
 	}
 }
@@ -259,7 +281,7 @@ func lease(seconds int) action {
 	return func(ctx context.Context, d *daemon) error {
 		for range seconds / every {
 			d.trace.Write(record.Event{Kind: record.Offer, Node: d.address, For: term})
-			d.command(ctx, "SetServing", fmt.Sprintf(`{"serving":true,"expiresIn":"%ds"}`, term))
+			d.client.mustCall(ctx, "SetServing", fmt.Sprintf(`{"serving":true,"expiresIn":"%ds"}`, term))
 			sleep(ctx, every*time.Second)
 		}
 		return nil

@@ -72,16 +72,19 @@ func (n *node) upAt(second int) bool {
 	return slices.ContainsFunc(n.lives, func(l *life) bool { return l.has(float64(second) + 0.5) })
 }
 
-// findDuties sets each node's seconds, bars and cuts. Each node of a trial has a prefix of its own.
+// findDuties sets each node's seconds, bars and cuts. Each address of a trial has a prefix of its own.
 func (r *run) findDuties() {
 	offered := r.offered()
 	for _, n := range r.nodes {
+		peers := r.possiblePeers(n)
 		n.seconds = make([]second, int(r.end)+1)
 		for s := range n.seconds {
 			middle := float64(s) + 0.5
 			n.seconds[s].floor = float64(n.settingsAt(middle).floor)
-			for address, spans := range offered {
-				if _, ok := find(spans, middle); ok && address != n.address {
+			for _, address := range peers {
+				_, up := find(offered[address], middle)
+				_, severed := find(n.severed[address], middle)
+				if up && !severed {
 					n.seconds[s].live++
 				}
 			}

@@ -75,6 +75,9 @@ func (r *run) fields() *Verdict {
 		for _, p := range a.Peers {
 			distinct[r.prefix(p.Address)] = true
 			address, key := record.Service(p.Address)
+			if peer := r.byAddress[p.Address]; peer != nil {
+				_, key = record.Service(peer.address) // one key for both families
+			}
 			if p.Prefix != r.prefix(p.Address).String() || p.ServiceAddress != address || p.ServiceKey != key {
 				v.fail(n, e.T, "wrong details in %+v", p)
 			}

@@ -60,19 +60,20 @@ func find(spans []span, t float64) (span, bool) {
 // life is one process at an address.
 type life struct {
 	span
-	disk, id string
+	disk, id, release string
 }
 
 // settings are in force from a start, a reload or a call, until the next.
 type settings struct {
-	at    float64
-	floor int
-	seeds []string
-	how   string // empty for a start
+	at            float64
+	floor, serial int
+	seeds         []string
+	how           string // empty for a start
 }
 
 type node struct {
 	address string
+	also    string // its IPv6 address, if it has both families
 	prefix  netip.Prefix
 	events  []*record.Event
 	lives   []*life
@@ -85,7 +86,15 @@ type node struct {
 	resets    []float64
 	settings  []settings
 	seconds   []second
-	bars      []span // the times at which it must refuse
+	bars      []span            // the times at which it must refuse
+	severed   map[string][]span // the times at which no packet passed between it and an address
+}
+
+func (n *node) addresses() []string {
+	if n.also == "" {
+		return []string{n.address}
+	}
+	return []string{n.address, n.also}
 }
 
 // running gives the times at which the node was up and not frozen.
@@ -159,14 +168,15 @@ func (n *node) add(e *record.Event) error {
 	case e.Kind == record.Up && up:
 		return errors.New("the node is already up")
 	case e.Kind == record.Up:
-		n.lives = append(n.lives, &life{span: span{e.T, forever}, disk: e.Disk})
+		n.lives = append(n.lives, &life{span: span{e.T, forever}, disk: e.Disk, release: e.Release})
+		n.also = e.Also
 	case len(n.lives) == 0:
 		return errors.New("the node was never up")
 	}
 	last := n.lives[len(n.lives)-1]
 	switch e.Kind {
 	case record.Up, record.Settings:
-		n.settings = append(n.settings, settings{e.T, e.MinPrefixes, e.Seeds, e.Reason})
+		n.settings = append(n.settings, settings{e.T, e.MinPrefixes, e.Serial, e.Seeds, e.Reason})
 	case record.Down:
 		last.to = min(last.to, e.T)
 		closeLast(n.pauses, e.T)
@@ -180,6 +190,13 @@ func (n *node) add(e *record.Event) error {
 	case record.Withdraw:
 		n.unhide(e.T)
 		n.hidden = append(n.hidden, span{e.T, e.T + cmp.Or(e.For, forever)})
+	case record.Cut:
+		for _, spans := range n.severed {
+			closeLast(spans, e.T)
+		}
+		for _, p := range e.Peers {
+			n.severed[p] = append(n.severed[p], span{e.T, forever})
+		}
 	case record.Reset:
 		n.resets = append(n.resets, e.T)
 	case record.Overload:
@@ -237,7 +254,7 @@ func newRun(events []record.Event, attackers []netip.Prefix) (*run, error) {
 		}
 		n := r.byAddress[e.Node]
 		if n == nil {
-			n = &node{address: e.Node, prefix: record.Prefix(e.Node)}
+			n = &node{address: e.Node, prefix: record.Prefix(e.Node), severed: map[string][]span{}}
 			r.byAddress[e.Node], r.nodes = n, append(r.nodes, n)
 		}
 		if err := n.add(e); err != nil {
@@ -245,6 +262,9 @@ func newRun(events []record.Event, attackers []netip.Prefix) (*run, error) {
 		}
 	}
 	for _, n := range r.nodes {
+		for _, address := range n.addresses() {
+			r.byAddress[address] = n
+		}
 		// Just past the end, so that the last event lies inside a life.
 		last := n.lives[len(n.lives)-1]
 		last.to = min(last.to, r.end+0.001)

@@ -1,14 +1,17 @@
 package judge
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
 // seen checks that no node goes 2 minutes without being returned to another node's client.
 func (r *run) seen() *Verdict {
 	v := newVerdict("everybody sampled")
 	returned := r.returned()
 	longest := 0.0
-	for _, n := range r.nodes {
-		times := returned[n.address]
+	for _, address := range slices.Sorted(maps.Keys(r.byAddress)) {
+		n, times := r.byAddress[address], returned[address]
 		for _, s := range n.undisturbed(n.offered()) {
 			if s.to-s.from > maxUnseen {
 				v.Checked++
@@ -19,7 +22,7 @@ func (r *run) seen() *Verdict {
 			for _, t := range slices.Concat(times[first:last], []float64{s.to}) {
 				longest = max(longest, t-previous)
 				if t-previous > maxUnseen {
-					v.fail(n, previous, "nobody returned it for the next %.0f s", t-previous)
+					v.fail(n, previous, "nobody returned it for the next %.0f s at %s", t-previous, address)
 				}
 				previous = t
 			}

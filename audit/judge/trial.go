@@ -11,11 +11,20 @@ import (
 // trial judges a trial by the checks of any black box, and by its own.
 func (r *run) trial(name string) ([]*Verdict, error) {
 	r.findDuties()
-	verdicts := []*Verdict{
-		r.departed(), r.identities(), r.rounds(), r.refusals(), r.serving(), r.rate(), r.seen(), r.ages(), r.fields(),
-		r.streams(), r.lookAhead(), r.availability(), r.allowPartial(), r.minDistinct(), r.health(), r.statedReach(),
+	verdicts := []*Verdict{r.departed(), r.identities(), r.rounds(), r.refusals(), r.serving(), r.rate(), r.seen(), r.availability()}
+	if name == record.UpgradeTrial { // the earlier releases lack some of what the other checks call
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.upgrades()), nil
 	}
+	verdicts = append(verdicts, r.ages(), r.fields(), r.streams(), r.lookAhead(), r.allowPartial(), r.minDistinct(), r.health(), r.statedReach())
 	switch name {
+	case record.ShallowTrial:
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.servingRule(), r.acrossCuts()), nil
+	case record.KeysTrial:
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.servingRule(), r.clones()), nil
+	case record.PollsTrial:
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.withdrawals(), r.polls(), r.trueVotes(), r.votesArrive()), nil
+	case record.SignedTrial:
+		return append(verdicts, r.servingRule(), r.badFiles(), r.fileInForce()), nil
 	case record.OverloadTrial:
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.servesOverloaded(), r.looksAlive(), r.validJunk(), r.hogs()), nil
 	case record.ShrinkTrial, record.LaunchTrial:

@@ -54,7 +54,9 @@ func absence(spans []span, t float64) float64 {
 func (r *run) offered() map[string][]span {
 	offered := map[string][]span{}
 	for _, n := range r.nodes {
-		offered[n.address] = n.offered()
+		for _, address := range n.addresses() {
+			offered[address] = n.offered()
+		}
 	}
 	return offered
 }

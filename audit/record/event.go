@@ -44,6 +44,10 @@ const (
 	Listed   = "listed"   // the node's first list is on its way to Peer, and its last packet
 	Overload = "overload" // from now on the node runs for Share of the time; Reason names its junk
 	Relief   = "relief"   // the overload ends; Reason gives what was measured
+	Cut      = "cut"      // from now on no packet passes between the node and Peers
+	Poll     = "poll"     // the reply to a Poll of Query
+	Voice    = "voice"    // the node was told to give Reply: to Query, or else to every query For so long
+	Publish  = "publish"  // the reply to Publish; Reason says what is wrong with the file, if anything
 )
 
 // The trials, each a network of its own.
@@ -53,6 +57,11 @@ const (
 	ErodeTrial    = "erode"
 	SeedsTrial    = "seeds"
 	LaunchTrial   = "launch"
+	ShallowTrial  = "shallow"
+	KeysTrial     = "keys"
+	PollsTrial    = "polls"
+	SignedTrial   = "signed"
+	UpgradeTrial  = "upgrade"
 )
 
 // Event is one line of a trace. Times are seconds from the start.
@@ -71,7 +80,15 @@ type Event struct {
 	ID   string `json:"id,omitempty"`
 	Call *Call  `json:"call,omitempty"`
 
-	// Seeds and MinPrefixes are the settings of a black-box daemon.
+	// Also is the IPv6 address of an Up that has both families.
+	Also string `json:"also,omitempty"`
+	// Release is the commit that an Up runs, if that is an earlier one.
+	Release string `json:"release,omitempty"`
+	Query   string `json:"query,omitempty"`
+	Reply   string `json:"reply,omitempty"`
+
+	// Serial, Seeds and MinPrefixes are the settings of a black-box daemon.
+	Serial      int      `json:"serial,omitempty"`
 	Seeds       []string `json:"seeds,omitempty"`
 	MinPrefixes int      `json:"minPrefixes,omitempty"`
 	// For is the seconds after which a Withdraw or an Offer expires, if it does.
@@ -120,12 +137,12 @@ func parseEvent(line []byte) (Event, error) {
 	case Split, Heal, Trial:
 		return e, nil
 	case Up, Down, Pause, Resume, Handshake, Refusal, Broken, Identity, Exit, Withdraw, Offer:
-	case Settings, Hog, Reset, Listed, Overload, Relief:
+	case Settings, Hog, Reset, Listed, Overload, Relief, Cut, Voice:
 	case Round:
 		if len(e.Peers) != len(e.IDs) {
 			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))
 		}
-	case Reply, Probe, Status, Health:
+	case Reply, Probe, Status, Health, Poll, Publish:
 		if e.Call == nil {
 			return e, errors.New("a reply without its call")
 		}

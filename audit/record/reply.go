@@ -18,10 +18,15 @@ type Answer struct {
 	Message string
 	Details []struct{ Type string }
 
+	// Votes come only in a poll.
+	Votes []Vote
+
 	// These come only in a status.
-	Serving  bool
-	Floor    int
-	Counters map[string]json.Number
+	Advice, DiskError                                string
+	NetworkSerial, RememberedPrefixes, UsualPrefixes int
+	Serving                                          bool
+	Floor                                            int
+	Counters                                         map[string]json.Number
 
 	// These come only in a stream.
 	DueAt  time.Time
@@ -37,6 +42,13 @@ type Peer struct {
 	ServiceAddress, ServiceKey string
 }
 
+// Vote is one entry of a poll: a peer's reply, or why there is none.
+type Vote struct {
+	Peer  Peer
+	Reply []byte
+	Error string
+}
+
 // decode fills in the Answer of an event that has a call.
 func decode(e *Event) {
 	switch e.Kind {
@@ -46,6 +58,12 @@ func decode(e *Event) {
 		if decodeReply(e); e.Kind != Broken {
 			e.Kind = Probe
 		}
+	case Poll:
+		err := json.Unmarshal([]byte(e.Call.Body), &e.Call.Answer)
+		if err != nil || e.Call.Status != http.StatusOK && e.Call.Status != http.StatusServiceUnavailable {
+			e.Kind, e.Reason = Broken, "neither votes nor a refusal: "+e.Call.Body
+		}
+		e.Call.Body = ""
 	case Status:
 		if json.Unmarshal([]byte(e.Call.Body), &e.Call.Answer) != nil || e.Call.Status != http.StatusOK {
 			e.Kind, e.Reason = Broken, "not a status: "+e.Call.Body

@@ -17,7 +17,7 @@ import (
 )
 
 const usage = `usage: audit record PEERSAMPLE_BINARY NEW_DIR
-       audit trial overload|shrink|erode|seeds|launch PEERSAMPLE_BINARY NEW_DIR
+       audit trial NAME PEERSAMPLE_BINARY NEW_DIR
        audit check TRACE_DIR LAYOUT_FILE`
 
 var errNotHeld = errors.New("not every promise was shown to hold")

@@ -1,0 +1,142 @@
+package judge
+
+import (
+	"slices"
+
+	"github.com/tessellate/peersample/audit/record"
+)
+
+const (
+	// So many of the votes of live peers must arrive, at round trips of 20 to 300 ms and 1% loss.
+	minVoteShare = 0.986
+	// A reply is recorded before it is set. The one that it replaces may be given for so much longer.
+	setSlack = 0.25
+	// A new process has this long to open its API and be given its first reply.
+	voterStart = 1.0
+)
+
+// polls checks that a poll is a round, with no peer twice, and is refused when Sample is.
+func (r *run) polls() *Verdict {
+	v := newVerdict("a poll is a round")
+	offered := r.offered()
+	r.each(record.Poll, func(n *node, e *record.Event) {
+		v.Checked++
+		votes := e.Call.Answer.Votes
+		var peers []string
+		for _, vote := range votes {
+			peers = append(peers, vote.Peer.Address)
+		}
+		around := n.around(e)
+		_, settled := find(n.obliged(), e.Call.Asked)
+		drawn := e.Call.Asked
+		if pause, frozen := find(n.pauses, drawn); frozen {
+			drawn = pause.from
+		}
+		switch {
+		case around != nil && (around[0].Kind == record.Round) != (len(votes) > 0):
+			v.fail(n, e.T, "gave %d votes, where Sample gave a %s", len(votes), around[0].Kind)
+		case len(votes) == 0:
+		case len(votes) != roundSize:
+			v.fail(n, e.T, "gave %d votes", len(votes))
+		case r.distinct(peers) != e.Call.Answer.Distinct, settled && r.distinct(peers) < roundSize:
+			v.fail(n, e.T, "counted a peer twice: %v", peers)
+		case slices.Contains(peers, n.address):
+			v.fail(n, e.T, "polled itself")
+		case slices.ContainsFunc(peers, func(p string) bool { return absence(offered[p], drawn) > maxAge && absence(offered[p], e.T) > maxAge }):
+			v.fail(n, e.T, "polled a peer that left over 30 s ago: %v", peers)
+		}
+	})
+	return v
+}
+
+// voice is a reply that an application gave its node, and when the node could give it.
+type voice struct {
+	span
+	node  *node
+	query string // empty if it is for every query
+}
+
+// voices gives each reply by its text, which no other has.
+func (r *run) voices() map[string]*voice {
+	voices := map[string]*voice{}
+	for _, n := range r.nodes {
+		standing := new(voice)
+		for _, e := range n.events {
+			switch {
+			case e.Kind == record.Voice && e.Query != "":
+				if voices[e.Reply] == nil { // the same query can come twice
+					voices[e.Reply] = &voice{span{e.T, forever}, n, e.Query}
+				}
+			case e.Kind == record.Voice, e.Kind == record.Down:
+				end := e.T
+				if pause, frozen := find(n.pauses, end+setSlack); frozen {
+					end = pause.to
+				}
+				standing.to = min(standing.to, end+setSlack)
+				if e.Kind == record.Voice {
+					standing = &voice{span{e.T, end + e.For + setSlack}, n, ""}
+					voices[e.Reply] = standing
+				}
+			}
+		}
+	}
+	return voices
+}
+
+// trueVotes checks each vote against what that peer's application had said while the poll was open.
+func (r *run) trueVotes() *Verdict {
+	v := newVerdict("votes are true")
+	voices := r.voices()
+	r.each(record.Poll, func(n *node, e *record.Event) {
+		for _, vote := range e.Call.Answer.Votes {
+			v.Checked++
+			peer, said := r.byAddress[vote.Peer.Address], voices[string(vote.Reply)]
+			switch {
+			case len(vote.Reply) == 0 && slices.Contains([]string{"no_reply", "declined", "bad_reply"}, vote.Error):
+			case said == nil || said.node != peer || vote.Error != "":
+				v.fail(n, e.T, "counted %q %s, which %s never said", vote.Reply, vote.Error, vote.Peer.Address)
+			case said.query != "" && said.query != e.Query:
+				v.fail(n, e.T, "counted %q, the answer to another query", vote.Reply)
+			case said.from > e.T || said.to < e.Call.Asked:
+				v.fail(n, e.T, "counted %q, which was not the reply during the poll", vote.Reply)
+			case !slices.ContainsFunc(peer.lives, func(l *life) bool {
+				return l.id == vote.Peer.ID && l.from <= e.T && e.Call.Asked <= l.to+setSlack
+			}):
+				v.fail(n, e.T, "counted a vote of %s under a key that was not there", vote.Peer.Address)
+			}
+		}
+	})
+	return v
+}
+
+// votesArrive counts the votes of peers that could answer, with the sampled key, for the whole poll.
+func (r *run) votesArrive() *Verdict {
+	v := newVerdict("votes arrive")
+	offered, missing := r.offered(), map[string]int{}
+	r.each(record.Poll, func(n *node, e *record.Event) {
+		open := span{e.Call.Asked - voterStart, e.T}
+		throughout := func(spans []span) bool {
+			s, ok := find(spans, open.from)
+			return ok && s.has(open.to)
+		}
+		if !throughout(n.running()) {
+			return
+		}
+		for _, vote := range e.Call.Answer.Votes {
+			p := vote.Peer
+			if !throughout(offered[p.Address]) || absence(n.severed[p.Address], e.T) < open.to-open.from ||
+				!slices.ContainsFunc(r.byAddress[p.Address].lives, func(l *life) bool { return l.has(e.T) && l.id == p.ID }) {
+				continue
+			}
+			v.Checked++
+			missing[vote.Error]++
+		}
+	})
+	share := float64(missing[""]) / float64(v.Checked)
+	delete(missing, "")
+	v.notef("%.2f%% arrived; missing: %v", 100*share, missing)
+	if share < minVoteShare {
+		v.fail(r.nodes[0], r.end, "in the whole network, only %.2f%% of the votes arrived", 100*share)
+	}
+	return v
+}

@@ -3,6 +3,8 @@ package blackbox
 import (
 	"context"
 	"syscall"
+
+	"github.com/tessellate/peersample/audit/record"
 )
 
 // The earlier releases, which the script audit/trials builds.
@@ -26,7 +28,10 @@ func upgradeTrial() *trial {
 	return t
 }
 
-func upgrade(_ context.Context, d *daemon) error {
+// upgrade takes a last status just before the stop. An earlier one would not show what
+// the disk holds, since a daemon forgets a peer that is down for its own upgrade.
+func upgrade(ctx context.Context, d *daemon) error {
+	d.client.recordCall(ctx, record.Event{Kind: record.Status}, "Status", "{}")
 	d.release = ""
 	return nil
 }

@@ -82,7 +82,10 @@ func parseLines(lines [][]byte, first int) ([]Event, error) {
 					return
 				}
 				for j := range e.Peers {
-					e.Peers[j], e.IDs[j] = unique.Make(e.Peers[j]).Value(), unique.Make(e.IDs[j]).Value()
+					e.Peers[j] = unique.Make(e.Peers[j]).Value()
+				}
+				for j := range e.IDs {
+					e.IDs[j] = unique.Make(e.IDs[j]).Value()
 				}
 				events[i] = e
 			}

@@ -84,3 +84,29 @@ func TestOnlyANodeWithAFullViewRests(t *testing.T) {
 		t.Errorf("its pauses were %v, %v and %v", joining, filling, s.victim.Pause())
 	}
 }
+
+func TestNodeThatRefusesRestsOnlyWhileItBacksOff(t *testing.T) {
+	s := newSiege(t, 300, 1)
+	s.settle(Config{})
+	s.blocked = s.prefixes / 2
+	s.passUntil(false, notice)
+	s.passWhile(false, time.Minute)
+	if pause := s.victim.Pause(); pause != Step {
+		t.Errorf("in a cut it pauses for %v", pause)
+	}
+	backedOff := false
+	s.each = func() {
+		s.victim.RanLate(time.Second)
+		if s.victim.backsOff() {
+			backedOff = true
+			if pause := s.victim.Pause(); pause != Rest {
+				t.Fatalf("it backs off, and pauses for %v", pause)
+			}
+		}
+	}
+	s.blocked = 0
+	s.passUntil(true, time.Minute)
+	if !backedOff {
+		t.Error("it never backed off")
+	}
+}

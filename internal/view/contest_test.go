@@ -52,6 +52,7 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		seated    bool
 	}{
 		"nothing changes":         {nothing, true},
+		"another prefix takes it": {func(v *View) { v.hold(0, peer(2, 0)) }, false},
 		"its tenure ends":         {func(v *View) { seek(v); succeed(v, 2) }, false},
 		"its prefix wins again":   {func(v *View) { seek(v); succeed(v, 1) }, false},
 		"its successor is sought": {seek, false},

@@ -106,20 +106,51 @@ func TestAttackersWhoIgnoreANewcomerDoNotHoldItsCrawl(t *testing.T) {
 	})
 }
 
-func TestGossipBringsNearlyAllTheRestWithinAMinute(t *testing.T) {
+func TestGossipBringsNearlyAllTheRest(t *testing.T) {
 	t.Parallel()
 	const starts, prefixes = 4, 9000
-	known := 0
-	for seed := range uint64(starts) {
-		s := newSiege(t, prefixes, seed)
-		s.packers = 0
-		s.join(Config{})
-		s.passUntil(true, time.Minute)
-		s.pass(time.Minute)
-		known += s.known()
+	// A plain list names under half as many hosts as a packed one.
+	for _, c := range []struct {
+		packers, share float64
+		within         time.Duration
+	}{{1, 0.99, time.Minute}, {0, 0.985, time.Minute}, {0, 0.99, 90 * time.Second}} {
+		known := 0
+		for seed := range uint64(starts) {
+			s := newSiege(t, prefixes, seed)
+			s.packers = c.packers
+			s.join(Config{})
+			s.passUntil(true, time.Minute)
+			s.pass(c.within)
+			known += s.known()
+		}
+		if float64(known) < c.share*starts*prefixes {
+			t.Errorf("%+v: it knows %d on average", c, known/starts)
+		}
 	}
-	if known < starts*prefixes*98/100 {
-		t.Errorf("it knows %d on average", known/starts)
+}
+
+// At first every list names only the half of the network that meets this stale floor.
+func TestListsOfYoungNodesDoNotEndACrawl(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSiege(t, 4000, seed)
+		grown := s.now + 4*time.Second
+		s.hostile, s.honest = 0, func(_ int, request, reply *wire.Packet) time.Duration {
+			if request.Kind == wire.Pull && s.now < grown {
+				hosts := reply.Tips.AppendHosts(nil)
+				for i, host := range hosts {
+					hosts[i] = s.host(indexOf(host) / 2)
+				}
+				reply.Flags = wire.CatchingUp
+				reply.Tips, _ = wire.AppendList(nil, hosts, wire.TipRoom, true)
+			}
+			return 0
+		}
+		s.join(Config{MinPrefixes: s.prefixes / 3})
+		s.passUntil(true, time.Minute)
+		if s.known() < s.prefixes*9/10 {
+			t.Errorf("siege %d: it serves knowing %d prefixes", seed, s.known())
+		}
 	}
 }
 

@@ -35,7 +35,7 @@ func TestJoiningAFullSizeNetworkIsQuickAndCheap(t *testing.T) {
 				s.join(Config{})
 				took = append(took, s.passUntil(true, 20*time.Second))
 				first.addView(s.victim, s.isHostile)
-				if c := s.victim.status().Counters; c.PullsAnswered > 200 || c.Sent > 3000 {
+				if c := s.victim.status().Counters; c.PullsAnswered > 200 || c.Sent > 2600 {
 					t.Errorf("siege %d: it took %d pulls and %d packets", seed, c.PullsAnswered, c.Sent)
 				}
 				if s.pass(time.Minute); s.known() < s.prefixes*97/100 {

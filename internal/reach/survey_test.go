@@ -48,18 +48,21 @@ func TestLongWaitForAProofDoesNotSlowARefusal(t *testing.T) {
 	}
 }
 
-// The draws alone would take over a minute.
+// Half of 1,000 prefixes are cut off. The draws alone would take over a minute.
 func TestGhostsDoNotHideACutForLong(t *testing.T) {
-	var sum time.Duration
-	for seed := range uint64(50) {
-		r := newRig(t, seed, 667, 5000, 1000)
-		r.until(Serving, time.Minute)
-		r.while(true, 130*time.Second)
-		r.live = 500
-		sum += r.until(Unproven, 2*time.Minute)
-	}
-	if sum/50 > 20*time.Second {
-		t.Errorf("it is noticed after %v on average", sum/50)
+	// The lower floor leaves the node nearer to its requirement, which takes more tries to show.
+	for floor, limit := range map[int]time.Duration{RightFloor(1000): 12500 * time.Millisecond, 667: 16 * time.Second} {
+		var sum time.Duration
+		for seed := range uint64(50) {
+			r := newRig(t, seed, floor, 5000, 1000)
+			r.until(Serving, time.Minute)
+			r.while(true, 130*time.Second)
+			r.live = 500
+			sum += r.until(Unproven, 2*time.Minute)
+		}
+		if sum/50 > limit {
+			t.Errorf("with a floor of %d it is noticed after %v on average", floor, sum/50)
+		}
 	}
 }
 

@@ -116,6 +116,17 @@ func newcomersDrawAtMost(share float64) demand {
 	}
 }
 
+// serveWithin counts from a node's start, or from when the floor can first be met.
+func serveWithin(seconds float64) demand {
+	return func(t *testing.T, s *check.Summary) {
+		for _, r := range s.Recoveries {
+			if r.AfterFloor.Max > seconds {
+				t.Errorf("a %s took %.1f s to serve, want at most %.0f", r.Cause, r.AfterFloor.Max, seconds)
+			}
+		}
+	}
+}
+
 // everyStartServes keeps a short run from passing because it ends within the time to serve.
 func everyStartServes(t *testing.T, s *check.Summary) {
 	if r := s.Recoveries[0]; r.Unfinished > s.NodesJudged-s.Nodes {
@@ -190,7 +201,7 @@ func TestNetworksThatNoListCovers(t *testing.T) {
 		"tessellate":  {200, []demand{shareFollowsPrefixes}},
 		"liars-40":    {90, []demand{shareFollowsPrefixes}},
 		"floor-half":  {70, []demand{newcomersDrawAtMost(0.2)}},
-		"slow-launch": {150, []demand{everyStartServes}},
+		"slow-launch": {150, []demand{everyStartServes, serveWithin(35)}},
 		"mass-exit":   {180, []demand{nobodyStops, trueReach}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -220,6 +231,15 @@ func TestLongSplitBreaksFairnessUnlessTheFloorHasItsMargin(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Under the right floor, attackers in a fifth of the prefixes could stop a node by their silence.
+func TestLowerFloorBearsTheSilenceOfAFifth(t *testing.T) {
+	skipUnlessAll(t)
+	s := builtin(t, "liars-20", gateNodes, 0).Scenario
+	s.Name, s.Node.Floor = "", oldFloor
+	s.Attack.Tactics = append(s.Attack.Tactics, scenario.Drip, scenario.Flicker)
+	wantOutcome(t, planOf(t, s), check.Outside, shareFollowsPrefixes)
 }
 
 // The usual size must protect every node that has seen the whole network. The rest have only the floor.

@@ -58,10 +58,23 @@ func (l *loopback) awaitAllSampleAll() {
 	}
 }
 
-func TestUpgradeNodeByNode(t *testing.T) {
+// fromEachRelease runs a test with the daemon of each release, and that of this tree.
+func fromEachRelease(t *testing.T, test func(t *testing.T, previous, current string)) {
 	slow(t)
-	current := rig.Current(t)
-	l := newLoopback(t, rig.Previous(t))
+	for _, commit := range rig.Releases {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, rig.Release(t, commit), rig.Current(t))
+		})
+	}
+}
+
+func TestUpgradeNodeByNode(t *testing.T)     { fromEachRelease(t, upgradeNodeByNode) }
+func TestUpgradeKeepsTheMemory(t *testing.T) { fromEachRelease(t, upgradeKeepsTheMemory) }
+func TestJoinAcrossReleases(t *testing.T)    { fromEachRelease(t, joinAcrossReleases) }
+
+func upgradeNodeByNode(t *testing.T, previous, current string) {
+	l := newLoopback(t, previous)
 	l.awaitAllSampleAll()
 	for i, d := range l.nodes {
 		before, err := d.Status()
@@ -80,11 +93,9 @@ func TestUpgradeNodeByNode(t *testing.T) {
 }
 
 // Nobody calls a node at an address that it never had, and its seed is gone, so
-// only the memory that the last release saved can bring it in.
-func TestUpgradeKeepsTheMemory(t *testing.T) {
-	slow(t)
-	current := rig.Current(t)
-	l := newLoopback(t, rig.Previous(t))
+// only the memory that the earlier release saved can bring it in.
+func upgradeKeepsTheMemory(t *testing.T, previous, current string) {
+	l := newLoopback(t, previous)
 	l.awaitAllSampleAll()
 	d := l.nodes[1]
 	d.Stop()
@@ -92,9 +103,7 @@ func TestUpgradeKeepsTheMemory(t *testing.T) {
 	d.Run(current, "--listen", l.address(loopbackNodes)).AwaitServing(rig.Recovery)
 }
 
-func TestJoinAcrossReleases(t *testing.T) {
-	slow(t)
-	previous, current := rig.Previous(t), rig.Current(t)
+func joinAcrossReleases(t *testing.T, previous, current string) {
 	for name, programs := range map[string]struct{ network, newcomer string }{
 		"new among old": {previous, current},
 		"old among new": {current, previous},

@@ -15,8 +15,8 @@ import (
 	"testing"
 )
 
-// lastRelease is the commit whose daemons and disks this one must work with.
-const lastRelease = "db8106c"
+// Releases are the commits whose daemons and disks this one must work with, the latest first.
+var Releases = []string{"db8106c", "a150881"}
 
 // root is the repository, seen from the tests' directory.
 const root = ".."
@@ -55,13 +55,23 @@ func Current(t *testing.T) string {
 // Previous returns the path of the last release's daemon.
 func Previous(t *testing.T) string {
 	t.Helper()
-	if err := command(root, "git", "cat-file", "-e", lastRelease); err != nil {
-		Lacks(t, "the last release is built from a full git clone: %v", err)
+	return Release(t, Releases[0])
+}
+
+// Release returns the path of the daemon of one of the Releases.
+func Release(t *testing.T, commit string) string {
+	t.Helper()
+	if err := command(root, "git", "cat-file", "-e", commit); err != nil {
+		Lacks(t, "a release is built from a full git clone: %v", err)
 	}
-	program, err := buildPrevious()
+	once, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) }))
+	program, err := once.(func() (string, error))()
 	Must(t, err)
 	return program
 }
+
+// releaseBuilds holds, by commit, a function that builds it once.
+var releaseBuilds sync.Map
 
 var buildCurrent = sync.OnceValues(func() (string, error) {
 	// go test reuses a result until something that the test itself opened changes.
@@ -75,16 +85,16 @@ var buildCurrent = sync.OnceValues(func() (string, error) {
 	return program, errors.Join(err, build(root, program))
 })
 
-var buildPrevious = sync.OnceValues(func() (string, error) {
-	tree, program := filepath.Join(scratch, lastRelease), filepath.Join(scratch, "previous")
-	if err := command(root, "git", "archive", "--prefix", lastRelease+"/", "--output", tree+".tar", lastRelease); err != nil {
+func buildRelease(commit string) (string, error) {
+	tree := filepath.Join(scratch, commit)
+	if err := command(root, "git", "archive", "--prefix", commit+"/", "--output", tree+".tar", commit); err != nil {
 		return "", err
 	}
 	if err := command(scratch, "tar", "-xf", tree+".tar"); err != nil {
 		return "", err
 	}
-	return program, build(tree, program)
-})
+	return tree + ".daemon", build(tree, tree+".daemon")
+}
 
 func build(tree, program string) error {
 	return command(tree, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-buildvcs=false", "-o", program, "./cmd/peersample")

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// A wave's list holds the most new prefixes that one ping stands for, half of them live.
+	// A wave's list holds the most new prefixes that five pings stand for. Two thirds
+	// of them are live, so it passes nearly half of its audits.
 	wavePrefixes = 16
-	waveLies     = 16
+	waveLies     = 8
 	// wavePlaces new hosts in hostile prefixes earn the crawl more credit.
 	wavePlaces = 57
 	// waveTime is nearly as long as a ping stays open.

@@ -9,9 +9,9 @@ import (
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
-// A skimmed list names live hosts in skimShare of the honest prefixes: about the
-// fewest with which it passes one audit in five.
-const skimShare = 0.62
+// A skimmed list names live hosts in skimShare of the honest prefixes: it then passes
+// half of its audits, which brings about the most dead addresses into a memory.
+const skimShare = 0.78
 
 // stop is a prefix on the tour: the whole network in a random order, of which a list
 // names one stretch. Such a list has the mix of prefixes that an honest one has.

@@ -34,7 +34,7 @@ A schedule of polls has no look-ahead, so a daemon that stands still for 250 ms 
 
 ## Beside libp2p
 
-`bench/cmd/polling -memory 0 -flood 0` bills the application and the daemon together, with a 40-byte query and a 32-byte vote. Each cell has two runs.
+`bench/cmd/polling` bills the application and the daemon together, with a 40-byte query and a 32-byte vote. Each cell has two runs.
 
 | | Adapter | Polls | Times less |
 |---|---|---|---|
@@ -45,6 +45,8 @@ A schedule of polls has no look-ahead, so a daemon that stands still for 250 ms 
 
 Our first run gave 19 times less CPU, but its adapter had libp2p's default limits and dialled for every poll. The table gives it `poller.Limits()`.
 
+The table has no flood. A hundredfold one adds 110 to 130 KB a second to both, and the mean node's saving in bytes then falls to 4.1 times (6.9 for the lone one). The saving in CPU stays.
+
 The goal of 25 times less CPU is missed. The daemon's profile is flat: waking takes a quarter, sending and receiving a fifth, signatures a fifth, and the API a tenth. Letting packets gather for 20 ms took the mean node from 2.7% to 2.3%, and the lone one from 4.6% to 3.0%. That would not reach the goal either, and [delays every vote](polls.md#waking).
 
-We expected polls to get more votes in time than open connections, and they get as many: 99.28 to 99.31% of live peers, against 99.29 to 99.43%. A query that is repeated at 300 ms saves only a vote whose round trip is under 200 ms. The benchmark's first check allowed nothing for luck, and failed by 0.02 points.
+We expected polls to get more votes in time than open connections, and they get as many: 99.20 to 99.31% of live peers, against 99.29 to 99.43%. A query that is repeated at 300 ms saves only a vote whose round trip is under 200 ms. The benchmark's first check allowed nothing for luck, and failed by 0.02 points.

@@ -55,7 +55,9 @@ func main() {
 
 func (o *options) addFlags(flags *flag.FlagSet) {
 	o.AddFlags(flags)
-	flags.IntVar(&o.memoryGiB, "memory", 8, "give the adapter's host libp2p's default limits for so many `GiB`; 0 gives poller.Limits")
+	// A flood's bytes are the attackers' choice, and the same for every client.
+	o.FloodRatio, flags.Lookup("flood").DefValue = 0, "0"
+	flags.IntVar(&o.memoryGiB, "memory", 0, "give the adapter's host libp2p's default limits for so many `GiB`; 0 gives poller.Limits")
 	flags.IntVar(&o.draws, "draws-per-second", peersample.DefaultDrawsPerSecond, "the setting of every node")
 	flags.Float64Var(&o.polled, "polled", float64(meanPolled), "queries that the voter gets each second, which sets -challenges; 333 if it is alone in its prefix")
 	flags.Float64Var(&o.loss, "loss", 0.01, "share of packets lost each way to honest peers")

@@ -83,7 +83,7 @@ func TestEveryClientGetsVotes(t *testing.T) {
 	var o options
 	flags := flag.NewFlagSet("", flag.PanicOnError)
 	o.addFlags(flags)
-	_ = flags.Parse(strings.Fields("-prefixes 200 -nodes 800 -flood 0 -polled 8 -warmup 0s -duration 4s -wait 2s -program " + worldtest.Build(t)))
+	_ = flags.Parse(strings.Fields("-prefixes 200 -nodes 800 -memory 8 -polled 8 -warmup 0s -duration 4s -wait 2s -program " + worldtest.Build(t)))
 	var out strings.Builder
 	err := run(&o, io.MultiWriter(&out, t.Output()))
 	gotVotes := regexp.MustCompile(`\| 2s \| ([\d.]+%|-) \| [1-9][\d.]+% \|`)

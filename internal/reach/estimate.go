@@ -23,10 +23,13 @@ func (m *Meter) Share() float64 {
 // estimate goes by the settled tries. Open ones can only gain answers, so they count if they already raise it.
 func (m *Meter) estimate() {
 	settled, open := m.steady(m.patience), m.steady(usualAnswer)
+	var needed float32 = fewestTries
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
+		// The higher of two runs is too high, unless the second is long.
+		needed = leastTries
 	}
-	if open.tries >= leastTries && open.live() > m.live {
+	if open.tries >= needed && open.live() > m.live {
 		m.adopt(open)
 	}
 }

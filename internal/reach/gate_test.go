@@ -241,3 +241,12 @@ func TestBusyHostPutsOffItsView(t *testing.T) {
 	r.progress.BacksOff = false
 	r.until(Serving, ordinaryJoin)
 }
+
+// A node that is cut off deals partial rounds as soon as it has holders, and each states a reach.
+func TestReachIsStatedBeforeAnyTryHasSettled(t *testing.T) {
+	r := newRig(t, 1, 1000, 600, 600)
+	r.while(false, 2500*time.Millisecond)
+	if live := r.Meter.Live(); live != 600 {
+		t.Errorf("it counts %v of 600 prefixes", live)
+	}
+}

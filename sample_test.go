@@ -180,7 +180,9 @@ func TestClientsRoundsAreIndependentWhateverOthersAsk(t *testing.T) {
 			return float64(shared) / float64(rounds)
 		}
 		// The margin is over four standard errors. One shared client adds about 3.
-		if quiet, busy := overlap(1), overlap(400); busy > quiet+1.5 {
+		const margin, independent = 1.5, 20 * 20 / 199.0
+		quiet, busy := overlap(1), overlap(400)
+		if quiet > independent+margin || busy > quiet+margin {
 			t.Errorf("successive rounds share %.1f peers, and %.1f beside a busy client", quiet, busy)
 		}
 	})

@@ -154,18 +154,20 @@ func TestNewRulesConvertTheUsualSize(t *testing.T) {
 func TestLowerFloorAcceptsADeepLoss(t *testing.T) {
 	t.Parallel()
 	for _, left := range []int{2000, 600, 300, 150} {
-		t.Run(fmt.Sprint(left), func(t *testing.T) {
-			s := newSiege(t, 5000, 1)
-			s.hostile = 0
-			s.settle(Config{})
-			s.prefixes = left
-			s.pass(time.Minute)
-			s.victim.SetFloors(s.now, Floors{All: 2 * left / 3})
-			s.passUntil(true, time.Minute)
-			s.passWhile(true, 10*time.Second)
-			s.restart(time.Second, 2*left/3)
-			s.passUntil(true, time.Minute)
-		})
+		for _, floor := range []int{2 * left / 3, RightFloor(left)} {
+			t.Run(fmt.Sprint(left, floor), func(t *testing.T) {
+				s := newSiege(t, 5000, 1)
+				s.hostile = 0
+				s.settle(Config{})
+				s.prefixes = left
+				s.pass(time.Minute)
+				s.victim.SetFloors(s.now, Floors{All: floor})
+				s.passUntil(true, time.Minute)
+				s.passWhile(true, 10*time.Second)
+				s.restart(time.Second, floor)
+				s.passUntil(true, time.Minute)
+			})
+		}
 	}
 }
 

@@ -6,7 +6,7 @@ const (
 	// A survey is large enough to bring surveyAnswers from a network that just meets the
 	// requirement, if the memory holds at most mostDilution times that many prefixes.
 	surveyAnswers = 80
-	mostDilution  = 5
+	mostDilution  = 16
 	// Surveys come surveyGap apart. A node earns one in each surveyRefill and saves up to
 	// mostSurveys, which adds little to a network that is silent because it is overloaded.
 	surveyGap    = 750 * time.Millisecond

@@ -19,6 +19,10 @@ const (
 	// So no backoff in it lasts beyond lastFirstView, which leaves time to fill the view.
 	firstMinute   = time.Minute
 	lastFirstView = 45 * time.Second
+	// At sharedLateness another node's step usually stands before this one's. A step then
+	// makes surveyPart of a survey's tries, which costs about as much as its draws.
+	sharedLateness = time.Millisecond
+	surveyPart     = 20
 )
 
 // backoff spreads the new views of nodes that share a host.
@@ -28,6 +32,8 @@ const (
 // own steps run late waits between its proof and its view, for a random time, and draws nothing.
 type backoff struct {
 	lateness time.Duration
+	// unsurveyed is what is left of a survey.
+	unsurveyed int
 	// lot is the node's share of the longest wait, and unproven when it last had no proof.
 	lot               float64
 	started, unproven Instant
@@ -53,3 +59,18 @@ func (b *backoff) lasts(now Instant) bool {
 }
 
 func (c *Core) backsOff() bool { return c.gate.Phase() == reach.Proven && c.backoff.lasts(c.x.Now()) }
+
+// survey returns how many extra prefixes to try now. A cut makes all the nodes of a host survey
+// at once, while they still serve. So one that shares its host spreads each survey over several steps.
+func (c *Core) survey(now Instant) int {
+	b := &c.backoff
+	if b.unsurveyed == 0 {
+		b.unsurveyed = c.gate.Survey(now, c.pool.Population())
+	}
+	count := b.unsurveyed
+	if c.serving && b.lateness >= sharedLateness {
+		count = min(count, surveyPart)
+	}
+	b.unsurveyed -= count
+	return count
+}

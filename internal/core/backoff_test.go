@@ -61,6 +61,22 @@ func TestBackoffLeavesTimeForTheFirstMinute(t *testing.T) {
 	}
 }
 
+func TestNodeOnAFullHostSurveysLessAndStillNoticesACut(t *testing.T) {
+	t.Parallel()
+	challenges := func(late time.Duration) uint64 {
+		s := newSiege(t, 600, 1)
+		s.settle(Config{})
+		s.each = func() { s.victim.RanLate(late) }
+		before := s.victim.status().Counters.Challenges
+		s.blocked = s.prefixes / 2
+		s.pass(notice - s.passUntil(false, notice))
+		return s.victim.status().Counters.Challenges - before
+	}
+	if usual, full := challenges(0), challenges(time.Second); full > usual*3/4 {
+		t.Errorf("it sends %d challenges on a full host, and otherwise %d", full, usual)
+	}
+}
+
 func TestOneStallDoesNotDelayAJoin(t *testing.T) {
 	s := newSiege(t, 300, 1)
 	s.join(Config{})

@@ -48,6 +48,6 @@ a neighbour would otherwise hold a third of the places that it can win, not two 
 ## Keys
 
 A round took each key once. That looked like a defence, but attackers have a key for each address, so it only ever skipped honest hosts: nine dual-stack hosts beside one attacker drew 20% hostile.
-Rounds are now dealt by prefix alone, which also removed two hand-made hash tables.
+Rounds are now dealt by prefix alone, which removed one of two hand-made hash tables. We tried a Go map for the other (07ed781): `Sample(20)` went from 4.6 to 6.5 µs, so the table is back.
 
 A node still never returns its own key. We weighed returning clones, since they are other machines. But a client would be handed its own ID. So clones count as silent prefixes to each other, the floor bounds what that can do, and `status` names the cause.

@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"github.com/tessellate/peersample/internal/prefix"
 )
 
 // Consensus counts on successive rounds being independent, and a seating gives
@@ -36,57 +34,34 @@ type turn struct {
 	deals   uint8
 }
 
-// round collects slots, with no holder's prefix twice. Keys play no part: attackers
-// have one for each address, so any rule about keys would cost only honest hosts.
-type round struct {
-	picked   []uint16
-	prefixes map[prefix.Key]struct{}
-}
-
-func (r *round) reset() *round {
-	r.picked = r.picked[:0]
-	clear(r.prefixes)
-	return r
-}
-
-// add reports whether slot i was taken.
-func (r *round) add(slots []slot, i uint16) bool {
-	r.prefixes[slots[i].holder.Prefix] = struct{}{}
-	if len(r.prefixes) == len(r.picked) {
-		return false
-	}
-	r.picked = append(r.picked, i)
-	return true
-}
-
 // Distinct counts the prefixes that a round could hold, up to limit.
 func (v *View) Distinct(now time.Duration, limit int) int {
-	r := v.round.reset()
-	for i := 0; i < len(v.slots) && len(r.picked) < limit; i++ {
+	var r round
+	for i := 0; i < len(v.slots) && r.size < limit; i++ {
 		if now < v.until[i] {
 			r.add(v.slots, uint16(i))
 		}
 	}
-	return len(r.picked)
+	return r.size
 }
 
 // Deal returns count peers in buf, and how many of them are distinct. If the
 // view holds fewer than need distinct prefixes, it returns no peers, and their number.
 func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
 	c = cmp.Or(c, &v.shared)
-	r := v.round.reset()
+	var r round
 	for i := range v.lineUp(now, c) {
-		if !r.add(v.slots, i) && len(r.picked) < count {
+		if !r.add(v.slots, i) && r.size < count {
 			// Otherwise its prefix would head the very next round.
 			c.turns[i].due = c.dealt + uint32(count) + v.x.Random.Uint32N(uint32(len(v.slots))/2)
-		} else if len(r.picked) == max(count, need) {
+		} else if r.size == max(count, need) {
 			break
 		}
 	}
-	if len(r.picked) < max(need, 1) {
-		return nil, len(r.picked)
+	if r.size < max(need, 1) {
+		return nil, r.size
 	}
-	peers, distinct = buf[:0], min(count, len(r.picked))
+	peers, distinct = buf[:0], min(count, r.size)
 	for _, i := range r.picked[:distinct] {
 		if t, n := &c.turns[i], uint32(len(v.slots)); t.deals < quickDeals {
 			t.due, t.deals = c.dealt+n*20/21+v.scatter(), t.deals+1

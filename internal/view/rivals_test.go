@@ -143,3 +143,9 @@ func TestLoudSubnetEntersOnlyContestsByHost(t *testing.T) {
 	caller := []prefix.Host{inSeat(crowdedSubnet, 0)}
 	newArena(t).wantShares(t, caller, true, crowdedSubnet, [...]float64{1, 0, 1})
 }
+
+func TestNodeThatRefusesHoldsNoContest(t *testing.T) {
+	a := newArena(t)
+	a.gate.Restart(time.Minute)
+	a.wantShares(t, mixedCallers(), false, crowdedSubnet, [maxContests]float64{})
+}

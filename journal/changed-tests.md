@@ -149,3 +149,93 @@ A fourth model reader, which wrote none of these, read every test that was chang
 | `overTheWire` in apiconv | Stricter: our encoder writes, after a byte that must stay out, and the standard one reads. |
 | The pull's layout, in wire and in test/protocol_test.go | Follow the new field, with its bytes pinned. |
 | Calls of `Hear`, `put` and `StreamInto` | Follow the signatures. |
+
+## A fifth reading, from db8106c to 98d0f9e
+
+A fifth model reader, which wrote none of these, read the changes to existing tests, scenarios, attackers and judges. Of the independent check's new trials it read only what they changed in the old judge.
+Figures are from single runs, unless seeds are counted.
+
+A test could lose strength for three reasons. The right floor became four fifths. Some goals were withdrawn: a join in 6 s, a heal in 20, and a stated reach within 10 points in every round. And some mechanisms were deleted.
+
+### One product fault
+
+TestLowerFloorAcceptsADeepLoss had been kept on a floor of two thirds, and failed on the right one. With 150 of 5,000 prefixes left, 8 of 20 nodes took over 60 s to serve, and one took 96 s.
+Surveys grew with the dead part of a memory only up to fivefold, so each brought 13 answers, and the new view could not be proved. They now grow up to sixteenfold, and all 20 serve within 31 s. The test has both floors.
+
+### Changes made after a failure
+
+| Change | Verdict |
+|---|---|
+| A slow launch has 60 s from when the floor can be met, not 20 | Allowed: that moment is a heal. A launch within 30 s, as in `tessellate`, keeps 60 s from each node's start. **But it left more room than was needed.** The slowest of 700 nodes takes 26.5 s, so that test now allows 35. |
+| `liars-20` lost `drip` and `flicker` | Follows the floor, since a silent fifth leaves no margin. **But nothing tried that silence any more.** TestLowerFloorBearsTheSilenceOfAFifth runs the old workload on the old floor, and passes. |
+| A node whose prefix is hidden from victims loses those victims | The old truth was wrong: such a node gets no answers from them. Its samples are judged as before. |
+| TestGhostsDoNotHideACutForLong, 12.5 s to 20 | **Weaker.** The same cut is noticed in 10 s on the right floor, and is now held to 12.5 s there. On the old floor it took 15.2 s, and is held to 16. |
+| The property test starts its node with `boot` | As strict. `boot` is the real start, as `join` was, and 300 seeds pass. With the disk forced into the memory, which no start does now, 2 of 300 serve for 15.25 s against a limit of 15. |
+| Gossip brings 98% of the prefixes in a minute, not 99% | **Weaker than its deleted mechanism called for.** Packed lists give 99.7%, and plain ones 98.8%. The test asks 99% of the first. Of the second it asks 98.5%, and 99% after 90 s. |
+| ContestsAreRareOutsideACrowd has callers, not lists | As strict, with the same bounds. ListEntersOneHostOfACrowdedPrefixInItsContest fails if lists enter nobody (run). |
+| The upgrade tests start from db8106c | **Weaker without need.** They now run from a150881 too, and pass. |
+| Polls may miss 0.3 points more votes than open connections | The first form was wrong: it compared two equal rates strictly, and so failed half of the time. |
+| The independent check accepts 720 samples for 720.5 | The check was wrong: a daemon that answers at once failed it too. One lost poll still fails. |
+| The flood of polls may be served 36,000 a second, not 9,000 | Follows a new design, within one release. The flood was tripled, and honest callers in a hostile prefix lost their exemption. |
+
+### The judge
+
+| Change | Verdict |
+|---|---|
+| A node may refuse under 87.5% of the network, and must under 69.6% | Sound. These are the same 1.09 and 0.87 of its requirement as before, and a test pins both edges in whole numbers. The first edge is the loss of an eighth, which must stop nobody. Between the edges every sample is still held to 15%. |
+| No sample is excused, no loss raises the limit, a stale floor excuses no newcomer, and a halt exits with 1 | Stricter. |
+| A key may appear twice in a round, and any changed floor resets the usual size | Follow the product. |
+| The margin for seeds that go grew by 0.5 s | Follows the longer rest. The judge reads that from the product, which could so widen it. |
+| The independent check excuses a side that has lost an eighth, not a tenth | Stricter: fewer sides are excused. Its new depths follow the floor. |
+
+### The attackers
+
+`tessellate` is unchanged. Its flood is still 100 times the honest gossip, so it falls when that does.
+
+| Tactic | Verdict |
+|---|---|
+| Skimmed lists, in `tessellate` | **Were weaker.** They passed 18% of the new audits, where skimmed slices had passed 45%. They now name more live hosts, and pass half. |
+| The bold pump | **Was weaker.** Its waves passed 4% of the new audits. With 8 lies in place of 16 they pass 44%. |
+| The other false slices, and the flood of pulls | Ported, and as strong. |
+| Sly lists, and `sulk` | They aim at openings that the product no longer has. |
+
+The pass rates are computed. This is the measured harm: the dead addresses in a node's memory when it first serves, as the mean of 700 simulated nodes with no flood.
+
+| Attack | db8106c | Before the tuning | After |
+|---|---|---|---|
+| `tessellate` | 35 | 53 | 61 |
+| `ghost-pump`, from the start | 26 | 7 | 14 |
+
+Joins take longer than at db8106c, which gives liars more time. The tuning did not change the mean time to serve.
+
+### Other tests
+
+| Change | Verdict |
+|---|---|
+| Tests of slices, offers to new prefixes, crowd detection, the early view and the proving bursts | Gone with their mechanisms. SlicesOfYoungNodesDoNotEndACrawl tested more than slices, and is back as ListsOfYoungNodesDoNotEndACrawl. |
+| Join and restart times of 8 to 15 s, and a stated reach that may be out in 1% of rounds | Follow the withdrawn goals. |
+| Depths and floors in `exodus`, `mass-exit`, `start-before-split`, `slow-eclipse` and the tests of real hosts | Follow the floor. Attackers hold a full tenth where they held less. |
+| A full-size join may take 200 pulls and 3,000 packets, not 120 and 2,000 | Follows the slower learner, which takes up to 187 and 2,318. The second limit is now 2,600. |
+| InvitationIsOnlyForTheSeatAsItWas | **Had lost a case that still applies**, in which another prefix takes the seat. It is back. |
+| FloodOfPullsBuysFewBytes, SlowEclipseIsRefused, ClientsRoundsAreIndependentWhateverOthersAsk | Listed above as weaker, and now restored: 400 bytes a sample, every window of 5 minutes, and the overlap of a quiet client. |
+
+### Deliberate breaks
+
+Each break changed one expression, and was run against the tests of that mechanism.
+
+| Code | Breaks | Caught at first | Caught now |
+|---|---|---|---|
+| The gate and its verdict | 13 | 13 | 13 |
+| Backing off | 6 | 6 | 6 |
+| Resting | 4 | 2 | 4 |
+| Contests | 11 | 4 | 11 |
+
+Contests were the gap. The last caller could win, or every contest could go by host, and those tests still passed. internal/view/rivals_test.go now tests who wins each contest.
+
+### What is still weaker
+
+- Under a floor of two thirds, a cut among many ghosts is noticed about 3 s later than the old limit allowed. The product is slower there.
+- Among peers that send only plain lists, the last 1% of the prefixes takes up to 90 s, not 60. A join costs more packets, and a plain list of gossip names 90 hosts, not 160.
+- TestVisitStopsNobody lacks its two cases, since a visit through a node's whole first look can't be told from growth. CutOffSurvivesARestartUntilReset and DowntimeAgesTheUsualReach still follow the product.
+- No test tries an audit that never ends and sends nothing, a router that goes on receiving at its old address, a misuse that must get in against endless dials, or the death of a host whose nodes have no key yet.
+- Nothing in CI runs `floor-tenth`, or hostile silence in over a fifth of the prefixes. Most built-in scenarios run only with `-all`, which CI passes.

@@ -10,7 +10,7 @@ One decision a run gives no slowest 1%. So `voting` puts a new question every 5 
 
 We did not try an even split. Attackers who back the minority with a tenth of the votes can hold Snowball at a majority under about 57%, by our arithmetic. That would test Snowball's liveness and not the sampler. Nor do the attackers tell different nodes different things.
 
-Whose time to finality counts is decided by the plan: a node that has had 60 s to start, and is to stay for 30 s more. Counting only those that decided would have hidden the main finding, that **a node on a poor link (10% loss, round trips up to a second) almost never finalises** with the default timeout of 500 ms. It gets too few votes, of which up to 71% were hostile. Safety holds, because the quorum is out of 20 and not out of the replies. Such a node needs a longer timeout, which we have not measured.
+Whose time to finality counts is decided by the plan: a node that has had 60 s to start, and is to stay for 30 s more. Counting only those that decided would have hidden the main finding, that **a node on a poor link (10% loss, round trips up to a second) mostly fails to finalise** with the default timeout of 500 ms. It gets too few votes, of which up to 71% were hostile. Safety holds, because the quorum is out of 20 and not out of the replies. Such a node needs a longer timeout, which we have not measured.
 
 ## Waking a node on the emulated network
 
@@ -25,6 +25,7 @@ A letter reaches the real socket at once and carries its time of arrival, so a r
 | 12, beside a load of 100 to 170 | 12 | 271 µs | 97.1% | 3.7 s | Steady broke at 21 nodes, 74 a second at worst |
 | 12 | 13 | 404 µs | 98.7% | 3.7 s | All held |
 | 20 | 14 | 248 µs | 98.8% | 3.7 s | All held |
+| 20, with 200 nodes | 18 | 268 µs | 99.1% | 3.7 s, 7.3 s | All held |
 | 33 | 16 | 242 µs | 97.1% | 3.7 s, 10.5 s | All held |
 | 50 | 15 | 221 µs | 95.0% | 3.9 s, 16.8 s | Steady broke at one node, 56 a second |
 

@@ -718,3 +718,29 @@ A young node's lists of 514 bytes fall only under "quotas". The threat model giv
 The judge counts only 90% of that last second as frozen, so this reads as an edge in the judge and no fault of the daemon; that was not tested, and the failure stands. Worst window 12.1%, oldest challenge 26.7 s, slowest start 27.0 s, stated reach off by 0.12 at worst.
 8954e6e's `TestLettersGoRoundFailedHostsAndReturnToThem` is sound: it passed 20 of 20 runs, and fails without avoidance, the second corner, the direct path, the return, or the faster greetings.
 It covers less than the refusal that it replaced: it passes if `runUplink` stops greeting once the run starts, or if a host is lost only after 30 s, and no test runs `--relay` with an outside fault.
+
+## Five more trials, and the check in pieces
+
+A model reader that did not write the product listed the promises afresh, and added the trials `shallow`, `keys`, `polls`, `signed` and `upgrade`. No limit of an existing check was changed.
+Large simulations held most of the machine's memory, so **the extended `audit/run` was not run whole**. These are all the runs that were made, at loads of 60 to 190 on 32 cores.
+
+| Commit | Record | Checks held | Notes |
+|---|---|---|---|
+| d867f56 | The check as it was: lab, black box and five trials | **121 of 122** | 716 s and 3.8 cores. Worst window 12.2%, oldest challenge 27.7 s, slowest start 40.5 s |
+| d867f56 | `shallow` | 20 of 20 | Worst window 13.3% |
+| d867f56 | `keys`, `polls`, `signed` | 20, 22 and 19, which is all | 865,880 votes checked; 99.44% of live peers' votes arrived |
+| d867f56 | `upgrade` | **9 of 11** | Both failures were the check's own; see below |
+| c5816bb | `upgrade`, `overload`, black box | 11, 22 and 15, which is all | All 40 old disks opened whole, and nobody else refused |
+| 98d0f9e | `keys`, `polls`, `signed` | All | 99.97% of the votes arrived. The halted network served 13.3 s after the publication |
+| 98d0f9e | `seeds` | **19 of 20** | |
+
+**`stated reach` failed twice, each time on one partial round of the same newcomer,** whose seeds had been dead for 160 s. At d867f56 it stated 0 where the truth was 0.94, since it made no estimate until 20 tries had settled.
+e498fcd lets open tries give the first estimate. At 98d0f9e the node then stated 0.75, off by 0.19 against a limit of 0.15: its estimate stayed at 48 of 61 prefixes for 4.7 s. Why it stayed there was not traced.
+
+**The floor decides as it should.** In `shallow`, with a floor of 80, nodes that were left 87 prefixes served every request, and those left 82 served 97% of them (two of the six restarted).
+At 80 they served 80% of the requests, 12.5% hostile. At 78 and under they served 2 to 4%, which is about the time to notice the cut.
+
+**Two errors were in the new `upgrade` trial.** It asked a150881 for a look-ahead, which that release lacks. And it compared a disk with a status up to 2 s older than the stop, so two disks seemed to hold 38 prefixes of 39.
+A daemon's count dips whenever a peer is down for its own upgrade. The status is now taken just before the stop, and the limit is the same.
+
+**The new checks can fail.** Each has tests on a spoiled record. `keys` was also run on db8106c, which took a key once in a round: `fair` failed with 30.1% hostile, where the new code gives 11.4 to 11.8%, and `cloned keys` failed too.

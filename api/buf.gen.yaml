@@ -9,4 +9,4 @@ plugins:
     opt: [paths=source_relative, simple]
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [paths=source_relative, features=marshal+size]
+    opt: [paths=source_relative, features=marshal+size+unmarshal_unsafe]

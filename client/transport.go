@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/apiconv"
 )
 
 const (
@@ -31,7 +32,7 @@ func (c *Client) newAPI(connections int) peersamplev1connect.SamplerServiceClien
 		IdleConnTimeout:    time.Minute,
 	}
 	c.transports = append(c.transports, transport)
-	return peersamplev1connect.NewSamplerServiceClient(repeatable{transport}, baseURL,
+	return peersamplev1connect.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 

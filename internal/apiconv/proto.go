@@ -4,10 +4,12 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
-// Proto is a Connect codec that writes our messages with their generated code. Connect's own
-// walks tables, which a process that wakes for each round must first fetch from memory.
+// Proto is a Connect codec that writes our messages, and reads rounds, with their generated code.
+// Connect's own walks tables, which a process that wakes for each round must first fetch from memory.
 type Proto struct{}
 
 // Name implements connect.Codec.
@@ -31,7 +33,14 @@ func (Proto) MarshalAppend(b []byte, message any) ([]byte, error) {
 	return b, err
 }
 
-// Unmarshal implements connect.Codec.
+// Unmarshal implements connect.Codec. The texts of a round are parts of one copy of data,
+// which halves its allocations. They live only until DecodeRound has parsed them.
 func (Proto) Unmarshal(data []byte, message any) error {
+	switch m := message.(type) {
+	case *pb.SampleResponse:
+		return m.UnmarshalVTUnsafe(slices.Clone(data))
+	case *pb.StreamRoundsResponse:
+		return m.UnmarshalVTUnsafe(slices.Clone(data))
+	}
 	return proto.Unmarshal(data, message.(proto.Message))
 }

@@ -70,21 +70,9 @@ func newSample() *cobra.Command {
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), apiconv.EncodeRound(round))
 		}
-		var lines []byte
-		for i := range round.Peers {
-			lines = appendLine(lines, &round.Peers[i])
-		}
-		_, err = cmd.OutOrStdout().Write(lines)
+		_, err = cmd.OutOrStdout().Write(roundLines(round))
 		return err
 	})
-}
-
-func appendLine(b []byte, p *peersample.Peer) []byte {
-	service := "-"
-	if p.ServicePort != 0 {
-		service = p.ServiceAddr().String()
-	}
-	return fmt.Appendf(b, "%-21s  %-14s  %4.1fs  %-21s  %s\n", p.Addr, p.Prefix, p.Age.Seconds(), service, p.ID)
 }
 
 func newSetServing() *cobra.Command {

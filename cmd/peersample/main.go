@@ -28,7 +28,6 @@ var errNotServing = errors.New("not serving")
 var buildCommands []*cobra.Command
 
 func main() {
-	daemon.TuneRuntime()
 	err := newRoot().Execute()
 	if errors.Is(err, errNotServing) {
 		os.Exit(exitRefused)

@@ -27,6 +27,7 @@ func newRun() *cobra.Command {
 	}
 	from := newSources(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		daemon.TuneRuntime()
 		// By default Go dies when the reader of its standard error goes away.
 		signal.Ignore(syscall.SIGPIPE)
 		// A hangup during the start waits here, and a burst of them is one.

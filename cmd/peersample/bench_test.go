@@ -43,6 +43,10 @@ func BenchmarkDaemon(b *testing.B) {
 			})
 		}
 	}
+	// A large round's cost follows this number, which depends on the view's size.
+	round, err := p.SampleRound(peersample.Request{Count: peersample.MaxCount})
+	check(b, err)
+	fmt.Println("distinct peers in the largest round:", round.Distinct)
 }
 
 func (c *cluster) asker(b *testing.B, p *process, way string, count int) func() {

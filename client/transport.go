@@ -1,10 +1,8 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"syscall"
@@ -57,13 +55,5 @@ type repeatable struct{ *http.Transport }
 
 func (r repeatable) Do(request *http.Request) (*http.Response, error) {
 	request.Header["Idempotency-Key"] = nil // marks the request, and is not sent
-	// Unless it sees that the body is in memory, net/http sends the head alone, and wakes the daemon twice.
-	body, err := io.ReadAll(request.Body)
-	if err != nil {
-		return nil, err
-	}
-	if len(body) > 0 {
-		request.Body = io.NopCloser(bytes.NewReader(body))
-	}
 	return r.RoundTrip(request)
 }

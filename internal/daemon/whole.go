@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"io"
 	"net/http"
-	"strconv"
 )
 
 // keptBytes is the largest buffer that a stream keeps for its next message.
@@ -44,9 +43,6 @@ func (w *heldWriter) Write(p []byte) (int, error) {
 	// A large write that fills half of its buffer pins about as much as a copy would.
 	if len(p) > keptBytes && 2*len(p) >= cap(p) {
 		w.release()
-		if t := w.Header().Get("Content-Type"); t == "application/proto" || t == "application/json" {
-			w.Header().Set("Content-Length", strconv.Itoa(len(p)))
-		}
 		return w.ResponseWriter.Write(p)
 	}
 	w.held = append(w.held, p...)

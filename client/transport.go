@@ -32,11 +32,7 @@ func (c *Client) newAPI(connections int) peersamplev1connect.SamplerServiceClien
 		IdleConnTimeout:    time.Minute,
 	}
 	c.transports = append(c.transports, transport)
-	var caller connect.HTTPClient = repeatable{transport}
-	if connections == 1 {
-		caller = newLine(c)
-	}
-	return peersamplev1connect.NewSamplerServiceClient(caller, baseURL, connect.WithCodec(apiconv.Proto{}),
+	return peersamplev1connect.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 

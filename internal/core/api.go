@@ -21,7 +21,7 @@ import (
 type Instant = time.Duration
 
 const (
-	// Step is the longest that a driver should leave between calls of Advance.
+	// Step is the time between calls of Advance, unless Pause allows more.
 	// Peers are verified seconds before they are needed, so packets can wait
 	// this long, and one wake-up serves them all.
 	Step = 250 * time.Millisecond
@@ -44,8 +44,8 @@ const (
 	DefaultDraws = 20
 	MinDraws     = 5
 	MaxDraws     = 80
-	// DefaultMinReach is the share of its usual prefixes under which a 10%
-	// attacker would hold over 15% of what a node reaches.
+	// DefaultMinReach is a backstop for a floor that the network has outgrown. Under this share
+	// of its usual prefixes, a 10% attacker would hold over 15% of what a node reaches.
 	DefaultMinReach = 2.0 / 3
 )
 

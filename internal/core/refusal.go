@@ -30,7 +30,8 @@ func (r *Refusal) Unwrap() error { return r.Reason }
 
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {
-	switch required := int(math.Ceil(c.gate.Size.Required())); {
+	required := int(math.Ceil(c.gate.Size.Required()))
+	switch {
 	case c.gate.CutOff() && required > MinPeers:
 		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
 	case c.gate.CutOff(), c.gate.Serving(now), c.pool.Len() < MinPeers:

@@ -49,7 +49,8 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	before := c.pool.Population()
 	c.x.Rules = rules
 	c.regroup()
-	if c.gate.Restart(now); before > 0 {
+	c.gate.Restart(now)
+	if before > 0 {
 		c.gate.Size.Scale(c.pool.Population() / before)
 	}
 }

@@ -31,7 +31,8 @@ func (c *Core) Status(now Instant) Status {
 	if !c.Serving(now) {
 		s.Refusal = c.refusal(now)
 	}
-	if c.serving == (s.Refusal != nil) {
+	changedSinceStep := c.serving != (s.Refusal == nil)
+	if changedSinceStep {
 		s.Since = now
 	}
 	return s

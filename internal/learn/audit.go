@@ -47,7 +47,8 @@ func (l *Learner) audit(hosts []prefix.Host, pings int, tries exchange.Tries, do
 		}
 		answered = append(answered, *peer)
 		if len(answered) == len(sample)-forgiven {
-			done(verdict{passed: true, answered: answered, news: l.admit(hosts)})
+			news := l.admit(hosts)
+			done(verdict{passed: true, answered: answered, news: news})
 		}
 	}
 	// A node that knows only its seeds may get no other list, so a failed audit must not lose all of this one.

@@ -36,7 +36,7 @@ const (
 // crawl pulls more lists than gossip does, while the node has much to learn.
 //
 // Attackers are met first, and want to keep the crawl to themselves. But a list passes
-// only if its hosts answer, and they have few live prefixes to name. So the crawl turns
+// only if its hosts answer, and they have few live prefixes to name. So the crawl goes on
 // to the hosts of the lists that brought most.
 //
 // A network that is starting has little to tell yet, and all its nodes crawl at once, so

@@ -32,12 +32,15 @@ func (r *ring) add(host prefix.Host, now time.Duration) {
 
 // appendNth appends the host that came n before the latest, if it is still recent.
 func (r *ring) appendNth(hosts []prefix.Host, n int, now time.Duration) []prefix.Host {
-	if size := len(r.entries); n < size {
-		if e := &r.entries[(r.next+size-1-n)%size]; now-e.heard < ringTime {
-			return append(hosts, e.host)
-		}
+	size := len(r.entries)
+	if n >= size {
+		return hosts
 	}
-	return hosts
+	e := &r.entries[(r.next+size-1-n)%size]
+	if now-e.heard >= ringTime {
+		return hosts
+	}
+	return append(hosts, e.host)
 }
 
 // appendAll appends the hosts that are still recent, the latest first.

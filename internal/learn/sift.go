@@ -15,7 +15,8 @@ func (l *Learner) isNews(novelty pool.Novelty) bool {
 	if novelty != pool.FreePlace {
 		return novelty == pool.NewPrefix
 	}
-	return !l.need.Serving && l.need.Answering < outdatedShare && l.pool.Population() >= l.need.Prefixes
+	outdated := l.need.Answering < outdatedShare && l.pool.Population() >= l.need.Prefixes
+	return outdated && !l.need.Serving
 }
 
 // sift returns the hosts of a list that would change the memory: the news, one

@@ -18,15 +18,14 @@ func NewBucket(now time.Duration, rate float64, burst int) Bucket {
 }
 
 // Has reports whether there is a token.
-func (b *Bucket) Has(now time.Duration) bool { return b.debt-now <= b.depth-b.cost }
+func (b *Bucket) Has(now time.Duration) bool { return max(b.debt, now)+b.cost-now <= b.depth }
 
 // Take spends a token, if there is one.
 func (b *Bucket) Take(now time.Duration) bool {
-	debt := max(b.debt, now) + b.cost
-	if debt-now > b.depth {
+	if !b.Has(now) {
 		return false
 	}
-	b.debt = debt
+	b.Spend(now)
 	return true
 }
 

@@ -56,9 +56,17 @@ func (g *Gate) AdmitProven(now time.Duration, prefix, subnet uint64) bool {
 		g.period = period
 		clear(g.used)
 	}
-	return g.charge(g.used[:prefixCells/2], prefix, 0) || g.charge(g.used[prefixCells/2:], prefix, subnet&0xff) && g.reserve.Take(now)
+	prefixes, subnets := g.used[:prefixCells/2], g.used[prefixCells/2:]
+	if g.charge(prefixes, prefix, 0) {
+		return true
+	}
+	if !g.charge(subnets, prefix, subnet&0xff) {
+		return false
+	}
+	return g.reserve.Take(now)
 }
 
+// charge counts a request in the cell of a and b, unless that has had its quota.
 func (g *Gate) charge(pairs []uint8, a, b uint64) bool {
 	cell := keyed.Below(g.hash.Sum(a, b, uint64(g.period)), 2*len(pairs))
 	pair, shift := &pairs[cell/2], cell%2*4

@@ -25,9 +25,6 @@ func NewRecent(now time.Duration, bytes int, period time.Duration, hash keyed.Ha
 	return Recent{size: bytes / 8, hash: hash, interval: period / time.Duration(bytes/8), wiped: now}
 }
 
-// Clear forgets every item, and gives back the set's memory.
-func (r *Recent) Clear() { r.words = nil }
-
 // Add records an item, and reports whether it is new.
 func (r *Recent) Add(now time.Duration, a, b uint64) bool {
 	word, bit := r.locate(now, a, b)

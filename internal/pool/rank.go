@@ -79,7 +79,8 @@ func (p *Pool) weakest(e *entry, h prefix.Host) int {
 		surplus [Places + 1]level
 	)
 	for i := range hosts {
-		if hosts[i] = h; i < Places {
+		hosts[i] = h
+		if i < Places {
 			hosts[i] = p.host(e, i)
 		}
 		subnets[i] = order.Rank(hosts[i])

@@ -8,6 +8,13 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
+const (
+	// firstIndexSize holds a small private network. The index then grows by a quarter at a time.
+	firstIndexSize = 64
+	// golden is 2^64 over the golden ratio, whose multiples spread neighbouring keys evenly.
+	golden = 0x9e3779b97f4a7c15
+)
+
 // table maps a prefix to its cell. A Go map would do, but a draw needs entries
 // at stable, dense positions, and a simulation holds 50,000 of these tables.
 type table struct {
@@ -25,17 +32,20 @@ type table struct {
 
 func newTable(secret uint64) table {
 	t := table{secret: secret}
-	t.reindex(64)
+	t.reindex(firstIndexSize)
 	return t
 }
 
 // home returns where the search for a key starts, and its spare bits. The
 // secret keeps an attacker from choosing prefixes that collide.
 func (t *table) home(key prefix.Key) (i int, mark uint16) {
-	high, low := bits.Mul64(uint64(key)^t.secret, 0x9e3779b97f4a7c15)
+	high, low := bits.Mul64(uint64(key)^t.secret, golden)
 	hash := (high ^ low) * (t.secret | 1)
 	return keyed.Below(hash, len(t.index)), uint16(hash>>24) &^ t.cellMask
 }
+
+// room is the most keys that the index may hold.
+func (t *table) room() int { return len(t.index) * 3 / 4 }
 
 func (t *table) next(i int) int {
 	if i+1 == len(t.index) {
@@ -46,21 +56,17 @@ func (t *table) next(i int) int {
 
 func (t *table) cellAt(i int) Cell { return Cell(t.index[i]&t.cellMask - 1) }
 
-// candidate returns the first index position from i on that is a gap or has the mark.
-func (t *table) candidate(i int, mark uint16) int {
-	for t.index[i] != 0 && t.index[i]&^t.cellMask != mark {
+// seek returns the index position that holds key, or else the gap where it belongs.
+func (t *table) seek(key prefix.Key) int {
+	i, mark := t.home(key)
+	for t.index[i] != 0 {
+		marked := t.index[i]&^t.cellMask == mark
+		if marked && t.key(t.cellAt(i)) == key {
+			break
+		}
 		i = t.next(i)
 	}
 	return i
-}
-
-// seek returns the index position that holds key, or else the gap where it belongs.
-func (t *table) seek(key prefix.Key) int {
-	for i, mark := t.home(key); ; i = t.next(i) {
-		if i = t.candidate(i, mark); t.index[i] == 0 || t.key(t.cellAt(i)) == key {
-			return i
-		}
-	}
 }
 
 func (t *table) cellOf(key prefix.Key) (cell Cell, found bool) {
@@ -82,7 +88,7 @@ func (t *table) find(key prefix.Key, e *entry) (cell Cell, found bool) {
 // add stores the entry of a key that has none.
 func (t *table) add(e *entry) Cell {
 	t.len++
-	if t.len > len(t.index)*3/4 {
+	if t.len > t.room() {
 		t.reindex(len(t.index) * 5 / 4)
 	}
 	cell := Cell(t.cells)
@@ -109,7 +115,7 @@ func (t *table) link(cell Cell) {
 func (t *table) reindex(size int) {
 	t.index = slices.Grow([]uint16(nil), size)
 	t.index = t.index[:cap(t.index)]
-	t.cellMask = 1<<bits.Len(uint(len(t.index)*3/4)) - 1
+	t.cellMask = 1<<bits.Len(uint(t.room())) - 1
 	for cell := range Cell(t.cells) {
 		t.link(cell)
 	}
@@ -120,7 +126,9 @@ func (t *table) reindex(size int) {
 func (t *table) remove(cell Cell) {
 	gap, size := t.seek(t.key(cell)), len(t.index)
 	for i := t.next(gap); t.index[i] != 0; i = t.next(i) {
-		if home, _ := t.home(t.key(t.cellAt(i))); (i-home+size)%size >= (i-gap+size)%size {
+		home, _ := t.home(t.key(t.cellAt(i)))
+		crossesGap := (i-home+size)%size >= (i-gap+size)%size
+		if crossesGap {
 			t.index[gap], gap = t.index[i], i
 		}
 	}

@@ -25,14 +25,18 @@ type address struct {
 	fairSince, nextVote time.Duration
 }
 
-// families is the number of address families, and familyOf numbers them from zero.
-const families = 2
+// The positions of the address families in an array, and their number.
+const (
+	ipv4 = iota
+	ipv6
+	families
+)
 
 func familyOf(h prefix.Host) int {
 	if h.Is4() {
-		return 0
+		return ipv4
 	}
-	return 1
+	return ipv6
 }
 
 func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
@@ -54,6 +58,9 @@ func (a *address) candidate() prefix.Host {
 	}
 	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
 }
+
+// hasVoted reports whether a vote has been counted, with or without a winner.
+func (a *address) hasVoted() bool { return !a.voted.IsZero() || !a.scattered.IsZero() }
 
 // isVouched reports whether the kernel, the operator or the router says that h leads to the node.
 func (a *address) isVouched(h prefix.Host) bool {
@@ -84,27 +91,29 @@ func (p *Presence) Owns(h, local prefix.Host) bool {
 // Is reports whether a host in a list is the node itself. A guess does not
 // count, since another node behind the same router may have that port.
 func (p *Presence) Is(h prefix.Host) bool {
-	return h == p.bound[familyOf(h)] || h == p.advertised || h == p.visited.host || h == p.voted && p.scattered.IsZero()
+	elected := h == p.voted && p.scattered.IsZero()
+	return elected || h == p.bound[familyOf(h)] || h == p.advertised || h == p.visited.host
 }
 
 // Address returns the outside address that the node signs for, whether or not
 // it works, or zero while that is still to be learned.
 func (p *Presence) Address() prefix.Host {
 	if p.advertised.IsZero() && p.voted.IsZero() {
-		return cmp.Or(p.bound[0], p.bound[1])
+		return cmp.Or(p.bound[ipv4], p.bound[ipv6])
 	}
 	return p.candidate()
 }
 
 // Observed returns where peers see the node's packets come from, or zero.
 func (p *Presence) Observed() prefix.Host {
-	return cmp.Or(p.scattered, p.voted, p.bound[0], p.bound[1])
+	return cmp.Or(p.scattered, p.voted, p.bound[ipv4], p.bound[ipv6])
 }
 
 // Rewritten reports whether the vote shows that the node's packets do not leave by its candidate.
 func (p *Presence) Rewritten() bool {
 	candidate := p.candidate()
-	return !p.scattered.IsZero() || candidate.Is4() && !p.voted.IsZero() && p.voted != candidate
+	outvoted := candidate.Is4() && !p.voted.IsZero() && p.voted != candidate
+	return outvoted || !p.scattered.IsZero()
 }
 
 func (p *Presence) seenAtOwn(peer exchange.Contact) bool {

@@ -66,14 +66,19 @@ func newIntroducer(x *exchange.Exchange, knock func(prefix.Host)) introducer {
 func (p *Presence) grant(r *ration, caller prefix.Host) bool {
 	now := p.x.Now()
 	first := p.introducer.helped.Add(now, uint64(p.x.Rules.Of(caller)), r.id)
-	return first && r.reserved.Take(now) || r.anyone.Take(now)
+	if first && r.reserved.Has(now) {
+		r.reserved.Spend(now)
+		return true
+	}
+	return r.anyone.Take(now)
 }
 
 // Introduce helps a caller that wants a ping from a stranger. It asks slot holders
 // to send one, and knocks itself if the network is too small to have strangers.
 func (p *Presence) Introduce(caller prefix.Host) {
 	in := &p.introducer
-	if in.knock != nil && p.remembered < tinyNetwork && p.grant(&in.own, caller) {
+	knocks := in.knock != nil && p.remembered < tinyNetwork
+	if knocks && p.grant(&in.own, caller) {
 		in.knock(caller)
 	}
 	if !p.grant(&in.introductions, caller) {

@@ -154,10 +154,12 @@ func (p *Presence) PingFlags() wire.Flags {
 // ChallengeFlags returns the flag that tells a challenged peer that the node is new.
 func (p *Presence) ChallengeFlags() wire.Flags {
 	now := p.x.Now()
-	if p.Offered() && now-p.renewed < newsTime && p.news.Take(now) {
-		return wire.Announce
+	isNew := now-p.renewed < newsTime
+	if !p.Offered() || !isNew || !p.news.Has(now) {
+		return 0
 	}
-	return 0
+	p.news.Spend(now)
+	return wire.Announce
 }
 
 // PullFlags returns the flag that asks a peer to remember the node, if it should.

@@ -117,7 +117,9 @@ func (p *Presence) mayAsk(confirmed time.Duration) bool {
 // the network is too small to have any, and there is other reason to trust it.
 func (p *Presence) isExempt(h prefix.Host) bool {
 	door := &p.doors[familyOf(h)]
-	return p.remembered < smallNetwork && (p.isVouched(h) || door.entered != longAgo && !door.knocked)
+	// Where peers knock, an old visit is no reason: they would have come again.
+	provedOnce := door.entered != longAgo && !door.knocked
+	return p.remembered < smallNetwork && (p.isVouched(h) || provedOnce)
 }
 
 // isOpen reports whether to announce an address that packets leave by. Only one that is
@@ -136,7 +138,7 @@ func (p *Presence) leavesElsewhere() bool {
 
 // wantsStranger reports whether to ask a peer to have the node pinged where it sees it.
 func (p *Presence) wantsStranger(peer exchange.Contact) bool {
-	undecided := p.advertised.IsZero() && p.voted.IsZero() && p.scattered.IsZero()
+	undecided := p.advertised.IsZero() && !p.hasVoted()
 	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) {
 		return false
 	}
@@ -206,17 +208,17 @@ func (p *Presence) NoteChallenge(from, target prefix.Host) {
 // source returns the address by which the node's packets of a family leave, or zero.
 func (p *Presence) source(family prefix.Family) prefix.Host {
 	if family == prefix.IPv6 {
-		return p.bound[1]
+		return p.bound[ipv6]
 	}
 	if p.Rewritten() {
 		return prefix.Host{}
 	}
-	return cmp.Or(p.voted, p.bound[0])
+	return cmp.Or(p.voted, p.bound[ipv4])
 }
 
 // Quiet reports whether the node should leave its strangers unused for a moment.
 func (p *Presence) Quiet() bool {
-	return p.x.Now() < p.quietEnds && p.doors[0].entered == longAgo
+	return p.x.Now() < p.quietEnds && p.doors[ipv4].entered == longAgo
 }
 
 // noteFirstReply ends the quiet if there is no NAT, and otherwise counts it from now.

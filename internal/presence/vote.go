@@ -3,6 +3,7 @@ package presence
 import (
 	"time"
 
+	"github.com/tessellate/peersample/internal/majority"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
@@ -33,7 +34,7 @@ func (p *Presence) vote(fair bool) {
 		return
 	}
 	p.nextVote = now + votePeriod
-	if p.voted.IsZero() && p.scattered.IsZero() {
+	if !p.hasVoted() {
 		p.nextVote = now + firstVotePeriod
 	}
 
@@ -57,7 +58,8 @@ func (p *Presence) vote(fair bool) {
 
 // adopt renews the node, unless the first vote only repeats what it has been announcing.
 func (p *Presence) adopt(winner prefix.Host) {
-	if !p.voted.IsZero() || !p.isVouched(winner) && p.advertised.IsZero() {
+	announced := p.isVouched(winner) || !p.advertised.IsZero()
+	if !p.voted.IsZero() || !announced {
 		p.Renew()
 	}
 	p.voted = winner
@@ -80,20 +82,9 @@ func (p *Presence) collectBallots(ballots []prefix.Host) (_ []prefix.Host, holde
 	return ballots, holders
 }
 
-// elect finds the only address that can have a majority, by Boyer and Moore's
-// vote, and reports whether it has enough of the ballots.
+// elect finds the only address that can have a majority, and reports whether it has enough of the ballots.
 func elect(ballots []prefix.Host, holders int) (leader prefix.Host, agreed bool) {
-	margin := 0
-	for _, ballot := range ballots {
-		switch {
-		case margin == 0:
-			leader, margin = ballot, 1
-		case ballot == leader:
-			margin++
-		default:
-			margin--
-		}
-	}
+	leader = majority.Candidate(ballots, func(ballot prefix.Host) prefix.Host { return ballot })
 	votes := 0
 	for _, ballot := range ballots {
 		if ballot == leader {

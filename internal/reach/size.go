@@ -72,10 +72,13 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // judged by their first minute, a short visit would halt the network.
 func (s *Size) SetFloors(f Floors) {
 	if f != s.floors {
-		s.usual, s.means, s.present, s.began = count{}, [spans]count{}, count{}, s.served
+		s.usual = count{}
+		s.clearSpans()
 	}
 	s.floors = f
 }
+
+func (s *Size) clearSpans() { s.means, s.present, s.began = [spans]count{}, count{}, s.served }
 
 // SetFamilies says in which families the host has routes, and in which of them peers reply.
 func (s *Size) SetFamilies(routed, replying prefix.Family) {
@@ -91,7 +94,8 @@ func (s *Size) Reset() { s.Scale(0) }
 // Scale converts the usual size to another unit, as when prefixes are regrouped.
 func (s *Size) Scale(factor float64) {
 	s.usual = s.usual.times(factor)
-	s.means, s.present, s.served, s.began = [spans]count{}, count{}, 0, 0
+	s.served = 0
+	s.clearSpans()
 }
 
 // Usual returns the usual number of live prefixes in the families whose floor is in force.
@@ -134,11 +138,9 @@ func (s *Size) see(elapsed time.Duration, live count) {
 
 	lasting := s.means[0]
 	for _, mean := range s.means {
-		lasting = least(lasting, mean)
+		lasting = count{min(lasting.all, mean.all), min(lasting.ipv6, mean.ipv6)}
 	}
 	s.usual = count{max(s.usual.all, lasting.all), max(s.usual.ipv6, lasting.ipv6)}
 }
 
 func (c count) times(factor float64) count { return count{c.all * factor, c.ipv6 * factor} }
-
-func least(a, b count) count { return count{min(a.all, b.all), min(a.ipv6, b.ipv6)} }

@@ -71,7 +71,10 @@ func (v *View) led(key prefix.Key, host prefix.Host, loud bool) *slot {
 		return nil
 	}
 	order := s.contestOrder()
-	if loud && !order.Even || float64(order.Rank(host)) > v.entryShare()*math.MaxUint64 {
+	if loud && !order.Even {
+		return nil
+	}
+	if float64(order.Rank(host)) > v.entryShare()*math.MaxUint64 {
 		return nil
 	}
 	if !s.rival.IsZero() && order.Compare(host, s.rival) >= 0 {
@@ -93,6 +96,7 @@ func (v *View) awaitContest(i int) {
 	v.alarms[i] = s.ends - notice
 	contests := min(usualSamples/v.draws-1, maxContests)
 	for ; int(s.held) < contests; s.held++ {
+		// The tenure has 2*contests+1 equal parts, and a contest follows every other one.
 		at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+1)
 		if at > v.x.Now() {
 			v.alarms[i] = min(v.alarms[i], at)

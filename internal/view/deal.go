@@ -16,9 +16,17 @@ import (
 //
 // Who holds a slot plays no part in when it is dealt.
 
-// After quickDeals of one seating a client is asking for more than there is, or
-// is several clients. Its turns then scatter widely, so that no rhythm can form.
-const quickDeals = 5
+const (
+	// After quickDeals of one seating a client is asking for more than there is, or
+	// is several clients. Its turns then scatter widely, so that no rhythm can form.
+	quickDeals = 5
+	// The usual view holds viewRounds rounds of 20. A seating's next turn comes one
+	// of those short of a whole view, and up to one scatterParts of the view later.
+	viewRounds   = usualSlots / 20
+	scatterParts = 5
+	// rowSize is near the square root of the slots, which makes lineUp's two searches equally short.
+	rowSize = 16
+)
 
 // Client is what one caller has been dealt. The zero value is ready for use.
 type Client struct {
@@ -50,10 +58,12 @@ func (v *View) Distinct(now time.Duration, limit int) int {
 func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
 	c = cmp.Or(c, &v.shared)
 	var r round
+	slots := uint32(len(v.slots))
 	for i := range v.lineUp(now, c) {
-		if !r.add(v.slots, i) && r.size < count {
+		taken := r.add(v.slots, i)
+		if !taken && r.size < count {
 			// Otherwise its prefix would head the very next round.
-			c.turns[i].due = c.dealt + uint32(count) + v.x.Random.Uint32N(uint32(len(v.slots))/2)
+			c.turns[i].due = c.dealt + uint32(count) + v.x.Random.Uint32N(slots/2)
 		} else if r.size == max(count, need) {
 			break
 		}
@@ -63,10 +73,12 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 	}
 	peers, distinct = buf[:0], min(count, r.size)
 	for _, i := range r.picked[:distinct] {
-		if t, n := &c.turns[i], uint32(len(v.slots)); t.deals < quickDeals {
-			t.due, t.deals = c.dealt+n*20/21+v.scatter(), t.deals+1
+		t := &c.turns[i]
+		if t.deals < quickDeals {
+			t.deals++
+			t.due = c.dealt + slots*(viewRounds-1)/viewRounds + v.scatter()
 		} else {
-			t.due = c.dealt + n/2 + v.x.Random.Uint32N(n)
+			t.due = c.dealt + slots/2 + v.x.Random.Uint32N(slots)
 		}
 	}
 	c.dealt += uint32(distinct)
@@ -77,7 +89,7 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 }
 
 // scatter is about four rounds of 20, in the usual view.
-func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / 5) }
+func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / scatterParts) }
 
 // lineUp yields the held slots, by the client's turn at each. It keeps the first of each
 // row of slots, since a round takes few, and a sort or a heap spends its time on wrong branches.
@@ -87,21 +99,31 @@ func (v *View) lineUp(now time.Duration, c *Client) iter.Seq[uint16] {
 			c.turns = make([]turn, len(v.slots))
 		}
 		// A sooner turn has a larger number, which ends in its slot's. Zero is for none.
-		var rows [mostSlots / 16][16]uint64
+		var rows [mostSlots / rowSize][rowSize]uint64
 		var firsts [len(rows)]uint64
 		for i, until := range v.until {
-			if t := &c.turns[i]; now < until {
-				if t.seating != v.seatings[i] {
-					*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
-				}
-				rows[i/16][i%16] = ^(uint64(t.due-c.dealt+math.MaxInt32)<<16 | uint64(i))
-				firsts[i/16] = max(firsts[i/16], rows[i/16][i%16])
+			if now >= until {
+				continue
 			}
+			t := &c.turns[i]
+			if t.seating != v.seatings[i] {
+				*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
+			}
+			// The offset puts turns that are overdue before those to come.
+			wait := t.due - c.dealt + math.MaxInt32
+			number := ^(uint64(wait)<<16 | uint64(i))
+			rows[i/rowSize][i%rowSize] = number
+			firsts[i/rowSize] = max(firsts[i/rowSize], number)
 		}
-		for first := slices.Max(firsts[:]); first != 0 && yield(^uint16(first)); first = slices.Max(firsts[:]) {
+		for {
+			first := slices.Max(firsts[:])
 			i := ^uint16(first)
-			rows[i/16][i%16] = 0
-			firsts[i/16] = slices.Max(rows[i/16][:])
+			if first == 0 || !yield(i) {
+				return
+			}
+			row := &rows[i/rowSize]
+			row[i%rowSize] = 0
+			firsts[i/rowSize] = slices.Max(row[:])
 		}
 	}
 }

@@ -18,7 +18,8 @@ func (v *View) Survey(count int) {
 		kind = wire.Challenge
 	}
 	for range count {
-		a := v.drawPrefix(&ranking, v.gate.Meter.Survey(v.x.Now(), v.pool.Population()))
+		try := v.gate.Meter.Survey(v.x.Now(), v.pool.Population())
+		a := v.drawPrefix(&ranking, try)
 		for _, host := range a.hosts[:a.count] {
 			v.x.Ask(exchange.Request{Kind: kind, To: host, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
 				if r != nil && r.Flags&wire.NotServing == 0 && !a.answered {

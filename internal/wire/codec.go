@@ -17,6 +17,7 @@ var (
 	ErrOtherNetwork = errors.New("packet of another network")
 )
 
+// markSize bytes of the network's digest are in every header.
 const markSize = 6
 
 var zeros [MaxPacket]byte
@@ -72,13 +73,11 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 // Parse decodes b into p, setting only the fields of the packet's kind. It
 // allocates nothing, and does not look at padding.
 func (n *Network) Parse(b []byte, p *Packet) error {
-	switch {
-	case len(b) < headerSize || len(b) > MaxPacket:
+	if len(b) < headerSize || len(b) > MaxPacket {
 		return ErrMalformed
-	case b[0] != Version:
-		return ErrVersion
-	case [markSize]byte(b[2:]) != [markSize]byte(n.digest[:]):
-		return ErrOtherNetwork
+	}
+	if err := n.checkHeader(b); err != nil {
+		return err
 	}
 	p.Kind, p.Flags, p.Cookie = Kind(b[1]), Flags(b[8]), order.Uint64(b[9:])
 	if !wellSized(p.Kind, b) {
@@ -101,11 +100,22 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		p.Host, body = readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
 		body = body[copy(p.Signature[:], body):]
-		end := 3 + int(body[2])
-		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[3:end], body[end:]
+		end := serviceHeadSize + int(body[serviceHeadSize-1])
+		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[serviceHeadSize:end], body[end:]
 	case Peers:
 		p.Tips = body
 	default:
+	}
+	return nil
+}
+
+// checkHeader refuses a packet of another version or network. It must have a whole header.
+func (n *Network) checkHeader(b []byte) error {
+	if b[0] != Version {
+		return ErrVersion
+	}
+	if [markSize]byte(b[2:]) != [markSize]byte(n.digest[:]) {
+		return ErrOtherNetwork
 	}
 	return nil
 }

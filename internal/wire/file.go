@@ -19,14 +19,6 @@ const (
 	Piece Kind = 13
 )
 
-// The flags with which an Answer replies to the edition in a Challenge.
-const (
-	// HasFile (Answer, signed): the sender's network file names publishers too.
-	HasFile = Check
-	// SameFile (Answer, signed, with HasFile): it is of the edition that was named.
-	SameFile = Introduce
-)
-
 const (
 	serialSize  = 4
 	digestSize  = 16

@@ -3,6 +3,7 @@ package wire
 import (
 	"math/bits"
 
+	"github.com/tessellate/peersample/internal/majority"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
@@ -31,16 +32,19 @@ func MostHosts(room int) int { return min(room/tailSize, MaxPacked) }
 // AppendList encodes the longest run of hosts, from the first, that fits in a part of
 // TipRoom, and returns its length too. It packs them if it may, and if more then fit.
 func AppendList(b []byte, hosts []prefix.Host, room int, pack bool) (Tips, int) {
-	port, fit := commonPort(hosts), plainFit(hosts, room)
+	port := majority.Candidate(hosts, func(h prefix.Host) uint16 { return h.Port })
+	fit := plainFit(hosts, room)
 	packed, plain := make([]prefix.Host, 0, MaxPacked), make([]prefix.Host, 0, MaxTips)
 	for _, h := range hosts {
 		if h.Port == port && h.Is4() && packedSize(len(packed)+1) <= room {
 			packed = append(packed, h)
-		} else if room -= TipSize(h); packedSize(len(packed)) <= room {
-			plain = append(plain, h)
-		} else {
+			continue
+		}
+		room -= TipSize(h)
+		if packedSize(len(packed)) > room {
 			break
 		}
+		plain = append(plain, h)
 	}
 	if !pack || fit >= len(packed)+len(plain) {
 		return AppendTips(b, hosts[:fit]), fit
@@ -69,22 +73,6 @@ func appendPackedPart(b []byte, hosts []prefix.Host, port uint16) []byte {
 		steps[(i+first)/8] |= 1 << ((i + first) % 8)
 	}
 	return b
-}
-
-// commonPort returns the port of most of the hosts, if there is one, by Boyer and Moore's vote.
-func commonPort(hosts []prefix.Host) (port uint16) {
-	lead := 0
-	for _, h := range hosts {
-		switch {
-		case lead == 0:
-			port, lead = h.Port, 1
-		case h.Port == port:
-			lead++
-		default:
-			lead--
-		}
-	}
-	return port
 }
 
 // Packed reports whether the list has a packed part.

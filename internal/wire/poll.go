@@ -20,7 +20,7 @@ const (
 )
 
 // Declined (Reply, signed): the sender's application has no reply to this query.
-const Declined Flags = 1
+const Declined Flags = 0x01
 
 const (
 	// MaxPollData is the longest query, and the longest reply. It is the largest
@@ -70,13 +70,11 @@ func (n *Network) AppendPoll(b []byte, p *PollPacket) []byte {
 
 // ParsePoll decodes b into p. It allocates nothing.
 func (n *Network) ParsePoll(b []byte, p *PollPacket) error {
-	switch {
-	case len(b) < retrySize:
+	if len(b) < retrySize {
 		return ErrMalformed
-	case b[0] != Version:
-		return ErrVersion
-	case [markSize]byte(b[2:]) != [markSize]byte(n.digest[:]):
-		return ErrOtherNetwork
+	}
+	if err := n.checkHeader(b); err != nil {
+		return err
 	}
 	*p = PollPacket{Kind: Kind(b[1]), Flags: Flags(b[8]), Cookie: order.Uint64(b[9:]), Nonce: Nonce(b[headerSize:])}
 	switch {

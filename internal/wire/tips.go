@@ -17,7 +17,8 @@ func TipSize(h prefix.Host) int {
 // plainFit returns how many of the hosts, from the first, fit in a plain list.
 func plainFit(hosts []prefix.Host, room int) int {
 	for i, h := range hosts {
-		if room -= TipSize(h); room < 0 {
+		room -= TipSize(h)
+		if room < 0 {
 			return i
 		}
 	}

@@ -16,7 +16,7 @@ func Leaves(serviceKey []byte) int { return 1 << ((MaxServiceKey - len(serviceKe
 // their nonces, whose root can't be computed before every one of them is known.
 // The root of a single nonce is the nonce. The zero Tree is empty.
 type Tree struct {
-	// nodes holds the leaves, and after Seal each level above them in turn.
+	// nodes holds the leaves, and after Seal the levels above them, the lowest first.
 	nodes  [2*maxLeaves + 2]Nonce
 	leaves int
 }
@@ -32,7 +32,8 @@ func (t *Tree) Seal() {
 	for start, width := 0, t.leaves; width > 1; start, width = start+width, (width+1)/2 {
 		level, above := t.nodes[start:start+width], t.nodes[start+width:]
 		for i := 0; i < width; i += 2 {
-			if above[i/2] = level[i]; i+1 < width {
+			above[i/2] = level[i]
+			if i+1 < width {
 				above[i/2] = join(level[i], level[i+1])
 			}
 		}

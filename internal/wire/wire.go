@@ -49,8 +49,10 @@ const (
 	nonceSize  = 16
 	hostSize   = 18
 	host4Size  = 6
-	answerSize = PingSize + len(sign.Key{}) + len(sign.Signature{}) + 3
-	peersSize  = headerSize + nonceSize + 1
+	// serviceHeadSize holds the service port, and the length of the service key.
+	serviceHeadSize = 3
+	answerSize      = PingSize + len(sign.Key{}) + len(sign.Signature{}) + serviceHeadSize
+	peersSize       = headerSize + nonceSize + 1
 )
 
 // Kind is a packet's type.
@@ -75,30 +77,38 @@ func (k Kind) IsGossip() bool { return k == Pull || k == Peers || k == Push }
 // Flags qualify a packet. Unknown flags are ignored.
 type Flags uint8
 
-// The flags, and the kinds that carry them.
+// Each kind gives the bits meanings of its own. Those that several kinds share come first.
 const (
-	// Seat (Challenge): the sender means to return the receiver to its clients.
-	Seat Flags = 1 << iota
 	// NotServing (Answer, signed; Cookie; Peers): do not return the sender.
-	NotServing
-	// CatchingUp (Peers): the sender does not serve yet, or is still learning the network.
-	CatchingUp
+	NotServing Flags = 0x02
 	// Announce (Pull, Push; Cookie, to a Ping that was introduced): remember and
 	// relay the sender's address. In a Challenge it says that the sender is new.
-	Announce
-	// Beg (Push): enter the sender in the contest for its prefix's slot. Announce does that too.
-	Beg
-	// Check (Push): have a stranger ping the sender.
-	Check
-	// Introduce (Push): ping the subject.
-	Introduce
-	// Crawl (Pull): the sender is catching up, and wants no relayed callers.
-	Crawl
+	Announce Flags = 0x08
+
+	// Seat (Challenge): the sender means to return the receiver to its clients.
+	Seat Flags = 0x01
 
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
-	Wanted = Beg
+	Wanted Flags = 0x10
+	// HasFile (Answer, signed): the sender's network file names publishers too.
+	HasFile Flags = 0x20
+	// SameFile (Answer, signed, with HasFile): it is of the edition that the Challenge named.
+	SameFile Flags = 0x40
+
 	// Long (Pull): the sender can read a packed list.
-	Long = Seat
+	Long Flags = 0x01
+	// Crawl (Pull): the sender is catching up, and wants no relayed callers.
+	Crawl Flags = 0x80
+
+	// CatchingUp (Peers): the sender does not serve yet, or is still learning the network.
+	CatchingUp Flags = 0x04
+
+	// Beg (Push): taken as Announce. Only earlier releases send it.
+	Beg Flags = 0x10
+	// Check (Push): have a stranger ping the sender.
+	Check Flags = 0x20
+	// Introduce (Push): ping the subject.
+	Introduce Flags = 0x40
 )
 
 // Network tells the packets of one network from those of another.

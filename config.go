@@ -218,7 +218,8 @@ func (c *Config) floors() (core.Floors, error) {
 
 func parseSeeds(texts []string) (seeds []names.Target, err error) {
 	for _, text := range texts {
-		switch seed, fault := names.Parse(text); {
+		seed, fault := names.Parse(text)
+		switch {
 		case fault != nil:
 			err = errors.Join(err, fmt.Errorf("seed %q: %w", text, fault))
 		case seed.Text == "" || slices.ContainsFunc(seeds, seed.Same):

@@ -106,8 +106,8 @@ func (c Config) withFile() (Config, *netfile.File, error) {
 	}
 	c.Network = cmp.Or(c.Network, f.Network)
 	f.Network = cmp.Or(f.Network, c.Network)
-	if f.Network != c.Network {
-		return c, nil, fmt.Errorf("network file: it is for the network %q, and this is %q", f.Network, c.Network)
+	if err := f.CheckNetwork(c.Network); err != nil {
+		return c, nil, fmt.Errorf("network file: %w", err)
 	}
 	c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
 	c.MinPrefixesIPv4 = cmp.Or(c.MinPrefixesIPv4, f.MinPrefixesIPv4)

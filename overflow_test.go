@@ -30,7 +30,7 @@ func (p *swampedPort) Separate(shapes ...udp.Shape) error {
 	return nil
 }
 
-func (p *swampedPort) Poll() float64 {
+func (p *swampedPort) Inspect() float64 {
 	if !p.flooded.Load() {
 		return 0
 	}

@@ -42,7 +42,8 @@ var (
 // ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Node, error) {
 	parsed, err := config.parse()
-	if err = cmp.Or(ctx.Err(), err); err != nil {
+	err = cmp.Or(ctx.Err(), err)
+	if err != nil {
 		if config.Transport != nil {
 			err = errors.Join(err, config.Transport.Close())
 		}

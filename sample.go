@@ -133,8 +133,8 @@ func (c *Client) deal(buffer []Peer, request Request, ahead time.Duration) (Roun
 	return c.node.deal(&c.dealt, buffer, request, ahead)
 }
 
-// pollTime is how long after a round is due its connections are still needed.
-const pollTime = time.Second
+// votingTime is how long after a round is due its connections are still needed.
+const votingTime = time.Second
 
 func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead time.Duration) (Round, error) {
 	if err := request.Validate(); err != nil {
@@ -171,7 +171,7 @@ func (n *Node) describe(p *core.Peer, wall time.Time, now core.Instant, ahead ti
 		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.Prefix.AS()},
 		Age:         now - p.Challenged,
 		ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
-		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + pollTime),
+		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + votingTime),
 		ServicePort: p.ServicePort,
 		ServiceKey:  ServiceKey{p.ServiceKey},
 	}

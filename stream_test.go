@@ -30,7 +30,7 @@ func TestStreamComesAheadAndIsValidWhenDue(t *testing.T) {
 				t.Fatalf("event %d came %v ahead as %+v, error %v", i, time.Until(due), event, err)
 			}
 			for _, p := range event.Peers {
-				if !p.ExpiresAt.After(due) || p.KeepUntil.Before(due.Add(pollTime)) || p.KeepUntil.After(due.Add(time.Minute)) {
+				if !p.ExpiresAt.After(due) || p.KeepUntil.Before(due.Add(votingTime)) || p.KeepUntil.After(due.Add(time.Minute)) {
 					t.Fatalf("in a round due at %v: %+v", due, p)
 				}
 			}
@@ -50,7 +50,7 @@ func TestBunchedRoundsComeTogetherAndAreDueInTurn(t *testing.T) {
 				t.Fatalf("event %d came after %v as %+v, error %v", i, time.Since(began), event, err)
 			}
 			for _, p := range event.Peers {
-				if !p.ExpiresAt.After(due) || p.KeepUntil.Before(due.Add(pollTime)) {
+				if !p.ExpiresAt.After(due) || p.KeepUntil.Before(due.Add(votingTime)) {
 					t.Fatalf("in a round due at %v: %+v", due, p)
 				}
 			}

@@ -11,10 +11,10 @@ import (
 // its Data. A zero Local on a packet to write leaves the choice to the transport.
 type Packet = udp.Packet
 
-// Transport carries a node's packets in place of a UDP socket. The node polls
+// Transport carries a node's packets in place of a UDP socket. The node reads
 // it every 250 to 750 ms, from one goroutine, so no method may block.
 //
-// The node polls sooner under load, assuming room for 192 waiting packets. A
+// The node reads sooner under load, assuming room for 192 waiting packets. A
 // transport with more can say so with a method Capacity() int, and save wake-ups.
 type Transport interface {
 	// ReadBatch fills packets with those that have arrived and returns how many.

@@ -30,14 +30,10 @@ func calling(cmd *cobra.Command, run func(ctx context.Context, c *client.Client,
 		cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := client.New(cmp.Or(*address, defaultAPI()))
-		if err != nil {
-			return err
-		}
-		defer c.Close()
-		ctx, cancel := context.WithTimeout(cmd.Context(), callTimeout)
-		defer cancel()
-		switch err = run(ctx, c, args); {
+		err := callDaemon(cmd.Context(), cmp.Or(*address, defaultAPI()), func(ctx context.Context, c *client.Client) error {
+			return run(ctx, c, args)
+		})
+		switch {
 		case errors.Is(err, fs.ErrPermission):
 			return fmt.Errorf("%w; only the daemon's user and group may use its socket", err)
 		case errors.Is(err, fs.ErrNotExist):
@@ -48,6 +44,24 @@ func calling(cmd *cobra.Command, run func(ctx context.Context, c *client.Client,
 	return cmd
 }
 
+// callDaemon gives use a client of the daemon at an address, for callTimeout.
+func callDaemon(ctx context.Context, address string, use func(context.Context, *client.Client) error) error {
+	c, err := client.New(address)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return use(ctx, c)
+}
+
+// addCountFlag adds --count, whose default is the round that a node is tuned for.
+func addCountFlag(cmd *cobra.Command, count *int) {
+	const usualRound = 20
+	cmd.Flags().IntVarP(count, "count", "n", usualRound, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
+}
+
 func newSample() *cobra.Command {
 	var request peersample.Request
 	cmd := &cobra.Command{
@@ -55,7 +69,7 @@ func newSample() *cobra.Command {
 		Short: "Print a round of verified peers",
 		Long:  "Print a round of verified peers, one a line: address, prefix, age, service address, ID.\nExits with 1 and the reason if the node refuses.",
 	}
-	cmd.Flags().IntVarP(&request.Count, "count", "n", 20, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
+	addCountFlag(cmd, &request.Count)
 	cmd.Flags().IntVar(&request.MinDistinct, "min-distinct", 0, "refuse a round with fewer than `N` different prefixes")
 	cmd.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "accept samples from a node that is cut off")
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
@@ -107,7 +121,8 @@ func newSetMinPrefixes() *cobra.Command {
 	cmd.Flags().IntVar(&floors.IPv4, "ipv4", 0, "the floor `N` while only IPv4 works (default: none)")
 	cmd.Flags().IntVar(&floors.IPv6, "ipv6", 0, "the floor `N` while only IPv6 works (default: none)")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
-		if floors.All, err = strconv.Atoi(args[0]); err != nil {
+		floors.All, err = strconv.Atoi(args[0])
+		if err != nil {
 			return fmt.Errorf("set-min-prefixes %q: want a whole number", args[0])
 		}
 		return c.SetMinPrefixes(ctx, floors)

@@ -77,7 +77,8 @@ func keysIn(text []byte) (map[string]bool, error) {
 	}
 	seen := map[string]bool{}
 	for key := range values {
-		if key = strings.ToLower(key); seen[key] {
+		key = strings.ToLower(key)
+		if seen[key] {
 			return nil, fmt.Errorf("the key %q is given twice", key)
 		}
 		seen[key] = true

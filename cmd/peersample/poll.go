@@ -23,7 +23,7 @@ func newPoll() *cobra.Command {
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
-	cmd.Flags().IntVarP(&request.Count, "count", "n", 20, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
+	addCountFlag(cmd, &request.Count)
 	cmd.Flags().DurationVar(&request.Timeout, "timeout", peersample.DefaultPollTimeout, fmt.Sprintf("wait for replies for this `DURATION`, up to %v", peersample.MaxPollTimeout))
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -46,7 +46,8 @@ func writeSecret(path, text string) error {
 		return err
 	}
 	_, err = file.WriteString(text)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
@@ -106,14 +107,9 @@ func signFile(path, keyFile string) ([]byte, error) {
 
 // rehearse has a daemon look for mistakes in a file.
 func rehearse(ctx context.Context, address string, signed []byte, force bool) error {
-	c, err := client.New(address)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	return suggestForce(c.Publish(ctx, signed, peersample.PublishOptions{Force: force, DryRun: true}))
+	return callDaemon(ctx, address, func(ctx context.Context, c *client.Client) error {
+		return suggestForce(c.Publish(ctx, signed, peersample.PublishOptions{Force: force, DryRun: true}))
+	})
 }
 
 func suggestForce(err error) error {

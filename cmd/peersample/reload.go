@@ -63,7 +63,8 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 	if err := r.node.SetASMap(s.ASMap); err != nil {
 		return nil, err
 	}
-	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}); err != nil {
+	floors := peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}
+	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, floors); err != nil {
 		return nil, err
 	}
 	if err := r.node.SetSeeds(next.daemon.Node.Seeds); err != nil {

@@ -130,11 +130,12 @@ func (s settings) check(shipped layer) (configuration, error) {
 		faults = append(faults, fmt.Errorf("service-port %d: must be from 1 to 65535, or 0 for none", s.ServicePort))
 	}
 	var level slog.Level
-	if level.UnmarshalText([]byte(s.LogLevel)) != nil {
+	if err := level.UnmarshalText([]byte(s.LogLevel)); err != nil {
 		faults = append(faults, fmt.Errorf("log-level %q: want debug, info, warn or error", s.LogLevel))
 	}
 	if s.State == "" {
-		if s.State, err = defaultState(); err != nil {
+		s.State, err = defaultState()
+		if err != nil {
 			faults = append(faults, fmt.Errorf("state: give a directory, since %w", err))
 		}
 	}
@@ -166,7 +167,9 @@ func (s settings) check(shipped layer) (configuration, error) {
 		MinPrefixesIPv6:  s.MinPrefixesIPv6,
 		PortMapping:      s.PortMapping,
 	}
-	return configuration{s, daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}, level}, errors.Join(append(faults, config.Validate())...)
+	faults = append(faults, config.Validate())
+	options := daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}
+	return configuration{s, options, level}, errors.Join(faults...)
 }
 
 // fillDefaults replaces each zero that stands for a default, so that "check" prints

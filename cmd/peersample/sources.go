@@ -106,7 +106,11 @@ func (s *settings) readEnvironment(parser *pflag.FlagSet) error {
 	}
 	for _, k := range allSettings {
 		name := variable(k.key)
-		if value := strings.TrimSpace(os.Getenv(name)); value != "" && parser.Set(k.flag(), value) != nil {
+		value := strings.TrimSpace(os.Getenv(name))
+		if value == "" {
+			continue
+		}
+		if err := parser.Set(k.flag(), value); err != nil {
 			return fmt.Errorf("%s=%q: must be %s", name, value, kinds[k.kind])
 		}
 	}

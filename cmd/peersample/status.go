@@ -146,7 +146,8 @@ func describeSeed(seed *pb.Seed) string {
 }
 
 func describeReachability(s *pb.StatusResponse) string {
-	switch reachability := peersample.Reachability(s.GetReachability()); {
+	reachability := peersample.Reachability(s.GetReachability())
+	switch {
 	case reachability == peersample.Reachable:
 		return "others can reach it"
 	case s.GetPortRewritten():

@@ -15,7 +15,9 @@ func feedWatchdog(ctx context.Context, sinceStep func() time.Duration, log *slog
 	if err != nil {
 		log.Warn("cannot read systemd's watchdog settings", "error", err)
 	}
-	interval := timeout / 4
+	// With feedsPerTimeout, a busy host can miss two and not be restarted.
+	const feedsPerTimeout = 4
+	interval := timeout / feedsPerTimeout
 	ticks := time.Tick(interval) // never, without a watchdog
 	for {
 		select {

@@ -98,11 +98,13 @@ func (p program) run(c cursor, hi, lo uint64, most int) (cursor, uint32) {
 		case opReturn:
 			return c, operand
 		case opJump:
-			if n = 1; bits(n) == 1 {
+			n = 1
+			if bits(n) == 1 {
 				next += int(operand)
 			}
 		case opMatch:
-			if n = patternLen(operand); bits(n) != operand&^(1<<n) {
+			n = patternLen(operand)
+			if bits(n) != operand&^(1<<n) {
 				return c, c.fallback
 			}
 		case opDefault:

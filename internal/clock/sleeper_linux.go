@@ -21,22 +21,22 @@ func NewSleeper() (Sleeper, error) {
 	}
 	s := &fdSleeper{file: os.NewFile(uintptr(fd), "timer")}
 	s.conn, _ = s.file.SyscallConn() // fails only for a nil file
-	s.poll = s.armOnce
+	s.arm = s.armOnce
 	return s, nil
 }
 
 type fdSleeper struct {
 	file *os.File
 	conn syscall.RawConn
-	// poll is armOnce, bound once so that a sleep allocates nothing.
-	poll  func(fd uintptr) bool
+	// arm is armOnce, bound once so that a sleep allocates nothing.
+	arm   func(fd uintptr) bool
 	spec  unix.ItimerSpec
 	armed bool
 }
 
 func (s *fdSleeper) Sleep(d time.Duration) bool {
 	s.spec.Value, s.armed = unix.NsecToTimespec(int64(d)), false
-	err := s.conn.Read(s.poll)
+	err := s.conn.Read(s.arm)
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
 		return err == nil
 	}

@@ -34,9 +34,6 @@ func (c *Core) SetMapped(now Instant, host prefix.Host) {
 	c.self.SetMapped(host)
 }
 
-// SetServicePort replaces the service port.
-func (c *Core) SetServicePort(port uint16) { c.x.ServicePort = port }
-
 // SetFamilies changes the address families that the node can send to, as when
 // an interface comes up after the start. Zero means both.
 func (c *Core) SetFamilies(families prefix.Family) {

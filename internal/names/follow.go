@@ -82,7 +82,8 @@ func (q *question) ask(ctx context.Context) ([]netip.Addr, error) {
 	case <-ctx.Done():
 		return nil, errTimeout
 	case r := <-q.answer:
-		switch q.answer = nil; {
+		q.answer = nil
+		switch {
 		case errors.Is(r.err, context.DeadlineExceeded):
 			return nil, errTimeout
 		case r.err != nil:
@@ -94,7 +95,7 @@ func (q *question) ask(ctx context.Context) ([]netip.Addr, error) {
 	}
 }
 
-// alternate orders addresses by turns of family, IPv4 first, since a node may have only one.
+// alternate interleaves the address families, IPv4 first, since a node may have only one.
 func alternate(addrs []netip.Addr, port uint16) (hosts []prefix.Host) {
 	families := map[prefix.Family][]prefix.Host{}
 	for _, a := range addrs {

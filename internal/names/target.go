@@ -24,7 +24,8 @@ type Target struct {
 
 // Parse reads HOST:PORT. Blank text gives the zero Target.
 func Parse(text string) (Target, error) {
-	if text = strings.TrimSpace(text); text == "" {
+	text = strings.TrimSpace(text)
+	if text == "" {
 		return Target{}, nil
 	}
 	name, portText, err := net.SplitHostPort(text)

@@ -86,7 +86,9 @@ func (f *File) leadsTo(next *File) bool {
 
 // push adds a file. A signed one takes the place of the last, unless that changed the publishers.
 func (c *Chain) push(f *File) {
-	if n := len(c.files); f.Signed != nil && n > 1 && c.files[n-1].signers.equal(c.files[n-2].signers) {
+	n := len(c.files)
+	lastKeptPublishers := n > 1 && c.files[n-1].signers.equal(c.files[n-2].signers)
+	if f.Signed != nil && lastKeptPublishers {
 		c.files = c.files[:n-1]
 	}
 	c.files = append(c.files, f)
@@ -139,7 +141,7 @@ func (c *Chain) judge(text []byte, now time.Duration) (f *File, follows int, err
 	case disapproval != nil && f.Serial > newest.Serial:
 		return nil, 0, disapproval
 	case f.Network != newest.Network:
-		return nil, 0, fmt.Errorf("it is for the network %q, and this is %q", f.Network, newest.Network)
+		return nil, 0, f.CheckNetwork(newest.Network)
 	case !f.Edition.After(newest.Edition):
 		return nil, 0, fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
 	case follows >= MaxChain:

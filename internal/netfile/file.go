@@ -166,6 +166,14 @@ func (f *File) checkComplete() error {
 	return nil
 }
 
+// CheckNetwork refuses the file of another network.
+func (f *File) CheckNetwork(network string) error {
+	if f.Network != network {
+		return fmt.Errorf("it is for the network %q, and this is %q", f.Network, network)
+	}
+	return nil
+}
+
 // Floors returns the file's floors.
 func (f *File) Floors() reach.Floors {
 	return reach.Floors{All: f.MinPrefixes, IPv4: f.MinPrefixesIPv4, IPv6: f.MinPrefixesIPv6}

@@ -26,7 +26,7 @@ func (f *File) CheckFollows(inForce *File) error {
 	highest := before + (MaxSerial-before)/2
 	switch {
 	case f.Network != inForce.Network:
-		return fmt.Errorf("it is for the network %q, and this is %q", f.Network, inForce.Network)
+		return f.CheckNetwork(inForce.Network)
 	case serial <= before && !f.copies(inForce):
 		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", serial, before)
 	case serial > highest:

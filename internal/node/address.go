@@ -46,15 +46,17 @@ func (n *Node) followOwnName() {
 // chooseOwn picks one of a name's addresses, and stays with it while it fits. Best is
 // the one that peers see in its family, and then any in a family that works.
 func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families prefix.Family) prefix.Host {
+	// Each merit outweighs all that come after it.
+	const works, isSeen, isCurrent = 4, 2, 1
 	rank := func(h prefix.Host) (r int) {
 		if h.Family()&families != 0 {
-			r += 4
+			r += works
 		}
 		if h.Addr() == observed.Addr() && (current.IsZero() || h.Family() == current.Family()) {
-			r += 2
+			r += isSeen
 		}
 		if h == current {
-			r++
+			r += isCurrent
 		}
 		return r
 	}

@@ -16,6 +16,7 @@ func (s *Status) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < u
 // whyUnsampled says what keeps others from sampling the node, if anything does.
 func (s *Status) whyUnsampled() string {
 	port, mapping := s.Listen.Port(), s.address.mapping
+	proposed := !s.address.advertised.IsZero() || mapping.Outside.IsValid()
 	switch {
 	case !s.Offered:
 		return "Nobody samples this node because it is set to not serving, its lease has run out, or its application has stopped answering polls: start the application, or set the node to serving once it is ready."
@@ -27,7 +28,7 @@ func (s *Status) whyUnsampled() string {
 		return fmt.Sprintf("Port mapping has failed (%s): mend that, or forward UDP port %d and any service port by hand and turn off port-mapping.", mapping.Problem, port)
 	case s.Reachability == presence.Unreachable:
 		return s.whyUnreachable()
-	case s.Reachability == presence.Unknown && s.PortRewritten && s.address.advertised.IsZero() && !mapping.Outside.IsValid():
+	case s.Reachability == presence.Unknown && s.PortRewritten && !proposed:
 		// Few people forward a port before they are told to, so this does not wait for the trial.
 		return s.whyUnreachable()
 	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:

@@ -13,6 +13,9 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
+// A fault is blamed only after it has shown tellingCount times, since once or twice is chance.
+const tellingCount = 3
+
 // Advice says what to do next: a sentence on the node's own likeliest fault, and one
 // on each warning about its network, so that neither hides the other.
 func (s *Status) Advice() string {
@@ -22,8 +25,8 @@ func (s *Status) Advice() string {
 	case s.Refusal != nil:
 		return strings.Join(append([]string{s.whyRefused()}, s.threats()...), " ")
 	}
-	advice := slices.DeleteFunc(append([]string{cmp.Or(s.whyUnsampled(), s.hostFault()), s.floorFault()}, s.threats()...),
-		func(sentence string) bool { return sentence == "" })
+	advice := append([]string{cmp.Or(s.whyUnsampled(), s.hostFault()), s.floorFault()}, s.threats()...)
+	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
 	switch {
 	case len(advice) > 0:
 		return strings.Join(advice, " ")
@@ -59,18 +62,19 @@ func (s *Status) lacksPrivate() bool {
 	if s.rules.Private || s.Verified > 0 {
 		return false
 	}
-	return s.hasSeed(func(r SeedResult) bool { return r.Host.Scope() == prefix.Private }) ||
-		len(s.SeedResults) == 0 && s.Remembered == 0 && s.recent.privateCallers > 0
+	privateSeed := s.hasSeed(func(r SeedResult) bool { return r.Host.Scope() == prefix.Private })
+	founder := len(s.SeedResults) == 0 && s.Remembered == 0
+	return privateSeed || founder && s.recent.privateCallers > 0
 }
 
 // behindProxy reports whether a node of a public network is called from private addresses.
 func (s *Status) behindProxy() bool {
-	return !s.rules.Private && s.Verified > 0 && s.recent.privateCallers >= 3
+	return !s.rules.Private && s.Verified > 0 && s.recent.privateCallers >= tellingCount
 }
 
 // Pings are small, and pulls and their replies as large as a packet may be.
 func (s *Status) losesLargePackets() bool {
-	return s.recent.pingsAnswered > 0 && s.recent.pullsAnswered == 0 && s.recent.pullsLost >= 3
+	return s.recent.pingsAnswered > 0 && s.recent.pullsAnswered == 0 && s.recent.pullsLost >= tellingCount
 }
 
 var largePacketAdvice = fmt.Sprintf("Small packets get through and large ones do not: the path must carry UDP payloads of size %d, so raise the MTU of this host's link or tunnel to 1280, or let fragments pass.", wire.MaxPacket)

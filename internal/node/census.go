@@ -1,17 +1,13 @@
 package node
 
-import (
-	"encoding/hex"
-
-	"github.com/tessellate/peersample/internal/census"
-)
+import "github.com/tessellate/peersample/internal/census"
 
 // Census holds mu only to copy what has been recorded.
 func (n *Node) Census() census.Report {
 	now := n.enter()
 	status := n.core.Status(now)
 	snapshot := n.census.Snapshot(now, &census.Subject{
-		Status: status, Network: n.config.Network, ID: hex.EncodeToString(n.id[:]), Time: n.config.WallClock(),
+		Status: status, Network: n.config.Network, ID: n.hexID(), Time: n.config.WallClock(),
 		Edition: n.file.File.Edition, OneFamily: n.floors.Of(status.Families) > 0,
 	})
 	n.mu.Unlock()

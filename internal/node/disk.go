@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/rand"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,10 @@ import (
 	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/store"
 )
+
+// When the usual size has grown to savedGrowth times the saved one, it is saved at once.
+// A crash must not take much from what the node requires.
+const savedGrowth = 1.1
 
 // disk decides what a node keeps between runs, and when it is written.
 type disk struct {
@@ -35,14 +38,14 @@ type disk struct {
 func openDisk(dir string, log *slog.Logger) (*disk, error) {
 	d := &disk{log: log, due: newSignal()}
 	if dir == "" {
-		_, _ = rand.Read(d.key[:]) // documented never to fail
+		d.key = newEntropy()
 		return d, nil
 	}
-	var err error
-	if d.store, err = store.Open(dir, log); err != nil {
+	opened, err := store.Open(dir, log)
+	if err != nil {
 		return nil, err
 	}
-	d.key = d.store.Key()
+	d.store, d.key = opened, opened.Key()
 	return d, nil
 }
 
@@ -62,8 +65,8 @@ func (d *disk) recall(network string, wall time.Time) (core.Snapshot, time.Durat
 
 // schedule is called by the loop at each step.
 func (d *disk) schedule(now core.Instant, serving bool, usual float64) {
-	// A crash must not take much from what the node requires.
-	if d.timetable.Due(now, serving) || usual > 1.1*d.savedUsual {
+	due := d.timetable.Due(now, serving)
+	if due || usual > savedGrowth*d.savedUsual {
 		d.savedUsual = usual
 		d.due.raise()
 	}
@@ -108,14 +111,16 @@ func (n *Node) save() {
 	d.saving.Lock()
 	defer d.saving.Unlock()
 	err := n.saveWithFiles()
-	if err == nil {
-		if d.lastError.Swap(nil) != nil {
-			d.log.Info("the memory can be saved again")
-		}
-		return
+	var text *string
+	if err != nil {
+		d.failures.Add(1)
+		text = new(err.Error())
 	}
-	d.failures.Add(1)
-	if text := err.Error(); d.lastError.Swap(&text) == nil {
+	failedBefore := d.lastError.Swap(text) != nil
+	switch {
+	case err != nil && !failedBefore:
 		d.log.Warn("cannot save the memory; carrying on without", "error", err)
+	case err == nil && failedBefore:
+		d.log.Info("the memory can be saved again")
 	}
 }

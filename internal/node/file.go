@@ -140,9 +140,15 @@ func (n *Node) SetFile(local *netfile.File, floors core.Floors) {
 
 // watchFile is called by the loop at each step. The caller holds mu.
 func (n *Node) watchFile() {
-	if newest, _ := n.core.File(); newest != nil && newest != n.file.File || n.capIsDue() {
+	if n.fileIsBehind() || n.capIsDue() {
 		n.file.arrived.raise()
 	}
+}
+
+// fileIsBehind reports whether the chain has a newer file than the one in force. The caller holds mu.
+func (n *Node) fileIsBehind() bool {
+	newest, _ := n.core.File()
+	return newest != nil && newest != n.file.File
 }
 
 // capIsDue lets a node that refuses change its cap at once. The caller holds mu.
@@ -171,16 +177,15 @@ func (n *Node) followFile() {
 // applyNewest catches up with the chain. The caller holds settings.
 func (n *Node) applyNewest() {
 	now := n.enter()
-	next := n.file.FileStatus
-	next.File, next.Giver = n.core.File()
-	behind := next.File != nil && next.File != n.file.File
-	if behind {
-		n.file.capDue = now + rand.N(capSpread)
-	}
-	n.mu.Unlock()
-	if !behind {
+	if !n.fileIsBehind() {
+		n.mu.Unlock()
 		return
 	}
+	next := n.file.FileStatus
+	next.File, next.Giver = n.core.File()
+	n.file.capDue = now + rand.N(capSpread)
+	n.mu.Unlock()
+
 	next.Source = FilePeer
 	if next.Giver.IsZero() {
 		next.Source = FilePublished

@@ -2,8 +2,7 @@ package node
 
 import (
 	"cmp"
-	"crypto/rand"
-	mathrand "math/rand/v2"
+	"math/rand/v2"
 	"reflect"
 
 	"github.com/tessellate/peersample/internal/asmap"
@@ -33,11 +32,7 @@ func newGrouping(config *Config) (g grouping, err error) {
 	return g, err
 }
 
-func newSecret() keyed.Hash {
-	var entropy [32]byte
-	_, _ = rand.Read(entropy[:]) // documented never to fail
-	return keyed.New(mathrand.NewChaCha8(entropy))
-}
+func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(newEntropy())) }
 
 func loadASMap(path string) (*asmap.Map, error) {
 	if path == "" {
@@ -53,7 +48,8 @@ func (g *grouping) set(m *asmap.Map, floor int) bool {
 	if sameMap(m, g.asMap) && (m == nil || asmap.Buckets(floor) == g.rules.Buckets) {
 		return false
 	}
-	if g.asMap, g.rules = m, g.plain; m != nil {
+	g.asMap, g.rules = m, g.plain
+	if m != nil {
 		g.rules = m.Cap(g.plain, floor)
 	}
 	return true

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/hex"
 	"time"
 
 	"github.com/tessellate/peersample/internal/core"
@@ -75,7 +74,7 @@ func (n *Node) logWarnings(seen map[string]core.Instant, s *Status) {
 	}
 	warn(s.lacksPrivate(), "ignoring private addresses; a private network needs the setting private (--private)")
 	warn(s.behindProxy(), "dropping callers with private addresses; a proxy seems to hide their own")
-	warn(s.recent.duplicateKey > 0, "another node has this node's key; was the state directory copied?", "id", hex.EncodeToString(n.id[:]))
+	warn(s.recent.duplicateKey > 0, "another node has this node's key; was the state directory copied?", "id", n.hexID())
 	warn(s.Warnings.FloorTooLow, "min-prefixes is under 70% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
 	warn(s.Warnings.FloorTooHigh && s.Refusal == nil, "min-prefixes is over 90% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
 	warn(s.Warnings.Flood, "the node is being flooded")

@@ -3,14 +3,14 @@
 //
 // One mutex guards the core. The loop (loop.go) feeds it packets and time; the other
 // goroutines do what may block: names, routes, the router, the disk and the log.
+// Polls have a core and a mutex of their own (polldriver.go).
 package node
 
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
+	"encoding/hex"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -144,7 +144,7 @@ func Start(config Config) (*Node, error) {
 	n.done, n.stop = context.WithCancel(context.Background())
 	context.AfterFunc(n.done, n.pacer.sleeper.Stop)
 	n.close = sync.OnceValue(n.shutDown)
-	n.log.Info("started", "id", fmt.Sprintf("%x", n.id[:]), "network", config.Network, "listen", n.config.Listen)
+	n.log.Info("started", "id", n.hexID(), "network", config.Network, "listen", n.config.Listen)
 
 	fileChanged := n.openFile()
 	families, followsRoutes := startFamilies(n.config.Listen.Addr(), &config)
@@ -176,10 +176,12 @@ func Start(config Config) (*Node, error) {
 // open does all that can fail.
 func (n *Node) open() (err error) {
 	c := &n.config
-	if n.grouping, err = newGrouping(c); err != nil {
+	n.grouping, err = newGrouping(c)
+	if err != nil {
 		return err
 	}
-	if n.disk, err = openDisk(c.StateDir, n.log); err != nil {
+	n.disk, err = openDisk(c.StateDir, n.log)
+	if err != nil {
 		return err
 	}
 	if c.Transport == nil {
@@ -195,7 +197,8 @@ func (n *Node) open() (err error) {
 	if c.Clock == nil {
 		c.Clock, n.newSleeper, n.pacer.follows = clock.Now, clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
 	}
-	if n.pacer.sleeper, err = n.newSleeper(); err != nil {
+	n.pacer.sleeper, err = n.newSleeper()
+	if err != nil {
 		return err
 	}
 	n.id = sign.Ed25519{}.Signer(n.disk.key).Key()
@@ -211,6 +214,7 @@ func (n *Node) coreConfig(families prefix.Family) core.Config {
 		Network:         n.config.Network,
 		Scheme:          sign.Ed25519{},
 		Signer:          sign.Ed25519{}.Signer(n.disk.key),
+		Entropy:         newEntropy(),
 		Rules:           n.grouping.rules,
 		Families:        families,
 		Port:            n.config.Listen.Port(),
@@ -229,7 +233,6 @@ func (n *Node) coreConfig(families prefix.Family) core.Config {
 	n.seeds.replace(n.file.seeds())
 	c.Seeds, c.SeedsPending = n.seeds.choose()
 	c.Saved, c.Downtime = n.disk.recall(c.Network, n.config.WallClock())
-	_, _ = rand.Read(c.Entropy[:]) // documented never to fail
 	return c
 }
 
@@ -259,6 +262,8 @@ func (n *Node) release() (err error) {
 
 // ID returns the node's public key.
 func (n *Node) ID() sign.Key { return n.id }
+
+func (n *Node) hexID() string { return hex.EncodeToString(n.id[:]) }
 
 // Now reads the node's monotonic clock.
 func (n *Node) Now() core.Instant { return n.config.Clock() }

@@ -12,7 +12,7 @@ import (
 // queues is a transport that can tell when it overflows, and keep some peers'
 // packets apart. The Linux socket is one.
 type queues interface {
-	Poll() (full float64)
+	Inspect() (full float64)
 	Separate(shapes ...udp.Shape) error
 	Expect(peers []netip.AddrPort) error
 }
@@ -35,11 +35,12 @@ func (l *loop) inspectSocket(now core.Instant) float64 {
 	if l.overflow.queues == nil {
 		return 0
 	}
-	full := l.overflow.queues.Poll()
+	full := l.overflow.queues.Inspect()
 	if full < 1 {
 		return full
 	}
-	l.core.Overflowed(l.lock(now))
+	now = l.lock(now)
+	l.core.Overflowed(now)
 	l.mu.Unlock()
 	if !l.overflow.separated {
 		ping, challenge := udp.Shape{Size: wire.PingSize, Second: byte(wire.Ping)}, udp.Shape{Size: wire.ChallengeSize, Second: byte(wire.Challenge)}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
@@ -82,13 +81,13 @@ func newPollDriver(n *Node) *pollDriver {
 	d := &pollDriver{node: n, strays: udp.NewMailbox(n.writeBetweenSteps), queriesWait: newSignal(), due: poll.Never}
 	d.queue = d.strays
 	config := poll.Config{
+		Entropy: newEntropy(),
 		Network: n.config.Network,
 		Scheme:  sign.Ed25519{},
 		Signer:  sign.Ed25519{}.Signer(n.disk.key),
 		Sampler: lender{n},
 		Outbox:  &d.out,
 	}
-	_, _ = rand.Read(config.Entropy[:]) // documented never to fail
 	d.core = poll.New(config, n.Now())
 	d.timer = time.AfterFunc(poll.Never, func() {
 		d.run(func(core.Instant) { d.due = poll.Never })
@@ -131,10 +130,14 @@ func (n *Node) divertToPolls(p *udp.Packet) (taken bool) {
 		return false
 	}
 	d := n.polls.Load()
-	if d != nil && !d.strays.Put(*p) {
+	if d == nil {
+		return false
+	}
+	kept := d.strays.Put(*p)
+	if !kept {
 		n.transportErrors.Add(1)
 	}
-	return d != nil
+	return true
 }
 
 // pauseForPolls shortens a pause of the loop, if polls depend on its reading.
@@ -175,18 +178,15 @@ func (d *pollDriver) run(use func(now core.Instant)) {
 		return
 	}
 	// A timer that fires early does no harm, so it is only ever brought forward.
-	if next := d.core.Advance(now); next < d.due {
+	next := d.core.Advance(now)
+	if next < d.due {
 		d.due = next
 		d.timer.Reset(next - now)
 	}
 	if d.core.Waiting() {
 		d.queriesWait.raise()
 	}
-	if len(d.out.packets) > 0 {
-		sent, _ := d.queue.WriteBatch(d.out.packets)
-		d.node.transportErrors.Add(uint64(len(d.out.packets) - sent))
-		d.out = outbox{packets: d.out.packets[:0], bytes: d.out.bytes[:0]}
-	}
+	d.node.send(&d.out, d.queue)
 }
 
 // noteAnswering keeps the node in others' samples for as long as it will answer them. The caller holds mu.

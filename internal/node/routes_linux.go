@@ -23,7 +23,9 @@ func routedIn(dump []byte) (found prefix.Family) {
 		}
 		// These are rtm_family, rtm_dst_len and rtm_type.
 		family, bits, kind := m.Data[0], int(m.Data[1]), m.Data[7]
-		if family != unix.AF_INET && family != unix.AF_INET6 || kind != unix.RTN_UNICAST && kind != unix.RTN_LOCAL {
+		isIP := family == unix.AF_INET || family == unix.AF_INET6
+		delivers := kind == unix.RTN_UNICAST || kind == unix.RTN_LOCAL
+		if !isIP || !delivers {
 			continue
 		}
 		to, gateway := netip.IPv6Unspecified(), false
@@ -47,9 +49,11 @@ func routedIn(dump []byte) (found prefix.Family) {
 // leadsOut returns a route's family, unless the route only covers the host's own
 // link, as the one that comes with an address does, or a private range.
 func leadsOut(to netip.Addr, bits int, gateway bool) prefix.Family {
+	// A route of up to defaultBits stands for a default one: 2000::/3 is all of public IPv6.
+	const defaultBits = 3
 	host := prefix.From(netip.AddrPortFrom(to, 1))
 	wide := bits < new(prefix.Rules).Range(host).Bits()
-	if bits <= 3 || host.Scope() == prefix.Public && (gateway || wide) {
+	if bits <= defaultBits || host.Scope() == prefix.Public && (gateway || wide) {
 		return host.Family()
 	}
 	return 0

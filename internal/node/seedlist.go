@@ -29,10 +29,14 @@ type seedList []*seed
 func (l *seedList) replace(targets []names.Target) {
 	next := make(seedList, len(targets))
 	for i, t := range targets {
-		if old := slices.IndexFunc(*l, func(s *seed) bool { return s.Same(t) }); old >= 0 {
+		old := slices.IndexFunc(*l, func(s *seed) bool { return s.Same(t) })
+		switch {
+		case old >= 0:
 			next[i] = (*l)[old]
-		} else if next[i] = (&seed{Target: t}); t.Name == "" {
-			next[i].hosts = []prefix.Host{t.Host}
+		case t.Name == "":
+			next[i] = &seed{Target: t, hosts: []prefix.Host{t.Host}}
+		default:
+			next[i] = &seed{Target: t}
 		}
 	}
 	for _, s := range *l {
@@ -43,7 +47,7 @@ func (l *seedList) replace(targets []names.Target) {
 	*l = next
 }
 
-// choose takes one address from each seed in turn, so that names with many cannot
+// choose takes each seed's first address before any second, so that names with many cannot
 // push an honest seed off the list. Pending says that a first look-up is under way.
 func (l seedList) choose() (hosts []prefix.Host, pending bool) {
 	for i := range hostsPerName {
@@ -71,7 +75,7 @@ func (l seedList) rotate(results []core.SeedStatus) {
 	}
 }
 
-// merge takes a new answer. Addresses that stay keep their turn. A few that have
+// merge takes a new answer. Addresses that stay keep their order. A few that have
 // gone stay too, if keep says so.
 func (s *seed) merge(answer []prefix.Host, keep func(prefix.Host) bool) {
 	room := hostsPerName / 2

@@ -44,7 +44,8 @@ func (n *Node) needsSeeds() bool {
 func (n *Node) seedResolved(s *seed, hosts []prefix.Host, err error) {
 	now := n.enter()
 	lastErr := s.err
-	if s.err = err; err == nil {
+	s.err = err
+	if err == nil {
 		// A name server may give a few of its addresses at a time, and the next few may be dead.
 		results := n.core.Status(now).Seeds
 		s.merge(hosts, func(host prefix.Host) bool {
@@ -62,7 +63,7 @@ func (n *Node) seedResolved(s *seed, hosts []prefix.Host, err error) {
 	}
 }
 
-// tryOtherSeeds gives their turn to addresses that had no room. The caller holds mu.
+// tryOtherSeeds lets in the addresses that had no room. The caller holds mu.
 func (n *Node) tryOtherSeeds(now core.Instant, results []core.SeedStatus) {
 	untried := func(host prefix.Host) bool { _, tried := stateOf(results, host); return !tried }
 	if slices.ContainsFunc(n.seeds, func(s *seed) bool { return slices.ContainsFunc(s.hosts, untried) }) {

@@ -55,7 +55,8 @@ func (n *Node) noteServing(now core.Instant) {
 	if n.core.Serving(now) == n.serving {
 		return
 	}
-	if n.serving = !n.serving; n.serving {
+	n.serving = !n.serving
+	if n.serving {
 		close(n.ready)
 		n.disk.worthy.Store(true)
 	} else {

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/tessellate/peersample/internal/asmap"
 	"github.com/tessellate/peersample/internal/core"
 )
 
@@ -21,7 +22,8 @@ func (n *Node) SetServing(serving bool, expiry time.Duration) {
 
 // ResetReach accepts the network that the node now reaches as the usual one.
 func (n *Node) ResetReach() {
-	n.core.ResetReach(n.enter())
+	now := n.enter()
+	n.core.ResetReach(now)
 	n.mu.Unlock()
 	n.disk.due.raise()
 	n.log.Info("usual reach reset")
@@ -37,9 +39,8 @@ func (n *Node) SetFloors(floors core.Floors) {
 
 // followCap gives an AS the cap that goes with a floor. The caller holds settings.
 func (n *Node) followCap(floor int) {
-	if n.grouping.set(n.grouping.asMap, floor) {
-		n.regroup(n.enter())
-		n.mu.Unlock()
+	changed := n.regroup(n.grouping.asMap, floor)
+	if changed {
 		n.log.Info("the cap on an AS changed", "prefixes", n.grouping.rules.Buckets)
 	}
 }
@@ -65,9 +66,8 @@ func (n *Node) SetASMap(path string) error {
 	}
 	n.settings.Lock()
 	defer n.settings.Unlock()
-	if n.grouping.set(m, n.floors.All) {
-		n.regroup(n.enter())
-		n.mu.Unlock()
+	changed := n.regroup(m, n.floors.All)
+	if changed {
 		n.disk.due.raise()
 		n.log.Info("AS map changed", "file", path)
 	}
@@ -91,8 +91,15 @@ func (n *Node) SetCensusASMap(path string) error {
 	return nil
 }
 
-// regroup applies new rules. The caller holds both mutexes.
-func (n *Node) regroup(now core.Instant) {
+// regroup applies the rules that follow from an AS map and a floor, if they are new. The caller holds settings.
+func (n *Node) regroup(m *asmap.Map, floor int) (changed bool) {
+	changed = n.grouping.set(m, floor)
+	if !changed {
+		return false
+	}
+	now := n.enter()
+	defer n.mu.Unlock()
 	n.core.SetRules(now, n.grouping.rules)
 	n.census.Regroup(n.grouping.rules, n.grouping.lookup())
+	return true
 }

@@ -287,7 +287,8 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 
 func (c *Core) giveUp(p *Poll) {
 	for i := range p.Ballots {
-		switch b := &p.Ballots[i]; {
+		b := &p.Ballots[i]
+		switch {
 		case b.settled:
 		case b.badReplies > 0:
 			c.settle(b, nil, ErrBadReply)

@@ -118,7 +118,8 @@ func New(config Config, now time.Duration) *Core {
 func (c *Core) Receive(now time.Duration, from, local prefix.Host, packet []byte) {
 	c.Counters.ReceivedBytes += uint64(len(packet))
 	p := &c.incoming
-	switch err := c.network.ParsePoll(packet, p); {
+	err := c.network.ParsePoll(packet, p)
+	switch {
 	case err != nil:
 		c.Counters.Dropped++
 	case p.Kind == wire.Query:

@@ -28,7 +28,7 @@ type Query struct {
 	Data []byte
 }
 
-// inbox keeps queries until the application answers them. They are numbered in turn,
+// inbox keeps queries until the application answers them. They are numbered as they come,
 // and each takes the place of the one that came inboxSize before it.
 type inbox struct {
 	ring [inboxSize]*keptQuery

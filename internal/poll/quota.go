@@ -54,7 +54,8 @@ func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spa
 	if period > q.period+1 {
 		q.counts = nil
 	}
-	if spare && q.open.Take(now) {
+	if spare && q.open.Has(now) {
+		q.open.Spend(now)
 		return true
 	}
 	if q.counts == nil {
@@ -71,10 +72,12 @@ func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spa
 	if from.Is4() {
 		address = [2]uint64{0, from.Lo}
 	}
-	if !q.charge(address, addressQuota) {
+	withinAddress := q.charge(address, addressQuota)
+	if !withinAddress {
 		return false
 	}
-	if !q.charge([2]uint64{uint64(group), uint64(group)}, prefixQuota) {
+	withinPrefix := q.charge([2]uint64{uint64(group), uint64(group)}, prefixQuota)
+	if !withinPrefix {
 		return spare && q.budget.Take(now)
 	}
 	q.budget.Spend(now)

@@ -74,10 +74,20 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 	case !source.Proven:
 		c.Counters.UnprovenQueries++
 		c.send(local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
-	case !c.quota.admit(now, from, source.Prefix, c.keepsUp(now)):
+	default:
+		c.serve(now, from, local, source.Prefix, query)
+	}
+}
+
+// serve answers a query from a proven source, or keeps it for the application.
+func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Key, query *wire.PollPacket) {
+	withinQuota := c.quota.admit(now, from, group, c.keepsUp(now))
+	taken := now < c.takerUntil
+	switch {
+	case !withinQuota, taken && c.inbox.waiting() == maxWaiting:
 		c.Counters.ShedQueries++
-	case now < c.takerUntil:
-		c.keep(now, from, local, query)
+	case taken:
+		c.inbox.add(now, from, local, query)
 	case now < c.standingUntil:
 		c.reply(from, local, query, 0, c.standing)
 	default:
@@ -88,14 +98,6 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 // keepsUp reports whether a query would be answered without much of a wait.
 func (c *Core) keepsUp(now time.Duration) bool {
 	return now >= c.takerUntil || c.inbox.waiting() < shortQueue
-}
-
-func (c *Core) keep(now time.Duration, from, local prefix.Host, query *wire.PollPacket) {
-	if c.inbox.waiting() == maxWaiting {
-		c.Counters.ShedQueries++
-		return
-	}
-	c.inbox.add(now, from, local, query)
 }
 
 func (c *Core) reply(to, local prefix.Host, query *wire.PollPacket, flags wire.Flags, data []byte) {

@@ -159,7 +159,8 @@ func (s *Spreader) compare(peer exchange.Contact) {
 		}
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Edition})
 		t := transfer{peer, held, piece.Size}
-		if s.wants(t) && s.fromDrawn.Take(s.x.Now()) {
+		if s.wants(t) && s.fromDrawn.Has(s.x.Now()) {
+			s.fromDrawn.Spend(s.x.Now())
 			s.fetch(t)
 		}
 	})
@@ -177,16 +178,17 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 	s.x.Send(local, from, &wire.Packet{Kind: wire.Piece, Nonce: p.Nonce, Body: piece.Marshal()})
 
 	// A caller that is ahead may be one that nobody draws, such as a publisher's node behind a NAT.
-	if asked.Edition.After(s.edition) && s.heeds(from, p.Cookie) {
-		s.start(exchange.Contact{Host: from})
+	if asked.Edition.After(s.edition) && !s.Ignore && s.x.Proves(p.Cookie, from) {
+		s.onOffer(from)
 	}
 }
 
-// heeds spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
-func (s *Spreader) heeds(caller prefix.Host, cookie uint64) bool {
-	if s.Ignore || !s.x.Proves(cookie, caller) {
-		return false
+// onOffer spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
+func (s *Spreader) onOffer(caller prefix.Host) {
+	now := s.x.Now()
+	first := s.offered.Add(now, uint64(s.x.Rules.Of(caller)), 0)
+	if first && s.fromCallers.Has(now) {
+		s.fromCallers.Spend(now)
+		s.start(exchange.Contact{Host: caller})
 	}
-	first := s.offered.Add(s.x.Now(), uint64(s.x.Rules.Of(caller)), 0)
-	return first && s.fromCallers.Take(s.x.Now())
 }

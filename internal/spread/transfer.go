@@ -37,7 +37,8 @@ func (s *Spreader) start(peer exchange.Contact) {
 		if piece == nil {
 			return
 		}
-		if t := (transfer{peer, held, piece.Size}); s.wants(t) {
+		t := transfer{peer, held, piece.Size}
+		if s.wants(t) {
 			s.fetch(t)
 		}
 	})

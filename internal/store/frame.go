@@ -47,7 +47,8 @@ func openFrame(magic string, newest byte, file []byte) (body []byte, format byte
 	if crc32.Checksum(file[:end], castagnoli) != order.Uint32(file[end:]) {
 		return nil, 0, fmt.Errorf("%w: the checksum is wrong", errDamaged)
 	}
-	if format = file[len(magic)]; format < 1 || format > newest {
+	format = file[len(magic)]
+	if format < 1 || format > newest {
 		return nil, 0, fmt.Errorf("%w: it has format %d, and this one reads up to %d", errFormat, format, newest)
 	}
 	return file[len(magic)+1 : end], format, nil

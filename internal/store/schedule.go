@@ -28,7 +28,8 @@ func (s *Schedule) Due(now time.Duration, serving bool) bool {
 		s.next = now + FirstSave
 	}
 	changed := s.serving != serving
-	switch s.serving = serving; {
+	s.serving = serving
+	switch {
 	case serving && changed:
 		s.interval, s.next = FirstSave/2, now+secondSave
 	case now < s.next:

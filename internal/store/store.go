@@ -125,7 +125,8 @@ func (systemDisk) write(path string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil {
+	_, err = f.Write(data)
+	if err == nil {
 		err = f.Sync()
 	}
 	return errors.Join(err, f.Close())

@@ -15,10 +15,10 @@ type gauge struct {
 	drops uint32
 }
 
-// Poll looks at the queues before they are read. It returns how full the fullest
+// Inspect looks at the queues before they are read. It returns how full the fullest
 // shared one is; from 1 on, packets may have been dropped.
-func (s *Socket) Poll() (full float64) {
-	s.queues.poll()
+func (s *Socket) Inspect() (full float64) {
+	s.queues.findReady()
 	for i := range s.gauges {
 		full = max(full, s.gauges[i].read())
 	}

@@ -43,7 +43,7 @@ func TestPromptPacketsKeepToTheirQueue(t *testing.T) {
 		write(1, 1, 11)
 		write(1, 9)
 		write(1, append([]byte{1, 1}, make([]byte, 49)...)...)
-		s.Poll()
+		s.Inspect()
 		if got := drain(t, s, at)[flooder.LocalAddr()]; got != 4 {
 			t.Errorf("the other queues have %d packets, want 4", got)
 		}

@@ -24,17 +24,17 @@ const (
 type peerQueues struct {
 	// peers has the zero address for the queue that Separate makes, which is read like a peer's.
 	peers []netip.AddrPort
-	// polls has the socket of each peer. Its Revents is set from Poll until it is read to its end.
-	polls []unix.PollFd
-	// turn is the queue that was read last.
-	turn int
+	// sockets has the socket of each peer. Its Revents is set from Inspect until it is read to its end.
+	sockets []unix.PollFd
+	// last is the queue that was read last.
+	last int
 	// missing is scratch space for Expect.
 	missing map[netip.AddrPort]bool
 }
 
 // Expect gives each of these peers a queue of its own, so that its packets are
 // kept when all others overflow, and closes the queues of the last call that are
-// not named again. Each costs a file descriptor. Packets in them are read only after Poll.
+// not named again. Each costs a file descriptor. Packets in them are read only after Inspect.
 func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 	l := &s.queues
 	if l.missing == nil {
@@ -47,14 +47,14 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 	kept := 0
 	for i, peer := range l.peers {
 		if peer.IsValid() && !l.missing[peer] {
-			err = cmp.Or(err, unix.Close(int(l.polls[i].Fd)))
+			err = cmp.Or(err, unix.Close(int(l.sockets[i].Fd)))
 			continue
 		}
 		delete(l.missing, peer)
-		l.peers[kept], l.polls[kept] = peer, l.polls[i]
+		l.peers[kept], l.sockets[kept] = peer, l.sockets[i]
 		kept++
 	}
-	l.peers, l.polls = l.peers[:kept], l.polls[:kept]
+	l.peers, l.sockets = l.peers[:kept], l.sockets[:kept]
 	for peer := range l.missing {
 		err = cmp.Or(s.openQueue(peer), err)
 	}
@@ -90,37 +90,38 @@ func (s *Socket) sharePort(buffer int) (int, error) {
 }
 
 func (l *peerQueues) add(peer netip.AddrPort, fd int) {
-	l.peers, l.polls = append(l.peers, peer), append(l.polls, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+	l.peers, l.sockets = append(l.peers, peer), append(l.sockets, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 }
 
-func (l *peerQueues) poll() {
-	if len(l.polls) > 0 {
+func (l *peerQueues) findReady() {
+	if len(l.sockets) > 0 {
 		var now unix.Timespec
-		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&l.polls[0])), uintptr(len(l.polls)), uintptr(unsafe.Pointer(&now)), 0, 0, 0)
+		_, _, _ = unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&l.sockets[0])), uintptr(len(l.sockets)), uintptr(unsafe.Pointer(&now)), 0, 0, 0)
 	}
 }
 
 func (l *peerQueues) close() (err error) {
-	for _, queue := range l.polls {
+	for _, queue := range l.sockets {
 		err = cmp.Or(err, unix.Close(int(queue.Fd)))
 	}
 	*l = peerQueues{}
 	return err
 }
 
-// read fills the first headers from the queues that Poll found ready, and returns how
-// many. The queues take turns, so that a peer who keeps its own full holds up no other.
+// read fills the first headers from the queues that Inspect found ready, and returns how
+// many. It starts after the last one read, so that a peer who keeps its own full holds up no other.
 func (l *peerQueues) read(headers []header) (n int) {
-	for i := 0; i < len(l.polls) && n < len(headers); i++ {
-		l.turn = (l.turn + 1) % len(l.polls)
-		queue := &l.polls[l.turn]
+	for i := 0; i < len(l.sockets) && n < len(headers); i++ {
+		l.last = (l.last + 1) % len(l.sockets)
+		queue := &l.sockets[l.last]
 		if queue.Revents == 0 {
 			continue
 		}
 		// An ICMP error, which anyone can forge, is reported ahead of the packets that wait.
 		for range queueTries {
 			count, errno := call(unix.SYS_RECVMMSG, int(queue.Fd), headers[n:])
-			if n += count; errno == 0 || errno == unix.EAGAIN {
+			n += count
+			if errno == 0 || errno == unix.EAGAIN {
 				break
 			}
 		}

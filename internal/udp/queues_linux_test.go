@@ -74,7 +74,7 @@ func TestNoFloodDisplacesAnExpectedPeerOrASeparateShape(t *testing.T) {
 			send(t, stranger, at, 1, 35)
 			send(t, stranger, at, 1, 51)
 			send(t, stranger, at, 100, 216)
-			if full := s.Poll(); full < 1 {
+			if full := s.Inspect(); full < 1 {
 				t.Errorf("the socket is %.2f full", full)
 			}
 			got := drain(t, s, at)
@@ -86,7 +86,7 @@ func TestNoFloodDisplacesAnExpectedPeerOrASeparateShape(t *testing.T) {
 			expect(t, s, liar.LocalAddr())
 			send(t, honest, at, 40, 35)
 			send(t, stranger, at, 40, 35)
-			if full := s.Poll(); full <= 0 || full >= 1 {
+			if full := s.Inspect(); full <= 0 || full >= 1 {
 				t.Errorf("the socket is %.2f full", full)
 			}
 			if got := drain(t, s, at); got[honest.LocalAddr()] != 40 || got[stranger.LocalAddr()] != 40 {
@@ -99,7 +99,7 @@ func TestNoFloodDisplacesAnExpectedPeerOrASeparateShape(t *testing.T) {
 func TestAFewHugeDatagramsShowAsAFullSocket(t *testing.T) {
 	s, at := cramped(t, "127.0.0.1:0", "127.0.0.1")
 	send(t, listen(t, "127.0.0.1:0"), at, 10, 60_000)
-	if full := s.Poll(); full < 1 {
+	if full := s.Inspect(); full < 1 {
 		t.Errorf("the socket is %.2f full", full)
 	}
 }
@@ -111,7 +111,7 @@ func TestPeerWhosePortIsClosedHoldsUpNobody(t *testing.T) {
 	expect(t, s, gone.LocalAddr(), peer.LocalAddr())
 	send(t, s, gone.LocalAddr(), 1, 51)
 	send(t, peer, at, 1, 51)
-	if s.Poll(); drain(t, s, at)[peer.LocalAddr()] != 1 {
+	if s.Inspect(); drain(t, s, at)[peer.LocalAddr()] != 1 {
 		t.Error("the live peer was not heard")
 	}
 }
@@ -124,7 +124,7 @@ func TestICMPErrorHidesNoReply(t *testing.T) {
 	send(t, peer, at, 1, 51)
 	_ = peer.Close()
 	send(t, s, peer.LocalAddr(), 1, 35)
-	if s.Poll(); drain(t, s, at)[peer.LocalAddr()] != 1 {
+	if s.Inspect(); drain(t, s, at)[peer.LocalAddr()] != 1 {
 		t.Error("the reply was not read")
 	}
 }
@@ -136,7 +136,7 @@ func TestLineHoldsAsMuchAsAStockSocket(t *testing.T) {
 	expect(t, s, expected.LocalAddr())
 	send(t, expected, at, 2000, 35)
 	send(t, plain, at, 2000, 35)
-	s.Poll()
+	s.Inspect()
 	if got := drain(t, s, at); got[expected.LocalAddr()] < got[plain.LocalAddr()] {
 		t.Errorf("a queue held %d packets, and the common queue %d", got[expected.LocalAddr()], got[plain.LocalAddr()])
 	}
@@ -154,7 +154,7 @@ func TestFullLinesHoldUpNoOtherQueue(t *testing.T) {
 	for _, peer := range peers {
 		send(t, peer, at, 400, 35)
 	}
-	s.Poll()
+	s.Inspect()
 	batch := make([]Packet, 32)
 	for range 4 {
 		n, _ := s.ReadBatch(batch)
@@ -217,7 +217,7 @@ func BenchmarkFloodPacketAmongPeerQueues(b *testing.B) {
 			in := make([]Packet, len(packets))
 			for i := 0; i < b.N; i += len(packets) {
 				_, _ = flooder.WriteBatch(packets)
-				s.Poll()
+				s.Inspect()
 				_, _ = s.ReadBatch(in)
 			}
 		})

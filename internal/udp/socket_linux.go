@@ -45,7 +45,8 @@ func (s *Socket) open() (err error) {
 	}
 	s.inet6 = ip.Is6() || ip.IsUnspecified()
 	// A kernel booted without IPv6 can still serve 0.0.0.0.
-	if s.fd, err = s.newSocket(); ip.Is4() && errors.Is(err, unix.EAFNOSUPPORT) {
+	s.fd, err = s.newSocket()
+	if ip.Is4() && errors.Is(err, unix.EAFNOSUPPORT) {
 		s.inet6 = false
 		s.fd, err = s.newSocket()
 	}
@@ -133,7 +134,8 @@ func (s *Socket) ReadBatch(packets []Packet) (n int, err error) {
 	headers := s.in.headers[:len(packets)]
 	n = s.queues.read(headers[:len(headers)/2])
 	count, errno := call(unix.SYS_RECVMMSG, s.fd, headers[n:])
-	if n += count; errno != 0 && errno != unix.EAGAIN {
+	n += count
+	if errno != 0 && errno != unix.EAGAIN {
 		err = os.NewSyscallError("recvmmsg", errno)
 	}
 	n += s.queues.read(headers[n:])

@@ -1,4 +1,4 @@
-// Package udp is a UDP socket that is polled in batches and never blocks.
+// Package udp is a UDP socket that is read in batches and never blocks.
 //
 // A node gets some fifty packets a second, and waking a Go process costs more
 // than handling one of them. On Linux the socket is therefore kept out of the
@@ -6,7 +6,7 @@
 // move in one recvmmsg or sendmmsg call. Other systems (and Linux, with the
 // build tag portableudp) get the same interface on top of package net.
 //
-// One goroutine may read while another writes. Poll, Separate, Prompt and Expect count as reading,
+// One goroutine may read while another writes. Inspect, Separate, Prompt and Expect count as reading,
 // and Close must not overlap either.
 package udp
 

@@ -42,7 +42,8 @@ func (p *Poller) Poll(ctx context.Context, round Round, query []byte) []Vote {
 	var all sync.WaitGroup
 	for i, peer := range round.Peers {
 		vote := &votes[i]
-		if vote.Err = peer.Err; peer.link == nil {
+		vote.Err = peer.Err
+		if peer.link == nil {
 			vote.Err = errors.Join(ErrNotConnected, peer.Err)
 			continue
 		}

@@ -92,10 +92,12 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 		return nil, err
 	}
 	p := &Poller{host: h, options: options, sampler: s}
-	if p.room, err = measureRoom(h, options.Stream.Count, options.Logger); err != nil {
+	p.room, err = measureRoom(h, options.Stream.Count, options.Logger)
+	if err != nil {
 		return nil, err
 	}
-	if p.pool, err = newPool(h, p.room.outbound, options.Wait); err != nil {
+	p.pool, err = newPool(h, p.room.outbound, options.Wait)
+	if err != nil {
 		return nil, err
 	}
 	p.lease = newLease(h, s, !options.NotServing, options.Logger)

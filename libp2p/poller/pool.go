@@ -242,7 +242,8 @@ func (p *pool) dial(ctx context.Context, l *link) {
 			h.opened = append(slices.DeleteFunc(h.opened, network.Conn.IsClosed), conn)
 		}
 		l.cancel()
-		if l.cancel, l.conn, l.err = nil, conn, err; err != nil {
+		l.cancel, l.conn, l.err = nil, conn, err
+		if err != nil {
 			p.release(l)
 		}
 	})
@@ -257,7 +258,8 @@ func (p *pool) release(l *link) {
 	l.held, l.conn = false, nil
 	p.held--
 	h := p.holds[l.id]
-	if h.links--; h.links > 0 {
+	h.links--
+	if h.links > 0 {
 		return
 	}
 	delete(p.holds, l.id)

@@ -82,14 +82,14 @@ func (n *Node) Publish(signed []byte, options PublishOptions) error {
 // vouch, that stays in force. What a prefix is does not change. After an error nothing has changed.
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 	config := Config{
-		Network: n.network, NetworkFile: text,
+		Network: n.config.Network, NetworkFile: text,
 		MinPrefixes: floors.All, MinPrefixesIPv4: floors.IPv4, MinPrefixesIPv6: floors.IPv6,
 	}
 	config, file, err := config.withFile()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	config.Private = n.rules.Private
+	config.Private = n.config.Rules.Private
 	complete, err := config.floors()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)

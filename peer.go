@@ -80,7 +80,8 @@ func ParsePrefix(text string) (p Prefix, err error) {
 	if rest, ok := strings.CutPrefix(text, "AS"); ok {
 		digits, rangeText, hasRange := strings.Cut(rest, " ")
 		as, err := strconv.ParseUint(digits, 10, 32)
-		if p.AS, text = uint32(as), rangeText; err != nil || !hasRange {
+		p.AS, text = uint32(as), rangeText
+		if err != nil || !hasRange {
 			return p, err
 		}
 	}

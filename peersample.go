@@ -18,17 +18,13 @@ import (
 	"errors"
 
 	"github.com/tessellate/peersample/internal/node"
-	"github.com/tessellate/peersample/internal/prefix"
 )
 
 // Node is a running member of a network. Its methods are safe for concurrent use.
 type Node struct {
-	node    *node.Node
-	network string
-	// rules are those without an AS map.
-	rules       prefix.Rules
-	servicePort uint16
-	serviceKey  ServiceKey
+	node *node.Node
+	// config is as it was given to Start.
+	config node.Config
 }
 
 var (
@@ -53,7 +49,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Node{running, parsed.Network, parsed.Rules, parsed.ServicePort, ServiceKey{string(parsed.ServiceKey)}}, nil
+	return &Node{running, parsed}, nil
 }
 
 // Close stops the node, saves its memory and unlocks the state directory. A

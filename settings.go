@@ -33,7 +33,7 @@ func completeFloors(f Floors, private bool) (Floors, error) {
 // signed network file replaces them, and the next Start uses those of its Config or its file.
 // After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
-	complete, err := completeFloors(floors, n.rules.Private)
+	complete, err := completeFloors(floors, n.config.Rules.Private)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}

@@ -51,7 +51,8 @@ func (b *backlog) all(yield func(arrival) bool) {
 func (b *backlog) take() (a arrival, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.dropOvertaken(); len(b.arrivals) == 0 {
+	b.dropOvertaken()
+	if len(b.arrivals) == 0 {
 		return arrival{}, false
 	}
 	a, b.arrivals = b.arrivals[0], b.arrivals[1:]

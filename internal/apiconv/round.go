@@ -108,13 +108,16 @@ func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
 func decodePeer(p *peersample.Peer, m *pb.Peer) (err error) {
 	p.Age = time.Duration(m.GetAgeMs()) * time.Millisecond
 	p.ExpiresAt, p.KeepUntil = decodeTime(m.GetExpiresAt()), decodeTime(m.GetKeepUntil())
-	if p.ID, err = peersample.ParseID(m.GetId()); err != nil {
+	p.ID, err = peersample.ParseID(m.GetId())
+	if err != nil {
 		return err
 	}
-	if p.Addr, err = netip.ParseAddrPort(m.GetAddress()); err != nil {
+	p.Addr, err = netip.ParseAddrPort(m.GetAddress())
+	if err != nil {
 		return err
 	}
-	if p.Prefix, err = peersample.ParsePrefix(m.GetPrefix()); err != nil {
+	p.Prefix, err = peersample.ParsePrefix(m.GetPrefix())
+	if err != nil {
 		return err
 	}
 	if m.ServiceAddress != nil {

@@ -9,9 +9,6 @@ import (
 )
 
 const (
-	// A floor needs no change while it is within floorSlack of the right share of
-	// the live prefixes. Ten points are room for a daily swing and for noise.
-	floorSlack = 0.1
 	// A count is firm once it rests on firmTime of draws and its error is within firmError, which
 	// leaves a floor between 78% and 82%. After longestWait it is as firm as it will get.
 	firmTime    = 20 * time.Second
@@ -75,9 +72,9 @@ func (r *Report) adviseRefusing(node *Subject) string {
 func floorAdvice(floor, live, suggested int) string {
 	share := float64(floor) / float64(live)
 	switch {
-	case share < core.FloorShare-floorSlack:
+	case share < core.FloorShare-core.FloorSlack:
 		return fmt.Sprintf("Publish min-prefixes = %d, since the floor of %d is only %.0f%% of the live prefixes, which is too little protection in a split.", suggested, floor, 100*share)
-	case share > core.FloorShare+floorSlack && floor > core.MinPeers:
+	case share > core.FloorShare+core.FloorSlack && floor > core.MinPeers:
 		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, since the floor of %d is %.0f%% of the live prefixes and a small loss would halt the network.",
 			suggested, floor, 100*share)
 	}

@@ -13,6 +13,7 @@ const (
 	Lately = 10 * time.Minute
 	// maxArrivals bounds the prefixes kept for one minute.
 	maxArrivals = 1024
+	// After maxHalvings a prefix's weight still fits 16 bits.
 	maxHalvings = 15
 )
 
@@ -39,7 +40,8 @@ func (a *arrivals) add(now core.Instant, id prefixID) {
 		c.halvings++
 		c.sorted = slices.DeleteFunc(c.sorted, func(id prefixID) bool { return !c.keeps(id) })
 	}
-	if i, known := slices.BinarySearch(c.sorted, id); !known && c.keeps(id) && len(c.sorted) < maxArrivals {
+	i, known := slices.BinarySearch(c.sorted, id)
+	if !known && c.keeps(id) && len(c.sorted) < maxArrivals {
 		c.sorted = slices.Insert(c.sorted, i, id)
 	}
 }
@@ -50,10 +52,13 @@ func (c *cohort) keeps(id prefixID) bool { return id <= math.MaxUint32>>c.halvin
 func (a *arrivals) weight(now core.Instant, id prefixID) (weight uint16) {
 	for i := range a {
 		c := &a[i]
-		if _, found := slices.BinarySearch(c.sorted, id); found && int(now/time.Minute)-c.minute < len(a) {
-			if w := uint16(1) << c.halvings; weight == 0 || w < weight {
-				weight = w
-			}
+		_, found := slices.BinarySearch(c.sorted, id)
+		recent := int(now/time.Minute)-c.minute < len(a)
+		if !found || !recent {
+			continue
+		}
+		if w := uint16(1) << c.halvings; weight == 0 || w < weight {
+			weight = w
 		}
 	}
 	return weight

@@ -151,8 +151,9 @@ func holderOf(addr netip.Addr, as uint32) holderID {
 	if as != 0 {
 		return holderID(as)
 	}
-	host, kind := hostAt(addr), 0
-	for private := isPrivate(addr); blockKinds[kind].is4 != host.Is4() || blockKinds[kind].private != private; {
+	host, private := hostAt(addr), isPrivate(addr)
+	kind := 0
+	for blockKinds[kind].is4 != host.Is4() || blockKinds[kind].private != private {
 		kind++
 	}
 	leading := host.Hi

@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -36,13 +35,10 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (reply *pb.PollRe
 
 func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, stream *connect.ServerStream[pb.StreamPollsResponse]) error {
 	schedule := apiconv.DecodeSchedule(m)
-	if err := schedule.Validate(); err != nil {
-		return apiconv.EncodeError(err)
-	}
 	call := share.CallOf(ctx)
-	ctx, done, err := call.Stream(ctx)
+	ctx, done, err := openStream(ctx, schedule)
 	if err != nil {
-		return connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the limit is %d streams: %w", maxStreams, err))
+		return err
 	}
 	defer done()
 

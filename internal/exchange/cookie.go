@@ -53,14 +53,16 @@ func (x *Exchange) SendCookie(from, local prefix.Host, p *wire.Packet, flags wir
 // forged gets no list, nor a signature from a busy node, but a cookie to retry with.
 func (x *Exchange) Admit(from, local prefix.Host, p *wire.Packet) bool {
 	gate := &x.gates.challenges
+	admitted := p.Kind == wire.Challenge && gate.AdmitAnyone(x.now)
 	switch {
-	case p.Kind == wire.Challenge && gate.AdmitAnyone(x.now):
-		return true
-	case !x.Proves(p.Cookie, from):
+	case admitted:
+	case x.Proves(p.Cookie, from):
+		admitted = p.Kind == wire.Pull || gate.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet())
+	default:
 		x.SendCookie(from, local, p, 0)
-	case p.Kind == wire.Pull, gate.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet()):
-		return true
 	}
-	x.Counters.Shed++
-	return false
+	if !admitted {
+		x.Counters.Shed++
+	}
+	return admitted
 }

@@ -16,6 +16,10 @@ const (
 	latenessReplies = 32
 	// slowLastWait lets the last try of a request that insists be answered over a round trip of three seconds too.
 	slowLastWait = 3 * time.Second
+	// A request that is sent Twice sits out its second try, so that a slow link is not asked again too soon.
+	repeatTry = 3
+	// Room for keptRequests serves a steady node. Joining needs many times that, once.
+	keptRequests = 64
 )
 
 // waits is how long each try of a request is given. A reply to any try counts
@@ -167,7 +171,8 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
 		x.Counters.PingsAnswered++
 		x.settle(i, reply)
 	case p.Kind == wire.Cookie && !r.redirected:
-		r.redirected, r.Cookie, r.due = true, p.Cookie, max(r.due, x.now+waits[0])
+		r.redirected, r.Cookie = true, p.Cookie
+		r.due = max(r.due, x.now+waits[0])
 		x.transmit(r)
 	default:
 		x.Counters.Unrequested++
@@ -193,7 +198,8 @@ func (x *Exchange) retryRequests() {
 	// When most replies are late, an early retry would only add to the queue.
 	slow := x.Slow()
 	for i := len(q.open) - 1; i >= 0; i-- {
-		switch r := &q.open[i]; {
+		r := &q.open[i]
+		switch {
 		case r.answered || x.now < r.due:
 		case int(r.tries) == len(waits):
 			if r.Kind == wire.Pull {
@@ -207,13 +213,14 @@ func (x *Exchange) retryRequests() {
 			if last && r.Tries == Insist && slow {
 				r.due = x.now + slowLastWait
 			}
-			if r.tries == 3 && r.Tries != Once || r.Tries == Insist && (last || !slow) {
+			repeats := r.Tries != Once && r.tries == repeatTry
+			insists := r.Tries == Insist && (last || !slow)
+			if repeats || insists {
 				x.transmit(r)
 			}
 		}
 	}
-	// Joining needs many times the room that serving does.
-	if cap(q.open) > 64 && len(q.open) < cap(q.open)/4 {
+	if cap(q.open) > keptRequests && len(q.open) < cap(q.open)/4 {
 		q.open = slices.Clone(q.open)
 	}
 }

@@ -8,11 +8,10 @@ import (
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-// The node warns of a floor that is this far on either side of the right one, in
-// percent of the live prefixes. Ten points are room for a daily swing and for noise.
+// The node warns of a floor beyond these, in percent of the live prefixes.
 const (
-	lowFloorPercent  = 100*core.FloorShare - 10
-	highFloorPercent = 100*core.FloorShare + 10
+	lowFloorPercent  = 100 * (core.FloorShare - core.FloorSlack)
+	highFloorPercent = 100 * (core.FloorShare + core.FloorSlack)
 )
 
 // judgeFloor says nothing of a count that is still rising, nor against the lowest floor

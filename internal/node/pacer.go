@@ -10,12 +10,16 @@ import (
 )
 
 const (
-	// shortestSleep leaves other goroutines a turn under any flood.
+	// shortestSleep lets other goroutines run under any flood.
 	shortestSleep = time.Millisecond
 	// stretch is how long a step works before it looks for a waiting call. Right
 	// after a round, none is expected for firstStretch.
 	stretch      = 250 * time.Microsecond
 	firstStretch = 5 * time.Millisecond
+	// A round may start a step early by one part in earlyParts of its pause. The timer runs
+	// late by half of that, so it can't drift past a round.
+	earlyParts = 8
+	lateParts  = 2 * earlyParts
 )
 
 // pacer puts the loop's step right behind a round, where it can. The two then
@@ -34,21 +38,24 @@ type pacer struct {
 
 	// These belong to the loop: whether a round started this step, and when the
 	// step next gives way.
-	prompted  bool
-	giveWayAt core.Instant
+	afterRound bool
+	giveWayAt  core.Instant
 	// due is when the last sleep was to end.
 	due core.Instant
 }
 
 // sleep waits until pause after the step that began. It returns false after Close.
 func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
-	p.nearlyDue.Store(int64(began + pause - pause/8))
-	defer func() { p.prompted, p.giveWayAt = p.nearlyDue.Swap(0) == 0, 0 }()
-	if p.sampled.Swap(false) {
-		pause += pause / 16
+	p.nearlyDue.Store(int64(began + pause - pause/earlyParts))
+	sampled := p.sampled.Swap(false)
+	if sampled {
+		pause += pause / lateParts
 	}
 	p.due = max(began+pause, now+shortestSleep)
-	return p.sleeper.Sleep(p.due - now)
+	running := p.sleeper.Sleep(p.due - now)
+	p.afterRound = p.nearlyDue.Swap(0) == 0
+	p.giveWayAt = 0
+	return running
 }
 
 // giveWay lets in a call that has arrived during a long step. A single thread
@@ -56,7 +63,7 @@ func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
 func (p *pacer) giveWay(now core.Instant) {
 	switch {
 	case !p.follows:
-	case p.giveWayAt == 0 && p.prompted:
+	case p.giveWayAt == 0 && p.afterRound:
 		p.giveWayAt = now + firstStretch
 	case p.giveWayAt == 0:
 		p.giveWayAt = now + stretch
@@ -74,7 +81,12 @@ func (p *pacer) noteRound(now core.Instant) {
 	if !p.sampled.Load() {
 		p.sampled.Store(true)
 	}
-	if from := p.nearlyDue.Load(); from != 0 && int64(now) >= from && p.nearlyDue.CompareAndSwap(from, 0) {
+	from := p.nearlyDue.Load()
+	if from == 0 || int64(now) < from {
+		return
+	}
+	first := p.nearlyDue.CompareAndSwap(from, 0)
+	if first {
 		p.sleeper.Wake()
 	}
 }

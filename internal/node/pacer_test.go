@@ -45,7 +45,7 @@ func TestStepsFollowRoundsAndKeepTheirPace(t *testing.T) {
 				if c.now > c.pacer.due {
 					t.Fatalf("rounds every %v from %v: step %d counts as late on an idle host", period, phase, step)
 				}
-				if step >= 20 && period == core.Step && !c.pacer.prompted {
+				if step >= 20 && period == core.Step && !c.pacer.afterRound {
 					t.Fatalf("rounds from %v: step %d still has a wake-up of its own", phase, step)
 				}
 			}

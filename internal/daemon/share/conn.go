@@ -30,13 +30,14 @@ type admitter struct {
 	accepted int
 }
 
-// turnsToSpeak is how many turns of the scheduler a connection has, at least, before a
+// yieldsToSpeak is how many yields to the scheduler a connection has, at least, before a
 // flood of others can displace it. More would slow the kernel's queue, in which a
 // newcomer waits behind the flood.
-const turnsToSpeak = 8
+const yieldsToSpeak = 8
 
 func (a *admitter) Accept() (net.Conn, error) {
-	if a.accepted++; a.accepted*turnsToSpeak >= a.ledger.connections.limit {
+	a.accepted++
+	if a.accepted*yieldsToSpeak >= a.ledger.connections.limit {
 		a.accepted = 0
 		runtime.Gosched()
 	}

@@ -74,7 +74,7 @@ func (l *Ledger) Usage() Usage {
 }
 
 // take adds a hold to a pool, and closes other connections until it fits. Their
-// holds are written off at once, since their goroutines end at their next turn.
+// holds are written off at once, since their goroutines end when they next run.
 func (l *Ledger) take(p *pool, h *hold) {
 	var victims []*Conn
 	l.mu.Lock()
@@ -108,7 +108,8 @@ func (l *Ledger) forget(c *Conn) {
 	for _, p := range []*pool{&l.connections, &l.calls, &l.streams, &l.replies} {
 		p.remove(func(h *hold) bool { return h.conn == c })
 	}
-	if c.client.connections--; c.client.connections == 0 {
+	c.client.connections--
+	if c.client.connections == 0 {
 		delete(l.clients, c.client.name)
 	}
 }

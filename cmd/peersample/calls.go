@@ -25,12 +25,12 @@ const callTimeout = 5 * time.Second
 
 // calling makes cmd a command that talks to a daemon.
 func calling(cmd *cobra.Command, run func(ctx context.Context, c *client.Client, args []string) error) *cobra.Command {
-	address := cmd.Flags().String("api", "", "`ADDRESS` of the daemon, unix:PATH or tcp:HOST:PORT (default: $PEERSAMPLE_API, your own daemon, or unix:"+packagedSocket+")")
+	cmd.Flags().String("api", "", "`ADDRESS` of the daemon, unix:PATH or tcp:HOST:PORT (default: $PEERSAMPLE_API, your own daemon, or unix:"+packagedSocket+")")
 	if cmd.Args == nil {
 		cmd.Args, cmd.ValidArgsFunction = cobra.NoArgs, cobra.NoFileCompletions
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := callDaemon(cmd.Context(), cmp.Or(*address, defaultAPI()), func(ctx context.Context, c *client.Client) error {
+		err := callDaemon(cmd.Context(), apiAddress(cmd), func(ctx context.Context, c *client.Client) error {
 			return run(ctx, c, args)
 		})
 		switch {
@@ -60,6 +60,11 @@ func callDaemon(ctx context.Context, address string, use func(context.Context, *
 func addCountFlag(cmd *cobra.Command, count *int) {
 	const usualRound = 20
 	cmd.Flags().IntVarP(count, "count", "n", usualRound, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
+}
+
+// apiAddress finds the daemon for a command that has been through calling.
+func apiAddress(cmd *cobra.Command) string {
+	return cmp.Or(cmd.Flag("api").Value.String(), defaultAPI())
 }
 
 func newSample() *cobra.Command {

@@ -26,16 +26,16 @@ func newStatus() *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	wait := cmd.Flags().Bool("wait", false, "first wait until the daemon is up and serves")
 	timeout := cmd.Flags().Duration("timeout", 0, "with --wait: give up after this `DURATION` (default: never)")
-	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
 		if *timeout < 0 || *timeout > 0 && !*wait {
 			return errors.New("--timeout must be positive, and goes with --wait")
 		}
 		if *wait {
-			waitReady(cmd.Context(), c, *timeout)
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(cmd.Context(), callTimeout)
-			defer cancel()
+			waitReady(cmd, *timeout)
 		}
+		return nil
+	}
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
 		status, err := c.Status(ctx)
 		if err != nil {
 			return err
@@ -53,13 +53,28 @@ func newStatus() *cobra.Command {
 }
 
 // waitReady reports nothing: the status that follows explains any failure.
-func waitReady(ctx context.Context, c *client.Client, timeout time.Duration) {
+// It keeps looking for the daemon, since the default address depends on
+// whether the user's own daemon has made its socket yet.
+func waitReady(cmd *cobra.Command, timeout time.Duration) {
+	ctx := cmd.Context()
 	if timeout > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, timeout)
 		defer cancel()
 	}
-	_ = c.WaitReady(ctx)
+	for ctx.Err() == nil {
+		c, err := client.New(apiAddress(cmd))
+		if err != nil {
+			return
+		}
+		attempt, cancel := context.WithTimeout(ctx, callTimeout)
+		err = c.WaitReady(attempt)
+		cancel()
+		_ = c.Close()
+		if !errors.Is(err, context.DeadlineExceeded) {
+			return
+		}
+	}
 }
 
 func describe(s *pb.StatusResponse) string {

@@ -72,3 +72,16 @@ func TestCallerInANewPrefixIsAFindUntilTheNodeServes(t *testing.T) {
 		}
 	}
 }
+
+// Short lists would leave every memory incomplete, and loudness would have moved a share.
+func TestFloodOfPullsShortensNoOtherPrefixsGossip(t *testing.T) {
+	r := newRig(t)
+	r.settle()
+	r.find()
+	for range 1000 {
+		r.List(host(500, 0), wire.Long)
+	}
+	if named := len(r.names(host(501, 0), 0)); named < 160 {
+		t.Errorf("it names %d hosts to a prefix that has not asked before", named)
+	}
+}

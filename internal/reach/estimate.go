@@ -9,8 +9,9 @@ const (
 	steadyError           = 0.016
 )
 
-// Live returns the estimated number of live prefixes.
-func (m *Meter) Live() float64 { return m.live }
+// Live returns the estimated number of live prefixes. The estimate lags, but those
+// that the memory has dropped meanwhile are known to be out of reach.
+func (m *Meter) Live() float64 { return min(m.live, m.population) }
 
 // Share returns the share of the remembered prefixes that answer, or 1 if that is not known.
 func (m *Meter) Share() float64 {
@@ -31,6 +32,14 @@ func (m *Meter) estimate() {
 	}
 	if open.tries >= needed && open.live() > m.live {
 		m.adopt(open)
+	}
+}
+
+// completeFirstEstimate is called at a proof, after which the estimate stands until the new
+// view. One that rests on a few open tries alone is too low to stand, so it takes in the rest.
+func (m *Meter) completeFirstEstimate() {
+	if m.steady(m.patience).tries < fewestTries {
+		m.estimate()
 	}
 }
 

@@ -250,3 +250,29 @@ func TestReachIsStatedBeforeAnyTryHasSettled(t *testing.T) {
 		t.Errorf("it counts %v of 600 prefixes", live)
 	}
 }
+
+func TestFirstEstimateTakesInTheTriesThatMadeAProof(t *testing.T) {
+	r := newRig(t, 1, 52, 61, 45)
+	r.progress.Learning = true
+	r.while(false, 2*time.Second)
+	r.live = 61
+	var before float64
+	for r.Phase() == Unproven {
+		before = r.Meter.Live()
+		r.step()
+	}
+	if live := r.Meter.Live(); live <= before || live < 52 {
+		t.Errorf("it counted %.1f prefixes before its proof of 52, and %.1f after", before, live)
+	}
+}
+
+func TestEstimateIsNeverOverTheMemory(t *testing.T) {
+	r := newRig(t, 1, 16, 19, 19)
+	r.until(Serving, time.Minute)
+	r.while(true, 30*time.Second)
+	r.population, r.live = 11, 11
+	r.until(Unproven, time.Second)
+	if live := r.Meter.Live(); live > 11 {
+		t.Errorf("it remembers 11 prefixes, and counts %v", live)
+	}
+}

@@ -65,6 +65,7 @@ func (m *Meter) seekProof(needed float64) {
 	for _, age := range m.proofAges() {
 		for first, run := range m.runs(age) {
 			if run.proves(needed) {
+				m.completeFirstEstimate()
 				m.decide(enough, first)
 				return
 			}

@@ -34,13 +34,15 @@ type pacer struct {
 	follows bool
 	// nearlyDue is when a round may start the next step, or zero if none may.
 	nearlyDue atomic.Int64
+	// startedAt is when a round last did so.
+	startedAt atomic.Int64
 	sampled   atomic.Bool
 
 	// These belong to the loop: whether a round started this step, and when the
 	// step next gives way.
 	afterRound bool
 	giveWayAt  core.Instant
-	// due is when the last sleep was to end.
+	// due is when the last sleep was to end: by its timer, or by the round that came first.
 	due core.Instant
 }
 
@@ -54,6 +56,9 @@ func (p *pacer) sleep(began, now core.Instant, pause time.Duration) bool {
 	p.due = max(began+pause, now+shortestSleep)
 	running := p.sleeper.Sleep(p.due - now)
 	p.afterRound = p.nearlyDue.Swap(0) == 0
+	if p.afterRound {
+		p.due = min(p.due, core.Instant(p.startedAt.Load()))
+	}
 	p.giveWayAt = 0
 	return running
 }
@@ -85,6 +90,7 @@ func (p *pacer) noteRound(now core.Instant) {
 	if from == 0 || int64(now) < from {
 		return
 	}
+	p.startedAt.Store(int64(now))
 	first := p.nearlyDue.CompareAndSwap(from, 0)
 	if first {
 		p.sleeper.Wake()

@@ -52,3 +52,26 @@ func TestStepsFollowRoundsAndKeepTheirPace(t *testing.T) {
 		}
 	}
 }
+
+// slowWaker is a pacedClient on a host where a step waits for its turn.
+type slowWaker struct {
+	pacedClient
+	wait time.Duration
+}
+
+func (c *slowWaker) Sleep(d time.Duration) bool {
+	running := c.pacedClient.Sleep(d)
+	c.now += c.wait
+	return running
+}
+
+func TestStepThatARoundStartsIsLateFromThatRound(t *testing.T) {
+	c := &slowWaker{pacedClient{next: core.Rest, period: core.Rest}, 5 * time.Millisecond}
+	c.pacer.sleeper, c.pacer.follows = c, true
+	for step := range 10 {
+		c.pacer.sleep(c.now, c.now, core.Rest)
+		if late := c.now - c.pacer.due; !c.pacer.afterRound || late != c.wait {
+			t.Fatalf("step %d counts as %v late", step, late)
+		}
+	}
+}

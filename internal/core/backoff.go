@@ -23,6 +23,11 @@ const (
 	// makes surveyPart of a survey's tries, which costs about as much as its draws.
 	sharedLateness = time.Millisecond
 	surveyPart     = 20
+	// The draws alone show a cut of a half within drawsFirst of a node's first doubt. A longer
+	// wait would bring a cut of 30% too near the 20 s in which it must be refused.
+	drawsFirst = 4 * Rest
+	// The nodes of a host refuse such a cut within asideTime of each other.
+	asideTime = 4 * time.Second
 )
 
 // backoff spreads the new views of nodes that share a host.
@@ -32,8 +37,9 @@ const (
 // own steps run late waits between its proof and its view, for a random time, and draws nothing.
 type backoff struct {
 	lateness time.Duration
-	// unsurveyed is what is left of a survey.
-	unsurveyed int
+	// unsurveyed is what is left of a survey. The node has wanted one from doubting until doubted.
+	unsurveyed        int
+	doubting, doubted Instant
 	// lot is the node's share of the longest wait, and unproven when it last had no proof.
 	lot               float64
 	started, unproven Instant
@@ -60,17 +66,38 @@ func (b *backoff) lasts(now Instant) bool {
 
 func (c *Core) backsOff() bool { return c.gate.Phase() == reach.Proven && c.backoff.lasts(c.x.Now()) }
 
+func (b *backoff) sharesHost() bool { return b.lateness >= sharedLateness }
+
+// standsAside reports whether the node has just stopped serving, on a host where others may still serve.
+func (c *Core) standsAside() bool {
+	justStopped := !c.serving && c.changed > c.backoff.started && c.x.Now()-c.changed < asideTime
+	return justStopped && c.backoff.sharesHost()
+}
+
 // survey returns how many extra prefixes to try now. A cut makes all the nodes of a host survey
-// at once, while they still serve. So one that shares its host spreads each survey over several steps.
+// at once, while they still serve. So one that shares its host first waits for its open draws, which
+// show a deep cut sooner than any survey could, and then spreads each survey over several steps.
 func (c *Core) survey(now Instant) int {
 	b := &c.backoff
-	if b.unsurveyed == 0 {
+	if b.unsurveyed == 0 || !c.serving {
 		b.unsurveyed = c.gate.Survey(now, c.pool.Population())
 	}
 	count := b.unsurveyed
-	if c.serving && b.lateness >= sharedLateness {
-		count = min(count, surveyPart)
+	if count > 0 && c.serving && b.sharesHost() {
+		count = min(count, b.surveyRoom(now))
 	}
 	b.unsurveyed -= count
 	return count
+}
+
+// surveyRoom returns how many tries of a survey a step may make on a shared host.
+func (b *backoff) surveyRoom(now Instant) int {
+	if now-b.doubted > drawsFirst {
+		b.doubting = now
+	}
+	b.doubted = now
+	if now-b.doubting < drawsFirst {
+		return 0
+	}
+	return surveyPart
 }

@@ -77,6 +77,56 @@ func TestNodeOnAFullHostSurveysLessAndStillNoticesACut(t *testing.T) {
 	}
 }
 
+// cutOnSharedHost hides a percentage of the prefixes from a node that serves, and whose steps run late.
+func cutOnSharedHost(t *testing.T, seed uint64, percent int) *siege {
+	s := newSiege(t, 600, seed)
+	s.settle(Config{})
+	s.each = func() { s.victim.RanLate(mostLate) }
+	s.passWhile(true, 10*time.Second)
+	s.blocked = s.prefixes * percent / 100
+	return s
+}
+
+func TestCutOfAHalfCostsASharedHostNoSurvey(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := cutOnSharedHost(t, seed, 50)
+		surveyed, pings := 0, 0
+		s.sent = func(d datagram) {
+			switch p := d.parse(); {
+			case p.Kind == wire.Ping:
+				pings++
+			case p.Kind == wire.Challenge && p.Flags&wire.Seat == 0 && s.victim.serving:
+				surveyed++
+			}
+		}
+		s.passUntil(false, notice)
+		if surveyed > 0 || pings > surveyPart {
+			t.Errorf("siege %d: it sent %d challenges of surveys, and %d pings", seed, surveyed, pings)
+		}
+	}
+}
+
+func TestShallowestDeepCutIsNoticedInTimeOnASharedHost(t *testing.T) {
+	const promised = 20 * time.Second
+	t.Parallel()
+	for seed := range uint64(12) {
+		cutOnSharedHost(t, seed, 30).passUntil(false, promised)
+	}
+}
+
+func TestNodeThatStopsServingOnASharedHostRestsAWhile(t *testing.T) {
+	t.Parallel()
+	s := cutOnSharedHost(t, 1, 50)
+	s.passUntil(false, notice)
+	s.pass(Rest)
+	first := s.victim.Pause()
+	s.pass(asideTime)
+	if later := s.victim.Pause(); first != Rest || later != Step {
+		t.Errorf("it pauses for %v, and later for %v", first, later)
+	}
+}
+
 func TestOneStallDoesNotDelayAJoin(t *testing.T) {
 	s := newSiege(t, 300, 1)
 	s.join(Config{})

@@ -12,10 +12,10 @@ const Rest = 3 * Step
 const restAfter = 8 * time.Second
 
 // Pause returns how long the driver may wait for the next call of Advance. Joining
-// is a chain of round trips, so a node rests only when it serves or backs off.
+// is a chain of round trips, so a node rests only when it serves or leaves its host to others.
 func (c *Core) Pause() time.Duration {
 	settled := c.serving && c.x.Now()-c.changed >= restAfter
-	if settled || c.backsOff() {
+	if settled || c.backsOff() || c.standsAside() {
 		return Rest
 	}
 	return Step

@@ -8,13 +8,13 @@ import (
 
 const (
 	// Lateness is averaged over about lateSteps. A host is full when that reaches fullLateness:
-	// a step takes a millisecond or two, so about five others then stand before it.
+	// a step takes a millisecond or two, so about eight others then stand before it.
 	lateSteps    = 16
-	fullLateness = 10 * time.Millisecond
+	fullLateness = 15 * time.Millisecond
 	// One step counts as mostLate at most, since a suspend says little about the next moment.
 	mostLate = 2 * fullLateness
-	// longestBackoff leaves a heal two thirds of the promised minute.
-	longestBackoff = 20 * time.Second
+	// longestBackoff leaves a heal half of the promised minute.
+	longestBackoff = 30 * time.Second
 	// A node may have spent much of its firstMinute waiting for the network to start.
 	// So no backoff in it lasts beyond lastFirstView, which leaves time to fill the view.
 	firstMinute   = time.Minute

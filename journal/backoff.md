@@ -43,3 +43,31 @@ We guessed that the heal would be the next limit. In the first whole run, at 640
 Starting no second survey in a late step (not kept) cut the nodes that broke by over half, but some still broke in 17 runs of 18, from 560 nodes up. The first survey comes before any lateness, and is enough to fill the host.
 So a node whose steps are a millisecond late on average spreads each survey, 20 tries to a step.
 With that no node fell short in a cold start and a cut at 640 nodes, in one run.
+
+## The lateness that nobody saw
+
+Whole runs still broke at 150 nodes a core, in the cut and at the end of the cold start.
+
+We guessed that nodes in the testbed did not rest, or woke too often. They do rest: a traced node took 4 steps in 3 s, each behind a bunch, and made about 55 system calls a second.
+Its profile was flat: verifying 28%, receiving 15%, the API 12%, sending 12%, handling packets 11%, saves 3% (9% in a cut), the collector 2%. Nothing there was worth removing. The faults were in the backoff.
+
+- **Lateness was taken from the timer.** But a round starts most steps, and the timer runs a sixteenth of the pause behind it. So a resting node saw no lateness until it had waited 47 ms for a core. It is now taken from the round (90dc5e3).
+- **A survey is wasted on a deep cut.** Doubt begins after 5 s, and a survey's tries settle 4 s later. The draws alone refuse a cut of a half in 7 to 8.5 s. So a node that shares its host gives its draws 3 s first. When it stops serving it drops the rest of the survey, which it used to send at once, and rests for 4 s more (78a4940).
+- **A heal then filled the core** for ten seconds. The longest wait is now 30 s, at 15 ms of lateness. That is 2 s for each millisecond, as before.
+
+`tessellate`'s attack with one fault, a split from 66 to 88 s, for 136 s. All of it ran on one core of a busy machine, once for each row, with seed 5. The cells are the most processes that waited for the core, over any 2 s.
+
+| | Nodes | First views | Cut | Views after the heal | "steady" |
+|---|---|---|---|---|---|
+| Before | 175 | 86 | 147 | 26 | Broke at 26 nodes in the cut, 66 a second |
+| The first two changes | 175 | 60 | 4 | 73 | Held |
+| All three | 165 | 31 | 5 | 12 | Held |
+| All three | 175 | 41 | 5 | 15 | Held |
+| All three | 185 | 96 | 8 | 126 | Broke at one node in the heal, 76 a second |
+
+The changes to lateness and surveys were not measured apart. The row without the longer wait differs from the next by no more than runs may: the first row has 26 after the heal without it.
+
+The price is paid on a shared host. In 60 sieges a cut of 30% was refused after 13 s at the median and 16.75 s at worst, against 12 and 16 s without the 3 s. With 4 s, one of 12 took 17.5 s, and with 2.25 s some surveys began.
+A cut of a quarter, for which no time is promised, took up to 23 s against 18. And more hosts now count as shared or full, so joins and heals on them are later: the slowest start above took 50 s, against 47.
+
+Making short waits likelier than long ones showed no gain in one cold start, and was not kept.

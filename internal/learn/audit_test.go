@@ -134,3 +134,17 @@ func TestFailedAuditOfAnOnlyListIsTriedAgain(t *testing.T) {
 		t.Error("it has lost the list")
 	}
 }
+
+// Attackers who are silent to this node fill the news of every honest list.
+func TestNodeNearItsFloorTakesTheLiveHostsOfAFailedList(t *testing.T) {
+	for _, c := range []struct{ remembered, least, most int }{{1100, 10, 10}, {1200, 0, 4}} {
+		r, live := newRig(t), hosts(2000, 10, 0)
+		r.answers = func(h prefix.Host) bool { return slices.Contains(live, h) || h == host(firstGhost-1, 0) }
+		r.prove(hosts(0, c.remembered, 0))
+		r.settle()
+		r.tell(slices.Concat(live, hosts(3000, 70, 0)))
+		if known := r.known(live); known < c.least || known > c.most {
+			t.Errorf("with %d prefixes for a floor of 1000, it has taken %d of 10 live hosts", c.remembered, known)
+		}
+	}
+}

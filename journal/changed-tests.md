@@ -239,3 +239,29 @@ Contests were the gap. The last caller could win, or every contest could go by h
 - TestVisitStopsNobody lacks its two cases, since a visit through a node's whole first look can't be told from growth. CutOffSurvivesARestartUntilReset and DowntimeAgesTheUsualReach still follow the product.
 - No test tries an audit that never ends and sends nothing, a router that goes on receiving at its old address, a misuse that must get in against endless dials, or the death of a host whose nodes have no key yet.
 - Nothing in CI runs `floor-tenth`, or hostile silence in over a fifth of the prefixes. Most built-in scenarios run only with `-all`, which CI passes.
+
+## A sixth reading, at 86ae4a9
+
+A sixth model reader, which wrote none of these, read the fifth reader's changes, the mends of the independent check, and the tests that changed since 22d4827. **None is weaker.**
+It ran those of the core's packages and the command. Those of the simulator and of real hosts it only read.
+
+| Change | Verdict |
+|---|---|
+| `upgrade` takes a last status just before the stop (c5816bb) | Sound, with the same limits. The disk is now compared with what the old daemon held when it stopped. |
+| The check's loader takes events that have peers and no IDs (c5816bb) | Sound. It judges nothing, and `identities` still reads an ID for each sample. |
+| `upgrade` asks a150881 for no stream or option | Needed, since that release lacks them. Its plain rounds and its status are judged. |
+| Gossip, young lists, ghosts in a cut, a slow launch, a fifth's silence (bb94b49) | Each is stricter than before, or new. The silence of a fifth expects the outcome "outside", and a share that follows the prefixes. |
+| Contests and rests (2e2cc92) | New, and sound. They caught all six breaks that were tried. |
+| Upgrades from both releases (09c7c0f) | Stricter: the same three tests, for each release. |
+| `Inspect`, `afterRound`, `votingTime` | Only names. |
+| The eleven tests that are new since 22d4827 | Sound. They and their neighbours caught 13 of 17 breaks. |
+
+These four breaks passed the tests of their mechanism:
+
+- A node salvages a failed list while it crawls or refuses.
+- It salvages with no limit, in place of 128 hosts.
+- A node that stops serving keeps the rest of its survey.
+- A node on a shared host waits 12 s for its draws, not 3. So the 12 seeds of TestShallowestDeepCutIsNoticedInTimeOnASharedHost do not pin that wait.
+
+A scratch test therefore cut 30% of 100, 600 and 5,000 prefixes, on 500 fresh seeds in all, with every step as late as counts. The slowest node refused after 18.25 s of the promised 20, against 16 s on an idle host.
+After the heal the slowest served in 39.75 s of the promised 60. The backoff's tests take their limits from the product's own constant, so they did not notice it grow from 20 s to 30.

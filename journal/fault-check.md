@@ -744,3 +744,35 @@ At 80 they served 80% of the requests, 12.5% hostile. At 78 and under they serve
 A daemon's count dips whenever a peer is down for its own upgrade. The status is now taken just before the stop, and the limit is the same.
 
 **The new checks can fail.** Each has tests on a spoiled record. `keys` was also run on db8106c, which took a key once in a round: `fair` failed with 30.1% hostile, where the new code gives 11.4 to 11.8%, and `cloned keys` failed too.
+
+## The whole check, at 86ae4a9
+
+`audit/run 86ae4a9 DIR`, once, with the checker unchanged, by a model reader that wrote neither it nor the product. It is the first whole run with ten trials. **213 of 214 checks held**, in 919 s, so the exit status was 1.
+The machine's load averaged 42 on 32 cores, and the longest stall was 26 ms. Later commits are not covered.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | **11 of 12** | 15 of 15 | 187 of 187 |
+| Worst window (15%) | 11.9% | 12.2% | 13.0%, in `shallow` |
+| Oldest challenge or stated age (30 s) | 27.9 s | 26.2 s | 26.5 s |
+| Last sample of a departed peer (30 s) | 25.4 s | 23.6 s | 23.9 s |
+| Last round in a deep cut (20 s) | 12.1 s | 8.8 s | 12.2 s |
+| Slowest start (60 s) | 37.4 s | 25.6 s | 22.0 s |
+| Slowest restart, any disk (60 s) | 19.1 s | 15.6 s | 13.6 s |
+| Slowest after a heal (60 s) | 17.8 s | 14.6 s | 14.1 s |
+
+**`independent rounds` failed.** Rounds 19 apart share 3.14 prefixes, against 2.48 by chance. That is 1.26 times as many, and the limit is 1.25. The lab's own judge passes the run, since it does not judge this.
+
+- It is no accident of one run or one node. The figure was 2.86 at cf04750, and 3.11 against 2.50 at d867f56, which only just held. Eight nodes in ten have between 2.9 and 3.3.
+- Only that distance fails. Rounds 1 to 18 apart share 2.45 to 2.71, and rounds 20 apart 4.75. So some seatings come back one round early.
+- It is 2.65 in the minute after the heal, when every view is new, and 3.2 to 3.3 in the four minutes before the split.
+- The rule for dealing is as it was at db8106c. A guess, not tested: more slots now stand empty after a silent winner, so a client gets through the view sooner.
+
+**`stated reach` held everywhere,** also in `seeds`, where it had failed twice: off by 0.07 there, and by 0.14 in `shrink`, against a limit of 0.15. All 40 old disks opened whole, and 99.97% of the votes arrived.
+
+**The list of promises** in audit/README.md was compared with the design and the threat model. It has the four promises and the floor's rule. It named these neither as checked nor as unchecked, and now lists them as unchecked:
+the limits on time on a full host; that ports, speed and loudness move no share; attackers who are silent to a node near its floor; the share under a stale floor; and overload on other systems.
+The first three are where the product changed last, and two of those faults were found at 50,000 nodes.
+
+**Found by reading, and not run:** since 86ae4a9 a node near its floor pings up to 128 hosts of each list that fails its audit, one to a prefix, and it pulls a list each second.
+The threat model's section on third parties did not yet say so.

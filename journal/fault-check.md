@@ -766,7 +766,8 @@ The machine's load averaged 42 on 32 cores, and the longest stall was 26 ms. Lat
 - It is no accident of one run or one node. The figure was 2.86 at cf04750, and 3.11 against 2.50 at d867f56, which only just held. Eight nodes in ten have between 2.9 and 3.3.
 - Only that distance fails. Rounds 1 to 18 apart share 2.45 to 2.71, and rounds 20 apart 4.75. So some seatings come back one round early.
 - It is 2.65 in the minute after the heal, when every view is new, and 3.2 to 3.3 in the four minutes before the split.
-- The rule for dealing is as it was at db8106c. A guess, not tested: more slots now stand empty after a silent winner, so a client gets through the view sooner.
+- **The simulator does not show it.** One simulated run of the same scenario gives 2.68, against 2.65 with no resting and 2.61 at db8106c. The rule for dealing is unchanged, so the real driver's timing is the suspect.
+- A guess, not tested: a real step that comes just before a tenure ends leaves that slot empty for a whole rest of 750 ms, so a client gets through the view sooner. Simulated steps are exact.
 
 **`stated reach` held everywhere,** also in `seeds`, where it had failed twice: off by 0.07 there, and by 0.14 in `shrink`, against a limit of 0.15. All 40 old disks opened whole, and 99.97% of the votes arrived.
 

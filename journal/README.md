@@ -20,6 +20,11 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [contests.md](contests.md) | Evenness inside a prefix, without begging. sharing-a-prefix.md supersedes its second half |
 | [sharing-a-prefix.md](sharing-a-prefix.md) | Sharing a crowded prefix both ways, and dealing by prefix alone |
 | [paced-views.md](paced-views.md) | Drawing a new view at a pace |
+| [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis |
+| [resting.md](resting.md) | Longer steps for a node that serves, and rounds in bunches |
+| [backoff.md](backoff.md) | What a node does when its host is full |
+| [large-rounds.md](large-rounds.md) | Making calls for 1,000 peers cheap |
+| [call-floor.md](call-floor.md) | What is left of a call's cost |
 | [pull-flood.md](pull-flood.md) | What a flood of pulls may buy. Partly superseded by one-learning-rule.md |
 | [slots.md](slots.md) | Tenures that speed can't buy; draws a second. dealing.md supersedes its number of slots, their tenure and how they are dealt |
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory. Partly superseded by one-learning-rule.md |

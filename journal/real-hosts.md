@@ -159,3 +159,23 @@ As before, the destroyed host left attackers with 10.1% of the prefixes, so only
 
 So a core carries 68 in a network of 1,360 nodes, with no slack on the slower machines; the goal of 100 is missed. Larger networks cost more: 4,200 nodes at 50 a core peaked as high as these 68.
 At 75 and 85 it is the heal that breaks "steady", not the cold start. A likely reason is that the cold start's peak comes while many nodes do not yet serve, and so owe nothing.
+
+## 994 hosts
+
+This core ran at full size for the first time, twice. [Results](../docs/results.md#real-hosts) has both runs. Fairness and verification held, and "steady" and "recovers" did not.
+
+- **The cause is CPU.** The median host was 89% busy in its worst 10 s. At 4,200 nodes the previous release had been at 64%, so a large network costs much more than a small one at the same 50 to a core. Hosts 448 and 692 were over 80% busy for the whole of both runs, with 7 to 12% stolen, and have most of the worst failures.
+- **165 nodes on the large side of the real partition refused.** That side had lost a tenth of the hosts, and relayed packets that passed through them. We think that these are the nodes of [silent-news.md](silent-news.md), whose mend came later, but did not check.
+- **The first run's 40 suspects of starvation fell to at most 3** once a fifth of the hosts had settled them. The second run's 13 were not settled.
+- Neither run has the last changes to the backoff, which made 600 nodes hold on four cores where 560 had broken.
+
+Whole runs of `tessellate` on four cores, as the backoff changed. Each machine also ran db8106c, which held at 320, 360 and 400 (4 of 4), and broke at 440 (4 of 4), 480 and 520.
+
+| Commit | Held | Broke "steady" |
+|---|---|---|
+| 98d0f9e | | 600, 660 twice, 720, 780, 840 |
+| 22d4827 | 520 twice, 600 | 560 twice, 600 |
+| 78a4940 | 560 three times, 600 three times | |
+| 86ae4a9 | 600 twice, 660 twice | 600 (167 nodes), 660 (one node), both at the end of the cold start |
+
+Over a whole run a node's CPU for a sample fell only from about 47 µs to 41. Most of the gain is in the peaks.

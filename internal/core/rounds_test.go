@@ -437,3 +437,28 @@ func TestCrowdedPrefixIsSharedBothEvenlyAndBySubnet(t *testing.T) {
 		t.Errorf("the hosts of one address got %.0f%% of their prefixes' samples", got)
 	}
 }
+
+// A view that is short brings each peer back sooner than 20 rounds after its last sample.
+func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
+	t.Parallel()
+	const prefixes, rounds = 12_000, 400
+	s := newSiege(t, prefixes, 1)
+	s.settle(Config{})
+	s.pass(time.Minute)
+	distinct := 0
+	for range rounds {
+		s.step()
+		if s.advanced == s.now {
+			s.advanced -= Step * time.Duration(s.random.IntN(2))
+		}
+		round, err := s.victim.Sample(s.now, Request{Count: MaxCount}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		distinct += round.Distinct
+	}
+	want := prefixes * (1 - math.Pow(1-1.0/prefixes, float64(s.victim.view.Slots())))
+	if got := float64(distinct) / rounds; got < want-2 {
+		t.Errorf("it holds %.1f prefixes on average, and a whole view %.1f", got, want)
+	}
+}

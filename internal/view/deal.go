@@ -101,8 +101,11 @@ func (v *View) lineUp(now time.Duration, c *Client) iter.Seq[uint16] {
 		// A sooner turn has a larger number, which ends in its slot's. Zero is for none.
 		var rows [mostSlots / rowSize][rowSize]uint64
 		var firsts [len(rows)]uint64
-		for i, until := range v.until {
-			if now >= until {
+		for i := range v.until {
+			if now >= v.until[i] {
+				v.seatIfDue(now, i)
+			}
+			if now >= v.until[i] {
 				continue
 			}
 			t := &c.turns[i]

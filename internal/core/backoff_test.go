@@ -176,3 +176,24 @@ func TestNodeThatRefusesRestsOnlyWhileItBacksOff(t *testing.T) {
 		t.Error("it never backed off")
 	}
 }
+
+func TestSharedHostPutsASurveyOffForThreeSeconds(t *testing.T) {
+	var b backoff
+	const doubt = time.Hour
+	now := doubt
+	for b.surveyRoom(now) == 0 && now < 2*doubt {
+		now += Rest
+	}
+	if now-doubt != 3*time.Second {
+		t.Errorf("it begins after %v", now-doubt)
+	}
+}
+
+func TestNodeThatStopsServingDropsTheRestOfItsSurvey(t *testing.T) {
+	s := cutOnSharedHost(t, 1, 50)
+	s.passUntil(false, notice)
+	s.victim.backoff.unsurveyed = 50
+	if tries := s.victim.survey(s.now); tries != 0 {
+		t.Errorf("it makes %d more tries", tries)
+	}
+}

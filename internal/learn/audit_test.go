@@ -148,3 +148,23 @@ func TestNodeNearItsFloorTakesTheLiveHostsOfAFailedList(t *testing.T) {
 		}
 	}
 }
+
+func TestSalvageIsBoundedAndOnlyForANodeThatServes(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*rig)
+		most   int
+	}{
+		"serving":  {func(*rig) {}, 128 + 2*mostPings},
+		"refusing": {func(r *rig) { r.needs.Serving = false }, 2 * mostPings},
+		"crawling": {func(r *rig) { r.crawl.grew = r.now + time.Minute }, 2 * mostPings},
+	} {
+		r := newRig(t)
+		r.prove(hosts(0, 1100, 0))
+		r.settle()
+		c.change(r)
+		r.tell(hosts(firstGhost, 300, 0))
+		if len(r.pinged) > c.most {
+			t.Errorf("%s, it sent %d pings for a list of ghosts", name, len(r.pinged))
+		}
+	}
+}

@@ -14,6 +14,9 @@ const (
 	fewPrefixes = 8
 	fastRatio   = 5
 	dryTime     = 3 * time.Second
+	// A node asks for long lists until none has had that much news for longListTime. A third of
+	// all lists are lies, or fail their audit, and short ones seldom show that more is missing.
+	longListTime = 10 * time.Second
 	// After staleTime without enough prefixes, in a split or asleep, a node looks for news before it serves.
 	staleTime = 2 * time.Minute
 
@@ -77,6 +80,11 @@ func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }
 
 // finding reports whether a recent list had more news than gossip usually has.
 func (l *Learner) finding() bool { return l.x.Now()-l.crawl.found < dryTime }
+
+// wantsLongLists reports whether the node still lacks enough prefixes to prefer them to relayed callers.
+func (l *Learner) wantsLongLists() bool {
+	return !l.need.Met || l.x.Now()-l.crawl.found < longListTime
+}
 
 // crawling reports whether there is news that is worth the pace. Until the node serves, even a trickle is.
 func (l *Learner) crawling() bool { return l.growing() || !l.need.Serving && l.finding() }

@@ -165,3 +165,14 @@ func TestNodeThatServesAsksForWholeListsWhileTheyBringNews(t *testing.T) {
 		t.Errorf("it does before the news: %v, and after: %v", before, after)
 	}
 }
+
+func TestAFewBarrenListsDoNotEndTheLongOnes(t *testing.T) {
+	r := newRig(t)
+	r.settle()
+	r.tell(hosts(100, 20, 0))
+	afterEight := r.wantsLongLists()
+	r.pass(4 * time.Second)
+	if !afterEight || r.wantsLongLists() {
+		t.Errorf("it wants them 8 s after the news: %v, and 12 s after: %v", afterEight, r.wantsLongLists())
+	}
+}

@@ -1,0 +1,52 @@
+package learn
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/exchange"
+	"github.com/tessellate/peersample/internal/prefix"
+)
+
+func TestOnlyASettledNodeRelaysItsFinds(t *testing.T) {
+	for _, settled := range []bool{false, true} {
+		r, news := newRig(t), hosts(100, 1, 0)
+		if settled {
+			r.settle()
+		}
+		r.tell(news)
+		relayed := r.relay.roomy.appendAll(nil, r.now)
+		if slices.Contains(relayed, news[0]) != settled {
+			t.Errorf("settled (%v), it relays %v", settled, relayed)
+		}
+	}
+}
+
+func TestQuietCallerIsWantedWhereFakesHaveBeenLoud(t *testing.T) {
+	const quiet = 250
+	wanted := func(loudSubnets int) (count int) {
+		r := newRig(t)
+		r.prove([]prefix.Host{host(7, 0), host(7, 1), host(7, 2), host(7, 3)})
+		for subnet := range loudSubnets {
+			for address := range uint64(8) {
+				fake := host(7, subnet)
+				fake.Lo += address
+				r.Announced(exchange.Contact{Host: fake})
+			}
+		}
+		// The caller must have no other reason to be wanted.
+		caller := host(7, quiet)
+		for r.pool.RarelyOutranks(r.x.Rules.Of(caller), caller) {
+			caller.Lo += 1 << 8
+		}
+		for range 100 {
+			if r.Wants(caller, false) {
+				count++
+			}
+		}
+		return count
+	}
+	if few, many := wanted(20), wanted(quiet); few > 2 || many < 70 {
+		t.Errorf("of 100 calls, %d are wanted beside 20 loud subnets, and %d beside %d", few, many, quiet)
+	}
+}

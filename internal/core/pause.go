@@ -20,3 +20,6 @@ func (c *Core) Pause() time.Duration {
 	}
 	return Step
 }
+
+// Warm changes nothing, but makes the step after a rest cheaper. Call it before that step's packets.
+func (c *Core) Warm() { c.warmed = c.pool.Warm() }

@@ -168,3 +168,23 @@ func TestSalvageIsBoundedAndOnlyForANodeThatServes(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMixOfBaitAddsManyDeadHosts(t *testing.T) {
+	const lists = 100
+	for _, mix := range []struct{ bait, dead int }{{12, 12}, {32, 16}, {48, 48}, {77, 19}, {270, 60}} {
+		r, added := newRig(t), 0
+		r.prove(hosts(0, mix.bait+mix.dead, 1))
+		dead := hosts(mix.bait, mix.dead, 2)
+		list := slices.Concat(hosts(0, mix.bait, 0), dead)
+		for range lists {
+			r.tell(list)
+			added += r.known(dead)
+			for _, h := range list {
+				r.pool.Forget(r.x.Rules.Of(h), h, false)
+			}
+		}
+		if added > 10*lists {
+			t.Errorf("%+v: a list adds %.1f dead hosts", mix, float64(added)/lists)
+		}
+	}
+}

@@ -1,23 +1,27 @@
 package learn
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/exchange"
 	"github.com/tessellate/peersample/internal/prefix"
 )
 
-func TestOnlyASettledNodeRelaysItsFinds(t *testing.T) {
-	for _, settled := range []bool{false, true} {
-		r, news := newRig(t), hosts(100, 1, 0)
-		if settled {
+func TestOnlyASettledNodeRelaysFindsAndOnlyAQuarter(t *testing.T) {
+	for _, c := range []struct {
+		settled     bool
+		least, most int
+	}{{false, 0, 0}, {true, 15, 45}} {
+		r := newRig(t)
+		if c.settled {
 			r.settle()
 		}
-		r.tell(news)
-		relayed := r.relay.roomy.appendAll(nil, r.now)
-		if slices.Contains(relayed, news[0]) != settled {
-			t.Errorf("settled (%v), it relays %v", settled, relayed)
+		for _, find := range hosts(100, 120, 0) {
+			r.ping(find, exchange.Once, func(*exchange.Contact) {})
+		}
+		r.pass(step)
+		if relayed := len(r.relay.roomy.appendAll(nil, r.now)); relayed < c.least || relayed > c.most {
+			t.Errorf("settled (%v), it relays %d of 120", c.settled, relayed)
 		}
 	}
 }

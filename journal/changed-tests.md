@@ -265,3 +265,37 @@ These four breaks passed the tests of their mechanism:
 
 A scratch test therefore cut 30% of 100, 600 and 5,000 prefixes, on 500 fresh seeds in all, with every step as late as counts. The slowest node refused after 18.25 s of the promised 20, against 16 s on an idle host.
 After the heal the slowest served in 39.75 s of the promised 60. The backoff's tests take their limits from the product's own constant, so they did not notice it grow from 20 s to 30.
+
+## A seventh reading, at ed1be6f
+
+A seventh model reader, which wrote none of it, read the Go changes since 86ae4a9. It found no way in which they bias or unverify a sample, or pass on hearsay. No existing test was edited, but **one is weaker**.
+
+TestListAddsOnlyAFewHostsToKnownPrefixes follows `mostHosts`, so it now allows 96 hosts where it allowed 24, and pins no number. The new TestNoMixOfBaitAddsManyDeadHosts bounds the harm instead.
+By calculation the best lie now adds 7.7 dead hosts a list, where it added 6. The code says under 8, and that test allows 10.
+
+### Deliberate breaks
+
+Each break was one small change. Those that the nearest tests missed were run against all the tests of `core` and `view`, but not against the simulator's.
+
+| Code | Breaks | Caught | Not caught |
+|---|---|---|---|
+| Seating on schedule | 4 | 3 | A tenure runs from the step that seats it |
+| Relayed finds | 6 | 5 | Hosts that answer a ping are relayed though they are no finds |
+| `drownedOut` | 4 | 3 | Loud callers are asked too |
+| Long lists for 10 s | 3 | 2 | **`pull` keeps the old rule.** Only the helper is tested |
+| A ping for each 24 spare hosts | 7 | 3 | **`mostHosts` is 24 again**; a ping for each 30; the pings are rounded down; **every spare host is pinged** |
+| Salvage and surveys, with the four that the sixth reading missed | 5 | 5 | |
+
+Two of those that count as not caught did fail a test of something else: the tenure from the step, and the ping for every host. `Warm` only reads the table, under the lock, and has no test.
+
+### Scratch tests
+
+| Question | Result |
+|---|---|
+| Does timing buy a share, with uneven steps and rounds between them? | No. Attackers in a tenth of 2,000 prefixes held their answers for 0 to 3 s, with and without stalls of 4 s, and got 9.9 to 10.2% of about 280,000 samples in each case. Without stalls, and with answers in time, the view is whole |
+| What does one list send to a third party? | **Eight pings, where it sent two**, if the address lies in a known prefix that has room. `sift` takes news once for each prefix, but other hosts as often as a list names them. The threat model says "a few", and no test bounds it |
+| Are finds relayed within a subnet's mentions? | No. One host that was forgotten and found 400 times held 55 of the 64 places. Only a failed draw forgets a prefix, which keeps that slow |
+| Can liars keep a node asking for long lists, which name no callers? | In 52% of its pulls, where it was 33%, by using half of their prefixes as bait. That cost them nearly half of their samples |
+| Does TestNoNodeServesWhileClearlyUnderItsFloor hold on 300 fresh seeds? | One seed passed its 15 s and took 16.5, within the promised 20. With the seating and pulls of 86ae4a9 two did, and took up to 18.5 s |
+
+The manual does not say that relayed finds have a host in a new prefix pinged about 530 times a second among 50,000 nodes; only the message of 077c342 does.

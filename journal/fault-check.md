@@ -777,3 +777,34 @@ The first three are where the product changed last, and two of those faults were
 
 **Found by reading, and not run:** since 86ae4a9 a node near its floor pings up to 128 hosts of each list that fails its audit, one to a prefix, and it pulls a list each second.
 The threat model's section on third parties did not yet say so.
+
+## The whole check, at ed1be6f
+
+`audit/run ed1be6f DIR`, once, with the checker unchanged, by a model reader that wrote neither it nor the product. **211 of 214 checks held**, in 910 s, so the exit status was 1.
+The machine's load averaged 38 on 32 cores, and the longest stall was 23 ms. Later commits are not covered.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | **184 of 187** |
+| Worst window (15%) | 11.8% | 11.7% | 13.0%, in `shallow` |
+| Oldest challenge or stated age (30 s) | 27.5 s | 26.3 s | 26.2 s |
+| Last sample of a departed peer (30 s) | 24.9 s | 22.6 s | 23.1 s |
+| Last round in a deep cut (20 s) | 10.6 s | 8.6 s | 11.3 s |
+| Slowest start (60 s) | 36.9 s | 23.1 s | 27.0 s |
+| Slowest restart, any disk (60 s) | 18.0 s | 15.6 s | 12.6 s |
+| Slowest after a heal (60 s) | 17.1 s | 13.8 s | 13.8 s |
+
+**`independent rounds` now holds.** Rounds 19 apart share 2.69 prefixes, where they shared 3.14, against 2.49 by chance. The worst distance is 11, with 2.72, or 1.09 times chance. Rounds 20 apart share 4.11.
+Every check of the four promises held. All 40 old disks opened whole, and 99.96% of the votes arrived.
+
+**Three checks failed, each on one reply of one node.** internal/reach has not changed since 86ae4a9, where all three held. The causes are read from the traces and the code, and none was tested.
+
+| Check | What the record shows | Likely cause |
+|---|---|---|
+| `stated reach` in `seeds`, 1 of 201,274 | At 195.8 s, 127.108.77.4 stated 0.03 in a partial round, where the truth was at least 0.18. That is just over the limit of 0.15. Fifty daemons had been killed 5 s before, and it had just begun to refuse. It stated 0.57 two seconds later | A verdict drops the tries from before the run that showed it. So the estimate rests on a few tries that were picked for being the worst |
+| `stated reach` in `keys`, 1 of 90,339 | At 172.3 s, the clone 10.124.77.4 stated 0.73 in a partial round, where the truth was 0.57. For about 8 s it counted 42 or 43 live prefixes of a true 34, and it refused plain calls throughout | A node without proof surveys with pings. Its fellow clones answer those, and fail only challenges |
+| `minDistinct` in `shallow`, 1 of 52,200 | At 135.0 s, 127.136.77.4 served a probe, while the plain calls on both sides got `cut_off`. It was left exactly its floor of 80. Its log shows that it served for 254 ms, which fell between two plain calls | The round was allowed, and had its 20 prefixes. The judge takes plain calls to see every change. Why the node stopped one step after its proof was not traced |
+
+**The list of promises** in audit/README.md was compared with the design, the threat model and how-it-works.md. These were neither checked nor listed, and are now listed as unchecked:
+relayed finds, long lists and the quiet neighbours of fakes; hostile seeds alone, and attackers with over a tenth; that draws can't be predicted, and polls have no say in them; the bound of 48 answers, and the new proof after a pause;
+reserved ranges, lists that nobody asked for, and announcing another's address. So of the changes since 86ae4a9, this run bears out only the seating. Those to learning matter only in networks far larger than its own.

@@ -231,22 +231,27 @@ func TestSurveyIsSentAsOftenAsADraw(t *testing.T) {
 	s.hostile = 0
 	s.settle(Config{})
 	s.blocked = s.prefixes
-	sent := map[wire.Nonce]int{}
-	s.sent = func(d datagram) {
-		if p := d.parse(); p.Kind == wire.Ping {
-			sent[p.Nonce]++
-		}
-	}
 	s.passUntil(false, notice)
+	others := len(s.flying)
 	s.victim.x.Begin(s.now, s.victim)
 	s.victim.view.Survey(100)
+	sent := map[wire.Nonce]int{}
+	for _, d := range s.flying[others:] {
+		sent[d.parse().Nonce] = 0
+	}
+	s.sent = func(d datagram) {
+		nonce := d.parse().Nonce
+		if _, surveyed := sent[nonce]; surveyed {
+			sent[nonce]++
+		}
+	}
 	s.pass(6 * time.Second)
 	thorough := 0
 	for _, times := range sent {
 		thorough += times / 4
 	}
 	if thorough < 90 {
-		t.Errorf("%d of %d pings were sent four times", thorough, len(sent))
+		t.Errorf("%d of %d tries were sent four times", thorough, len(sent))
 	}
 }
 

@@ -7,6 +7,8 @@ const (
 	// It rests on leastTries to mostTries: as few as bring its standard error down to steadyError.
 	leastTries, mostTries = 160, 560
 	steadyError           = 0.016
+	// Fewer tries lower it only as if they had grantedAnswers more.
+	grantedAnswers = 5
 )
 
 // Live returns the estimated number of live prefixes. The estimate lags, but those
@@ -43,9 +45,14 @@ func (m *Meter) completeFirstEstimate() {
 	}
 }
 
+// adopt allows for the bad luck in a short run, since one that ends a proof was picked for being the worst.
 func (m *Meter) adopt(run tally) {
-	m.live = run.live()
-	m.sampled = run.population()
+	live, tries := run.live(), float64(run.tries)
+	if tries < leastTries {
+		granted := (live*tries + grantedAnswers*run.population()) / (tries + grantedAnswers)
+		live = max(live, min(m.live, granted))
+	}
+	m.live, m.sampled = live, run.population()
 }
 
 // steady sums enough of the latest tries that are at least age ticks old.

@@ -7,14 +7,15 @@ import (
 	"github.com/tessellate/peersample/internal/wire"
 )
 
-// Survey makes draws that only the meter hears of. A first proof can do with pings, which cost
-// neither end a signature. The proof of the new view, and all that follows, takes challenges.
+// Survey makes draws that only the meter hears of. A newcomer's first proof can do with pings, which
+// cost neither end a signature. But a host may answer those and no challenge, as a clone does. So
+// a new view's proof takes challenges, and so does a node that states its reach in rounds, partial or not.
 func (v *View) Survey(count int) {
 	if count == 0 || v.pool.Len() == 0 {
 		return
 	}
 	ranking, kind := NewRanking(keyed.New(v.x.Random)), wire.Ping
-	if v.gate.Phase() >= reach.Filling {
+	if v.gate.Phase() >= reach.Filling || v.gate.CutOff() {
 		kind = wire.Challenge
 	}
 	for range count {

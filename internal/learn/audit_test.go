@@ -85,11 +85,28 @@ func TestSpareHostsVouchForNoGhost(t *testing.T) {
 }
 
 func TestListAddsOnlyAFewHostsToKnownPrefixes(t *testing.T) {
-	r, list := newRig(t), hosts(0, 300, 0)
-	r.prove(hosts(0, 300, 1))
+	for _, c := range []struct{ listed, added, pings int }{{24, 24, 1}, {25, 25, 2}, {300, 96, 4}} {
+		r, list := newRig(t), hosts(0, c.listed, 0)
+		r.prove(hosts(0, c.listed, 1))
+		r.tell(list)
+		if r.known(list) != c.added || len(r.pinged) != c.pings {
+			t.Errorf("%+v: it has added %d for %d pings", c, r.known(list), len(r.pinged))
+		}
+	}
+}
+
+func TestListAimsOnlyOnePingAtAnAddress(t *testing.T) {
+	r := newRig(t)
+	r.prove(hosts(0, 1, 0))
+	var list []prefix.Host
+	for port := range uint16(100) {
+		target := host(0, 1)
+		target.Port += port
+		list = append(list, target)
+	}
 	r.tell(list)
-	if r.known(list) != mostHosts {
-		t.Errorf("it has added %d", r.known(list))
+	if len(r.pinged) != 2 {
+		t.Errorf("it sent %d packets, where a ping and its repeat are 2", len(r.pinged))
 	}
 }
 

@@ -148,31 +148,25 @@ func TestPaceFollowsTheMemoryWhenTheFloorIsFarTooLow(t *testing.T) {
 	}
 }
 
-func TestNodeThatServesAsksForWholeListsWhileTheyBringNews(t *testing.T) {
-	r := newRig(t)
-	r.settle()
-	asksForWhole := func() bool {
-		r.flying = nil
-		r.pull(exchange.Contact{Host: host(0, 0)}, exchange.Twice, func(SeedState) {})
-		var p wire.Packet
-		return testWire.Parse(r.flying[0].packet, &p) == nil && p.Flags&wire.Crawl != 0
-	}
-	before := asksForWhole()
-	r.pass(step)
-	r.take(list{hosts: hosts(100, 20, 0)}, func(SeedState) {})
-	r.pass(time.Second)
-	if after := asksForWhole(); before || !after {
-		t.Errorf("it does before the news: %v, and after: %v", before, after)
-	}
+// asksForLongList reports whether the learner's next pull would.
+func (r *rig) asksForLongList() bool {
+	r.flying = nil
+	r.pull(exchange.Contact{Host: host(0, 0)}, exchange.Twice, func(SeedState) {})
+	var p wire.Packet
+	return testWire.Parse(r.flying[0].packet, &p) == nil && p.Flags&wire.Crawl != 0
 }
 
-func TestAFewBarrenListsDoNotEndTheLongOnes(t *testing.T) {
+func TestNodeThatServesAsksForLongListsUntilTheyHaveLongBeenBarren(t *testing.T) {
 	r := newRig(t)
 	r.settle()
-	r.tell(hosts(100, 20, 0))
-	afterEight := r.wantsLongLists()
-	r.pass(4 * time.Second)
-	if !afterEight || r.wantsLongLists() {
-		t.Errorf("it wants them 8 s after the news: %v, and 12 s after: %v", afterEight, r.wantsLongLists())
+	asks := []bool{r.asksForLongList()}
+	r.pass(step)
+	r.take(list{hosts: hosts(100, 20, 0)}, func(SeedState) {})
+	for _, wait := range []time.Duration{time.Second, 8 * time.Second, 3 * time.Second} {
+		r.pass(wait)
+		asks = append(asks, r.asksForLongList())
+	}
+	if !slices.Equal(asks, []bool{false, true, true, false}) {
+		t.Errorf("before the news, and 1, 9 and 12 s after: %v", asks)
 	}
 }

@@ -16,8 +16,10 @@ func TestOnlyASettledNodeRelaysFindsAndOnlyAQuarter(t *testing.T) {
 		if c.settled {
 			r.settle()
 		}
-		for _, find := range hosts(100, 120, 0) {
-			r.ping(find, exchange.Once, func(*exchange.Contact) {})
+		// Of these hosts, the first 400 are in known prefixes.
+		r.prove(hosts(0, 400, 1))
+		for _, h := range hosts(0, 400+120, 0) {
+			r.ping(h, exchange.Once, func(*exchange.Contact) {})
 		}
 		r.pass(step)
 		if relayed := len(r.relay.roomy.appendAll(nil, r.now)); relayed < c.least || relayed > c.most {
@@ -47,6 +49,12 @@ func TestQuietCallerIsWantedWhereFakesHaveBeenLoud(t *testing.T) {
 			if r.Wants(caller, false) {
 				count++
 			}
+		}
+		r.Announced(exchange.Contact{Host: caller})
+		r.pool.Forget(r.x.Rules.Of(caller), caller, false)
+		r.prove([]prefix.Host{host(7, 4)})
+		if r.Wants(caller, false) {
+			t.Error("it is still wanted once it has been heard")
 		}
 		return count
 	}

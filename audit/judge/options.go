@@ -1,10 +1,12 @@
 package judge
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/audit/record"
 )
@@ -32,14 +34,34 @@ func (r *run) eachProbe(visit func(n *node, e *record.Event, asked options, arou
 	})
 }
 
-// around gives the plain answers near a call, or none unless they lie on both sides and agree.
+// around gives the plain answers near a call, or none unless they lie on both sides and show one state.
 func (n *node) around(e *record.Event) []*record.Event {
 	around := n.answers(span{e.Call.Asked - probeMargin, e.T + probeMargin})
 	if len(around) == 0 || around[0].T >= e.Call.Asked || !askedAfter(around, e.T) ||
 		slices.ContainsFunc(around, func(a *record.Event) bool { return a.Reason != around[0].Reason }) {
 		return nil
 	}
+	if n.changedUnseen(e, around) {
+		return nil
+	}
 	return around
+}
+
+// changedUnseen reports whether the node began to serve, or to refuse, just before the first
+// plain answer after a call. The answers agree, so the state between them was too short for any
+// to show. A node that is exactly at its floor can serve for a single step.
+func (n *node) changedUnseen(e *record.Event, around []*record.Event) bool {
+	next := around[slices.IndexFunc(around, func(a *record.Event) bool { return a.Call.Asked > e.T })]
+	from, _ := slices.BinarySearchFunc(n.events, next.T, func(a *record.Event, t float64) int { return cmp.Compare(a.T, t) })
+	for _, status := range n.events[from:] {
+		if status.Kind != record.Status {
+			continue
+		}
+		age, err := time.ParseDuration(status.Call.Answer.StateAge)
+		// The daemon read its clock between the status's call and its reply.
+		return err == nil && status.T-age.Seconds() >= e.Call.Asked && status.Call.Asked-age.Seconds() <= next.T
+	}
+	return false
 }
 
 func askedAfter(answers []*record.Event, t float64) bool {

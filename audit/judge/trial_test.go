@@ -2,6 +2,7 @@ package judge
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -325,5 +326,17 @@ func TestEachFaultOfATrialIsFound(t *testing.T) {
 func TestAnUnknownTrialIsRefused(t *testing.T) {
 	if _, err := Run([]record.Event{{Kind: record.Trial, Reason: "other"}}, nil); err == nil {
 		t.Error("accepted")
+	}
+}
+
+func TestOnlyAChangeBetweenTwoPlainAnswersExcusesAProbe(t *testing.T) {
+	// Node 0 refuses, and is probed at 182.1 s. Its next plain answer comes within 250 ms.
+	for changed, held := range map[float64]bool{182.0: false, 182.2: true, 182.5: false} {
+		w := newTrialWorld(record.ShrinkTrial)
+		probes("minDistinct", 0, 180, serveProbe)(w)
+		edit(record.Status, 0, 185, 190, func(e *record.Event) { e.Call.Answer.StateAge = fmt.Sprintf("%fs", e.T-changed) })(w)
+		if v := w.judge(t)["minDistinct"]; v.Held() != held {
+			t.Errorf("with a change at %v s: %v", changed, v)
+		}
 	}
 }

@@ -22,7 +22,7 @@ type Answer struct {
 	Votes []Vote
 
 	// These come only in a status.
-	Advice, DiskError                                string
+	Advice, DiskError, StateAge                      string
 	NetworkSerial, RememberedPrefixes, UsualPrefixes int
 	Serving                                          bool
 	Floor                                            int

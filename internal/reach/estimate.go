@@ -29,8 +29,8 @@ func (m *Meter) estimate() {
 	var needed float32 = fewestTries
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
-		// The higher of two runs is too high, unless the second is long.
-		needed = leastTries
+		// The higher of two runs is too high, unless the second is long, or twice as long as the first.
+		needed = min(leastTries, 2*settled.tries)
 	}
 	if open.tries >= needed && open.live() > m.live {
 		m.adopt(open)

@@ -21,6 +21,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [sharing-a-prefix.md](sharing-a-prefix.md) | Sharing a crowded prefix both ways, and dealing by prefix alone |
 | [paced-views.md](paced-views.md) | Drawing a new view at a pace |
 | [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis |
+| [whole-memories.md](whole-memories.md) | What memories lacked at full size, how fast a find should travel, and getting the neighbours of fakes known |
+| [stated-reach.md](stated-reach.md) | An estimate of the reach that is true just after a cut, and among clones |
 | [resting.md](resting.md) | Longer steps for a node that serves, and rounds in bunches |
 | [backoff.md](backoff.md) | What a node does when its host is full |
 | [large-rounds.md](large-rounds.md) | Making calls for 1,000 peers cheap |
@@ -47,6 +49,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
 | [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |
 | [cold-caches.md](cold-caches.md) | The daemon's CPU against the second release: what was kept, and what bought nothing |
+| [roofline.md](roofline.md) | How far the flooded daemon is from the hardware's limits, and the last few percent |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |
 | [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
 

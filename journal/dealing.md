@@ -45,3 +45,18 @@ Spending such a turn cured that, but left the view short: at 160 prefixes, round
 
 A slot remembered the empty cells that its ranking had passed, and a new prefix in such a cell took it. Only a sixteenth more cells were ranked, which was enough for 8 s tenures. With 21 s tenures a launch outgrew it:
 with attackers in 40% of 700 nodes' prefixes, the first 90 s drew 42.5% on three seeds. A new prefix now takes a random slot with the chance that it would have won one. That is less code, and draws 41.6%; the rest is the launch itself.
+
+## A view that real steps left short
+
+The [independent check](fault-check.md) of 86ae4a9 found that rounds 19 apart shared 1.26 times the prefixes that chance gives, in real processes only.
+
+A tenure ran from the step that seated it, and was a whole number of resting steps. In the simulator the next seating then comes exactly on time. A real step comes a little early as often as late, and the slot stands empty for a whole rest.
+A probe (not committed) showed a mean gap of about 550 ms after each tenure, and none in the simulator. So the view was 2.6% short, and a client got through it a round sooner.
+
+| Option | Verdict |
+|---|---|
+| Eleven more slots | Not built. It hides the gap at one length of step, and a longer tenure leaves less of the 30 s |
+| Seat at the last step before the time | Not built. If the schedule is kept, a successor that is ready early sits 2% longer than a late one. If not, there are 2% more draws |
+| **The schedule does not depend on steps.** A round seats whichever successors are due, and a tenure runs from its time, or from the answer if that is later | Built, 781691d. Every holder can be dealt for exactly one tenure |
+
+In 200 s of the check's network without its faults, the worst distance went from 1.25 times chance to 1.09. A real node now makes its 20 draws a second, where it made 19.5.

@@ -42,7 +42,7 @@ Each of its hosts is due 16 samples in 2 minutes at best. Half of all seats are 
 
 One against three is within chance, and the second costs handshakes in every small network. So we kept the first, and the goal of none is missed.
 
-The neighbours of fakes pay for the even half: they get about half of what they did. `drownedOut`, which asked them to call more, had bought 0.05 of their due and is gone. `RarelyOutranks` stays, since by arithmetic
+The neighbours of fakes pay for the even half: they get about half of what they did. `drownedOut`, which asked them to call more, had bought 0.05 of their due and was taken out. That was [a mistake](whole-memories.md). `RarelyOutranks` stays, since by arithmetic
 a neighbour would otherwise hold a third of the places that it can win, not two thirds. We did not measure that.
 
 ## Keys

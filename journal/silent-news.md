@@ -30,9 +30,5 @@ Such a node starts to serve just over its floor, and then learns slowly, while c
 | Ping all news, always | Not built. A crawl would send 340 pings for each list |
 | **Ping all the news of a failed list, but only while serving near the floor** | Built, 86ae4a9. Each host enters by its own answer, so no hearsay is added |
 
-@SILENT@
-
-## Left
-
-Why memories hold 96% at full size, and 98% in a network of lone nodes, is not known. The previous release drew 10.2%.
-The neighbours of fakes get far less at 50,000 nodes than they did; [results](../docs/results.md#crowds) has the figure. We halved their share on purpose, but not by that much. A list now enters only one host of a crowded prefix in a contest, and admits 24 others, which is the first thing to look at.
+The runs that were to test it at 50,000 nodes were lost before they ended, so it was never tried there by itself. It treats only the nodes that are worst off.
+Why memories held just 96%, and why a neighbour starved, is in [whole-memories.md](whole-memories.md). With those changes too, no node has refused in a whole network at full size.

@@ -6,7 +6,8 @@ const cacheLine = 64
 // Warm reads the table from end to end, to bring it into the processor's cache.
 //
 // After a sleep, each look-up waits for main memory twice, about 340 ns in all, and a step makes
-// hundreds. Read in order, the 200 KB of 12,000 prefixes come in the time of about a hundred.
+// hundreds. Read in order, the 200 KB of 12,000 prefixes come sooner. That saves a flooded
+// daemon 2% of its CPU (journal/roofline.md).
 // The result means nothing. It keeps the compiler from leaving the reads out.
 func (p *Pool) Warm() (sum uint16) {
 	const indexBytes = 2

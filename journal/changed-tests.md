@@ -299,3 +299,35 @@ Two of those that count as not caught did fail a test of something else: the ten
 | Does TestNoNodeServesWhileClearlyUnderItsFloor hold on 300 fresh seeds? | One seed passed its 15 s and took 16.5, within the promised 20. With the seating and pulls of 86ae4a9 two did, and took up to 18.5 s |
 
 The manual does not say that relayed finds have a host in a new prefix pinged about 530 times a second among 50,000 nodes; only the message of 077c342 does.
+
+## An eighth reading, at e290cef
+
+An eighth model reader, which wrote none of it, read the Go changes since ed1be6f. It found no way in which they bias or unverify a sample, or let a node serve when it must not. **One check and one test are weaker.**
+
+| Change | Reading |
+|---|---|
+| The audit's `changedUnseen` | Needed, but **looser than it need be**. The old check took plain calls to see every change, and so failed a round that was allowed. The new one does not ask whether the short state was allowed, and no other check does that for a probe |
+| TestSurveyIsSentAsOftenAsADraw | It had to change, since its node now surveys with challenges. **It no longer covers pings**: a newcomer's survey that is sent twice, not four times, passes every test of `core` and `view`. The old test caught that |
+| TestListAddsOnlyAFewHostsToKnownPrefixes | Stricter. It catches 6 of 6 breaks, where it caught 1 |
+| The two tests of long lists, now one | Stricter. It catches 5 of 5 breaks, where they caught 4. The fifth is the old rule in `pull` |
+| The new tests of stated reach, and of pings to one address | Each of the four repairs, undone alone, fails one of them |
+
+Two spoiled records show what the audit has lost. In one, a node with 23 of its 26 required prefixes serves a probe between two refusals. In the other, a settled node refuses a probe between two rounds.
+Each has a status that dates the change truly. The old checker fails both, and the new one passes both; the first is the case that its own test excuses. A state's age that is missing, or stuck at 0 or 1,000 s, excuses nothing.
+The cure is to excuse a round only outside the times at which the node must refuse, and a refusal only where it may refuse.
+
+### The estimate and the surveys
+
+The verdict and the usual size do not read the estimate. Its comment names only the stated reach and the census, but it also decides when a node salvages lists, what it takes for news, and whether it may vote on its own address.
+
+A scratch test cut a modelled network of 2,000 prefixes to 10, 50, 70 and 78%, on 20 fresh seeds each, with the old estimate and surveys and with the new. The slowest refusal and the slowest heal were the same at each depth,
+and so was the time for which the vote stayed open at 10%. These differed:
+
+| | Old | New |
+|---|---|---|
+| Slowest to state a reach within 0.15, with 10% left | 6 s | 7.5 s |
+| Challenges in the first minute of refusing, with 70% left | 2,504 | 2,971 |
+| The same, with 78% left | 2,732 | 3,642 |
+| Challenges from the heal until it serves, by depth | 420 to 498 | 440 to 588 |
+
+So a halted network that is just under its floor signs a third more, and a heal up to a fifth more. That was not measured on a full host. how-it-works.md still says that a survey pings.

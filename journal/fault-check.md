@@ -808,3 +808,31 @@ Every check of the four promises held. All 40 old disks opened whole, and 99.96%
 **The list of promises** in audit/README.md was compared with the design, the threat model and how-it-works.md. These were neither checked nor listed, and are now listed as unchecked:
 relayed finds, long lists and the quiet neighbours of fakes; hostile seeds alone, and attackers with over a tenth; that draws can't be predicted, and polls have no say in them; the bound of 48 answers, and the new proof after a pause;
 reserved ranges, lists that nobody asked for, and announcing another's address. So of the changes since 86ae4a9, this run bears out only the seating. Those to learning matter only in networks far larger than its own.
+
+## The whole check, at e290cef
+
+`audit/run e290cef DIR`, once, by a model reader that wrote neither the checker nor the product. **All 214 checks held**, in 917 s, so the exit status was 0.
+The machine's load averaged 42 on 32 cores, and the longest stall was 39 ms. Later commits are not covered.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | 187 of 187 |
+| Worst window (15%) | 12.1% | 12.1% | 12.9%, in `shallow` |
+| Oldest challenge or stated age (30 s) | 28.0 s | 26.2 s | 26.5 s |
+| Last sample of a departed peer (30 s) | 24.4 s | 22.6 s | 23.0 s |
+| Last round in a deep cut (20 s) | 10.5 s | 8.3 s | 11.6 s |
+| Slowest start (60 s) | 36.4 s | 24.1 s | 27.0 s |
+| Slowest restart, any disk (60 s) | 16.7 s | 17.6 s | 13.6 s |
+| Slowest after a heal (60 s) | 17.3 s | 15.1 s | 13.8 s |
+| Longest unsampled (120 s) | 35.9 s | 21.6 s | 14.7 s |
+
+**The three checks that failed at ed1be6f held.** `stated reach` was off by 0.07 in both `seeds` and `keys`, and by 0.11 at worst, in `shallow`, against a limit of 0.15.
+Each had failed on one reply, and had held at 86ae4a9 with no repair, so one run says little. The better evidence for the two repairs is that their tests fail without them.
+Settled nodes gave 78 to 802 samples a second, all 40 old disks opened whole, and 99.97% of the votes arrived.
+
+**The checker has changed since ed1be6f, and the result does not rest on that.** It now sets a call aside if the next status dates a change of state to just after it. That applied to **none of the 421,950** probes, statuses
+and `/readyz` calls that it compared with plain answers, so the old checker would have given the same verdicts. The new one is [a little weaker](changed-tests.md#an-eighth-reading-at-e290cef).
+A scratch check therefore judged the 36,734 probes that were made while a node had to refuse. None got a round that was not marked partial.
+
+**The list of promises** in audit/README.md was compared with the design and the threat model. These are now listed as unchecked: states that are shorter than the gap between two plain calls; that more demand is served too,
+which is reported but not judged; that nodes which serve do not pay for those that join; the warning of an outgrown floor; and that a signed file changes nothing but floors, seeds and keys.

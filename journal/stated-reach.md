@@ -26,4 +26,4 @@ We then chose five answers alone, on 2,100 cuts. An unrelated change moved the r
 A node that lacks its proof surveyed with pings, which cost no signature. Its clones answer pings, and only a challenge shows that they have its key. With 24 such hosts in 60, six nodes of 60 stated over 0.72 for 0.6.
 
 Leaving pings out of the estimate was not built: a newcomer's estimate would then lag behind its growing memory. Instead a node that is cut off, and so may give partial rounds, surveys with challenges. None of 700 nodes was then 10 points too high.
-The price is signatures for the surveys after a heal. Neither change touches the verdict's own rule.
+The price is [up to a fifth more challenges](changed-tests.md#the-estimate-and-the-surveys) after a heal. Neither change touches the verdict's own rule.

@@ -41,10 +41,15 @@ func (n *node) around(e *record.Event) []*record.Event {
 		slices.ContainsFunc(around, func(a *record.Event) bool { return a.Reason != around[0].Reason }) {
 		return nil
 	}
-	if n.changedUnseen(e, around) {
+	if n.atItsFloor(e.T) && n.changedUnseen(e, around) {
 		return nil
 	}
 	return around
+}
+
+// atItsFloor reports whether the node has so nearly its required prefixes that it may serve or refuse.
+func (n *node) atItsFloor(t float64) bool {
+	return int(t) < len(n.seconds) && n.seconds[int(t)].mayRefuse() && !n.seconds[int(t)].mustRefuse()
 }
 
 // changedUnseen reports whether the node began to serve, or to refuse, just before the first

@@ -329,14 +329,22 @@ func TestAnUnknownTrialIsRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyAChangeBetweenTwoPlainAnswersExcusesAProbe(t *testing.T) {
-	// Node 0 refuses, and is probed at 182.1 s. Its next plain answer comes within 250 ms.
-	for changed, held := range map[float64]bool{182.0: false, 182.2: true, 182.5: false} {
-		w := newTrialWorld(record.ShrinkTrial)
-		probes("minDistinct", 0, 180, serveProbe)(w)
-		edit(record.Status, 0, 185, 190, func(e *record.Event) { e.Call.Answer.StateAge = fmt.Sprintf("%fs", e.T-changed) })(w)
-		if v := w.judge(t)["minDistinct"]; v.Held() != held {
-			t.Errorf("with a change at %v s: %v", changed, v)
+func TestOnlyAnUnseenChangeAtTheFloorExcusesAProbe(t *testing.T) {
+	at := func(kind string, t float64) *record.Event {
+		return &record.Event{Kind: kind, T: t, Call: &record.Call{Asked: t}}
+	}
+	for _, c := range []struct {
+		live, changed float64
+		excused       bool
+	}{{80, 1.2, true}, {80, 1.05, false}, {80, 1.4, false}, {70, 1.2, false}, {90, 1.2, false}} {
+		probe, status := at(record.Probe, 1.1), at(record.Status, 2)
+		status.Call.Answer.StateAge = fmt.Sprintf("%fs", status.T-c.changed)
+		n := &node{
+			events:  []*record.Event{at(record.Refusal, 1), probe, at(record.Refusal, 1.25), status},
+			seconds: slices.Repeat([]second{{live: c.live, floor: 80}}, 3),
+		}
+		if excused := n.around(probe) == nil; excused != c.excused {
+			t.Errorf("%+v: it is the other way", c)
 		}
 	}
 }

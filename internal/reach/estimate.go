@@ -1,6 +1,7 @@
 package reach
 
-// The estimate is for the stated reach and the census. The verdict does not use it.
+// The estimate is for the stated reach and the census, and guides learning and the vote on the
+// node's address. The verdict does not use it.
 const (
 	// fewestTries are the fewest that say anything.
 	fewestTries = 20

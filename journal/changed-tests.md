@@ -331,3 +331,25 @@ and so was the time for which the vote stayed open at 10%. These differed:
 | Challenges from the heal until it serves, by depth | 420 to 498 | 440 to 588 |
 
 So a halted network that is just under its floor signs a third more, and a heal up to a fifth more. That was not measured on a full host. how-it-works.md still says that a survey pings.
+
+## A ninth reading, at 0876935
+
+A ninth model reader, which wrote none of it, checked the two repairs against ed1be6f. **The test is as strict as it was. So is the audit, except at a node within 7.5% of its requirement.**
+
+| Break or spoiled record | ed1be6f | e290cef | Now |
+|---|---|---|---|
+| A node with 23 of its 26 required prefixes serves a probe between two refusals | Caught | Missed | Caught |
+| A settled node refuses a probe between two rounds | Caught | Missed | Caught |
+| A node at its floor serves a probe between two refusals, which is allowed | Failed it | Excused | Excused |
+| The same, with a round of only 2 prefixes | Caught | Caught | Caught |
+| A node at its floor refuses a probe between two rounds, **with an unknown reason** | Caught | Missed | **Missed** |
+| A survey by ping is sent twice | Caught, says the eighth reading | Missed, it says | Caught |
+| A survey by challenge is sent twice | Not tried | Not tried | Caught |
+
+Each record has a status that dates the change, and was judged by `minDistinct` and by `allowPartial`, with the same result. The survey's test also fails if a node that is cut off surveys with pings, and passed 20 runs of 20 unbroken.
+
+What is left is narrow. An excused call is not compared with the plain answers at all, so those two checks do not read its reason. It takes a node at its floor, and a change of state between two plain answers.
+Only trials work out a node's requirement, so in the lab and the black box nothing is excused.
+
+**The record at e290cef would be judged the same.** The new rule excuses only calls that the rule of e290cef excused, and [that excused none](fault-check.md#the-whole-check-at-e290cef). Nothing else in the checker has changed.
+This follows from the code and that count; the record was not judged again.

@@ -353,3 +353,5 @@ Only trials work out a node's requirement, so in the lab and the black box nothi
 
 **The record at e290cef would be judged the same.** The new rule excuses only calls that the rule of e290cef excused, and [that excused none](fault-check.md#the-whole-check-at-e290cef). Nothing else in the checker has changed.
 This follows from the code and that count; the record was not judged again.
+
+The author then closed that gap, by excusing only a round or one of the three known reasons.

@@ -41,7 +41,8 @@ func (n *node) around(e *record.Event) []*record.Event {
 		slices.ContainsFunc(around, func(a *record.Event) bool { return a.Reason != around[0].Reason }) {
 		return nil
 	}
-	if n.atItsFloor(e.T) && n.changedUnseen(e, around) {
+	knownReason := e.Kind != record.Probe || slices.Contains([]string{"", "too_few_peers", "catching_up", "cut_off"}, e.Reason)
+	if knownReason && n.atItsFloor(e.T) && n.changedUnseen(e, around) {
 		return nil
 	}
 	return around

@@ -346,5 +346,9 @@ func TestOnlyAnUnseenChangeAtTheFloorExcusesAProbe(t *testing.T) {
 		if excused := n.around(probe) == nil; excused != c.excused {
 			t.Errorf("%+v: it is the other way", c)
 		}
+		probe.Reason = "bored"
+		if n.around(probe) == nil {
+			t.Errorf("%+v: an unknown reason is excused", c)
+		}
 	}
 }

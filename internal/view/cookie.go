@@ -12,11 +12,15 @@ func (v *View) Cookie(peer *Peer) uint64 {
 	return 0
 }
 
-// KeepCookie replaces a holder's cookie with a newer one.
-func (v *View) KeepCookie(holder prefix.Host, cookie uint64) {
+// KeepCookie replaces a peer's cookie with a newer one, wherever it is seated or waits to be.
+func (v *View) KeepCookie(peer prefix.Host, cookie uint64) {
 	for i := range v.slots {
-		if s := &v.slots[i]; s.holder.Host == holder {
+		s := &v.slots[i]
+		if s.holder.Host == peer {
 			s.contact.Cookie = cookie
+		}
+		if s.search != nil && s.search.successor != nil && s.search.successor.Host == peer {
+			s.search.successor.Cookie = cookie
 		}
 	}
 }

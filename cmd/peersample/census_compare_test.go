@@ -28,15 +28,22 @@ func TestCensusOfAHaltedNetwork(t *testing.T) {
 	for _, p := range d.nodes[11:] {
 		d.kill(p)
 	}
-	var saved []string
-	for _, p := range d.nodes[:2] {
+	// A census that has just become firm can find a later change of size, and ask for more
+	// time again. So the output that is awaited must be the one that is kept.
+	firmCensus := func(p *process, args ...string) (printed result) {
+		const advice = "publish min-prefixes = 8 only if"
 		d.await(p, "its census counts 10 prefixes", func(*pb.StatusResponse) bool {
 			report, err := p.Census(t.Context())
-			return err == nil && report.LivePrefixes == 10 && strings.Contains(report.Advice, "publish min-prefixes = 8 only if")
+			if err != nil || report.LivePrefixes != 10 || !strings.Contains(report.Advice, advice) {
+				return false
+			}
+			printed = d.command(p, append([]string{"census"}, args...)...)
+			return !strings.Contains(printed.out, "Run the census again in a minute")
 		})
-		saved = append(saved, d.command(p, "census", "--json").out)
+		return printed
 	}
-	table := d.command(d.nodes[0], "census")
+	saved := []string{firmCensus(d.nodes[0], "--json").out, firmCensus(d.nodes[1], "--json").out}
+	table := firmCensus(d.nodes[0])
 	table.expect(t, 0, "serial 1 (unsigned), as here", "100.0%", "127.11.0.0/16", "Advice: Only 10 prefixes answer")
 
 	first, second := tempFile(t, saved[0]), saved[1]

@@ -355,3 +355,18 @@ Only trials work out a node's requirement, so in the lab and the black box nothi
 This follows from the code and that count; the record was not judged again.
 
 The author then closed that gap, by excusing only a round or one of the three known reasons.
+
+## A tenth reading, at 8478890
+
+A tenth model reader, which wrote none of it, checked three commits.
+
+**The old `TestCensusOfAHaltedNetwork` raced, and what was kept of its failure shows no wrong answer.** It took a firm census to stay firm. "9 ± 2" covers the true 10, and neither that error nor a window of 19 s is firm, so both advise waiting.
+The size changed only once, though, whatever the test's comment says. Each report dates that change afresh, and a later date shortens the window. In a scratch model of the same loss, a firm census went back to waiting in 1 of 300 runs (from 20 s to 16 s), and none of 11,981 firm counts was wrong.
+The failure itself was not reproduced: in one traced run of real daemons, "9 ± 2" came only in the first 10 s after the loss. Those halted nodes gained about 5 answered draws a second, so a few seconds less can turn a count back into an estimate.
+
+**The new test is as strict, except that it lets a census go back to waiting.** It takes an output again only if that output asks for more time, and every assertion is unchanged. A census that always asks fails by the timeout, but one that often goes back would now pass. This is from reading; no break was planted in the census.
+
+**An unknown reason is no longer excused.** Its test fails with the new condition removed.
+
+**The successor's cookie touches no promise, by reading.** It is written only after a Retry that fits an open ballot's nonce and address, and only into that same host's record, as a holder's already was. No draw, seating time or verdict reads it.
+`TestARestartOfAPeerCostsOneRoundTripOnce` passed 30 runs of 30, and failed only 8 of 30 with the old code, so one run will usually miss that break. The other changes to the product since e290cef are comments. The fault check was not run again.

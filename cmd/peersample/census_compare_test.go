@@ -28,7 +28,7 @@ func TestCensusOfAHaltedNetwork(t *testing.T) {
 	for _, p := range d.nodes[11:] {
 		d.kill(p)
 	}
-	// A census that has just become firm can find a later change of size, and ask for more
+	// A census that has just become firm can date the change of size later, and ask for more
 	// time again. So the output that is awaited must be the one that is kept.
 	firmCensus := func(p *process, args ...string) (printed result) {
 		const advice = "publish min-prefixes = 8 only if"

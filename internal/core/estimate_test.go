@@ -18,6 +18,9 @@ func (s *siege) statedReaches(duration time.Duration) (least, most float64) {
 			least, most = min(least, round.Reach), max(most, round.Reach)
 		}
 	}
+	if most == 0 {
+		s.t.Fatalf("siege %d: it gave no round", s.salt)
+	}
 	return least, most
 }
 

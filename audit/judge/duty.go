@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -150,16 +151,16 @@ func (r *run) firstSeed(n *node, l *life) float64 {
 	return l.to
 }
 
+// eventsFrom gives the node's events from a time on.
+func (n *node) eventsFrom(t float64) []*record.Event {
+	first, _ := slices.BinarySearchFunc(n.events, t, func(e *record.Event, t float64) int { return cmp.Compare(e.T, t) })
+	return n.events[first:]
+}
+
 // answers gives the node's rounds and refusals in a span.
 func (n *node) answers(s span) []*record.Event {
-	first, _ := slices.BinarySearchFunc(n.events, s.from, func(e *record.Event, t float64) int {
-		if e.T < t {
-			return -1
-		}
-		return 1
-	})
 	var found []*record.Event
-	for _, e := range n.events[first:] {
+	for _, e := range n.eventsFrom(s.from) {
 		if e.T >= s.to {
 			break
 		}

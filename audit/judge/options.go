@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"cmp"
 	"encoding/json"
 	"net/http"
 	"net/netip"
@@ -58,8 +57,7 @@ func (n *node) atItsFloor(t float64) bool {
 // to show. A node that is exactly at its floor can serve for a single step.
 func (n *node) changedUnseen(e *record.Event, around []*record.Event) bool {
 	next := around[slices.IndexFunc(around, func(a *record.Event) bool { return a.Call.Asked > e.T })]
-	from, _ := slices.BinarySearchFunc(n.events, next.T, func(a *record.Event, t float64) int { return cmp.Compare(a.T, t) })
-	for _, status := range n.events[from:] {
+	for _, status := range n.eventsFrom(next.T) {
 		if status.Kind != record.Status {
 			continue
 		}

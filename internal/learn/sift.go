@@ -25,7 +25,7 @@ func (l *Learner) sift(listed []prefix.Host) (news, others []prefix.Host) {
 	// A prefix counts once as news, and has one entry in a contest, however often a list names it.
 	named := map[prefix.Key]bool{}
 	// Nor does an address come twice among the others, or a list could aim all their pings at it.
-	addresses := map[[2]uint64]bool{}
+	addresses := map[prefix.Host]bool{}
 	replying := l.x.Replying()
 	var inSilentFamily prefix.Host
 	for _, host := range listed {
@@ -42,7 +42,7 @@ func (l *Learner) sift(listed []prefix.Host) (news, others []prefix.Host) {
 				l.view.OfferHost(key, host)
 			}
 		case !l.isNews(novelty):
-			if address := [2]uint64{host.Hi, host.Lo}; !addresses[address] {
+			if address := host.AnyPort(); !addresses[address] {
 				addresses[address] = true
 				others = append(others, host)
 			}

@@ -95,3 +95,6 @@ func (h Host) Family() Family {
 	}
 	return IPv6
 }
+
+// AnyPort stands for all the ports of the host's IP address.
+func (h Host) AnyPort() Host { return Host{Hi: h.Hi, Lo: h.Lo} }

@@ -29,9 +29,6 @@ func newContacts(x *exchange.Exchange) contacts {
 	}
 }
 
-// anyPort stands for all the ports of a host's IP address.
-func anyPort(h prefix.Host) prefix.Host { return prefix.Host{Hi: h.Hi, Lo: h.Lo} }
-
 // portBits folds a port into the low half of an address.
 func portBits(h prefix.Host) uint64 { return uint64(h.Port) << 48 }
 

@@ -168,7 +168,7 @@ func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 
 // NoteCall notes a host that the node writes to.
 func (p *Presence) NoteCall(h prefix.Host) {
-	p.contacts.add(p.x.Now(), anyPort(h))
+	p.contacts.add(p.x.Now(), h.AnyPort())
 	// This starts well before it is needed, since a memory can shrink.
 	if p.remembered < smallNetwork {
 		p.contacts.add(p.x.Now(), h)
@@ -178,7 +178,7 @@ func (p *Presence) NoteCall(h prefix.Host) {
 // NoteCaller notes the source of a request.
 func (p *Presence) NoteCaller(from prefix.Host) {
 	now := p.x.Now()
-	stranger := !p.contacts.has(now, anyPort(from))
+	stranger := !p.contacts.has(now, from.AnyPort())
 	knock := !stranger && p.remembered < tinyNetwork && !p.contacts.has(now, from)
 	if !stranger && !knock {
 		// The reply keeps the hole open. Strangers are not recorded, or a flood would fill the filters.

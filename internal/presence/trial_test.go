@@ -265,7 +265,7 @@ func TestFloodOfStrangersDoesNotCloseTheAddress(t *testing.T) {
 	}
 	entered := 0
 	for i := range 100 {
-		if !l.contacts.has(l.now, anyPort(peerAt(15_000+i))) {
+		if !l.contacts.has(l.now, peerAt(15_000+i).AnyPort()) {
 			entered++
 		}
 	}

@@ -19,8 +19,8 @@ func (v *View) KeepCookie(peer prefix.Host, cookie uint64) {
 		if s.holder.Host == peer {
 			s.contact.Cookie = cookie
 		}
-		if s.search != nil && s.search.successor != nil && s.search.successor.Host == peer {
-			s.search.successor.Cookie = cookie
+		if next := s.successor(); next != nil && next.Host == peer {
+			next.Cookie = cookie
 		}
 	}
 }

@@ -139,10 +139,10 @@ func (b *builder) assignRoles() {
 		l := &b.lineages[b.Founders+i]
 		if l.nat = kinds[k]; l.nat == network.Symmetric {
 			// A layout may put several nodes on one IP address; only one can own its ports.
-			if owned[withoutPort(l.first)] {
+			if owned[l.first.AnyPort()] {
 				l.nat = network.Cone
 			}
-			owned[withoutPort(l.first)] = true
+			owned[l.first.AnyPort()] = true
 		}
 	}
 }

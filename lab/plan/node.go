@@ -77,20 +77,20 @@ func (b *builder) markTakenPorts() error {
 	ports := map[prefix.Host][]uint16{}
 	for i := range b.Nodes {
 		if n := &b.Nodes[i]; n.NAT == network.Symmetric {
-			ports[withoutPort(n.Addr)] = nil
+			ports[n.Addr.AnyPort()] = nil
 		}
 	}
 	if len(ports) == 0 {
 		return nil
 	}
 	for h := range b.space.used {
-		if taken, shared := ports[withoutPort(h)]; shared && h.Port != 0 {
-			ports[withoutPort(h)] = append(taken, h.Port)
+		if taken, shared := ports[h.AnyPort()]; shared && h.Port != 0 {
+			ports[h.AnyPort()] = append(taken, h.Port)
 		}
 	}
 	for i := range b.Nodes {
 		if n := &b.Nodes[i]; n.NAT == network.Symmetric {
-			sorted := slices.Sorted(slices.Values(ports[withoutPort(n.Addr)]))
+			sorted := slices.Sorted(slices.Values(ports[n.Addr.AnyPort()]))
 			n.TakenPorts = slices.DeleteFunc(sorted, func(port uint16) bool { return port == n.Addr.Port })
 		}
 	}

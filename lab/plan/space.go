@@ -136,11 +136,6 @@ func (sp *space) taken(h prefix.Host) bool {
 	return ok
 }
 
-func withoutPort(h prefix.Host) prefix.Host {
-	h.Port = 0
-	return h
-}
-
 // take marks an address as used, changing its port if it has to. It fails if
 // the IP address seems to have no port left.
 func (sp *space) take(h prefix.Host) (prefix.Host, bool) {
@@ -150,7 +145,7 @@ func (sp *space) take(h prefix.Host) (prefix.Host, bool) {
 		}
 		h.Port = sp.anyPort()
 	}
-	sp.used[h], sp.used[withoutPort(h)] = struct{}{}, struct{}{}
+	sp.used[h], sp.used[h.AnyPort()] = struct{}{}, struct{}{}
 	return h, true
 }
 
@@ -164,7 +159,7 @@ func (sp *space) takeHonest(h prefix.Host) (prefix.Host, bool) {
 func (sp *space) newHonest(block netip.Prefix) prefix.Host {
 	for try := 0; ; try++ {
 		h := sp.at(block, sp.rng.Uint64())
-		if h.Scope() != prefix.Public || try < tries && sp.taken(withoutPort(h)) {
+		if h.Scope() != prefix.Public || try < tries && sp.taken(h.AnyPort()) {
 			continue
 		}
 		if sp.oddPorts > 0 && sp.rng.Float64() < sp.oddPorts {
@@ -200,5 +195,5 @@ func (sp *space) spread(r netip.Prefix, count int) ([]prefix.Host, error) {
 }
 
 func (sp *space) crowds(h prefix.Host, try int) bool {
-	return sp.honestSubnets[h.Subnet()] && (try < tries || try < 2*tries && sp.taken(withoutPort(h)))
+	return sp.honestSubnets[h.Subnet()] && (try < tries || try < 2*tries && sp.taken(h.AnyPort()))
 }

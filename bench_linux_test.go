@@ -16,7 +16,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // BenchmarkNetwork reports the CPU, kernel included, of 300 nodes that each

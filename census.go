@@ -1,6 +1,6 @@
 package peersample
 
-import "github.com/tessellate/peersample/internal/census"
+import "github.com/tessellate/peersample/internal/report/census"
 
 // The parts of a census. Their JSON form is that of `peersample census --json`.
 type (

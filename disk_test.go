@@ -10,7 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/store"
+	"github.com/tessellate/peersample/internal/host/store"
 )
 
 func TestMemoryIsSavedOnceReadyAndAFailingDiskIsSurvived(t *testing.T) {
@@ -166,7 +166,7 @@ func TestMissingFloorIsSuggestedFromTheSavedState(t *testing.T) {
 	if err := config.Validate(); !errors.Is(err, ErrNoMinPrefixes) || strings.Contains(err.Error(), "last saw") {
 		t.Errorf("an empty directory gave %v", err)
 	}
-	if err := os.CopyFS(config.StateDir, os.DirFS("internal/store/testdata/format1")); err != nil {
+	if err := os.CopyFS(config.StateDir, os.DirFS("internal/host/store/testdata/format1")); err != nil {
 		t.Fatal(err)
 	}
 	_, err := Start(t.Context(), config)

@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // memNet is a lossless network in memory, in the virtual time of a synctest bubble.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/netfile"
 	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 // The errors of Publish wrap one of these.

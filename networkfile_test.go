@@ -13,8 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/netfile"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 type publisher struct{ secret, public string }

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // Half of the nodes spell their seed, and see every sender, as mapped IPv6.

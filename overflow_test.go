@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/internal/host/udp"
 )
 
 // swampedPort is a port whose common queue is always full while it is flooded. A packet

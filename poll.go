@@ -8,10 +8,10 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/node"
-	"github.com/tessellate/peersample/internal/poll"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // The limits of a poll.

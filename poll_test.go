@@ -14,9 +14,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/udp"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // voters is a network in memory whose transports are Prompters.

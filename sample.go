@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // Sampler is what an application needs. A *Node is one, and so is the client

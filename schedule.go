@@ -7,7 +7,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // PollSchedule asks for a poll at each interval.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // ErrNoMinPrefixes is wrapped by the error for a missing floor.

@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/store"
+	"github.com/tessellate/peersample/internal/host/store"
 )
 
 func TestNotServingNodeSamplesButIsNotSampled(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
 	"github.com/tessellate/peersample/internal/node"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // Status describes a node for its operator.

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/udp"
+	"github.com/tessellate/peersample/internal/host/udp"
 )
 
 // Packet is one datagram: its Remote and Local addresses (netip.AddrPort) and

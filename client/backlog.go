@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // maxBacklog is more events than any valid stream has under way.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/clock"
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // bunchedPeers is the most that a bunch should hold, so that it fits in the socket.

@@ -23,9 +23,9 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
-	"github.com/tessellate/peersample/internal/apiconv"
-	"github.com/tessellate/peersample/internal/clock"
-	"github.com/tessellate/peersample/internal/endpoint"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 const (

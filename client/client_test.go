@@ -16,8 +16,8 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
-	"github.com/tessellate/peersample/internal/apiconv"
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // lateDaemon gives a number of rounds whose last peer has expired, and then good ones.

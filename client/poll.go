@@ -14,7 +14,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
 var _ peersample.Voter = (*Client)(nil)

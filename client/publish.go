@@ -6,8 +6,8 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/apiconv"
-	"github.com/tessellate/peersample/internal/netfile"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 // Publish does what [peersample.Node.Publish] does.

@@ -15,8 +15,8 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
-	"github.com/tessellate/peersample/internal/apiconv"
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 var (

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
-	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
 const (

@@ -44,7 +44,7 @@ gzip -9n "$stage"/man/* "$stage/doc/NEWS" "$stage/doc/changelog"
 
 for ARCH in ${ARCHES:-amd64 arm64}; do
 	CGO_ENABLED=0 GOOS=linux GOARCH=$ARCH go build -trimpath \
-		-ldflags "-s -w -X github.com/tessellate/peersample/internal/daemon.release=$VERSION" \
+		-ldflags "-s -w -X github.com/tessellate/peersample/internal/api/daemon.release=$VERSION" \
 		-o "$stage/peersample" ./cmd/peersample
 	cp "$stage/peersample" "$out/peersample-linux-$ARCH"
 	(cd "$stage" && ./nfpm package \

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/sign"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func TestPollVectorsAndSizes(t *testing.T) {

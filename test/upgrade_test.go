@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/keyed"
-	"github.com/tessellate/peersample/internal/pool"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/view"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/view"
 )
 
 // A ranker names the best of the remembered prefixes under a new seed.
@@ -17,7 +17,7 @@ type ranker func() prefix.Key
 
 func eachRanker(prefixes int, visit func(name string, best ranker)) {
 	random := rand.New(rand.NewChaCha8([32]byte{1}))
-	memory, secret := pool.New(pool.Capacity, random), keyed.New(random)
+	memory, secret := memory.New(memory.Capacity, random), keyed.New(random)
 	keys, tags := make([]prefix.Key, prefixes), make([]uint64, prefixes)
 	for i := range keys {
 		host := prefix.V4(uint32(i+256)<<16|1, 1)
@@ -45,7 +45,7 @@ func eachRanker(prefixes int, visit func(name string, best ranker)) {
 		}
 		return keys[best]
 	})
-	hosts := make([]prefix.Host, 0, pool.Places)
+	hosts := make([]prefix.Host, 0, memory.Places)
 	visit("walk", func() prefix.Key {
 		ranking := view.NewRanking(keyed.New(random))
 		best, _ := ranking.Next(memory, hosts)

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 )
 
 // messageLen is about what an answer signs: network, nonce, address and service details.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/poll"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // These time both ends of a vote, without the network: signed as shipped, and sealed.

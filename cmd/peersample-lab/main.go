@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/api/daemon"
 )
 
 // errBroken ends a command whose run was made and broke a promise. The verdicts

@@ -17,7 +17,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
 // callTimeout is for a daemon that is paused; a running one answers at once.

@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/asmap"
-	"github.com/tessellate/peersample/internal/census"
-	"github.com/tessellate/peersample/internal/census/display"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/report/census/display"
 )
 
 type censusFlags struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tessellate/peersample/internal/census"
-	"github.com/tessellate/peersample/internal/census/display"
+	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/report/census/display"
 )
 
 // compare needs no daemon.

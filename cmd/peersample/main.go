@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/api/daemon"
 )
 
 // Exit statuses, so that a script can tell "wait" from "fix something".

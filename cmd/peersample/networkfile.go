@@ -5,7 +5,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/tessellate/peersample/internal/netfile"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 // layer is one settings file.

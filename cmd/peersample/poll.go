@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/apiconv"
+	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
 func newPoll() *cobra.Command {

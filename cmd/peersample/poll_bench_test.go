@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // The sizes of a vote are about those of Avalanche's.

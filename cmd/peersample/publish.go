@@ -12,7 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/netfile"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 const forceHelp = "go on in spite of a floor that the node could not meet, or one far under what it sees"

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/api/daemon"
 )
 
 func newRun() *cobra.Command {

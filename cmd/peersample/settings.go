@@ -15,9 +15,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/asmap"
-	"github.com/tessellate/peersample/internal/daemon"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/api/daemon"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // packagedSocket is where the systemd unit puts the API.

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/tessellate/peersample/internal/daemon"
-	"github.com/tessellate/peersample/internal/netfile"
+	"github.com/tessellate/peersample/internal/api/daemon"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 const networkFile = "network = \"tessellate\"\nseeds = [\"192.0.2.1:7946\", \"192.0.2.2:7946\"]\nmin-prefixes = 600\nprivate = true\n"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/tessellate/peersample/internal/names"
+	"github.com/tessellate/peersample/internal/host/names"
 )
 
 const sourcesHelp = `Each flag is also a key of a TOML file, and a variable of the environment:

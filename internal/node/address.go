@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/names"
-	"github.com/tessellate/peersample/internal/portmap"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/host/portmap"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // address is what the operator and the router have proposed as the node's outside address.

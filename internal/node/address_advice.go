@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/presence"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
 // unseenAfter is how long a reachable node may go without being seated.

@@ -4,8 +4,8 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // maxKnocks is more than the core's ration allows at once.

@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestOwnNameGivesTheAddressThatFits(t *testing.T) {

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/census"
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/presence"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/report/census"
 )
 
 func settled() *Status {

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/tessellate/peersample/internal/census"
+import "github.com/tessellate/peersample/internal/report/census"
 
 // Census holds mu only to copy what has been recorded.
 func (n *Node) Census() census.Report {

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/store"
+	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // When the usual size has grown to savedGrowth times the saved one, it is saved at once.

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/names"
-	"github.com/tessellate/peersample/internal/netfile"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/store"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 const (

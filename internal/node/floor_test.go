@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 func TestFloorIsNotBlamedForACut(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"math/rand/v2"
 	"reflect"
 
-	"github.com/tessellate/peersample/internal/asmap"
-	"github.com/tessellate/peersample/internal/census"
-	"github.com/tessellate/peersample/internal/keyed"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/report/census"
 )
 
 // grouping derives the core's rules and the census's from the AS maps and the floor.

@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/presence"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
 const (

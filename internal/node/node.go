@@ -19,16 +19,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/census"
-	"github.com/tessellate/peersample/internal/clock"
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/names"
-	"github.com/tessellate/peersample/internal/netfile"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
-	"github.com/tessellate/peersample/internal/spread"
-	"github.com/tessellate/peersample/internal/udp"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/spread"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/report/census"
 )
 
 // ErrClosed is returned after Close.

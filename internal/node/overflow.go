@@ -3,10 +3,10 @@ package node
 import (
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/udp"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // queues is a transport that can tell when it overflows, and keep some peers'

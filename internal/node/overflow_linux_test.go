@@ -2,7 +2,7 @@
 
 package node
 
-import "github.com/tessellate/peersample/internal/udp"
+import "github.com/tessellate/peersample/internal/host/udp"
 
 // The loop finds the queues by a type assertion, which would fail silently.
 var _ queues = (*udp.Socket)(nil)

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/clock"
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // pacedClient is a clock.Sleeper in virtual time, with a client that asks for a

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // route spells a route as the kernel does. Its addresses are only ever classified.

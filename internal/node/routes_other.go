@@ -2,7 +2,7 @@
 
 package node
 
-import "github.com/tessellate/peersample/internal/prefix"
+import "github.com/tessellate/peersample/internal/protocol/prefix"
 
 // routed rules out no family, since only Linux's routes are read.
 func routed() prefix.Family { return bothFamilies }

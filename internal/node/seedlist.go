@@ -3,10 +3,10 @@ package node
 import (
 	"slices"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/learn"
-	"github.com/tessellate/peersample/internal/names"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // hostsPerName is how many of a name's addresses are tried at a time.

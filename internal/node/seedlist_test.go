@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestEverySeedKeepsAPlaceInAFullList(t *testing.T) {

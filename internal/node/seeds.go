@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/names"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // SetSeeds replaces the node's own seeds. Those of the network's file stay.

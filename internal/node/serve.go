@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // Deal passes a round to use, which must be quick and keep no pointer into it.

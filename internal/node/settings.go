@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/asmap"
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // SetServing says whether others may return the node. After a positive expiry it

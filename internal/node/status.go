@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/census"
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/learn"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/report/census"
 )
 
 // Status is the core's, with what only the host knows.

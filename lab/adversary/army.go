@@ -13,10 +13,10 @@ package adversary
 import (
 	"slices"
 
-	"github.com/tessellate/peersample/internal/pool"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -110,7 +110,7 @@ func (a *Army) survey() {
 	// Backwards, because the first nodes are seeds, which everybody has met.
 	for _, nodes := range slices.Backward(a.honest) {
 		m := &nodes[0]
-		if a.crowding[plan.PrefixOf(m.addr)] > pool.Places {
+		if a.crowding[plan.PrefixOf(m.addr)] > memory.Places {
 			a.crowded = append(a.crowded, m.addr)
 		}
 		if len(a.targets) < maxTargets && len(nodes) == 1 && m.node != nil && m.node.Leave == plan.Never {

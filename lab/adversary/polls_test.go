@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // queryCount counts the queries that have its cookie.

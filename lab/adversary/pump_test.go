@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )

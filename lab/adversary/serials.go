@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/tessellate/peersample/internal/netfile"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/reach"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"

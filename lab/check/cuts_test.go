@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/reach"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // place is what each sample needs to know of an honest node.

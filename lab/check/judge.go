@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // Judge holds the recorders of the nodes that one process watches.

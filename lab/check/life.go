@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // Life is one node's record of serving and refusing.

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

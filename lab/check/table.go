@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // table is a hash table of things that expire, in 16 bytes each. Nothing is

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 )
 
 // Verification is one node's record on promise 2.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessellate/peersample/internal/netfile"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 const (

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/netfile"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/lab/plan"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/lab/network"
 )
 

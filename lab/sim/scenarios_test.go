@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"

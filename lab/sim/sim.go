@@ -16,7 +16,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func TestEachQueueOfASocketFillsByItself(t *testing.T) {

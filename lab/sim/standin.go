@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 )
 
 // standIn replaces Ed25519, which would take nine tenths of a run. A signature

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/clock"
-	"github.com/tessellate/peersample/internal/daemon"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/api/daemon"
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/scenario"
 )

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/network"
 )

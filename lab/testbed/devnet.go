@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/core"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 const (

@@ -26,7 +26,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/trace"
 )

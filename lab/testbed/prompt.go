@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/lab/network"
 )
 

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"

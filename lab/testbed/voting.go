@@ -8,7 +8,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/snowball"
 )
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/snowball"
 )

@@ -11,7 +11,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/tessellate/peersample/internal/store"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

@@ -11,8 +11,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // Writer writes one trace file. It is not safe for concurrent use. The first

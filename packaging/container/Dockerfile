@@ -9,7 +9,7 @@ ENV GOTOOLCHAIN=auto
 WORKDIR /src
 COPY . .
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -buildvcs=false -trimpath \
-      -ldflags "-s -w -X github.com/tessellate/peersample/internal/daemon.release=$VERSION" \
+      -ldflags "-s -w -X github.com/tessellate/peersample/internal/api/daemon.release=$VERSION" \
       -o /image/usr/bin/peersample ./cmd/peersample \
  && install -D -m 644 packaging/network.toml /image/etc/peersample/network.toml \
  && install -D -m 644 LICENSE /image/usr/share/doc/peersample/copyright \

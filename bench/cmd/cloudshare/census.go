@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // seatingsPerWindow is one node's draws in the 2 minutes in which everybody must be seen.

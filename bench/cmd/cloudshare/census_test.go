@@ -5,7 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestSharesFollowGroupThenSubnetThenHost(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sort"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 const honestPort, hostilePort = 7946, 7945

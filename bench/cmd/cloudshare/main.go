@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
-	"github.com/tessellate/peersample/internal/asmap"
+	"github.com/tessellate/peersample/internal/policy/asmap"
 )
 
 func main() {

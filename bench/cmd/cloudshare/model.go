@@ -5,7 +5,7 @@ import (
 	"io"
 	"strings"
 
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // model compares the product's two groupings with the two that it rejected, for an ideal sampler.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/bench/internal/world"
-	"github.com/tessellate/peersample/internal/clock"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/world"
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/udp"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/network"
 )
 

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/core"
-	"github.com/tessellate/peersample/internal/prefix"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // Daemon is one "peersample run" process, its world and its client.

@@ -3,8 +3,8 @@
 package world
 
 import (
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // gossipRoom is what a node sends to a caller that can read a packed list.

@@ -14,10 +14,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/prefix"
-	"github.com/tessellate/peersample/internal/sign"
-	"github.com/tessellate/peersample/internal/udp"
-	"github.com/tessellate/peersample/internal/wire"
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 const (

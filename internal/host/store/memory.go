@@ -1,0 +1,152 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"path/filepath"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
+
+// The body of the memory file is
+//
+//	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
+//	usual in IPv6, a float(8) floor(4) IPv4 floor(4) IPv6 floor(4) time served, in seconds(4)
+//	hosts
+//
+// and each host is 4 address(4) port(2), or 6 address(16) port(2). Format 1 lacks the second line.
+const (
+	memoryFile = "memory"
+	head1      = sha256.Size + 8 + 8
+	memoryHead = head1 + 8 + 4*4
+	host4Size  = 1 + 4 + 2
+	host6Size  = 1 + 16 + 2
+
+	// maxHosts is more than a node remembers.
+	maxHosts      = 1 << 20
+	maxMemoryFile = int64(frameSize + memoryHead + maxHosts*host6Size)
+)
+
+var errOtherNetwork = errors.New("it was saved for another network")
+
+// Memory is what a node knew of its network. It holds no secret.
+type Memory struct {
+	Network string
+	// SavedAt is by the wall clock, to the second.
+	SavedAt time.Time
+	// Usual is the usual number of live prefixes.
+	Usual float64
+	// UsualIPv6 is the part of Usual that is IPv6, Floors are those under which it
+	// was seen, and Served is for how long, to the second. All are zero after format 1.
+	UsualIPv6 float64
+	Floors    reach.Floors
+	Served    time.Duration
+	// Hosts keep their order.
+	Hosts []prefix.Host
+}
+
+// SaveMemory replaces the saved memory. If it fails, the old one stays.
+func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, encodeMemory(m)) }
+
+// LoadMemory returns the memory saved for a network, if there is one. It logs
+// why a file cannot be used, and sets a damaged one aside.
+func (s *Store) LoadMemory(network string) (Memory, bool) {
+	var m Memory
+	file, err := s.disk.read(s.path(memoryFile), maxMemoryFile)
+	if err == nil {
+		m, err = decodeMemory(file, network)
+	}
+	switch {
+	case err == nil:
+		return m, true
+	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, errDamaged):
+		_ = s.setAside(memoryFile) // only evidence: the next save works without it
+		s.log.Warn("the saved memory is damaged; setting it aside and joining afresh", "file", s.path(memoryFile), "error", err)
+	default:
+		s.log.Warn("ignoring the saved memory and joining afresh", "file", s.path(memoryFile), "error", err)
+	}
+	return Memory{}, false
+}
+
+func encodeMemory(m Memory) []byte {
+	hosts := m.Hosts[:min(len(m.Hosts), maxHosts)]
+	network := sha256.Sum256([]byte(m.Network))
+	b := append(startFrame(memoryMagic, memoryFormat, memoryHead+len(hosts)*host4Size), network[:]...)
+	b = order.AppendUint64(b, uint64(m.SavedAt.Unix()))
+	b = order.AppendUint64(b, math.Float64bits(m.Usual))
+	b = order.AppendUint64(b, math.Float64bits(m.UsualIPv6))
+	for _, floor := range []int{m.Floors.All, m.Floors.IPv4, m.Floors.IPv6} {
+		b = order.AppendUint32(b, uint32(floor))
+	}
+	b = order.AppendUint32(b, uint32(m.Served/time.Second))
+	for _, h := range hosts {
+		if h.Is4() {
+			b = order.AppendUint32(append(b, 4), uint32(h.Lo))
+		} else {
+			b = order.AppendUint64(order.AppendUint64(append(b, 6), h.Hi), h.Lo)
+		}
+		b = order.AppendUint16(b, h.Port)
+	}
+	return endFrame(b)
+}
+
+func decodeMemory(file []byte, network string) (Memory, error) {
+	b, format, err := openFrame(memoryMagic, memoryFormat, file)
+	head := memoryHead
+	if format == 1 {
+		head = head1
+	}
+	switch {
+	case err != nil:
+		return Memory{}, err
+	case len(b) < head:
+		return Memory{}, fmt.Errorf("%w: it is too short", errDamaged)
+	case [sha256.Size]byte(b) != sha256.Sum256([]byte(network)):
+		return Memory{}, errOtherNetwork
+	}
+	m := Memory{
+		Network: network,
+		SavedAt: time.Unix(int64(order.Uint64(b[sha256.Size:])), 0),
+		Usual:   math.Float64frombits(order.Uint64(b[sha256.Size+8:])),
+	}
+	if format >= 2 {
+		m.UsualIPv6 = math.Float64frombits(order.Uint64(b[head1:]))
+		floor := func(i int) int { return int(int32(order.Uint32(b[head1+8+4*i:]))) }
+		m.Floors = reach.Floors{All: floor(0), IPv4: floor(1), IPv6: floor(2)}
+		m.Served = time.Duration(order.Uint32(b[memoryHead-4:])) * time.Second
+	}
+	for _, count := range []float64{m.Usual, m.UsualIPv6, float64(min(m.Floors.All, m.Floors.IPv4, m.Floors.IPv6))} {
+		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {
+			return Memory{}, fmt.Errorf("%w: it counts %v prefixes", errDamaged, count)
+		}
+	}
+	b = b[head:]
+	m.Hosts = make([]prefix.Host, 0, min(len(b)/host4Size, maxHosts))
+	for len(b) > 0 {
+		switch {
+		case len(m.Hosts) == maxHosts:
+			return Memory{}, fmt.Errorf("%w: it has over %d hosts", errDamaged, maxHosts)
+		case b[0] == 4 && len(b) >= host4Size:
+			m.Hosts, b = append(m.Hosts, prefix.V4(order.Uint32(b[1:]), order.Uint16(b[5:]))), b[host4Size:]
+		case b[0] == 6 && len(b) >= host6Size:
+			m.Hosts, b = append(m.Hosts, prefix.Host{Hi: order.Uint64(b[1:]), Lo: order.Uint64(b[9:]), Port: order.Uint16(b[17:])}), b[host6Size:]
+		default:
+			return Memory{}, fmt.Errorf("%w: host %d is malformed", errDamaged, len(m.Hosts))
+		}
+	}
+	return m, nil
+}
+
+// UsualPrefixes returns the usual number of live prefixes saved in dir, or zero.
+// It changes nothing there.
+func UsualPrefixes(dir, network string) float64 {
+	file, _ := systemDisk{}.read(filepath.Join(dir, memoryFile), maxMemoryFile) // a missing file decodes as a damaged one
+	m, _ := decodeMemory(file, network)
+	return m.Usual
+}

@@ -1,0 +1,183 @@
+// Package netfile reads, signs and orders a network's file. It does no I/O.
+//
+// The file is TOML. A signed one is a note in the format of golang.org/x/mod/sumdb/note,
+// whose text is the line [Heading] and then the TOML.
+package netfile
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// MaxSize bounds a signed file, and so what a lying peer can make a node fetch.
+	// It holds the most seeds, publishers and signatures, with room for comments.
+	MaxSize = 8 << 10
+	// MaxSerial fits a time in seconds, or a date as YYYYMMDDNN, and is a plain number in JSON.
+	MaxSerial = math.MaxUint32
+)
+
+// ErrCutShort means that a file seems to have lost its end.
+var ErrCutShort = errors.New("the file seems to be cut short")
+
+// Settings are the keys of a network's file.
+type Settings struct {
+	Network         string   `toml:"network"`
+	Serial          int64    `toml:"serial"`
+	Publishers      []string `toml:"publishers"`
+	MinSignatures   int      `toml:"min-signatures"`
+	Seeds           []string `toml:"seeds"`
+	MinPrefixes     int      `toml:"min-prefixes"`
+	MinPrefixesIPv4 int      `toml:"min-prefixes-ipv4"`
+	MinPrefixesIPv6 int      `toml:"min-prefixes-ipv6"`
+
+	// These say what a prefix is. A node takes them only from its local file.
+	ASMap      string `toml:"asmap"`
+	Private    bool   `toml:"private"`
+	IPv4Prefix int    `toml:"ipv4-prefix"`
+	IPv6Prefix int    `toml:"ipv6-prefix"`
+}
+
+// File is a network's file that has been found well formed. It never changes.
+type File struct {
+	Settings
+	// Edition orders files. Its digest covers the text but not the signatures, so nobody
+	// makes a newer file by adding or dropping one.
+	Edition wire.Edition
+	// Signed is the whole signed file, or nil if it is not signed.
+	Signed []byte
+	// Targets are the seeds, parsed.
+	Targets []names.Target
+
+	signers quorum
+}
+
+// unsignedDigest ranks a file that is not signed below every signed file of its serial.
+var unsignedDigest = [len(wire.Edition{}.Digest)]byte{len(wire.Edition{}.Digest) - 1: 1}
+
+// Parse reads a file, signed or not. It does not ask who may sign it: see Chain.
+func Parse(text []byte) (*File, error) {
+	body, signed, err := Split(text)
+	if err != nil {
+		return nil, err
+	}
+	f, err := parse(body, signed)
+	if err != nil {
+		return nil, err
+	}
+	return f, f.checkUnedited()
+}
+
+// parse takes the two results of Split.
+func parse(body, signed []byte) (*File, error) {
+	f := &File{Signed: signed, Edition: wire.Edition{Digest: unsignedDigest}}
+	decoder := toml.NewDecoder(bytes.NewReader(body))
+	// A key that a later release has added must not keep a signed floor from this one.
+	if signed == nil {
+		decoder.DisallowUnknownFields()
+	}
+	if err := decoder.Decode(&f.Settings); err != nil {
+		return nil, explain(err)
+	}
+	var keysErr error
+	f.signers, keysErr = newQuorum(f.Publishers, f.MinSignatures)
+	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
+	f.Edition.Serial = uint32(f.Serial)
+	if signed != nil {
+		sum := sha256.Sum256(body)
+		copy(f.Edition.Digest[:], sum[:])
+		faults = append(faults, f.checkComplete())
+	}
+	if err := errors.Join(faults...); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func explain(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		return fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := bad.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// CheckEnd refuses a numbered file, one with a serial or publishers, that may have been cut
+// inside a number. TOML itself notices a cut inside any other value.
+func CheckEnd(body []byte, numbered bool) error {
+	if numbered && len(bytes.TrimRight(body, "0123456789")) < len(body) {
+		return fmt.Errorf("%w: it ends in a number; if it is whole, end its last line", ErrCutShort)
+	}
+	return nil
+}
+
+func (f *File) readSeeds() error {
+	texts := names.SplitList(f.Seeds)
+	if len(texts) > learn.MaxSeeds {
+		return fmt.Errorf("seeds: there are %d, and the limit is %d", len(texts), learn.MaxSeeds)
+	}
+	for _, text := range texts {
+		seed, err := names.Parse(text)
+		if err != nil {
+			return fmt.Errorf("seed %q: %w", text, err)
+		}
+		f.Targets = append(f.Targets, seed)
+	}
+	return nil
+}
+
+func (f *File) checkNumbers() error {
+	if f.Serial < 0 || f.Serial > MaxSerial {
+		return fmt.Errorf("serial %d: must be from 1 to %d", f.Serial, uint32(MaxSerial))
+	}
+	if f.MinPrefixes == 0 {
+		return nil
+	}
+	return f.Floors().Check()
+}
+
+// checkComplete demands of a signed file all that it replaces. One without publishers
+// could never be followed by another.
+func (f *File) checkComplete() error {
+	switch {
+	case f.Network == "":
+		return errors.New("a signed file must give network")
+	case f.Serial == 0:
+		return errors.New("a signed file must give serial, from 1 up")
+	case len(f.Publishers) == 0:
+		return errors.New("a signed file must give publishers, the keys that may sign the next")
+	case f.MinPrefixes == 0:
+		return errors.New("a signed file must give min-prefixes")
+	}
+	return nil
+}
+
+// CheckNetwork refuses the file of another network.
+func (f *File) CheckNetwork(network string) error {
+	if f.Network != network {
+		return fmt.Errorf("it is for the network %q, and this is %q", f.Network, network)
+	}
+	return nil
+}
+
+// Floors returns the file's floors.
+func (f *File) Floors() reach.Floors {
+	return reach.Floors{All: f.MinPrefixes, IPv4: f.MinPrefixesIPv4, IPv6: f.MinPrefixesIPv6}
+}
+
+// Needed returns how many of the file's publishers must sign the next.
+func (f *File) Needed() int { return f.signers.needed }

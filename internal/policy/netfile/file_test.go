@@ -1,0 +1,226 @@
+package netfile
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func TestSignedFilesAsPeopleSaveThem(t *testing.T) {
+	text := signedBy(t, plain(2, 8000, 2, alice, bob), alice, bob)
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, saved := range map[string]string{
+		"BOM and CRLF":    "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"),
+		"UTF-16":          utf16,
+		"no last newline": strings.TrimSpace(text),
+		"blank lines":     "\n" + text + "\n\n",
+		"trailing spaces": strings.ReplaceAll(text, "\n", " \t\n"),
+	} {
+		if got := chainOf(t, plain(1, 9000, 2, alice, bob), saved).Newest().Signed; string(got) != text {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+	messy := "\ufeff" + strings.NewReplacer("\n", "\r\n", " = ", "\t= ").Replace(plain(2, 8000, 2, alice, bob))
+	if got := signedBy(t, messy, alice, bob); got != text {
+		t.Errorf("signing a file with tabs and CRLF gave %q", got)
+	}
+}
+
+func TestNoCutChangesASignedFile(t *testing.T) {
+	text := signedBy(t, plain(2, 8000, 2, alice, bob), alice, bob)
+	whole := parsed(t, text)
+	// Under the length of the heading nothing but a comment is left, which names no network.
+	for end := len(Heading); end < len(text)-1; end++ {
+		cut := []byte(text[:end])
+		if f, err := Parse(cut); err == nil && f.Edition != whole.Edition {
+			t.Fatalf("a cut at %d reads as %+v", end, f.Settings)
+		}
+		if chainOf(t, plain(1, 9000, 2, alice, bob)).Take(cut, 0) == nil {
+			t.Fatalf("a cut at %d was taken", end)
+		}
+	}
+}
+
+func TestCutInsideANumber(t *testing.T) {
+	cut := strings.TrimSuffix(plain(2, 8000, 1, alice), "00\n")
+	_, err := Parse([]byte(cut))
+	wantError(t, err, "cut short")
+	_, err = Sign([]byte(cut), alice.secret)
+	wantError(t, err, "cut short")
+	if got := parsed(t, "network = \"test\"\nmin-prefixes = 80").MinPrefixes; got != 80 {
+		t.Errorf("a file with no serial needs no last newline, but its floor is %d", got)
+	}
+}
+
+func TestSignRefuses(t *testing.T) {
+	good := plain(2, 8000, 1, alice)
+	without := func(key string) string { return strings.Replace(good, key+" =", "#", 1) }
+	renamed, err := note.NewEd25519VerifierKey("other", []byte(mustKey(t, alice.public)[1:]))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for want, text := range map[string]string{
+		"must give network":      without("network"),
+		"must give serial":       without("serial"),
+		"must give publishers":   plain(2, 8000, 0),
+		"must give min-prefixes": without("min-prefixes"),
+		"must be from 1 to 4294": strings.Replace(good, "serial = 2", "serial = 9223372036854775807", 1),
+		"serial -1":              plain(-1, 8000, 1, alice),
+		"must not be negative":   plain(2, -1, 1, alice),
+		"at least half":          good + "min-prefixes-ipv6 = 10\n",
+		"min-signatures 2":       plain(2, 8000, 2, alice),
+		"repeats an earlier":     plain(2, 8000, 2, alice, key{public: renamed}),
+		"entry 1 is not a":       plain(2, 8000, 1, key{public: alice.public[1:]}),
+		"holds the secret half":  plain(2, 8000, 1, key{public: alice.secret}),
+		"only in its key file":   good + "# " + alice.secret + "\n",
+		`unknown key "listen"`:   good + "listen = \":1\"\n",
+		`seed "nowhere"`:         strings.Replace(good, "192.0.2.1:7946", "nowhere", 1),
+		"the limit is 8192":      good + strings.Repeat("# a comment\n", MaxSize/10),
+		"changed or cut after":   strings.Replace(signedBy(t, good, alice), "8000", "80", 1),
+	} {
+		_, err := Sign([]byte(text), bob.secret)
+		wantError(t, err, want)
+		if err != nil && strings.Contains(err.Error(), "PRIVATE") {
+			t.Errorf("the error shows a secret: %v", err)
+		}
+	}
+	_, err = Sign([]byte(good), alice.public)
+	wantError(t, err, "not the secret half")
+}
+
+func mustKey(t *testing.T, public string) string {
+	raw, _, ok := readKey(public)
+	if !ok {
+		t.Fatal(public)
+	}
+	return raw
+}
+
+func TestTheLargestUsefulFileFits(t *testing.T) {
+	var keys []key
+	for i := range byte(MaxPublishers) {
+		keys = append(keys, keyOf(i))
+	}
+	var seeds []string
+	for i := range learn.MaxSeeds {
+		seeds = append(seeds, fmt.Sprintf("seed%02d.peersample.volunteers.example.org:7946", i))
+	}
+	text := strings.Replace(plain(2, 8000, MaxPublishers, keys...), "192.0.2.1:7946", strings.Join(seeds, `", "`), 1)
+	c := chainOf(t, plain(1, 8000, MaxPublishers, keys...), signedBy(t, text, keys...))
+	if got := len(c.Newest().Targets); got != learn.MaxSeeds {
+		t.Errorf("%d seeds", got)
+	}
+}
+
+// signRaw signs any text, as a later release or another tool might.
+func signRaw(t testing.TB, text string, k key) string {
+	signer, err := note.NewSigner(k.secret)
+	if err != nil {
+		t.Fatal(err)
+	}
+	signed, err := note.Sign(&note.Note{Text: text}, signer)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(signed)
+}
+
+func TestAKeyOfALaterReleaseDoesNotStopAFile(t *testing.T) {
+	text := signRaw(t, Heading+plain(2, 8000, 1, alice)+"from-the-future = 1\n", alice)
+	wantSerial(t, chainOf(t, plain(1, 9000, 1, alice), text), 2)
+}
+
+func TestASerialAlwaysLeavesRoomForTheNext(t *testing.T) {
+	inForce := parsed(t, plain(7, 8000, 1, alice))
+	for serial, want := range map[int]string{6: "higher one", 7: "higher one", MaxSerial: "too few", MaxSerial - 1: "too few"} {
+		wantError(t, parsed(t, signedBy(t, plain(serial, 7000, 1, alice), alice)).CheckFollows(inForce), want)
+	}
+	for _, text := range []string{plain(8, 7000, 1, alice), plain(2027010501, 7000, 1, alice), plain(7, 8000, 1, alice)} {
+		if err := parsed(t, signedBy(t, text, alice)).CheckFollows(inForce); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestDoubts(t *testing.T) {
+	both := prefix.IPv4 | prefix.IPv6
+	for _, c := range []struct {
+		floor int
+		more  string
+		sight Sight
+		want  string
+	}{
+		{800, "", Sight{Floor: 700, Live: 1000, Families: both}, ""},
+		{8000, "", Sight{Floor: 700, Live: 1000, Families: both}, "would halt"},
+		{80, "", Sight{Floor: 700, Live: 1000, Families: both}, "under half"},
+		{480, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
+		{700, "", Sight{Floor: 800, Live: 600, Families: both}, "would halt"},
+		{800, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
+		{200, "", Sight{Floor: 100, Live: 1000, Families: both}, ""},
+		{800, "min-prefixes-ipv4 = 560\n", Sight{Floor: 500, Live: 700, Families: prefix.IPv4}, ""},
+		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
+		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
+		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},
+		{800, "ipv6-prefix = 64\n", Sight{Floor: 700, Live: 1000}, "changes ipv6-prefix"},
+	} {
+		err := parsed(t, plain(2, c.floor, 1, alice)+c.more).Doubts(c.sight)
+		if c.want != "" {
+			wantError(t, err, c.want)
+		} else if err != nil {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+// Whatever is fed to a chain, it takes only the text that was signed.
+func FuzzTake(f *testing.F) {
+	local := parsed(f, plain(1, 9000, 2, alice, bob))
+	text := signedBy(f, plain(2, 8000, 2, alice, bob), alice, bob)
+	genuine := parsed(f, text)
+	for _, seed := range []string{text, plain(3, 80, 1, mallory), signedBy(f, plain(3, 80, 1, mallory), mallory, alice), "\xff\xfe#\x00"} {
+		f.Add([]byte(seed))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c := NewChain(local, nil)
+		if c.Take(data, 0) == nil && c.Newest().Edition != genuine.Edition {
+			t.Fatalf("took %q", data)
+		}
+		read, err := Parse(data)
+		if err != nil || read.Signed == nil {
+			return
+		}
+		again, err := Parse(read.Signed)
+		if err != nil || again.Edition != read.Edition || !bytes.Equal(again.Signed, read.Signed) {
+			t.Fatalf("a second reading of %q differs: %v", data, err)
+		}
+	})
+}
+
+// Whatever can be signed reads back with the same floors, and is taken under the signer's key.
+func FuzzSign(f *testing.F) {
+	f.Add([]byte(plain(2, 8000, 1, alice)))
+	f.Add([]byte("# ours\r\n\r\n" + plain(2, 8000, 1, alice, bob) + "\n\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		signed, err := Sign(data, carol.secret)
+		if err != nil {
+			return
+		}
+		before, after := parsed(t, string(data)), parsed(t, string(signed))
+		if before.Floors() != after.Floors() || before.Serial != after.Serial {
+			t.Fatalf("signing changed %+v to %+v", before.Settings, after.Settings)
+		}
+		if err := parsed(t, plain(0, 1, 1, carol)).signers.approve(signed); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

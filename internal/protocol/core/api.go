@@ -1,0 +1,202 @@
+// Package core is one node's state machine. It reads no clock, does no I/O and
+// draws all its randomness from the entropy that it is given, so the daemon and
+// the simulator run the same code. A Core is not safe for concurrent use.
+package core
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/spread"
+	"github.com/tessellate/peersample/internal/protocol/view"
+)
+
+// Instant is a time on a monotonic clock that keeps running during suspend.
+type Instant = time.Duration
+
+const (
+	// Step is the time between calls of Advance, unless Pause allows more.
+	// Peers are verified seconds before they are needed, so packets can wait
+	// this long, and one wake-up serves them all.
+	Step = 250 * time.Millisecond
+	// MinPeers is the fewest verified prefixes with which a node serves.
+	MinPeers = 8
+	// MaxCount is the largest round.
+	MaxCount = 1000
+	// MaxSeeds bounds the seed list.
+	MaxSeeds = learn.MaxSeeds
+	// MaxAwaited bounds what Awaited returns.
+	MaxAwaited = exchange.MaxAwaited
+	// MaxAge is the age past which a peer is not returned.
+	MaxAge = view.MaxAge
+	// Validity is how long after its challenge a returned peer may be used.
+	Validity = 30 * time.Second
+	// MaxAhead is how long before its use a round may be dealt.
+	MaxAhead = 3 * time.Second
+
+	// DefaultDraws and the bounds of Config.DrawsPerSecond.
+	DefaultDraws = 20
+	MinDraws     = 5
+	MaxDraws     = 80
+	// DefaultMinReach is a backstop for a floor that the network has outgrown. Under this share
+	// of its usual prefixes, a 10% attacker would hold over 15% of what a node reaches.
+	DefaultMinReach = 2.0 / 3
+)
+
+// Config describes a node. The caller has validated it.
+type Config struct {
+	Network string
+	Scheme  sign.Scheme
+	Signer  sign.Signer
+	// Entropy seeds every secret. It must be fresh at each start, and never stored.
+	Entropy [32]byte
+	Rules   prefix.Rules
+	// Families are the address families that the node can send to; zero means both.
+	Families prefix.Family
+	// Port is the one that the node listens on, or zero if it is not known.
+	Port uint16
+	// Knock, if set, pings a host once from another port, to help it test its NAT. It must not block.
+	Knock func(prefix.Host)
+	// Advertise is the node's outside address. If zero, it is learned.
+	Advertise   prefix.Host
+	ServicePort uint16
+	ServiceKey  []byte
+	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
+	// The other two replace it, if set, while only that family works.
+	MinPrefixes, MinPrefixesIPv4, MinPrefixesIPv6 int
+	// Observer, if set, is told what the node finds.
+	Observer Observer
+	// MinReach is the least share of its usual prefixes with which the node
+	// serves; zero means DefaultMinReach.
+	MinReach float64
+	// DrawsPerSecond is how many slots are reseeded each second; zero means DefaultDraws.
+	DrawsPerSecond int
+	// Seeds are the first contacts. SetSeeds replaces them.
+	Seeds []prefix.Host
+	// SeedsPending says that SetSeeds will follow, because names are being resolved.
+	SeedsPending bool
+	// Files is how the node follows its network's signed file.
+	Files spread.Config
+	// Saved is the memory of an earlier run, and Downtime how long ago it was saved.
+	Saved    Snapshot
+	Downtime time.Duration
+}
+
+// Snapshot is what a node keeps between runs. It holds no secret and no proof:
+// every host in it is verified again before it is returned.
+type Snapshot struct {
+	// Hosts holds the remembered hosts. They are only ways back into the network.
+	Hosts []prefix.Host
+	// Usual is the usual number of live prefixes, or zero if it is unknown.
+	Usual float64
+	// UsualIPv6 is the part of Usual that is IPv6.
+	UsualIPv6 float64
+	// Floors are those under which Usual was seen, or zero if they are unknown.
+	Floors Floors
+	// Served is for how long it was seen.
+	Served time.Duration
+}
+
+// Outbox takes the packets that the core sends.
+type Outbox = exchange.Outbox
+
+// Peer is a verified peer.
+type Peer = view.Peer
+
+// Request asks for a round.
+type Request struct {
+	// Count is from 1 to MaxCount.
+	Count int
+	// AllowPartial accepts samples from a node that is cut off.
+	AllowPartial bool
+	// MinDistinct refuses a round with fewer distinct prefixes.
+	MinDistinct int
+	// Client keeps the caller's rounds independent of each other, whatever other
+	// callers ask. Callers without one share one.
+	Client *Client
+}
+
+// Client is what one caller has been dealt. The zero value is ready for use.
+type Client = view.Client
+
+// Floors are the fewest live prefixes with which a node serves: in all, and
+// while only one family works. A family's floor may be zero, for none.
+type Floors = reach.Floors
+
+// Observer hears what a node finds. It must not call back into the core.
+type Observer interface {
+	// Drawn reports the verified winner of a draw among so many remembered prefixes, whether or not
+	// the node serves. Draws are uniform over those, and samples are dealt evenly from the winners.
+	Drawn(began Instant, host prefix.Host, population float64)
+	// Missed reports a draw of this host's prefix that nobody answered. That takes seconds to know.
+	Missed(began Instant, host prefix.Host)
+	// Appeared reports a prefix that has entered the memory of a node that had
+	// caught up. It may be hearsay, until a host there is drawn.
+	Appeared(now Instant, host prefix.Host)
+}
+
+// Round is the answer to a Request.
+type Round struct {
+	// Peers point into the core, and are good until the next call of any method.
+	Peers []*Peer
+	// Distinct is the number of prefixes in Peers.
+	Distinct int
+	// Reach is the share of its usual live prefixes that the node reaches.
+	Reach float64
+	// Partial marks samples from a node that is cut off.
+	Partial bool
+}
+
+// The reasons for refusing. Sample returns a *Refusal that wraps one of them.
+var (
+	ErrTooFewPeers = errors.New("too_few_peers")
+	ErrCatchingUp  = errors.New("catching_up")
+	ErrCutOff      = errors.New("cut_off")
+)
+
+// SeedStatus is one seed's result.
+type SeedStatus = learn.SeedStatus
+
+// Reachability is whether strangers can reach the node.
+type Reachability = presence.Reachability
+
+// Status describes a node for its operator.
+type Status struct {
+	// Refusal is nil while the node serves. Since is when that last changed.
+	Refusal *Refusal
+	Since   Instant
+	// Offered is false while the node is set to "not serving".
+	Offered bool
+	// Verified counts the prefixes in the view, and Remembered those in memory.
+	Verified, Remembered int
+	// Live, Usual and Required count prefixes that answer.
+	Live, Usual, Required int
+	Reach                 float64
+	// Floor is the floor in force, and Families are those in which peers reply.
+	Floor    int
+	Families prefix.Family
+	Seeds    []SeedStatus
+	// Observed is where peers see the node's packets come from.
+	Observed prefix.Host
+	// Address is the node's outside address, or zero if it is unknown.
+	Address prefix.Host
+	// PortRewritten says that peers do not see the node's packets come from
+	// one address of its own, as behind a symmetric NAT.
+	PortRewritten bool
+	Reachability  Reachability
+	// LastSeated is when a peer last challenged the node to seat it, if Seated.
+	Seated     bool
+	LastSeated Instant
+	// Strained says that the socket has overflowed lately.
+	Strained bool
+	Counters Counters
+}
+
+// Counters count events since the start.
+type Counters = exchange.Counters

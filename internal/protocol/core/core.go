@@ -1,0 +1,144 @@
+package core
+
+import (
+	"cmp"
+	"math/rand/v2"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/spread"
+	"github.com/tessellate/peersample/internal/protocol/view"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// Core is one node. It only wires its parts together, and each owns its state.
+type Core struct {
+	x      *exchange.Exchange
+	memory *memory.Memory
+	gate   *reach.Gate
+	view   *view.View
+	self   *presence.Presence
+	learn  *learn.Learner
+	spread *spread.Spreader
+
+	observer Observer
+	// serving is what Serving said at the last step, and changed since when.
+	serving bool
+	changed Instant
+	backoff backoff
+	// warmed only takes the result of memory.Warm.
+	warmed uint16
+}
+
+// New returns a node that has yet to send its first packet.
+func New(cfg Config, now Instant) *Core {
+	random := rand.New(rand.NewChaCha8(cfg.Entropy))
+	c := &Core{observer: cfg.Observer, changed: now, backoff: backoff{started: now, unproven: now}}
+	c.x = exchange.New(exchange.Config{
+		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
+		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
+		Called: func(h prefix.Host) { c.self.NoteCall(h) },
+	}, random, now)
+	c.SetFamilies(cfg.Families)
+	c.memory = memory.New(memory.Capacity, random)
+	floors := Floors{All: cfg.MinPrefixes, IPv4: cfg.MinPrefixesIPv4, IPv6: cfg.MinPrefixesIPv6}
+	usual := reach.Usual{All: cfg.Saved.Usual, IPv6: cfg.Saved.UsualIPv6, Floors: cfg.Saved.Floors, Served: cfg.Saved.Served}
+	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
+	c.view = view.New(c.x, c.memory, c.gate, cmp.Or(cfg.DrawsPerSecond, DefaultDraws), view.Hooks{
+		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
+		Drawn:  c.drawn,
+		Missed: c.missed,
+		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
+	})
+	c.self = presence.New(c.x, c.view, presence.Config{
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, HasSeeds: len(cfg.Seeds) > 0 || cfg.SeedsPending,
+	})
+	c.learn = learn.New(c.x, c.memory, c.view, c.self, learn.Config{Saved: cfg.Saved.Hosts, Appeared: c.appeared})
+	c.learn.SetSeeds(cfg.Seeds)
+	c.spread = spread.New(c.x, cfg.Files)
+	return c
+}
+
+// Advance does what is due. Call it after each batch of packets, and at least
+// once every Pause.
+func (c *Core) Advance(now Instant, out Outbox) {
+	c.x.Begin(now, out)
+	c.x.Advance(c.gate.Phase() != reach.Serving)
+
+	c.gate.Size.SetFamilies(c.x.Routed, c.x.Replying())
+	wasCutOff := c.gate.CutOff()
+	redraw := c.gate.Advance(now, reach.Progress{
+		Learning: c.learn.Learning(),
+		Filled:   c.view.Filled(),
+		Slow:     c.x.Slow(),
+		BacksOff: c.backoff.lasts(now),
+	})
+	if redraw {
+		c.view.Redraw()
+	}
+	if wasCutOff && !c.gate.CutOff() {
+		// The other side of a split has forgotten the node.
+		c.self.Renew()
+	}
+	if serving := c.Serving(now); serving != c.serving {
+		c.serving, c.changed = serving, now
+	}
+
+	required, met := c.gate.Size.Required(), c.gate.Phase() > reach.Unproven
+	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now)})
+	// A network that has many nodes behind forwarded ports can't meet its floor
+	// until they know their addresses, so half of it must do for that vote.
+	fair := met || c.gate.Meter.Live() > required/2
+	c.self.Advance(c.memory.Len(), fair)
+	if !c.self.Quiet() && !c.backsOff() {
+		extraTries := c.survey(now)
+		c.view.Survey(extraTries)
+		c.view.Advance()
+	}
+}
+
+func (c *Core) drawn(began Instant, r *exchange.Reply) {
+	c.spread.Drawn(r)
+	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
+	if c.observer != nil {
+		c.observer.Drawn(began, r.Host, c.memory.Population())
+	}
+}
+
+func (c *Core) missed(began Instant, host prefix.Host) {
+	if c.observer != nil {
+		c.observer.Missed(began, host)
+	}
+}
+
+func (c *Core) appeared(host prefix.Host) {
+	if c.observer != nil {
+		c.observer.Appeared(c.x.Now(), host)
+	}
+}
+
+// Sample deals a round into buf, or refuses with a *Refusal. It never waits.
+func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
+	partial := c.gate.CutOff() && req.AllowPartial
+	if !c.gate.Serving(now) && !partial {
+		c.x.Counters.Refusals++
+		return Round{}, c.refusal(now)
+	}
+	need := max(MinPeers, req.MinDistinct)
+	peers, distinct := c.view.Deal(now, req.Client, req.Count, need, buf)
+	if peers == nil {
+		c.x.Counters.Refusals++
+		return Round{}, &Refusal{ErrTooFewPeers, distinct, need}
+	}
+	c.x.Counters.Samples += uint64(len(peers))
+	return Round{Peers: peers, Distinct: distinct, Reach: c.gate.Reach(), Partial: partial}, nil
+}
+
+// Serving reports whether Sample would deal a round.
+func (c *Core) Serving(now Instant) bool {
+	return c.gate.Serving(now) && c.view.Distinct(now, MinPeers) == MinPeers
+}

@@ -1,0 +1,63 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// statedReaches runs for a time, and returns the least and the most that its rounds state, partial ones included.
+func (s *siege) statedReaches(duration time.Duration) (least, most float64) {
+	least = 1
+	for range duration / Step {
+		s.step()
+		round, err := s.victim.Sample(s.now, Request{Count: 20, AllowPartial: true}, nil)
+		if err == nil {
+			least, most = min(least, round.Reach), max(most, round.Reach)
+		}
+	}
+	if most == 0 {
+		s.t.Fatalf("siege %d: it gave no round", s.salt)
+	}
+	return least, most
+}
+
+// The tries that end a proof are few, and were picked for being the worst of many runs.
+func TestStatedReachDoesNotOvershootInACut(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{11, 24, 36} {
+		for seed := range uint64(60) {
+			s := newSiege(t, 60, seed)
+			s.join(Config{})
+			s.passUntil(true, time.Minute)
+			s.pass(time.Minute + Step*time.Duration(seed))
+			s.blocked = s.prefixes - left
+			truth := float64(left) / float64(s.prefixes)
+			if least, _ := s.statedReaches(30 * time.Second); least < truth-0.13 {
+				t.Errorf("siege %d: it states %.2f of %.2f", seed, least, truth)
+			}
+		}
+	}
+}
+
+// A node's clones answer its pings, and it learns only from a challenge that they have its key.
+func TestStatedReachLeavesOutHostsThatOnlyAnswerPings(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(60) {
+		s := newSiege(t, 60, seed)
+		s.hostile = 24
+		s.tactic = func(_ prefix.Host, request, reply *wire.Packet) time.Duration {
+			if request.Kind == wire.Challenge {
+				reply.Flags |= wire.NotServing
+			}
+			return 0
+		}
+		s.join(Config{})
+		s.pass(time.Minute)
+		if _, most := s.statedReaches(3 * time.Minute); most > 0.6+0.12 {
+			t.Errorf("siege %d: it states %.2f of 0.6", seed, most)
+		}
+	}
+}

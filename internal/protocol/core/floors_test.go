@@ -1,0 +1,186 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		left := prefixes * 55 / 100
+		floor := RightFloor(left)
+		for name, lower := range map[string]func(*siege){
+			"restart":   func(s *siege) { s.restart(time.Second, floor) },
+			"SetFloors": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: floor}) },
+			"crash right after SetFloors": func(s *siege) {
+				s.victim.SetFloors(s.now, Floors{All: floor})
+				s.restart(time.Second, floor)
+			},
+		} {
+			t.Run(name, func(t *testing.T) {
+				s := newSiege(t, prefixes, 1)
+				s.hostile = left / 10
+				s.tellEveryLie()
+				s.settle(Config{})
+				s.prefixes = left
+				s.passUntil(false, time.Minute)
+				s.passWhile(false, time.Minute)
+				lower(s)
+				s.passUntil(true, time.Minute)
+				s.pass(time.Minute).wantAtMost(t, 15)
+				s.wantReach(1)
+				s.restart(time.Second, floor)
+				s.passUntil(true, 20*time.Second)
+			})
+		}
+	})
+}
+
+// The node has missed the file of the good times, so the floor that accepts the loss is higher than its own.
+func TestHigherFloorAcceptsALossAtANodeThatSkippedAFile(t *testing.T) {
+	t.Parallel()
+	const rescue = 47
+	for name, update := range map[string]func(*siege){
+		"restart":   func(s *siege) { s.restart(time.Second, rescue) },
+		"SetFloors": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: rescue}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, 119, 1)
+			s.settle(Config{MinPrefixes: MinPeers})
+			s.prefixes = 70
+			s.passUntil(false, time.Minute)
+			s.passWhile(false, time.Minute)
+			update(s)
+			s.passUntil(true, time.Minute)
+		})
+	}
+}
+
+func TestHigherFloorStopsANodeThatServes(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 150, 1)
+	s.settle(Config{})
+	s.victim.SetFloors(s.now, Floors{All: 200})
+	s.passUntil(false, time.Second)
+	s.passWhile(false, time.Minute)
+}
+
+func TestResetReachAcceptsASmallerNetworkButNotOneUnderTheFloor(t *testing.T) {
+	t.Parallel()
+	for _, restarted := range []bool{false, true} {
+		s := newSiege(t, 5000, 1)
+		s.hostile, s.floor = 100, 1000
+		s.settle(Config{})
+		for _, c := range []struct {
+			left   int
+			serves bool
+		}{{2000, true}, {600, false}} {
+			s.prefixes = c.left
+			s.passUntil(false, notice)
+			s.passWhile(false, 30*time.Second)
+			if s.victim.ResetReach(s.now); restarted {
+				s.restart(time.Second, 0)
+			}
+			s.passUntil(c.serves, time.Minute)
+			s.passWhile(c.serves, 2*time.Minute)
+		}
+		// The reset has not cost the disk: the honest seed is no longer needed.
+		s.prefixes, s.thaw = 5000, never
+		s.restart(time.Second, 0)
+		s.passUntil(true, 20*time.Second)
+	}
+}
+
+// The two /16s of each /15 are one prefix under the new rules.
+func TestNewRulesRegroupTheMemoryAndTheProof(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := newSiege(t, 300, seed)
+		s.settle(Config{})
+		s.pass(time.Duration(seed) * Step)
+		s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
+		s.passUntil(false, notice)
+		s.passWhile(false, time.Minute)
+		if known := s.victim.status().Remembered; known != 150 {
+			t.Errorf("it remembers %d prefixes of 150", known)
+		}
+	}
+}
+
+// One that lasts for over half of a node's life so far can't be told from growth.
+func TestVisitStopsNobody(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		visitors      int
+		after, length time.Duration
+	}{
+		{40, 3 * time.Minute, 30 * time.Second},
+		{200, 25 * time.Minute, 10 * time.Minute},
+		{40, 3 * time.Minute, 2 * time.Minute},
+		{40, 0, 30 * time.Second},
+		{200, 0, 30 * time.Second},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newSiege(t, 60, 1)
+			s.join(Config{Seeds: []prefix.Host{public(30)}})
+			s.passUntil(true, time.Minute)
+			s.pass(c.after)
+			s.prefixes += c.visitors
+			s.pass(c.length)
+			if known := s.victim.status().Remembered; known < s.prefixes*9/10 {
+				t.Fatalf("it missed the visit: %s", s.describe())
+			}
+			s.prefixes = 60
+			s.passWhile(true, 3*time.Minute)
+		})
+	}
+}
+
+func TestNewRulesConvertTheUsualSize(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 300, 1)
+	s.settle(Config{MinPrefixes: 50})
+	s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
+	s.pass(20 * time.Second)
+	s.passWhile(true, time.Minute)
+	s.prefixes = 150
+	s.passUntil(false, notice)
+}
+
+// Nearly all of the memory is then dead, and so is the seed.
+func TestLowerFloorAcceptsADeepLoss(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{2000, 600, 300, 150} {
+		for _, floor := range []int{2 * left / 3, RightFloor(left)} {
+			t.Run(fmt.Sprint(left, floor), func(t *testing.T) {
+				s := newSiege(t, 5000, 1)
+				s.hostile = 0
+				s.settle(Config{})
+				s.prefixes = left
+				s.pass(time.Minute)
+				s.victim.SetFloors(s.now, Floors{All: floor})
+				s.passUntil(true, time.Minute)
+				s.passWhile(true, 10*time.Second)
+				s.restart(time.Second, floor)
+				s.passUntil(true, time.Minute)
+			})
+		}
+	}
+}
+
+func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 60, 1)
+	s.settle(Config{})
+	s.pass(time.Hour)
+	s.restart(time.Second, 0)
+	s.passUntil(true, time.Minute)
+	s.pass(10 * time.Second)
+	s.prefixes = 100
+	s.passWhile(true, 90*time.Second)
+	s.prefixes = 60
+	s.passWhile(true, 5*time.Minute)
+}

@@ -1,0 +1,43 @@
+package core
+
+import (
+	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// This file has all that polls borrow from the sampler.
+
+// PollPeer returns what a poll needs of a peer of the round that was just dealt.
+func (c *Core) PollPeer(peer *Peer) poll.Peer {
+	return poll.Peer{Host: peer.Host, Key: peer.Key, Cookie: c.view.Cookie(peer)}
+}
+
+// KeepCookie replaces the cookie that PollPeer gives for a peer.
+func (c *Core) KeepCookie(peer prefix.Host, cookie uint64) { c.view.KeepCookie(peer, cookie) }
+
+// Vet judges a query that came from one address and arrived at a local one.
+func (c *Core) Vet(now Instant, from, local prefix.Host, query *wire.PollPacket) poll.Source {
+	c.x.Begin(now, nil)
+	// A node that has restarted behind a NAT must vote before it has learned its outside
+	// address. Its callers verified that address for its key in its last run.
+	unknown := query.Target.Is4() && !c.self.Address().Is4()
+	source := poll.Source{
+		Admitted:     c.x.Rules.Admits(from),
+		Proven:       c.x.Proves(query.Cookie, from),
+		Misaddressed: !unknown && !c.self.Owns(query.Target, local),
+	}
+	if source.Proven {
+		source.Prefix = c.x.Rules.Of(from)
+	} else {
+		source.Cookie = c.x.CookieFor(from)
+	}
+	return source
+}
+
+// SetAnswering says until when the application answers polls. After that the node
+// is not returned as a sample.
+func (c *Core) SetAnswering(now, until Instant) {
+	c.x.Begin(now, nil)
+	c.self.SetAnswering(until)
+}

@@ -1,0 +1,25 @@
+package core
+
+import "time"
+
+// Rest is the longest step of a node that serves. Waking costs more than the work
+// that waits, since every cache has gone cold, and no holder is needed for seconds.
+// A peer's request waits this long too. With a round trip it still fits in the second
+// after which the peer would repeat it.
+const Rest = 3 * Step
+
+// restAfter lets a new view fill first. Until then a client takes its holders nearly as fast as they are seated.
+const restAfter = 8 * time.Second
+
+// Pause returns how long the driver may wait for the next call of Advance. Joining
+// is a chain of round trips, so a node rests only when it serves or leaves its host to others.
+func (c *Core) Pause() time.Duration {
+	settled := c.serving && c.x.Now()-c.changed >= restAfter
+	if settled || c.backsOff() || c.standsAside() {
+		return Rest
+	}
+	return Step
+}
+
+// Warm changes nothing, but makes the step after a rest cheaper. Call it before that step's packets.
+func (c *Core) Warm() { c.warmed = c.memory.Warm() }

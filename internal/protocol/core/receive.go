@@ -1,0 +1,93 @@
+package core
+
+import (
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// Receive handles a packet that arrived at the local address.
+func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out Outbox) {
+	c.x.Begin(now, out)
+	p := c.x.Parse(from, packet)
+	if p == nil {
+		return
+	}
+	switch p.Kind {
+	case wire.Ping:
+		if !c.learn.CalledSelf(from, p.Nonce) {
+			c.self.NoteCaller(from)
+			c.x.SendCookie(from, local, p, c.self.PingFlags())
+		}
+	case wire.Challenge:
+		c.onChallenge(from, local, p)
+	case wire.Pull:
+		c.onPull(from, local, p)
+	case wire.Push:
+		c.onPush(from, p)
+	case wire.Fetch:
+		c.spread.OnFetch(from, local, p)
+	case wire.Cookie, wire.Answer, wire.Peers, wire.Piece:
+		c.x.OnReply(from, local, p)
+	}
+}
+
+func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
+	// Signing for another address would let a relay there pass as this node.
+	if !c.self.Owns(p.Host, local) {
+		c.x.Counters.Inadmissible++
+		return
+	}
+	c.self.NoteChallenge(from, p.Host)
+	if !c.x.Admit(from, local, p) {
+		return
+	}
+	flags := c.self.ReplyFlags() | c.spread.AnswerFlags(p.Edition)
+	if c.learn.Wants(from, p.Flags&wire.Announce != 0) {
+		flags |= wire.Wanted
+	}
+	c.x.Answer(from, local, p, flags)
+	if p.Flags&wire.Seat != 0 {
+		c.self.NoteSeating()
+	}
+}
+
+func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
+	c.x.Counters.Pulls++
+	c.self.NoteCaller(from)
+	if !c.x.Admit(from, local, p) {
+		return
+	}
+	flags := c.self.ReplyFlags()
+	if !c.serving || c.learn.Learning() {
+		flags |= wire.CatchingUp
+	}
+	reply := wire.Packet{Kind: wire.Peers, Flags: flags, Cookie: c.x.CookieFor(from), Nonce: p.Nonce}
+	reply.Tips = c.learn.List(from, p.Flags)
+	c.x.Send(local, from, &reply)
+	if p.Flags&wire.Announce != 0 {
+		c.learn.Announced(exchange.Contact{Host: from})
+	}
+}
+
+func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
+	c.x.Counters.Pushes++
+	if !c.x.Proves(p.Cookie, from) {
+		c.x.Counters.BadCookie++
+		return
+	}
+	if p.Flags&(wire.Announce|wire.Beg) != 0 {
+		c.learn.Announced(exchange.Contact{Host: from})
+	}
+	if p.Flags&wire.Check != 0 {
+		c.self.Introduce(from)
+	}
+	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
+		c.x.Ping(p.Host, func(r *exchange.Reply) {
+			// Only the subject itself can have its address announced.
+			if r != nil && r.Flags&wire.Announce != 0 {
+				c.learn.Announced(r.Contact)
+			}
+		})
+	}
+}

@@ -1,0 +1,42 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"math"
+)
+
+// Refusal says why a node does not serve.
+type Refusal struct {
+	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
+	Reason error
+	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
+	Have, Need int
+}
+
+func (r *Refusal) Error() string {
+	switch {
+	case errors.Is(r.Reason, ErrTooFewPeers):
+		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
+	case errors.Is(r.Reason, ErrCutOff):
+		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
+	}
+	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
+}
+
+// Unwrap returns the reason.
+func (r *Refusal) Unwrap() error { return r.Reason }
+
+// refusal explains why a node is not serving.
+func (c *Core) refusal(now Instant) *Refusal {
+	required := int(math.Ceil(c.gate.Size.Required()))
+	switch {
+	case c.gate.CutOff() && required > MinPeers:
+		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
+	case c.gate.CutOff(), c.gate.Serving(now), c.memory.Len() < MinPeers:
+		return &Refusal{ErrTooFewPeers, min(c.view.Distinct(now, MinPeers), MinPeers-1), MinPeers}
+	default:
+		return &Refusal{ErrCatchingUp, c.memory.Len(), required}
+	}
+}

@@ -1,0 +1,464 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// history holds a client's rounds, as the numbers of their prefixes.
+type history [][]int
+
+func (h *history) take(s *siege, client *Client, count int) {
+	s.t.Helper()
+	round, err := s.victim.Sample(s.now, Request{Count: count, Client: client}, nil)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	var numbers []int
+	for _, p := range round.Peers {
+		numbers = append(numbers, indexOf(p.Host))
+	}
+	*h = append(*h, numbers)
+}
+
+func common(a, b []int) (n int) {
+	for _, i := range a {
+		if slices.Contains(b, i) {
+			n++
+		}
+	}
+	return n
+}
+
+// repeats returns how many peers a round shares with the one before, on average.
+func (h history) repeats() float64 {
+	sum := 0
+	for i := 1; i < len(h); i++ {
+		sum += common(h[i-1], h[i])
+	}
+	return float64(sum) / float64(len(h)-1)
+}
+
+// variety returns the prefixes in the 20 rounds from the first on, as a share of what independent draws would hold.
+func (h history) variety(first, prefixes int) float64 {
+	all := slices.Concat(h[first : first+20]...)
+	slices.Sort(all)
+	return float64(len(slices.Compact(all))) / (float64(prefixes) * (1 - math.Pow(1-20/float64(prefixes), 20)))
+}
+
+// record returns the rounds of an ordinary client of a full-size network, from its first on.
+func record(t *testing.T, seed uint64, length time.Duration) (h history) {
+	s, client := newSiege(t, 12_000, seed), new(Client)
+	s.loss = 0.02
+	s.tellEveryLie()
+	s.join(Config{})
+	s.passUntil(true, time.Minute)
+	for range length / Step {
+		h.take(s, client, 20)
+		s.step()
+	}
+	return h
+}
+
+func TestAnyTwentyRoundsAreAsVariedAsIndependentDraws(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		h := record(t, seed, 2*time.Minute)
+		for first := range len(h) - 20 {
+			if variety := h.variety(first, 12_000); variety < 0.96 {
+				t.Errorf("siege %d: those from round %d on hold %.1f%% as many prefixes", seed, first, 100*variety)
+				break
+			}
+		}
+	}
+}
+
+func TestRoundIsNoCopyOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	h, copies := record(t, 1, 5*time.Minute), 0
+	for i, round := range h {
+		if slices.ContainsFunc(h[max(0, i-120):i], func(earlier []int) bool { return common(round, earlier) > 10 }) {
+			copies++
+		}
+	}
+	if copies > len(h)/1000 {
+		t.Errorf("%d of %d rounds share over half their peers with an earlier one", copies, len(h))
+	}
+}
+
+// Three quarters of the peers vote yes, and a round succeeds with 15 of 20. Streaks of 20
+// are too rare to count, but repeats already show in streaks of 12, tried under many votes.
+func TestLuckyStreaksAreAsRareAsWithIndependentRounds(t *testing.T) {
+	t.Parallel()
+	const length, success = 12, 0.6172
+	h, random := record(t, 1, 5*time.Minute), newWorld(t).random
+	streaks, trials := 0, 0
+	for range 500 {
+		yes, streak := make([]bool, 12_000), 0
+		for i := range yes {
+			yes[i] = random.IntN(4) > 0
+		}
+		for _, round := range h {
+			votes := 0
+			for _, i := range round {
+				if yes[i] {
+					votes++
+				}
+			}
+			if trials, streak = trials+1, streak+1; votes < 15 {
+				streak = 0
+			} else if streak >= length {
+				streaks++
+			}
+		}
+	}
+	if ratio := float64(streaks) / float64(trials) / math.Pow(success, length); ratio < 0.5 || ratio > 1.5 {
+		t.Errorf("a streak is %.2f times as likely", ratio)
+	}
+}
+
+func TestAnotherClientDoesNotMakeRoundsRepeat(t *testing.T) {
+	t.Parallel()
+	for name, client := range map[string]func() *Client{"their own": func() *Client { return new(Client) }, "shared": func() *Client { return nil }} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, 12_000, 1)
+			s.settle(Config{})
+			for _, other := range []struct{ count, times int }{{1, 1}, {20, 1}, {105, 1}, {190, 2}, {380, 1}, {400, 1}, {420, 1}, {440, 1}, {20, 20}, {20, 22}, {1000, 1}} {
+				var h, others history
+				mine, theirs := client(), client()
+				for range 30 * time.Second / Step {
+					h.take(s, mine, 20)
+					for range other.times {
+						others.take(s, theirs, other.count)
+					}
+					s.step()
+				}
+				// A client of its own is not touched at all.
+				if limit := map[bool]float64{true: 2, false: 0.2}[mine == nil]; h.repeats() > limit {
+					t.Errorf("beside %+v, successive rounds share %.1f peers", other, h.repeats())
+				}
+			}
+		})
+	}
+}
+
+func TestSlowPeersGetAsManySamplesAsFastOnes(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 4000, 1)
+	s.hostile = 0
+	delays := []time.Duration{0, time.Second, 2750 * time.Millisecond}
+	s.honest = func(i int, _, _ *wire.Packet) time.Duration { return delays[i%3] }
+	s.settle(Config{})
+	// Counting samples for each draw takes out the luck of the draws.
+	var samples, draws [3]float64
+	seen := map[[2]int64]bool{}
+	for range 20 * time.Minute / Step {
+		s.step()
+		for _, p := range s.victim.sample() {
+			i := indexOf(p.Host)
+			if samples[i%3]++; !seen[[2]int64{int64(i), int64(p.Challenged)}] {
+				seen[[2]int64{int64(i), int64(p.Challenged)}] = true
+				draws[i%3]++
+			}
+		}
+	}
+	for speed := 1; speed < 3; speed++ {
+		each, drawn := samples[speed]/draws[speed]/(samples[0]/draws[0]), draws[speed]/draws[0]
+		if math.Abs(each-1) > 0.01 || math.Abs(drawn-1) > 0.05 {
+			t.Errorf("peers that take %v longer get %.3f of the draws, and %.3f of the samples for each", delays[speed], drawn, each)
+		}
+	}
+}
+
+// An attacker may also answer as late as it can, in case that earns a longer seat.
+func TestTimingOfAnAnswerBuysNoSamples(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{0, 1250 * time.Millisecond, 3 * time.Second} {
+		s := newSiege(t, 2000, 1)
+		s.lag = 500 * time.Millisecond
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return delay }
+		s.settle(Config{})
+		s.pass(10*time.Minute).wantAtMost(t, 10.9)
+	}
+}
+
+func TestPeerDealtAheadIsStillValidWhenDue(t *testing.T) {
+	t.Parallel()
+	for _, draws := range []int{MinDraws, DefaultDraws, MaxDraws} {
+		s := newSiege(t, 2000, 1)
+		s.settle(Config{DrawsPerSecond: draws})
+		s.lag, s.loss = 2500*time.Millisecond, 0.3
+		var oldest time.Duration
+		for step := range 2 * time.Minute / Step {
+			if s.step(); step%100 == 99 {
+				s.pause(5 * time.Second)
+			}
+			for _, p := range s.victim.sample() {
+				if oldest = max(oldest, s.now-p.Challenged); s.now >= p.Until || p.Until-p.Challenged > MaxAge {
+					t.Fatalf("at %v it dealt %+v", s.now, p)
+				}
+			}
+		}
+		if oldest == 0 || oldest+MaxAhead >= Validity {
+			t.Errorf("at %d draws a second the oldest peer was challenged %v ago", draws, oldest)
+		}
+	}
+}
+
+func TestHandshakesComeAtAnEvenPace(t *testing.T) {
+	t.Parallel()
+	for _, draws := range []int{MinDraws, DefaultDraws, MaxDraws} {
+		s := newSiege(t, 5000, 1)
+		s.settle(Config{DrawsPerSecond: draws})
+		start := s.victim.status().Counters.Challenges
+		for range 30 {
+			before := s.victim.status().Counters.Challenges
+			s.pass(3 * time.Second)
+			if sent := int(s.victim.status().Counters.Challenges - before); sent < 3*draws/2 || sent > 9*draws/2 {
+				t.Fatalf("at %d draws a second it sent %d challenges in three", draws, sent)
+			}
+		}
+		if rate := float64(s.victim.status().Counters.Challenges-start) / 90; math.Abs(rate/float64(draws)-1) > 0.03 {
+			t.Errorf("it sends %.1f challenges a second, not %d", rate, draws)
+		}
+	}
+}
+
+func TestRoundRepeatsNoPrefixUntilAllAreUsed(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ prefixes, count, distinct int }{{9, 20, 9}, {30, 20, 20}, {30, 1, 1}, {30, MaxCount, 30}} {
+		s := newSiege(t, c.prefixes, 1)
+		s.settle(Config{})
+		round, err := s.victim.Sample(s.now, Request{Count: c.count}, nil)
+		seen := map[prefix.Key]bool{}
+		for _, p := range round.Peers[:round.Distinct] {
+			seen[p.Prefix] = true
+		}
+		if len(round.Peers) != c.count || round.Distinct != c.distinct || len(seen) != c.distinct {
+			t.Errorf("%+v: %d peers, %d said distinct, %d distinct, %v", c, len(round.Peers), round.Distinct, len(seen), err)
+		}
+		if _, err := s.victim.Sample(s.now, Request{Count: c.count, MinDistinct: c.prefixes + 1}, nil); !errors.Is(err, ErrTooFewPeers) {
+			t.Errorf("%+v: asked for more prefixes than there are, it says %v", c, err)
+		}
+	}
+}
+
+func TestClientsOfAnyPaceAreServedFairly(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ count, everySteps int }{{1, 1}, {20, 8}, {200, 1}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s, client := newSiege(t, 2000, 1), new(Client)
+			s.settle(Config{})
+			var got share
+			for step := range int(10 * time.Minute / Step) {
+				if s.step(); step%c.everySteps == 0 {
+					round, _ := s.victim.Sample(s.now, Request{Count: c.count, Client: client}, nil)
+					got.add(round.Peers, s.isHostile)
+				}
+			}
+			got.wantAtMost(t, 12)
+		})
+	}
+}
+
+// Every host of the crowded prefix calls all the time.
+func TestContestsSpreadACrowdsSamplesButGainItNone(t *testing.T) {
+	t.Parallel()
+	const length = 20 * time.Minute
+	s := newSiege(t, 200, 1)
+	s.settle(Config{})
+	s.each = func() {
+		for i := range s.hostile {
+			fake := inPrefix(i, 250)[s.random.IntN(250)]
+			s.victim.push(fake, wire.Announce, fake)
+		}
+	}
+	var got share
+	hosts, seats := map[prefix.Host]bool{}, map[[2]int64]bool{}
+	for range length / Step {
+		s.step()
+		peers := s.victim.sample()
+		got.add(peers, s.isHostile)
+		for _, p := range peers {
+			if s.isHostile(p.Host) {
+				hosts[p.Host], seats[[2]int64{int64(p.Prefix), int64(p.Until)}] = true, true
+			}
+		}
+	}
+	// Without contests a crowd's samples would all go to the few hosts that have places.
+	if got.wantAtMost(t, 10.7); got.percent() < 9.3 || len(hosts) < len(seats)/2 {
+		t.Errorf("%d seats went to %d hosts", len(seats), len(hosts))
+	}
+}
+
+func TestLatePeerStillGetsAWholeTenure(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 2000, 1)
+	s.hostile = 0
+	s.settle(Config{})
+	s.lag = 3 * time.Second
+	s.pass(time.Minute)
+	tenure := time.Duration(s.victim.view.Slots()) * time.Second / DefaultDraws
+	for _, p := range s.victim.sample() {
+		if left := p.Until - p.Challenged - s.lag; left < tenure {
+			t.Fatalf("it has %v of %v", left, tenure)
+		}
+	}
+	s.passWhile(true, time.Second)
+}
+
+// Many slots then share a prefix, and all but one are skipped in a round.
+func TestRoundsOfASmallNetworkRepeatNoMoreThanIndependentOnes(t *testing.T) {
+	t.Parallel()
+	s, client := newSiege(t, 100, 1), new(Client)
+	s.settle(Config{})
+	var h history
+	for range 5 * time.Minute / Step {
+		h.take(s, client, 20)
+		s.step()
+	}
+	if due := 20.0 * 20 / 100; h.repeats() > 1.15*due {
+		t.Errorf("successive rounds share %.1f peers, and independent ones %.1f", h.repeats(), due)
+	}
+}
+
+// A prefix that is forgotten and comes back is ranked anew by the slots that passed its
+// cell. Attackers decline one seat to be forgotten, hold back their answers for the
+// others, and have ghosts take the cells that they have used.
+func TestLeavingAndReturningBuysNoSamples(t *testing.T) {
+	t.Parallel()
+	for _, ghosts := range []int{0, 1} {
+		s := newSiege(t, 60, 1)
+		s.hidden = s.hostile
+		// A memory that was once larger has many empty cells.
+		var saved Snapshot
+		for i := range 3 * s.prefixes {
+			saved.Hosts = append(saved.Hosts, public(i))
+		}
+		s.settle(Config{Saved: saved})
+		nextGhost, declined, asked, start := 1000, map[int]Instant{}, map[wire.Nonce]bool{}, s.now
+		returning := func() bool { return (s.now-start)%(24*time.Second) < 2500*time.Millisecond }
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+			if asked[request.Nonce] {
+				return never
+			}
+			asked[request.Nonce] = true
+			if i := indexOf(fake); request.Kind == wire.Challenge && (declined[i] != s.now || !returning()) {
+				declined[i], reply.Flags = s.now, wire.NotServing
+				return 0
+			}
+			return 2500 * time.Millisecond
+		}
+		s.each = func() {
+			for i := 0; i < s.hostile && returning(); i++ {
+				if s.novelty(public(i)) != memory.NewPrefix {
+					continue
+				}
+				for range ghosts {
+					nextGhost++
+					s.victim.push(public(nextGhost), wire.Announce, prefix.Host{})
+				}
+				s.victim.push(public(i), wire.Announce, prefix.Host{})
+			}
+		}
+		if got := s.pass(5 * time.Minute); got.hostile > 0 {
+			got.wantAtMost(t, 11)
+		}
+	}
+}
+
+// A contest costs a handshake, which the hosts of a small prefix can do without.
+func TestContestsAreRareOutsideACrowd(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		caller      func(prefix.Host, int) prefix.Host
+		least, most float64
+	}{
+		"eight subnets": {func(h prefix.Host, n int) prefix.Host { return inPrefix(indexOf(h), 8)[n%8] }, 1, 1.05},
+		"one subnet of 250 and three more": {func(h prefix.Host, n int) prefix.Host {
+			if n%10 == 0 {
+				return inPrefix(indexOf(h), 4)[1+n%3]
+			}
+			return beside(h, n)
+		}, 1.03, 1.3},
+	} {
+		s := newSiege(t, 200, 1)
+		s.settle(Config{})
+		s.each = func() {
+			for i := range s.hostile {
+				caller := c.caller(public(i), s.random.IntN(250))
+				s.victim.push(caller, wire.Announce, caller)
+			}
+		}
+		s.pass(2 * time.Minute)
+		before := s.victim.status().Counters
+		s.pass(10 * time.Minute)
+		after := s.victim.status().Counters
+		if each := float64(after.Challenges-before.Challenges) / float64(after.Seatings-before.Seatings); each < c.least-0.01 || each > c.most {
+			t.Errorf("%s: a seating takes %.3f challenges", name, each)
+		} else {
+			t.Logf("%s: %.3f", name, each)
+		}
+	}
+}
+
+// Each prefix has 150 hosts on one address, and 50 with a subnet each. By subnet the
+// 150 are due a fiftieth of the samples, and evenly three quarters.
+func TestCrowdedPrefixIsSharedBothEvenlyAndBySubnet(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, 1)
+	s.settle(Config{})
+	s.each = func() {
+		for i := range s.hostile {
+			caller := public(i)
+			if n := s.random.IntN(200); n < 150 {
+				caller.Port += uint16(n)
+			} else {
+				caller = inPrefix(i, 51)[n-149]
+			}
+			s.victim.push(caller, wire.Announce, caller)
+		}
+	}
+	var oneAddress share
+	for range 10 * time.Minute / Step {
+		s.step()
+		peers := slices.DeleteFunc(s.victim.sample(), func(p *Peer) bool { return !s.isHostile(p.Host) })
+		oneAddress.add(peers, func(h prefix.Host) bool { return h.Lo == public(indexOf(h)).Lo })
+	}
+	if got := oneAddress.percent(); got < 30 || got > 60 {
+		t.Errorf("the hosts of one address got %.0f%% of their prefixes' samples", got)
+	}
+}
+
+// A view that is short brings each peer back sooner than 20 rounds after its last sample.
+func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
+	t.Parallel()
+	const prefixes, rounds = 12_000, 400
+	s := newSiege(t, prefixes, 1)
+	s.settle(Config{})
+	s.pass(time.Minute)
+	distinct := 0
+	for range rounds {
+		s.step()
+		if s.advanced == s.now {
+			s.advanced -= Step * time.Duration(s.random.IntN(2))
+		}
+		round, err := s.victim.Sample(s.now, Request{Count: MaxCount}, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		distinct += round.Distinct
+	}
+	want := prefixes * (1 - math.Pow(1-1.0/prefixes, float64(s.victim.view.Slots())))
+	if got := float64(distinct) / rounds; got < want-2 {
+		t.Errorf("it holds %.1f prefixes on average, and a whole view %.1f", got, want)
+	}
+}

@@ -1,0 +1,65 @@
+package core
+
+import (
+	"cmp"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// SetFloors replaces the floors. Any change also forgets the usual size.
+func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
+
+// ResetReach forgets the usual size, so that only the floor is required.
+func (c *Core) ResetReach(Instant) { c.gate.Size.Reset() }
+
+// SetSeeds replaces the seeds. Those that stay keep their results.
+func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
+	c.x.Begin(now, nil)
+	c.learn.SetSeeds(hosts)
+}
+
+// SetServing sets whether the node may be returned as a sample. At until it
+// becomes the opposite, or never if that is zero.
+func (c *Core) SetServing(serving bool, until Instant) { c.self.SetOffered(serving, until) }
+
+// SetAdvertise replaces the outside address. Zero means that it is learned.
+func (c *Core) SetAdvertise(now Instant, host prefix.Host) {
+	c.x.Begin(now, nil)
+	c.self.SetAdvertised(host)
+}
+
+// SetMapped tells the node where its router says that it forwards the node's port from.
+func (c *Core) SetMapped(now Instant, host prefix.Host) {
+	c.x.Begin(now, nil)
+	c.self.SetMapped(host)
+}
+
+// SetFamilies changes the address families that the node can send to, as when
+// an interface comes up after the start. Zero means both.
+func (c *Core) SetFamilies(families prefix.Family) {
+	c.x.Routed = cmp.Or(families, prefix.IPv4|prefix.IPv6)
+}
+
+// SetRules regroups the memory. The proof was in the old unit, so the node makes another.
+func (c *Core) SetRules(now Instant, rules prefix.Rules) {
+	c.x.Begin(now, nil)
+	before := c.memory.Population()
+	c.x.Rules = rules
+	c.regroup()
+	c.gate.Restart(now)
+	if before > 0 {
+		c.gate.Size.Scale(c.memory.Population() / before)
+	}
+}
+
+// Overflowed tells the node that its socket was found full.
+func (c *Core) Overflowed(now Instant) {
+	c.x.Begin(now, nil)
+	c.x.Overflowed()
+}
+
+// Strained reports whether the socket has overflowed lately.
+func (c *Core) Strained() bool { return c.x.Overflowing() }
+
+// Awaited appends the peers whose replies must get past a full socket.
+func (c *Core) Awaited(hosts []prefix.Host) []prefix.Host { return c.x.Awaited(hosts) }

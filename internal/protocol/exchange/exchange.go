@@ -1,0 +1,147 @@
+// Package exchange sends requests, matches replies to them, and answers other
+// nodes' requests. It knows nothing of the memory, the view or the reach.
+//
+// An attacker wants a reply to count that nobody asked for, or that is another's.
+// So a reply counts only with its request's secret nonce, from the address that
+// was asked, and an answer to a challenge only under a valid signature.
+package exchange
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// familyTime is how long a reply shows that its address family works.
+const familyTime = 20 * time.Second
+
+// Outbox takes the packets that a node sends.
+type Outbox interface {
+	// Send must copy the packet, and must not call back into the core. For a
+	// reply, from is the local address that was contacted. Otherwise it is
+	// zero, and the system chooses.
+	Send(from, to prefix.Host, packet []byte)
+}
+
+// Config is who the node is.
+type Config struct {
+	Network     string
+	Scheme      sign.Scheme
+	Signer      sign.Signer
+	Rules       prefix.Rules
+	ServicePort uint16
+	ServiceKey  []byte
+	// Routed are the address families that the host can send to.
+	Routed prefix.Family
+	// Called, if set, hears of every host that the node writes to first.
+	Called func(prefix.Host)
+}
+
+// Exchange is a node's end of the wire. The other parts take from it the time of
+// the call in progress, and the node's randomness.
+type Exchange struct {
+	Config
+	Random   *rand.Rand
+	Counters Counters
+
+	network *wire.Network
+	now     time.Duration
+	out     Outbox
+	// replied is until when IPv4, and IPv6, are known to work.
+	replied  [2]time.Duration
+	requests requests
+	verifier verifier
+	gates    gates
+	answerer answerer
+	// overflowEnds is when an overflow of the socket is forgotten.
+	overflowEnds time.Duration
+
+	// Scratch space, so that handling a packet allocates nothing.
+	incoming wire.Packet
+	reply    Reply
+	buffer   []byte
+}
+
+// New returns an exchange with no open request.
+func New(cfg Config, random *rand.Rand, now time.Duration) *Exchange {
+	return &Exchange{
+		Config: cfg, Random: random,
+		network: wire.NewNetwork(cfg.Network), now: now, replied: [2]time.Duration{now, now}, overflowEnds: now,
+		gates: newGates(now, random), buffer: make([]byte, 0, wire.MaxPacket),
+	}
+}
+
+// Begin starts a call into the node. Out may be nil if the call sends nothing.
+func (x *Exchange) Begin(now time.Duration, out Outbox) { x.now, x.out = now, out }
+
+// Now returns the time of the call in progress.
+func (x *Exchange) Now() time.Duration { return x.now }
+
+// Advance answers the waiting challenges, and settles or repeats the node's own requests.
+func (x *Exchange) Advance(hurry bool) {
+	x.answerChallenges()
+	x.verifyAnswers(hurry)
+	x.retryRequests()
+}
+
+// Parse returns a packet of this network from an admitted source, or nil. It is
+// good until the next call.
+func (x *Exchange) Parse(from prefix.Host, packet []byte) *wire.Packet {
+	x.Counters.Received++
+	x.Counters.ReceivedBytes += uint64(len(packet))
+	err := x.network.Parse(packet, &x.incoming)
+	switch {
+	case err == wire.ErrOtherNetwork: //nolint:errorlint // Parse wraps nothing, and this is the flood's path
+		x.Counters.OtherNetwork++
+	case err != nil:
+		x.Counters.Malformed++
+	case x.Admits(from):
+		return &x.incoming
+	default:
+		x.Counters.Inadmissible++
+		if !x.Rules.Private && from.Scope() == prefix.Private {
+			x.Counters.PrivateCallers++
+		}
+	}
+	return nil
+}
+
+// Admits reports whether the node may contact h and pass it on.
+func (x *Exchange) Admits(h prefix.Host) bool {
+	if x.Rules.Admits(h) {
+		return h.Family()&x.Routed != 0
+	}
+	if h.Scope() == prefix.Private {
+		x.Counters.PrivateAddresses++
+	}
+	return false
+}
+
+// Replying returns the address families in which a request has lately had a reply.
+func (x *Exchange) Replying() (families prefix.Family) {
+	for i, until := range x.replied {
+		if x.now < until {
+			families |= prefix.IPv4 << i
+		}
+	}
+	return families & x.Routed
+}
+
+// Send sends a packet from a local address, which is zero unless it is a reply.
+func (x *Exchange) Send(local, to prefix.Host, p *wire.Packet) {
+	x.buffer = x.network.AppendMarshal(x.buffer[:0], p)
+	x.Counters.Sent++
+	x.Counters.SentBytes += uint64(len(x.buffer))
+	x.out.Send(local, to, x.buffer)
+}
+
+// Call sends a packet that is not a reply.
+func (x *Exchange) Call(to prefix.Host, p *wire.Packet) {
+	if x.Called != nil {
+		x.Called(to)
+	}
+	x.Send(prefix.Host{}, to, p)
+}

@@ -1,0 +1,226 @@
+package exchange
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// maxRequests bounds the open requests. Their makers' own limits stay below it.
+	maxRequests = 8192
+	// latenessReplies is about how many replies lateness is averaged over.
+	latenessReplies = 32
+	// slowLastWait lets the last try of a request that insists be answered over a round trip of three seconds too.
+	slowLastWait = 3 * time.Second
+	// A request that is sent Twice sits out its second try, so that a slow link is not asked again too soon.
+	repeatTry = 3
+	// Room for keptRequests serves a steady node. Joining needs many times that, once.
+	keptRequests = 64
+)
+
+// waits is how long each try of a request is given. A reply to any try counts
+// until the last wait ends, so a round trip of three seconds is still in time.
+var waits = [...]time.Duration{time.Second, 750 * time.Millisecond, 750 * time.Millisecond, time.Second}
+
+// Tries says how often a request is sent.
+type Tries uint8
+
+const (
+	// Twice is usual.
+	Twice Tries = iota
+	// Once is for a host that is one of many.
+	Once
+	// Insist is four times. That misses a live peer 0.1% of the time at 10% loss,
+	// which matters where attackers, who lose nothing, would take its place.
+	Insist
+)
+
+// Request is a Ping, a Challenge, a Pull or a Fetch.
+type Request struct {
+	Kind   wire.Kind
+	To     prefix.Host
+	Flags  wire.Flags
+	Cookie uint64
+	// Body is that of a Fetch.
+	Body  []byte
+	Tries Tries
+	// Done is called once: with the reply, which is good until it returns, or with nil.
+	Done func(*Reply)
+}
+
+// Reply is how a peer has answered a request.
+type Reply struct {
+	Flags wire.Flags
+	Contact
+	// Peer is set for a challenge, and Tips for a pull.
+	Peer Peer
+	Tips wire.Tips
+	// Body is that of a Piece.
+	Body []byte
+}
+
+// Contact is a peer that has just replied, and so may be sent a large packet.
+type Contact struct {
+	Host prefix.Host
+	// Cookie proves the node's address to the peer.
+	Cookie uint64
+	// Observed is where the peer says that the request came from; a list does not say.
+	// Direct is set if that is the local address at which the reply arrived.
+	Observed prefix.Host
+	Direct   bool
+}
+
+// requests holds what the node has asked.
+type requests struct {
+	open []request
+	// lateness is the share of recent requests that were settled after the first wait.
+	lateness float64
+	edition  wire.Edition
+}
+
+type request struct {
+	Request
+	nonce wire.Nonce
+	tries uint8
+	// redirected is set once the peer has asked for a retry with its cookie.
+	redirected bool
+	// answered holds the timers while a signature waits to be checked.
+	answered  bool
+	sent, due time.Duration
+}
+
+// Ask sends a request.
+func (x *Exchange) Ask(ask Request) {
+	if len(x.requests.open) >= maxRequests {
+		x.Counters.Shed++
+		ask.Done(nil)
+		return
+	}
+	r := request{Request: ask, sent: x.now, due: x.now + waits[0], tries: 1}
+	binary.LittleEndian.PutUint64(r.nonce[:], x.Random.Uint64())
+	binary.LittleEndian.PutUint64(r.nonce[8:], x.Random.Uint64())
+	x.requests.open = append(x.requests.open, r)
+	x.transmit(&r)
+}
+
+// NameEdition sets the edition of the network's file that every challenge names.
+func (x *Exchange) NameEdition(edition wire.Edition) { x.requests.edition = edition }
+
+// Ping asks a host for a sign of life.
+func (x *Exchange) Ping(to prefix.Host, done func(*Reply)) {
+	x.Ask(Request{Kind: wire.Ping, To: to, Done: done})
+}
+
+func (x *Exchange) transmit(r *request) {
+	if r.Kind == wire.Challenge {
+		x.Counters.Challenges++
+	}
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Host: r.To, Edition: x.requests.edition, Body: r.Body})
+}
+
+// Asked reports whether the node itself has this request open.
+func (x *Exchange) Asked(nonce wire.Nonce, peer prefix.Host) bool {
+	return x.requests.find(nonce, peer) >= 0
+}
+
+// find returns the position of the open request with this nonce and peer, or -1.
+func (q *requests) find(nonce wire.Nonce, peer prefix.Host) int {
+	for i := range q.open {
+		if r := &q.open[i]; r.nonce == nonce && r.To == peer {
+			return i
+		}
+	}
+	return -1
+}
+
+// close removes and returns the request at a position.
+func (q *requests) close(i int) request {
+	r, last := q.open[i], len(q.open)-1
+	q.open[i], q.open[last] = q.open[last], request{}
+	q.open = q.open[:last]
+	return r
+}
+
+// OnReply matches a reply to its request. One that fits none changes nothing.
+func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
+	i := x.requests.find(p.Nonce, from)
+	if i < 0 {
+		x.Counters.Unrequested++
+		return
+	}
+	r, reply := &x.requests.open[i], &x.reply
+	*reply = Reply{Flags: p.Flags, Contact: Contact{Host: from, Cookie: p.Cookie}}
+	if p.Kind == wire.Cookie || p.Kind == wire.Answer {
+		reply.Observed, reply.Direct = p.Host, p.Host == local
+	}
+	switch {
+	case r.Kind == wire.Challenge && p.Kind == wire.Answer && !r.answered:
+		x.queueAnswer(r, reply, p)
+	case r.Kind == wire.Pull && p.Kind == wire.Peers:
+		x.Counters.PullsAnswered++
+		reply.Tips = p.Tips
+		x.settle(i, reply)
+	case r.Kind == wire.Fetch && p.Kind == wire.Piece:
+		reply.Body = p.Body
+		x.settle(i, reply)
+	case r.Kind == wire.Ping && p.Kind == wire.Cookie:
+		x.Counters.PingsAnswered++
+		x.settle(i, reply)
+	case p.Kind == wire.Cookie && !r.redirected:
+		r.redirected, r.Cookie = true, p.Cookie
+		r.due = max(r.due, x.now+waits[0])
+		x.transmit(r)
+	default:
+		x.Counters.Unrequested++
+	}
+}
+
+// settle ends a request with its reply. Only this moves lateness, so a peer has
+// one say for each time that it is asked.
+func (x *Exchange) settle(i int, reply *Reply) {
+	r := x.requests.close(i)
+	x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
+	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
+	r.Done(reply)
+}
+
+// Slow reports whether most replies are late. Requests that insist then stay open for longer.
+func (x *Exchange) Slow() bool { return x.requests.lateness >= 0.5 }
+
+// retryRequests repeats or ends the requests that are due. Each wait counts
+// from the actual try, so a node that runs late becomes more patient.
+func (x *Exchange) retryRequests() {
+	q := &x.requests
+	// When most replies are late, an early retry would only add to the queue.
+	slow := x.Slow()
+	for i := len(q.open) - 1; i >= 0; i-- {
+		r := &q.open[i]
+		switch {
+		case r.answered || x.now < r.due:
+		case int(r.tries) == len(waits):
+			if r.Kind == wire.Pull {
+				x.Counters.PullsLost++
+			}
+			q.close(i).Done(nil)
+		default:
+			r.due = x.now + waits[r.tries]
+			r.tries++
+			last := int(r.tries) == len(waits)
+			if last && r.Tries == Insist && slow {
+				r.due = x.now + slowLastWait
+			}
+			repeats := r.Tries != Once && r.tries == repeatTry
+			insists := r.Tries == Insist && (last || !slow)
+			if repeats || insists {
+				x.transmit(r)
+			}
+		}
+	}
+	if cap(q.open) > keptRequests && len(q.open) < cap(q.open)/4 {
+		q.open = slices.Clone(q.open)
+	}
+}

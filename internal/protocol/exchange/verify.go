@@ -1,0 +1,103 @@
+package exchange
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// Answers are checked once in batchWait, or when there are batchSize, since a batch costs
+	// little over half as much for each signature. A node that rests checks them at each step.
+	batchWait = 500 * time.Millisecond
+	batchSize = 16
+	// Room for keptAnswers serves a steady node. A first view needs ten times that, once.
+	keptAnswers = 4 * batchSize
+)
+
+// Peer is a host that has answered a challenge.
+type Peer struct {
+	Host   prefix.Host
+	Prefix prefix.Key
+	// Challenged is when the challenge was first sent.
+	Challenged time.Duration
+	// Until is when its seat ends. It is not dealt later, unless it is drawn again.
+	Until time.Duration
+	Key   sign.Key
+	// ServicePort is zero if the peer names none.
+	ServicePort uint16
+	ServiceKey  string
+}
+
+// verifier holds answers until their signatures are checked. There is at most
+// one for each open request.
+type verifier struct {
+	answers []answer
+	claims  []sign.Claim
+	// due is when the next batch is checked.
+	due     time.Duration
+	checker sign.Checker
+}
+
+type answer struct {
+	Reply
+	nonce      wire.Nonce
+	signature  sign.Signature
+	size       int
+	transcript [wire.MaxTranscript]byte
+}
+
+func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
+	v := &x.verifier
+	r.answered = true
+	v.answers = append(v.answers, answer{Reply: *reply, nonce: r.nonce, signature: p.Signature})
+	a := &v.answers[len(v.answers)-1]
+	a.Peer = Peer{
+		Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey),
+	}
+	a.size = len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
+}
+
+func (x *Exchange) verifyAnswers(hurry bool) {
+	v := &x.verifier
+	due := hurry || x.now >= v.due || len(v.answers) >= batchSize
+	if len(v.answers) == 0 || !due {
+		return
+	}
+	v.due = x.now + batchWait
+	v.claims = slices.Grow(v.claims[:0], len(v.answers))
+	for i := range v.answers {
+		a := &v.answers[i]
+		v.claims = append(v.claims, sign.Claim{Key: a.Peer.Key, Signature: a.signature, Message: a.transcript[:a.size]})
+	}
+	v.checker.Verify(x.Scheme, v.claims)
+	for i := range v.answers {
+		x.settleAnswer(&v.answers[i], v.claims[i].Valid)
+	}
+	v.answers = v.answers[:0]
+	if cap(v.answers) > keptAnswers {
+		v.answers, v.claims = nil, nil
+	}
+}
+
+func (x *Exchange) settleAnswer(a *answer, valid bool) {
+	i := x.requests.find(a.nonce, a.Host)
+	if !valid {
+		// The request stays open: the real peer may still answer it.
+		x.requests.open[i].answered = false
+		x.Counters.BadSignatures++
+		return
+	}
+	if a.Peer.Key == x.Signer.Key() {
+		// A node never returns its own key. If it made the cookie too, it has called itself.
+		a.Flags |= wire.NotServing
+		if !x.Proves(a.Cookie, a.Observed) {
+			x.Counters.DuplicateKey++
+		}
+	}
+	a.Peer.Prefix = x.Rules.Of(a.Host)
+	x.settle(i, &a.Reply)
+}

@@ -1,0 +1,87 @@
+package learn
+
+import (
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+const (
+	// An audit of news has one ping, and another for each newsPerPing, up to mostPings. Those
+	// who answer are passed on, so this also sets how fast a new prefix gets known.
+	newsPerPing = 5
+	mostPings   = 8
+	// From forgivingPings on, one may go unanswered, or long lists would seldom pass over a poor link.
+	forgivingPings = 5
+)
+
+// verdict is how an audit ended.
+type verdict struct {
+	passed bool
+	// answered are the peers that let it pass, and news counts what the memory then gained.
+	answered []exchange.Contact
+	news     int
+}
+
+// audit is the only way by which hearsay enters the memory. It remembers all the
+// hosts if a random few of them answer, and calls done once.
+//
+// An attacker wants to fill the memory with dead addresses, so that draws are wasted.
+func (l *Learner) audit(hosts []prefix.Host, pings int, tries exchange.Tries, done func(verdict)) {
+	if len(hosts) == 0 {
+		done(verdict{passed: true})
+		return
+	}
+	sample := l.pick(hosts, pings)
+	forgiven := min(len(sample)/forgivingPings, 1)
+	var answered []exchange.Contact
+	silent := 0
+	judge := func(peer *exchange.Contact) {
+		if peer == nil {
+			silent++
+			if silent == forgiven+1 {
+				l.x.Counters.RejectedReplies++
+				done(verdict{})
+			}
+			return
+		}
+		answered = append(answered, *peer)
+		if len(answered) == len(sample)-forgiven {
+			news := l.admit(hosts)
+			done(verdict{passed: true, answered: answered, news: news})
+		}
+	}
+	// A node that knows only its seeds may get no other list, so a failed audit must not lose all of this one.
+	mayBeLast := l.memory.Len() <= len(l.seeds)
+	for _, host := range sample {
+		if mayBeLast {
+			l.NoteLost(host)
+		}
+		l.ping(host, tries, judge)
+	}
+}
+
+// admit remembers hosts, and counts the news among them. Another list may have brought
+// them meanwhile, so attackers who all name the same hosts get the credit once.
+func (l *Learner) admit(hosts []prefix.Host) (news int) {
+	for _, host := range hosts {
+		novelty := l.memory.Hear(l.x.Rules.Of(host), host)
+		if l.isNews(novelty) {
+			news++
+		}
+		if novelty == memory.NewPrefix {
+			l.noteNewPrefix(host)
+		}
+	}
+	return news
+}
+
+// pick returns up to count random hosts, and reorders the others.
+func (l *Learner) pick(hosts []prefix.Host, count int) []prefix.Host {
+	count = min(count, len(hosts))
+	for i := range count {
+		j := i + l.x.Random.IntN(len(hosts)-i)
+		hosts[i], hosts[j] = hosts[j], hosts[i]
+	}
+	return hosts[:count]
+}

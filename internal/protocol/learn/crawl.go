@@ -1,0 +1,150 @@
+package learn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+)
+
+const (
+	// A list with over fewPrefixes of news shows that there is more to find: honest gossip
+	// seldom has as many. The memory grows fast if that is also one of its hosts in fastRatio.
+	// Either holds for dryTime, which is a few round trips.
+	fewPrefixes = 8
+	fastRatio   = 5
+	dryTime     = 3 * time.Second
+	// A node asks for long lists until none has had that much news for longListTime. A third of
+	// all lists are lies, or fail their audit, and short ones seldom show that more is missing.
+	longListTime = 10 * time.Second
+	// After staleTime without enough prefixes, in a split or asleep, a node looks for news before it serves.
+	staleTime = 2 * time.Minute
+
+	// While there is news, a node pulls once a second for each prefixesPerPull of its network.
+	// With 340 hosts to a list that covers any network in four seconds, and in a cold
+	// start it about keeps up with the nodes' arrival.
+	prefixesPerPull = 1200
+	// leastPace is the pace in a small network, and of a node that is stuck. MostPace
+	// is that of a memory that is full.
+	leastPace = 1
+	mostPace  = 40
+	// News from a peer that has caught up earns earnedPulls on top.
+	earnedPulls = 2
+	// spareTime of pace can be saved up, for the first lists.
+	spareTime = 2 * time.Second
+	// maxLeads is about two seconds of the fastest crawl.
+	maxLeads = 48
+)
+
+// crawl pulls more lists than gossip does, while the node has much to learn.
+//
+// Attackers are met first, and want to keep the crawl to themselves. But a list passes
+// only if its hosts answer, and they have few live prefixes to name. So the crawl goes on
+// to the hosts of the lists that brought most.
+//
+// A network that is starting has little to tell yet, and all its nodes crawl at once, so
+// the pace is slow. But news from a peer that has caught up earns more pulls.
+// So in a running network the crawl doubles with each round trip.
+type crawl struct {
+	// leads are peers to pull, the most promising first.
+	leads []lead
+	// credit is how many may be pulled, as of paced.
+	credit float64
+	paced  time.Duration
+	// found is when a list last had over fewPrefixes of news, grew when the memory
+	// last grew fast, and met when the node last had enough prefixes.
+	found, grew, met time.Duration
+}
+
+// lead is a peer that has just answered. Its worth is the number of new prefixes that it came with.
+type lead struct {
+	exchange.Contact
+	worth int
+}
+
+func newCrawl(now time.Duration) crawl { return crawl{paced: now, found: now, grew: now, met: now} }
+
+// addLead puts a peer before the older leads of the same worth.
+func (c *crawl) addLead(peer exchange.Contact, worth int) {
+	c.leads = slices.DeleteFunc(c.leads, func(l lead) bool { return l.Host == peer.Host })
+	at, _ := slices.BinarySearchFunc(c.leads, worth, func(l lead, worth int) int { return worth - l.worth })
+	c.leads = slices.Insert(c.leads, at, lead{peer, worth})
+	c.leads = c.leads[:min(len(c.leads), maxLeads)]
+}
+
+// Learning reports whether the memory is still growing fast, or may be about to.
+func (l *Learner) Learning() bool { return l.growing() || l.stale() }
+
+// growing reports whether a recent list was largely news.
+func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }
+
+// finding reports whether a recent list had more news than gossip usually has.
+func (l *Learner) finding() bool { return l.x.Now()-l.crawl.found < dryTime }
+
+// wantsLongLists reports whether the node still lacks enough prefixes to prefer them to relayed callers.
+func (l *Learner) wantsLongLists() bool {
+	return !l.need.Met || l.x.Now()-l.crawl.found < longListTime
+}
+
+// crawling reports whether there is news that is worth the pace. Until the node serves, even a trickle is.
+func (l *Learner) crawling() bool { return l.growing() || !l.need.Serving && l.finding() }
+
+// stale reports whether the network may have changed much since the node last saw enough of it.
+func (l *Learner) stale() bool { return l.x.Now()-l.crawl.met > staleTime }
+
+// stuck reports whether the node lacks prefixes and has nobody to tell it of more.
+func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() }
+
+// pace returns how many leads to pull in a second.
+func (l *Learner) pace() float64 {
+	if !l.crawling() {
+		return leastPace
+	}
+	// The floor may be far too low.
+	size := max(l.need.Prefixes, float64(l.memory.Len()))
+	return min(max(size/prefixesPerPull, leastPace), mostPace)
+}
+
+func (l *Learner) advanceCrawl() {
+	c := &l.crawl
+	elapsed := min(l.x.Now()-c.paced, spareTime)
+	c.paced = l.x.Now()
+	if l.need.Met {
+		if l.stale() {
+			c.found, c.grew = l.x.Now(), l.x.Now()
+		}
+		c.met = l.x.Now()
+	}
+	if l.need.Met && !l.crawling() {
+		c.leads, c.credit = nil, 0
+		return
+	}
+	pace := l.pace()
+	if c.credit < pace*spareTime.Seconds() {
+		c.credit += pace * elapsed.Seconds()
+	}
+	for c.credit >= 1 && len(c.leads) > 0 {
+		peer := c.leads[0].Contact
+		c.leads = c.leads[1:]
+		c.credit--
+		l.pull(peer, exchange.Twice, func(SeedState) {})
+	}
+}
+
+// follow accounts for the audit of the news in a list of so many hosts.
+func (c *crawl) follow(now time.Duration, v verdict, listed int, senderCaughtUp bool) {
+	for _, peer := range v.answered {
+		c.addLead(peer, v.news)
+	}
+	if v.news <= fewPrefixes {
+		return
+	}
+	c.found = now
+	if v.news*fastRatio <= listed {
+		return
+	}
+	c.grew = now
+	if senderCaughtUp {
+		c.credit += earnedPulls
+	}
+}

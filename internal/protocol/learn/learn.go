@@ -1,0 +1,161 @@
+// Package learn fills the memory and keeps it fresh, by one rule:
+//
+//	A node names only hosts that it has heard from in the last minute. It takes a
+//	list if a random few of its hosts answer, and if the list was news it pulls
+//	from those too.
+//
+// So hearsay travels one hop: lists are never written from the memory. Seeds, saved
+// hosts, lost hosts and callers are only ways in, and each enters the memory by its own
+// answer. A lie can cost a node time, and never a sample: the gate counts only what answers.
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/protocol/view"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// A node that has served for settleTime knows nearly every prefix.
+	settleTime = time.Minute
+	// It relays one in findsPerRelay of its finds. That brings a new prefix to 99% of 50,000 nodes
+	// in 100 s. Relaying all would take 40 s, and the audits would ping its host 1,200 times a second.
+	findsPerRelay = 4
+)
+
+// Need is what the learner is told at each step.
+type Need struct {
+	// Prefixes is the number that the node requires, and Met says that so many answer.
+	Prefixes float64
+	Met      bool
+	// Answering is the share of the remembered prefixes that answer.
+	Answering float64
+	Serving   bool
+}
+
+// Config is what a learner starts from.
+type Config struct {
+	// Saved holds the hosts of an earlier run.
+	Saved []prefix.Host
+	// Appeared hears of each prefix that enters the memory of a node that has settled.
+	Appeared func(prefix.Host)
+}
+
+// Learner is the only writer of new prefixes to the memory.
+type Learner struct {
+	x        *exchange.Exchange
+	memory   *memory.Memory
+	view     *view.View
+	self     *presence.Presence
+	appeared func(prefix.Host)
+
+	need Need
+	// served is when the node last began to serve, and ticked when it last did a second's work.
+	served, ticked time.Duration
+	seeds          []*seed
+	past           past
+	crawl          crawl
+	relay          relay
+	lister         lister
+}
+
+// New returns a learner that has no seeds yet.
+func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presence.Presence, cfg Config) *Learner {
+	now := x.Now()
+	return &Learner{
+		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared,
+		// The first second's work is due at once.
+		served: now, ticked: now - time.Second,
+		past: newPast(x, cfg.Saved), crawl: newCrawl(now), relay: newRelay(x), lister: newLister(x),
+	}
+}
+
+// Advance asks whoever is due.
+func (l *Learner) Advance(need Need) {
+	now := l.x.Now()
+	if need.Serving && !l.need.Serving {
+		l.served, l.past.outgrown = now, true
+	}
+	l.need = need
+	l.askSeeds()
+	if l.self.Quiet() {
+		return
+	}
+	l.advanceCrawl()
+	if now-l.ticked < time.Second {
+		return
+	}
+	// A late step delays the next second's work by what it is late beyond half a second.
+	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
+	l.relay.passSecond(l.memory.Len())
+	l.gossip()
+	l.recallSaved()
+	l.recallLost()
+}
+
+// gossip pulls from a holder. Holders are drawn uniformly, so attackers write only their share of it.
+func (l *Learner) gossip() {
+	holder, ok := l.view.RandomHolder()
+	if ok {
+		l.pull(holder, exchange.Twice, func(SeedState) {})
+	}
+}
+
+// settled reports whether the node has served long enough to know nearly every prefix.
+func (l *Learner) settled() bool { return l.need.Serving && l.x.Now()-l.served >= settleTime }
+
+// vouch remembers a host that is known to receive packets, and returns what that was worth.
+func (l *Learner) vouch(host prefix.Host) memory.Novelty {
+	novelty := l.memory.Vouch(l.x.Rules.Of(host), host)
+	if novelty == memory.NewPrefix {
+		l.noteNewPrefix(host)
+	}
+	return novelty
+}
+
+func (l *Learner) noteNewPrefix(host prefix.Host) {
+	if l.settled() {
+		l.appeared(host)
+	}
+}
+
+func (l *Learner) novelty(host prefix.Host) memory.Novelty {
+	return l.memory.Classify(l.x.Rules.Of(host), host)
+}
+
+// ping remembers a host if it answers, and tells done. Nil stands for silence.
+// A host in a prefix that was unknown is a find, to be passed on and pulled from.
+func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchange.Contact)) {
+	isFind := l.novelty(host) == memory.NewPrefix
+	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Tries: tries, Done: func(r *exchange.Reply) {
+		if r == nil {
+			done(nil)
+			return
+		}
+		contact := r.Contact
+		l.self.Greet(contact, false)
+		if r.Flags&wire.NotServing == 0 && !l.self.Is(host) {
+			l.vouch(host)
+			if isFind {
+				l.passOn(contact)
+			}
+		}
+		done(&contact)
+	}})
+}
+
+// passOn offers a find to the node's own crawl, and to those of others. What a settled node
+// had not known is new to the network, so gossip may name it too. The newcomer's own calls
+// would bring it to only three quarters of 50,000 nodes.
+func (l *Learner) passOn(find exchange.Contact) {
+	l.crawl.addLead(find, 1)
+	l.lister.found.add(find.Host, l.x.Now())
+	if l.settled() && l.x.Random.IntN(findsPerRelay) == 0 {
+		l.relay.roomy.add(find.Host, l.x.Now())
+	}
+}

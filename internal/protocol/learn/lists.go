@@ -1,0 +1,141 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// listLife is how long a written list is used. A large network changes too slowly for every reply to need a new one.
+	listLife = time.Second
+	// A prefix gets one whole list of each kind in up to wholePeriod. CallerBytes remember which have.
+	wholePeriod = 10 * time.Minute
+	callerBytes = 8 << 10
+	// A whole gossip list has mostRoom, which holds 169 packed hosts. The other lists of one
+	// listLife share gossipBytes, and have at least leastRoom, whose 12 hosts are still a way in.
+	gossipBytes = 14_000
+	mostRoom    = wire.TipRoom - wire.MaxPacket/2
+	leastRoom   = 72
+	// foundRoom of the latest finds fill most of a crawl list.
+	foundRoom = 256
+)
+
+// lister writes the lists that answer pulls. Both kinds name slot holders. A crawl list
+// fills a packet, and begins with the node's latest finds, which are what few others
+// know yet. A gossip list has the relayed callers instead.
+//
+// A flood of pulls wants to buy the node's bandwidth, or else to cut honest callers' lists
+// short. An honest prefix seldom pulls from one node twice, and attackers have few. So a prefix
+// gets one whole list in a long while, and the more others are asked for, the shorter they get.
+type lister struct {
+	// callers holds the prefixes that have had their whole list, by its kind.
+	callers limit.Recent
+	// found holds the hosts that were the first to be heard from in their prefix.
+	found ring
+
+	// written holds the lists that are used until expires.
+	written map[form]wire.Tips
+	expires time.Duration
+	// asked counts the shared lists given since, which were cut for expected.
+	asked, expected int
+}
+
+// form is what a caller gets.
+type form struct {
+	kind   listKind
+	packed bool
+}
+
+type listKind uint64
+
+const (
+	crawlList listKind = iota
+	wholeGossip
+	sharedGossip
+)
+
+func newLister(x *exchange.Exchange) lister {
+	return lister{
+		callers: limit.NewRecent(x.Now(), callerBytes, wholePeriod, keyed.New(x.Random)),
+		found:   newRing(foundRoom),
+		written: map[form]wire.Tips{},
+		expires: x.Now(),
+	}
+}
+
+// List returns the reply to a pull with these flags, until the next call.
+func (l *Learner) List(caller prefix.Host, flags wire.Flags) wire.Tips {
+	s, now := &l.lister, l.x.Now()
+	f := form{kind: l.kindFor(caller, flags), packed: flags&wire.Long != 0}
+	// A sudden flood does not get the room of a quiet second for long.
+	if now >= s.expires || s.asked > 2*s.expected {
+		s.expected = max(s.asked, gossipBytes/mostRoom)
+		s.asked, s.expires = 0, now+listLife
+		for f, tips := range s.written {
+			s.written[f] = tips[:0]
+		}
+	}
+	if f.kind == sharedGossip {
+		s.asked++
+	}
+	if len(s.written[f]) == 0 {
+		s.written[f] = l.write(s.written[f], f)
+	}
+	return s.written[f]
+}
+
+// kindFor returns the kind of list that a caller gets.
+func (l *Learner) kindFor(caller prefix.Host, flags wire.Flags) listKind {
+	kind := wholeGossip
+	if flags&wire.Crawl != 0 {
+		kind = crawlList
+	}
+	// When a whole network starts, the hosts of a crowded prefix all crawl at once.
+	if kind == crawlList && !l.settled() {
+		return kind
+	}
+	isFirst := l.lister.callers.Add(l.x.Now(), uint64(l.x.Rules.Of(caller)), uint64(kind))
+	if !isFirst {
+		return sharedGossip
+	}
+	return kind
+}
+
+// write appends a list of hosts that the node has itself heard from in the last minute.
+func (l *Learner) write(b []byte, f form) wire.Tips {
+	now := l.x.Now()
+	hosts := make([]prefix.Host, 0, wire.MaxPacked+foundRoom)
+	room := mostRoom
+	switch f.kind {
+	case crawlList:
+		room = wire.TipRoom
+		hosts = l.lister.found.appendAll(hosts, now)
+	case sharedGossip:
+		room = min(max(gossipBytes/l.lister.expected, leastRoom), mostRoom)
+	case wholeGossip:
+	}
+	most := wire.MostHosts(room)
+	n := 0
+	for holder := range l.view.Holders() {
+		if len(hosts) >= most {
+			break
+		}
+		if f.kind != crawlList {
+			hosts = l.relay.roomy.appendNth(hosts, n, now)
+			hosts = l.relay.crowded.appendNth(hosts, n, now)
+			n++
+		}
+		hosts = append(hosts, holder.Host)
+	}
+	// A view that is being drawn has few holders or none.
+	if f.kind != crawlList && len(hosts) < most {
+		hosts = l.lister.found.appendAll(hosts, now)
+	}
+	tips, _ := wire.AppendList(b, hosts, room, f.packed)
+	return tips
+}

@@ -1,0 +1,132 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+const (
+	// A caller is relayed until relayRoom others have come.
+	relayRoom = 64
+	// A subnet gets subnetMentions in up to relayPeriod. That holds for a
+	// memory of fullMemory prefixes; in a smaller one, honest nodes call each other more often.
+	subnetMentions = 2
+	relayPeriod    = time.Hour
+	relayBytes     = 32 << 10
+	fullMemory     = 12_000
+	// A caller is drowned out if drownedMentions of its prefix are all found used.
+	drownedMentions = 3
+)
+
+// relay passes on the addresses of callers.
+//
+// Slot holders alone would never tell anyone of a new node, so gossip also names
+// recent callers that the node did not know. An attacker calls everybody all the
+// time, and wants to be all that is relayed. So each subnet is relayed, and entered
+// in a contest, only once in a long while, about as often as an honest node happens to call.
+type relay struct {
+	// roomy holds callers for which there was room: what others most need to hear.
+	// crowded holds the rest, which keeps full prefixes even.
+	roomy, crowded ring
+	// mentioned holds the mentions that are used up. It runs on clock, which passes faster in a small network.
+	mentioned limit.Recent
+	clock     time.Duration
+	hash      keyed.Hash
+}
+
+func newRelay(x *exchange.Exchange) relay {
+	return relay{
+		roomy:     newRing(relayRoom),
+		crowded:   newRing(relayRoom),
+		mentioned: limit.NewRecent(0, relayBytes, relayPeriod, keyed.New(x.Random)),
+		hash:      keyed.New(x.Random),
+	}
+}
+
+func (r *relay) passSecond(remembered int) {
+	r.clock += time.Second * fullMemory / time.Duration(min(max(remembered, 1), fullMemory))
+}
+
+// mentionOf returns which of its prefix's mentions a caller needs. The addresses of a subnet
+// share its mentions in a secret way, so that a few neighbours can't use up another's.
+func (r *relay) mentionOf(h prefix.Host, novelty memory.Novelty) uint64 {
+	return mention(h.Subnet(), r.hash.Sum(h.Hi, h.Lo, 0), novelty)
+}
+
+// mention has a byte each for the subnet within its prefix, the address's share of it, and the ring.
+func mention(subnet, address uint64, novelty memory.Novelty) uint64 {
+	crowded := min(novelty, memory.Crowded) / memory.Crowded
+	return subnet&0xff<<16 | address%subnetMentions<<8 | uint64(crowded)
+}
+
+// drownedOut reports whether a few random mentions of a crowded prefix are all used up.
+//
+// Fakes call every node, and an honest neighbour of theirs is relayed by the one that it pulls
+// from each second. Among 50,000 nodes that takes half an hour to reach those with a place for
+// it. So the more of a prefix has been heard, the likelier the rest is asked to speak up.
+func (l *Learner) drownedOut(key prefix.Key) bool {
+	r := &l.relay
+	for range drownedMentions {
+		other := mention(l.x.Random.Uint64(), l.x.Random.Uint64(), memory.Crowded)
+		if !r.mentioned.Has(r.clock, uint64(key), other) {
+			return false
+		}
+	}
+	return true
+}
+
+// Announced handles a caller whose address is proven, and that asks to be remembered.
+func (l *Learner) Announced(caller exchange.Contact) {
+	r, host, key := &l.relay, caller.Host, l.x.Rules.Of(caller.Host)
+	novelty := l.vouch(host)
+	if novelty == memory.NewPrefix && !l.need.Serving {
+		l.lister.found.add(host, l.x.Now())
+		if l.stuck() {
+			l.crawl.addLead(caller, 1)
+		}
+	}
+	if novelty == memory.Known {
+		return
+	}
+	hadMention := r.mentioned.Add(r.clock, uint64(key), r.mentionOf(host, novelty))
+	loud := !hadMention
+	ring := &r.roomy
+	if novelty >= memory.Crowded {
+		ring = &r.crowded
+		l.view.OfferCaller(key, host, loud)
+	}
+	if !loud {
+		ring.add(host, l.x.Now())
+	}
+}
+
+// Wants reports whether a Push from a challenger would be worth its packet.
+func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
+	key := l.x.Rules.Of(host)
+	novelty := l.memory.Classify(key, host)
+	switch {
+	case novelty == memory.Known:
+		return false
+	case novelty == memory.NewPrefix && l.stuck():
+		// A node that has lost its disk is still drawn by those who knew it. If its
+		// honest seeds are out, they are its way back.
+		return true
+	case novelty == memory.Crowded && l.memory.RarelyOutranks(key, host):
+		return true
+	}
+	loud := l.relay.mentioned.Has(l.relay.clock, uint64(key), l.relay.mentionOf(host, novelty))
+	if novelty == memory.Crowded && l.view.Wants(key, host, loud) {
+		return true
+	}
+	if novelty == memory.Crowded && !loud && l.drownedOut(key) {
+		return true
+	}
+	// When a whole network starts everyone is new, and nobody would gain by saying so.
+	heedsNew := l.settled() || novelty == memory.NewPrefix && l.need.Serving
+	return isNew && heedsNew && !loud
+}

@@ -1,0 +1,156 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// MaxSeeds bounds the seed list.
+	MaxSeeds = 64
+	// A seed is asked again after firstRetry, and then at doubling intervals: up to
+	// needyRetry while the node lacks prefixes, and otherwise up to silentRetry if it
+	// is silent. One that has answered a node that serves is left for about doneRetry.
+	firstRetry  = time.Second
+	needyRetry  = 8 * time.Second
+	silentRetry = time.Minute
+	doneRetry   = 10 * time.Minute
+)
+
+// SeedState is how far a seed has brought the node.
+type SeedState uint8
+
+// The states of a seed.
+const (
+	// SeedSilent: it has not answered, or has stopped answering.
+	SeedSilent SeedState = iota
+	// SeedCrawling: the peers that it names are being checked.
+	SeedCrawling
+	// SeedCatchingUp: it says that it does not serve yet itself.
+	SeedCatchingUp
+	// SeedDone: the peers that it names are known.
+	SeedDone
+	// SeedUnreliable: too many of the peers that it names did not answer.
+	SeedUnreliable
+	// SeedNotAdmitted: its address is private, unusable or of the wrong family.
+	SeedNotAdmitted
+	// SeedSelf: it is this node.
+	SeedSelf
+)
+
+func (s SeedState) String() string {
+	return [...]string{"silent", "crawling", "catching_up", "done", "unreliable", "not_admitted", "self"}[s]
+}
+
+// SeedStatus is one seed's result.
+type SeedStatus struct {
+	Host  prefix.Host
+	State SeedState
+}
+
+// seed is a first contact. Seeds are retried for ever, or a split would outlast its cause.
+type seed struct {
+	SeedStatus
+	// asking is set until the audit of its list is over, so that results come in order.
+	asking bool
+	// asked is when it was last asked, and retry how long after that it is asked again.
+	asked, retry time.Duration
+}
+
+// SetSeeds replaces the seeds. Those that stay keep their results.
+func (l *Learner) SetSeeds(hosts []prefix.Host) {
+	var seeds []*seed
+	for _, host := range hosts {
+		if len(seeds) == MaxSeeds || findSeed(seeds, host) != nil {
+			continue
+		}
+		s := findSeed(l.seeds, host)
+		if s == nil || s.State == SeedNotAdmitted {
+			s = &seed{SeedStatus: SeedStatus{Host: host}, asked: l.x.Now()}
+			if !l.x.Admits(host) {
+				s.State = SeedNotAdmitted
+			}
+		}
+		seeds = append(seeds, s)
+	}
+	l.seeds = seeds
+}
+
+// Seeds returns each seed's result.
+func (l *Learner) Seeds() (all []SeedStatus) {
+	for _, s := range l.seeds {
+		all = append(all, s.SeedStatus)
+	}
+	return all
+}
+
+func findSeed(seeds []*seed, host prefix.Host) *seed {
+	for _, s := range seeds {
+		if s.Host == host {
+			return s
+		}
+	}
+	return nil
+}
+
+// CalledSelf reports whether a ping is the node's own, come back to it. Every
+// node of a network may ship with the same seeds, the seeds themselves included.
+func (l *Learner) CalledSelf(from prefix.Host, nonce wire.Nonce) bool {
+	s := findSeed(l.seeds, from)
+	if s == nil || !l.x.Asked(nonce, from) {
+		return false
+	}
+	s.State = SeedSelf
+	return true
+}
+
+func (l *Learner) askSeeds() {
+	for _, s := range l.seeds {
+		retry := s.retry
+		if !l.need.Met {
+			retry = min(retry, needyRetry)
+		}
+		if s.asking || l.x.Now()-s.asked < retry || s.State == SeedSelf {
+			continue
+		}
+		// The exchange's own check would count a private seed again at every step.
+		usable := l.x.Rules.Admits(s.Host) && s.Host.Family()&l.x.Routed != 0
+		if s.State == SeedNotAdmitted && usable {
+			s.State = SeedSilent
+		}
+		if s.State != SeedNotAdmitted {
+			l.askSeed(s)
+		}
+	}
+}
+
+func (l *Learner) askSeed(s *seed) {
+	s.asking, s.asked = true, l.x.Now()
+	report := func(state SeedState) { l.noteSeed(s, state) }
+	l.ping(s.Host, exchange.Insist, func(peer *exchange.Contact) {
+		if peer == nil {
+			report(SeedSilent)
+			return
+		}
+		l.pull(*peer, exchange.Insist, report)
+	})
+}
+
+func (l *Learner) noteSeed(s *seed, state SeedState) {
+	if s.State == SeedSelf {
+		return
+	}
+	s.State = state
+	if state == SeedCrawling {
+		return
+	}
+	s.asking = false
+	s.retry = min(max(2*s.retry, firstRetry), silentRetry)
+	if state == SeedDone {
+		// Nodes that started together must not come back together.
+		s.retry = doneRetry/2 + time.Duration(l.x.Random.Int64N(int64(doneRetry/2)))
+	}
+}

@@ -1,0 +1,80 @@
+package limit
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+)
+
+func testHash() keyed.Hash { return keyed.New(rand.NewPCG(1, 2)) }
+
+func TestBucketAllowsItsBurstAndThenItsRate(t *testing.T) {
+	b, taken := NewBucket(0, 10, 5), 0
+	for now := time.Duration(0); now <= 10*time.Second; now += time.Millisecond {
+		has := b.Has(now)
+		if has != b.Take(now) {
+			t.Fatalf("at %v, Has says %v and Take disagrees", now, has)
+		}
+		if has {
+			taken++
+		}
+	}
+	if taken != 5+100 {
+		t.Errorf("took %d, want 105", taken)
+	}
+}
+
+func TestFloodersLeaveOtherPrefixesTheirQuota(t *testing.T) {
+	g, served := NewGate(0, 100, testHash()), 0
+	for i := range uint64(100_000) {
+		if g.AdmitProven(time.Second, i%1000, 0) {
+			served++
+		}
+	}
+	if served > 1000*quota+100 {
+		t.Errorf("1,000 flooding prefixes were served %d times", served)
+	}
+	served = 0
+	for honest := range uint64(1000) {
+		if g.AdmitProven(time.Second, 5000+honest, 0) {
+			served++
+		}
+	}
+	if served < 950 {
+		t.Errorf("%d of 1,000 quiet prefixes were served", served)
+	}
+}
+
+func TestRecentForgetsEvenlyOverItsPeriod(t *testing.T) {
+	r := NewRecent(0, 64<<10, time.Hour, testHash())
+	for i := range uint64(1000) {
+		r.Add(0, i, 0)
+	}
+	for _, c := range []struct {
+		at          time.Duration
+		least, most int
+	}{{0, 1000, 1000}, {30 * time.Minute, 440, 560}, {time.Hour, 0, 0}, {1000 * time.Hour, 0, 0}} {
+		kept := 0
+		for i := range uint64(1000) {
+			if r.Has(c.at, i, 0) {
+				kept++
+			}
+		}
+		if kept < c.least || kept > c.most {
+			t.Errorf("after %v it has %d of 1,000", c.at, kept)
+		}
+	}
+}
+
+func TestGateHoldsNoTableOnceAnOverloadIsOver(t *testing.T) {
+	g := NewGate(0, 100, testHash())
+	g.AdmitProven(time.Second, 1, 0)
+	if g.AdmitAnyone(2 * time.Second); g.used == nil {
+		t.Fatal("it forgot the quotas within their period")
+	}
+	if g.AdmitAnyone(3 * quotaPeriod); g.used != nil {
+		t.Error("it keeps the quotas of a period long past")
+	}
+}

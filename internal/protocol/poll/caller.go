@@ -1,0 +1,299 @@
+package poll
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// maxPlaces bounds the rounds of all polls that have not been released. It is
+	// enough for rounds of 20 at the shortest interval and the longest timeout.
+	maxPlaces = 8192
+	// longestPatience is the round trip to the far side of the world. A peer that is
+	// silent for so long, or for three fifths of a shorter timeout, is asked again.
+	longestPatience = 300 * time.Millisecond
+	// maxRepeats is how often, at twice the wait each time. Three tries lose a vote
+	// under once in a hundred times even at 10% loss.
+	maxRepeats = 2
+	// maxRetries is how many new cookies a peer may hand out for one query: one for
+	// its restart, and one for a new mapping in the caller's router.
+	maxRetries = 2
+	// maxBadReplies bounds the signatures that are checked in vain for one query. Only
+	// the peer, or someone who sees its packets, knows the nonce that such a reply needs.
+	maxBadReplies = 4
+)
+
+// ErrBusy is returned by Start while too many polls are open.
+var ErrBusy = errors.New("too_many_polls: the rounds of all open polls may have 8,192 peers together")
+
+// Why a peer has given no vote.
+var (
+	ErrNoReply  = errors.New("no_reply")
+	ErrDeclined = errors.New("declined")
+	ErrBadReply = errors.New("bad_reply")
+)
+
+// Peer is one that the sampler has just dealt.
+type Peer struct {
+	Host prefix.Host
+	Key  sign.Key
+	// Cookie proves the node's address to the peer.
+	Cookie uint64
+}
+
+// Request describes a poll.
+type Request struct {
+	// Peers are the distinct ones of a round with so many Places.
+	Peers  []Peer
+	Places int
+	// Query has up to wire.MaxPollData bytes, and must not change.
+	Query   []byte
+	Timeout time.Duration
+	// Eager has each reply checked when it comes. Otherwise replies wait to be checked
+	// together, which takes little over half the work.
+	Eager bool
+	// Changed is called when the poll is done or, if it is eager, has settled more
+	// ballots. It must not call the core.
+	Changed func()
+}
+
+// Poll is a question to several peers.
+type Poll struct {
+	// Ballots has one for each peer, in order.
+	Ballots []Ballot
+	// Settled has the positions of the ballots whose outcome is final, as they became so.
+	Settled []int
+
+	request Request
+	// began is when the peers were first asked, and repeats how often the silent ones have been due since.
+	began   time.Duration
+	repeats int
+	// unchecked are the ballots that hold a reply whose signature has yet to be checked.
+	unchecked []*Ballot
+	// reported is the length of Settled at the last call of Changed.
+	reported int
+}
+
+// Done reports whether every ballot is settled.
+func (p *Poll) Done() bool { return len(p.Settled) == len(p.Ballots) }
+
+// Ballot is one peer's part in a poll.
+type Ballot struct {
+	// Once the ballot is settled, Reply is the peer's vote unless Err is set.
+	Reply []byte
+	Err   error
+
+	poll     *Poll
+	position int
+	peer     Peer
+	nonce    wire.Nonce
+	// held is the reply that waits for its check, or nil.
+	held                *wire.PollPacket
+	settled             bool
+	retries, badReplies int
+}
+
+// caller holds the node's own polls.
+type caller struct {
+	// open has those that are not done.
+	open []*Poll
+	// asked has the ballots that are not settled.
+	asked map[wire.Nonce]*Ballot
+	// places counts those of the polls that have not been released.
+	places int
+
+	checker sign.Checker
+	claims  []sign.Claim
+}
+
+// Start sends a poll's queries. Call Advance next, and Release in the end.
+func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
+	if c.places+request.Places > maxPlaces {
+		return nil, ErrBusy
+	}
+	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now}
+	for i, peer := range request.Peers {
+		b := &p.Ballots[i]
+		*b = Ballot{poll: p, position: i, peer: peer}
+		_, _ = c.random.Read(b.nonce[:]) // documented never to fail
+		c.asked[b.nonce] = b
+		c.ask(b)
+	}
+	c.open = append(c.open, p)
+	c.places += request.Places
+	c.Counters.Polls++
+	return p, nil
+}
+
+// Release forgets a poll, done or not, and makes room for another. Call it once.
+func (c *Core) Release(p *Poll) {
+	c.open = slices.DeleteFunc(c.open, func(open *Poll) bool { return open == p })
+	c.places -= p.request.Places
+	for i := range p.Ballots {
+		delete(c.asked, p.Ballots[i].nonce)
+	}
+}
+
+func (b *Ballot) query() *wire.PollPacket {
+	return &wire.PollPacket{Kind: wire.Query, Cookie: b.peer.Cookie, Nonce: b.nonce, Target: b.peer.Host, Data: b.poll.request.Query}
+}
+
+func (c *Core) ask(b *Ballot) { c.send(prefix.Host{}, b.peer.Host, b.query()) }
+
+// onResponse handles a Reply or a Retry. One that fits no open ballot changes nothing.
+func (c *Core) onResponse(now time.Duration, from prefix.Host, p *wire.PollPacket) {
+	b := c.asked[p.Nonce]
+	switch {
+	case b == nil || from != b.peer.Host || now > b.poll.deadline():
+		c.Counters.Dropped++
+	case p.Kind == wire.Reply:
+		c.hold(b, p)
+	case b.retries < maxRetries:
+		b.retries++
+		b.peer.Cookie = p.Cookie
+		c.config.Sampler.KeepCookie(from, p.Cookie)
+		c.Counters.RepeatedQueries++
+		c.ask(b)
+	default:
+		c.Counters.Dropped++
+	}
+}
+
+// hold keeps a reply for its check. An earlier one is checked first, so the first
+// valid reply counts, and a forgery neither displaces it nor keeps it out.
+func (c *Core) hold(b *Ballot, reply *wire.PollPacket) {
+	if b.held != nil {
+		c.check(b.poll)
+	}
+	if b.settled {
+		c.Counters.Dropped++
+		return
+	}
+	b.held = new(*reply)
+	b.held.Data = bytes.Clone(reply.Data)
+	b.poll.unchecked = append(b.poll.unchecked, b)
+}
+
+// check verifies the replies that a poll holds, and settles their ballots.
+func (c *Core) check(p *Poll) {
+	c.claims, c.transcript = c.claims[:0], c.transcript[:0]
+	for _, b := range p.unchecked {
+		// If the buffer moves as it grows, earlier claims keep the old array alive.
+		start := len(c.transcript)
+		c.transcript = c.network.AppendReplyTranscript(c.transcript, b.query(), b.held)
+		c.claims = append(c.claims, sign.Claim{Key: b.peer.Key, Signature: b.held.Signature, Message: c.transcript[start:]})
+	}
+	c.checker.Verify(c.config.Scheme, c.claims)
+	for i, b := range p.unchecked {
+		reply := b.held
+		b.held = nil
+		switch {
+		case !c.claims[i].Valid:
+			c.noteBadReply(b)
+		case reply.Flags&wire.Declined != 0:
+			c.settle(b, nil, ErrDeclined)
+		default:
+			c.settle(b, reply.Data, nil)
+		}
+	}
+	p.unchecked = p.unchecked[:0]
+}
+
+// noteBadReply leaves the ballot open, since the real peer may still reply.
+func (c *Core) noteBadReply(b *Ballot) {
+	c.Counters.BadReplies++
+	b.badReplies++
+	if b.badReplies == maxBadReplies {
+		c.settle(b, nil, ErrBadReply)
+	}
+}
+
+func (c *Core) settle(b *Ballot, reply []byte, err error) {
+	b.Reply, b.Err, b.settled = reply, err, true
+	b.poll.Settled = append(b.poll.Settled, b.position)
+	delete(c.asked, b.nonce)
+	if err == nil {
+		c.Counters.Votes++
+	} else {
+		c.Counters.MissingVotes++
+	}
+}
+
+// Advance does what is due in the node's own polls, and returns when to call it again.
+func (c *Core) Advance(now time.Duration) (next time.Duration) {
+	for _, p := range c.open {
+		c.advancePoll(now, p)
+	}
+	c.open = slices.DeleteFunc(c.open, (*Poll).Done)
+	next = Never
+	for _, p := range c.open {
+		next = min(next, p.due())
+	}
+	return next
+}
+
+func (c *Core) advancePoll(now time.Duration, p *Poll) {
+	allReplied := len(p.Settled)+len(p.unchecked) == len(p.Ballots)
+	if len(p.unchecked) > 0 && (p.request.Eager || allReplied || now >= p.due()) {
+		c.check(p)
+	}
+	switch {
+	case now >= p.deadline():
+		c.giveUp(p)
+	case now >= p.due():
+		c.repeat(now, p)
+	}
+	if len(p.Settled) > p.reported && (p.request.Eager || p.Done()) {
+		p.reported = len(p.Settled)
+		p.request.Changed()
+	}
+}
+
+func (p *Poll) deadline() time.Duration { return p.began + p.request.Timeout }
+
+// due returns when the silent peers are next asked again, or else given up.
+func (p *Poll) due() time.Duration {
+	if p.repeats == maxRepeats {
+		return p.deadline()
+	}
+	patience := min(p.request.Timeout*3/5, longestPatience)
+	return min(p.began+patience<<p.repeats, p.deadline())
+}
+
+// repeat asks the silent peers again. Only honest peers lose packets, so each lost vote
+// raises the attackers' share of those counted. But if most are silent, the trouble is
+// a slow or full link, and more packets would add to it.
+func (c *Core) repeat(now time.Duration, p *Poll) {
+	for now >= p.due() {
+		p.repeats++
+	}
+	silent := len(p.Ballots) - len(p.Settled)
+	if silent > (len(p.Ballots)+1)/2 {
+		return
+	}
+	for i := range p.Ballots {
+		if b := &p.Ballots[i]; !b.settled {
+			c.Counters.RepeatedQueries++
+			c.ask(b)
+		}
+	}
+}
+
+func (c *Core) giveUp(p *Poll) {
+	for i := range p.Ballots {
+		b := &p.Ballots[i]
+		switch {
+		case b.settled:
+		case b.badReplies > 0:
+			c.settle(b, nil, ErrBadReply)
+		default:
+			c.settle(b, nil, ErrNoReply)
+		}
+	}
+}

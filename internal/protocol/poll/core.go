@@ -1,0 +1,136 @@
+// Package poll puts a small question to verified peers, and answers theirs, in one
+// round trip. It is a layer on top of the sampler, and has no say in who is drawn.
+//
+// An attacker wants a vote counted that its peer did not give, honest votes lost, or
+// the node to send much to a third party. So a reply counts only under the signature
+// of the key that the sampler verified, over the query and its secret nonce. And a
+// query is looked at, cheapest check first, only if its cookie proves its source and
+// that source is within its quota.
+//
+// A Core reads no clock, does no I/O, and is not safe for concurrent use.
+package poll
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// MaxTimeout is the longest that a poll waits. A peer that has just been dealt
+	// stays verified for so long.
+	MaxTimeout = 3 * time.Second
+	// Never is what Advance returns when nothing is due.
+	Never = time.Duration(math.MaxInt64)
+)
+
+// Source is what the sampler knows of the sender of a query.
+type Source struct {
+	// Admitted says that the node may write to that address, and Proven that the
+	// cookie shows that the sender receives packets there.
+	Admitted, Proven bool
+	// Misaddressed says that the query's target is known to be another's address.
+	Misaddressed bool
+	// Cookie is the one to give a sender that is not proven.
+	Cookie uint64
+	Prefix prefix.Key
+}
+
+// Sampler is what polls borrow from the node's sampler.
+type Sampler interface {
+	// Vet judges a query that came from one address and arrived at a local one.
+	Vet(from, local prefix.Host, query *wire.PollPacket) Source
+	// KeepCookie replaces the cookie that later rounds have for a peer.
+	KeepCookie(peer prefix.Host, cookie uint64)
+}
+
+// Outbox takes the packets that a core sends.
+type Outbox interface {
+	// Send must copy the packet. From is the local address that was contacted, or zero.
+	Send(from, to prefix.Host, packet []byte)
+}
+
+// Config is who the node is, and what its core is connected to.
+type Config struct {
+	Network string
+	Scheme  sign.Scheme
+	Signer  sign.Signer
+	// Entropy seeds the nonces. It must be fresh at each start.
+	Entropy [32]byte
+	Sampler Sampler
+	Outbox  Outbox
+}
+
+// Counters count events since the first use of polls.
+type Counters struct {
+	// Polls counts the node's own. Votes and MissingVotes count their distinct peers.
+	Polls, Votes, MissingVotes uint64
+	// RepeatedQueries were sent again: after silence, or with a new cookie.
+	RepeatedQueries uint64
+	// BadReplies had the right nonce and a wrong signature.
+	BadReplies uint64
+	// Replies were signed for other nodes.
+	Replies uint64
+	// ShedQueries were over their quota, or the application was too slow to take them.
+	ShedQueries uint64
+	// UnprovenQueries had no valid cookie, and got one.
+	UnprovenQueries uint64
+	// Dropped packets were malformed, misaddressed, late or not asked for.
+	Dropped uint64
+	// ReceivedBytes and SentBytes count UDP payload.
+	ReceivedBytes, SentBytes uint64
+}
+
+// Core is a node's end of all polls: its own, and those of others.
+type Core struct {
+	Counters Counters
+
+	config  Config
+	network *wire.Network
+	random  *rand.ChaCha8
+
+	caller
+	responder
+
+	// Scratch space.
+	incoming           wire.PollPacket
+	buffer, transcript []byte
+}
+
+// New returns a core with no open poll and no reply to give.
+func New(config Config, now time.Duration) *Core {
+	random := rand.NewChaCha8(config.Entropy)
+	return &Core{
+		config:    config,
+		network:   wire.NewNetwork(config.Network),
+		random:    random,
+		caller:    caller{asked: map[wire.Nonce]*Ballot{}},
+		responder: responder{quota: newQuota(now, keyed.New(random)), inbox: newInbox(random.Uint64()), standingUntil: now, takerUntil: now},
+	}
+}
+
+// Receive handles a packet that arrived at the local address. Call Advance after a batch of them.
+func (c *Core) Receive(now time.Duration, from, local prefix.Host, packet []byte) {
+	c.Counters.ReceivedBytes += uint64(len(packet))
+	p := &c.incoming
+	err := c.network.ParsePoll(packet, p)
+	switch {
+	case err != nil:
+		c.Counters.Dropped++
+	case p.Kind == wire.Query:
+		c.onQuery(now, from, local, p)
+	default:
+		c.onResponse(now, from, p)
+	}
+}
+
+func (c *Core) send(local, to prefix.Host, p *wire.PollPacket) {
+	c.buffer = c.network.AppendPoll(c.buffer[:0], p)
+	c.Counters.SentBytes += uint64(len(c.buffer))
+	c.config.Outbox.Send(local, to, c.buffer)
+}

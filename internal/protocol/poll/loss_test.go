@@ -1,0 +1,193 @@
+package poll
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// internet has one caller, and peers of which every tenth is an attacker's. Those reply
+// first and lose nothing. Round trips to the others are spread evenly from 20 ms up.
+type internet struct {
+	*world
+	caller *node
+	peers  []*node
+}
+
+const (
+	internetPeers    = 1000
+	fastestRoundTrip = 20 * time.Millisecond
+)
+
+func peerNumber(h prefix.Host) int { return int(h.Lo-public(0).Lo) >> 16 }
+
+func isHostile(h prefix.Host) bool { return peerNumber(h)%10 == 0 }
+
+func newInternet(t *testing.T, slowest time.Duration, loss float64) *internet {
+	w := &internet{world: newWorld(t, hashScheme{})}
+	w.caller = w.start(public(internetPeers))
+	for i := range internetPeers {
+		w.peers = append(w.peers, w.start(public(i)))
+	}
+	w.carry = func(d datagram) {
+		peer := d.to
+		if peerNumber(peer) == internetPeers {
+			peer = d.from
+		}
+		roundTrip := fastestRoundTrip + (slowest-fastestRoundTrip)*time.Duration(peerNumber(peer))/(internetPeers-1)
+		switch {
+		case isHostile(peer):
+			w.deliverAfter(fastestRoundTrip/2, d)
+		case w.random.Float64() >= loss:
+			w.deliverAfter(roundTrip/2, d)
+		}
+	}
+	return w
+}
+
+// tally is what a number of polls came to, as shares of the peers that were drawn.
+type tally struct {
+	votes, repeats float64
+	// bias is the hostile share of the votes, less that of the peers.
+	bias float64
+}
+
+// vote makes polls of 20. Change is called between the drawing of each round and its poll.
+func (w *internet) vote(polls int, timeout time.Duration, change func(round []*node)) tally {
+	var drawn, drawnHostile, votes, hostileVotes float64
+	for range polls {
+		round := make([]*node, 20)
+		for i := range round {
+			round[i] = w.peers[i*internetPeers/20+w.random.IntN(internetPeers/20)]
+		}
+		dealt := w.caller.sampled(round...)
+		change(round)
+		p := w.caller.poll(Request{Peers: dealt, Timeout: timeout})
+		w.finish()
+		w.caller.Release(p)
+		for i := range p.Ballots {
+			b := &p.Ballots[i]
+			drawn++
+			drawnHostile += oneIf(isHostile(b.peer.Host))
+			votes += oneIf(b.isTrueVote())
+			hostileVotes += oneIf(b.isTrueVote() && isHostile(b.peer.Host))
+		}
+	}
+	result := tally{votes / drawn, float64(w.caller.Counters.RepeatedQueries) / drawn, hostileVotes/votes - drawnHostile/drawn}
+	w.t.Logf("%.2f%% of votes, hostile share %+.2f points, %.1f%% of queries repeated", 100*result.votes, 100*result.bias, 100*result.repeats)
+	return result
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func unchanged([]*node) {}
+
+// Connections that are already open give 98.6%. Asking only once would give 98.3%.
+func TestLossCostsFewVotesAndGivesAttackersLittle(t *testing.T) {
+	got := newInternet(t, 300*time.Millisecond, 0.01).vote(2000, testTimeout, unchanged)
+	if got.votes < 0.986 || got.bias > 0.003 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestALongerTimeoutOutlastsHeavyLoss(t *testing.T) {
+	got := newInternet(t, 300*time.Millisecond, 0.1).vote(1000, time.Second, unchanged)
+	if got.votes < 0.986 || got.bias > 0.003 {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAnOverloadedCallerAsksNoHarder(t *testing.T) {
+	usual := newInternet(t, 300*time.Millisecond, 0.01).vote(200, MaxTimeout, unchanged)
+	for _, w := range []*internet{newInternet(t, 300*time.Millisecond, 0.6), newInternet(t, 5*time.Second, 0.01)} {
+		if got := w.vote(200, MaxTimeout, unchanged); got.repeats > max(usual.repeats, 0.05) {
+			t.Errorf("%+v, and usually %+v", got, usual)
+		}
+	}
+}
+
+func TestAVoidCookieCostsARoundTripAndNoVote(t *testing.T) {
+	for name, change := range map[string]func(*internet, []*node){
+		"the peers restart": func(_ *internet, round []*node) {
+			for _, peer := range round {
+				peer.restart()
+			}
+		},
+		"the caller's router maps it anew": func(w *internet, _ []*node) {
+			delete(w.nodes, w.caller.host)
+			w.caller.host.Port++
+			w.nodes[w.caller.host] = w.caller
+		},
+	} {
+		w := newInternet(t, 300*time.Millisecond, 0)
+		if got := w.vote(100, 2*300*time.Millisecond+1, func(round []*node) { change(w, round) }); got.votes != 1 {
+			t.Errorf("when %s: %+v", name, got)
+		}
+	}
+}
+
+func TestAPollEndsWithItsLastReplyAndTellsOfEachOnlyIfEager(t *testing.T) {
+	for eager, want := range map[bool]int{false: 1, true: 3} {
+		w := newInternet(t, 300*time.Millisecond, 0)
+		began, changes, ended := w.now, 0, time.Duration(0)
+		p := w.caller.poll(Request{Peers: w.caller.sampled(w.peers[999], w.peers[0], w.peers[501]), Timeout: time.Second, Eager: eager, Changed: func() {
+			changes++
+			ended = w.now
+		}})
+		w.finish()
+		if changes != want || ended-began != 300*time.Millisecond || p.Settled[0] != 1 {
+			t.Errorf("%d changes, the last after %v; settled %v", changes, ended-began, p.Settled)
+		}
+	}
+}
+
+func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
+	w := newWorld(t, hashScheme{})
+	caller := w.start(public(0))
+	request := Request{Peers: caller.sampled(w.start(public(1))), Places: maxPlaces, Timeout: time.Second, Changed: func() {}}
+	first, _ := caller.Start(w.now, request)
+	if _, err := caller.Start(w.now, request); !errors.Is(err, ErrBusy) {
+		t.Errorf("got %v", err)
+	}
+	caller.Release(first)
+	w.finish()
+	if len(caller.asked)+len(caller.open)+caller.places != 0 || first.Done() || caller.Counters.Dropped != 1 {
+		t.Errorf("after its release the poll is held, or has counted a reply: %+v", caller.Counters)
+	}
+}
+
+func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
+	w := newWorld(t, hashScheme{})
+	n, sent := w.start(public(0)), w.capture()
+	n.Take(w.now, 1)
+	for i := range maxWaiting + 5 {
+		w.now += time.Millisecond
+		n.receive(n.queryFrom(public(1 + i)))
+	}
+	taken := n.Take(w.now, 3)
+	n.Answer(w.now, taken[2].ID+1, []byte("not yet taken"), false)
+	n.Answer(w.now, taken[0].ID+inboxSize, []byte("unknown"), false)
+	n.Answer(w.now, taken[0].ID, []byte("yes"), false)
+	n.Answer(w.now, taken[0].ID, []byte("again"), false)
+	n.Answer(w.now, taken[1].ID, []byte("not sent"), true)
+	if len(*sent) != 2 || n.Counters.ShedQueries != 5 {
+		t.Fatalf("%d packets, %+v", len(*sent), n.Counters)
+	}
+	yes, declined := parse(t, (*sent)[0]), parse(t, (*sent)[1])
+	if (*sent)[0].to != public(1) || string(yes.Data) != "yes" || declined.Flags != wire.Declined || len(declined.Data) != 0 {
+		t.Errorf("sent %+v and %+v", yes, declined)
+	}
+	w.now += MaxTimeout + 1
+	n.Answer(w.now, taken[2].ID, []byte("too late"), false)
+	if stale := n.Take(w.now, 3); len(stale) != 0 || len(*sent) != 2 || n.Counters.ShedQueries != maxWaiting+3 {
+		t.Errorf("%d stale queries, %d packets, %+v", len(stale), len(*sent), n.Counters)
+	}
+}

@@ -1,0 +1,130 @@
+package presence
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// address holds the proposals for the node's outside address, and what peers see.
+type address struct {
+	// advertised is the operator's proposal, mapped the router's, and port the socket's own.
+	advertised, mapped prefix.Host
+	port               uint16
+	// bound is, for each family, the last local address at which a peer has seen the node.
+	bound [families]prefix.Host
+
+	// voted is where most slot holders see the node. If they agree only on the
+	// IP address, it has the socket's port, which is the one that people forward.
+	voted prefix.Host
+	// scattered is where one holder of the last vote saw the node, if most did not agree.
+	scattered prefix.Host
+	// fairSince is the time from which draws have been fair enough for a vote.
+	fairSince, nextVote time.Duration
+}
+
+// The positions of the address families in an array, and their number.
+const (
+	ipv4 = iota
+	ipv6
+	families
+)
+
+func familyOf(h prefix.Host) int {
+	if h.Is4() {
+		return ipv4
+	}
+	return ipv6
+}
+
+func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
+
+func newAddress(now time.Duration, config Config) address {
+	return address{advertised: config.Advertise, port: config.Port, fairSince: never, nextVote: now}
+}
+
+// candidate returns the one outside address that the node stands for, or zero.
+//
+// A router knows which port it forwards, but not whether a modem or a VPN lies beyond
+// it. So its word on the IP address counts only until the peers have voted.
+func (a *address) candidate() prefix.Host {
+	switch {
+	case !a.advertised.IsZero():
+		return a.advertised
+	case a.voted.IsZero():
+		return a.mapped
+	}
+	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
+}
+
+// hasVoted reports whether a vote has been counted, with or without a winner.
+func (a *address) hasVoted() bool { return !a.voted.IsZero() || !a.scattered.IsZero() }
+
+// isVouched reports whether the kernel, the operator or the router says that h leads to the node.
+func (a *address) isVouched(h prefix.Host) bool {
+	return h == a.bound[familyOf(h)] || h == a.advertised || h == a.mapped
+}
+
+// SetAdvertised replaces the operator's proposal. Zero means that there is none.
+func (p *Presence) SetAdvertised(h prefix.Host) {
+	if h != p.advertised {
+		p.advertised = h
+		p.Renew()
+	}
+}
+
+// SetMapped replaces the router's proposal. Its IP address may be private, or all zeros.
+func (p *Presence) SetMapped(h prefix.Host) {
+	if h != p.mapped {
+		p.mapped = h
+		p.Renew()
+	}
+}
+
+// Owns reports whether h is the node's own address, given a packet's local address.
+func (p *Presence) Owns(h, local prefix.Host) bool {
+	return !h.IsZero() && (h == local || h == p.candidate())
+}
+
+// Is reports whether a host in a list is the node itself. A guess does not
+// count, since another node behind the same router may have that port.
+func (p *Presence) Is(h prefix.Host) bool {
+	elected := h == p.voted && p.scattered.IsZero()
+	return elected || h == p.bound[familyOf(h)] || h == p.advertised || h == p.visited.host
+}
+
+// Address returns the outside address that the node signs for, whether or not
+// it works, or zero while that is still to be learned.
+func (p *Presence) Address() prefix.Host {
+	if p.advertised.IsZero() && p.voted.IsZero() {
+		return cmp.Or(p.bound[ipv4], p.bound[ipv6])
+	}
+	return p.candidate()
+}
+
+// Observed returns where peers see the node's packets come from, or zero.
+func (p *Presence) Observed() prefix.Host {
+	return cmp.Or(p.scattered, p.voted, p.bound[ipv4], p.bound[ipv6])
+}
+
+// Rewritten reports whether the vote shows that the node's packets do not leave by its candidate.
+func (p *Presence) Rewritten() bool {
+	candidate := p.candidate()
+	outvoted := candidate.Is4() && !p.voted.IsZero() && p.voted != candidate
+	return outvoted || !p.scattered.IsZero()
+}
+
+func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
+	return peer.Direct || p.Owns(peer.Observed, prefix.Host{})
+}
+
+func (p *Presence) noteReply(peer exchange.Contact) {
+	if peer.Direct {
+		p.bound[familyOf(peer.Observed)] = peer.Observed
+	}
+	if p.Owns(peer.Observed, prefix.Host{}) {
+		p.echoed = sighting{peer.Observed, p.x.Now()}
+	}
+}

@@ -1,0 +1,228 @@
+package presence
+
+import (
+	"iter"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// The node draws a peer at each step, and keeps the latest slots of them.
+	step  = 50 * time.Millisecond
+	slots = 420
+	// holeTime is how long Linux keeps a UDP flow that has had a reply.
+	holeTime = 2 * time.Minute
+	// promised is how soon a reachable node is sampled.
+	promised = 2 * time.Minute
+	port     = 7946
+)
+
+var (
+	testWire = wire.NewNetwork("test")
+	// home is the node's outside address, and other is in somebody else's prefix.
+	home  = peerAt(20_000)
+	other = peerAt(20_001)
+)
+
+// peerAt returns a public address in the i-th /16.
+func peerAt(i int) prefix.Host { return prefix.V4(uint32(20<<8+i)<<16|1, port) }
+
+func withPort(h prefix.Host, port uint16) prefix.Host {
+	return prefix.Host{Hi: h.Hi, Lo: h.Lo, Port: port}
+}
+
+// line is one node, the way to it, and a model of peers that reply at once.
+type line struct {
+	*Presence
+	t      *testing.T
+	random *rand.Rand
+	now    time.Duration
+
+	// peers is the network's size. Knocking says that they can knock, and liars of them see the node at other.
+	peers, liars int
+	knocking     bool
+	// outside is where the node's packets leave by, from a port for each peer if it is scattering.
+	// Direct says that this is a local address, and fair is what Advance is told.
+	outside                  prefix.Host
+	scattering, direct, fair bool
+	// forwarded is an address at which anyone reaches the node.
+	forwarded prefix.Host
+
+	// holes holds when each peer last exchanged a packet with the node.
+	holes   map[prefix.Host]time.Duration
+	holders []exchange.Reply
+	// sent holds the pushes that peers have yet to act on, while pushes counts them all, and flags joins their flags.
+	sent   []push
+	pushes int
+	flags  wire.Flags
+	// known holds the addresses that the node has had announced, and named all that it has told.
+	known, named map[prefix.Host]bool
+	// sampled holds when each address last answered a challenge.
+	sampled map[prefix.Host]time.Duration
+	knocks  []prefix.Host
+}
+
+type push struct {
+	to prefix.Host
+	wire.Packet
+}
+
+// newLine starts a node behind a NAT that keeps its port, and lets no stranger in.
+func newLine(t *testing.T, peers int, advertise prefix.Host) *line {
+	l := &line{
+		t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour, peers: peers, knocking: true, outside: home, fair: true,
+		holes: map[prefix.Host]time.Duration{}, sampled: map[prefix.Host]time.Duration{},
+		known: map[prefix.Host]bool{}, named: map[prefix.Host]bool{},
+	}
+	x := exchange.New(exchange.Config{
+		Network: "test", Routed: prefix.IPv4 | prefix.IPv6, Called: func(h prefix.Host) { l.NoteCall(h) },
+	}, l.random, l.now)
+	l.Presence = New(x, l, Config{Advertise: advertise, Port: port, Knock: func(h prefix.Host) { l.knocks = append(l.knocks, h) }})
+	x.Begin(l.now, l)
+	return l
+}
+
+func (l *line) Holders() iter.Seq2[*exchange.Peer, exchange.Contact] {
+	return func(yield func(*exchange.Peer, exchange.Contact) bool) {
+		for i := len(l.holders) - 1; i >= 0; i-- {
+			if !yield(&l.holders[i].Peer, l.holders[i].Contact) {
+				return
+			}
+		}
+	}
+}
+
+func (l *line) RandomHolder() (exchange.Contact, bool) {
+	return l.holders[l.random.IntN(len(l.holders))].Contact, true
+}
+
+func (l *line) Send(_, to prefix.Host, packet []byte) {
+	sent := push{to: to}
+	if err := testWire.Parse(packet, &sent.Packet); err != nil {
+		l.t.Fatal(err)
+	}
+	l.holes[to] = l.now
+	if sent.Kind == wire.Push {
+		l.sent = append(l.sent, sent)
+		l.pushes++
+		l.flags |= sent.Flags
+	}
+}
+
+func (l *line) anyPeer() prefix.Host { return peerAt(l.random.IntN(l.peers)) }
+
+// seenBy returns where a peer sees the node's packets come from.
+func (l *line) seenBy(peer prefix.Host) prefix.Host {
+	if l.scattering {
+		return withPort(l.outside, uint16(peer.Lo>>16)+20_000)
+	}
+	return l.outside
+}
+
+// passes reports whether a packet reaches the node.
+func (l *line) passes(from, to prefix.Host) bool {
+	used, hole := l.holes[from]
+	if to != l.forwarded && (!hole || l.now-used >= holeTime || to != l.seenBy(from)) {
+		return false
+	}
+	l.holes[from] = l.now
+	return true
+}
+
+func (l *line) draw() {
+	i := l.random.IntN(l.peers)
+	peer := peerAt(i)
+	l.x.Call(peer, &wire.Packet{Kind: wire.Challenge})
+	contact := exchange.Contact{Host: peer, Observed: l.seenBy(peer), Direct: l.direct}
+	if i < l.liars {
+		contact.Observed, contact.Direct = other, false
+	}
+	l.holders = append(l.holders, exchange.Reply{Contact: contact, Peer: exchange.Peer{Host: peer, Challenged: l.now}})
+	l.holders = l.holders[max(0, len(l.holders)-slots):]
+	l.Greet(contact, l.ChallengeFlags()&wire.Announce != 0)
+}
+
+// visit has a peer ping an address, and remember it if the reply asks for that.
+func (l *line) visit(peer, subject prefix.Host) {
+	if !l.passes(peer, subject) {
+		return
+	}
+	l.NoteCaller(peer)
+	if l.PingFlags()&wire.Announce != 0 {
+		l.known[subject] = true
+	}
+}
+
+func (l *line) obey(p push) {
+	source := l.seenBy(p.to)
+	if p.Flags&wire.Announce != 0 {
+		l.known[source] = true
+	}
+	if p.Flags&wire.Check != 0 {
+		l.visit(l.anyPeer(), source)
+	}
+	if p.Flags&wire.Check != 0 && l.knocking && l.peers < tinyNetwork {
+		l.visit(withPort(p.to, uint16(30_000+l.pushes%30_000)), source)
+	}
+	if p.Flags&wire.Introduce != 0 {
+		l.named[p.Host] = true
+		l.visit(p.to, p.Host)
+	}
+}
+
+func (l *line) challenge(peer, target prefix.Host) {
+	var local prefix.Host
+	if l.direct {
+		local = l.outside
+	}
+	if l.passes(peer, target) && l.Owns(target, local) {
+		l.NoteChallenge(peer, target)
+		l.sampled[target] = l.now
+	}
+}
+
+func (l *line) run(duration time.Duration) {
+	for end := l.now + duration; l.now < end; {
+		l.now += step
+		l.x.Begin(l.now, l)
+		l.Advance(l.peers, l.fair)
+		l.draw()
+		for _, p := range l.sent {
+			l.obey(p)
+		}
+		l.sent = l.sent[:0]
+		challenger := l.anyPeer()
+		for target := range l.known {
+			l.challenge(challenger, target)
+		}
+	}
+}
+
+func (l *line) wantVerdict(address prefix.Host, reachability Reachability) {
+	l.t.Helper()
+	if at, got := l.Verdict(); at != address || got != reachability {
+		l.t.Fatalf("among %d it is %v at %v, want %v at %v", l.peers, got, at, reachability, address)
+	}
+}
+
+// wantSampled demands that the node is sampled at an address now, and knows it.
+func (l *line) wantSampled(address prefix.Host) {
+	l.t.Helper()
+	if l.now-l.sampled[address] > time.Second {
+		l.t.Fatalf("among %d it is not sampled at %v; peers know %v", l.peers, address, l.known)
+	}
+	l.wantVerdict(address, Reachable)
+}
+
+// wantUnannounced demands that no peer has been asked to remember any address.
+func (l *line) wantUnannounced() {
+	l.t.Helper()
+	if len(l.known) > 0 {
+		l.t.Fatalf("among %d it is announced at %v", l.peers, l.known)
+	}
+}

@@ -1,0 +1,105 @@
+package presence
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// A prefix has first call on each ration once in up to priorityPeriod.
+	priorityPeriod = time.Hour
+	priorityBytes  = 4 << 10
+	// Help that involves a third party is given thirdPartyRate times a second, and help
+	// that goes only to the caller's own IP address ownRate times.
+	thirdPartyRate = 0.1
+	ownRate        = 3
+	// reservedShare of a ration is kept for prefixes that have not asked lately.
+	reservedShare = 0.8
+	// strangersSent is how many slot holders are asked to ping a caller, since one may be its contact.
+	strangersSent = 2
+)
+
+// introducer helps other nodes to test and announce their addresses. Attackers want
+// to aim its pings at a third party, so it sends very few.
+type introducer struct {
+	knock                      func(prefix.Host)
+	helped                     limit.Recent
+	introductions, visits, own ration
+}
+
+// ration bounds something that a node does for its callers: a little for anyone,
+// and more for prefixes that have not asked lately.
+type ration struct {
+	// id keeps the rations apart in helped.
+	id               uint64
+	anyone, reserved limit.Bucket
+}
+
+// newRation lets anyone use up burst at once, and keeps twice as much in reserve.
+func newRation(now time.Duration, id uint64, rate float64, burst int) ration {
+	return ration{
+		id:       id,
+		anyone:   limit.NewBucket(now, rate*(1-reservedShare), burst),
+		reserved: limit.NewBucket(now, rate*reservedShare, 2*burst),
+	}
+}
+
+func newIntroducer(x *exchange.Exchange, knock func(prefix.Host)) introducer {
+	// A burst lets a seed help a few newcomers that start together.
+	const thirdPartyBurst, ownBurst = 4, 8
+	now := x.Now()
+	return introducer{
+		knock:         knock,
+		helped:        limit.NewRecent(now, priorityBytes, priorityPeriod, keyed.New(x.Random)),
+		introductions: newRation(now, 0, thirdPartyRate, thirdPartyBurst),
+		visits:        newRation(now, 1, thirdPartyRate, thirdPartyBurst),
+		own:           newRation(now, 2, ownRate, ownBurst),
+	}
+}
+
+// grant takes one help for a caller from a ration, if any is left.
+func (p *Presence) grant(r *ration, caller prefix.Host) bool {
+	now := p.x.Now()
+	first := p.introducer.helped.Add(now, uint64(p.x.Rules.Of(caller)), r.id)
+	if first && r.reserved.Has(now) {
+		r.reserved.Spend(now)
+		return true
+	}
+	return r.anyone.Take(now)
+}
+
+// Introduce helps a caller that wants a ping from a stranger. It asks slot holders
+// to send one, and knocks itself if the network is too small to have strangers.
+func (p *Presence) Introduce(caller prefix.Host) {
+	in := &p.introducer
+	knocks := in.knock != nil && p.remembered < tinyNetwork
+	if knocks && p.grant(&in.own, caller) {
+		in.knock(caller)
+	}
+	if !p.grant(&in.introductions, caller) {
+		return
+	}
+	for range strangersSent {
+		holder, ok := p.view.RandomHolder()
+		if ok && holder.Host != caller {
+			p.x.Call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: holder.Cookie, Host: caller})
+		}
+	}
+}
+
+// MayVisit reports whether to ping a host that a caller has introduced. Another
+// port of the caller's own IP address is no third party.
+func (p *Presence) MayVisit(by, subject prefix.Host) bool {
+	if subject == by || !p.x.Admits(subject) {
+		return false
+	}
+	if sameIP(subject, by) {
+		return p.grant(&p.introducer.own, by)
+	}
+	return p.grant(&p.introducer.visits, by)
+}

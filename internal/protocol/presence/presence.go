@@ -1,0 +1,213 @@
+// Package presence gets a node sampled: it finds out which address is the node's
+// own and whether others can reach it there, and tells the peers that want to know.
+// It has no say in whether the node serves, nor in which prefix holds a slot.
+//
+// A setting, a name or a router only proposes an address (address.go). Peers
+// confirm it, and their word expires, so it is tested again for ever (trial.go).
+package presence
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// In its first newsTime a node asks newsRate peers a second, and newsBurst at
+	// once, whether they want to hear that it has come. They tell the rest.
+	newsTime  = time.Minute
+	newsRate  = 10
+	newsBurst = 40
+	// claimTime is how long after asking to be pinged at its address a node expects that.
+	claimTime = 10 * time.Second
+
+	// never and longAgo lie beyond every real time, with room to add to longAgo.
+	never   = time.Duration(math.MaxInt64)
+	longAgo = time.Duration(math.MinInt64 / 2)
+)
+
+// Config is what a node is told about itself.
+type Config struct {
+	// Advertise is the operator's proposal for the outside address, or zero.
+	Advertise prefix.Host
+	// Port is the one that the node listens on, or zero if it is not known.
+	Port uint16
+	// HasSeeds says that the node joins a network, and does not found one.
+	HasSeeds bool
+	// Knock, if set, pings a host once from another port than the node's. It must not block.
+	Knock func(prefix.Host)
+}
+
+// View gives the slot holders: verified peers that attackers could not choose.
+type View interface {
+	Holders() iter.Seq2[*exchange.Peer, exchange.Contact]
+	RandomHolder() (exchange.Contact, bool)
+}
+
+// Presence is what a node knows and tells of itself.
+type Presence struct {
+	x    *exchange.Exchange
+	view View
+
+	// offered says whether the node may be returned, until it changes at flips.
+	offered bool
+	flips   time.Duration
+	// answering is until when the application answers polls.
+	answering time.Duration
+	// renewed is when it last became new, and news paces its saying so.
+	renewed time.Duration
+	news    limit.Bucket
+	// claimed is until when a ping may be one that the node has asked for.
+	claimed time.Duration
+	// seated is when a peer last challenged the node in order to seat it.
+	seated time.Duration
+
+	address
+	trial
+	contacts   contacts
+	introducer introducer
+}
+
+// New returns the presence of a node that has just started.
+func New(x *exchange.Exchange, view View, config Config) *Presence {
+	now := x.Now()
+	return &Presence{
+		x:          x,
+		view:       view,
+		offered:    true,
+		flips:      never,
+		answering:  never,
+		renewed:    now,
+		news:       limit.NewBucket(now, newsRate, newsBurst),
+		claimed:    now,
+		seated:     never,
+		address:    newAddress(now, config),
+		trial:      newTrial(now, config),
+		contacts:   newContacts(x),
+		introducer: newIntroducer(x, config.Knock),
+	}
+}
+
+// Advance does what is due. Remembered is the memory's size, and fair says that
+// attackers can't be most of the draws.
+func (p *Presence) Advance(remembered int, fair bool) {
+	if p.x.Now() >= p.flips {
+		p.SetOffered(!p.offered, 0)
+	}
+	p.remembered = remembered
+	p.vote(fair)
+}
+
+// Renew makes the node announce itself as a new one would, and puts its address on trial again.
+func (p *Presence) Renew() { p.renewed = p.x.Now() }
+
+// SetOffered sets whether the node may be returned as a sample. At until that
+// becomes the opposite, or never if that is zero.
+func (p *Presence) SetOffered(offered bool, until time.Duration) {
+	// Peers forget a host that declines.
+	if offered && !p.offered {
+		p.Renew()
+	}
+	p.offered, p.flips = offered, until
+	if until == 0 {
+		p.flips = never
+	}
+}
+
+// SetAnswering sets until when the application answers polls. After that the node
+// is not returned, whatever SetOffered says.
+func (p *Presence) SetAnswering(until time.Duration) {
+	was := p.Offered()
+	p.answering = until
+	if !was && p.Offered() {
+		p.Renew()
+	}
+}
+
+// Offered reports whether the node may be returned as a sample.
+func (p *Presence) Offered() bool {
+	now := p.x.Now()
+	return p.offered != (now >= p.flips) && now < p.answering
+}
+
+// ReplyFlags returns the flags that every reply carries.
+func (p *Presence) ReplyFlags() wire.Flags {
+	if p.Offered() {
+		return 0
+	}
+	return wire.NotServing
+}
+
+// PingFlags returns those of the reply to a ping.
+func (p *Presence) PingFlags() wire.Flags {
+	if p.Offered() && p.x.Now() < p.claimed {
+		return wire.Announce
+	}
+	return p.ReplyFlags()
+}
+
+// ChallengeFlags returns the flag that tells a challenged peer that the node is new.
+func (p *Presence) ChallengeFlags() wire.Flags {
+	now := p.x.Now()
+	isNew := now-p.renewed < newsTime
+	if !p.Offered() || !isNew || !p.news.Has(now) {
+		return 0
+	}
+	p.news.Spend(now)
+	return wire.Announce
+}
+
+// PullFlags returns the flag that asks a peer to remember the node, if it should.
+func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
+	if p.Offered() && p.seenAtOwn(peer) && p.isOpen(peer.Observed) {
+		return wire.Announce
+	}
+	return 0
+}
+
+// Greet tells a peer that has just replied whatever it needs to know. Wanted says
+// that the peer has asked for the node's address.
+func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
+	p.noteReply(peer)
+	p.noteFirstReply(peer.Direct)
+	if !p.Offered() {
+		return
+	}
+	push := wire.Packet{Kind: wire.Push, Cookie: peer.Cookie}
+	if wanted {
+		push.Flags = p.PullFlags(peer)
+	}
+	if p.wantsStranger(peer) {
+		push.Flags |= wire.Check
+	}
+	if p.wantsVisit(peer, wanted) {
+		// The peer pings the address, and the node announces itself in the reply.
+		// So the peer remembers the address only if it works, in both directions.
+		push.Flags |= wire.Introduce
+		push.Host = p.candidate()
+		p.claimed = p.x.Now() + claimTime
+	}
+	if push.Flags != 0 {
+		p.x.Call(peer.Host, &push)
+	}
+}
+
+// NoteSeating notes that a peer has challenged the node in order to return it.
+func (p *Presence) NoteSeating() {
+	if p.Offered() {
+		p.seated = p.x.Now()
+	}
+}
+
+// LastSeated returns when that last happened, if ever.
+func (p *Presence) LastSeated() (time.Duration, bool) {
+	if p.seated == never {
+		return 0, false
+	}
+	return p.seated, true
+}

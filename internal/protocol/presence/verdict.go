@@ -1,0 +1,70 @@
+package presence
+
+import (
+	"cmp"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// Reachability is whether others can reach the node at its address.
+type Reachability uint8
+
+// The degrees of reachability.
+const (
+	// Unknown: it is too early to say.
+	Unknown Reachability = iota
+	// Reachable: peers have confirmed the address, or nothing speaks against it in a
+	// network too small to have strangers.
+	Reachable
+	// Unreachable: the address has failed its trial. The node samples, but is not announced there.
+	Unreachable
+)
+
+func (r Reachability) String() string { return [...]string{"unknown", "reachable", "unreachable"}[r] }
+
+// Verdict returns the node's outside address, which is zero if it is not known,
+// and what its trial has shown. An advertised address is the one that is judged,
+// even if the node is sampled at another.
+func (p *Presence) Verdict() (prefix.Host, Reachability) {
+	address, verdict := p.judgeCandidate()
+	if verdict == Reachable || !p.advertised.IsZero() {
+		return address, verdict
+	}
+	for _, bound := range p.bound {
+		if !bound.IsZero() && (address.IsZero() || p.judgeSource(bound) == Reachable) {
+			return bound, p.judgeSource(bound)
+		}
+	}
+	return address, verdict
+}
+
+func (p *Presence) judgeCandidate() (prefix.Host, Reachability) {
+	candidate := p.candidate()
+	switch {
+	case !p.leavesElsewhere():
+		return candidate, p.judgeSource(candidate)
+	case p.stands(p.visited.of(candidate)):
+		return candidate, Reachable
+	}
+	// Neither a router's word nor a guessed port is shown as the node's address.
+	return p.advertised, p.judgeUnconfirmed()
+}
+
+// judgeSource judges an address that the node's packets leave by. Zero stands for
+// one that the vote has yet to find, which is IPv4.
+func (p *Presence) judgeSource(h prefix.Host) Reachability {
+	h = cmp.Or(h, prefix.V4(0, 0))
+	entered := p.doors[familyOf(h)].entered != longAgo
+	verdict := p.judgeUnconfirmed()
+	if p.isOpen(h) && (entered || verdict != Unknown) {
+		return Reachable
+	}
+	return verdict
+}
+
+func (p *Presence) judgeUnconfirmed() Reachability {
+	if !p.answered || p.x.Now() < p.trialEnds(longAgo) {
+		return Unknown
+	}
+	return Unreachable
+}

@@ -1,0 +1,194 @@
+// Package spread passes a network's signed file from node to node. It does no I/O.
+//
+// Every challenge names its sender's edition, in padding, and the answer says whether the
+// peer has the same. So while all agree, no byte is added. If a drawn peer differs, the
+// two compare editions, and the one that is behind fetches. Nodes draw whether or not they
+// serve, so a file crosses a halted network too.
+//
+// Attackers want to hold a file back, or to buy a node's work with false serials. A node
+// picks the peers that it asks, so they have their share of the prefixes and no more. A
+// peer that comes unasked must prove its address, and is paid for from a budget of its own.
+package spread
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// One draw in drawOdds is looked at. That is five a second, which spread a file in seconds.
+	drawOdds = 4
+	// A node starts fetchRate fetches a second from drawn peers, and as many from callers.
+	fetchRate, fetchBurst = 1, 4
+	// A prefix may offer a file once in offerTime, or until the node takes one. So attackers
+	// in a thousand prefixes have under two offers a second, however loud they are.
+	offerTime = 10 * time.Minute
+	// offerBytes leaves a thousand prefixes 6% of the bits.
+	offerBytes = 2 << 10
+)
+
+// Holding is what a drawn peer has.
+type Holding uint8
+
+// The holdings.
+const (
+	// NoFile: its file names no publishers, or its release knows of none.
+	NoFile Holding = iota
+	// HoldsFile: it has named an edition, for which there is only its word.
+	HoldsFile
+	// Silent: it has another edition than the node, and did not say which.
+	Silent
+)
+
+// Reading is what one drawn peer says of its file. Each draw has the same chance
+// of giving one, and gives no more, whatever the peer does.
+type Reading struct {
+	Host    prefix.Host
+	Holding Holding
+	Edition wire.Edition
+}
+
+// Config says what a Spreader starts with.
+type Config struct {
+	// Chain is nil if the node's file names no publishers. The Spreader then does nothing.
+	Chain *netfile.Chain
+	// Ignore keeps the node from fetching. It still tells and gives what it has.
+	Ignore bool
+	// Read, if set, hears of each reading. It must not call back into the core.
+	Read func(now time.Duration, r Reading)
+}
+
+// Spreader keeps a node's chain of files up with its peers'.
+type Spreader struct {
+	Config
+	x *exchange.Exchange
+	// edition is that of the newest file, or zero, and giver the peer from which it came, or zero.
+	edition wire.Edition
+	giver   prefix.Host
+
+	fromDrawn, fromCallers limit.Bucket
+	offered                limit.Recent
+}
+
+// New returns a Spreader that asks through an exchange.
+func New(x *exchange.Exchange, cfg Config) *Spreader {
+	bucket := limit.NewBucket(x.Now(), fetchRate, fetchBurst)
+	s := &Spreader{Config: cfg, x: x, fromDrawn: bucket, fromCallers: bucket}
+	if s.Read == nil {
+		s.Read = func(time.Duration, Reading) {}
+	}
+	s.SetChain(cfg.Chain)
+	return s
+}
+
+// SetChain replaces the chain, as when the local file has changed.
+func (s *Spreader) SetChain(chain *netfile.Chain) {
+	s.Chain = chain
+	var edition wire.Edition
+	if chain != nil {
+		edition = chain.Newest().Edition
+	}
+	if edition != s.edition {
+		s.hold(edition, prefix.Host{})
+	}
+}
+
+func (s *Spreader) hold(edition wire.Edition, giver prefix.Host) {
+	s.edition, s.giver = edition, giver
+	s.x.NameEdition(edition)
+	s.offered = limit.NewRecent(s.x.Now(), offerBytes, offerTime, keyed.New(s.x.Random))
+}
+
+// Newest returns the file in force, or nil, and the peer that gave it, or zero.
+func (s *Spreader) Newest() (*netfile.File, prefix.Host) {
+	if s.Chain == nil {
+		return nil, prefix.Host{}
+	}
+	return s.Chain.Newest(), s.giver
+}
+
+// Take puts a signed file in force, or says why not. There must be a chain.
+func (s *Spreader) Take(text []byte, giver prefix.Host) error {
+	if err := s.Chain.Take(text, s.x.Now()); err != nil {
+		return err
+	}
+	s.hold(s.Chain.Newest().Edition, giver)
+	return nil
+}
+
+// AnswerFlags returns those with which to answer a challenge that names an edition.
+func (s *Spreader) AnswerFlags(named wire.Edition) wire.Flags {
+	switch {
+	case s.Chain == nil || named == wire.Edition{}:
+		return 0
+	case named == s.edition:
+		return wire.HasFile | wire.SameFile
+	}
+	return wire.HasFile
+}
+
+// Drawn looks at the answer of a draw's winner.
+func (s *Spreader) Drawn(r *exchange.Reply) {
+	if s.Chain == nil || s.x.Random.IntN(drawOdds) != 0 {
+		return
+	}
+	peer := r.Contact
+	switch {
+	case r.Flags&wire.HasFile == 0:
+		s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: NoFile})
+	case r.Flags&wire.SameFile != 0:
+		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.edition})
+	default:
+		s.compare(peer)
+	}
+}
+
+// compare learns a drawn peer's edition, and tells it the node's own.
+func (s *Spreader) compare(peer exchange.Contact) {
+	held := s.edition
+	s.ask(peer, wire.FetchBody{Edition: held}, func(piece *wire.PieceBody) {
+		if piece == nil {
+			s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
+			return
+		}
+		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Edition})
+		t := transfer{peer, held, piece.Size}
+		if s.wants(t) && s.fromDrawn.Has(s.x.Now()) {
+			s.fromDrawn.Spend(s.x.Now())
+			s.fetch(t)
+		}
+	})
+}
+
+// OnFetch answers a Fetch, in no more bytes than it has, so a forged source gains nothing.
+func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
+	if s.Chain == nil {
+		return
+	}
+	asked := wire.ReadFetch(p.Body)
+	file := s.Chain.Next(asked.Edition)
+	rest := file[min(asked.Offset, len(file)):]
+	piece := wire.PieceBody{Edition: s.edition, Size: len(file), Bytes: rest[:min(asked.Room, len(rest))]}
+	s.x.Send(local, from, &wire.Packet{Kind: wire.Piece, Nonce: p.Nonce, Body: piece.Marshal()})
+
+	// A caller that is ahead may be one that nobody draws, such as a publisher's node behind a NAT.
+	if asked.Edition.After(s.edition) && !s.Ignore && s.x.Proves(p.Cookie, from) {
+		s.onOffer(from)
+	}
+}
+
+// onOffer spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
+func (s *Spreader) onOffer(caller prefix.Host) {
+	now := s.x.Now()
+	first := s.offered.Add(now, uint64(s.x.Rules.Of(caller)), 0)
+	if first && s.fromCallers.Has(now) {
+		s.fromCallers.Spend(now)
+		s.start(exchange.Contact{Host: caller})
+	}
+}

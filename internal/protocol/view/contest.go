@@ -1,0 +1,135 @@
+package view
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
+
+// The memory has places for only a few hosts of a prefix, so a host of a crowd is seldom
+// drawn. Contests pass a seat on inside its prefix, to the best-ranked outsider that the node
+// has heard of meanwhile. They move samples within a prefix, and never between prefixes.
+//
+// Sharing by subnet protects a host from the fakes next door, and leaves a crowded subnet
+// almost nothing. Sharing evenly does the opposite. So a tenure's four samples alternate:
+// the draw and the second contest rank by subnet, and the other two contests by host.
+
+const (
+	// usualSamples is what a client takes each second. A tenure has a contest
+	// between each two of its samples, and at most maxContests.
+	usualSamples = 80
+	maxContests  = 3
+	// A contest costs a handshake, so only a rare rank may enter: one with which a host
+	// gets into about entriesPerSecond contests in the whole network, whatever its size.
+	// That is plenty for a host of a crowd, and leaves most seats of a small prefix alone.
+	entriesPerSecond = 1
+	// usualCalls is how many nodes a host calls each second.
+	usualCalls = 20
+)
+
+// contest is the next one of a slot.
+type contest struct {
+	// rival is the best-ranked outsider since the last contest, or zero.
+	rival prefix.Host
+	// held counts the tenure's contests, each of which ranks afresh.
+	held uint8
+}
+
+func (s *slot) contestOrder() memory.Order {
+	return memory.Order{Seed: s.ranking.seed, Salt: s.held + 1, Even: s.held%2 == 0}
+}
+
+// Wants reports whether a caller that has no place in the memory would lead its prefix's next
+// contest. One whose subnet has been heard too often can lead only a contest by host.
+func (v *View) Wants(key prefix.Key, host prefix.Host, loud bool) bool {
+	return v.led(key, host, loud) != nil
+}
+
+// OfferCaller enters such a caller in that contest.
+func (v *View) OfferCaller(key prefix.Key, host prefix.Host, loud bool) {
+	if s := v.led(key, host, loud); s != nil {
+		s.rival = host
+	}
+}
+
+// OfferHost enters a host that a list has named.
+func (v *View) OfferHost(key prefix.Key, host prefix.Host) { v.OfferCaller(key, host, false) }
+
+// led returns the slot whose next contest a host would lead, or nil.
+func (v *View) led(key prefix.Key, host prefix.Host, loud bool) *slot {
+	i, seated := v.seated[key]
+	if !seated || v.gate.Phase() != reach.Serving {
+		return nil
+	}
+	s := &v.slots[i]
+	if s.search != nil || v.alarms[i] >= s.ends-notice {
+		return nil
+	}
+	order := s.contestOrder()
+	if loud && !order.Even {
+		return nil
+	}
+	if float64(order.Rank(host)) > v.entryShare()*math.MaxUint64 {
+		return nil
+	}
+	if !s.rival.IsZero() && order.Compare(host, s.rival) >= 0 {
+		return nil
+	}
+	return s
+}
+
+// entryShare returns the share of ranks that may enter a contest. It is 1 or more in a
+// network so large that few calls reach a node that has seated the caller's prefix.
+func (v *View) entryShare() float64 {
+	seatedShare := min(usualSlots/v.memory.Population(), 1)
+	return entriesPerSecond / (usualCalls * seatedShare)
+}
+
+// awaitContest sets a holding slot's alarm, for its next contest or else its reseeding.
+func (v *View) awaitContest(i int) {
+	s := &v.slots[i]
+	v.alarms[i] = s.ends - notice
+	contests := min(usualSamples/v.draws-1, maxContests)
+	for ; int(s.held) < contests; s.held++ {
+		// The tenure has 2*contests+1 equal parts, and a contest follows every other one.
+		at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+1)
+		if at > v.x.Now() {
+			v.alarms[i] = min(v.alarms[i], at)
+			return
+		}
+	}
+}
+
+// holdContest ranks the rival with the hosts that have places, so that calling
+// gains a host nothing over being remembered.
+func (v *View) holdContest(i int) {
+	s := &v.slots[i]
+	if !s.rival.IsZero() {
+		winner := s.rival
+		if order := s.contestOrder(); !order.Even {
+			hosts := v.memory.AppendHosts(append(make([]prefix.Host, 0, memory.Places+1), s.rival), s.holder.Prefix)
+			winner = slices.MinFunc(hosts, order.Compare)
+		}
+		if winner != s.holder.Host {
+			v.invite(i, winner)
+		}
+	}
+	s.contest = contest{held: s.held + 1}
+	v.awaitContest(i)
+}
+
+// invite gives a host the rest of a slot's tenure, if it is verified before the slot is reseeded.
+func (v *View) invite(i int, host prefix.Host) {
+	s := &v.slots[i]
+	seed := s.ranking.seed
+	v.challenge(host, func(r *exchange.Reply) {
+		if r != nil && s.ranking.seed == seed && r.Peer.Prefix == s.holder.Prefix {
+			v.put(i, r)
+		}
+	})
+}

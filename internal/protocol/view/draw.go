@@ -1,0 +1,222 @@
+package view
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// An attacker answers fastest, and wants that to buy it time in a slot. So a slot's
+// winner is chosen before anyone is asked, is seated no earlier than the schedule
+// says, and then stays exactly one tenure, however late it came.
+//
+// The schedule does not depend on when the node's steps fall. A round that comes
+// between two steps seats the successors whose time has come.
+
+const (
+	// notice is how long before a tenure ends its successor is sought.
+	notice = 2500 * time.Millisecond
+	// hedge is how long a prefix's best host has before the next is tried too. The second has
+	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
+	hedge = 1500 * time.Millisecond
+	// A new view is drawn at fillHaste times the usual pace. All at once would be the largest
+	// burst of a node's life, and after a launch or a heal every node's comes at the same time.
+	fillHaste = 3
+	// It can be dealt from firstShare of its slots: at that pace the rest are seated before
+	// a client of 80 samples a second has had them all.
+	firstShare = 2.0 / 7
+	// leastDraws keeps a node with few draws a second from being slow to find its proof.
+	leastDraws = 20
+	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
+	triesPerDraw = 2
+)
+
+// attempt is the asking of one prefix's hosts, in their rank order.
+type attempt struct {
+	hosts                [memory.Places]prefix.Host
+	count, asked, failed uint8
+	answered             bool
+	try                  reach.Try
+	began                time.Duration
+}
+
+// search is a slot's quest for its next holder.
+type search struct {
+	// attempt is nil between two prefixes, and once the successor is verified.
+	attempt   *attempt
+	successor *exchange.Reply
+}
+
+// successor returns the verified peer that waits for the slot, or nil.
+func (s *slot) successor() *exchange.Reply {
+	if s.search == nil {
+		return nil
+	}
+	return s.search.successor
+}
+
+// Advance reseeds and seats the slots that are due.
+func (v *View) Advance() {
+	now := v.x.Now()
+	rate, most := float64(triesPerDraw*v.draws), float64(len(v.slots))
+	if v.gate.Phase() < reach.Filling {
+		// It makes up for no silence, and a few hosts must not get all of its tries.
+		rate = min(float64(max(v.draws, leastDraws)), v.memory.Population()/2)
+		most = max(rate/2, 2)
+	}
+	v.tries = min(v.tries+rate*(now-v.advanced).Seconds(), most)
+	v.advanced = now
+	// Tries may run out, so a random slot goes first.
+	start := v.x.Random.IntN(len(v.slots))
+	v.attendDue(start, len(v.slots))
+	v.attendDue(0, start)
+}
+
+func (v *View) attendDue(from, to int) {
+	now := v.x.Now()
+	for i := from; i < to; i++ {
+		if v.alarms[i] <= now {
+			v.attend(i)
+		}
+	}
+}
+
+func (v *View) attend(i int) {
+	s := &v.slots[i]
+	switch {
+	case s.search == nil && v.x.Now() < s.ends-notice:
+		v.holdContest(i)
+	case s.search == nil:
+		s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
+		v.tryPrefix(i)
+	case s.search.successor != nil:
+		v.seat(i)
+	case s.search.attempt == nil:
+		// A second choice is seated on a schedule too.
+		s.ends = max(s.ends, v.x.Now()+notice)
+		v.tryPrefix(i)
+	default:
+		v.tryHost(i)
+	}
+}
+
+// Redraw drops every holder, and draws the slots afresh, one after another. The first tenures
+// differ in length, so that the reseedings follow on at the usual pace.
+func (v *View) Redraw() {
+	now, n := v.x.Now(), len(v.slots)
+	fillTime := v.tenure / fillHaste
+	for i := range n {
+		from := now + notice + fillTime*time.Duration(i)/time.Duration(n)
+		term := fillTime + (v.tenure-fillTime)*time.Duration(i+1)/time.Duration(n)
+		v.vacate(i, from, term)
+	}
+	v.tries, v.filled = float64(n), now+notice+time.Duration(firstShare*float64(fillTime))
+}
+
+// vacate empties a slot, whose next holder is to sit from a time, for a term.
+func (v *View) vacate(i int, from, term time.Duration) {
+	v.put(i, &exchange.Reply{})
+	v.slots[i], v.alarms[i] = slot{ends: from, term: term}, from-notice
+	v.seatings[i]++
+}
+
+// Filled reports whether a new view's first slots are due to be seated.
+func (v *View) Filled() bool { return v.x.Now() >= v.filled }
+
+// drawPrefix spends a try on the ranking's next prefix.
+func (v *View) drawPrefix(r *Ranking, try reach.Try) *attempt {
+	a := &attempt{try: try, began: v.x.Now()}
+	_, hosts := r.Next(v.memory, a.hosts[:0])
+	a.count = uint8(len(hosts))
+	return a
+}
+
+// tryPrefix leaves the alarm ringing if the slot has to wait for a try.
+func (v *View) tryPrefix(i int) {
+	if v.tries < 1 || v.memory.Len() == 0 {
+		return
+	}
+	v.tries--
+	s := &v.slots[i]
+	try := v.gate.Meter.Try(v.x.Now(), v.memory.Population())
+	s.search.attempt = v.drawPrefix(&s.ranking, try)
+	v.tryHost(i)
+}
+
+func (v *View) tryHost(i int) {
+	s := &v.slots[i]
+	a := s.search.attempt
+	host := a.hosts[a.asked]
+	a.asked++
+	if a.asked < a.count {
+		v.alarms[i] = v.x.Now() + hedge/time.Duration(a.asked)
+	} else {
+		v.alarms[i] = never
+	}
+	v.challenge(host, func(r *exchange.Reply) {
+		switch {
+		case s.search == nil || s.search.attempt != a:
+		case r != nil:
+			s.ends = max(s.ends, v.x.Now())
+			s.search.attempt, s.search.successor, v.alarms[i] = nil, new(*r), s.ends
+			v.gate.Meter.Answered(a.try, !host.Is4())
+			v.memory.Prove(r.Peer.Prefix, host)
+			v.hooks.Drawn(a.began, r)
+		default:
+			a.failed++
+			if a.failed == a.count {
+				s.search.attempt = nil
+				v.hooks.Missed(a.began, host)
+			}
+			if a.failed == a.asked {
+				v.alarms[i] = v.x.Now()
+			}
+		}
+	})
+}
+
+// challenge calls done with the verified reply, or with nil if the host is silent
+// or asks not to be returned.
+func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
+	flags := v.hooks.Flags()
+	if v.gate.Phase() >= reach.Filling {
+		flags |= wire.Seat
+	}
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
+		if r != nil && r.Flags&wire.NotServing == 0 {
+			done(r)
+			return
+		}
+		// While the node lacks its proof, silence says little about the peer.
+		silent := r == nil
+		keepProven := silent && v.gate.Phase() == reach.Unproven
+		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
+		if wasBest && silent {
+			v.hooks.Lost(host)
+		}
+		done(nil)
+	}})
+}
+
+// seatIfDue seats a slot's successor if it has one, and its time has come.
+func (v *View) seatIfDue(now time.Duration, i int) {
+	s := &v.slots[i]
+	if s.successor() != nil && s.ends <= now {
+		v.seat(i)
+	}
+}
+
+func (v *View) seat(i int) {
+	s := &v.slots[i]
+	s.ends, s.term = s.ends+s.term, v.tenure
+	v.put(i, s.search.successor)
+	s.search, s.contest = nil, contest{}
+	v.seatings[i]++
+	v.x.Counters.Seatings++
+	v.awaitContest(i)
+}

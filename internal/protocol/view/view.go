@@ -1,0 +1,138 @@
+// Package view holds the slots: how each draws its holder, and how rounds are
+// dealt from them. It reads the memory, asks through the exchange and reports
+// every try to the meter. Nothing that a peer says can make a prefix likelier.
+package view
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// usualSlots let a client go over 20 rounds of 20 before it meets a holder again.
+	usualSlots = 420
+	// mostSlots are those of a node that draws as fast as it may.
+	mostSlots = 720
+	// A tenure lasts as long as the draws take to go round the usual slots, within these bounds.
+	shortestTenure = 9 * time.Second
+	longestTenure  = 21 * time.Second
+	// MaxAge is how long after its challenge was sent a peer may be dealt. It leaves
+	// the slowest handshake a whole tenure, or speed would buy samples.
+	MaxAge = 26500 * time.Millisecond
+
+	never = time.Duration(math.MaxInt64)
+)
+
+// Peer is a host that has answered a challenge.
+type Peer = exchange.Peer
+
+// Hooks are how the rest of the node takes part in a draw.
+type Hooks struct {
+	// Flags returns those to add to a challenge.
+	Flags func() wire.Flags
+	// Drawn hears of each draw's winner, once it is verified, and of when the draw began.
+	Drawn func(began time.Duration, r *exchange.Reply)
+	// Missed hears of each draw in which no host answered, by one of those hosts.
+	Missed func(began time.Duration, host prefix.Host)
+	// Lost hears of a prefix's best host that has gone silent.
+	Lost func(prefix.Host)
+}
+
+// View is a fixed number of slots.
+type View struct {
+	x      *exchange.Exchange
+	memory *memory.Memory
+	gate   *reach.Gate
+	hooks  Hooks
+
+	slots []slot
+	// These repeat what every step or round looks at in each slot: when it next
+	// needs attention, until when its holder may be dealt, and its number of seatings.
+	alarms, until []time.Duration
+	seatings      []uint16
+	// seated gives a slot that a prefix holds.
+	seated map[prefix.Key]uint16
+
+	draws  int
+	tenure time.Duration
+	// tries bounds the prefixes tried, so that silence can't make a node work harder.
+	tries float64
+	// advanced is the last step, and filled when the latest new view can be dealt from.
+	advanced, filled time.Duration
+	// shared is the client of callers that have none.
+	shared Client
+}
+
+type slot struct {
+	holder  Peer
+	contact exchange.Contact
+	// ranking is that of the present search, or else of the holder.
+	ranking Ranking
+	// ends is when the tenure is over, and term is the length of the next.
+	ends, term time.Duration
+	// search is nil while the slot only holds, as most do.
+	search *search
+	contest
+}
+
+// New returns a view of empty slots, which draws so many a second.
+func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws int, hooks Hooks) *View {
+	tenure := min(max(usualSlots*time.Second/time.Duration(draws), shortestTenure), longestTenure)
+	n := int(math.Round(tenure.Seconds() * float64(draws)))
+	v := &View{
+		x: x, memory: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
+		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
+		seated: map[prefix.Key]uint16{},
+	}
+	for i := range n {
+		v.vacate(i, x.Now(), tenure)
+	}
+	return v
+}
+
+// Slots returns their number.
+func (v *View) Slots() int { return len(v.slots) }
+
+// Holders yields the peers that may be dealt now, from a random slot on.
+func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
+	return func(yield func(*Peer, exchange.Contact) bool) {
+		start := v.x.Random.IntN(len(v.slots))
+		for n := range v.slots {
+			i := (start + n) % len(v.slots)
+			if v.x.Now() >= v.until[i] {
+				continue
+			}
+			if !yield(&v.slots[i].holder, v.slots[i].contact) {
+				return
+			}
+		}
+	}
+}
+
+// RandomHolder returns a slot's holder, if there is any.
+func (v *View) RandomHolder() (exchange.Contact, bool) {
+	for _, contact := range v.Holders() {
+		return contact, true
+	}
+	return exchange.Contact{}, false
+}
+
+// put makes a verified peer the holder of a slot, until the tenure ends.
+func (v *View) put(i int, r *exchange.Reply) {
+	s, peer := &v.slots[i], &r.Peer
+	if at, held := v.seated[s.holder.Prefix]; held && int(at) == i {
+		delete(v.seated, s.holder.Prefix)
+	}
+	s.holder, s.contact, v.until[i] = *peer, r.Contact, math.MinInt64
+	if peer.Prefix != 0 {
+		s.holder.Until = min(s.ends, peer.Challenged+MaxAge)
+		v.until[i], v.seated[peer.Prefix] = s.holder.Until, uint16(i)
+	}
+}

@@ -1,0 +1,153 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+var order = binary.BigEndian
+
+// Why Parse refuses a packet. They are constants so that a flood of bad packets
+// allocates nothing.
+var (
+	ErrMalformed    = errors.New("malformed packet")
+	ErrVersion      = errors.New("packet of another protocol version")
+	ErrOtherNetwork = errors.New("packet of another network")
+)
+
+// markSize bytes of the network's digest are in every header.
+const markSize = 6
+
+var zeros [MaxPacket]byte
+
+// KindOf returns the kind that a packet claims, without checking the rest.
+func KindOf(b []byte) Kind {
+	if len(b) < headerSize {
+		return 0
+	}
+	return Kind(b[1])
+}
+
+// AppendMarshal appends the encoding of p.
+func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
+	start := len(b)
+	b = append(b, Version, byte(p.Kind))
+	b = append(b, n.digest[:markSize]...)
+	b = append(b, byte(p.Flags))
+	b = order.AppendUint64(b, p.Cookie)
+	if p.Kind == Push {
+		return appendHost(b, p.Host)
+	}
+	b = append(b, p.Nonce[:]...)
+	padded := 0
+	switch p.Kind {
+	case Ping:
+		padded = PingSize
+	case Pull:
+		padded = PullSize
+	case Cookie:
+		return appendHost(b, p.Host)
+	case Challenge:
+		b = appendHost(b, p.Host)
+		b = append(b, zeros[:ChallengeSize-PingSize-editionSize]...)
+		return appendEdition(b, p.Edition)
+	case Fetch, Piece:
+		return append(b, p.Body...)
+	case Answer:
+		b = appendHost(b, p.Host)
+		b = append(b, p.Key[:]...)
+		b = append(b, p.Signature[:]...)
+		b = order.AppendUint16(b, p.ServicePort)
+		b = append(b, byte(len(p.ServiceKey)))
+		return append(append(b, p.ServiceKey...), p.Path...)
+	case Peers:
+		return append(b, p.Tips...)
+	default:
+		return b
+	}
+	return append(b, zeros[:start+padded-len(b)]...)
+}
+
+// Parse decodes b into p, setting only the fields of the packet's kind. It
+// allocates nothing, and does not look at padding.
+func (n *Network) Parse(b []byte, p *Packet) error {
+	if len(b) < headerSize || len(b) > MaxPacket {
+		return ErrMalformed
+	}
+	if err := n.checkHeader(b); err != nil {
+		return err
+	}
+	p.Kind, p.Flags, p.Cookie = Kind(b[1]), Flags(b[8]), order.Uint64(b[9:])
+	if !wellSized(p.Kind, b) {
+		return ErrMalformed
+	}
+	body := b[headerSize:]
+	if p.Kind == Push {
+		p.Host = readHost(body)
+		return nil
+	}
+	p.Nonce, body = Nonce(body), body[nonceSize:]
+	switch p.Kind {
+	case Cookie:
+		p.Host = readHost(body)
+	case Challenge:
+		p.Host, p.Edition = readHost(body), readEdition(body[len(body)-editionSize:])
+	case Fetch, Piece:
+		p.Body = body
+	case Answer:
+		p.Host, body = readHost(body), body[hostSize:]
+		body = body[copy(p.Key[:], body):]
+		body = body[copy(p.Signature[:], body):]
+		end := serviceHeadSize + int(body[serviceHeadSize-1])
+		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[serviceHeadSize:end], body[end:]
+	case Peers:
+		p.Tips = body
+	default:
+	}
+	return nil
+}
+
+// checkHeader refuses a packet of another version or network. It must have a whole header.
+func (n *Network) checkHeader(b []byte) error {
+	if b[0] != Version {
+		return ErrVersion
+	}
+	if [markSize]byte(b[2:]) != [markSize]byte(n.digest[:]) {
+		return ErrOtherNetwork
+	}
+	return nil
+}
+
+func wellSized(kind Kind, b []byte) bool {
+	switch kind {
+	case Ping, Cookie:
+		return len(b) == PingSize
+	case Challenge:
+		return len(b) == ChallengeSize
+	case Answer:
+		if len(b) < answerSize || len(b) > ChallengeSize {
+			return false
+		}
+		path := len(b) - answerSize - int(b[answerSize-1])
+		return path >= 0 && path%nonceSize == 0
+	case Pull:
+		return len(b) == PullSize
+	case Peers:
+		return len(b) >= peersSize && Tips(b[headerSize+nonceSize:]).wellSized()
+	case Push:
+		return len(b) == PushSize
+	case Fetch, Piece:
+		return len(b) >= headerSize+nonceSize+fileHeadSize
+	}
+	return false
+}
+
+func appendHost(b []byte, h prefix.Host) []byte {
+	return order.AppendUint16(order.AppendUint64(order.AppendUint64(b, h.Hi), h.Lo), h.Port)
+}
+
+func readHost(b []byte) prefix.Host {
+	return prefix.Host{Hi: order.Uint64(b), Lo: order.Uint64(b[8:]), Port: order.Uint16(b[16:])}
+}

@@ -1,0 +1,121 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+)
+
+var (
+	network   = NewNetwork("example")
+	caller    = prefix.V4(0xc0000201, 7946) // 192.0.2.1
+	responder = prefix.V4(0xc6336402, 7946) // 198.51.100.2
+	wide      = prefix.Host{Hi: 0x20010db8 << 32, Lo: 3, Port: 7946}
+)
+
+func repeat(b byte) Nonce { return Nonce(bytes.Repeat([]byte{b}, nonceSize)) }
+
+// examples are the packets whose bytes docs/protocol.md shows.
+func examples() map[string]*Packet {
+	const cookie = 0x0102030405060708
+	nonce, other, signer := repeat(0xaa), repeat(0xbb), sign.Ed25519{}.Signer([32]byte{})
+	answer := &Packet{
+		Kind: Answer, Cookie: cookie, Nonce: nonce, Host: caller,
+		Key: signer.Key(), ServicePort: 9651, ServiceKey: []byte{0xca, 0xfe}, Path: other[:],
+	}
+	answer.Signature = signer.Sign(network.AppendTranscript(nil, answer, responder))
+	packed := AppendTips(appendPackedPart(nil, []prefix.Host{responder, caller}, 7946), nil)
+	return map[string]*Packet{
+		"Ping":      {Kind: Ping, Nonce: nonce},
+		"Cookie":    {Kind: Cookie, Cookie: cookie, Nonce: nonce, Host: caller},
+		"Challenge": {Kind: Challenge, Flags: Seat, Nonce: nonce, Host: responder},
+		"Answer":    answer,
+		"Pull":      {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce},
+		"Peers":     {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: AppendTips(nil, []prefix.Host{wide, caller})},
+		"Packed":    {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: packed},
+		"Push":      {Kind: Push, Flags: Introduce, Cookie: cookie, Host: wide},
+	}
+}
+
+func TestEveryCutOrForeignPacketIsRefused(t *testing.T) {
+	var p Packet
+	for name, example := range examples() {
+		packet := network.AppendMarshal(nil, example)
+		if err := network.Parse(packet, &p); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		for _, bad := range [][]byte{packet[:len(packet)-1], packet[:headerSize], append(slices.Clone(packet), 0)} {
+			if err := network.Parse(bad, &p); !errors.Is(err, ErrMalformed) {
+				t.Errorf("%s of %d bytes: %v", name, len(bad), err)
+			}
+		}
+		if err := NewNetwork("other").Parse(packet, &p); !errors.Is(err, ErrOtherNetwork) {
+			t.Errorf("%s in another network: %v", name, err)
+		}
+		if packet[0]++; !errors.Is(network.Parse(packet, &p), ErrVersion) {
+			t.Errorf("%s of another version was read", name)
+		}
+	}
+}
+
+func TestTipsFillButNeverOverflowAPacket(t *testing.T) {
+	for _, c := range []struct {
+		hosts []prefix.Host
+		fit   int
+	}{{nil, 0}, {slices.Repeat([]prefix.Host{caller}, 300), 194}, {slices.Repeat([]prefix.Host{caller, wide}, 300), 97}} {
+		var p Packet
+		if err := network.Parse(network.AppendMarshal(nil, &Packet{Kind: Peers, Tips: AppendTips(nil, c.hosts)}), &p); err != nil {
+			t.Fatal(err)
+		}
+		if got := len(p.Tips.AppendHosts(nil)); got != c.fit {
+			t.Errorf("%d tips came through, want %d", got, c.fit)
+		}
+	}
+}
+
+func TestEveryLeafAndNoOtherReachesTheRoot(t *testing.T) {
+	for _, keySize := range []int{0, 1, 32, 33, MaxServiceKey} {
+		key := make([]byte, keySize)
+		for leaves := 1; leaves <= Leaves(key); leaves++ {
+			var tree Tree
+			for i := range leaves {
+				tree.Add(repeat(byte(i * 37)))
+			}
+			tree.Seal()
+			root := climb(repeat(0), tree.AppendPath(nil, 0))
+			for i := range leaves {
+				path := tree.AppendPath(nil, i)
+				if climb(repeat(byte(i*37)), path) != root || climb(repeat(1), path) == root {
+					t.Errorf("leaf %d of %d is not told from a stranger", i, leaves)
+				}
+				if size := len(network.AppendMarshal(nil, &Packet{Kind: Answer, ServiceKey: key, Path: path})); size > ChallengeSize {
+					t.Errorf("an answer of %d bytes", size)
+				}
+			}
+		}
+	}
+}
+
+// Whatever parses must encode to the same length, and to something that parses the same.
+func FuzzParse(f *testing.F) {
+	for _, p := range examples() {
+		f.Add(network.AppendMarshal(nil, p))
+	}
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		var p, again Packet
+		if network.Parse(packet, &p) != nil {
+			return
+		}
+		if p.Kind == Peers && len(p.Tips.AppendHosts(nil)) > MaxPacked || len(network.AppendTranscript(nil, &p, caller)) > MaxTranscript {
+			t.Fatal("a part is larger than its bound")
+		}
+		encoded := network.AppendMarshal(nil, &p)
+		if err := network.Parse(encoded, &again); err != nil || len(encoded) != len(packet) || !bytes.Equal(network.AppendMarshal(nil, &again), encoded) {
+			t.Fatalf("%x came back as %x: %v", packet, encoded, err)
+		}
+	})
+}

@@ -1,0 +1,86 @@
+package census
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+const (
+	// A count is firm once it rests on firmTime of draws and its error is within firmError, which
+	// leaves a floor between 78% and 82%. After longestWait it is as firm as it will get.
+	firmTime    = 20 * time.Second
+	firmError   = 0.03
+	longestWait = 3 * time.Minute
+	// A newer file is believed when most peers name it. A real one soon has them all, and liars never do.
+	believedShare = 0.5
+	// The node's file has spread if it lacks no more than the liars' share and as much again.
+	spreadShare = 1 - 2*promisedShare
+)
+
+// firm reports whether the count is good enough to set a floor from.
+func (r *Report) firm() bool {
+	window := time.Duration(r.WindowSeconds) * time.Second
+	precise := float64(r.LiveError) <= firmError*float64(r.LivePrefixes)
+	return window >= longestWait || window >= firmTime && precise
+}
+
+// advise tells a publisher the one thing to do next.
+func (r *Report) advise(node *Subject) string {
+	newer, own := r.largestFile(Newer), r.largestFile(Own)
+	switch {
+	case newer.Share-newer.ShareError > believedShare:
+		return fmt.Sprintf("Publish nothing from this node, since %.0f%% of the prefixes say that they have a newer file, serial %d: see peersample status for the one in force here.",
+			100*newer.Share, newer.Serial)
+	case node.OneFamily:
+		return "Take min-prefixes from a node on which both IPv4 and IPv6 work, since this one reaches only one family."
+	case !r.Serving:
+		return r.adviseRefusing(node)
+	case !r.firm():
+		return waitForDraws
+	case r.Signals.SuddenGrowth:
+		return "Do not raise the floor for this sudden growth until you know who holds the new prefixes, and they have stayed for a week."
+	}
+	if advice := floorAdvice(r.MinPrefixes, r.LivePrefixes, r.SuggestedMinPrefixes); advice != "" {
+		return advice
+	}
+	if len(r.Files) > 0 && own.Share+own.ShareError < spreadShare {
+		return fmt.Sprintf("The floor is right, but only %.0f%% of the prefixes say that they have serial %d: if it is over two minutes old, ask volunteers to upgrade and to install it.",
+			100*own.Share, node.Edition.Serial)
+	}
+	return floorIsRight(r.MinPrefixes, r.LivePrefixes)
+}
+
+const waitForDraws = "Run the census again in a minute before you publish, since the count rests on too few draws of the network at its present size."
+
+func (r *Report) adviseRefusing(node *Subject) string {
+	switch {
+	case r.LivePrefixes < core.MinPeers && !errors.Is(node.Refusal, core.ErrCatchingUp):
+		return fmt.Sprintf("Publish nothing, since no floor helps a node that reaches under %d prefixes: see peersample status for its connection and seeds.", core.MinPeers)
+	case !errors.Is(node.Refusal, core.ErrCutOff):
+		return "Run the census again once this node has caught up, since it may not know the whole network yet."
+	case !r.firm():
+		return waitForDraws
+	}
+	return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, and publish min-prefixes = %d only if that shows a loss and not a split.",
+		r.LivePrefixes, node.Required, r.SuggestedMinPrefixes)
+}
+
+// floorAdvice is for a network that serves. It is empty if the floor can stay.
+func floorAdvice(floor, live, suggested int) string {
+	share := float64(floor) / float64(live)
+	switch {
+	case share < core.FloorShare-core.FloorSlack:
+		return fmt.Sprintf("Publish min-prefixes = %d, since the floor of %d is only %.0f%% of the live prefixes, which is too little protection in a split.", suggested, floor, 100*share)
+	case share > core.FloorShare+core.FloorSlack && floor > core.MinPeers:
+		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, since the floor of %d is %.0f%% of the live prefixes and a small loss would halt the network.",
+			suggested, floor, 100*share)
+	}
+	return ""
+}
+
+func floorIsRight(floor, live int) string {
+	return fmt.Sprintf("There is nothing to publish, since the floor of %d suits %d live prefixes.", floor, live)
+}

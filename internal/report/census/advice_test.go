@@ -1,0 +1,56 @@
+package census
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/spread"
+)
+
+func TestAdvice(t *testing.T) {
+	lose := func(w *ideal, prefixes int, ago time.Duration) {
+		w.kill(prefixes)
+		w.halt()
+		w.run(ago, nil)
+	}
+	allHold := func(serial uint32) func(*ideal) {
+		return func(w *ideal) { w.hear(time.Minute, func(int) spread.Reading { return holds(serial) }) }
+	}
+	for want, change := range map[string]func(*ideal){
+		"There is nothing to publish":          func(*ideal) {},
+		"Publish min-prefixes = 160, since":    func(w *ideal) { w.status.Floor = 139 },
+		"Publish min-prefixes = 160 if nodes":  func(w *ideal) { w.status.Floor = 181 },
+		"min-prefixes = 96 only if that shows": func(w *ideal) { lose(w, 80, 2*time.Minute) },
+		"again in a minute":                    func(w *ideal) { lose(w, 80, 30*time.Second) },
+		"no floor helps":                       func(w *ideal) { lose(w, 195, Window) },
+		"once this node has caught up": func(w *ideal) {
+			w.Regroup(prefix.Rules{}, nil)
+			w.status.Refusal = &core.Refusal{Reason: core.ErrCatchingUp}
+		},
+		"they have a newer file, serial 9":            allHold(9),
+		"of the prefixes say that they have serial 7": allHold(6),
+		"Do not raise the floor": func(w *ideal) {
+			w.join(scattered(200, 100))
+			w.run(3*time.Minute, nil)
+		},
+	} {
+		w := newIdeal(1, nil, scattered(0, 200))
+		w.status.Floor = 160
+		w.run(Window, nil)
+		change(w)
+		if got := w.report().Advice; !strings.Contains(got, want) {
+			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestANodeWithOneFamilySuggestsNoWholeFloor(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 200))
+	w.run(Window, nil)
+	if got := w.Snapshot(w.now, &Subject{OneFamily: true}).Report().Advice; !strings.Contains(got, "both IPv4 and IPv6") {
+		t.Error(got)
+	}
+}

@@ -1,0 +1,222 @@
+package census
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+// Equal counts prove nothing, since both sides of an even split have them. So a comparison asks whether
+// nodes reach the same prefixes. Each has drawn a known share of its own at random, and
+// should have drawn that same share of another's, unless some of those are out of its reach.
+
+const (
+	// A node that a split has halted misses at least haltShare of what a node on the other side reaches.
+	haltShare = 1 - core.FloorShare
+	// Churn between two censuses can make a node seem to miss up to churnShare.
+	churnShare = haltShare / 2
+	// splitSigmas is more than a 95% interval has, since every pair of nodes is tested.
+	splitSigmas = 3
+	// MaxCompared bounds the work, which grows with the square.
+	MaxCompared = 64
+)
+
+// The verdicts of a Comparison.
+const (
+	// Agree: the nodes reach the same prefixes, and all serve.
+	Agree = "agree"
+	// Loss: they reach the same prefixes, and some refuse.
+	Loss = "loss"
+	// Split: one reaches prefixes that another does not.
+	Split = "split"
+	// Unsure: they have too few draws to tell.
+	Unsure = "unsure"
+)
+
+// Named is a report, and what to call it.
+type Named struct {
+	Name string
+	Report
+}
+
+// Comparison is what the censuses of several nodes show together.
+type Comparison struct {
+	Verdict string `json:"verdict"`
+	Advice  string `json:"advice"`
+	// SuggestedMinPrefixes is the nodes' median. It is left out unless they reach the same prefixes.
+	SuggestedMinPrefixes int        `json:"suggestedMinPrefixes,omitzero"`
+	Nodes                []Compared `json:"nodes"`
+}
+
+// Compared is one node's part in a Comparison.
+type Compared struct {
+	Name         string `json:"name"`
+	Serving      bool   `json:"serving"`
+	LivePrefixes int    `json:"livePrefixes"`
+	LiveError    int    `json:"liveError"`
+	MinPrefixes  int    `json:"minPrefixes"`
+	// Misses is the share that it does not reach of the prefixes of MissesOf, the node that it
+	// most clearly differs from. That is empty if no other node has drawn any.
+	Misses      float64 `json:"misses"`
+	MissesError float64 `json:"missesError"`
+	MissesOf    string  `json:"missesOf"`
+}
+
+// Compare tells a loss from a split. It fails unless the reports are of different nodes of one network, at about one time.
+func Compare(reports []Named) (Comparison, error) {
+	if err := checkComparable(reports); err != nil {
+		return Comparison{}, err
+	}
+	var c Comparison
+	sure := true
+	for i := range reports {
+		node, same := compareOne(&reports[i], reports)
+		c.Nodes = append(c.Nodes, node)
+		sure = sure && same && reports[i].firm()
+	}
+	c.judge(reports, sure)
+	return c, nil
+}
+
+// compareOne also reports whether the node surely reaches what each of the others does.
+func compareOne(r *Named, reports []Named) (node Compared, same bool) {
+	node = Compared{Name: r.Name, Serving: r.Serving, LivePrefixes: r.LivePrefixes, LiveError: r.LiveError, MinPrefixes: r.MinPrefixes}
+	drawn := map[netip.Prefix]bool{}
+	for _, p := range r.DrawnPrefixes {
+		drawn[p] = true
+	}
+	same = true
+	for i := range reports {
+		other := &reports[i]
+		if other == r || len(other.DrawnPrefixes) == 0 {
+			continue
+		}
+		rival := node
+		rival.MissesOf = other.Name
+		rival.Misses, rival.MissesError = r.misses(drawn, other.DrawnPrefixes)
+		same = same && rival.Misses+rival.MissesError < haltShare
+		if node.MissesOf == "" || rival.surelyMisses() > node.surelyMisses() {
+			node = rival
+		}
+	}
+	return node, same && node.MissesOf != ""
+}
+
+// misses estimates the share of another node's prefixes that this one does not reach, and its error.
+func (r *Report) misses(drawn map[netip.Prefix]bool, theirs []netip.Prefix) (share, margin float64) {
+	if r.Draws == 0 || r.LivePrefixes == 0 {
+		return 1, 0
+	}
+	matches := 0
+	for _, p := range theirs {
+		if drawn[p] {
+			matches++
+		}
+	}
+	live := float64(r.LivePrefixes)
+	chance := -math.Expm1(-float64(r.Draws) / live) // that it has drawn a given prefix that it reaches
+	// One of theirs may be its own, which a node does not draw.
+	reached := (float64(matches)/chance + 1) / float64(len(theirs))
+	drawing := z95 * standardError(chance, len(theirs)) / chance
+	counting := (1 - chance) * float64(r.LiveError) / live
+	return max(1-reached, 0), math.Hypot(drawing, counting)
+}
+
+func (n *Compared) surelyMisses() float64 { return n.Misses - n.MissesError*splitSigmas/z95 }
+
+func (c *Comparison) judge(reports []Named, sure bool) {
+	worst := slices.MaxFunc(c.Nodes, func(a, b Compared) int { return cmp.Compare(a.surelyMisses(), b.surelyMisses()) })
+	if worst.surelyMisses() > churnShare {
+		c.Verdict = Split
+		c.Advice = fmt.Sprintf("Do not lower the floor, since %s misses %.0f%% of the prefixes that %s reaches: the network is split, or one of those nodes has a fault of its own.",
+			worst.Name, 100*worst.Misses, worst.MissesOf)
+		return
+	}
+	if !sure {
+		c.Verdict = Unsure
+		c.Advice = "Take all the censuses again in two minutes, at the same time, since these do not show whether the nodes reach the same prefixes."
+		return
+	}
+	live := median(reports, func(r *Named) int { return r.LivePrefixes })
+	floor := median(reports, func(r *Named) int { return r.MinPrefixes })
+	c.SuggestedMinPrefixes = median(reports, func(r *Named) int { return r.SuggestedMinPrefixes })
+	if slices.ContainsFunc(c.Nodes, func(n Compared) bool { return !n.Serving }) {
+		c.Verdict = Loss
+		c.Advice = fmt.Sprintf("These nodes all reach the same %d prefixes, so this is a loss unless they are all on one side of a split: if the missing volunteers have really gone, publish min-prefixes = %d.",
+			live, c.SuggestedMinPrefixes)
+		return
+	}
+	c.Verdict = Agree
+	c.Advice = cmp.Or(floorAdvice(floor, live, c.SuggestedMinPrefixes), floorIsRight(floor, live))
+}
+
+// median takes the higher of two in the middle, since too high a floor costs only time.
+func median(reports []Named, figure func(*Named) int) int {
+	values := make([]int, len(reports))
+	for i := range reports {
+		values[i] = figure(&reports[i])
+	}
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func checkComparable(reports []Named) error {
+	if len(reports) < 2 || len(reports) > MaxCompared {
+		return fmt.Errorf("a comparison takes the censuses of 2 to %d nodes, not %d", MaxCompared, len(reports))
+	}
+	times := make([]time.Time, len(reports))
+	for i := range reports {
+		r := &reports[i]
+		var err error
+		times[i], err = r.checkWhole()
+		if err != nil {
+			return fmt.Errorf("%s: %w", r.Name, err)
+		}
+		for j := range i {
+			err = checkPair(&reports[j], r, times[i].Sub(times[j]).Abs())
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkWhole returns when the census was taken, or why it can't be compared.
+func (r *Report) checkWhole() (time.Time, error) {
+	switch {
+	case r.Node == "" && r.History != nil:
+		return time.Time{}, errors.New("this census is from an earlier release, which does not say which prefixes it reaches: upgrade that node and its peersample command, and take it again")
+	case r.Node == "":
+		return time.Time{}, errors.New("this is not the output of peersample census --json")
+	case min(r.LivePrefixes, r.LiveError, r.Draws, r.SuggestedMinPrefixes) < 0:
+		return time.Time{}, errors.New("a count in this census is negative")
+	case r.Draws > 0 && len(r.DrawnPrefixes) == 0:
+		return time.Time{}, errors.New("this census has no drawnPrefixes: save the whole output of peersample census --json")
+	}
+	taken, err := time.Parse(time.RFC3339, r.TakenAt)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("takenAt is %q, which is not a time", r.TakenAt)
+	}
+	return taken, nil
+}
+
+func checkPair(a, b *Named, apart time.Duration) error {
+	switch {
+	case a.Network != b.Network:
+		return fmt.Errorf("%s is of the network %q, but %s is of %q", a.Name, a.Network, b.Name, b.Network)
+	case a.Node == b.Node:
+		return fmt.Errorf("%s and %s are of the same node, which can't show a split: give each node once", a.Name, b.Name)
+	case a.Grouping != b.Grouping:
+		return fmt.Errorf("%s counts prefixes as %q, but %s as %q: compare nodes that have the same settings", a.Name, a.Grouping, b.Name, b.Grouping)
+	case apart > Window:
+		return fmt.Errorf("%s and %s were taken %v apart, by their nodes' clocks: take them within %.0f minutes of each other", a.Name, b.Name, apart, Window.Minutes())
+	}
+	return nil
+}

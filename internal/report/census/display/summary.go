@@ -1,0 +1,112 @@
+// Package display lays out a census for people: a table for the terminal, and a page with plots.
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/tessellate/peersample/internal/report/census"
+)
+
+// A fact is one line of the summary that both forms begin with.
+type fact struct{ name, value, note string }
+
+func facts(r *census.Report) []fact {
+	live := fact{"Live prefixes", count(r.LivePrefixes, r.LiveError), ""}
+	floor := fact{"Floor to publish", fmt.Sprint(r.SuggestedMinPrefixes), fmt.Sprintf("min-prefixes is now %d", r.MinPrefixes)}
+	if r.Draws == 0 {
+		return []fact{live, floor}
+	}
+	live.note = fmt.Sprintf("IPv4 %s, IPv6 %s", count(r.LiveIPv4, r.IPv4Error), count(r.LiveIPv6, r.IPv6Error))
+	list := []fact{live, floor}
+	if f, ok := r.SuggestedFamilyFloor(); ok {
+		note := fmt.Sprintf("%s; a tenth of the network, all in %s, gets %s of such a host's samples, and %s at this floor",
+			f.Setting, f.Family, percent(f.AttackerShare), percent(f.ShareAtFloor))
+		list = append(list, fact{"Floor for " + f.Family + " alone", fmt.Sprint(f.Floor), note})
+	}
+	return append(list,
+		fact{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
+		fact{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
+	)
+}
+
+func warnings(r *census.Report) (list []string) {
+	s := r.Signals
+	if !r.Serving {
+		list = append(list, "This node is not serving. The figures are of what answers it now, which may be only part of the network.")
+	}
+	if s.LargeHolder {
+		list = append(list, fmt.Sprintf("%s got %s of the recent samples. The promises hold while attackers have at most 10%%.", s.Holder, percent(s.HolderShare)))
+	}
+	if s.SuddenGrowth {
+		list = append(list, fmt.Sprintf("The live prefixes have suddenly grown by %s. The floor to publish leaves that out.", percent(s.Growth)))
+	}
+	if s.Flood {
+		list = append(list, fmt.Sprintf("This node is flooded: %.0f packets a second come unasked.", s.UnaskedPerSecond))
+	}
+	return list
+}
+
+// fileName says in words which answer about the network's file a share is for.
+func fileName(f census.FileShare) string {
+	// Eight digits tell two honest files apart.
+	file := fmt.Sprintf("serial %d (%.8s)", f.Serial, cmp.Or(f.Digest, "unsigned"))
+	switch f.Kind {
+	case census.Own:
+		return file + ", as here"
+	case census.Newer, census.Older:
+		return file + ", " + f.Kind
+	case census.None:
+		return "no publishers, or an old release"
+	case census.Silent:
+		return "another, and did not say which"
+	}
+	return "all other answers"
+}
+
+// A listing is the largest holders of one kind.
+type listing struct {
+	title   string
+	holders []census.Holder
+}
+
+func listings(r *census.Report) (list []listing) {
+	if len(r.TopAS) > 0 {
+		list = append(list, listing{"Largest ASes", r.TopAS})
+	}
+	if len(r.TopBlocks) > 0 {
+		list = append(list, listing{"Largest blocks", r.TopBlocks})
+	}
+	return list
+}
+
+const (
+	noMap     = "No holder is known by AS. One holder can span many blocks: give --asmap a map that covers these addresses."
+	hearsay   = "Files are as peers named them in the last minute. Liars in a tenth of the prefixes can move a share by 10 points."
+	intervals = "Each ± is a 95% interval."
+)
+
+func footnotes(r *census.Report) []string {
+	list := []string{intervals}
+	if len(r.Files) > 0 {
+		list = append(list, hearsay)
+	}
+	if len(r.TopAS) == 0 && r.Draws > 0 {
+		list = append(list, noMap)
+	}
+	return list
+}
+
+func count(n, margin int) string {
+	if margin == 0 {
+		return fmt.Sprint(n)
+	}
+	return fmt.Sprintf("%d ± %d", n, margin)
+}
+
+func percent(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) }
+
+func share(part, margin float64) string {
+	return fmt.Sprintf("%s ± %.1f", percent(part), 100*margin)
+}

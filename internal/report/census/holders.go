@@ -1,0 +1,177 @@
+package census
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+	"strconv"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// MaxHolders is the length of a report's lists.
+const MaxHolders = 20
+
+// Holder is an AS or an address block. Each error is that of a 95% interval.
+type Holder struct {
+	// ASN is zero for a block.
+	ASN   uint32       `json:"asn,omitzero"`
+	Block netip.Prefix `json:"block,omitzero"`
+	// Prefixes estimates its live prefixes. One that it shares counts in part.
+	Prefixes      int `json:"prefixes"`
+	PrefixesError int `json:"prefixesError"`
+	// Share is its part of the recent samples, from 0 to 1.
+	Share      float64 `json:"share"`
+	ShareError float64 `json:"shareError"`
+	// Appeared estimates how many of its prefixes are new.
+	Appeared int `json:"appeared"`
+}
+
+func (h Holder) String() string {
+	if h.ASN != 0 {
+		return "AS" + strconv.FormatUint(uint64(h.ASN), 10)
+	}
+	return h.Block.String()
+}
+
+// Sighting is an address that was drawn recently. Sums of sightings describe any holder.
+type Sighting struct {
+	// Addr is an IPv4 address, or the start of an IPv6 /64.
+	Addr  netip.Addr
+	Draws int
+	// Prefixes is how many live prefixes it stands for, and Appeared how many new ones.
+	Prefixes, Appeared float64
+}
+
+// ByAS returns the largest ASes among the report's sightings. Unmapped addresses are left out.
+func (r *Report) ByAS(lookup Lookup) []Holder {
+	return r.top(func(addr netip.Addr) holderID { return holderID(lookup(addr)) }, nil)
+}
+
+// ApplyMap fills TopAS by another map than the node's, and raises the signal for a large AS.
+func (r *Report) ApplyMap(lookup Lookup) {
+	r.TopAS = r.ByAS(lookup)
+	if len(r.TopAS) > 0 && r.IsLarge(r.TopAS[0]) {
+		r.Signals.LargeHolder, r.Signals.Holder, r.Signals.HolderShare = true, r.TopAS[0].String(), r.TopAS[0].Share
+	}
+}
+
+// IsLarge reports whether one of the report's holders is large enough to be signalled.
+func (r *Report) IsLarge(h Holder) bool {
+	return (h.ASN != 0 || !isPrivate(h.Block.Addr())) && isLarge(h.Prefixes, h.Share, r.Draws)
+}
+
+func (r *Report) byBlock(rules *prefix.Rules) []Holder {
+	block := func(addr netip.Addr) holderID { return holderOf(addr, 0) }
+	room := map[holderID]float64{}
+	for _, s := range r.Sightings {
+		id, host := block(s.Addr), hostAt(s.Addr)
+		fit := math.Ldexp(1, max(rules.Range(host).Bits()-id.describe().Block.Bits(), 0))
+		if rules.Of(host).AS() != 0 {
+			fit = math.Inf(1) // capped ASes can split a range
+		}
+		room[id] = max(room[id], fit)
+	}
+	return r.top(block, room)
+}
+
+// top returns the largest holders. Room has the most prefixes that fit in each, where that is known.
+func (r *Report) top(holder func(netip.Addr) holderID, room map[holderID]float64) []Holder {
+	tallies := r.tally(holder)
+	delete(tallies, 0)
+	holders := make([]Holder, 0, len(tallies))
+	for id, t := range tallies {
+		h := id.describe()
+		h.Prefixes, h.PrefixesError = r.estimate(t, cmp.Or(room[id], math.Inf(1)))
+		h.Share = float64(t.draws) / float64(r.Draws)
+		h.ShareError = z95 * standardError(h.Share, r.Draws)
+		h.Appeared = min(round(t.appeared), h.Prefixes)
+		holders = append(holders, h)
+	}
+	slices.SortFunc(holders, func(a, b Holder) int {
+		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.ASN, b.ASN), a.Block.Addr().Compare(b.Block.Addr()))
+	})
+	return slices.Clone(holders[:min(len(holders), MaxHolders)])
+}
+
+type tally struct {
+	draws              int
+	prefixes, appeared float64
+}
+
+func (r *Report) tally(holder func(netip.Addr) holderID) map[holderID]tally {
+	tallies := map[holderID]tally{}
+	for _, s := range r.Sightings {
+		id := holder(s.Addr)
+		t := tallies[id]
+		t.draws += s.Draws
+		t.prefixes += s.Prefixes
+		t.appeared += s.Appeared
+		tallies[id] = t
+	}
+	return tallies
+}
+
+// estimate returns a tally's prefixes and their error, which includes its part of the total's.
+// Neither goes beyond what is certain: a holder that was drawn has a prefix, and none has more than its room.
+func (r *Report) estimate(t tally, room float64) (prefixes, margin int) {
+	if t.prefixes == 0 {
+		return 0, 0
+	}
+	part, drawing := t.prefixes/float64(r.LivePrefixes), 0.0
+	if !canCount(r.LivePrefixes, r.Draws) {
+		drawing = z95 * standardError(part, r.Draws) * float64(r.LivePrefixes)
+	}
+	likeliest := min(max(t.prefixes, 1), room)
+	furthest := max(likeliest-1, room-likeliest)
+	return round(likeliest), round(min(math.Hypot(drawing, part*float64(r.LiveError)), furthest))
+}
+
+// A holderID is an AS number, or a kind of block above the block's leading bits.
+// The kinds lie among the AS numbers for private use, which no map can hold.
+type holderID uint32
+
+// A public block holds 256 default prefixes. Private space has no holder, so its blocks are narrower.
+var blockKinds = [...]struct {
+	is4, private bool
+	bits         int
+}{{true, false, 8}, {false, false, 20}, {true, true, 16}, {false, true, 24}}
+
+const (
+	blockShift = 24
+	firstKind  = 256 - len(blockKinds)
+)
+
+func isPrivate(addr netip.Addr) bool { return hostAt(addr).Scope() == prefix.Private }
+
+func hostAt(addr netip.Addr) prefix.Host { return prefix.From(netip.AddrPortFrom(addr, 1)) }
+
+func holderOf(addr netip.Addr, as uint32) holderID {
+	if as != 0 {
+		return holderID(as)
+	}
+	host, private := hostAt(addr), isPrivate(addr)
+	kind := 0
+	for blockKinds[kind].is4 != host.Is4() || blockKinds[kind].private != private {
+		kind++
+	}
+	leading := host.Hi
+	if host.Is4() {
+		leading = host.Lo << 32
+	}
+	return holderID(firstKind+kind)<<blockShift | holderID(leading>>(64-blockKinds[kind].bits))
+}
+
+func (id holderID) describe() Holder {
+	index := int(id>>blockShift) - firstKind
+	if index < 0 {
+		return Holder{ASN: uint32(id)}
+	}
+	kind := blockKinds[index]
+	host := prefix.Host{Hi: uint64(id) << (64 - kind.bits)}
+	if kind.is4 {
+		host = prefix.V4(uint32(host.Hi>>32), 0)
+	}
+	return Holder{Block: netip.PrefixFrom(host.Addr(), kind.bits)}
+}

@@ -1,0 +1,124 @@
+package census
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+const (
+	// Two runs of draws show a change of size if their counts differ by changeShare, which is more than
+	// churn does, and by changeSigmas standard errors beyond that, which chance does once in 15,000 tests.
+	changeShare  = 0.02
+	changeSigmas = 4
+	// A smaller change goes unseen, and leaves the mean of a run behind by about driftShare.
+	driftShare = changeShare / 2
+	// A run under shortestRun draws says too little of its own error.
+	shortestRun = 40
+
+	// ampleDraws for each prefix miss one in 3,000.
+	ampleDraws = 8
+	// mostCounted prefixes get ampleDraws each in 2 minutes. Over a longer time churn would spoil a count.
+	mostCounted = int(2*time.Minute/time.Second) * core.DefaultDraws / ampleDraws
+)
+
+// present is the network as it is now.
+type present struct {
+	// start is when it took its present size, or else the time of the oldest draw.
+	start core.Instant
+	// winners are the answered draws since then.
+	winners []draw
+	// live estimates the prefixes that answer, unless they were counted one by one.
+	live, liveError int
+	counted         bool
+}
+
+// presentOf takes a copy of the recorded draws, which it reorders.
+func presentOf(draws []draw, now core.Instant) present {
+	draws = settled(draws, now)
+	for change := findChange(draws); change > 0; change = findChange(draws) {
+		draws = draws[change:]
+	}
+	if len(draws) == 0 {
+		return present{start: now}
+	}
+	all := sum(draws)
+	p := present{
+		start:     draws[0].began,
+		winners:   slices.DeleteFunc(slices.Clone(draws), func(d draw) bool { return !d.answered() }),
+		live:      round(all.mean()),
+		liveError: round(math.Hypot(z95*math.Sqrt(all.variance()/all.n), driftShare*all.mean())),
+	}
+	if canCount(p.live, len(p.winners)) {
+		live := stillAnswering(draws)
+		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] })
+		p.live, p.liveError, p.counted = len(live), 0, true
+	}
+	return p
+}
+
+// canCount reports whether so many answered draws have found every live prefix.
+func canCount(live, answered int) bool {
+	return live > 0 && live <= mostCounted && answered >= ampleDraws*live
+}
+
+// stillAnswering returns the prefixes that answered their latest draw.
+func stillAnswering(draws []draw) map[prefixID]bool {
+	live := map[prefixID]bool{}
+	for _, d := range draws {
+		if d.answered() {
+			live[d.prefix] = true
+		} else {
+			delete(live, d.prefix)
+		}
+	}
+	return live
+}
+
+// findChange returns the index of the draw at which the count most clearly changed, or zero if it has not.
+func findChange(draws []draw) (change int) {
+	var before moments
+	after, clearest := sum(draws), 0.0
+	for i := range draws {
+		if before.n >= shortestRun && after.n >= shortestRun && differ(before, after) {
+			// This is the least-squares fit of one step.
+			gap := before.mean() - after.mean()
+			clarity := gap * gap * before.n * after.n
+			if clarity > clearest {
+				change, clearest = i, clarity
+			}
+		}
+		before.add(&draws[i], 1)
+		after.add(&draws[i], -1)
+	}
+	return change
+}
+
+// differ goes by the noisier run, since one in which all or none happened to answer shows no noise.
+func differ(a, b moments) bool {
+	noise := math.Sqrt(max(a.variance(), b.variance()) * (1/a.n + 1/b.n))
+	return math.Abs(a.mean()-b.mean()) > changeShare*a.mean()+changeSigmas*noise
+}
+
+// moments sums the populations of a run of draws, and their squares.
+type moments struct{ n, sum, squares float64 }
+
+func sum(draws []draw) (m moments) {
+	for i := range draws {
+		m.add(&draws[i], 1)
+	}
+	return m
+}
+
+func (m *moments) add(d *draw, times float64) {
+	population := float64(d.population)
+	m.n += times
+	m.sum += times * population
+	m.squares += times * population * population
+}
+
+func (m *moments) mean() float64 { return m.sum / m.n }
+
+func (m *moments) variance() float64 { return max(m.squares/m.n-m.mean()*m.mean(), 0) }

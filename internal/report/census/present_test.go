@@ -1,0 +1,116 @@
+package census
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func (w *ideal) halt() { w.status.Refusal = &core.Refusal{Reason: core.ErrCutOff} }
+
+func hasBlock(r *Report, block string) bool {
+	return slices.ContainsFunc(r.TopBlocks, func(h Holder) bool { return h.String() == block })
+}
+
+// A block that came late has more of the newer draws, so its share would rise as the older ones expire.
+func TestADeadBlockIsGoneAndTheOthersStay(t *testing.T) {
+	for name, others := range map[string]int{"alone": 0, "in a halt": 100} {
+		w := newIdeal(1, nil, scattered(0, 300))
+		w.run(Window, nil)
+		w.live = slices.Concat(ipv6(0, 30), w.live)
+		w.run(2*time.Minute, nil)
+		if h := w.report().TopBlocks[0]; h.String() != "2800::/20" || math.Abs(h.Share-30.0/330) > h.ShareError {
+			t.Fatalf("%s: before the loss: %+v", name, h)
+		}
+
+		w.kill(30 + others)
+		if others > 0 {
+			w.halt()
+		}
+		w.run(30*time.Second, nil)
+		w.run(2*Window, func() {
+			r := w.report()
+			off := math.Abs(float64(r.LivePrefixes - len(w.live)))
+			if hasBlock(&r, "2800::/20") || r.Signals.LargeHolder || len(r.TopBlocks) != MaxHolders || off > float64(2*r.LiveError+1) {
+				t.Fatalf("%s: after %d s, %d ± %d of %d are live: %+v", name, r.WindowSeconds, r.LivePrefixes, r.LiveError, len(w.live), r.TopBlocks)
+			}
+		})
+	}
+}
+
+func TestTheCountInAHaltCoversTheTruth(t *testing.T) {
+	const runs, left = 40, 7200
+	for _, after := range []time.Duration{20 * time.Second, time.Minute, Window} {
+		missed := 0
+		for seed := range uint64(runs) {
+			w := newIdeal(seed, nil, scattered(0, 12000))
+			w.run(Window, nil)
+			w.kill(12000 - left)
+			w.halt()
+			w.run(after, nil)
+			r := w.report()
+			if r.LiveError > left/8 || r.SuggestedMinPrefixes != core.RightFloor(r.LivePrefixes) {
+				t.Fatalf("after %v: %d ± %d, and a floor of %d", after, r.LivePrefixes, r.LiveError, r.SuggestedMinPrefixes)
+			}
+			if max(r.LivePrefixes-left, left-r.LivePrefixes) > r.LiveError {
+				missed++
+			}
+		}
+		if missed > runs/7 {
+			t.Errorf("after %v, %d of %d intervals miss the truth, want about 1 in 20", after, missed, runs)
+		}
+	}
+}
+
+func TestASteadyNetworkKeepsItsWholeWindow(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 12000))
+	w.kill(3000)
+	w.run(Window, nil)
+	for range 60 {
+		w.run(time.Minute, nil)
+		if r := w.report(); r.WindowSeconds != 300 {
+			t.Fatalf("it looks back %d s", r.WindowSeconds)
+		}
+	}
+}
+
+// A miss is known seconds after an answer to a draw of the same moment would have been.
+func TestLateMissesDoNotSwellTheCount(t *testing.T) {
+	w, hosts := newIdeal(1, nil, nil), scattered(0, 2000)
+	const delay = 4 * time.Second
+	for second := range 12 {
+		w.now += time.Second
+		for i := range 10 {
+			w.Drawn(w.now, hosts[10*second+i], 2000)
+		}
+		for i := 0; i < 10 && time.Duration(second)*time.Second >= delay; i++ {
+			w.Missed(w.now-delay, hosts[1000+10*second+i])
+		}
+	}
+	if r := w.report(); r.LivePrefixes != 1000 {
+		t.Errorf("half of 2000 prefixes answer, and it counts %d", r.LivePrefixes)
+	}
+}
+
+// One prefix in 200 is too few to be a change of size.
+func TestASmallNetworkDropsAPrefixAtItsFirstMiss(t *testing.T) {
+	w := newIdeal(1, nil, slices.Concat(ipv6(0, 1), scattered(0, 199)))
+	w.run(2*Window, nil)
+	gone := w.live[0]
+	w.kill(1)
+	w.Missed(w.now, gone)
+	w.run(settleTime+time.Second, nil)
+	if r := w.report(); r.LivePrefixes != 199 || r.LiveError != 0 || r.LiveIPv6 != 0 || r.WindowSeconds != 300 {
+		t.Errorf("%d ± %d are live, and %d IPv6, in %d s", r.LivePrefixes, r.LiveError, r.LiveIPv6, r.WindowSeconds)
+	}
+	w.live, w.dead = append(w.live, gone), nil
+	w.Drawn(w.now, gone, 200)
+	w.run(settleTime+time.Second, nil)
+	if r := w.report(); r.LivePrefixes != 200 || !slices.Contains(r.DrawnPrefixes, new(prefix.Rules).Range(gone)) {
+		t.Errorf("once it has answered again, %d are live", r.LivePrefixes)
+	}
+}

@@ -1,0 +1,213 @@
+package census
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// z95 standard errors make a 95% interval.
+	z95 = 1.96
+	// New prefixes are counted in the latest draws only, or a wave would take a Window to show.
+	latestWindow = 2 * time.Minute
+)
+
+// Report is one node's census of its network. Each error is that of a 95% interval.
+type Report struct {
+	// Advice says what a publisher of the network's file should do, in a sentence.
+	Advice string `json:"advice"`
+	// Network and Node say whose census it is, TakenAt when, in RFC 3339 form, and
+	// Grouping what that node counts as a prefix.
+	Network  string `json:"network"`
+	Node     string `json:"node"`
+	TakenAt  string `json:"takenAt"`
+	Grouping string `json:"grouping"`
+	// Serving is false while the node refuses. It may then see only part of the network.
+	Serving bool `json:"serving"`
+	// LivePrefixes estimates the prefixes that answer, in all and by family.
+	// The families are zero if there are no recent draws.
+	LivePrefixes int `json:"livePrefixes"`
+	LiveError    int `json:"liveError"`
+	LiveIPv4     int `json:"liveIpv4"`
+	IPv4Error    int `json:"liveIpv4Error"`
+	LiveIPv6     int `json:"liveIpv6"`
+	IPv6Error    int `json:"liveIpv6Error"`
+	// Appeared estimates the live prefixes that were unknown 10 minutes ago.
+	Appeared      int `json:"appeared"`
+	AppearedError int `json:"appearedError"`
+	// MinPrefixes is the floor in force. SuggestedMinPrefixes is the one to publish: four
+	// fifths of the live prefixes, without any sudden growth.
+	MinPrefixes          int `json:"minPrefixes"`
+	SuggestedMinPrefixes int `json:"suggestedMinPrefixes"`
+	// Draws is how many verified draws the figures rest on, made in the last WindowSeconds.
+	// That is 5 minutes, or less if the network has changed size meanwhile.
+	Draws         int `json:"draws"`
+	WindowSeconds int `json:"windowSeconds"`
+	// TopAS is empty without an AS map. Both lists have the largest share first.
+	TopAS     []Holder `json:"topAs"`
+	TopBlocks []Holder `json:"topBlocks"`
+	Signals   Signals  `json:"signals"`
+	// Files says which of the network's files the peers have, the largest share
+	// first. It is empty if the node's own file names no publishers.
+	Files []FileShare `json:"files"`
+	// History covers up to an hour, oldest first.
+	History []Reading `json:"history"`
+	// DrawnPrefixes are those that answered the draws, outside capped ASes. They let Compare tell
+	// whether two nodes reach the same part of the network.
+	DrawnPrefixes []netip.Prefix `json:"drawnPrefixes"`
+	// Sightings let ByAS apply any map to the report.
+	Sightings []Sighting `json:"-"`
+}
+
+// Reading sums up half a minute.
+type Reading struct {
+	SecondsAgo int `json:"secondsAgo"`
+	// LivePrefixes is zero if the node refused meanwhile.
+	LivePrefixes     int     `json:"livePrefixes"`
+	UnaskedPerSecond float64 `json:"unaskedPerSecond"`
+}
+
+// Subject is the node whose census is taken, at that moment.
+type Subject struct {
+	core.Status
+	Network, ID string
+	Time        time.Time
+	// Edition is that of its network's file.
+	Edition wire.Edition
+	// OneFamily says that the floor in force is that of one address family.
+	OneFamily bool
+}
+
+// Snapshot is a copy of what a recorder knows, and shares nothing with it that changes.
+type Snapshot struct {
+	now     core.Instant
+	subject Subject
+	rules   prefix.Rules
+	lookup  Lookup
+	draws   []draw
+	claims  []claim
+	points  []point
+}
+
+// Snapshot is the quick half of a census, for a caller that holds the node's lock.
+func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
+	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.all(), r.claims.all(), r.trend.points.all()}
+}
+
+// Report is the other half, and needs no lock.
+func (s *Snapshot) Report() Report {
+	node, p := &s.subject, presentOf(s.draws, s.now)
+	r := Report{
+		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
+		Serving: node.Refusal == nil, MinPrefixes: node.Floor,
+		LivePrefixes: p.live, LiveError: p.liveError, Draws: len(p.winners),
+		Signals: signals(s.points, largest(p.winners)),
+		TopAS:   []Holder{}, History: s.history(), DrawnPrefixes: s.ranges(p.winners),
+	}
+	r.WindowSeconds = int((s.now - p.start) / time.Second)
+	lasting := r.LivePrefixes
+	if r.Signals.SuddenGrowth {
+		before, _ := growth(s.points)
+		lasting = min(lasting, round(before))
+	}
+	r.SuggestedMinPrefixes = core.RightFloor(lasting)
+
+	latest := since(p.winners, s.now-latestWindow)
+	r.Sightings = p.sightings(len(latest))
+	r.Appeared, r.AppearedError = appeared(latest, float64(r.LivePrefixes))
+	families := r.tally(func(addr netip.Addr) holderID { return holderID(addr.BitLen()) })
+	r.LiveIPv4, r.IPv4Error = r.estimate(families[32], math.Inf(1))
+	r.LiveIPv6, r.IPv6Error = r.estimate(families[128], math.Inf(1))
+	r.TopBlocks = r.byBlock(&s.rules)
+	if s.lookup != nil {
+		r.TopAS = r.ByAS(s.lookup)
+	}
+	r.Files = fileShares(s.claims, max(s.now-ClaimWindow, p.start), node.Edition)
+	r.Advice = r.advise(node)
+	return r
+}
+
+func (s *Snapshot) history() []Reading {
+	list := make([]Reading, len(s.points))
+	for i, p := range s.points {
+		list[i] = Reading{int((s.now - p.at) / time.Second), round(float64(p.live)), float64(p.unasked)}
+	}
+	return list
+}
+
+// ranges leaves out capped ASes, since each node has its own secret way of dividing those.
+func (s *Snapshot) ranges(winners []draw) []netip.Prefix {
+	list := make([]netip.Prefix, 0, len(winners))
+	for _, d := range winners {
+		if s.rules.Of(d.host).AS() == 0 {
+			list = append(list, s.rules.Range(d.host))
+		}
+	}
+	slices.SortFunc(list, netip.Prefix.Compare)
+	return slices.Compact(list)
+}
+
+func grouping(rules *prefix.Rules) string {
+	text := fmt.Sprintf("IPv4 /%d and IPv6 /%d", cmp.Or(rules.Bits4, prefix.DefaultBits4), cmp.Or(rules.Bits6, prefix.DefaultBits6))
+	if rules.AS != nil {
+		text += " with an AS map"
+	}
+	return text
+}
+
+// sightings spreads the live prefixes evenly over the winners, or if they were counted, each over its
+// own draws. Only the latest so many winners say what has appeared.
+func (p *present) sightings(latest int) []Sighting {
+	draws, live := p.winners, float64(p.live)
+	times := map[prefixID]int{}
+	for _, d := range draws {
+		times[d.prefix]++
+	}
+	standsFor := func(n int) float64 {
+		if p.counted {
+			return 1 / float64(times[draws[n].prefix])
+		}
+		return live / float64(len(draws))
+	}
+	var list []Sighting
+	index := map[netip.Addr]int{}
+	for n, d := range draws {
+		i, known := index[d.address()]
+		if !known {
+			i, index[d.address()] = len(list), len(list)
+			list = append(list, Sighting{Addr: d.address()})
+		}
+		list[i].Draws++
+		list[i].Prefixes += standsFor(n)
+		if n >= len(draws)-latest {
+			list[i].Appeared += live * float64(d.fresh) / float64(latest)
+		}
+	}
+	return list
+}
+
+// appeared estimates the new prefixes from their share of the draws. The error
+// has two parts: which prefixes were drawn, and which arrivals were kept.
+func appeared(draws []draw, live float64) (prefixes, margin int) {
+	if len(draws) == 0 {
+		return 0, 0
+	}
+	n := float64(len(draws))
+	var mean, square, thinned float64
+	for _, d := range draws {
+		w := float64(d.fresh)
+		mean, square, thinned = mean+w/n, square+w*w/n, thinned+w*max(w-1, 0)/n
+	}
+	variance := live*live*max(square-mean*mean, 0)/n + live*thinned
+	return round(live * min(mean, 1)), round(z95 * math.Sqrt(variance))
+}
+
+func round(v float64) int { return int(math.Round(v)) }

@@ -1,0 +1,103 @@
+package census
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+const (
+	// A point sums up several readings, since each estimate of the live prefixes is noisy.
+	readEvery        = 5 * time.Second
+	readingsPerPoint = 6
+	pointEvery       = readEvery * readingsPerPoint
+	maxPoints        = int(time.Hour / pointEvery)
+)
+
+// trend is the last hour's live prefixes and unasked packets.
+type trend struct {
+	points ring[point]
+	next   core.Instant
+
+	// The point in the making: when it began and with what count, its readings, and their sum.
+	began           core.Instant
+	unasked         uint64
+	readings, lives int
+	refused         bool
+}
+
+type point struct {
+	at core.Instant
+	// live is zero if the node refused meanwhile: it then saw only part of the network.
+	live, unasked float32
+}
+
+func newTrend() trend { return trend{points: newRing[point](maxPoints), readings: -1} }
+
+func (t *trend) due(now core.Instant) bool { return now >= t.next }
+
+func (t *trend) read(now core.Instant, s *core.Status) {
+	t.next = now + readEvery
+	t.readings++
+	t.lives += s.Live
+	t.refused = t.refused || s.Refusal != nil
+	if t.readings == readingsPerPoint {
+		p := point{at: now, unasked: float32(float64(unasked(&s.Counters)-t.unasked) / (now - t.began).Seconds())}
+		if !t.refused {
+			p.live = float32(t.lives) / readingsPerPoint
+		}
+		t.points.add(p)
+	}
+	if t.readings%readingsPerPoint == 0 {
+		t.began, t.unasked, t.readings, t.lives, t.refused = now, unasked(&s.Counters), 0, 0, s.Refusal != nil
+	}
+}
+
+// unasked counts the pushes and the packets that were dropped. Requests that were answered are
+// left out: a seed rightly gets many pulls, and a node alone in its prefix many challenges.
+func unasked(c *core.Counters) uint64 {
+	return c.Pushes + c.Malformed + c.OtherNetwork + c.Inadmissible + c.Unrequested + c.BadCookie + c.Shed
+}
+
+const (
+	// floodPoints in a row make a flood, so a burst of honest joins is none.
+	floodPoints = 4
+	// Growth compares the mean of the last growthPoints with the median of earlier ones:
+	// those from 2*growthLag to growthLag ago, or a younger node's first half.
+	growthPoints = 4
+	growthLag    = 10 * time.Minute
+)
+
+// flood returns the lowest recent rate of unasked packets.
+func flood(points []point) float64 {
+	if len(points) < floodPoints {
+		return 0
+	}
+	least := points[len(points)-1].unasked
+	for _, p := range points[len(points)-floodPoints:] {
+		least = min(least, p.unasked)
+	}
+	return float64(least)
+}
+
+// growth returns the live prefixes before and now, or zeros if the node has not served long enough.
+func growth(points []point) (before, now float64) {
+	var lives []float64
+	for _, p := range points {
+		if p.live > 0 {
+			lives = append(lives, float64(p.live))
+		}
+	}
+	if len(lives) < 2*growthPoints || points[len(points)-1].live == 0 {
+		return 0, 0
+	}
+	for _, live := range lives[len(lives)-growthPoints:] {
+		now += live / growthPoints
+	}
+	const lag = int(growthLag / pointEvery)
+	lives = lives[max(0, len(lives)-2*lag):]
+	earlier := lives[:len(lives)/2]
+	slices.Sort(earlier)
+	return earlier[len(earlier)/2], now
+}

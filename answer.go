@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/host/driver"
 )
 
 // DefaultReplyExpiry is how long a reply stands unless SetReply is told otherwise.
@@ -26,7 +26,7 @@ func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration)
 	if err := cmp.Or(checkPollSize("reply", reply), ctx.Err()); err != nil {
 		return err
 	}
-	return n.node.SetReply(reply, cmp.Or(expiry, DefaultReplyExpiry))
+	return n.driver.SetReply(reply, cmp.Or(expiry, DefaultReplyExpiry))
 }
 
 // Query is a question from another node.
@@ -66,14 +66,14 @@ type QuerySource interface {
 // Several goroutines may call it, and each query goes to one of them. An answer to a query
 // that is unknown, answered or too old is ignored. If a reply is too long, none is sent.
 func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, error) {
-	checked := make([]node.PollAnswer, len(answers))
+	checked := make([]driver.PollAnswer, len(answers))
 	for i, answer := range answers {
 		if err := answer.Validate(); err != nil {
 			return nil, err
 		}
-		checked[i] = node.PollAnswer(answer)
+		checked[i] = driver.PollAnswer(answer)
 	}
-	taken, err := n.node.TakeQueries(ctx, checked)
+	taken, err := n.driver.TakeQueries(ctx, checked)
 	queries := make([]Query, len(taken))
 	for i, query := range taken {
 		queries[i] = Query{ID: query.ID, From: query.From.AddrPort(), Data: query.Data}

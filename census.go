@@ -1,6 +1,9 @@
 package peersample
 
-import "github.com/tessellate/peersample/internal/report/census"
+import (
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/report/census"
+)
 
 // The parts of a census. Their JSON form is that of `peersample census --json`.
 type (
@@ -27,8 +30,14 @@ type (
 
 // Census reports who holds the network's prefixes, from the node's draws of the last 5 minutes,
 // or since the network last changed size. It works while the node refuses, and sends no packet.
-func (n *Node) Census() Census { return n.node.Census() }
-
-// SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the
-// map. After an error nothing has changed.
-func (n *Node) SetCensusASMap(path string) error { return n.node.SetCensusASMap(path) }
+func (n *Node) Census() Census {
+	var snapshot *census.Snapshot
+	n.driver.Do(func(c *core.Core, now core.Instant) {
+		status := c.Status(now)
+		snapshot = n.census.Snapshot(now, &census.Subject{
+			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
+			Edition: n.file.File.Edition, OneFamily: n.floors.Of(status.Families) > 0,
+		})
+	})
+	return snapshot.Report()
+}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -123,21 +123,34 @@ type Config struct {
 // Validate reports every setting that Start would refuse. It changes no file,
 // and does not read the AS map.
 func (c *Config) Validate() error {
-	_, err := c.parse()
+	_, _, err := c.parse()
 	return err
 }
 
-func (c *Config) parse() (node.Config, error) {
-	whole, file, err := c.withFile()
-	if err != nil {
-		return node.Config{}, err
-	}
-	parsed, err := whole.parseFields()
-	parsed.File, parsed.IgnorePublishers = file, c.IgnorePublishers
-	return parsed, err
+// parsedFields are those of a Config that are text, or that several fields make up.
+type parsedFields struct {
+	listen    netip.AddrPort
+	advertise names.Target
+	seeds     []names.Target
+	rules     prefix.Rules
+	floors    Floors
+	// file is empty, not nil, if there is none.
+	file *netfile.File
 }
 
-func (c *Config) parseFields() (node.Config, error) {
+// parse also returns the Config with its unset fields taken from NetworkFile.
+func (c *Config) parse() (Config, parsedFields, error) {
+	whole, file, err := c.withFile()
+	if err != nil {
+		return whole, parsedFields{}, err
+	}
+	whole.ServiceKey = slices.Clone(c.ServiceKey)
+	parsed, err := whole.parseFields()
+	parsed.file = file
+	return whole, parsed, err
+}
+
+func (c *Config) parseFields() (parsedFields, error) {
 	var faults []error
 	check := func(ok bool, format string, args ...any) {
 		if !ok {
@@ -164,14 +177,9 @@ func (c *Config) parseFields() (node.Config, error) {
 	advertise, advertiseErr := c.advertise()
 	seeds, seedErr := parseSeeds(c.Seeds)
 	floors, floorErr := c.floors()
-	return node.Config{
-		Network: c.Network, Listen: listen, Seeds: seeds, StateDir: c.StateDir,
-		Rules: prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}, ASMap: c.ASMap, CensusASMap: c.CensusASMap,
-		Advertise: advertise, PortMapping: c.PortMapping,
-		ServicePort: c.ServicePort, ServiceKey: slices.Clone(c.ServiceKey), NotServing: c.NotServing,
-		Floors: floors, MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
-		Logger: c.Logger, Resolver: c.Resolver, Transport: c.Transport, Clock: c.Clock, WallClock: c.WallClock,
-	}, errors.Join(append(faults, floorErr, listenErr, advertiseErr, seedErr)...)
+	rules := prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
+	parsed := parsedFields{listen: listen, advertise: advertise, seeds: seeds, rules: rules, floors: floors}
+	return parsed, errors.Join(append(faults, floorErr, listenErr, advertiseErr, seedErr)...)
 }
 
 func zeroOrWithin(v, low, high int) bool { return v == 0 || low <= v && v <= high }

@@ -11,7 +11,7 @@ import (
 func TestBadConfigNamesTheCause(t *testing.T) {
 	var tooMany []string
 	for i := range MaxSeeds + 1 {
-		tooMany = append(tooMany, address(i).String())
+		tooMany = append(tooMany, testAddress(i).String())
 	}
 	for want, spoil := range map[string]func(*Config){
 		"network: a name is required": func(c *Config) { c.Network = "" },
@@ -50,7 +50,7 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 func TestUntidyConfigIsAccepted(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		seeds := []string{" Seed.Test:1\r", "", "seed.test:1", "127.0.0.1:2", " \r"}
-		n := m.start(address(0), Config{Private: true, Advertise: " ", Seeds: seeds, Resolver: fixedName(address(1).Addr())})
+		n := m.start(testAddress(0), Config{Private: true, Advertise: " ", Seeds: seeds, Resolver: fixedName(testAddress(1).Addr())})
 		if got := n.Status().Seeds; len(got) != 2 || got[0].Seed != "Seed.Test:1" {
 			t.Fatalf("%+v", got)
 		}

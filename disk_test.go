@@ -22,7 +22,7 @@ func TestMemoryIsSavedOnceReadyAndAFailingDiskIsSurvived(t *testing.T) {
 		saved := func() bool { _, err := os.Stat(memory); return err == nil }
 
 		config.MinPrefixes = 100
-		n := m.start(address(10), config)
+		n := m.start(testAddress(10), config)
 		time.Sleep(40 * time.Second)
 		wantText(t, n.Status().Advice, "min-prefixes")
 		if closeNode(t, n.Node); saved() {
@@ -30,7 +30,7 @@ func TestMemoryIsSavedOnceReadyAndAFailingDiskIsSurvived(t *testing.T) {
 		}
 
 		config.MinPrefixes = 0
-		n = m.start(address(10), config)
+		n = m.start(testAddress(10), config)
 		waitReady(t, n.Node, 30*time.Second)
 		await(t, time.Second, "the memory is saved", saved)
 
@@ -58,7 +58,7 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 		nodes := m.cluster(24)
 		config := member()
 		config.StateDir = t.TempDir()
-		n := m.start(address(24), config)
+		n := m.start(testAddress(24), config)
 		waitReady(t, n.Node, 30*time.Second)
 		time.Sleep(firstLook)
 		for _, gone := range nodes[11:] {
@@ -74,7 +74,7 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 		wantText(t, &n.logs, "refusing samples")
 
 		closeNode(t, n.Node)
-		n = m.start(address(24), config)
+		n = m.start(testAddress(24), config)
 		during(40*time.Second, func() {
 			if _, err := n.Sample(20); err == nil {
 				t.Fatalf("a restart forgot the usual reach: %+v", n.Status())
@@ -91,7 +91,7 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 		nodes := m.cluster(24)
 		config := member()
 		config.StateDir = t.TempDir()
-		n := m.start(address(24), config)
+		n := m.start(testAddress(24), config)
 		waitReady(t, n.Node, 30*time.Second)
 		time.Sleep(firstLook)
 		for _, gone := range append(nodes[11:], n) {
@@ -99,14 +99,14 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 		}
 		// The day behind stands for a wall clock that was set back.
 		for _, down := range []time.Duration{-24 * time.Hour, time.Hour} {
-			n = m.startSkewed(address(24), config, down)
+			n = m.startSkewed(testAddress(24), config, down)
 			time.Sleep(40 * time.Second)
 			if _, err := n.Sample(1); !errors.Is(err, ErrCutOff) {
 				t.Fatalf("after %v down, Sample gave %v", down, err)
 			}
 			closeNode(t, n.Node)
 		}
-		waitReady(t, m.startSkewed(address(24), config, 7*24*time.Hour).Node, time.Minute)
+		waitReady(t, m.startSkewed(testAddress(24), config, 7*24*time.Hour).Node, time.Minute)
 	})
 }
 
@@ -115,7 +115,7 @@ func TestDamagedFilesLoseNeitherTheKeyNorTheStart(t *testing.T) {
 		m.cluster(10)
 		config := member()
 		config.StateDir = t.TempDir()
-		n := m.start(address(10), config)
+		n := m.start(testAddress(10), config)
 		id := n.ID()
 		for name, damage := range map[string]func([]byte) []byte{
 			"cut":     func(b []byte) []byte { return b[:len(b)/2] },
@@ -127,7 +127,7 @@ func TestDamagedFilesLoseNeitherTheKeyNorTheStart(t *testing.T) {
 			memory := rewrite(t, filepath.Join(config.StateDir, "memory"), damage)
 			rewrite(t, filepath.Join(config.StateDir, "key"), damage)
 
-			n = m.start(address(10), config)
+			n = m.start(testAddress(10), config)
 			wantText(t, &n.logs, "memory is damaged")
 			wantText(t, &n.logs, "repaired one copy of the key")
 			if aside, _ := os.ReadFile(filepath.Join(config.StateDir, "memory.damaged")); !bytes.Equal(aside, memory) {
@@ -143,7 +143,7 @@ func TestDamagedFilesLoseNeitherTheKeyNorTheStart(t *testing.T) {
 		for _, name := range []string{"key", "key.copy"} {
 			rewrite(t, filepath.Join(config.StateDir, name), func([]byte) []byte { return nil })
 		}
-		_, err := Start(t.Context(), Config{Network: "test", Private: true, StateDir: config.StateDir, Transport: m.listen(address(10))})
+		_, err := Start(t.Context(), Config{Network: "test", Private: true, StateDir: config.StateDir, Transport: m.listen(testAddress(10))})
 		wantText(t, err, "key cannot be read")
 	})
 }

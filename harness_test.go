@@ -132,14 +132,14 @@ type testNode struct {
 	wallOffset atomic.Int64
 }
 
-// address gives node i a prefix of its own.
-func address(i int) netip.AddrPort {
+// testAddress gives node i a prefix of its own.
+func testAddress(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(i + 1), 0, 1}), 7946)
 }
 
 // member is the config of a node that joins through node 0.
 func member() Config {
-	return Config{Private: true, Seeds: []string{address(0).String()}}
+	return Config{Private: true, Seeds: []string{testAddress(0).String()}}
 }
 
 func (m *memNet) start(addr netip.AddrPort, config Config) *testNode {
@@ -170,7 +170,7 @@ func (m *memNet) cluster(count int) []*testNode {
 	m.t.Helper()
 	nodes := make([]*testNode, count)
 	for i := range nodes {
-		nodes[i] = m.start(address(i), member())
+		nodes[i] = m.start(testAddress(i), member())
 	}
 	converge(m.t, nodes)
 	return nodes
@@ -186,7 +186,7 @@ func (m *memNet) crowd(first, count int) {
 	config := member()
 	config.DrawsPerSecond = 5
 	for i := range count {
-		m.start(address(first+i), config)
+		m.start(testAddress(first+i), config)
 	}
 	time.Sleep(10 * time.Second)
 }

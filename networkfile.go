@@ -3,10 +3,10 @@ package peersample
 import (
 	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/node"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
@@ -14,24 +14,24 @@ import (
 var (
 	// ErrFileRefused: the file is malformed, forged, not newer, short of signatures or for
 	// another network, or the node follows no publishers.
-	ErrFileRefused = node.ErrFileRefused
+	ErrFileRefused = errors.New("the node does not take the file")
 	// ErrFileDoubtful: the file holds a likely mistake. PublishOptions.Force overrides it.
-	ErrFileDoubtful = node.ErrFileDoubtful
+	ErrFileDoubtful = errors.New("the file looks like a mistake")
 )
 
 // FileSource is where the network's file in force came from.
-type FileSource = node.FileSource
+type FileSource string
 
 // The sources of a network's file.
 const (
 	// FileLocal: Config.NetworkFile, or SetNetworkFile.
-	FileLocal = node.FileLocal
+	FileLocal FileSource = "local"
 	// FilePublished: Publish, on this node.
-	FilePublished = node.FilePublished
+	FilePublished FileSource = "published"
 	// FilePeer: another node.
-	FilePeer = node.FilePeer
+	FilePeer FileSource = "peer"
 	// FileDisk: the state directory, which kept it from earlier.
-	FileDisk = node.FileDisk
+	FileDisk FileSource = "disk"
 )
 
 // NetworkFileStatus describes the network's file in force.
@@ -50,7 +50,7 @@ type NetworkFileStatus struct {
 	Follows bool
 }
 
-func fileStatus(f node.FileStatus) NetworkFileStatus {
+func (f *fileStatus) status() NetworkFileStatus {
 	s := NetworkFileStatus{Serial: f.File.Edition.Serial, Source: f.Source, From: f.Giver.AddrPort()}
 	if f.File.Signed != nil {
 		s.Digest = hex.EncodeToString(f.File.Edition.Digest[:])
@@ -74,7 +74,7 @@ type PublishOptions struct {
 // publishers, saves it and passes it on. It is no error if that very file is in force
 // already. After an error nothing has changed.
 func (n *Node) Publish(signed []byte, options PublishOptions) error {
-	return n.node.Publish(signed, options.Force, options.DryRun)
+	return n.publishFile(signed, options.Force, options.DryRun)
 }
 
 // SetNetworkFile replaces Config.NetworkFile, and the floors of Config that take the place
@@ -89,12 +89,12 @@ func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	config.Private = n.config.Rules.Private
+	config.Private = n.rules.Private
 	complete, err := config.floors()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.node.SetFile(file, complete)
+	n.setFile(file, complete)
 	return nil
 }
 

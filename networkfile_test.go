@@ -35,7 +35,7 @@ func wantNoError(t *testing.T, err error) {
 // file names the publisher, and one node as the seed.
 func (p publisher) file(serial, floor, seed int) []byte {
 	return fmt.Appendf(nil, "network = \"test\"\nprivate = true\nserial = %d\npublishers = [%q]\nseeds = [%q]\nmin-prefixes = %d\n",
-		serial, p.public, address(seed), floor)
+		serial, p.public, testAddress(seed), floor)
 }
 
 func (p publisher) sign(t *testing.T, text []byte) []byte {
@@ -46,7 +46,7 @@ func (p publisher) sign(t *testing.T, text []byte) []byte {
 
 func (m *memNet) following(local []byte, count int) (nodes []*testNode) {
 	for i := range count {
-		nodes = append(nodes, m.start(address(i), Config{NetworkFile: local, DrawsPerSecond: 5}))
+		nodes = append(nodes, m.start(testAddress(i), Config{NetworkFile: local, DrawsPerSecond: 5}))
 	}
 	awaitAll(m.t, nodes, "all serve", func(s Status) bool { return s.Serving })
 	return nodes
@@ -72,7 +72,7 @@ func wantInForce(t *testing.T, n *testNode, serial uint32, source FileSource, fl
 		got = append(got, seed.Addr)
 	}
 	for _, i := range seeds {
-		want = append(want, address(i))
+		want = append(want, testAddress(i))
 	}
 	if s.NetworkFile.Serial != serial || s.NetworkFile.Source != source || s.Floor != floor || !slices.Equal(got, want) {
 		t.Errorf("want serial %d (%s), floor %d and seeds %v; got %+v, floor %d and seeds %v", serial, source, floor, want, s.NetworkFile, s.Floor, got)
@@ -82,8 +82,8 @@ func wantInForce(t *testing.T, n *testNode, serial uint32, source FileSource, fl
 func TestWhatWinsAmongFilesAndSettings(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice, bob, force := newPublisher(t, 1), newPublisher(t, 2), PublishOptions{Force: true}
-		config := Config{NetworkFile: alice.file(1, 10, 1), MinPrefixes: 11, Seeds: []string{address(9).String()}, StateDir: t.TempDir()}
-		n := m.start(address(0), config)
+		config := Config{NetworkFile: alice.file(1, 10, 1), MinPrefixes: 11, Seeds: []string{testAddress(9).String()}, StateDir: t.TempDir()}
+		n := m.start(testAddress(0), config)
 		wantInForce(t, n, 1, FileLocal, 11, 9, 1)
 
 		wantNoError(t, n.Publish(alice.sign(t, alice.file(5, 50, 5)), force))
@@ -95,7 +95,7 @@ func TestWhatWinsAmongFilesAndSettings(t *testing.T) {
 		wantInForce(t, n, 5, FilePublished, 50, 9, 5)
 
 		closeNode(t, n.Node)
-		n = m.start(address(0), config)
+		n = m.start(testAddress(0), config)
 		wantInForce(t, n, 5, FileDisk, 50, 9, 5)
 		wantNoError(t, n.SetNetworkFile(alice.file(6, 60, 6), Floors{}))
 		wantInForce(t, n, 6, FileLocal, 60, 9, 6)
@@ -153,12 +153,12 @@ func TestANewerFileStartsTheUsualSizeAfresh(t *testing.T) {
 		alice := newPublisher(t, 1)
 		nodes := m.following(alice.file(1, 8, 0), 10)
 		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
-		n := m.start(address(10), config)
+		n := m.start(testAddress(10), config)
 		time.Sleep(2 * time.Minute)
 		for serial := 1; serial <= 2; serial++ {
 			closeNode(t, n.Node)
 			config.NetworkFile = alice.file(serial, 8, 0)
-			n = m.start(address(10), config)
+			n = m.start(testAddress(10), config)
 			if usual := n.Status().UsualPrefixes; (usual > 0) != (serial == 1) {
 				t.Errorf("restarted with serial %d, its usual size is %d", serial, usual)
 			}
@@ -177,7 +177,7 @@ func TestANodeReturnsAMonthLater(t *testing.T) {
 		local := alice.file(1, 14, 0)
 		nodes := m.following(local, 17)
 		config := Config{NetworkFile: local, StateDir: t.TempDir()}
-		away := m.start(address(17), config)
+		away := m.start(testAddress(17), config)
 		time.Sleep(2 * time.Minute)
 		closeNode(t, away.Node)
 
@@ -190,12 +190,12 @@ func TestANodeReturnsAMonthLater(t *testing.T) {
 		}
 		var later []*testNode
 		for i := range 9 {
-			later = append(later, m.start(address(100+i), Config{NetworkFile: carol.sign(t, long), DrawsPerSecond: 5}))
+			later = append(later, m.start(testAddress(100+i), Config{NetworkFile: carol.sign(t, long), DrawsPerSecond: 5}))
 		}
 		awaitAll(t, later, "the new network serves", func(s Status) bool { return s.Serving })
 
 		const month = 30 * 24 * time.Hour
-		back := m.startSkewed(address(17), config, month)
+		back := m.startSkewed(testAddress(17), config, month)
 		waitReady(t, back.Node, 2*time.Minute)
 		wantInForce(t, back, 4, FilePeer, 8, 5)
 	})
@@ -205,7 +205,7 @@ func TestAFileLeavesANodeThatNobodyDraws(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
 		nodes := m.following(alice.file(1, 8, 0), 10)
-		hidden := m.start(address(10), Config{NetworkFile: alice.file(1, 8, 0), NotServing: true})
+		hidden := m.start(testAddress(10), Config{NetworkFile: alice.file(1, 8, 0), NotServing: true})
 		waitReady(t, hidden.Node, time.Minute)
 		for serial := 2; serial <= 4; serial++ {
 			wantNoError(t, hidden.Publish(alice.sign(t, alice.file(serial, 8, 0)), PublishOptions{}))
@@ -242,13 +242,13 @@ func TestAVolunteerOptsOut(t *testing.T) {
 		alice := newPublisher(t, 1)
 		nodes := m.following(alice.file(1, 8, 0), 10)
 		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
-		n := m.start(address(10), config)
+		n := m.start(testAddress(10), config)
 		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(2, 9, 0)), PublishOptions{Force: true}))
 		awaitSerial(t, []*testNode{n}, 2)
 		closeNode(t, n.Node)
 
 		config.IgnorePublishers = true
-		n = m.start(address(10), config)
+		n = m.start(testAddress(10), config)
 		time.Sleep(time.Minute)
 		wantInForce(t, n, 1, FileLocal, 8, 0)
 		sample(t, n.Node)
@@ -260,7 +260,7 @@ func TestADamagedSavedFileLeavesTheLocalOne(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
 		config := Config{NetworkFile: alice.file(1, 10, 1), StateDir: t.TempDir()}
-		n := m.start(address(0), config)
+		n := m.start(testAddress(0), config)
 		wantNoError(t, n.Publish(alice.sign(t, alice.file(2, 20, 1)), PublishOptions{Force: true}))
 		path := filepath.Join(config.StateDir, "network")
 		saved, err := os.ReadFile(path)
@@ -269,7 +269,7 @@ func TestADamagedSavedFileLeavesTheLocalOne(t *testing.T) {
 		closeNode(t, n.Node)
 
 		wantNoError(t, os.WriteFile(path, saved[:len(saved)/2], 0o600))
-		n = m.start(address(0), config)
+		n = m.start(testAddress(0), config)
 		synctest.Wait()
 		wantInForce(t, n, 1, FileLocal, 10, 1)
 		wantText(t, n.logs.String(), "cannot read the saved network file")
@@ -299,7 +299,7 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 			return !slices.ContainsFunc(nodes, func(n *testNode) bool { return !changed(n) })
 		})
 
-		joining := m.start(address(40), Config{NetworkFile: mapped(1, 59)})
+		joining := m.start(testAddress(40), Config{NetworkFile: mapped(1, 59)})
 		wantNoError(t, joining.Publish(signed, PublishOptions{Force: true}))
 		await(t, time.Second, "a node that refuses has it at once", func() bool { return changed(joining) })
 	})

@@ -14,13 +14,13 @@ import (
 // Half of the nodes spell their seed, and see every sender, as mapped IPv6.
 func TestMappedSenderIsTheSamePeer(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		nodes := []*testNode{m.start(address(0), member())}
+		nodes := []*testNode{m.start(testAddress(0), member())}
 		for i := 1; i < 12; i++ {
 			config, mapped := member(), i%2 == 1
 			if mapped {
-				config.Seeds = append(config.Seeds, asIPv6(address(0)).String())
+				config.Seeds = append(config.Seeds, asIPv6(testAddress(0)).String())
 			}
-			n := m.start(address(i), config)
+			n := m.start(testAddress(i), config)
 			m.mu.Lock()
 			n.port.mapped = mapped
 			m.mu.Unlock()
@@ -36,16 +36,16 @@ func TestMappedSenderIsTheSamePeer(t *testing.T) {
 }
 
 // Half of each network's nodes also have a seed in the other, as after an
-// address has been reused.
+// testAddress has been reused.
 func TestNetworksStayApart(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		const size = 10
 		var networks [2][]*testNode
 		for side, name := range []string{"left", "right"} {
 			for i := range size {
-				seeds := []string{address(side * size).String(), address((1-side)*size + i).String()}
+				seeds := []string{testAddress(side * size).String(), testAddress((1-side)*size + i).String()}
 				config := Config{Network: name, Private: true, Seeds: seeds[:1+i%2]}
-				networks[side] = append(networks[side], m.start(address(side*size+i), config))
+				networks[side] = append(networks[side], m.start(testAddress(side*size+i), config))
 			}
 		}
 		converge(t, networks[0])
@@ -67,7 +67,7 @@ func TestNetworksStayApart(t *testing.T) {
 
 func TestLoopWakesSoonerUnderFloodAndThenCalmsDown(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n, flooder := m.start(address(0), member()), m.listen(address(1))
+		n, flooder := m.start(testAddress(0), member()), m.listen(testAddress(1))
 		junk := slices.Repeat([]Packet{{Remote: n.addr, Data: []byte("junk")}}, 20)
 		flood := func(span time.Duration) (lost int) {
 			for range span / time.Millisecond {
@@ -98,7 +98,7 @@ func TestLoopWakesSoonerUnderFloodAndThenCalmsDown(t *testing.T) {
 
 func TestCloseEndsEveryCall(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n := m.start(address(0), member())
+		n := m.start(testAddress(0), member())
 		var callers sync.WaitGroup
 		for range 3 {
 			callers.Go(func() {

@@ -64,7 +64,7 @@ func (p *swampedPort) WriteBatch(packets []Packet) (int, error) {
 func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		peers := m.cluster(30)
-		port, config := &swampedPort{memPort: m.listen(address(30))}, member()
+		port, config := &swampedPort{memPort: m.listen(testAddress(30))}, member()
 		port.flooded.Store(true)
 		config.Network, config.Transport, config.Logger = "test", port, slog.New(slog.DiscardHandler)
 		config.Clock = func() time.Duration { return time.Since(m.epoch) }

@@ -8,7 +8,7 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -124,14 +124,14 @@ func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error
 		return p.result, nil
 	case <-ctx.Done():
 		return PollResult{}, ctx.Err()
-	case <-n.node.Done():
+	case <-n.driver.Done():
 		return PollResult{}, ErrClosed
 	}
 }
 
 // openPoll is a poll with as much of its result as has been collected.
 type openPoll struct {
-	running *node.Poll
+	running *driver.Poll
 	result  PollResult
 	done    bool
 }
@@ -150,9 +150,9 @@ func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, c
 		},
 	}
 	p := new(openPoll)
-	wall := n.node.Wall()
+	wall := n.config.WallClock()
 	var err error
-	p.running, err = n.node.StartPoll(request.forCore(client), asked, func(dealt core.Round, now core.Instant) {
+	p.running, err = n.driver.StartPoll(request.forCore(client), asked, func(dealt core.Round, now core.Instant) {
 		p.result = PollResult{Votes: make([]Vote, len(dealt.Peers)), Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
 		for i, peer := range dealt.Peers {
 			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)

@@ -62,7 +62,7 @@ func (p promptPort) writePolls(packets []Packet) (int, error) {
 func newVoters(m *memNet, oneWay time.Duration) *voters {
 	v := &voters{memNet: m, queues: map[netip.AddrPort]*udp.Mailbox{}, oneWay: oneWay}
 	for i := range 10 {
-		v.nodes = append(v.nodes, v.startVoter(address(i), member()))
+		v.nodes = append(v.nodes, v.startVoter(testAddress(i), member()))
 	}
 	converge(m.t, v.nodes)
 	replyWithAddresses(m.t, v.nodes)
@@ -163,7 +163,7 @@ func TestPollsWorkOverATransportWithOneQueue(t *testing.T) {
 func TestANodeThatUsesNoPollsIsAMissingVoteAndPaysNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		v := newVoters(m, time.Millisecond)
-		bystander := v.startVoter(address(10), member())
+		bystander := v.startVoter(testAddress(10), member())
 		converge(t, append(v.nodes, bystander))
 		if vote := voteOf(t, v.nodes[0].Node, bystander.addr); !errors.Is(vote.Err, ErrNoReply) {
 			t.Errorf("got %q, error %v", vote.Reply, vote.Err)
@@ -176,7 +176,7 @@ func TestANodeThatUsesNoPollsIsAMissingVoteAndPaysNothing(t *testing.T) {
 
 func TestPollsAreRefusedLikeSamplesAndCheckTheirRequests(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n := m.start(address(0), member())
+		n := m.start(testAddress(0), member())
 		_, refusal := n.Sample(20)
 		if _, err := n.Poll(t.Context(), askTwenty); !errors.Is(err, ErrTooFewPeers) || err.Error() != refusal.Error() {
 			t.Errorf("Poll gave %v, and Sample %v", err, refusal)
@@ -288,11 +288,11 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 		v := newVoters(m, 150*time.Millisecond)
 		config := member()
 		config.StateDir = t.TempDir()
-		peer := v.startVoter(address(10), config)
+		peer := v.startVoter(testAddress(10), config)
 		replyWithAddresses(t, []*testNode{peer})
 		converge(t, append(v.nodes, peer))
 		closeNode(t, peer.Node)
-		replyWithAddresses(t, []*testNode{v.startVoter(address(10), config)})
+		replyWithAddresses(t, []*testNode{v.startVoter(testAddress(10), config)})
 		for _, want := range []time.Duration{600 * time.Millisecond, 300 * time.Millisecond} {
 			began := time.Now()
 			wantAddresses(t, pollOnce(t, v.nodes[0].Node))
@@ -306,7 +306,7 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 func TestAFloodOfPollsIsShedAndCostsNeitherVotesNorSamples(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		v := newVoters(m, time.Millisecond)
-		victim, flooder, network := v.nodes[0], address(50), wire.NewNetwork("test")
+		victim, flooder, network := v.nodes[0], testAddress(50), wire.NewNetwork("test")
 		query := wire.PollPacket{Kind: wire.Query, Target: prefix.From(victim.addr)}
 		send := func() {
 			v.queues[victim.addr].Put(Packet{Remote: flooder, Local: victim.addr, Data: network.AppendPoll(nil, &query)})
@@ -376,7 +376,7 @@ func TestAScheduleGivesAStalledReaderNoOldVotes(t *testing.T) {
 
 func TestAScheduleCarriesRefusalsAndEndsWithItsNode(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n := m.start(address(0), member())
+		n := m.start(testAddress(0), member())
 		next := pullPolls(t, n.Polls(t.Context(), PollSchedule{PollRequest: askTwenty}))
 		for number := uint64(1); number <= 3; number++ {
 			if event, err := next(); err != nil || event.Number != number || !errors.Is(event.Refusal, ErrTooFewPeers) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -37,7 +37,7 @@ var (
 	// ErrInvalidRequest is wrapped by the errors of Request.Validate.
 	ErrInvalidRequest = errors.New("invalid request")
 	// ErrClosed is returned after Close.
-	ErrClosed = node.ErrClosed
+	ErrClosed = driver.ErrClosed
 )
 
 // Refusal is the error of a refused round. Its Reason is ErrTooFewPeers,
@@ -145,9 +145,9 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 	}
 	peers := buffer[:request.Count]
 	// The wall clock is read first, so that a pause can only shorten an expiry.
-	wall := n.node.Wall()
+	wall := n.config.WallClock()
 	var round Round
-	err := n.node.Deal(request.forCore(client), func(dealt core.Round, now core.Instant) {
+	err := n.driver.Deal(request.forCore(client), func(dealt core.Round, now core.Instant) {
 		for i, p := range dealt.Peers[:dealt.Distinct] {
 			peers[i] = n.describe(p, wall, now, ahead)
 		}
@@ -168,7 +168,7 @@ func (n *Node) describe(p *core.Peer, wall time.Time, now core.Instant, ahead ti
 	return Peer{
 		ID:          ID(p.Key),
 		Addr:        p.Host.AddrPort(),
-		Prefix:      Prefix{Range: n.config.Rules.Range(p.Host), AS: p.Prefix.AS()},
+		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.Prefix.AS()},
 		Age:         now - p.Challenged,
 		ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
 		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + votingTime),

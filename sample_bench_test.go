@@ -18,12 +18,12 @@ func BenchmarkSample(b *testing.B) {
 	for i := range 250 {
 		config := member()
 		config.ServicePort, config.ServiceKey = 9651, bytes.Repeat([]byte{byte(i)}, 32)
-		others = append(others, m.start(address(i), config))
+		others = append(others, m.start(testAddress(i), config))
 	}
 	var stopped atomic.Int64
 	config := member()
 	config.Network, config.Logger = "test", slog.New(slog.DiscardHandler)
-	config.Transport = m.listen(address(250))
+	config.Transport = m.listen(testAddress(250))
 	config.Clock = func() time.Duration { return cmp.Or(time.Duration(stopped.Load()), time.Since(m.epoch)) }
 	n := startReal(b, config)
 	await(b, time.Minute, "the view is full", func() bool {

@@ -18,7 +18,7 @@ func TestRoundsCarrySignedDetails(t *testing.T) {
 		for i := range 10 {
 			config := member()
 			config.ServicePort, config.ServiceKey = uint16(9000+i), bytes.Repeat([]byte{byte(i)}, 55+i)
-			nodes = append(nodes, m.start(address(i), config))
+			nodes = append(nodes, m.start(testAddress(i), config))
 		}
 		converge(t, nodes)
 		round, err := nodes[0].SampleRound(Request{Count: MaxCount, MinDistinct: MinPeers})
@@ -56,7 +56,7 @@ func TestRoundsKeepTheirOwnServiceKeys(t *testing.T) {
 		for i := range 24 {
 			config := member()
 			config.ServiceKey = bytes.Repeat([]byte{byte(i)}, i%3*MaxServiceKey/2)
-			n = m.start(netip.AddrPortFrom(address(i/2).Addr(), address(0).Port()+uint16(i%2)), config)
+			n = m.start(netip.AddrPortFrom(testAddress(i/2).Addr(), testAddress(0).Port()+uint16(i%2)), config)
 			keys[n.ID()] = config.ServiceKey
 		}
 		waitReady(t, n.Node, time.Minute)
@@ -99,7 +99,7 @@ func TestWallClocksChangeNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		var nodes []*testNode
 		for i := range 12 {
-			nodes = append(nodes, m.startSkewed(address(i), member(), time.Duration(i%3-1)*24*time.Hour))
+			nodes = append(nodes, m.startSkewed(testAddress(i), member(), time.Duration(i%3-1)*24*time.Hour))
 		}
 		converge(t, nodes)
 		for _, step := range []time.Duration{time.Hour, -2 * time.Hour} {
@@ -109,7 +109,7 @@ func TestWallClocksChangeNothing(t *testing.T) {
 			during(35*time.Second, func() {
 				for _, n := range nodes {
 					for _, p := range sample(t, n.Node) {
-						left := p.ExpiresAt.Sub(n.node.Wall())
+						left := p.ExpiresAt.Sub(n.config.WallClock())
 						if p.Age < time.Since(m.lastSent(n.addr, p.Addr, wire.Challenge))-time.Second || left != 30*time.Second-p.Age || left <= 0 {
 							t.Fatalf("age %v, with %v left", p.Age, left)
 						}
@@ -156,7 +156,7 @@ func TestNoPeerFromBeforeASuspendIsReturned(t *testing.T) {
 func TestClientsRoundsAreIndependentWhateverOthersAsk(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.crowd(0, 199)
-		n := m.start(address(199), member())
+		n := m.start(testAddress(199), member())
 		waitReady(t, n.Node, time.Minute)
 		time.Sleep(20 * time.Second)
 		client, other := n.NewClient(), n.NewClient()

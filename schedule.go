@@ -92,7 +92,7 @@ func newScheduler(n *Node, schedule PollSchedule) *scheduler {
 	return &scheduler{
 		node:     n,
 		schedule: schedule,
-		began:    n.node.Now(),
+		began:    n.driver.Now(),
 		timer:    time.NewTimer(schedule.Interval),
 		changed:  make(chan struct{}, 1),
 	}
@@ -115,7 +115,7 @@ func (s *scheduler) dropOldest() {
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	for ctx.Err() == nil {
-		now := s.node.node.Now()
+		now := s.node.driver.Now()
 		for len(s.open) > 0 && now > s.open[0].staleAt {
 			s.dropOldest()
 		}
@@ -131,7 +131,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		case <-s.timer.C:
 		case <-s.changed:
 		case <-ctx.Done():
-		case <-s.node.node.Done():
+		case <-s.node.driver.Done():
 			return PollEvent{}, ErrClosed
 		}
 	}

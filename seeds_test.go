@@ -22,7 +22,7 @@ func TestBadSeedsNeverStopANode(t *testing.T) {
 		config := Config{
 			Private:  true,
 			StateDir: t.TempDir(),
-			Seeds:    []string{"deaf.test:1", "hung.test:1", "missing.test:1", "late.test:7946", address(99).String()},
+			Seeds:    []string{"deaf.test:1", "hung.test:1", "missing.test:1", "late.test:7946", testAddress(99).String()},
 			Resolver: resolverFunc(func(ctx context.Context, host string) ([]netip.Addr, error) {
 				switch {
 				case host == "deaf.test":
@@ -32,13 +32,13 @@ func TestBadSeedsNeverStopANode(t *testing.T) {
 					<-ctx.Done()
 					return nil, ctx.Err()
 				case host == "late.test" && returned.Load():
-					return []netip.Addr{address(0).Addr()}, nil
+					return []netip.Addr{testAddress(0).Addr()}, nil
 				}
 				return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
 			}),
 		}
 		began := time.Now()
-		n := m.start(address(10), config)
+		n := m.start(testAddress(10), config)
 		if state := n.Status().Seeds[0].State; time.Since(began) != 0 || state != SeedResolving {
 			t.Errorf("Start took %v, and the first seed is %s", time.Since(began), state)
 		}
@@ -57,7 +57,7 @@ func TestBadSeedsNeverStopANode(t *testing.T) {
 
 		// At a new address, which nobody will call, only saved peers can bring it in.
 		returned.Store(false)
-		waitReady(t, m.start(address(11), config).Node, 30*time.Second)
+		waitReady(t, m.start(testAddress(11), config).Node, 30*time.Second)
 	})
 }
 
@@ -68,11 +68,11 @@ func TestAdviceNamesAnUnresolvedSeed(t *testing.T) {
 		config.Seeds = []string{"seed.test:7946"}
 		config.Resolver = resolverFunc(func(_ context.Context, host string) ([]netip.Addr, error) {
 			if known.Load() {
-				return []netip.Addr{address(0).Addr()}, nil
+				return []netip.Addr{testAddress(0).Addr()}, nil
 			}
 			return nil, &net.DNSError{Err: "no such host", Name: host, IsNotFound: true}
 		})
-		n := m.start(address(10), config)
+		n := m.start(testAddress(10), config)
 		time.Sleep(10 * time.Second)
 		wantText(t, n.Status().Advice, "No seed's name resolves")
 		known.Store(true)
@@ -83,11 +83,11 @@ func TestAdviceNamesAnUnresolvedSeed(t *testing.T) {
 
 func TestNodeJoinsWhenADeadSeedReturns(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n := m.start(address(10), member())
+		n := m.start(testAddress(10), member())
 		time.Sleep(time.Hour)
 		wantText(t, n.Status().Advice, "No seed answers")
 		for i := range 10 {
-			m.start(address(i), member())
+			m.start(testAddress(i), member())
 		}
 		waitReady(t, n.Node, time.Minute)
 	})
@@ -109,11 +109,11 @@ func TestNodesOutliveTheirOneSeed(t *testing.T) {
 func TestSeedNameIsFollowedUntilItGivesALiveAddress(t *testing.T) {
 	dead := func(count int) (addrs []netip.Addr) {
 		for i := range count {
-			addrs = append(addrs, address(100+i).Addr())
+			addrs = append(addrs, testAddress(100+i).Addr())
 		}
 		return addrs
 	}
-	live := []netip.Addr{address(0).Addr()}
+	live := []netip.Addr{testAddress(0).Addr()}
 	for name, answer := range map[string]func(since time.Duration) []netip.Addr{
 		"dead for 5 s": func(since time.Duration) []netip.Addr {
 			return map[bool][]netip.Addr{true: dead(1), false: live}[since < 5*time.Second]
@@ -128,7 +128,7 @@ func TestSeedNameIsFollowedUntilItGivesALiveAddress(t *testing.T) {
 				m.cluster(10)
 				began := time.Now()
 				resolver := resolverFunc(func(context.Context, string) ([]netip.Addr, error) { return answer(time.Since(began)), nil })
-				waitReady(t, m.start(address(10), Config{Private: true, Seeds: []string{"seed.test:7946"}, Resolver: resolver}).Node, time.Minute)
+				waitReady(t, m.start(testAddress(10), Config{Private: true, Seeds: []string{"seed.test:7946"}, Resolver: resolver}).Node, time.Minute)
 			})
 		})
 	}
@@ -138,12 +138,12 @@ func TestSeedsCanBeReplaced(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.cluster(10)
 		var oldLookups atomic.Int32
-		n := m.start(address(10), Config{Private: true, Seeds: []string{"old.test:7946"}, Resolver: resolverFunc(func(_ context.Context, host string) ([]netip.Addr, error) {
+		n := m.start(testAddress(10), Config{Private: true, Seeds: []string{"old.test:7946"}, Resolver: resolverFunc(func(_ context.Context, host string) ([]netip.Addr, error) {
 			if host == "old.test" {
 				oldLookups.Add(1)
 				return nil, errors.New("no such host")
 			}
-			return []netip.Addr{address(0).Addr()}, nil
+			return []netip.Addr{testAddress(0).Addr()}, nil
 		})})
 		time.Sleep(10 * time.Second)
 		if err := n.SetSeeds([]string{"new.test:7946", "bad"}); !errors.Is(err, ErrInvalidRequest) || n.Status().Seeds[0].Seed != "old.test:7946" {

@@ -33,11 +33,14 @@ func completeFloors(f Floors, private bool) (Floors, error) {
 // signed network file replaces them, and the next Start uses those of its Config or its file.
 // After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
-	complete, err := completeFloors(floors, n.config.Rules.Private)
+	complete, err := completeFloors(floors, n.rules.Private)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.node.SetFloors(complete)
+	n.settings.Lock()
+	defer n.settings.Unlock()
+	n.followCap(complete.All)
+	n.setFloors(complete)
 	return nil
 }
 
@@ -47,13 +50,12 @@ func (n *Node) SetSeeds(seeds []string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.node.SetSeeds(targets)
+	n.driver.Do(func(c *core.Core, now core.Instant) {
+		n.file.ownSeeds = targets
+		n.seeds.Set(c, now, n.file.seeds())
+	})
 	return nil
 }
-
-// SetASMap reads an AS map, as Config.ASMap does, and regroups the node's memory.
-// An empty path removes the map. After an error nothing has changed.
-func (n *Node) SetASMap(path string) error { return n.node.SetASMap(path) }
 
 // SetServing says whether other nodes may return this one to their clients, which
 // Status.Offered shows. A seed, or an application that is syncing, should say no;
@@ -61,9 +63,22 @@ func (n *Node) SetASMap(path string) error { return n.node.SetASMap(path) }
 //
 // After a positive expiry the setting becomes the opposite. So SetServing(true,
 // 10*time.Second) is a lease: unless it is renewed, the node leaves others' samples.
-func (n *Node) SetServing(serving bool, expiry time.Duration) { n.node.SetServing(serving, expiry) }
+func (n *Node) SetServing(serving bool, expiry time.Duration) {
+	n.driver.Do(func(c *core.Core, now core.Instant) {
+		var until core.Instant
+		if expiry > 0 && now+expiry > now {
+			until = now + expiry
+		}
+		c.SetServing(serving, until)
+	})
+	n.changed.Raise()
+}
 
 // ResetReach accepts the network that the node now reaches as the usual one,
 // which ends ErrCutOff unless the floor forbids it. Call it only if the network
 // has truly shrunk: inside a split it hands attackers a larger share.
-func (n *Node) ResetReach() { n.node.ResetReach() }
+func (n *Node) ResetReach() {
+	n.driver.Do((*core.Core).ResetReach)
+	n.disk.SaveSoon()
+	n.log.Info("usual reach reset")
+}

@@ -21,7 +21,7 @@ func TestNotServingNodeSamplesButIsNotSampled(t *testing.T) {
 		nodes := m.cluster(10)
 		config := member()
 		config.NotServing = true
-		hidden := m.start(address(10), config)
+		hidden := m.start(testAddress(10), config)
 		waitReady(t, hidden.Node, 30*time.Second)
 		returned := func() bool {
 			return slices.ContainsFunc(nodes, func(n *testNode) bool {
@@ -51,7 +51,7 @@ func (m *memNet) withOneHolder() {
 func TestCensusNamesALargeHolderWithAMapThatOnlyObserves(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.withOneHolder()
-		n := m.start(address(12), member())
+		n := m.start(testAddress(12), member())
 		if err := n.SetCensusASMap(upperLoopback); err != nil {
 			t.Fatal(err)
 		}
@@ -70,7 +70,7 @@ func TestCensusNamesALargeHolderWithAMapThatOnlyObserves(t *testing.T) {
 func TestASMapCapsAHolderFromWhenItIsSet(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.withOneHolder()
-		n := m.start(address(12), member())
+		n := m.start(testAddress(12), member())
 		// share waits for the view to turn over, and returns the holder's share of it.
 		share := func(wantAS uint32) float64 {
 			time.Sleep(time.Minute)
@@ -132,7 +132,7 @@ func TestLowerFloorAcceptsALastingLossAndSurvivesACrash(t *testing.T) {
 		nodes := m.cluster(30)
 		config := member()
 		config.MinPrefixes, config.StateDir = 20, t.TempDir()
-		n := m.start(address(30), config)
+		n := m.start(testAddress(30), config)
 		waitReady(t, n.Node, time.Minute)
 		time.Sleep(time.Minute)
 		for _, gone := range nodes[15:] {
@@ -161,7 +161,7 @@ func TestLowerFloorAcceptsALastingLossAndSurvivesACrash(t *testing.T) {
 			t.Errorf("the saved floors are %+v", saved.Floors)
 		}
 		config.MinPrefixes, config.StateDir = 10, crashed
-		waitReady(t, m.start(address(30), config).Node, time.Minute)
+		waitReady(t, m.start(testAddress(30), config).Node, time.Minute)
 	})
 }
 
@@ -177,10 +177,10 @@ func TestAdvertisedNameIsFollowed(t *testing.T) {
 			}
 			return nil, errors.New("no such host")
 		})
-		n := m.start(address(12), config)
+		n := m.start(testAddress(12), config)
 		waitReady(t, n.Node, time.Minute)
 		wantText(t, n.Status().Advice, "no such host")
-		for _, at := range []netip.AddrPort{address(99), n.addr} {
+		for _, at := range []netip.AddrPort{testAddress(99), n.addr} {
 			answer.Store(&at)
 			await(t, 20*time.Second, "the new address is advertised", func() bool { return n.Status().Address == at })
 		}

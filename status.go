@@ -4,9 +4,10 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/tessellate/peersample/internal/node"
+	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/report/advice"
 )
 
 // Status describes a node for its operator.
@@ -163,11 +164,17 @@ type ProtocolCounters = core.Counters
 
 // Status reports on the node. It is cheap enough to call every second.
 func (n *Node) Status() Status {
-	c := n.node.Status()
+	var c *advice.Facts
+	var file NetworkFileStatus
+	var lastStep core.Instant
+	n.driver.Do(func(machine *core.Core, now core.Instant) {
+		c, file, lastStep = n.facts(machine, now), n.file.status(), n.driver.LastStep()
+	})
+	tooLow, tooHigh := c.JudgeFloor()
 	s := Status{
 		ID:                 n.ID(),
 		Network:            c.Network,
-		Listen:             c.Listen,
+		Listen:             n.driver.LocalAddr(),
 		Uptime:             c.Now - c.Started,
 		Serving:            c.Refusal == nil && !c.Closed,
 		Refusal:            c.Refusal,
@@ -179,10 +186,10 @@ func (n *Node) Status() Status {
 		UsualPrefixes:      c.Usual,
 		RequiredPrefixes:   c.Required,
 		Reach:              c.Reach,
-		NetworkFile:        fileStatus(c.File),
+		NetworkFile:        file,
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
-		Warnings:           Warnings(c.Warnings),
+		Warnings:           Warnings{tooLow, tooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder},
 		Signals:            c.Signals,
 		Offered:            c.Offered,
 		ServicePort:        n.config.ServicePort,
@@ -192,10 +199,10 @@ func (n *Node) Status() Status {
 		Reachability:       Reachability(c.Reachability.String()),
 		PortRewritten:      c.PortRewritten,
 		Seated:             c.Seated,
-		LastStep:           c.Now - c.LastStep,
+		LastStep:           c.Now - lastStep,
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
-		Counters:           Counters{c.Counters, c.Wakeups, c.TransportErrors, c.SaveFailures, n.node.PollCounters()},
+		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), n.driver.PollCounters()},
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated
@@ -206,7 +213,18 @@ func (n *Node) Status() Status {
 	return s
 }
 
-func seedStatus(r node.SeedResult) SeedStatus {
+// facts gathers what the status and the log rest on.
+func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
+	status := c.Status(now)
+	return &advice.Facts{
+		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
+		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules, Floors: n.floors,
+		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now),
+		DiskError: n.disk.LastError(), Earlier: n.history.Earlier,
+	}
+}
+
+func seedStatus(r seeds.Result) SeedStatus {
 	s := SeedStatus{Seed: r.Text, Addr: r.Host.AddrPort(), State: SeedResolving}
 	if r.Err != nil {
 		s.State, s.Error = SeedUnresolved, r.Err.Error()

@@ -43,11 +43,11 @@ func TestCopiedKeyIsWarnedOfOnce(t *testing.T) {
 		m.cluster(10)
 		first, second := member(), member()
 		first.StateDir, second.StateDir = t.TempDir(), t.TempDir()
-		n := m.start(address(10), first)
+		n := m.start(testAddress(10), first)
 		if err := os.CopyFS(second.StateDir, os.DirFS(first.StateDir)); err != nil {
 			t.Fatal(err)
 		}
-		m.start(address(11), second)
+		m.start(testAddress(11), second)
 		time.Sleep(2 * time.Minute)
 		if strings.Count(n.logs.String(), "another node has this node's key") != 1 {
 			t.Errorf("log:\n%s", &n.logs)
@@ -57,8 +57,8 @@ func TestCopiedKeyIsWarnedOfOnce(t *testing.T) {
 
 func TestPrivateNetworkNamesTheSetting(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		m.start(address(0), member())
-		n := m.start(address(1), Config{Seeds: member().Seeds, MinPrefixes: MinPeers})
+		m.start(testAddress(0), member())
+		n := m.start(testAddress(1), Config{Seeds: member().Seeds, MinPrefixes: MinPeers})
 		time.Sleep(time.Minute)
 		status := n.Status()
 		wantText(t, status.Advice, "--private")
@@ -67,7 +67,7 @@ func TestPrivateNetworkNamesTheSetting(t *testing.T) {
 		}
 		wantText(t, status.Seeds[0].State, string(SeedNotAdmitted))
 		for kind := wire.Ping; kind <= wire.Push; kind++ {
-			if !m.lastSent(n.addr, address(0), kind).IsZero() {
+			if !m.lastSent(n.addr, testAddress(0), kind).IsZero() {
 				t.Errorf("the private seed was sent a packet of kind %d", kind)
 			}
 		}
@@ -101,7 +101,7 @@ func TestFourNodesAreToldThatEightAreNeeded(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		var nodes []*testNode
 		for i := range 4 {
-			nodes = append(nodes, m.start(address(i), member()))
+			nodes = append(nodes, m.start(testAddress(i), member()))
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -126,7 +126,7 @@ func TestWrongFloorIsNamedWithinAMinute(t *testing.T) {
 		}{{15, Warnings{FloorTooLow: true}, "under 70%"}, {32, Warnings{}, "Nothing to do"}, {37, Warnings{FloorTooHigh: true}, "over 90%"}, {100, Warnings{FloorTooHigh: true}, "min-prefixes asks for 100"}} {
 			config := member()
 			config.MinPrefixes = c.floor
-			n := m.start(address(40+i), config)
+			n := m.start(testAddress(40+i), config)
 			time.Sleep(time.Minute)
 			during(20*time.Second, func() {
 				if s := n.Status(); s.Warnings != c.want || s.Floor != c.floor || !strings.Contains(s.Advice, c.text) {
@@ -143,7 +143,7 @@ func TestOneFamilyNeedsItsOwnFloorAndIsToldSo(t *testing.T) {
 		m.cluster(17)
 		config := member()
 		config.MinPrefixes = 22
-		n := m.start(address(17), config)
+		n := m.start(testAddress(17), config)
 		time.Sleep(time.Minute)
 		s := n.Status()
 		if wantText(t, s.Advice, "get IPv6 working or ask its publishers for min-prefixes-ipv4"); s.Serving || s.Families != (Families{IPv4: true}) {
@@ -188,9 +188,9 @@ func TestPathThatDropsLargePacketsIsNamed(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.cluster(12)
 		m.setMeddler(func(from, to *netip.AddrPort, data []byte) bool {
-			return len(data) < wire.MaxPacket || *from != address(12) && *to != address(12)
+			return len(data) < wire.MaxPacket || *from != testAddress(12) && *to != testAddress(12)
 		})
-		n := m.start(address(12), member())
+		n := m.start(testAddress(12), member())
 		await(t, time.Minute, "the advice names the MTU", func() bool { return strings.Contains(n.Status().Advice, "MTU") })
 	})
 }
@@ -199,7 +199,7 @@ func TestUnreachableAdvertisedAddressIsNamedWithWhatPeersSee(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.cluster(12)
 		// The node is behind a NAT, and advertises an address that is not the NAT's.
-		inside, outside := address(12), address(50)
+		inside, outside := testAddress(12), testAddress(50)
 		m.setMeddler(func(from, to *netip.AddrPort, _ []byte) bool {
 			if *from == inside {
 				*from = outside
@@ -209,9 +209,9 @@ func TestUnreachableAdvertisedAddressIsNamedWithWhatPeersSee(t *testing.T) {
 			return true
 		})
 		config := member()
-		config.Advertise = address(99).String()
-		n := m.start(address(12), config)
-		want := fmt.Sprintf("advertised address %v, and peers see its packets come from %v", address(99), outside)
+		config.Advertise = testAddress(99).String()
+		n := m.start(testAddress(12), config)
+		want := fmt.Sprintf("advertised address %v, and peers see its packets come from %v", testAddress(99), outside)
 		await(t, 2*time.Minute, want, func() bool { return strings.Contains(n.Status().Advice, want) })
 	})
 }

@@ -83,7 +83,7 @@ func TestStallShorterThanAheadCostsNoRound(t *testing.T) {
 
 func TestStreamCarriesRefusalsAndEndsWithAnError(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n := m.start(address(0), member())
+		n := m.start(testAddress(0), member())
 		ctx, cancel := context.WithCancel(t.Context())
 		first, second := pull(t, n.Stream(ctx, twentyAhead)), pull(t, n.Stream(t.Context(), twentyAhead))
 		for _, next := range []func() (Event, error){first, first, second} {

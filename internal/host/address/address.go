@@ -1,0 +1,102 @@
+// Package address tells a core what the host knows of its own address: the families that
+// it has routes in, what its advertised name gives, and what its router forwards.
+package address
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/host/driver"
+
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/host/portmap"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// Proposals are what the operator and the router say is the node's outside address.
+// Only functions that the driver's Do runs may use them.
+type Proposals struct {
+	// Advertised is zero while the core is left to learn it.
+	Advertised prefix.Host
+	// NameErr is why the advertised name last gave no address.
+	NameErr error
+	Mapping portmap.State
+}
+
+// Keeper keeps the proposals current. Each of its methods runs until its ctx ends.
+type Keeper struct {
+	Proposals
+	Driver *driver.Driver
+	Log    *slog.Logger
+}
+
+// FollowName keeps up with a name that follows a home line's changing address.
+// After a failed look-up the last address stays.
+func (k *Keeper) FollowName(ctx context.Context, resolver names.Resolver, name names.Target, rules *prefix.Rules) {
+	always := func() bool { return true }
+	names.Follow(ctx, resolver, name, always, func(hosts []prefix.Host, err error) {
+		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !rules.Admits(h) })
+		if err == nil && len(hosts) == 0 {
+			err = errors.New("it gives only private or reserved addresses")
+		}
+		var lastErr error
+		k.Driver.Do(func(c *core.Core, now core.Instant) {
+			lastErr, k.NameErr = k.NameErr, err
+			if err != nil {
+				return
+			}
+			status := c.Status(now)
+			if host := chooseOwn(hosts, k.Advertised, status.Observed, status.Families); host != k.Advertised {
+				k.Advertised = host
+				c.SetAdvertise(now, host)
+			}
+		})
+		if err != nil && lastErr == nil {
+			k.Log.Warn("cannot resolve the advertised name; will keep trying", "advertise", name.Text, "error", err)
+		}
+	})
+}
+
+// chooseOwn picks one of a name's addresses, and stays with it while it fits. Best is
+// the one that peers see in its family, and then any in a family that works.
+func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families prefix.Family) prefix.Host {
+	// Each merit outweighs all that come after it.
+	const works, isSeen, isCurrent = 4, 2, 1
+	rank := func(h prefix.Host) (r int) {
+		if h.Family()&families != 0 {
+			r += works
+		}
+		if h.Addr() == observed.Addr() && (current.IsZero() || h.Family() == current.Family()) {
+			r += isSeen
+		}
+		if h == current {
+			r += isCurrent
+		}
+		return r
+	}
+	return slices.MaxFunc(hosts, func(a, b prefix.Host) int { return rank(a) - rank(b) })
+}
+
+// MapPorts keeps the router's ports open, under a name that tells the nodes of one home apart.
+func (k *Keeper) MapPorts(ctx context.Context, name string, servicePort uint16) {
+	portmap.Run(ctx, portmap.Config{Listen: k.Driver.LocalAddr(), ServicePort: servicePort, Name: name, Changed: k.mapped})
+}
+
+// mapped proposes what the router forwards. A failure withdraws nothing: the
+// mapping may still work, and only peers can tell.
+func (k *Keeper) mapped(state portmap.State) {
+	k.Driver.Do(func(c *core.Core, now core.Instant) {
+		k.Mapping = state
+		if state.Outside.IsValid() {
+			c.SetMapped(now, prefix.From(state.Outside))
+		}
+	})
+	if state.Problem != "" {
+		k.Log.Warn("port mapping has failed; will keep trying", "problem", state.Problem)
+	} else {
+		k.Log.Info("ports mapped", "method", state.Method, "outside", state.Outside)
+	}
+}

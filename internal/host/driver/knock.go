@@ -1,0 +1,54 @@
+package driver
+
+import (
+	"net"
+	"net/netip"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// maxKnocks is more than the core's ration allows at once.
+const maxKnocks = 32
+
+// knocks holds the hosts that wait for a ping from another port, which shows them
+// that their NAT lets strangers in. It is nil if the node runs on a custom
+// Transport, whose addresses may mean nothing to the kernel.
+type knocks chan prefix.Host
+
+func (k knocks) add(to prefix.Host) {
+	select {
+	case k <- to:
+	default:
+	}
+}
+
+func (d *Driver) knockWhenAsked() {
+	ping := wire.NewNetwork(d.identity.Network).AppendMarshal(nil, &wire.Packet{Kind: wire.Ping})
+	for {
+		select {
+		case <-d.done.Done():
+			return
+		case to := <-d.knocks:
+			err := knock(d.LocalAddr().Addr(), to.AddrPort(), ping)
+			if err != nil {
+				d.TransportErrors.Add(1)
+			}
+		}
+	}
+}
+
+// knock takes a new port each time, since the reply opens the NAT to the last one.
+func knock(from netip.Addr, to netip.AddrPort, ping []byte) error {
+	var local *net.UDPAddr
+	if !from.IsUnspecified() {
+		local = net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
+	}
+	socket, err := net.DialUDP("udp", local, net.UDPAddrFromAddrPort(to))
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	_, err = socket.Write(ping)
+	return err
+}

@@ -1,0 +1,188 @@
+package driver
+
+import (
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+const (
+	// batchSize is how many packets move in one call of the transport.
+	batchSize = 32
+	// leastCapacity is about how many packets a stock Linux lets a socket hold.
+	leastCapacity = 192
+	// mostGathered keeps a step to a few milliseconds, whatever the capacity.
+	mostGathered = 512
+	// maxDrain bounds the packets of one step, so that no flood stops the timers.
+	maxDrain = 4096
+	// strainedPause is the longest sleep after an overflow. A burst that fills the
+	// socket shuts out other nodes' challenges until the next step.
+	strainedPause = core.Step / 16
+	// After a sleep of coldAfter, which only a resting node takes, the memory has left the processor's cache.
+	coldAfter = 2 * core.Step
+)
+
+// loop drives the core: it sleeps, reads all that has arrived, runs the timers
+// and sends. A wake-up costs more than a packet, so packets never cause one.
+type loop struct {
+	*Driver
+	in      [batchSize]udp.Packet
+	out     outbox
+	stepped func(*core.Core, core.Instant)
+	// capacity is how many packets can wait, and gather how many the loop lets wait while it sleeps.
+	capacity, gather int
+	overflow         overflow
+	// longest is the pause that the core allowed at the last step.
+	longest time.Duration
+}
+
+func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
+	capacity := leastCapacity
+	if t, ok := d.transport.(interface{ Capacity() int }); ok {
+		capacity = max(capacity, t.Capacity())
+	}
+	// Two thirds of the room are left for a flood that grows within a step.
+	l := &loop{Driver: d, stepped: stepped, capacity: capacity, gather: min(mostGathered, capacity/3)}
+	l.overflow.queues, _ = d.transport.(queues)
+	l.pacer.due = d.now
+	return l
+}
+
+func (l *loop) run() {
+	for pause := core.Step; ; {
+		began := l.Now()
+		packets := l.step(began)
+		pause = l.nextPause(pause, packets)
+		running := l.pacer.sleep(began, l.Now(), l.pauseForPolls(pause))
+		if !running {
+			return
+		}
+	}
+}
+
+// nextPause aims for l.gather packets a step. It shortens at once and lengthens
+// by doubling, because a gap in a flood says little about the next moment.
+func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
+	enough := time.Duration(int64(last) * int64(l.gather) / int64(packets+1))
+	if l.overflow.strained {
+		enough = min(enough, strainedPause)
+	}
+	return max(shortestSleep, min(l.longest, 2*last, enough))
+}
+
+// step returns how many packets to expect in as long again: as many as came, or
+// a reply to each request. A few oversized ones count for the room that they took.
+func (l *loop) step(now core.Instant) int {
+	l.transportUse.Lock()
+	defer l.transportUse.Unlock()
+	l.Wakeups.Add(1)
+	late := max(0, now-l.pacer.due)
+	if now-l.lastStep > coldAfter {
+		l.lockLast(now)
+		l.core.Warm()
+		l.mu.Unlock()
+	}
+	full, received := l.inspectSocket(now), 0
+	for received < maxDrain {
+		l.pacer.giveWay(now)
+		count, err := l.transport.ReadBatch(l.in[:])
+		if err != nil {
+			l.TransportErrors.Add(1)
+		}
+		l.receive(now, l.in[:count])
+		received += count
+		if count < batchSize {
+			break
+		}
+		if len(l.out.packets) >= batchSize {
+			l.flush(false)
+		}
+		now = l.Now()
+	}
+	replies := len(l.out.packets)
+
+	now = l.lockLast(now)
+	l.core.RanLate(late)
+	l.core.Advance(now, &l.out)
+	l.noteServing(now)
+	l.lastStep, l.longest = now, l.core.Pause()
+	l.stepped(l.core, now)
+	l.mu.Unlock()
+
+	requests := len(l.out.packets) - replies
+	l.flush(true)
+	return max(received, requests, int(full*float64(l.capacity)))
+}
+
+func (l *loop) receive(now core.Instant, packets []udp.Packet) {
+	for i := range packets {
+		p := &packets[i]
+		diverted := l.divertToPolls(p)
+		if diverted {
+			continue
+		}
+		locked := l.lockLast(now)
+		l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
+		l.mu.Unlock()
+	}
+}
+
+// lockLast takes mu after any caller that waits for it. A sync.Mutex alone would let
+// the loop take it back, packet after packet, for a millisecond.
+func (l *loop) lockLast(now core.Instant) core.Instant {
+	// The bound keeps busy callers from starving the loop instead.
+	const maxYields = 100
+	for i := 0; i < maxYields && l.callers.Load() > 0; i++ {
+		runtime.Gosched()
+	}
+	l.mu.Lock()
+	return l.advanceTo(now)
+}
+
+// flush sends the outbox. The last flush of a step also gives up the queues of requests that have ended.
+func (l *loop) flush(last bool) {
+	if l.overflow.strained && (last || l.out.calls) {
+		l.expectReplies()
+	}
+	l.send(&l.out, l.transport)
+}
+
+// writer is the transport, or its queue for polls.
+type writer interface {
+	WriteBatch(packets []udp.Packet) (int, error)
+}
+
+// send empties an outbox. To the protocol a packet that cannot be sent is one more that is lost.
+func (d *Driver) send(out *outbox, w writer) {
+	if len(out.packets) == 0 {
+		return
+	}
+	sent, _ := w.WriteBatch(out.packets)
+	if sent < len(out.packets) {
+		d.TransportErrors.Add(uint64(len(out.packets) - sent))
+	}
+	*out = outbox{packets: out.packets[:0], bytes: out.bytes[:0]}
+}
+
+// outbox gathers what the core sends, to be written once mu is released. It is
+// bounded by what the core sends for one batch and one Advance.
+type outbox struct {
+	packets []udp.Packet
+	bytes   []byte
+	// calls says that some packet is not a reply.
+	calls bool
+}
+
+// Send implements core.Outbox.
+func (o *outbox) Send(from, to prefix.Host, packet []byte) {
+	// If bytes moves as it grows, earlier packets keep the old array alive.
+	start := len(o.bytes)
+	o.bytes = append(o.bytes, packet...)
+	data := slices.Clip(o.bytes[start:])
+	o.packets = append(o.packets, udp.Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: data})
+	o.calls = o.calls || from.IsZero()
+}

@@ -1,0 +1,69 @@
+package driver
+
+import (
+	"net/netip"
+
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// queues is a transport that can tell when it overflows, and keep some peers'
+// packets apart. The Linux socket is one.
+type queues interface {
+	Inspect() (full float64)
+	Separate(shapes ...udp.Shape) error
+	Expect(peers []netip.AddrPort) error
+}
+
+// overflow keeps a flood that fills the socket from displacing the replies that
+// the node waits for (see core.Core.Awaited), and the requests that test whether it lives.
+type overflow struct {
+	// queues is nil for a transport that has none.
+	queues queues
+	// strained is set from an overflow until the last queue is given up.
+	strained bool
+	// separated is set from the first overflow on.
+	separated bool
+	hosts     []prefix.Host
+	peers     []netip.AddrPort
+}
+
+// inspectSocket returns how full the socket is, from 1 on if it has overflowed.
+func (l *loop) inspectSocket(now core.Instant) float64 {
+	if l.overflow.queues == nil {
+		return 0
+	}
+	full := l.overflow.queues.Inspect()
+	if full < 1 {
+		return full
+	}
+	now = l.lockLast(now)
+	l.core.Overflowed(now)
+	l.mu.Unlock()
+	if !l.overflow.separated {
+		ping, challenge := udp.Shape{Size: wire.PingSize, Second: byte(wire.Ping)}, udp.Shape{Size: wire.ChallengeSize, Second: byte(wire.Challenge)}
+		if err := l.overflow.queues.Separate(ping, challenge); err != nil {
+			l.TransportErrors.Add(1)
+		}
+	}
+	l.overflow.strained, l.overflow.separated = true, true
+	return full
+}
+
+// expectReplies must come before the requests are sent.
+func (l *loop) expectReplies() {
+	s := &l.overflow
+	l.mu.Lock()
+	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
+	l.mu.Unlock()
+	s.peers = s.peers[:0]
+	for _, host := range s.hosts {
+		s.peers = append(s.peers, host.AddrPort())
+	}
+	// A peer that gets no queue, as when descriptors run out, shares the common one.
+	if err := s.queues.Expect(s.peers); err != nil {
+		l.TransportErrors.Add(1)
+	}
+}

@@ -1,0 +1,77 @@
+package driver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+// pacedClient is a clock.Sleeper in virtual time, with a client that asks for a
+// round at a fixed period.
+type pacedClient struct {
+	pacer             pacer
+	now, next, period time.Duration
+	woken             bool
+}
+
+func (c *pacedClient) Wake() { c.woken = true }
+func (c *pacedClient) Stop() {}
+
+func (c *pacedClient) Sleep(d time.Duration) bool {
+	end := c.now + d
+	for c.woken = false; c.next <= end && !c.woken; c.next += c.period {
+		c.now = max(c.now, c.next)
+		c.pacer.noteRound(c.now)
+	}
+	if !c.woken {
+		c.now = end
+	}
+	return true
+}
+
+func TestStepsFollowRoundsAndKeepTheirPace(t *testing.T) {
+	const ms = time.Millisecond
+	for _, period := range []time.Duration{ms, 25 * ms, 240 * ms, 250 * ms, 260 * ms, 300 * ms, time.Second, time.Hour} {
+		for phase := ms; phase < core.Step; phase += 31 * ms {
+			c := &pacedClient{next: phase, period: period}
+			c.pacer.sleeper, c.pacer.follows = c, true
+			for step := range 40 {
+				began := c.now
+				c.pacer.sleep(began, began, core.Step)
+				if gap := c.now - began; gap < core.Step*7/8 || gap > core.Step*17/16 {
+					t.Fatalf("rounds every %v from %v: step %d came after %v", period, phase, step, gap)
+				}
+				if c.now > c.pacer.due {
+					t.Fatalf("rounds every %v from %v: step %d counts as late on an idle host", period, phase, step)
+				}
+				if step >= 20 && period == core.Step && !c.pacer.afterRound {
+					t.Fatalf("rounds from %v: step %d still has a wake-up of its own", phase, step)
+				}
+			}
+		}
+	}
+}
+
+// slowWaker is a pacedClient on a host where a step waits for its turn.
+type slowWaker struct {
+	pacedClient
+	wait time.Duration
+}
+
+func (c *slowWaker) Sleep(d time.Duration) bool {
+	running := c.pacedClient.Sleep(d)
+	c.now += c.wait
+	return running
+}
+
+func TestStepThatARoundStartsIsLateFromThatRound(t *testing.T) {
+	c := &slowWaker{pacedClient{next: core.Rest, period: core.Rest}, 5 * time.Millisecond}
+	c.pacer.sleeper, c.pacer.follows = c, true
+	for step := range 10 {
+		c.pacer.sleep(c.now, c.now, core.Rest)
+		if late := c.now - c.pacer.due; !c.pacer.afterRound || late != c.wait {
+			t.Fatalf("step %d counts as %v late", step, late)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+// Deal passes a round to use, which must be quick and keep no pointer into it.
+func (d *Driver) Deal(request core.Request, use func(round core.Round, now core.Instant)) error {
+	now := d.lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return ErrClosed
+	}
+	d.pacer.noteRound(now)
+	round, err := d.core.Sample(now, request, d.dealt)
+	if err != nil {
+		return err
+	}
+	d.dealt = round.Peers
+	use(round, now)
+	return nil
+}
+
+// WaitReady returns nil once the node serves. If ctx ends first, the error wraps
+// both ctx's error and the refusal.
+func (d *Driver) WaitReady(ctx context.Context) error {
+	now := d.lock()
+	d.noteServing(now)
+	ready, serving, closed := d.ready, d.serving, d.closed
+	d.mu.Unlock()
+	switch {
+	case closed:
+		return ErrClosed
+	case serving:
+		return nil
+	}
+	select {
+	case <-ready:
+		return nil
+	case <-d.done.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		var refusal *core.Refusal
+		d.Do(func(c *core.Core, now core.Instant) { refusal = c.Status(now).Refusal })
+		if refusal != nil {
+			return fmt.Errorf("%w: %w", ctx.Err(), refusal)
+		}
+		return nil
+	}
+}
+
+// noteServing keeps d.ready in step with the core. The caller holds mu.
+func (d *Driver) noteServing(now core.Instant) {
+	if d.core.Serving(now) == d.serving {
+		return
+	}
+	d.serving = !d.serving
+	if d.serving {
+		close(d.ready)
+	} else {
+		d.ready = make(chan struct{})
+	}
+}
+
+// Serving reports whether the core served when it was last looked at. Only functions that Do runs may call it.
+func (d *Driver) Serving() bool { return d.serving }

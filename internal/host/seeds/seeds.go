@@ -1,0 +1,120 @@
+// Package seeds turns a node's seeds, which may be names, into the addresses that its core tries.
+package seeds
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// Keeper follows the seeds' names. Its methods that take a core are for functions that the driver's Do runs.
+type Keeper struct {
+	driver   *driver.Driver
+	resolver names.Resolver
+	log      *slog.Logger
+	seeds    list
+}
+
+// New returns a keeper that looks nothing up before the first Set.
+func New(d *driver.Driver, resolver names.Resolver, log *slog.Logger, targets []names.Target) *Keeper {
+	k := &Keeper{driver: d, resolver: resolver, log: log}
+	k.seeds.replace(targets)
+	return k
+}
+
+// First returns the addresses for a new core. Pending says that there are names to look up too.
+func (k *Keeper) First() (hosts []prefix.Host, pending bool) { return k.seeds.choose() }
+
+// Set replaces the seeds, and keeps what is known of those that stay.
+func (k *Keeper) Set(c *core.Core, now core.Instant, targets []names.Target) {
+	if k.driver.Closed() {
+		return
+	}
+	k.seeds.replace(targets)
+	for _, s := range k.seeds {
+		if s.Name != "" && s.stop == nil {
+			k.follow(s)
+		}
+	}
+	k.offer(c, now)
+}
+
+func (k *Keeper) follow(s *seed) {
+	wanted, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	k.driver.Go(func(running context.Context) {
+		defer context.AfterFunc(running, stop)()
+		names.Follow(wanted, k.resolver, s.Target, k.needed, func(hosts []prefix.Host, err error) { k.resolved(s, hosts, err) })
+	})
+}
+
+func (k *Keeper) needed() (needed bool) {
+	k.driver.Do(func(*core.Core, core.Instant) { needed = !k.driver.Serving() })
+	return needed
+}
+
+func (k *Keeper) resolved(s *seed, hosts []prefix.Host, err error) {
+	var lastErr error
+	k.driver.Do(func(c *core.Core, now core.Instant) {
+		lastErr, s.err = s.err, err
+		if err == nil {
+			// A name server may give a few of its addresses at a time, and the next few may be dead.
+			results := c.Status(now).Seeds
+			s.merge(hosts, func(host prefix.Host) bool {
+				state, _ := stateOf(results, host)
+				return !k.driver.Serving() && Answers(state)
+			})
+		}
+		k.offer(c, now)
+	})
+	switch {
+	case err != nil && lastErr == nil:
+		k.log.Warn("cannot resolve a seed; will keep trying", "seed", s.Text, "error", err)
+	case err == nil && lastErr != nil:
+		k.log.Info("seed resolved", "seed", s.Text)
+	}
+}
+
+// TryOthers lets in the addresses that had no room, in place of those that were tried in vain.
+func (k *Keeper) TryOthers(c *core.Core, now core.Instant, results []core.SeedStatus) {
+	untried := func(host prefix.Host) bool { _, tried := stateOf(results, host); return !tried }
+	if slices.ContainsFunc(k.seeds, func(s *seed) bool { return slices.ContainsFunc(s.hosts, untried) }) {
+		k.seeds.rotate(results)
+		k.offer(c, now)
+	}
+}
+
+func (k *Keeper) offer(c *core.Core, now core.Instant) {
+	hosts, _ := k.seeds.choose()
+	c.SetSeeds(now, hosts)
+}
+
+// Result is that of one address of a seed, or of a name without one.
+type Result struct {
+	Text  string
+	Host  prefix.Host
+	State learn.SeedState
+	// Err is why the name's last look-up failed.
+	Err error
+}
+
+// Results adds the seeds' names to the core's results. It too needs the driver's Do.
+func (k *Keeper) Results(tried []core.SeedStatus) (all []Result) {
+	for _, s := range k.seeds {
+		if len(s.hosts) == 0 {
+			all = append(all, Result{Text: s.Text, Err: s.err})
+		}
+		for _, result := range tried {
+			if slices.Contains(s.hosts, result.Host) {
+				all = append(all, Result{s.Text, result.Host, result.State, s.err})
+			}
+		}
+	}
+	return all
+}

@@ -1,8 +1,0 @@
-//go:build !linux
-
-package node
-
-import "github.com/tessellate/peersample/internal/protocol/prefix"
-
-// routed rules out no family, since only Linux's routes are read.
-func routed() prefix.Family { return bothFamilies }

@@ -1,0 +1,60 @@
+package advice
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
+)
+
+// unseenAfter is how long a reachable node may go without being seated.
+const unseenAfter = 2 * time.Minute
+
+func (s *Facts) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < unseenAfter }
+
+// whyUnsampled says what keeps others from sampling the node, if anything does.
+func (s *Facts) whyUnsampled() string {
+	port, mapping := s.Port, s.Proposals.Mapping
+	proposed := !s.Proposals.Advertised.IsZero() || mapping.Outside.IsValid()
+	switch {
+	case !s.Offered:
+		return "Nobody samples this node because it is set to not serving, its lease has run out, or its application has stopped answering polls: start the application, or set the node to serving once it is ready."
+	case s.behindProxy():
+		return fmt.Sprintf("Callers arrive from private addresses and are dropped, so a proxy seems to hide them: use the host's network, or forward UDP port %d in a way that keeps source addresses.", port)
+	case s.Proposals.NameErr != nil:
+		return fmt.Sprintf("The advertised name cannot be used (%v): check the name and this host's DNS.", s.Proposals.NameErr)
+	case mapping.Problem != "":
+		return fmt.Sprintf("Port mapping has failed (%s): mend that, or forward UDP port %d and any service port by hand and turn off port-mapping.", mapping.Problem, port)
+	case s.Reachability == presence.Unreachable:
+		return s.whyUnreachable()
+	case s.Reachability == presence.Unknown && s.PortRewritten && !proposed:
+		// Few people forward a port before they are told to, so this does not wait for the trial.
+		return s.whyUnreachable()
+	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:
+		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)
+	}
+	return ""
+}
+
+func (s *Facts) whyUnreachable() string {
+	port, mapped := s.Port, prefix.From(s.Proposals.Mapping.Outside)
+	switch {
+	case !s.Proposals.Advertised.IsZero():
+		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.Proposals.Advertised, s.seenAt(), port)
+	case !mapped.IsZero() && mapped.Addr() != s.Observed.Addr():
+		return fmt.Sprintf("Others cannot reach this node although the router forwards its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
+	case !mapped.IsZero():
+		return fmt.Sprintf("Others cannot reach this node although the router forwards its port: open UDP port %d in this host's firewall.", port)
+	case s.PortRewritten || !s.Observed.IsZero() && s.Observed.Port != port:
+		return fmt.Sprintf("Others cannot reach this node because a NAT rewrites its port: to be sampled, forward UDP port %d to it and give the outside address with --advertise, or turn on port-mapping.", port)
+	}
+	return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
+}
+
+func (s *Facts) seenAt() string {
+	if s.Observed.IsZero() {
+		return ""
+	}
+	return fmt.Sprintf(", and peers see its packets come from %v", s.Observed)
+}

@@ -1,0 +1,65 @@
+// Package advice tells an operator what is wrong with a node and what to do, in its status and its log.
+package advice
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/host/address"
+	"github.com/tessellate/peersample/internal/host/seeds"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/report/census"
+)
+
+// Facts are what advice rests on: the core's status, and what only the host knows.
+type Facts struct {
+	core.Status
+	// Now is the time of the report, on the clock of the core's times.
+	Now, Started core.Instant
+	Closed       bool
+	Network      string
+	// Port is the bound one.
+	Port        uint16
+	Rules       *prefix.Rules
+	Floors      core.Floors
+	Proposals   address.Proposals
+	SeedResults []seeds.Result
+	Signals     census.Signals
+	// DiskError is why the memory was last not saved, or empty.
+	DiskError string
+	// Earlier is from History.Earlier.
+	Earlier core.Counters
+}
+
+// recent counts the events since Earlier, so that advice ends once its cause has.
+type recent struct {
+	privateCallers, duplicateKey, pingsAnswered, pullsAnswered, pullsLost uint64
+}
+
+func (s *Facts) recent() recent {
+	c, old := &s.Counters, &s.Earlier
+	return recent{
+		privateCallers: c.PrivateCallers - old.PrivateCallers,
+		duplicateKey:   c.DuplicateKey - old.DuplicateKey,
+		pingsAnswered:  c.PingsAnswered - old.PingsAnswered,
+		pullsAnswered:  c.PullsAnswered - old.PullsAnswered,
+		pullsLost:      c.PullsLost - old.PullsLost,
+	}
+}
+
+const historySpan = 90 * time.Second
+
+// History keeps a node's counters as they were.
+type History struct {
+	// Earlier is from one or two times historySpan ago.
+	Earlier core.Counters
+	newer   core.Counters
+	next    core.Instant
+}
+
+// Note is to be called every few seconds.
+func (h *History) Note(now core.Instant, c *core.Counters) {
+	if now >= h.next {
+		h.Earlier, h.newer, h.next = h.newer, *c, now+historySpan
+	}
+}

@@ -1,0 +1,232 @@
+// Package peersample gives each node of an open network random peers that an
+// attacker cannot bias by flooding it or by minting identities.
+//
+// Samples are fair between address prefixes (IPv4 /16, IPv6 /28): attackers in
+// a tenth of the live prefixes get about a tenth of the samples. Every peer
+// returned has signed a challenge from this node in the last 30 seconds. A node
+// serves only while it has shown that enough prefixes answer (see
+// Config.MinPrefixes), and otherwise refuses.
+//
+// [Start] a node, [Node.WaitReady], and call [Node.Sample] for each round. An
+// application that must dial its peers first uses [WhenDue] instead.
+// [Node.Status] explains a refusal.
+package peersample
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/internal/host/address"
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/seeds"
+	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/spread"
+	"github.com/tessellate/peersample/internal/report/advice"
+	"github.com/tessellate/peersample/internal/report/census"
+)
+
+// reviewEvery is how often changes that need no haste are looked for.
+const reviewEvery = 5 * time.Second
+
+// Node is a running member of a network. Its methods are safe for concurrent use.
+type Node struct {
+	// config has its defaults filled in, and does not change after Start. Nor do rules,
+	// which are those without an AS map.
+	config  Config
+	rules   prefix.Rules
+	id      ID
+	log     *slog.Logger
+	started core.Instant
+
+	driver *driver.Driver
+	disk   *store.Keeper
+	close  func() error
+	// changed wakes the goroutine that logs.
+	changed clock.Signal
+
+	// settings orders changes to grouping, which take too long for the driver's Do.
+	settings sync.Mutex
+	grouping grouping
+
+	// Only functions that the driver's Do runs may use what follows.
+	census     *census.Recorder
+	seeds      *seeds.Keeper
+	address    address.Keeper
+	floors     Floors
+	file       networkFile
+	history    advice.History
+	nextReview core.Instant
+	wasServing bool
+}
+
+var (
+	_ Sampler  = (*Node)(nil)
+	_ Streamer = (*Node)(nil)
+	_ Sampler  = (*Client)(nil)
+)
+
+// Start opens the state directory, binds the socket and starts to join the
+// network. It does not wait for any peer or name. The node runs until Close;
+// ctx bounds only the start.
+func Start(ctx context.Context, config Config) (*Node, error) {
+	config, parsed, err := config.parse()
+	n := &Node{config: config, rules: parsed.rules, floors: parsed.floors, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
+	if err = cmp.Or(ctx.Err(), err); err == nil {
+		err = n.openFiles()
+	}
+	if err != nil {
+		if config.Transport != nil {
+			err = errors.Join(err, config.Transport.Close())
+		}
+		return nil, err
+	}
+	n.driver, err = driver.Open(config.Transport, parsed.listen, config.Clock)
+	if err != nil {
+		return nil, errors.Join(err, n.disk.Close())
+	}
+	n.run(&parsed)
+	return n, nil
+}
+
+// openFiles reads the AS maps, and opens the state directory.
+func (n *Node) openFiles() (err error) {
+	n.grouping, err = newGrouping(n.rules, &n.config, n.floors.All)
+	if err == nil {
+		n.disk, err = store.Keep(n.config.StateDir, n.log, n.state)
+	}
+	return err
+}
+
+// run makes the core and starts the node's goroutines.
+func (n *Node) run(parsed *parsedFields) {
+	c, d := &n.config, n.driver
+	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
+	if c.WallClock == nil {
+		c.WallClock = time.Now
+	}
+	signer := sign.Ed25519{}.Signer(n.disk.Key)
+	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
+	n.nextReview = n.started + reviewEvery
+	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
+
+	saved, keptFiles := n.disk.Recall(c.Network)
+	fileChanged := n.openFile(parsed, keptFiles)
+	n.census = census.New(n.grouping.rules, n.grouping.lookup(), newSecret())
+	n.seeds = seeds.New(d, c.Resolver, n.log, n.file.seeds())
+	n.address = address.Keeper{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: parsed.advertise.Host}}
+	families, followsRoutes := address.Families(d.LocalAddr().Addr(), c.Transport != nil, c.Private)
+	firstSeeds, seedsPending := n.seeds.First()
+	d.NewCore(core.Config{
+		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer,
+		Rules: n.grouping.rules, Families: families, Advertise: parsed.advertise.Host,
+		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
+		MinPrefixes: n.floors.All, MinPrefixesIPv4: n.floors.IPv4, MinPrefixesIPv6: n.floors.IPv6,
+		MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
+		Seeds: firstSeeds, SeedsPending: seedsPending,
+		Observer: n.census,
+		Files:    spread.Config{Chain: n.file.chain, Ignore: n.file.Ignores, Read: n.census.Read},
+		Saved:    core.Snapshot{Hosts: saved.Hosts, Usual: saved.Usual, UsualIPv6: saved.UsualIPv6, Floors: saved.Floors, Served: saved.Served},
+		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
+		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
+	})
+	d.Do(func(machine *core.Core, now core.Instant) {
+		if fileChanged {
+			machine.ResetReach(now)
+		}
+		if c.NotServing {
+			machine.SetServing(false, 0)
+		}
+		n.seeds.Set(machine, now, n.file.seeds())
+	})
+
+	d.Run(n.stepped)
+	d.Go(n.logChanges)
+	d.Go(n.disk.Run)
+	d.Go(n.followFile)
+	if followsRoutes {
+		d.Go(func(ctx context.Context) { n.address.FollowRoutes(ctx, families) })
+	}
+	if parsed.advertise.Name != "" {
+		d.Go(func(ctx context.Context) { n.address.FollowName(ctx, c.Resolver, parsed.advertise, &n.rules) })
+	}
+	if c.PortMapping {
+		// A few bytes of the key are enough to tell the nodes of one home apart.
+		d.Go(func(ctx context.Context) { n.address.MapPorts(ctx, hex.EncodeToString(n.id[:4]), c.ServicePort) })
+	}
+}
+
+// stepped ends each step of the driver's loop.
+func (n *Node) stepped(c *core.Core, now core.Instant) {
+	serving := n.driver.Serving()
+	n.watchFile(c, now)
+	n.census.Watch(now, c.Status)
+	n.disk.Watch(now, serving, c.Usual())
+	if serving != n.wasServing {
+		n.wasServing = serving
+		n.changed.Raise()
+	}
+	if now < n.nextReview {
+		return
+	}
+	n.nextReview = now + reviewEvery
+	status := c.Status(now)
+	n.history.Note(now, &status.Counters)
+	if !serving {
+		n.seeds.TryOthers(c, now, status.Seeds)
+	}
+	n.changed.Raise()
+}
+
+func (n *Node) logChanges(ctx context.Context) {
+	log := advice.NewLog(n.log, n.id.String())
+	for n.changed.Wait(ctx) {
+		var facts *advice.Facts
+		n.driver.Do(func(c *core.Core, now core.Instant) { facts = n.facts(c, now) })
+		if !facts.Closed {
+			log.Note(facts)
+		}
+	}
+}
+
+// state copies what is to be saved.
+func (n *Node) state(withMemory bool) (s store.State) {
+	var snapshot core.Snapshot
+	n.driver.Do(func(c *core.Core, _ core.Instant) {
+		if withMemory {
+			snapshot = c.Snapshot()
+		}
+		s.Files = n.file.kept()
+	})
+	s.Memory = store.Memory{
+		Network: n.config.Network, SavedAt: n.config.WallClock(), Hosts: snapshot.Hosts,
+		Usual: snapshot.Usual, UsualIPv6: snapshot.UsualIPv6, Floors: snapshot.Floors, Served: snapshot.Served,
+	}
+	return s
+}
+
+// Close stops the node, saves its memory and unlocks the state directory. A
+// failure to save is logged, not returned. Later calls return the same result.
+func (n *Node) Close() error { return n.close() }
+
+func (n *Node) shutDown() error {
+	err := n.driver.Close()
+	n.disk.Save()
+	return errors.Join(err, n.disk.Close())
+}
+
+// WaitReady returns nil once the node serves. If ctx ends first, the error wraps
+// both ctx's error and the refusal. A ready node refuses again if it is cut off.
+func (n *Node) WaitReady(ctx context.Context) error { return n.driver.WaitReady(ctx) }
+
+// ID returns the node's public key.
+func (n *Node) ID() ID { return n.id }

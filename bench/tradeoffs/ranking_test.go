@@ -17,13 +17,13 @@ type ranker func() prefix.Key
 
 func eachRanker(prefixes int, visit func(name string, best ranker)) {
 	random := rand.New(rand.NewChaCha8([32]byte{1}))
-	memory, secret := memory.New(memory.Capacity, random), keyed.New(random)
+	known, secret := memory.New(memory.Capacity, random), keyed.New(random)
 	keys, tags := make([]prefix.Key, prefixes), make([]uint64, prefixes)
 	for i := range keys {
 		host := prefix.V4(uint32(i+256)<<16|1, 1)
 		keys[i] = new(prefix.Rules).Of(host)
 		tags[i] = secret.Sum(uint64(keys[i]), 0, 0)
-		memory.Prove(keys[i], host)
+		known.Prove(keys[i], host)
 	}
 
 	visit("siphash", func() (best prefix.Key) {
@@ -48,7 +48,7 @@ func eachRanker(prefixes int, visit func(name string, best ranker)) {
 	hosts := make([]prefix.Host, 0, memory.Places)
 	visit("walk", func() prefix.Key {
 		ranking := view.NewRanking(keyed.New(random))
-		best, _ := ranking.Next(memory, hosts)
+		best, _ := ranking.Next(known, hosts)
 		return best
 	})
 }

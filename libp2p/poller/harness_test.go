@@ -121,10 +121,10 @@ func (v *voter) sample() peersample.Peer {
 	return peersample.Peer{Addr: netip.AddrPortFrom(netip.MustParseAddr(ip.String()), 1), ServicePort: port, ServiceKey: key, ExpiresAt: later, KeepUntil: later}
 }
 
-// announce tells the memory of a round, which is due when the test says so.
+// announce tells the pool of a round, which is due when the test says so.
 func (v *voter) announce(samples ...peersample.Peer) peersample.Round {
 	round := peersample.Round{DueAt: time.Now(), Peers: samples}
-	v.memory.expect(round)
+	v.pool.expect(round)
 	return round
 }
 
@@ -132,17 +132,17 @@ func (v *voter) announce(samples ...peersample.Peer) peersample.Round {
 func (v *voter) poll(round peersample.Round) []Vote {
 	v.t.Helper()
 	eventually(v.t, "dials end", func() bool {
-		v.memory.mu.Lock()
-		defer v.memory.mu.Unlock()
+		v.pool.mu.Lock()
+		defer v.pool.mu.Unlock()
 		for i := range round.Peers {
 			t, _ := targetOf(&round.Peers[i])
-			if l := v.memory.links[t]; l != nil && (l.conn == nil || l.conn.IsClosed()) && (l.cancel != nil || l.dialsLeft > 0) {
+			if l := v.pool.links[t]; l != nil && (l.conn == nil || l.conn.IsClosed()) && (l.cancel != nil || l.dialsLeft > 0) {
 				return false
 			}
 		}
 		return true
 	})
-	return v.Poll(v.t.Context(), Round{DueAt: round.DueAt, Peers: v.memory.lookUp(round.Peers)}, []byte("?"))
+	return v.Poll(v.t.Context(), Round{DueAt: round.DueAt, Peers: v.pool.lookUp(round.Peers)}, []byte("?"))
 }
 
 // expectVotes polls an announced round, whose peers are these voters.
@@ -159,8 +159,8 @@ func (v *voter) connected(to *voter) bool {
 	return v.host.Network().Connectedness(to.host.ID()) == network.Connected
 }
 
-// tendAfter lets the memory see a time that has not come.
-func (v *voter) tendAfter(d time.Duration) { v.memory.tend(v.open, time.Now().Add(d)) }
+// tendAfter lets the pool see a time that has not come.
+func (v *voter) tendAfter(d time.Duration) { v.pool.tend(v.open, time.Now().Add(d)) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

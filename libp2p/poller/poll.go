@@ -47,14 +47,14 @@ func (p *Poller) Poll(ctx context.Context, round Round, query []byte) []Vote {
 			vote.Err = errors.Join(ErrNotConnected, peer.Err)
 			continue
 		}
-		conn := p.memory.borrow(peer.link, round.DueAt)
+		conn := p.pool.borrow(peer.link, round.DueAt)
 		all.Go(func() {
 			var flags byte
 			if vote.Err == nil {
 				flags, vote.Reply, vote.Err = p.ask(ctx, conn, query)
 				vote.Took = time.Since(began)
 			}
-			p.memory.giveBack(peer.link, flags&hangUp != 0)
+			p.pool.giveBack(peer.link, flags&hangUp != 0)
 		})
 	}
 	all.Wait()
@@ -108,7 +108,7 @@ func (p *Poller) reply(stream network.Stream) error {
 	if err != nil {
 		return err
 	}
-	p.memory.answered(stream.Conn())
+	p.pool.answered(stream.Conn())
 	vote := p.options.Answer(stream.Conn().RemotePeer(), query)
 	if vote == nil {
 		return errors.New("no vote")

@@ -74,7 +74,7 @@ type Poller struct {
 	options Options
 	sampler sampler
 	room    *room
-	memory  *memory
+	pool    *pool
 	lease   *lease
 
 	// open ends with Close, which then waits for workers.
@@ -96,7 +96,7 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	p.memory, err = newPool(h, p.room.outbound, options.Wait)
+	p.pool, err = newPool(h, p.room.outbound, options.Wait)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 
 	open, stop := context.WithCancel(context.Background())
 	p.open = open
-	p.workers.Go(func() { p.memory.run(open) })
+	p.workers.Go(func() { p.pool.run(open) })
 	p.workers.Go(func() { p.lease.hold(open) })
 	p.close = sync.OnceValue(func() error {
 		stop()
@@ -157,13 +157,13 @@ func (p *Poller) Rounds(ctx context.Context) iter.Seq2[Round, error] {
 		defer cancel(nil)
 		defer context.AfterFunc(p.open, func() { cancel(peersample.ErrClosed) })()
 		for {
-			for event, err := range peersample.WhenDue(ctx, p.sampler, p.options.Stream, p.memory.expect) {
+			for event, err := range peersample.WhenDue(ctx, p.sampler, p.options.Stream, p.pool.expect) {
 				if ctx.Err() != nil || errors.Is(err, peersample.ErrClosed) || errors.Is(err, peersample.ErrInvalidRequest) {
 					yield(Round{}, cmp.Or(context.Cause(ctx), err))
 					return
 				}
 				round := Round{Number: event.Number, DueAt: event.DueAt, Partial: event.Partial, Refusal: cmp.Or(err, event.Refusal)}
-				round.Peers = p.memory.lookUp(event.Peers)
+				round.Peers = p.pool.lookUp(event.Peers)
 				if !yield(round, nil) {
 					return
 				}

@@ -25,10 +25,10 @@ func TestAConnectionIsProtectedUntilKeepUntilAndThenClosed(t *testing.T) {
 	if a.tendAfter(2 * time.Hour); a.connected(b) || a.host.ConnManager().IsProtected(b.host.ID(), "") {
 		t.Error("the connection was kept too long")
 	}
-	a.memory.mu.Lock()
-	defer a.memory.mu.Unlock()
-	if len(a.memory.links)+len(a.memory.holds)+a.memory.held > 0 {
-		t.Errorf("the memory still has %v and %v", a.memory.links, a.memory.holds)
+	a.pool.mu.Lock()
+	defer a.pool.mu.Unlock()
+	if len(a.pool.links)+len(a.pool.holds)+a.pool.held > 0 {
+		t.Errorf("the pool still has %v and %v", a.pool.links, a.pool.holds)
 	}
 }
 
@@ -47,7 +47,7 @@ func TestAConnectionThatItsOtherEndPollsOverStaysOpen(t *testing.T) {
 	brief := b.sample()
 	brief.KeepUntil = time.Now()
 	round := a.announce(brief)
-	eventually(t, "b is dialled", func() bool { return b.connected(a) && a.memory.lookUp(round.Peers)[0].Err == nil })
+	eventually(t, "b is dialled", func() bool { return b.connected(a) && a.pool.lookUp(round.Peers)[0].Err == nil })
 	b.expectVotes(b.announce(a.sample()), a)
 	answered := time.Now()
 	a.expectVotes(round, b)
@@ -59,7 +59,7 @@ func TestAConnectionThatItsOtherEndPollsOverStaysOpen(t *testing.T) {
 func TestALostConnectionIsDialledAgain(t *testing.T) {
 	a, b := newVoter(t, 1), newVoter(t, 2)
 	round := a.announce(b.sample())
-	eventually(t, "b is dialled", func() bool { return a.memory.lookUp(round.Peers)[0].Err == nil })
+	eventually(t, "b is dialled", func() bool { return a.pool.lookUp(round.Peers)[0].Err == nil })
 	must(t, a.host.Network().ClosePeer(b.host.ID()))
 	a.expectVotes(round, b)
 }
@@ -149,16 +149,16 @@ func TestADialThatHangsGivesBackItsRoom(t *testing.T) {
 	sample.ServicePort = silent.LocalAddr().(*net.UDPAddr).AddrPort().Port()
 	round := a.announce(sample)
 	a.tendAfter(0)
-	if peers := a.memory.lookUp(round.Peers); !errors.Is(peers[0].Err, ErrNotConnected) {
+	if peers := a.pool.lookUp(round.Peers); !errors.Is(peers[0].Err, ErrNotConnected) {
 		t.Errorf("got %+v", peers)
 	}
 	a.tendAfter(2 * patience)
-	eventually(t, "the dial is cancelled", func() bool { return errors.Is(a.memory.lookUp(round.Peers)[0].Err, context.Canceled) })
+	eventually(t, "the dial is cancelled", func() bool { return errors.Is(a.pool.lookUp(round.Peers)[0].Err, context.Canceled) })
 }
 
 func TestARoundsDialsAreSpread(t *testing.T) {
 	a, b, c := newVoter(t, 1), newVoter(t, 2), newVoter(t, 3)
-	a.memory.expect(peersample.Round{DueAt: time.Now().Add(50 * time.Minute), Peers: []peersample.Peer{b.sample(), c.sample()}})
+	a.pool.expect(peersample.Round{DueAt: time.Now().Add(50 * time.Minute), Peers: []peersample.Peer{b.sample(), c.sample()}})
 	dialled := func(v *voter) bool { return a.host.ConnManager().IsProtected(v.host.ID(), "") }
 	if a.tendAfter(7 * time.Minute); !dialled(b) || dialled(c) {
 		t.Errorf("after 7 of 50 minutes: dialled %t and %t", dialled(b), dialled(c))

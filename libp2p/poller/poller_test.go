@@ -18,7 +18,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/daemon"
+	"github.com/tessellate/peersample/internal/api/daemon"
 )
 
 func TestRoundsGoOnAfterARefusalOrALostDaemonAndEndWithClose(t *testing.T) {

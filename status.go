@@ -82,7 +82,7 @@ type Families struct{ IPv4, IPv6 bool }
 type Warnings struct {
 	// FloorTooLow: the floor is under 70% of the live prefixes.
 	FloorTooLow bool
-	// FloorTooHigh: the floor is over 90% of the live prefixes.
+	// FloorTooHigh: the floor is over 90% of the live prefixes, so a halt is near or has come.
 	FloorTooHigh bool
 	// Flood: far more gossip arrives than an honest network sends.
 	Flood bool
@@ -170,7 +170,7 @@ func (n *Node) Status() Status {
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
 		c, file, lastStep = n.facts(machine, now), n.file.status(), n.driver.LastStep()
 	})
-	tooLow, tooHigh := c.JudgeFloor()
+	verdict := c.JudgeFloor()
 	s := Status{
 		ID:                 n.ID(),
 		Network:            c.Network,
@@ -189,7 +189,7 @@ func (n *Node) Status() Status {
 		NetworkFile:        file,
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
-		Warnings:           Warnings{tooLow, tooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder},
+		Warnings:           Warnings{verdict.TooLow, verdict.TooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder},
 		Signals:            c.Signals,
 		Offered:            c.Offered,
 		ServicePort:        n.config.ServicePort,
@@ -219,7 +219,7 @@ func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
 	return &advice.Facts{
 		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
 		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules, Floors: n.floors,
-		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now),
+		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier,
 	}
 }

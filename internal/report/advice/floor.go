@@ -3,41 +3,37 @@ package advice
 import (
 	"errors"
 	"fmt"
+	"strings"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-// The node warns of a floor beyond these, in percent of the live prefixes.
-const (
-	lowFloorPercent  = 100 * (core.FloorShare - core.FloorSlack)
-	highFloorPercent = 100 * (core.FloorShare + core.FloorSlack)
-)
-
-// JudgeFloor says nothing of a count that is still rising, nor against the lowest floor
-// there is. Nor does it blame the floor for a cut, where lowering it would help attackers.
-func (s *Facts) JudgeFloor() (tooLow, tooHigh bool) {
-	live := s.Live
-	if s.Refusal != nil {
-		if !errors.Is(s.Refusal, core.ErrCutOff) {
-			return false, false
-		}
-		live = max(live, s.Usual)
+// JudgeFloor has no verdict while the node is still learning, since its count is then rising.
+func (s *Facts) JudgeFloor() floor.Verdict {
+	switch {
+	case s.Refusal == nil:
+		return s.Signals.JudgeFloor(s.Floor, s.Live)
+	case errors.Is(s.Refusal, core.ErrCutOff):
+		return s.Signals.JudgeFloor(s.Floor, s.Refusal.Have)
 	}
-	tooLow = 100*s.Floor < lowFloorPercent*live
-	tooHigh = 100*s.Floor > highFloorPercent*live && s.Floor > core.MinPeers
-	return tooLow, tooHigh
+	return floor.Verdict{}
 }
 
-// floorFault advises a node that serves.
+// floorFault advises a node that serves. It names no floor, since the census counts better.
 func (s *Facts) floorFault() string {
-	switch tooLow, tooHigh := s.JudgeFloor(); {
-	case tooLow:
-		return fmt.Sprintf("The floor of %d is under %v%% of the %d live prefixes, so in a split attackers could get over 15%% of the samples: fetch the network's newest file, or, if you publish it, raise %s to about %d.",
-			s.Floor, lowFloorPercent, s.Live, s.floorSetting(), core.RightFloor(s.Live))
-	case tooHigh:
-		return fmt.Sprintf("The floor of %d is over %v%% of the %d live prefixes, so a small loss would stop the node: fetch the network's newest file, or, if you publish it, compare peersample census on several nodes.",
-			s.Floor, highFloorPercent, s.Live)
+	v := s.JudgeFloor()
+	finding := "T" + strings.TrimPrefix(v.Finding(), "t")
+	switch v.Action {
+	case floor.Raise:
+		return fmt.Sprintf("%s: fetch the network's newest file, or, if you publish it, raise %s as peersample census suggests.", finding, s.floorSetting())
+	case floor.Hold:
+		return fmt.Sprintf("%s, but the network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.", finding, 100*s.Signals.Growth)
+	case floor.Lower:
+		return finding + ": fetch the network's newest file, or, if you publish it, compare peersample census on several nodes."
+	case floor.Recruit:
+		return finding + ", and there is no lower floor: start nodes in more prefixes."
 	}
 	return ""
 }

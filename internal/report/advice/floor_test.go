@@ -7,31 +7,31 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
-func TestFloorIsNotBlamedForACut(t *testing.T) {
+func TestWarningsAgreeWithTheCountInAHalt(t *testing.T) {
 	s := settled()
-	s.Floor, s.Refusal, s.Live, s.Usual = 720, &core.Refusal{Reason: core.ErrCutOff}, 400, 900
-	if tooLow, tooHigh := s.JudgeFloor(); tooLow || tooHigh {
-		t.Errorf("too low: %v; too high: %v", tooLow, tooHigh)
+	s.Refusal = &core.Refusal{Reason: core.ErrCutOff, Have: 400, Need: 600}
+	if v := s.JudgeFloor(); v.TooLow || !v.TooHigh {
+		t.Errorf("%+v", v)
+	}
+	s.Refusal.Reason = core.ErrCatchingUp
+	if v := s.JudgeFloor(); v.TooLow || v.TooHigh {
+		t.Errorf("while it learns: %+v", v)
 	}
 }
 
-func TestFloorWarningsLeaveRoomRoundTheRightFloor(t *testing.T) {
-	for _, c := range []struct {
-		what            string
-		floor, live     int
-		tooLow, tooHigh bool
-	}{
-		{"the right floor", 800, 1000, false, false},
-		{"a tenth goes silent", 800, 900, false, false},
-		{"growth by a tenth", 800, 1100, false, false},
-		{"a seventh is lost", 800, 857, false, true},
-		{"a floor of two thirds", 667, 1000, true, false},
-		{"the smallest network", 8, 8, false, false},
-	} {
-		tooLow, tooHigh := (&Facts{Status: core.Status{Floor: c.floor, Live: c.live}}).JudgeFloor()
-		if tooLow != c.tooLow || tooHigh != c.tooHigh {
-			t.Errorf("%s: too low: %v; too high: %v", c.what, tooLow, tooHigh)
-		}
+func TestSuddenGrowthGivesOneAdviceOnTheFloor(t *testing.T) {
+	s := settled()
+	s.Live, s.Signals.SuddenGrowth, s.Signals.Growth = 1500, true, 1
+	if advice := s.Advice(); strings.Count(advice, "raise") != 1 || !strings.Contains(advice, "do not raise") {
+		t.Error(advice)
+	}
+}
+
+func TestSmallestNetworkIsToldToGrow(t *testing.T) {
+	s := settled()
+	s.Floor, s.Live = 8, 8
+	if advice := s.Advice(); !s.JudgeFloor().TooHigh || !strings.Contains(advice, "start nodes in more prefixes") {
+		t.Error(advice)
 	}
 }
 

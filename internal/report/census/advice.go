@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -28,7 +29,7 @@ func (r *Report) firm() bool {
 }
 
 // advise tells a publisher the one thing to do next.
-func (r *Report) advise(node *Subject) string {
+func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 	newer, own := r.largestFile(Newer), r.largestFile(Own)
 	switch {
 	case newer.Share-newer.ShareError > believedShare:
@@ -40,17 +41,11 @@ func (r *Report) advise(node *Subject) string {
 		return r.adviseRefusing(node)
 	case !r.firm():
 		return waitForDraws
-	case r.Signals.SuddenGrowth:
-		return "Do not raise the floor for this sudden growth until you know who holds the new prefixes, and they have stayed for a week."
-	}
-	if advice := floorAdvice(r.MinPrefixes, r.LivePrefixes, r.SuggestedMinPrefixes); advice != "" {
-		return advice
-	}
-	if len(r.Files) > 0 && own.Share+own.ShareError < spreadShare {
+	case verdict.Action == floor.Keep && len(r.Files) > 0 && own.Share+own.ShareError < spreadShare:
 		return fmt.Sprintf("The floor is right, but only %.0f%% of the prefixes say that they have serial %d: if it is over two minutes old, ask volunteers to upgrade and to install it.",
 			100*own.Share, node.Edition.Serial)
 	}
-	return floorIsRight(r.MinPrefixes, r.LivePrefixes)
+	return floorAdvice(verdict)
 }
 
 const waitForDraws = "Run the census again in a minute before you publish, since the count rests on too few draws of the network at its present size."
@@ -68,19 +63,17 @@ func (r *Report) adviseRefusing(node *Subject) string {
 		r.LivePrefixes, node.Required, r.SuggestedMinPrefixes)
 }
 
-// floorAdvice is for a network that serves. It is empty if the floor can stay.
-func floorAdvice(floor, live, suggested int) string {
-	share := float64(floor) / float64(live)
-	switch {
-	case share < core.FloorShare-core.FloorSlack:
-		return fmt.Sprintf("Publish min-prefixes = %d, since the floor of %d is only %.0f%% of the live prefixes, which is too little protection in a split.", suggested, floor, 100*share)
-	case share > core.FloorShare+core.FloorSlack && floor > core.MinPeers:
-		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, since the floor of %d is %.0f%% of the live prefixes and a small loss would halt the network.",
-			suggested, floor, 100*share)
+// floorAdvice is for a network that serves.
+func floorAdvice(v floor.Verdict) string {
+	switch v.Action {
+	case floor.Raise:
+		return fmt.Sprintf("Publish min-prefixes = %d, since %s.", v.Suggested, v.Finding())
+	case floor.Hold:
+		return fmt.Sprintf("Do not raise the floor for this sudden growth until you know who holds the new prefixes, since they could halt the network by leaving; meanwhile %s.", v.Finding())
+	case floor.Lower:
+		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, since %s.", v.Suggested, v.Finding())
+	case floor.Recruit:
+		return fmt.Sprintf("Start nodes in more prefixes, since %s, and there is no lower floor.", v.Finding())
 	}
-	return ""
-}
-
-func floorIsRight(floor, live int) string {
-	return fmt.Sprintf("There is nothing to publish, since the floor of %d suits %d live prefixes.", floor, live)
+	return fmt.Sprintf("There is nothing to publish, since %s.", v.Finding())
 }

@@ -54,3 +54,35 @@ func TestANodeWithOneFamilySuggestsNoWholeFloor(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAdviceIsSteadyWhileANetworkGrowsFast(t *testing.T) {
+	for _, age := range []time.Duration{time.Minute, time.Hour} {
+		w := newIdeal(1, nil, scattered(0, 20))
+		w.status.Floor = 16
+		w.run(age, nil)
+		w.join(scattered(20, 80))
+		followed := false
+		w.run(2*growthLag+Window, func() {
+			r := w.report()
+			follows := r.SuggestedMinPrefixes > 20
+			if followed && !follows || strings.HasPrefix(r.Advice, "Publish") && !follows {
+				t.Fatalf("a node of %v suggests %d: %s", age, r.SuggestedMinPrefixes, r.Advice)
+			}
+			followed = follows
+		})
+		if r := w.report(); !strings.HasPrefix(r.Advice, "Publish min-prefixes = 80") {
+			t.Errorf("once the growth has lasted: %s", r.Advice)
+		}
+	}
+}
+
+func TestHistoryCountsWhatAnswersInAHalt(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 100))
+	w.run(Window, nil)
+	w.kill(34)
+	w.halt()
+	w.run(2*time.Minute, nil)
+	if history := w.report().History; history[len(history)-1].LivePrefixes != 66 {
+		t.Errorf("%+v", history)
+	}
+}

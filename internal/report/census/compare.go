@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -144,16 +145,20 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 		return
 	}
 	live := median(reports, func(r *Named) int { return r.LivePrefixes })
-	floor := median(reports, func(r *Named) int { return r.MinPrefixes })
-	c.SuggestedMinPrefixes = median(reports, func(r *Named) int { return r.SuggestedMinPrefixes })
+	lasting := median(reports, func(r *Named) int { return r.Signals.lasting(r.LivePrefixes) })
+	verdict := floor.Judge(median(reports, func(r *Named) int { return r.MinPrefixes }), live, lasting)
+	c.SuggestedMinPrefixes = verdict.Suggested
 	if slices.ContainsFunc(c.Nodes, func(n Compared) bool { return !n.Serving }) {
 		c.Verdict = Loss
 		c.Advice = fmt.Sprintf("These nodes all reach the same %d prefixes, so this is a loss unless they are all on one side of a split: if the missing volunteers have really gone, publish min-prefixes = %d.",
 			live, c.SuggestedMinPrefixes)
+		if live < core.MinPeers {
+			c.Advice = floorAdvice(floor.Judge(core.MinPeers, live, live))
+		}
 		return
 	}
 	c.Verdict = Agree
-	c.Advice = cmp.Or(floorAdvice(floor, live, c.SuggestedMinPrefixes), floorIsRight(floor, live))
+	c.Advice = floorAdvice(verdict)
 }
 
 // median takes the higher of two in the middle, since too high a floor costs only time.

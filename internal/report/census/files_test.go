@@ -69,7 +69,7 @@ func TestATenthOfLiarsMoveAShareByATenthAndNotTheAdvice(t *testing.T) {
 		for _, f := range r.Files {
 			sum += f.Share
 		}
-		if math.Abs(r.largestFile(Own).Share-0.9) > 0.01 || len(r.Files) > maxFiles+1 || math.Abs(sum-1) > 1e-9 || r.Advice != floorIsRight(800, 1000) {
+		if math.Abs(r.largestFile(Own).Share-0.9) > 0.01 || len(r.Files) > maxFiles+1 || math.Abs(sum-1) > 1e-9 || r.Advice != "There is nothing to publish, since the floor of 800 suits 1000 live prefixes." {
 			t.Errorf("%s: %s %+v", name, r.Advice, r.Files)
 		}
 	}

@@ -70,7 +70,7 @@ type Report struct {
 // Reading sums up half a minute.
 type Reading struct {
 	SecondsAgo int `json:"secondsAgo"`
-	// LivePrefixes is zero if the node refused meanwhile.
+	// LivePrefixes are those that answered the node, also while it refused.
 	LivePrefixes     int     `json:"livePrefixes"`
 	UnaskedPerSecond float64 `json:"unaskedPerSecond"`
 }
@@ -109,16 +109,12 @@ func (s *Snapshot) Report() Report {
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, MinPrefixes: node.Floor,
 		LivePrefixes: p.live, LiveError: p.liveError, Draws: len(p.winners),
-		Signals: signals(s.points, largest(p.winners)),
+		Signals: signals(s.points, p.live, largest(p.winners)),
 		TopAS:   []Holder{}, History: s.history(), DrawnPrefixes: s.ranges(p.winners),
 	}
 	r.WindowSeconds = int((s.now - p.start) / time.Second)
-	lasting := r.LivePrefixes
-	if r.Signals.SuddenGrowth {
-		before, _ := growth(s.points)
-		lasting = min(lasting, round(before))
-	}
-	r.SuggestedMinPrefixes = core.RightFloor(lasting)
+	verdict := r.Signals.JudgeFloor(r.MinPrefixes, r.LivePrefixes)
+	r.SuggestedMinPrefixes = verdict.Suggested
 
 	latest := since(p.winners, s.now-latestWindow)
 	r.Sightings = p.sightings(len(latest))
@@ -131,7 +127,7 @@ func (s *Snapshot) Report() Report {
 		r.TopAS = r.ByAS(s.lookup)
 	}
 	r.Files = fileShares(s.claims, max(s.now-ClaimWindow, p.start), node.Edition)
-	r.Advice = r.advise(node)
+	r.Advice = r.advise(node, verdict)
 	return r
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -30,7 +31,7 @@ type Signals struct {
 	Flood            bool    `json:"flood"`
 	UnaskedPerSecond float64 `json:"unaskedPerSecond"`
 	// SuddenGrowth says that the live prefixes have grown by more than churn explains.
-	// Growth compares the last 2 minutes with about 15 minutes ago: 0.1 is a tenth more.
+	// Growth compares them with about 15 minutes ago: 0.1 is a tenth more.
 	SuddenGrowth bool    `json:"suddenGrowth"`
 	Growth       float64 `json:"growth"`
 	// LargeHolder says that Holder got over 5% of the recent samples. Holder names
@@ -40,20 +41,33 @@ type Signals struct {
 	HolderShare float64 `json:"holderShare"`
 }
 
-// Signals is cheap enough for every Status call.
-func (r *Recorder) Signals(now core.Instant) Signals {
+// JudgeFloor gives the verdict on a floor, among so many live prefixes as these signals were given for.
+func (s Signals) JudgeFloor(inForce, live int) floor.Verdict {
+	return floor.Judge(inForce, live, s.lasting(live))
+}
+
+// lasting leaves a sudden growth out of the live prefixes.
+func (s Signals) lasting(live int) int {
+	if !s.SuddenGrowth {
+		return live
+	}
+	return min(live, round(float64(live)/(1+s.Growth)))
+}
+
+// Signals is cheap enough for every Status call. Live is the node's own count.
+func (r *Recorder) Signals(now core.Instant, live int) Signals {
 	if now >= r.largestDue {
 		r.largest = largest(presentOf(r.draws.all(), now).winners)
 		r.largestDue = now + holderEvery
 	}
-	return signals(r.trend.points.all(), r.largest)
+	return signals(r.trend.points.all(), live, r.largest)
 }
 
-func signals(points []point, h holding) Signals {
+func signals(points []point, live int, h holding) Signals {
 	s := Signals{UnaskedPerSecond: flood(points)}
 	s.Flood = s.UnaskedPerSecond > FloodRate
 
-	if before, after := growth(points); before > 0 {
+	if before, after := growth(points, float64(live)); before > 0 {
 		s.Growth = after/before - 1
 		s.SuddenGrowth = after-before >= max(GrowthShare*before, minPrefixes)
 	}

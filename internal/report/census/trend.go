@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -28,9 +29,10 @@ type trend struct {
 }
 
 type point struct {
-	at core.Instant
-	// live is zero if the node refused meanwhile: it then saw only part of the network.
+	at            core.Instant
 	live, unasked float32
+	// refused says that the node may have seen only part of the network.
+	refused bool
 }
 
 func newTrend() trend { return trend{points: newRing[point](maxPoints), readings: -1} }
@@ -43,11 +45,8 @@ func (t *trend) read(now core.Instant, s *core.Status) {
 	t.lives += s.Live
 	t.refused = t.refused || s.Refusal != nil
 	if t.readings == readingsPerPoint {
-		p := point{at: now, unasked: float32(float64(unasked(&s.Counters)-t.unasked) / (now - t.began).Seconds())}
-		if !t.refused {
-			p.live = float32(t.lives) / readingsPerPoint
-		}
-		t.points.add(p)
+		rate := float64(unasked(&s.Counters)-t.unasked) / (now - t.began).Seconds()
+		t.points.add(point{at: now, live: float32(t.lives) / readingsPerPoint, unasked: float32(rate), refused: t.refused})
 	}
 	if t.readings%readingsPerPoint == 0 {
 		t.began, t.unasked, t.readings, t.lives, t.refused = now, unasked(&s.Counters), 0, 0, s.Refusal != nil
@@ -63,7 +62,7 @@ func unasked(c *core.Counters) uint64 {
 const (
 	// floodPoints in a row make a flood, so a burst of honest joins is none.
 	floodPoints = 4
-	// Growth compares the mean of the last growthPoints with the median of earlier ones:
+	// Slight growth compares the mean of the last growthPoints with the median of earlier ones:
 	// those from 2*growthLag to growthLag ago, or a younger node's first half.
 	growthPoints = 4
 	growthLag    = 10 * time.Minute
@@ -82,22 +81,30 @@ func flood(points []point) float64 {
 }
 
 // growth returns the live prefixes before and now, or zeros if the node has not served long enough.
-func growth(points []point) (before, now float64) {
+// A slight growth takes several points to tell from noise. One that makes a right floor too low
+// counts at once, or publishers would be told to follow it before they were warned of it.
+func growth(points []point, live float64) (before, now float64) {
 	var lives []float64
 	for _, p := range points {
-		if p.live > 0 {
+		if !p.refused {
 			lives = append(lives, float64(p.live))
 		}
 	}
-	if len(lives) < 2*growthPoints || points[len(points)-1].live == 0 {
+	if len(lives) == 0 || points[len(points)-1].refused {
 		return 0, 0
-	}
-	for _, live := range lives[len(lives)-growthPoints:] {
-		now += live / growthPoints
 	}
 	const lag = int(growthLag / pointEvery)
 	lives = lives[max(0, len(lives)-2*lag):]
-	earlier := lives[:len(lives)/2]
-	slices.Sort(earlier)
-	return earlier[len(earlier)/2], now
+	earlier := slices.Sorted(slices.Values(lives[:(len(lives)+1)/2]))
+	before = earlier[(len(earlier)-1)/2]
+	switch {
+	case live > floor.Jump*before:
+		return before, live
+	case len(lives) < 2*growthPoints:
+		return 0, 0
+	}
+	for _, l := range lives[len(lives)-growthPoints:] {
+		now += l / growthPoints
+	}
+	return before, now
 }

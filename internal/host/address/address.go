@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/portmap"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
 // Proposals are what the operator and the router say is the node's outside address.
@@ -82,7 +83,12 @@ func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families pref
 
 // MapPorts keeps the router's ports open, under a name that tells the nodes of one home apart.
 func (k *Keeper) MapPorts(ctx context.Context, name string, servicePort uint16) {
-	portmap.Run(ctx, portmap.Config{Listen: k.Driver.LocalAddr(), ServicePort: servicePort, Name: name, Changed: k.mapped})
+	portmap.Run(ctx, portmap.Config{Listen: k.Driver.LocalAddr(), ServicePort: servicePort, Name: name, Changed: k.mapped, Unreached: k.unreached})
+}
+
+func (k *Keeper) unreached() (unreached bool) {
+	k.Driver.Do(func(c *core.Core, now core.Instant) { unreached = c.Status(now).Reachability == presence.Unreachable })
+	return unreached
 }
 
 // mapped proposes what the router forwards. A failure withdraws nothing: the

@@ -41,9 +41,12 @@ func newKeeper(config Config, f finder) *keeper {
 }
 
 func (k *keeper) run(ctx context.Context) {
-	defer k.release()
+	defer k.release(context.WithoutCancel(ctx))
 	var last State
 	for retry := firstRetry; ; {
+		if last.Outside.IsValid() && k.config.Unreached() {
+			k.release(ctx)
+		}
 		state, wait := k.attempt(ctx)
 		if ctx.Err() != nil {
 			return
@@ -176,8 +179,8 @@ func (k *keeper) ports() []port {
 }
 
 // release asks for all the removals at once, so that a slow router gets them in time.
-func (k *keeper) release() {
-	ctx, cancel := context.WithTimeout(context.Background(), farewell)
+func (k *keeper) release(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, farewell)
 	defer cancel()
 	var removals sync.WaitGroup
 	for key, c := range k.claims {

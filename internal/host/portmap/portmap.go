@@ -44,6 +44,9 @@ type Config struct {
 	// Changed is called from Run's goroutine after the first attempt, and then
 	// whenever the state differs.
 	Changed func(State)
+	// Unreached reports whether peers have tried the node's address in vain. A router can go on
+	// listing and renewing a mapping that it no longer forwards, so the mappings are then made afresh.
+	Unreached func() bool
 }
 
 // State is the result of the latest attempt.

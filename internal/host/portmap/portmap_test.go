@@ -26,8 +26,10 @@ var (
 
 // home is a router in memory, with a keeper behind it.
 type home struct {
-	mu      sync.Mutex
-	down    bool
+	mu   sync.Mutex
+	down bool
+	// stuck mappings are renewed but not forwarded, until they are removed.
+	stuck   bool
 	local   netip.Addr
 	refusal error
 	addr    netip.Addr
@@ -45,6 +47,7 @@ func (h *home) start(t *testing.T) *home {
 	k := newKeeper(Config{
 		Listen:      netip.MustParseAddrPort("0.0.0.0:7946"),
 		ServicePort: 9651,
+		Unreached:   func() (stuck bool) { h.with(func() { stuck = h.stuck }); return stuck },
 		Changed:     func(s State) { h.with(func() { h.states = append(h.states, s) }) },
 	}, h)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -114,7 +117,7 @@ func (h *home) forward(_ context.Context, p port, _ bool) (time.Duration, error)
 func (*home) owns(context.Context, port) bool { return false }
 
 func (h *home) remove(_ context.Context, p port) error {
-	h.with(func() { h.removed = append(h.removed, p) })
+	h.with(func() { h.removed, h.stuck = append(h.removed, p), h.stuck && p != nodePort; delete(h.expires, p) })
 	return nil
 }
 
@@ -216,5 +219,19 @@ func TestARoutersTextIsMadePrintable(t *testing.T) {
 		if !utf8.ValidString(got) || strings.ContainsAny(got, "\x1b\n") || utf8.RuneCountInString(got) > longestProblem || !strings.Contains(got, "ltig") {
 			t.Errorf("reported %q", got)
 		}
+	})
+}
+
+func TestMappingThatPeersCannotReachIsMadeAfresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := (&home{grants: lease}).start(t)
+		defer h.stop()
+		h.after(10*time.Minute, func() { h.stuck = len(h.removed) == 0 })
+		h.after(10*time.Minute, func() {
+			h.expectOpen(t, nodePort, serviceUDP, serviceTCP)
+			if h.stuck || len(h.removed) != 3 {
+				t.Errorf("still stuck: %v; removed: %v", h.stuck, h.removed)
+			}
+		})
 	})
 }

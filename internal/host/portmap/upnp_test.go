@@ -225,7 +225,7 @@ func TestConflicts(t *testing.T) {
 				}
 				c.router.expect(t, "while it runs", c.while)
 			}
-			k.release()
+			k.release(t.Context())
 			c.router.expect(t, "afterwards", c.after)
 		})
 	}

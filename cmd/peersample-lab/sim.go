@@ -35,6 +35,7 @@ type simFlags struct {
 	sampler   string
 	workers   int
 	memoryGiB float64
+	ledger    bool
 }
 
 func newSimCommand() *cobra.Command {
@@ -52,6 +53,7 @@ func newSimCommand() *cobra.Command {
 	flags.StringVar(&f.sampler, "sampler", productSampler, "what the honest nodes run: "+samplerNames())
 	flags.IntVar(&f.workers, "workers", 0, "cores to use (default: as many as the run can keep busy)")
 	flags.Float64Var(&f.memoryGiB, "memory", 0, "most memory to use, in `GiB` (default: the machine's)")
+	flags.BoolVar(&f.ledger, "ledger", false, "also print the packets of each kind, by time, by kind of start, and at the busiest seed")
 	return cmd
 }
 
@@ -90,6 +92,9 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 	}
 	line := newProgressLine(cmd.ErrOrStderr())
 	options := sim.Options{Sampler: sampler, Workers: f.workers, Progress: simProgress(line, p.Duration)}
+	if f.ledger {
+		options.Ledger = cmd.OutOrStdout()
+	}
 	if f.trace {
 		options.TraceDir = f.out
 	}

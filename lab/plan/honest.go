@@ -41,7 +41,7 @@ func (b *builder) settleHonest() error {
 	} else if err := b.settleGenerated(); err != nil {
 		return err
 	}
-	b.Founders = min(len(b.lineages), max(scenario.SeedsPerNode, len(b.lineages)/100))
+	b.Founders = min(len(b.lineages), cmp.Or(b.s.Population.Founders, max(scenario.SeedsPerNode, len(b.lineages)/100)))
 	window := min(b.s.StartWithin.Duration, b.Duration/2)
 	for i := b.Founders; i < len(b.lineages); i++ {
 		b.lineages[i].start = time.Duration(b.rng.Float64() * float64(window)).Truncate(time.Millisecond)

@@ -64,6 +64,8 @@ type Scenario struct {
 type Population struct {
 	// Prefixes overrides the number of honest prefixes; 0 follows the usual skew.
 	Prefixes int `toml:"prefixes"`
+	// Founders overrides how many nodes are everyone's honest seeds; 0 makes it 1% of them, and at least 8.
+	Founders int `toml:"founders"`
 	// IPv6 is the share of prefixes that are IPv6.
 	IPv6 float64 `toml:"ipv6"`
 	// OddPorts is the share of new addresses that get a random port.
@@ -199,6 +201,7 @@ func (p *Population) validate(nodes int) error {
 	}
 	return errors.Join(
 		within("population.crowd + neighbours", p.Crowd+p.Neighbours, 0, nodes-1),
+		within("population.founders", p.Founders, 0, nodes),
 		within("population.prefixes", p.Prefixes, 0, max(0, nodes-p.Crowd-p.Neighbours)),
 		within("population.forwarded + cone + symmetric", float32(p.Forwarded+p.Cone+p.Symmetric), 0, 1),
 	)

@@ -20,6 +20,7 @@ type outgoing struct {
 // real driver's do. That keeps a reply from reaching the agent while it floods.
 func (w *worker) Send(_, to prefix.Host, packet []byte) {
 	w.station.edge.Out(w.now, to, packet)
+	w.station.account.sent(packet)
 	w.sent = append(w.sent, packet...)
 	w.outgoing = append(w.outgoing, outgoing{})
 	o := &w.outgoing[len(w.outgoing)-1]

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"runtime"
 	"slices"
 	"time"
@@ -42,6 +43,8 @@ type Options struct {
 	// TookFile, if set, hears which serial a node holds, at each start and change. Calls for
 	// different nodes may overlap.
 	TookFile func(node int, at time.Duration, serial int)
+	// Ledger, if set, receives a table of the packets that nodes sent and received, by time and by kind of start.
+	Ledger io.Writer
 	// Progress, if set, is called after each virtual second.
 	Progress func(now time.Duration)
 }
@@ -53,6 +56,8 @@ type simulation struct {
 	army    *adversary.Army
 	sampler Sampler
 	files   files
+	// keepsLedger says that each process has an account.
+	keepsLedger bool
 
 	// stations is sorted by group.
 	stations []station
@@ -83,6 +88,7 @@ func Run(ctx context.Context, p *plan.Plan, world *check.World, o Options) (*che
 	if s.sampler == nil {
 		s.sampler = func(config core.Config, now core.Instant) Node { return core.New(config, now) }
 	}
+	s.keepsLedger = o.Ledger != nil
 	var err error
 	s.files, err = newFiles(p, o)
 	if err != nil {
@@ -96,6 +102,11 @@ func Run(ctx context.Context, p *plan.Plan, world *check.World, o Options) (*che
 	s.cutBatches(o.TraceDir != "")
 	if err := s.run(ctx, o); err != nil {
 		return nil, err
+	}
+	if s.keepsLedger {
+		if err := s.printLedger(o.Ledger); err != nil {
+			return nil, err
+		}
 	}
 	return s.judge.Part(0, p.Duration, check.HostInfo{Count: 1}), nil
 }

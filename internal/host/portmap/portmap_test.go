@@ -117,7 +117,7 @@ func (h *home) forward(_ context.Context, p port, _ bool) (time.Duration, error)
 func (*home) owns(context.Context, port) bool { return false }
 
 func (h *home) remove(_ context.Context, p port) error {
-	h.with(func() { h.removed, h.stuck = append(h.removed, p), h.stuck && p != nodePort; delete(h.expires, p) })
+	h.with(func() { h.removed, h.stuck = append(h.removed, p), h.stuck && p != nodePort })
 	return nil
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessellate/peersample/lab/testbed"
+	"github.com/tessellate/peersample/lab/devnet"
 )
 
 func newDevnetCommand() *cobra.Command {
@@ -51,24 +51,24 @@ on that IP, and print a line with "--service-port N --service-key HEX".`,
 }
 
 func runDevnet(ctx context.Context, out io.Writer, nodes int, state string, voter []string, polls bool) error {
-	devnet, err := testbed.StartDevnet(ctx, nodes, state, voter, polls)
+	d, err := devnet.Start(ctx, nodes, state, voter, polls)
 	if err != nil {
 		return err
 	}
-	defer devnet.Close()
-	printDevnet(out, devnet)
-	if err := devnet.WaitReady(ctx); err != nil {
+	defer d.Close()
+	printDevnet(out, d)
+	if err := d.WaitReady(ctx); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "\nready: all %d nodes serve. Ctrl-C stops them.\n", nodes)
-	devnet.Wait(ctx, func(node int, fault error) {
-		fmt.Fprintf(out, "at %s, %v\n", devnet.APIs[node], fault)
+	d.Wait(ctx, func(node int, fault error) {
+		fmt.Fprintf(out, "at %s, %v\n", d.APIs[node], fault)
 	})
 	return nil
 }
 
-func printDevnet(w io.Writer, d *testbed.Devnet) {
-	fmt.Fprintln(w, "network", testbed.DevnetName)
+func printDevnet(w io.Writer, d *devnet.Devnet) {
+	fmt.Fprintln(w, "network", devnet.Name)
 	fmt.Fprintln(w, "min-prefixes", d.MinPrefixes)
 	for _, seed := range d.Seeds {
 		fmt.Fprintln(w, "seed", seed)
@@ -78,5 +78,5 @@ func printDevnet(w io.Writer, d *testbed.Devnet) {
 	}
 	fmt.Fprintf(w, "\nAsk a node:\n  peersample sample --api %s\n", d.APIs[0])
 	fmt.Fprintf(w, "Join with your own:\n  peersample run --private --network %s --min-prefixes %d --listen 127.251.0.1:7946 --seed %s --state my-node --api unix:my-node.sock\n",
-		testbed.DevnetName, d.MinPrefixes, strings.Join(d.Seeds, " --seed "))
+		devnet.Name, d.MinPrefixes, strings.Join(d.Seeds, " --seed "))
 }

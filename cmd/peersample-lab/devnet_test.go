@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/lab/testbed"
+	"github.com/tessellate/peersample/lab/devnet"
 )
 
 func TestADevnetOutlivesAVoterAndANode(t *testing.T) {
@@ -41,7 +41,7 @@ func TestADevnetOutlivesAVoterAndANode(t *testing.T) {
 	kill(readAll(filepath.Join(dir, "voter.pid")))
 	awaitLine("a voter stopped (signal: killed)")
 	for child := range strings.FieldsSeq(readAll("/proc/" + strconv.Itoa(l.Process.Pid) + "/task/*/children")) {
-		if strings.Contains(readAll("/proc/"+child+"/cmdline"), testbed.ChildCommand) {
+		if strings.Contains(readAll("/proc/"+child+"/cmdline"), devnet.ChildCommand) {
 			kill(child)
 			break
 		}

@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample/internal/api/daemon"
+	"github.com/tessellate/peersample/lab/devnet"
+	"github.com/tessellate/peersample/lab/testbed"
 )
 
 // errBroken ends a command whose run was made and broke a promise. The verdicts
@@ -49,6 +51,7 @@ func newRoot() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newHostCommand(), newReportCommand(), newSettleCommand(), newDevnetCommand(), newChildCommand(), newSimCommand())
+	root.AddCommand(newRunCommand(), newHostCommand(), newReportCommand(), newSettleCommand(), newDevnetCommand(), newSimCommand())
+	root.AddCommand(newChildCommand(testbed.ChildCommand, testbed.Child), newChildCommand(devnet.ChildCommand, devnet.Child))
 	return root
 }

@@ -172,11 +172,11 @@ func readHosts(cmd *cobra.Command, path string, port uint16) ([]netip.AddrPort, 
 	return testbed.ResolveHosts(cmd.Context(), net.DefaultResolver, hosts)
 }
 
-func newChildCommand() *cobra.Command {
+func newChildCommand(name string, play func(argument string) error) *cobra.Command {
 	return &cobra.Command{
-		Use:    testbed.ChildCommand,
+		Use:    name,
 		Hidden: true,
 		Args:   cobra.ExactArgs(1),
-		RunE:   func(_ *cobra.Command, args []string) error { return testbed.Child(args[0]) },
+		RunE:   func(_ *cobra.Command, args []string) error { return play(args[0]) },
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/devnet"
 	"github.com/tessellate/peersample/lab/testbed"
 )
 
@@ -266,7 +267,7 @@ func libraryNodeJoinsADevnet(t *testing.T) {
 		t.Fatal(err)
 	}
 	l.start()
-	config := peersample.Config{Listen: "127.251.0.1:0", Network: testbed.DevnetName, Private: true, Logger: slog.New(slog.DiscardHandler)}
+	config := peersample.Config{Listen: "127.251.0.1:0", Network: devnet.Name, Private: true, Logger: slog.New(slog.DiscardHandler)}
 	for lines := bufio.NewScanner(pipe); lines.Scan() && !strings.HasPrefix(lines.Text(), "ready"); {
 		if seed, ok := strings.CutPrefix(lines.Text(), "seed "); ok {
 			config.Seeds = append(config.Seeds, seed)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
 	"github.com/tessellate/peersample/lab/plan"
 )
 
@@ -59,7 +60,7 @@ func newCensus(w *World, d *directory) *census {
 	c.findSteady()
 	for seed := uint64(1); w.Rules.AS != nil && seed < secrets; seed++ {
 		other := *w
-		other.Rules = plan.WithSecret(w.Rules, fold(seed, 0))
+		other.Rules = plan.WithSecret(w.Rules, mix.Fold(seed, 0))
 		c.others = append(c.others, group(&other, newDirectory(&other)))
 	}
 	return c
@@ -220,4 +221,26 @@ func (c *census) crowds() []float64 {
 		}
 	}
 	return crowds
+}
+
+// youngBoost favours the sightings of a node's first two minutes, when few have heard of it.
+const youngBoost = 4
+
+// worth returns how much a sighting tells. A node alone in its prefix is seen by a great many
+// hosts, and one in a crowd by few.
+func (c *census) worth() func(sec, node int) float64 {
+	crowds := c.crowds()
+	return func(sec, node int) float64 {
+		if c.world.Nodes[node].young(sec) {
+			return youngBoost * crowds[node]
+		}
+		return crowds[node]
+	}
+}
+
+// young reports whether the node has lately started or been reconnected.
+func (n *Node) young(sec int) bool {
+	recent := func(start int) bool { return start <= sec && sec-start <= second(MaxUnseen) }
+	return slices.ContainsFunc(n.Up, func(s Span) bool { return recent(second(s.From)) }) ||
+		slices.ContainsFunc(n.Exposures, func(e Exposure) bool { return e.Cut && recent(second(e.To)) })
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
 )
 
 const (
@@ -318,7 +319,7 @@ func BenchmarkSample(b *testing.B) {
 	// The peers themselves are in the cache, as they are after core.Sample.
 	var peers [RoundSize]core.Peer
 	seated := func(node, seating int) core.Peer {
-		return peerAt(prefix.V4(uint32(20<<24|fold(uint64(node), uint64(seating))%15000<<16|1), 7946))
+		return peerAt(prefix.V4(uint32(20<<24|mix.Fold(uint64(node), uint64(seating))%15000<<16|1), 7946))
 	}
 	round := make([]*core.Peer, RoundSize)
 	step := func(i int) {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
@@ -33,7 +32,7 @@ func (s *stretch) required() float64 { return max(float64(s.floor), backstop*flo
 // short reports whether the side reaches so few prefixes that its nodes may refuse.
 func (s *stretch) short() bool {
 	// A floor is rounded up, which must not widen the band.
-	network := (s.required() - 1) / reach.FloorShare
+	network := (s.required() - 1) / floorShare
 	return float64(s.reach) < (1-bearableLoss)*network
 }
 
@@ -42,7 +41,7 @@ func (s *stretch) deep() bool { return float64(s.reach) < deepShare*s.required()
 
 // share returns how much of the network it reaches. The network is at least as large as its floor implies.
 func (s *stretch) share() float64 {
-	return min(1, float64(s.reach)/max(float64(s.usual), float64(s.floor)/reach.FloorShare))
+	return min(1, float64(s.reach)/max(float64(s.usual), float64(s.floor)/floorShare))
 }
 
 // side is the nodes that every cut treats alike, and that so reach the same prefixes.

@@ -8,6 +8,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 // Handshake is a challenge and its answer, as the network saw them.
@@ -16,32 +17,6 @@ type Handshake struct {
 	Key  sign.Key
 	// Sent is when the challenge first left the node.
 	Sent time.Duration
-}
-
-// Traffic counts what crossed a node's edge.
-type Traffic struct {
-	PacketsOut, BytesOut, PacketsIn, BytesIn uint64
-	// Challenges counts those sent, retries included.
-	Challenges uint64
-	// Gossip packets delivered, by who sent them.
-	HonestGossip, HostileGossip uint64
-	// FlowSum adds up the distinct addresses written to in each of FlowWindows
-	// half-minutes, and FlowMax is the most in one.
-	FlowSum, FlowWindows, FlowMax uint64
-}
-
-// Add adds other to t.
-func (t *Traffic) Add(other Traffic) {
-	t.PacketsOut += other.PacketsOut
-	t.BytesOut += other.BytesOut
-	t.PacketsIn += other.PacketsIn
-	t.BytesIn += other.BytesIn
-	t.Challenges += other.Challenges
-	t.HonestGossip += other.HonestGossip
-	t.HostileGossip += other.HostileGossip
-	t.FlowSum += other.FlowSum
-	t.FlowWindows += other.FlowWindows
-	t.FlowMax = max(t.FlowMax, other.FlowMax)
 }
 
 // Edge watches one node's packets, where they enter and leave the emulated
@@ -54,7 +29,7 @@ type Edge struct {
 	network *wire.Network
 	// pending holds challenges and pulls by address and nonce.
 	pending      table
-	traffic      Traffic
+	traffic      measure.Traffic
 	honestGossip uint64
 	claim        [1]sign.Claim
 
@@ -62,11 +37,7 @@ type Edge struct {
 	flowsFrom time.Duration
 }
 
-const (
-	// flowWindow is how long Linux and many routers keep a UDP flow.
-	flowWindow = 30 * time.Second
-	flowBits   = 1 << 14
-)
+const flowBits = 1 << 14
 
 // NewEdge returns an edge for a node of the named network. Counting flows costs
 // 2 KiB, and a cache miss for each packet sent.
@@ -171,9 +142,9 @@ func (e *Edge) signed(from prefix.Host, answer *wire.Packet) bool {
 }
 
 // Take returns the traffic since the last call.
-func (e *Edge) Take() Traffic {
+func (e *Edge) Take() measure.Traffic {
 	t := e.traffic
-	e.traffic = Traffic{}
+	e.traffic = measure.Traffic{}
 	return t
 }
 
@@ -182,13 +153,13 @@ func (e *Edge) noteFlow(t time.Duration, to prefix.Host) {
 	if e.flowsFrom < 0 {
 		e.flowsFrom = t
 	}
-	if t-e.flowsFrom >= flowWindow {
+	if t-e.flowsFrom >= measure.FlowWindow {
 		empty := flowBits
 		for _, word := range e.flows {
 			empty -= bits.OnesCount64(word)
 		}
 		flows := uint64(math.Round(flowBits * math.Log(flowBits/float64(max(empty, 1)))))
-		e.traffic.Add(Traffic{FlowSum: flows, FlowWindows: 1, FlowMax: flows})
+		e.traffic.Add(measure.Traffic{FlowSum: flows, FlowWindows: 1, FlowMax: flows})
 		clear(e.flows[:])
 		e.flowsFrom = t
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 func TestEdgeMatchesAnswersToChallenges(t *testing.T) {
@@ -67,7 +68,7 @@ func TestEdgeCountsTrafficInBoundedMemory(t *testing.T) {
 		e.In(at, to, push, i%10 != 0)
 	}
 	got := e.Take()
-	if got.BytesOut != packets*uint64(wire.ChallengeSize) || got.HostileGossip != 9*got.HonestGossip || e.Take() != (Traffic{}) {
+	if got.BytesOut != packets*uint64(wire.ChallengeSize) || got.HostileGossip != 9*got.HonestGossip || e.Take() != (measure.Traffic{}) {
 		t.Errorf("%+v", got)
 	}
 	if flows := got.FlowSum / got.FlowWindows; flows < 2900 || flows > 3100 || len(e.pending.entries) > 7000 {

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 const (
@@ -133,7 +135,7 @@ func (f *fairness) judge(plot bool) {
 	}
 	f.test(w, f.capped, full)
 	if f.open == f.last && f.back > w.From {
-		f.test(Window{From: f.back, To: w.To, Seconds: f.fresh.active, Share: ratio(f.fresh.hostile, f.fresh.all)}, f.fresh.capped, false)
+		f.test(Window{From: f.back, To: w.To, Seconds: f.fresh.active, Share: measure.Ratio(f.fresh.hostile, f.fresh.all)}, f.fresh.capped, false)
 	}
 }
 
@@ -221,7 +223,7 @@ func (s *Summary) judgeFair(r *run) Verdict {
 			s.WorstWindow = &WorstWindow{r.name(row.Node), w.From, w.To, s.NodesWithFullWindow > 0}
 		}
 	}
-	s.MeanShare = ratio(r.totals.Hostile, r.totals.Samples)
+	s.MeanShare = measure.Ratio(r.totals.Hostile, r.totals.Samples)
 	switch {
 	case s.WorstWindow == nil:
 		return v.close(false, "no sample was served")

@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/sighting"
 )
 
 // Judge holds the recorders of the nodes that one process watches.
@@ -24,7 +27,7 @@ type Judge struct {
 	next    atomic.Uint32
 
 	seenLock sync.Mutex
-	seen     sightings
+	seen     sighting.Set
 	unowned  []atomic.Uint64
 }
 
@@ -36,8 +39,8 @@ func New(w *World) *Judge {
 		counted:   countedSeconds(w),
 		recorders: make([]*Recorder, len(w.Nodes)),
 		tallies:   make([]tally, runtime.GOMAXPROCS(0)),
-		seen:      make(sightings, w.seconds()),
-		unowned:   make([]atomic.Uint64, targetBuckets),
+		seen:      make(sighting.Set, w.seconds()),
+		unowned:   make([]atomic.Uint64, measure.TargetBuckets),
 	}
 	j.census = newCensus(w, j.directory)
 	j.nearby.New = func() any { return &j.tallies[int(j.next.Add(1))%len(j.tallies)] }
@@ -55,7 +58,7 @@ func (j *Judge) Node(index int) *Recorder {
 
 // target returns the count of bytes sent to an unowned address.
 func (j *Judge) target(h prefix.Host) *atomic.Uint64 {
-	return &j.unowned[fold(fold(h.Hi, h.Lo), 0)%targetBuckets]
+	return &j.unowned[mix.Fold(mix.Fold(h.Hi, h.Lo), 0)%measure.TargetBuckets]
 }
 
 func (j *Judge) borrow() *tally {
@@ -84,7 +87,7 @@ func (j *Judge) giveBack(t *tally) {
 func (j *Judge) flush(t *tally) {
 	j.seenLock.Lock()
 	defer j.seenLock.Unlock()
-	j.seen.union(t.second, t.seenNow)
+	j.seen.Union(t.second, t.seenNow)
 	clear(t.seenNow)
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // Life is one node's record of serving and refusing.
@@ -193,7 +191,7 @@ func (l *life) refused(t time.Duration, reason string) {
 		}
 	}
 	// A node that has yet to serve may as well be catching up.
-	if l.hasServed && l.mustRefuse(t) && reason != core.ErrCutOff.Error() {
+	if l.hasServed && l.mustRefuse(t) && reason != cutOffReason {
 		l.Misnamed.note(t)
 	}
 	if l.serving {

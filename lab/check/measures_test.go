@@ -7,12 +7,15 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/sighting"
 )
 
 // deal measures clients whose every sample is a fresh draw, or else the one of period rounds before.
-func deal(prefixes, period int) Comparison {
+func deal(prefixes, period int) measure.Comparison {
 	w := flatWorld(160, 2*time.Minute)
-	var totals RoundTotals
+	var totals measure.RoundTotals
 	for node := 0; node < len(w.Nodes); node += 4 {
 		w.Nodes[node].Truth = slices.Repeat([]Truth{{Prefixes: int32(prefixes)}}, w.seconds())
 		r, rng := newRounds(w, node), rand.New(rand.NewPCG(2, uint64(node)))
@@ -28,17 +31,17 @@ func deal(prefixes, period int) Comparison {
 				}
 			}
 			dealt = append(dealt, round)
-			r.add(t, round, &totals)
+			r.Add(t, round, prefixes, &totals)
 		}
 	}
-	return totals.independence().All
+	return totals.Independence().All
 }
 
 func TestIndependenceTellsRepeatedRoundsFromFreshOnes(t *testing.T) {
 	// P(at least 15 of 20) to the 20th power, and a seventh more for the spread of the votes among 12,000.
 	const streak = 7.4e-5
 	fresh := deal(12000, 0)
-	for _, f := range []RoundFigures{fresh.Real, fresh.Ideal} {
+	for _, f := range []measure.RoundFigures{fresh.Real, fresh.Ideal} {
 		if math.Abs(f.MeanBreadth-1) > 0.001 || f.WorstBreadth < 0.95 || f.WorstBreadth > 0.985 || f.Echoes != 0 || math.Abs(f.Streak/streak-1) > 0.3 {
 			t.Errorf("independent draws give %+v", f)
 		}
@@ -59,10 +62,10 @@ func TestStartsAreToldFromSteadyRunning(t *testing.T) {
 	w.Nodes[0].Seed = true
 	d, j := newIdeal(w), New(w)
 	d.tamper = func(_ int, t time.Duration, a *act) {
-		load := Traffic{PacketsOut: 1, PacketsIn: 2, BytesOut: 100}
+		load := measure.Traffic{PacketsOut: 1, PacketsIn: 2, BytesOut: 100}
 		switch {
 		case t <= 5*sec:
-			load = Traffic{PacketsOut: 10, PacketsIn: 20, BytesOut: 1000}
+			load = measure.Traffic{PacketsOut: 10, PacketsIn: 20, BytesOut: 1000}
 		case t == 30*sec:
 			load.FlowSum, load.FlowWindows, load.FlowMax = 900, 1, 900
 		case t%(30*sec) == 0:
@@ -115,13 +118,13 @@ func TestSuspectsAreSettled(t *testing.T) {
 	for host := range 2 {
 		whole := d.part(host, 2, 2*watched)
 		var kept []int
-		_ = eachPosition(whole.Sightings, math.MaxInt, func(at int) {
+		_ = sighting.EachPosition(whole.Sightings, math.MaxInt, func(at int) {
 			if at%len(w.Nodes) != overlooked {
 				kept = append(kept, at)
 			}
 		})
 		thin := *whole
-		thin.Sightings, thin.Thinned = encodePositions(kept), true
+		thin.Sightings, thin.Thinned = sighting.EncodePositions(kept), true
 		wholes, parts = append(wholes, whole), append(parts, &thin)
 	}
 	s := summarize(t, w, parts...)

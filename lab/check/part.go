@@ -2,18 +2,20 @@ package check
 
 import (
 	"bytes"
-	"cmp"
 	"compress/gzip"
 	"encoding/binary"
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/tessellate/peersample/lab/check/internal/mix"
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/sighting"
+	"github.com/tessellate/peersample/lab/check/voting"
 )
 
 const (
@@ -23,7 +25,7 @@ const (
 	partNodes  = 50
 	// maxPart bounds what ReadPart unpacks.
 	maxPart     = 1 << 30
-	partVersion = 4
+	partVersion = 5
 )
 
 // HostInfo is what a driver says of the host on which it judged.
@@ -36,7 +38,7 @@ type HostInfo struct {
 	CPUShare float64
 	// HarnessCPU is what everything but the nodes used: clients, attackers, judge.
 	HarnessCPU time.Duration
-	Health     Health
+	Health     measure.Health
 	Notes      []string
 }
 
@@ -54,7 +56,7 @@ type Part struct {
 	Rows   []Row
 	Totals Totals
 	// Voting is set by a driver whose clients voted.
-	Voting *Voting
+	Voting *voting.Tally
 	// Sightings says who was sampled in which second. If Thinned, some are left out.
 	Sightings []byte
 	Thinned   bool
@@ -65,18 +67,18 @@ type Part struct {
 	// ByPrefix and ByNode are sample counts, as varints, for the steady prefixes
 	// and the panel of nodes.
 	ByPrefix, ByNode []byte
-	Targets          Targets
+	Targets          measure.Targets
 
 	// census is set in a part that comes straight from a Judge.
 	census *census
 }
 
 func (w *World) fingerprint(hosts int) uint64 {
-	sum := fold(uint64(w.Duration), uint64(hosts))
+	sum := mix.Fold(uint64(w.Duration), uint64(hosts))
 	for i := range w.Nodes {
-		sum = fold(sum, hashHost(w.Nodes[i].Host))
+		sum = mix.Fold(sum, hashHost(w.Nodes[i].Host))
 	}
-	return fold(sum, uint64(len(w.Fakes)))
+	return mix.Fold(sum, uint64(len(w.Fakes)))
 }
 
 // Part judges the recorded nodes as if the run ended at to. No recorder may be
@@ -86,7 +88,7 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 	host.Count, to = max(host.Count, 1), min(to, w.Duration)
 	p := &Part{
 		Version: partVersion, Fingerprint: w.fingerprint(host.Count), Source: w.Source, Command: w.Command,
-		Host: host, Nodes: len(w.Nodes), From: from, To: to, Totals: newTotals(w), Targets: topTargets(j.unowned),
+		Host: host, Nodes: len(w.Nodes), From: from, To: to, Totals: newTotals(w), Targets: measure.TopTargets(j.unowned),
 	}
 	byPrefix, byNode := make([]uint64, len(j.directory.prefixes)), make([]uint64, len(w.Nodes))
 	for i := range j.tallies {
@@ -116,7 +118,7 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 	for _, k := range j.census.panel(host.Count) {
 		p.ByNode = binary.AppendUvarint(p.ByNode, byNode[k])
 	}
-	p.Sightings = j.seen.encode(len(w.Nodes))
+	p.Sightings = j.seen.Encode(len(w.Nodes))
 	p.census = j.census
 	return p
 }
@@ -134,13 +136,13 @@ func (p *Part) thinned() *Part {
 	if len(p.Sightings) < 8*room && packedSize(p.Sightings) <= room {
 		return p
 	}
-	seen := make(sightings, w.seconds())
-	_ = seen.decode(p.Sightings, len(w.Nodes)) // Judge.Part encoded them
-	ranked := rankSightings(seen, w, p.census.crowds(), p.Host.Index)
+	seen := make(sighting.Set, w.seconds())
+	_ = seen.Decode(p.Sightings, len(w.Nodes)) // Judge.Part encoded them
+	ranked := seen.Rank(len(w.Nodes), p.Host.Index, p.census.worth())
 	// Packed size is nearly proportional to count, so a few corrections find it.
 	keep := min(len(ranked), room/2)
 	for try := 0; ; try++ {
-		small.Sightings = encodePositions(ranked[:keep])
+		small.Sightings = sighting.EncodePositions(ranked[:keep])
 		size := packedSize(small.Sightings)
 		if size <= room && try > 0 {
 			return &small
@@ -199,96 +201,4 @@ func decodePart(b []byte) (*Part, error) {
 		return nil, fmt.Errorf("it has version %d, not %d", p.Version, partVersion)
 	}
 	return p, nil
-}
-
-// run is the parts of all hosts, added up.
-type run struct {
-	world  *World
-	census *census
-	parts  []*Part
-	// settlements holds, by host, the parts that settle suspects.
-	settlements map[int][]*Part
-	hostOf      map[int]int
-	// end is the latest time that any part covers.
-	end    time.Duration
-	rows   []*Row
-	totals Totals
-	seen   sightings
-	// byPrefix goes with census.steady, and byNode with panel.
-	byPrefix, byNode []uint64
-	panel            []int
-}
-
-func (r *run) name(node int) string { return r.world.Nodes[node].Host.String() + r.whereRan(node) }
-
-func merge(w *World, parts []*Part) (*run, error) {
-	if len(parts) == 0 {
-		return nil, errors.New("no host has reported")
-	}
-	// Of several checkpoints of the same life of a host, the latest counts.
-	parts = slices.SortedFunc(slices.Values(parts), func(a, b *Part) int {
-		return cmp.Or(cmp.Compare(a.Host.Index, b.Host.Index), cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To))
-	})
-	hosts := parts[0].Host.Count
-	fingerprint := w.fingerprint(hosts)
-	for _, p := range parts {
-		if p.Fingerprint != fingerprint || p.Host.Count != hosts {
-			return nil, fmt.Errorf("the part of host %d is from another run: its scenario, seed, duration or host count differs", p.Host.Index)
-		}
-	}
-	seen, settlements := make(sightings, w.seconds()), map[int][]*Part{}
-	for _, p := range parts {
-		if p.Settles == nil {
-			continue
-		}
-		if settlements[p.Host.Index] = append(settlements[p.Host.Index], p); seen.decode(p.Sightings, len(w.Nodes)) != nil {
-			return nil, fmt.Errorf("a settlement of host %d: %w", p.Host.Index, errSightings)
-		}
-	}
-	if parts = slices.DeleteFunc(parts, func(p *Part) bool { return p.Settles != nil }); len(parts) == 0 {
-		return nil, errors.New("no host has reported more than a settlement")
-	}
-	parts = slices.CompactFunc(parts, func(a, b *Part) bool { return a.Host.Index == b.Host.Index && a.From == b.From })
-
-	r := &run{world: w, census: newCensus(w, newDirectory(w)), parts: parts, totals: newTotals(w), seen: seen, settlements: settlements}
-	r.panel, r.hostOf = r.census.panel(hosts), hostsOfNodes(parts)
-	r.byPrefix, r.byNode = make([]uint64, len(r.census.steady)), make([]uint64, len(r.panel))
-	for _, p := range parts {
-		if err := r.add(p); err != nil {
-			return nil, fmt.Errorf("the part of host %d: %w", p.Host.Index, err)
-		}
-	}
-	slices.SortStableFunc(r.rows, func(a, b *Row) int { return cmp.Compare(a.Node, b.Node) })
-	return r, nil
-}
-
-var errMisfit = errors.New("it does not fit the scenario")
-
-func (r *run) add(p *Part) error {
-	if len(p.Totals.Bins) != len(r.totals.Bins) || p.Host.Index < 0 || p.Host.Index >= p.Host.Count || p.To > r.world.Duration {
-		return errMisfit
-	}
-	misfit := func(s Stint) bool { return s.Cause >= startKinds || s.From < 0 }
-	for i := range p.Rows {
-		row := &p.Rows[i]
-		if row.Node < 0 || row.Node >= len(r.world.Nodes) || slices.ContainsFunc(row.Life.Stints, misfit) ||
-			slices.ContainsFunc(row.Starts, func(s StartRecord) bool { return s.Cause >= startKinds }) {
-			return errMisfit
-		}
-		r.rows = append(r.rows, row)
-	}
-	r.end = max(r.end, p.To)
-	r.totals.add(&p.Totals)
-	return errors.Join(addCounts(r.byPrefix, p.ByPrefix), addCounts(r.byNode, p.ByNode), r.seen.decode(p.Sightings, len(r.world.Nodes)))
-}
-
-func addCounts(sums []uint64, b []byte) error {
-	for i := range sums {
-		n, size := binary.Uvarint(b)
-		if size <= 0 {
-			return errMisfit
-		}
-		sums[i], b = sums[i]+n, b[size:]
-	}
-	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/sighting"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -99,12 +100,12 @@ func TestPartOfAThousandHostsIsSmallAndInventsNothing(t *testing.T) {
 	if size := len(part.encode()); size > 50_000 || !part.Thinned {
 		t.Errorf("%d bytes, thinned %v", size, part.Thinned)
 	}
-	kept, count := make(sightings, w.seconds()), 0
-	if err := kept.decode(part.Sightings, len(w.Nodes)); err != nil {
+	kept, count := make(sighting.Set, w.seconds()), 0
+	if err := kept.Decode(part.Sightings, len(w.Nodes)); err != nil {
 		t.Fatal(err)
 	}
-	kept.each(func(sec, node int) {
-		if count++; !j.seen.has(sec, node) {
+	kept.Each(func(sec, node int) {
+		if count++; !j.seen.Has(sec, node) {
 			t.Fatalf("node %d was not seen at %ds", node, sec)
 		}
 	})
@@ -163,5 +164,12 @@ func BenchmarkPart(b *testing.B) {
 				step()
 			}
 		})
+	}
+}
+
+func TestANodeIsNamedWithItsHost(t *testing.T) {
+	r := &run{hostOf: hostsOfNodes([]*Part{{Host: HostInfo{Index: 3, Count: 4, Real: true}, Rows: []Row{{Node: 13}}}})}
+	if got := r.whereRan(13); got != " on host 3" {
+		t.Errorf("node 13 ran%s", got)
 	}
 }

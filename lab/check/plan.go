@@ -6,9 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -25,7 +24,7 @@ func FromPlan(p *plan.Plan) *World {
 	w := &World{Name: p.Scenario.Name, Duration: p.Duration, Rules: p.Rules}
 	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
 	w.Floor, w.Launched = p.Floors.At(0), p.Scenario.StartWithin.Duration
-	w.RightFloor = reach.RightFloor(p.Size)
+	w.RightFloor = rightFloor(p.Size)
 	w.weighAttack(p)
 	for _, fake := range p.Fakes {
 		w.Fakes = append(w.Fakes, fake.Addr)
@@ -48,10 +47,10 @@ func FromPlan(p *plan.Plan) *World {
 
 func (w *World) weighAttack(p *plan.Plan) {
 	hostile := p.AttackedPrefixes()
-	w.StartShare = ratio(hostile, p.Size)
-	w.HostileShare = ratio(hostile, min(p.Size, p.LastingPrefixes()))
+	w.StartShare = measure.Ratio(hostile, p.Size)
+	w.HostileShare = measure.Ratio(hostile, min(p.Size, p.LastingPrefixes()))
 	// A plan rounds their share up to a whole prefix.
-	w.Outside = ratio(hostile-1, p.Size) > promisedShare || w.StartShare > largeAttack
+	w.Outside = measure.Ratio(hostile-1, p.Size) > promisedShare || w.StartShare > largeAttack
 }
 
 // Rebuild returns the World in which a part was made.
@@ -179,5 +178,5 @@ func firstPacket(p *plan.Plan, n *plan.Node) time.Duration {
 			farthest = max(farthest, owner.Link.Delay())
 		}
 	}
-	return core.Step + core.Rest + n.Link.Delay() + farthest
+	return firstStep + longestStep + n.Link.Delay() + farthest
 }

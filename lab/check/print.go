@@ -5,6 +5,9 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/voting"
 )
 
 // Print writes the verdicts, the main figures, the failures and the conclusion, for people.
@@ -29,8 +32,8 @@ func (s *Summary) Print(w io.Writer) {
 	for _, halt := range s.Halts {
 		fmt.Fprintf(w, "  the network was halted in %.0fs..%.0fs\n", halt[0], halt[1])
 	}
-	s.printVoting(w)
-	s.printHosts(w)
+	voting.Print(w, s.Voting)
+	measure.PrintHosts(w, s.HostRows)
 	for _, note := range s.Notes {
 		fmt.Fprintf(w, "  note: %s\n", note)
 	}
@@ -89,7 +92,7 @@ func (s *Summary) PrintMeasures(w io.Writer) {
 		if a := r.AfterFloor; a != r.Serving {
 			fmt.Fprintf(w, "  from when the floor could be met: %.1fs (median), %.1fs (p99), %.1fs (slowest)\n", a.P50, a.P99, a.Max)
 		}
-		if i := slices.IndexFunc(s.Starts, func(c StartCost) bool { return c.Cause == r.Cause }); i >= 0 {
+		if i := slices.IndexFunc(s.Starts, func(c measure.StartCost) bool { return c.Cause == r.Cause }); i >= 0 {
 			c := &s.Starts[i]
 			fmt.Fprintf(w, "  first 10s %.1f%% hostile (worst %.1f%%); until serving %v\n  first 30s %v; flows %.0f (median), %.0f (most)\n",
 				100*c.Share, 100*c.WorstShare, c.ToServe, c.Early, c.Flows.P50, c.Flows.Max)
@@ -111,14 +114,4 @@ func (s *Summary) PrintMeasures(w io.Writer) {
 	if i := s.Independence; i != nil {
 		fmt.Fprintf(w, "rounds (and independent draws)\n  all:          %v\n  first minute: %v\n", i.All, i.Early)
 	}
-}
-
-func (l Load) String() string {
-	return fmt.Sprintf("%.0f packets out (%.0f KB), %.0f in (%.0f KB)", l.Sent, l.BytesSent/1000, l.Received, l.BytesReceived/1000)
-}
-
-func (c Comparison) String() string {
-	r, i := c.Real, c.Ideal
-	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f); over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d seen)",
-		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks)
 }

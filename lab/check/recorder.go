@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 // slowRound is the wait beyond which a round is counted as slow.
@@ -24,19 +25,31 @@ type Recorder struct {
 	// streaks[k] counts the latest successive rounds with at least k hostile peers.
 	streaks [RoundSize + 1]uint32
 	fair    fairness
-	reach   ReachGap
-	starts  starts
+	reach   measure.ReachGap
+	starts  measure.Starts
 	// rounds is nil unless the node is on the panel whose rounds are measured.
-	rounds *rounds
+	rounds *measure.Rounds
 
 	samples, unowned uint64
-	traffic          Traffic
+	traffic          measure.Traffic
 	cpu              time.Duration
 	maxRSS           int64
 }
 
 func newRecorder(j *Judge, index int) *Recorder {
 	return &Recorder{judge: j, index: index, life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world), rounds: newRounds(j.world, index)}
+}
+
+// roundsPanel is about the most nodes whose rounds are measured.
+const roundsPanel = 400
+
+func newRounds(w *World, node int) *measure.Rounds {
+	const leastStride = 4
+	n := &w.Nodes[node]
+	if node%max(leastStride, len(w.Nodes)/roundsPanel) != 0 || n.Greedy || n.Truth == nil {
+		return nil
+	}
+	return measure.NewRounds(hashHost(n.Host))
 }
 
 // at moves the node's clock to t, but never backwards or beyond the run.
@@ -53,20 +66,20 @@ func (r *Recorder) Up(t time.Duration, how Start) {
 		how = joined
 	}
 	r.life.start(r.now, how)
-	r.starts.begin(r.now, r.life.cause)
+	r.starts.Begin(r.now, r.life.cause.String())
 }
 
 // Down notes that the node's process ended. Its handshakes end with it.
 func (r *Recorder) Down(t time.Duration) {
 	r.Pause(t)
-	r.starts.running = false
+	r.starts.End()
 	r.verified.handshakes, r.verified.waiting = table{}, 0
 }
 
 // Pause notes that the node's process was frozen.
 func (r *Recorder) Pause(t time.Duration) {
 	r.life.stop(r.at(t))
-	r.rounds.interrupt()
+	r.rounds.Interrupt()
 }
 
 // Resume notes that the node's process runs again.
@@ -91,7 +104,7 @@ func (r *Recorder) Handshake(t time.Duration, h Handshake) { r.verified.add(min(
 func (r *Recorder) Refusal(t time.Duration, reason string) {
 	t = r.at(t)
 	r.life.refused(t, reason)
-	r.rounds.interrupt()
+	r.rounds.Interrupt()
 	tally := r.judge.borrow()
 	tally.Bins[second(t)/r.fair.binWidth].Refused++
 	r.judge.giveBack(tally)
@@ -119,8 +132,10 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	bad, dead := r.inspect(tally, max(t, now), second(now), peers)
 	r.repeats.check(now, tally.prefixes)
 	r.samples += uint64(len(peers))
-	r.starts.served(now, len(peers), bad)
-	r.rounds.add(now, tally.prefixes, &tally.Independence)
+	r.starts.Served(now, len(peers), bad)
+	if r.rounds != nil {
+		r.rounds.Add(now, tally.prefixes, int(r.judge.world.Nodes[r.index].Truth[second(now)].Prefixes), &tally.Independence)
+	}
 
 	bin := &tally.Bins[second(now)/r.fair.binWidth]
 	bin.Served++
@@ -129,9 +144,9 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	switch {
 	case latency <= 0:
 	case anyHolds(r.judge.world.Faults, now):
-		tally.FaultLatency.add(latency)
+		tally.FaultLatency.Add(latency)
 	default:
-		tally.Latency.add(latency)
+		tally.Latency.Add(latency)
 		if latency > slowRound && !anyHolds(r.judge.world.Faults, now-latency) {
 			tally.SlowRounds++
 		}
@@ -209,13 +224,21 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 	return bad, dead
 }
 
+// Reach notes the reach that came with the node's latest round.
+func (r *Recorder) Reach(stated float64) {
+	if truth := r.judge.world.Nodes[r.index].Truth; truth != nil {
+		t := truth[second(r.now)]
+		r.reach.Note(r.now, stated, t.Low, t.High)
+	}
+}
+
 // AddTraffic adds what has crossed the node's edge since about its last event.
-func (r *Recorder) AddTraffic(t Traffic) {
+func (r *Recorder) AddTraffic(t measure.Traffic) {
 	w := r.judge.world
 	r.traffic.Add(t)
-	r.starts.carry(r.now, t, r.life.serving && !anyHolds(w.Faults, r.now))
+	r.starts.Carry(r.now, t, r.life.serving && !anyHolds(w.Faults, r.now))
 	if r.now < w.Launched+Grace && w.Nodes[r.index].Seed {
-		r.starts.carryAsSeed(r.now, t)
+		r.starts.CarryAsSeed(r.now, t)
 	}
 }
 
@@ -242,10 +265,10 @@ type Row struct {
 	Verified Verification
 	Repeats  Repeats
 	Life     Life
-	Reach    ReachGap
-	Starts   []StartRecord
+	Reach    measure.ReachGap
+	Starts   []measure.StartRecord
 	// Peak is a seed's busiest time in the cold start.
-	Peak Peak
+	Peak measure.Peak
 
 	Samples, HonestGossip, HostileGossip, Bytes uint64
 	CPU                                         time.Duration
@@ -256,7 +279,7 @@ type Row struct {
 func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 	totals.Traffic.Add(r.traffic)
 	totals.Unowned += r.unowned
-	totals.Steady.add(r.starts.steady)
+	totals.Steady.Add(r.starts.Steady)
 	return Row{
 		Node:     r.index,
 		Fair:     r.fair.finish(second(end), totals.Bins),
@@ -264,8 +287,8 @@ func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 		Repeats:  r.repeats.Repeats,
 		Life:     r.life.finish(max(end, r.now)),
 		Reach:    r.reach,
-		Starts:   slices.Clone(r.starts.records),
-		Peak:     r.starts.peak,
+		Starts:   slices.Clone(r.starts.Records),
+		Peak:     r.starts.Peak,
 
 		Samples:       r.samples,
 		HonestGossip:  r.traffic.HonestGossip,

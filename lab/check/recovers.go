@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"time"
+
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 // Recovery describes the starts, resumes or heals of one kind.
@@ -11,9 +13,9 @@ type Recovery struct {
 	// Serving is the seconds until the node served for good, and AfterFloor the part of
 	// them in which the floor could be met. FirstSampled runs from where that part
 	// begins until another node's client received it.
-	Serving      Spread `json:"serving_seconds"`
-	AfterFloor   Spread `json:"serving_after_floor_seconds"`
-	FirstSampled Spread `json:"first_sampled_seconds"`
+	Serving      measure.Spread `json:"serving_seconds"`
+	AfterFloor   measure.Spread `json:"serving_after_floor_seconds"`
+	FirstSampled measure.Spread `json:"first_sampled_seconds"`
 	// SampledInMinute is the share that were sampled within 60 s, of those that
 	// lasted as long.
 	SampledInMinute *float64 `json:"sampled_within_60_seconds"`
@@ -60,8 +62,8 @@ func (s *Summary) judgeRecovers(r *run) Verdict {
 	for cause := range startKinds {
 		if len(serving[cause])+unfinished[cause] > 0 {
 			s.Recoveries = append(s.Recoveries, Recovery{
-				Cause: cause.String(), Serving: spreadOf(serving[cause]), AfterFloor: spreadOf(afterFloor[cause]), Unfinished: unfinished[cause],
-				FirstSampled: spreadOf(waits.first[cause]), SampledInMinute: optional(waits.quick[cause], waits.lasted[cause]),
+				Cause: cause.String(), Serving: measure.SpreadOf(serving[cause]), AfterFloor: measure.SpreadOf(afterFloor[cause]), Unfinished: unfinished[cause],
+				FirstSampled: measure.SpreadOf(waits.first[cause]), SampledInMinute: measure.Optional(waits.quick[cause], waits.lasted[cause]),
 			})
 		}
 	}
@@ -108,8 +110,8 @@ type SplitSide struct {
 	Nodes   int  `json:"nodes"`
 	Refused int  `json:"nodes_that_refused"`
 	// RefusedAfter is the seconds from the split to the refusal.
-	RefusedAfter Spread `json:"refused_after_seconds"`
-	Samples      uint64 `json:"samples"`
+	RefusedAfter measure.Spread `json:"refused_after_seconds"`
+	Samples      uint64         `json:"samples"`
 	// Share is the hostile share of those samples, and WorstShare that of the
 	// worst node with at least five seconds of them.
 	Share      float64 `json:"hostile_share"`
@@ -131,14 +133,14 @@ func (r *run) splitSides() (sides []SplitSide) {
 					side.Nodes++
 					side.Samples, hostile = side.Samples+got.Samples, hostile+got.Hostile
 					if got.Samples >= enough {
-						side.WorstShare = max(side.WorstShare, ratio(got.Hostile, got.Samples))
+						side.WorstShare = max(side.WorstShare, measure.Ratio(got.Hostile, got.Samples))
 					}
 					if got.RefusedAfter >= 0 {
 						after = append(after, got.RefusedAfter.Round(time.Millisecond).Seconds())
 					}
 				}
 			}
-			side.Refused, side.RefusedAfter, side.Share = len(after), spreadOf(after), ratio(hostile, side.Samples)
+			side.Refused, side.RefusedAfter, side.Share = len(after), measure.SpreadOf(after), measure.Ratio(hostile, side.Samples)
 			if side.Nodes > 0 {
 				sides = append(sides, side)
 			}

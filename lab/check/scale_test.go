@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/lab/check/sighting"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -20,7 +21,7 @@ func TestThinningRaisesNoFalseAlarm(t *testing.T) {
 		t.Skip("needs -thin-hosts")
 	}
 	w, p := plannedWorld(t, "flood", scenario.Overrides{Nodes: 50 * hosts, Duration: 10 * time.Minute}, hosts)
-	d, parts, all := newIdeal(w), make([]*Part, hosts), make(sightings, w.seconds())
+	d, parts, all := newIdeal(w), make([]*Part, hosts), make(sighting.Set, w.seconds())
 	var workers sync.WaitGroup
 	var lock sync.Mutex
 	turns, largest := make(chan struct{}, runtime.GOMAXPROCS(0)), 0
@@ -41,7 +42,7 @@ func TestThinningRaisesNoFalseAlarm(t *testing.T) {
 			largest = max(largest, len(file))
 			for sec, seen := range j.seen {
 				if seen != nil {
-					all.union(sec, seen)
+					all.Union(sec, seen)
 				}
 			}
 		})
@@ -50,7 +51,7 @@ func TestThinningRaisesNoFalseAlarm(t *testing.T) {
 	began := time.Now()
 	thinned := summarize(t, w, parts...)
 	t.Logf("largest part %d bytes; merged in %v", largest, time.Since(began))
-	parts[0].Sightings = all.encode(len(w.Nodes))
+	parts[0].Sightings = all.Encode(len(w.Nodes))
 	for i, s := range []*Summary{thinned, summarize(t, w, parts...)} {
 		t.Logf("%s: longest wait %.0fs, first sampled %+v", [...]string{"thinned", "exact"}[i], s.LongestUnseenSeconds, s.Recoveries[0].FirstSampled)
 	}

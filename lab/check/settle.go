@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/tessellate/peersample/lab/check/sighting"
 )
 
 // mostSuspects bounds the nodes that one command settles.
@@ -36,12 +38,12 @@ func (p *Part) Settle(suspects []int) (*Part, error) {
 		From: p.From, To: p.To, Nodes: p.Nodes, Settles: slices.Sorted(slices.Values(suspects)),
 	}
 	var kept []int
-	err := eachPosition(p.Sightings, uint64(second(p.To)+1)*uint64(p.Nodes), func(at int) {
+	err := sighting.EachPosition(p.Sightings, uint64(second(p.To)+1)*uint64(p.Nodes), func(at int) {
 		if small.settles(at % p.Nodes) {
 			kept = append(kept, at)
 		}
 	})
-	small.Sightings = encodePositions(kept)
+	small.Sightings = sighting.EncodePositions(kept)
 	return small, err
 }
 

@@ -1,6 +1,11 @@
 package check
 
-import "time"
+import (
+	"time"
+
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/sighting"
+)
 
 // These only sort the starved nodes. Each of them breaks the promise, however little it was due.
 const (
@@ -37,7 +42,7 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 			if stint.Cause != resumed || stint.From-stopped >= MaxAge {
 				carried = 0
 			}
-			first, longest, last := r.seen.follow(row.Node, stint.Span, carried)
+			first, longest, last := follow(r.seen, row.Node, stint.Span, carried)
 			carried, stopped = stint.To-last, stint.To
 			if longest.To-longest.From > worst.To-worst.From {
 				worst = longest
@@ -87,7 +92,7 @@ func (w *waits) note(stint Stint, first time.Duration) {
 
 // follow returns the wait for a node's first sighting in a stint (negative if
 // there is none), its longest wait, and when the wait at the end began.
-func (s sightings) follow(node int, stint Span, carried time.Duration) (first time.Duration, longest Span, since time.Duration) {
+func follow(s sighting.Set, node int, stint Span, carried time.Duration) (first time.Duration, longest Span, since time.Duration) {
 	first, since = -1, stint.From-carried
 	consider := func(until time.Duration) {
 		if until-since > longest.To-longest.From {
@@ -96,7 +101,7 @@ func (s sightings) follow(node int, stint Span, carried time.Duration) (first ti
 	}
 	// The second in which the stint began is left out: its sighting may be older.
 	for sec := second(stint.From + time.Second - 1); sec < len(s) && sec <= second(stint.To); sec++ {
-		if !s.has(sec, node) {
+		if !s.Has(sec, node) {
 			continue
 		}
 		at := time.Duration(sec) * time.Second
@@ -130,10 +135,10 @@ func (d *dueFinder) during(node int, span Span) (due float64) {
 		if d.shares[i] == nil {
 			shares, live := d.run.census.shares(from+width/2, d.way)
 			for _, share := range shares {
-				d.shares[i] = append(d.shares[i], float32(ratio(share, float64(live))))
+				d.shares[i] = append(d.shares[i], float32(measure.Ratio(share, float64(live))))
 			}
 		}
 		due, covered = due+float64(d.shares[i][node])*float64(bin.Samples), covered+width
 	}
-	return due * ratio(MaxUnseen, covered)
+	return due * measure.Ratio(MaxUnseen, covered)
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"gonum.org/v1/gonum/stat/distuv"
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/voting"
 )
 
 // Summary is the judgement of a whole run, and the content of summary.json.
@@ -54,9 +55,9 @@ type Summary struct {
 	UnexcusedRefusals   uint64  `json:"unexcused_refusals"`
 	// Interruptions counts every change from serving to refusing, excused or not. Halts
 	// are the seconds from and to which most requests were refused.
-	Interruptions int          `json:"interruptions"`
-	Halts         [][2]float64 `json:"halted_seconds,omitempty"`
-	Reach         *Reach       `json:"reach"`
+	Interruptions int            `json:"interruptions"`
+	Halts         [][2]float64   `json:"halted_seconds,omitempty"`
+	Reach         *measure.Reach `json:"reach"`
 	// FailedCalls ended with neither a round nor a refusal, and SlowRounds took
 	// over a second. Both are counted outside faults.
 	FailedCalls uint64 `json:"failed_calls"`
@@ -76,25 +77,25 @@ type Summary struct {
 	AllSighted           bool    `json:"sightings_complete"`
 	LongestUnseenSeconds float64 `json:"longest_unseen_seconds"`
 
-	FloodRatio     float64  `json:"flood_ratio"`
-	NodeFloodRatio Spread   `json:"flood_ratio_by_node"`
-	CPUPerSample   *float64 `json:"cpu_us_per_sample,omitempty"`
-	MaxRSSMiB      *float64 `json:"max_rss_mib,omitempty"`
+	FloodRatio     float64        `json:"flood_ratio"`
+	NodeFloodRatio measure.Spread `json:"flood_ratio_by_node"`
+	CPUPerSample   *float64       `json:"cpu_us_per_sample,omitempty"`
+	MaxRSSMiB      *float64       `json:"max_rss_mib,omitempty"`
 
-	Voting       []VotingRow   `json:"voting,omitempty"`
-	Cost         Cost          `json:"cost"`
-	Recoveries   []Recovery    `json:"recovery"`
-	Starts       []StartCost   `json:"starts"`
-	Steady       *SteadyCost   `json:"steady_30_seconds"`
-	BusiestSeed  *SeedLoad     `json:"busiest_seed_per_second"`
-	Independence *Independence `json:"independence"`
-	Splits       []SplitSide   `json:"splits,omitempty"`
-	Evenness     *Evenness     `json:"evenness"`
-	Rounds       []RoundRow    `json:"hostile_per_round"`
+	Voting       []voting.Row          `json:"voting,omitempty"`
+	Cost         measure.Cost          `json:"cost"`
+	Recoveries   []Recovery            `json:"recovery"`
+	Starts       []measure.StartCost   `json:"starts"`
+	Steady       *measure.SteadyCost   `json:"steady_30_seconds"`
+	BusiestSeed  *measure.SeedLoad     `json:"busiest_seed_per_second"`
+	Independence *measure.Independence `json:"independence"`
+	Splits       []SplitSide           `json:"splits,omitempty"`
+	Evenness     *measure.Evenness     `json:"evenness"`
+	Rounds       []RoundRow            `json:"hostile_per_round"`
 	// Faults are the seconds from and to which some fault was in force.
-	Faults   [][2]float64 `json:"fault_seconds,omitempty"`
-	OverTime []Moment     `json:"over_time"`
-	HostRows []HostRow    `json:"host_health,omitempty"`
+	Faults   [][2]float64      `json:"fault_seconds,omitempty"`
+	OverTime []Moment          `json:"over_time"`
+	HostRows []measure.HostRow `json:"host_health,omitempty"`
 }
 
 // RoundRow describes the rounds of RoundSize that held Hostile hostile peers.
@@ -132,9 +133,9 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		Scenario: w.Name, Replay: w.Command, Real: r.parts[0].Host.Real, Seconds: r.end.Seconds(),
 		Nodes: w.mostAlive(), FakeIdentities: len(w.Fakes), HostileShare: w.HostileShare, ShareLimit: w.limit(),
 		FailedCalls: r.totals.FailedCalls, SlowRounds: r.totals.SlowRounds,
-		DeadSampleShare: ratio(r.totals.Dead, r.totals.Samples),
+		DeadSampleShare: measure.Ratio(r.totals.Dead, r.totals.Samples),
 		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
-		Outside: w.Outside, Floor: w.Floor, Reach: r.reach(), Independence: r.totals.Independence.independence(),
+		Outside: w.Outside, Floor: w.Floor, Reach: r.reach(), Independence: r.totals.Independence.Independence(),
 	}
 	if w.FloorMet < r.end {
 		s.FloorMet = new(w.FloorMet.Seconds())
@@ -276,41 +277,4 @@ func (s *Summary) callRoll(r *run) {
 
 func (s *Summary) note(format string, args ...any) {
 	s.Notes = append(s.Notes, fmt.Sprintf(format, args...))
-}
-
-func (r *run) roundRows() (rows []RoundRow) {
-	var rounds, hostile uint64
-	last := 0
-	for k, n := range r.totals.Rounds {
-		if rounds, hostile = rounds+n, hostile+uint64(k)*n; n > 0 {
-			last = k
-		}
-	}
-	if rounds == 0 {
-		return nil
-	}
-	binomial := distuv.Binomial{N: RoundSize, P: min(max(ratio(hostile, rounds*RoundSize), 1e-12), 1-1e-12)}
-	for k, n := range r.totals.Rounds[:min(last+1, RoundSize)+1] {
-		rows = append(rows, RoundRow{k, n, ratio(n, rounds), binomial.Prob(float64(k)), r.totals.Streaks[k]})
-	}
-	return rows
-}
-
-func (r *run) overTime() (moments []Moment) {
-	unpack := func(packed uint16) *float64 {
-		if packed == 0 {
-			return nil
-		}
-		return new(float64(packed-1) / (1 / shareUnit))
-	}
-	width := r.world.binWidth()
-	for i, b := range r.totals.Bins {
-		if float64(i*width) < r.end.Seconds() {
-			moments = append(moments, Moment{
-				min(float64((i+1)*width), r.end.Seconds()),
-				optional(b.Hostile, b.Samples), unpack(b.Worst), unpack(b.Young), optional(b.Served, b.Served+b.Refused),
-			})
-		}
-	}
-	return moments
 }

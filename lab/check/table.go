@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
 )
 
 // table is a hash table of things that expire, in 16 bytes each. Nothing is
@@ -34,18 +35,13 @@ const (
 	maxEntries = 1 << 18
 )
 
-func fold(a, b uint64) uint64 {
-	hi, lo := bits.Mul64(a^0x9e3779b97f4a7c15, b^0xd6e8feb86659fd93)
-	return hi ^ lo
-}
-
-func hashHost(h prefix.Host) uint64 { return fold(fold(h.Hi, h.Lo), uint64(h.Port)) }
+func hashHost(h prefix.Host) uint64 { return mix.Fold(mix.Fold(h.Hi, h.Lo), uint64(h.Port)) }
 
 func hash16(b []byte) uint64 {
-	return fold(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
+	return mix.Fold(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
 }
 
-func tagOf(h prefix.Host, with uint64) uint64 { return fold(hashHost(h), with)&^usesMask | 1<<8 }
+func tagOf(h prefix.Host, with uint64) uint64 { return mix.Fold(hashHost(h), with)&^usesMask | 1<<8 }
 
 func millis(t time.Duration) int32 { return int32(t / time.Millisecond) }
 

@@ -2,8 +2,8 @@ package check
 
 import (
 	"math"
-	"math/bits"
-	"time"
+
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 // Totals are the figures that add up over nodes.
@@ -20,12 +20,12 @@ type Totals struct {
 	Rounds  [RoundSize + 1]uint64
 	Streaks [RoundSize + 1]uint32
 	// Latency is outside faults, and FaultLatency during them.
-	Latency, FaultLatency Latencies
+	Latency, FaultLatency measure.Latencies
 	Bins                  []Bin
-	Traffic               Traffic
+	Traffic               measure.Traffic
 	Unowned               uint64
-	Steady                Steady
-	Independence          RoundTotals
+	Steady                measure.Steady
+	Independence          measure.RoundTotals
 }
 
 // Bin is a few seconds of the run, with every sample, in a split or not.
@@ -54,8 +54,8 @@ func (t *Totals) add(o *Totals) {
 	t.Squares += o.Squares
 	t.Unowned += o.Unowned
 	t.Traffic.Add(o.Traffic)
-	t.Steady.add(o.Steady)
-	t.Independence.add(&o.Independence)
+	t.Steady.Add(o.Steady)
+	t.Independence.Add(&o.Independence)
 	for k := range t.Rounds {
 		t.Rounds[k] += o.Rounds[k]
 		t.Streaks[k] = max(t.Streaks[k], o.Streaks[k])
@@ -72,29 +72,4 @@ func (t *Totals) add(o *Totals) {
 		b.Refused += from.Refused
 		b.Worst, b.Young = max(b.Worst, from.Worst), max(b.Young, from.Young)
 	}
-}
-
-// Latencies is a histogram of microseconds with eight buckets to a doubling.
-type Latencies [200]uint64
-
-func (l *Latencies) add(d time.Duration) {
-	us := uint64(d.Microseconds())
-	shift := max(bits.Len64(us)-4, 0)
-	l[min(shift*8+int(us>>shift), len(l)-1)]++
-}
-
-// quantile returns the upper end of the bucket that holds q, in milliseconds,
-// or nil if the histogram is empty.
-func (l *Latencies) quantile(q float64) *float64 {
-	var total, below uint64
-	for _, n := range l {
-		total += n
-	}
-	for i, n := range l {
-		if below += n; n > 0 && float64(below) >= q*float64(total) {
-			shift := max(i/8-1, 0)
-			return new(float64(uint64(i-shift*8+1)<<shift) / 1000)
-		}
-	}
-	return nil
 }

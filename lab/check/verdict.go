@@ -38,6 +38,8 @@ const (
 	listedFailures = 10_000
 	// shownFailures is how many failures of one kind are printed.
 	shownFailures = 3
+	// shownHosts is how many of their hosts are named.
+	shownHosts = 3
 )
 
 // Failure is one node's breach of a promise.

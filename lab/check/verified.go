@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
 )
 
 // Verification is one node's record on promise 2.
@@ -34,7 +35,7 @@ type verified struct {
 // long is called stale before it is called unverified.
 const remembered = MaxAge + 2*time.Second
 
-func hashKey(k *sign.Key) uint64 { return fold(hash16(k[:16]), hash16(k[16:])) }
+func hashKey(k *sign.Key) uint64 { return mix.Fold(hash16(k[:16]), hash16(k[16:])) }
 
 func (v *verified) add(now time.Duration, h Handshake) {
 	if v.waiting == len(v.inbox) {

@@ -5,15 +5,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/lab/check/voting"
 	"github.com/tessellate/peersample/lab/snowball"
 )
 
 // votedOn judges two hosts of one node each, to which a question is put every 10 s for two minutes.
-func votedOn(t *testing.T, play func(host int, v *Voting, r *Recorder)) *Summary {
+func votedOn(t *testing.T, play func(host int, v *voting.Tally, r *Recorder)) *Summary {
 	w := flatWorld(50, 2*time.Minute)
 	var parts []*Part
 	for host := range 2 {
-		j, v := New(w), NewVoting(10*time.Second)
+		j, v := New(w), voting.New(10*time.Second)
 		r := j.Node(40 + host)
 		r.Up(0, FirstStart)
 		play(host, v, r)
@@ -41,8 +42,8 @@ func TestAgreementIsJudgedAcrossHosts(t *testing.T) {
 		Broken:    {{3, snowball.Red}, {3, snowball.Blue}},
 		NotJudged: {{3, snowball.Red}, {4, snowball.Blue}},
 	} {
-		s := votedOn(t, func(host int, v *Voting, r *Recorder) {
-			v.Decide(r, time.Minute, decisions[host].question, decisions[host].colour)
+		s := votedOn(t, func(host int, v *voting.Tally, r *Recorder) {
+			r.Decide(v, time.Minute, decisions[host].question, decisions[host].colour)
 		})
 		got := s.Verdicts[len(s.Verdicts)-1]
 		failed := strings.Contains(strings.Join(got.Lines(), ""), "finalised red on question 3")
@@ -53,13 +54,13 @@ func TestAgreementIsJudgedAcrossHosts(t *testing.T) {
 }
 
 func TestUndecidedQuestionsAndMissingVotesCount(t *testing.T) {
-	s := votedOn(t, func(host int, v *Voting, r *Recorder) {
+	s := votedOn(t, func(host int, v *voting.Tally, r *Recorder) {
 		for _, vote := range [][2]bool{{true, true}, {false, true}, {false, false}, {false, false}} {
-			v.Vote(r, time.Minute, vote[0], vote[1])
+			r.Vote(v, time.Minute, vote[0], vote[1])
 		}
 		// Questions 6 to 9 are timed, and one node leaves the last undecided.
 		for question := range 10 - host {
-			v.Decide(r, time.Duration(question)*v.Every+4*time.Second, question, snowball.Red)
+			r.Decide(v, time.Duration(question)*v.Every+4*time.Second, question, snowball.Red)
 		}
 	})
 	row := s.Voting[0]

@@ -5,14 +5,19 @@
 // [Recorder], takes a [Part] from each host's [Judge], and hands the parts to
 // [Summarize]. All shared state is sums and unions of integers, so the result
 // does not depend on how the nodes were spread over goroutines.
+//
+// Figures that no verdict rests on are in package measure, the tally of votes in
+// package voting, and the thinning of what hosts merge in package sighting.
 package check
 
 import (
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
 	"github.com/tessellate/peersample/lab/plan"
 )
 
@@ -161,7 +166,7 @@ func (w *World) rangeOf(h prefix.Host) uint64 {
 	if key.AS() == 0 {
 		return uint64(key)
 	}
-	return fold(uint64(key.AS()), uint64(plan.PrefixOf(h)))
+	return mix.Fold(uint64(key.AS()), uint64(plan.PrefixOf(h)))
 }
 
 func (w *World) seconds() int { return second(w.Duration) + 1 }
@@ -216,4 +221,9 @@ func (s Start) phrase() string {
 		return "restart (" + words + ")"
 	}
 	return words
+}
+
+// stamp writes a time of the run, as in "300s" or "9.5s".
+func stamp(t time.Duration) string {
+	return strconv.FormatFloat(math.Round(t.Seconds()*10)/10, 'f', -1, 64) + "s"
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -110,7 +111,7 @@ func attackersEndWith(low, high float64) demand {
 
 func newcomersDrawAtMost(share float64) demand {
 	return func(t *testing.T, s *check.Summary) {
-		if i := slices.IndexFunc(s.Starts, func(c check.StartCost) bool { return c.Cause == "later_join" }); i < 0 || s.Starts[i].Share > share {
+		if i := slices.IndexFunc(s.Starts, func(c measure.StartCost) bool { return c.Cause == "later_join" }); i < 0 || s.Starts[i].Share > share {
 			t.Errorf("the first 10 s should be at most %.2f hostile: %+v", share, s.Starts)
 		}
 	}

@@ -1,10 +1,8 @@
 package testbed
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"os"
 	"os/signal"
@@ -14,12 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/api/daemon"
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/machine"
 	"github.com/tessellate/peersample/lab/network"
-	"github.com/tessellate/peersample/lab/scenario"
 )
+
+// ChildCommand is the hidden subcommand under which the running executable must
+// call [Child]. The testbed starts its nodes and attackers that way.
+const ChildCommand = "testbed-child"
 
 const networkName = "peersample-lab"
 
@@ -44,7 +45,7 @@ func socketIn(dirFD uintptr, name string) string {
 	return fmt.Sprintf("unix:/proc/self/fd/%d/%s", dirFD, name)
 }
 
-// childSpec is all that a child is told. One of the three roles is set.
+// childSpec is all that a child is told. One of the two roles is set.
 type childSpec struct {
 	// Mark tells the datagrams of this run from others.
 	Mark uint32 `json:",omitzero"`
@@ -55,7 +56,6 @@ type childSpec struct {
 	Zero     time.Duration `json:",omitzero"`
 	Node     *nodeSpec     `json:",omitzero"`
 	Attacker *attackerSpec `json:",omitzero"`
-	Daemon   *daemonSpec   `json:",omitzero"`
 }
 
 // clock returns the time since the run's start.
@@ -63,21 +63,9 @@ func (s *childSpec) clock() time.Duration { return clock.Now() - s.Zero }
 
 func (s *childSpec) header() header { return header{s.Mark, uint16(s.Host)} }
 
-// daemonSpec describes a daemon. Alone, it runs on a real socket.
-type daemonSpec struct {
-	Listen, Network, StateDir, API string
-	Seeds                          []string
-	MinPrefixes                    int
-	ASMap                          string `json:",omitzero"`
-	// NetworkFile, if set, gives the floor.
-	NetworkFile string `json:",omitzero"`
-	Settings    scenario.Node
-	Service     service `json:",omitzero"`
-}
-
 // nodeSpec puts a daemon on the emulated network.
 type nodeSpec struct {
-	daemonSpec
+	machine.Daemon
 	// Socket is its real socket, and Attackers that of the process that floods it.
 	Socket, Attackers netip.AddrPort
 	// Uplink, if set, takes its letters to other hosts.
@@ -104,7 +92,7 @@ type station struct {
 // knowsAddress is false for a node that must learn its outside address.
 func (s *nodeSpec) knowsAddress() bool { return s.NAT == network.Open && len(s.Stations) == 1 }
 
-// Child plays the role that a host or a devnet gave this process, until it is
+// Child plays the role that a host gave this process, until it is
 // killed. The argument is the one that follows ChildCommand.
 func Child(argument string) error {
 	// Ctrl-C reaches the whole process group, and the parent handles it.
@@ -117,8 +105,6 @@ func Child(argument string) error {
 		return runNode(&spec)
 	case spec.Attacker != nil:
 		return runAttacker(&spec)
-	case spec.Daemon != nil:
-		return runDaemon(spec.Daemon, peersample.Config{Private: true})
 	}
 	return fmt.Errorf("%s is for the testbed's own use", ChildCommand)
 }
@@ -153,15 +139,5 @@ func runNode(spec *childSpec) error {
 	if node.knowsAddress() {
 		config.Advertise = node.Stations[0].Addr.String()
 	}
-	return runDaemon(&node.daemonSpec, config)
-}
-
-func runDaemon(spec *daemonSpec, config peersample.Config) error {
-	daemon.TuneRuntime()
-	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
-	config.MinPrefixes, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.DrawsPerSecond
-	config.ASMap, config.NetworkFile = spec.ASMap, []byte(spec.NetworkFile)
-	config.ServicePort, config.ServiceKey = spec.Service.Port, spec.Service.Key
-	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))
-	return daemon.Run(context.Background(), daemon.Options{Node: config, API: spec.API})
+	return node.Run(config)
 }

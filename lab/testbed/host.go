@@ -28,6 +28,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/machine"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -103,12 +104,12 @@ type host struct {
 	// local is the real socket at this host's port 0, as its own processes reach it.
 	local netip.AddrPort
 
-	workspace  *workspace
+	workspace  *machine.Workspace
 	shared     [sharedFiles]*os.File
 	taps       []tap
 	routeSizes routeSizes
 	routes     *routes
-	attackers  []*process
+	attackers  []*machine.Process
 
 	uplink   *uplink
 	vitals   vitals
@@ -198,7 +199,7 @@ func (h *host) prepare() (err error) {
 	// Names may resolve differently on each host, so only their number counts.
 	id := sha256.Sum256(fmt.Appendf(nil, "%s %d %d", source, len(h.Hosts), h.StartAt.UnixNano()))
 	h.Mark, h.Host, h.Nodes = le.Uint32(id[:]), h.Index, h.placement.ports[h.Index]
-	if h.workspace, err = openWorkspace(h.StateDir, fmt.Sprintf("peersample-lab-%x-host%d", id[:6], h.Index)); err != nil {
+	if h.workspace, err = machine.OpenWorkspace(h.StateDir, fmt.Sprintf("peersample-lab-%x-host%d", id[:6], h.Index)); err != nil {
 		return err
 	}
 	if err := h.claimPorts(); err != nil {
@@ -242,7 +243,7 @@ func (h *host) socket(port int) netip.AddrPort {
 
 // share makes the files that children inherit.
 func (h *host) share(source []byte) (err error) {
-	if h.shared[stateDirFile], err = os.Open(h.workspace.dir); err != nil {
+	if h.shared[stateDirFile], err = os.Open(h.workspace.Dir); err != nil {
 		return err
 	}
 	ports := max(1, h.placement.ports[h.Index])
@@ -273,7 +274,7 @@ func (h *host) startAttackers() error {
 			Listen: h.socket(ports + i), Base: h.local,
 			First: first, Count: min(nodesPerAttacker, ports-first), Hosts: len(h.Hosts), PlainFlood: h.PlainFlood,
 		}
-		p, err := startChild(spec, h.attackerLog(i), h.shared[:])
+		p, err := machine.Start(ChildCommand, spec, h.attackerLog(i), h.shared[:])
 		if err != nil {
 			return err
 		}
@@ -291,7 +292,7 @@ func (h *host) attackersLost() (lost uint64) {
 }
 
 func (h *host) attackerLog(i int) string {
-	return filepath.Join(h.workspace.dir, fmt.Sprintf("attackers%d.log", i))
+	return filepath.Join(h.workspace.Dir, fmt.Sprintf("attackers%d.log", i))
 }
 
 // supervise returns when the run is over.
@@ -299,8 +300,8 @@ func (h *host) supervise(ctx context.Context) error {
 	saveAt := max(0, h.clock()) + checkpointEvery
 	for h.sleepUntil(ctx, min(h.plan.Duration, h.clock().Truncate(time.Second)+time.Second)) && h.clock() < h.plan.Duration {
 		for i, p := range h.attackers {
-			if !p.alive() {
-				return fmt.Errorf("the attackers stopped (%s): %s", p.fate(), lastLine(h.attackerLog(i)))
+			if !p.Alive() {
+				return fmt.Errorf("the attackers stopped (%s): %s", p.Fate(), machine.LastLine(h.attackerLog(i)))
 			}
 		}
 		progress := h.observer.tick()
@@ -322,8 +323,7 @@ func (h *host) supervise(ctx context.Context) error {
 func (h *host) checkpoint() (*check.Part, error) {
 	var attackers time.Duration
 	for _, p := range h.attackers {
-		p.measure()
-		attackers += p.usage.cpu
+		attackers += p.CPU()
 	}
 	part := h.observer.part(h.describe(attackers))
 	return part, part.WriteFile(filepath.Join(h.OutDir, "part-"+h.observer.label+".bin"))
@@ -342,7 +342,7 @@ func (h *host) sleepUntil(ctx context.Context, t time.Duration) bool {
 
 func (h *host) close() {
 	for _, p := range h.attackers {
-		p.kill()
+		p.Kill()
 	}
 	if h.uplink != nil {
 		_ = h.uplink.carrier.socket.Close()
@@ -352,6 +352,6 @@ func (h *host) close() {
 		_ = f.Close() // also for a nil file; none holds anything to keep
 	}
 	if h.workspace != nil {
-		h.workspace.close()
+		h.workspace.Close()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/lab/machine"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -112,12 +113,12 @@ func TestOnlyADeclaredPauseExcusesAStall(t *testing.T) {
 
 // A node does not start without a key that it could save, and the run would call that a crash.
 func TestADiskFillsUpOnlyAfterTheKeyIsSaved(t *testing.T) {
-	d := disk(filepath.Join(t.TempDir(), "node"))
+	d := disk{machine.Disk(filepath.Join(t.TempDir(), "node"))}
 	key := func() string {
 		if err := d.prepare(scenario.FullDisk); err != nil {
 			t.Fatal(err)
 		}
-		return string(must(os.ReadFile(filepath.Join(string(d), "key"))))
+		return string(must(os.ReadFile(filepath.Join(d.dir(), "key"))))
 	}
 	if first := key(); first == "" || key() != first {
 		t.Error("the key is empty, or was replaced")
@@ -125,9 +126,9 @@ func TestADiskFillsUpOnlyAfterTheKeyIsSaved(t *testing.T) {
 }
 
 func TestDiskStates(t *testing.T) {
-	w := must(openWorkspace(t.TempDir(), "run"))
-	defer w.close()
-	d := w.disk(1)
+	w := must(machine.OpenWorkspace(t.TempDir(), "run"))
+	defer w.Close()
+	d := disk{w.Disk(1)}
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -143,7 +144,7 @@ func TestDiskStates(t *testing.T) {
 		content, _ := os.ReadFile(d.memory())
 		return string(content)
 	}
-	check(os.Mkdir(string(d), 0o700))
+	check(os.Mkdir(d.dir(), 0o700))
 	if d.keepFirstMemory() || after(scenario.OldDisk) != "" || after(scenario.DamagedDisk) != "" {
 		t.Error("a node that never saved has a memory")
 	}

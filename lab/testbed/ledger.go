@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/voting"
 	"github.com/tessellate/peersample/lab/snowball"
 )
 
@@ -29,7 +29,7 @@ type ledger struct {
 func majority(question int) snowball.Colour { return snowball.Colour(question / 2 % 2) }
 
 func honestStart(question int) snowball.Colour {
-	if check.Contested(question) && rand.Float64() < dissenters {
+	if voting.Contested(question) && rand.Float64() < dissenters {
 		return majority(question).Other()
 	}
 	return majority(question)

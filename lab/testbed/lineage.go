@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/machine"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -32,7 +33,7 @@ type lineage struct {
 	epoch uint32
 
 	// The rest describes the running process, if there is one.
-	process     *process
+	process     *machine.Process
 	subject     *subject
 	disk        disk
 	stopClients func()
@@ -120,12 +121,12 @@ func (l *lineage) apply(ctx context.Context, i int) error {
 		l.stop(true)
 	case s.Kind == plan.Pause:
 		l.paused = true
-		l.process.signal(syscall.SIGSTOP)
+		l.process.Signal(syscall.SIGSTOP)
 		l.observer.pause(l.subject)
 	case s.Kind == plan.Resume:
 		l.paused = false
 		l.observer.resume(l.subject)
-		l.process.signal(syscall.SIGCONT)
+		l.process.Signal(syscall.SIGCONT)
 	case s.Kind == plan.Throttle:
 		l.cpu = s.CPU
 	case s.Kind == plan.Arrive:
@@ -145,7 +146,7 @@ func (l *lineage) lease(node int) {
 // start plays steps[0], an Up.
 func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 	s := steps[0]
-	l.disk = l.workspace.disk(s.first)
+	l.disk = disk{l.workspace.Disk(s.first)}
 	how := check.StartOf(&l.plan.Nodes[s.node], s.Event)
 	if s.Disk == scenario.GoodDisk { // on a host that was restarted, the disk may be anything
 		if how = check.GoodDisk; !l.disk.exists() {
@@ -160,10 +161,10 @@ func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 	l.tap.wallShift.Store(int64(s.wallShift))
 	l.lease(s.node)
 	l.subject = l.observer.up(s.node, l.tap, how)
-	if l.process, err = startChild(l.specFor(steps), l.disk.log(), l.shared[:]); err != nil {
+	if l.process, err = machine.Start(ChildCommand, l.specFor(steps), l.disk.Log(), l.shared[:]); err != nil {
 		return err
 	}
-	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.socketName()), s.At)
+	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.SocketName()), s.At)
 	return err
 }
 
@@ -171,8 +172,8 @@ func (l *lineage) specFor(steps []step) childSpec {
 	s, spec := steps[0], l.childSpec
 	n := &l.plan.Nodes[s.node]
 	spec.Node = &nodeSpec{
-		daemonSpec: daemonSpec{
-			Network: networkName, StateDir: string(l.disk), API: socketIn(firstSharedFD+stateDirFile, l.disk.socketName()),
+		Daemon: machine.Daemon{
+			Network: networkName, StateDir: l.disk.dir(), API: socketIn(firstSharedFD+stateDirFile, l.disk.SocketName()),
 			MinPrefixes: l.plan.Floors.At(s.At), Settings: l.Scenario.Node, ASMap: l.Scenario.ASMap,
 		},
 		Socket:    l.socket(l.port),
@@ -205,11 +206,11 @@ func (l *lineage) stop(planned bool) {
 		return
 	}
 	l.subject.stopping.Store(true)
-	l.process.kill()
+	l.process.Kill()
 	if l.stopClients != nil {
 		l.stopClients()
 	}
-	l.observer.bill(l.subject, l.process.bill())
+	l.observer.bill(l.subject, l.process.Bill())
 	l.observer.leave(l.subject, planned)
 	l.tap.setTenant(tenant{})
 	l.process = nil
@@ -231,21 +232,21 @@ func (l *lineage) tend(ctx context.Context, t time.Duration) bool {
 func (l *lineage) throttle(ctx context.Context, t time.Duration) {
 	for now := l.clock(); l.cpu < 1 && !l.paused && now < t && ctx.Err() == nil; now = l.clock() {
 		l.sleepUntil(ctx, min(t, now+time.Duration(l.cpu*float64(throttlePeriod))))
-		l.process.signal(syscall.SIGSTOP)
+		l.process.Signal(syscall.SIGSTOP)
 		l.sleepUntil(ctx, min(t, now+throttlePeriod))
-		l.process.signal(syscall.SIGCONT)
+		l.process.Signal(syscall.SIGCONT)
 	}
 	l.sleepUntil(ctx, t)
 }
 
 func (l *lineage) inspect() {
-	if l.process.alive() {
-		l.observer.bill(l.subject, l.process.bill())
+	if l.process.Alive() {
+		l.observer.bill(l.subject, l.process.Bill())
 		l.wantsOld = l.wantsOld && !l.disk.keepFirstMemory()
 		return
 	}
 	// The judge is not told, so the node's silence breaks a promise.
-	crash := fmt.Errorf("node %s crashed (%s): %q", l.subject.addr, l.process.fate(), lastLine(l.disk.log()))
+	crash := fmt.Errorf("node %s crashed (%s): %q", l.subject.addr, l.process.Fate(), machine.LastLine(l.disk.Log()))
 	l.observer.note(crash.Error())
 	if l.stop(false); l.crashes.Add(1) >= crashLimit {
 		l.abort(crash)

@@ -15,6 +15,9 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/voting"
+	"github.com/tessellate/peersample/lab/machine"
 	"github.com/tessellate/peersample/lab/trace"
 )
 
@@ -28,7 +31,7 @@ type observer struct {
 
 	mu       sync.Mutex
 	judge    *check.Judge
-	voting   *check.Voting
+	voting   *voting.Tally
 	trace    *trace.Writer // nil without a trace
 	subjects map[*subject]struct{}
 	progress Progress
@@ -53,7 +56,7 @@ type subject struct {
 func newObserver(h *host) (*observer, error) {
 	o := &observer{host: h, world: check.FromPlan(h.plan), subjects: map[*subject]struct{}{}}
 	o.world.Command = h.Command
-	o.judge, o.voting = check.New(o.world), check.NewVoting(h.Scenario.Clients.VoteEvery.Duration)
+	o.judge, o.voting = check.New(o.world), voting.New(h.Scenario.Clients.VoteEvery.Duration)
 	o.awake, o.label = h.clock(), fmt.Sprintf("host%04d", h.Index)
 	if o.joined = max(0, o.awake); o.joined > 0 {
 		o.label += fmt.Sprintf("-from%dms", o.joined.Milliseconds())
@@ -215,10 +218,10 @@ func (o *observer) note(text string) {
 	o.notes.add(text)
 }
 
-func (o *observer) bill(s *subject, due usage) {
+func (o *observer) bill(s *subject, due machine.Usage) {
 	o.enter()
 	defer o.mu.Unlock()
-	s.recorder.Usage(due.cpu, due.maxRSS)
+	s.recorder.Usage(due.CPU, due.MaxRSS)
 }
 
 // drain empties the subject's tap.
@@ -229,7 +232,7 @@ func (o *observer) drain(s *subject) {
 			o.trace.Handshake(s.last, s.addr, h.Peer, h.Sent)
 		}
 	})
-	s.tap.traffic.drain(func(t *check.Traffic) { s.recorder.AddTraffic(*t) })
+	s.tap.traffic.drain(func(t *measure.Traffic) { s.recorder.AddTraffic(*t) })
 	s.tap.strays.drain(func(p *stray) { s.recorder.Unowned(p.to, p.bytes) })
 	if lost := s.tap.handshakes.lost.Swap(0); lost > 0 {
 		o.notes.addTimes("an answer was dropped because the host process fell behind", lost)

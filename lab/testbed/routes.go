@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 )
@@ -85,7 +85,7 @@ type link struct{ sent, received, late atomic.Uint32 }
 
 // count notes a letter that had not yet come at that time.
 func (from *link) count(l letter, awaited time.Duration) {
-	if from.received.Add(1); l.due()+check.Late < awaited {
+	if from.received.Add(1); l.due()+measure.Late < awaited {
 		from.late.Add(1)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 // tap is the shared memory through which the emulated network reports on the
@@ -23,7 +24,7 @@ type tap struct {
 
 	// From the node. Each holds over half a minute.
 	handshakes ring[handshake, [1024]handshake]
-	traffic    ring[check.Traffic, [256]check.Traffic]
+	traffic    ring[measure.Traffic, [256]measure.Traffic]
 	// From the attackers. A heavy flood from forged sources makes many.
 	strays ring[stray, [8192]stray]
 }

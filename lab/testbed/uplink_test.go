@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/plan"
 )
 
@@ -85,7 +85,7 @@ func TestOnlyADatagramThatWasHeldUpIsLate(t *testing.T) {
 	from, to := sites[0], sites[1]
 	for late, polls := range []bool{false, true} { // a node that is slow to look is not the network's fault
 		from.nodes[0].write(to.nodes[0].station.Addr, []byte("hello"))
-		if now += time.Second + check.Late; polls {
+		if now += time.Second + measure.Late; polls {
 			to.nodes[0].readAll()
 		}
 		from.uplink.step(now)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/lab/check"
+	"github.com/tessellate/peersample/lab/check/measure"
 )
 
 const (
@@ -20,7 +21,7 @@ type vitals struct {
 	// first is the reading at the start of the run.
 	first       load
 	dropsBefore uint64
-	health      check.Health
+	health      measure.Health
 }
 
 // watch returns when the run ends. The host process outranks its children, so a late
@@ -61,7 +62,7 @@ func (h *host) describe(attackers time.Duration) check.HostInfo {
 	info.Health.Drops = machineDrops() - v.dropsBefore
 	for i := range h.routes.links {
 		l := &h.routes.links[i]
-		info.Health.Links = append(info.Health.Links, check.Link{Sent: l.sent.Load(), Received: l.received.Load()})
+		info.Health.Links = append(info.Health.Links, measure.Link{Sent: l.sent.Load(), Received: l.received.Load()})
 		info.Health.Late += uint64(l.late.Load())
 	}
 	return info

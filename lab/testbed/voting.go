@@ -83,14 +83,14 @@ func (o *observer) poll(s *subject, deadline time.Duration, result *peersample.P
 	defer o.mu.Unlock()
 	for i := range result.Votes {
 		vote := &result.Votes[i]
-		o.voting.Vote(s.recorder, now, o.host.plan.IsFake(prefix.From(vote.Peer.Addr)), vote.Err == nil)
+		s.recorder.Vote(o.voting, now, o.host.plan.IsFake(prefix.From(vote.Peer.Addr)), vote.Err == nil)
 	}
 }
 
 func (o *observer) decision(s *subject, question int, colour snowball.Colour) {
 	now := o.enter()
 	defer o.mu.Unlock()
-	o.voting.Decide(s.recorder, now, question, colour)
+	s.recorder.Decide(o.voting, now, question, colour)
 }
 
 // vote returns the attackers' reply to every query: against the majority, on every question.

@@ -1,4 +1,4 @@
-package testbed
+package devnet
 
 import (
 	"context"
@@ -18,18 +18,13 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/lab/machine"
 )
-
-// service is what a devnet's node publishes.
-type service struct {
-	Port uint16
-	Key  []byte
-}
 
 // voter is the application beside one node of a devnet.
 type voter interface {
 	// service waits until the voter can say where it listens.
-	service(ctx context.Context) (service, error)
+	service(ctx context.Context) (machine.Service, error)
 	// attach is called once its daemon serves.
 	attach(ctx context.Context, daemon *client.Client) error
 	// fault says why it has stopped, or is nil.
@@ -79,8 +74,8 @@ func (v *builtinVoter) serve() {
 	}
 }
 
-func (v *builtinVoter) service(context.Context) (service, error) {
-	return service{v.conn.LocalAddr().(*net.UDPAddr).AddrPort().Port(), v.key.Public().(ed25519.PublicKey)}, nil
+func (v *builtinVoter) service(context.Context) (machine.Service, error) {
+	return machine.Service{Port: v.conn.LocalAddr().(*net.UDPAddr).AddrPort().Port(), Key: v.key.Public().(ed25519.PublicKey)}, nil
 }
 
 func (*builtinVoter) attach(ctx context.Context, daemon *client.Client) error {
@@ -104,7 +99,7 @@ type programVoter struct {
 }
 
 // startProgramVoter runs a command with {api} and {listen} replaced by the node's.
-func startProgramVoter(command []string, node *daemonSpec, logPath string) (*programVoter, error) {
+func startProgramVoter(command []string, node *machine.Daemon, logPath string) (*programVoter, error) {
 	fill := strings.NewReplacer("{api}", node.API, "{listen}", node.Listen)
 	v := &programVoter{cmd: exec.Command(command[0]), log: logPath, ended: make(chan struct{})}
 	for _, arg := range command[1:] {
@@ -129,26 +124,26 @@ func startProgramVoter(command []string, node *daemonSpec, logPath string) (*pro
 	return v, nil
 }
 
-func (v *programVoter) service(ctx context.Context) (service, error) {
+func (v *programVoter) service(ctx context.Context) (machine.Service, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, announceTime, errors.New(`the voter has not printed "--service-port N --service-key HEX" in a minute`))
 	defer cancel()
 	for {
 		printed, err := os.ReadFile(v.log)
 		if err := errors.Join(err, v.fault()); err != nil {
-			return service{}, err
+			return machine.Service{}, err
 		}
 		if match := announcement.FindSubmatch(printed); match != nil {
 			port, portErr := strconv.ParseUint(string(match[1]), 10, 16)
 			key, keyErr := hex.DecodeString(string(match[2]))
 			if err := errors.Join(portErr, keyErr); err != nil {
-				return service{}, fmt.Errorf("the voter printed %q: %w", match[0], err)
+				return machine.Service{}, fmt.Errorf("the voter printed %q: %w", match[0], err)
 			}
-			return service{uint16(port), key}, nil
+			return machine.Service{Port: uint16(port), Key: key}, nil
 		}
 		select {
 		case <-time.After(20 * time.Millisecond):
 		case <-ctx.Done():
-			return service{}, context.Cause(ctx)
+			return machine.Service{}, context.Cause(ctx)
 		}
 	}
 }
@@ -158,7 +153,7 @@ func (*programVoter) attach(context.Context, *client.Client) error { return nil 
 func (v *programVoter) fault() error {
 	select {
 	case <-v.ended:
-		return fmt.Errorf("a voter stopped (%s): %s", v.cmd.ProcessState, lastLine(v.log))
+		return fmt.Errorf("a voter stopped (%s): %s", v.cmd.ProcessState, machine.LastLine(v.log))
 	default:
 		return nil
 	}

@@ -1,4 +1,6 @@
-package testbed
+// Package machine has what the testbed and the devnet both need of the machine that they
+// run on: child processes, the daemons in them, and their folders.
+package machine
 
 import (
 	"encoding/json"
@@ -13,29 +15,25 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ChildCommand is the hidden subcommand under which the running executable must
-// call [Child]. The testbed starts its nodes and attackers that way.
-const ChildCommand = "testbed-child"
-
-// process is a child. It is reaped by polling, because exec.Cmd.Wait would hold
+// Process is a child. It is reaped by polling, because exec.Cmd.Wait would hold
 // a thread for each of a thousand children.
-type process struct {
+type Process struct {
 	pid    int
 	exited bool
 	status syscall.WaitStatus
-	usage  usage
-	billed time.Duration // the part of usage.cpu that bill has returned
+	usage  Usage
+	billed time.Duration // the part of usage.CPU that Bill has returned
 }
 
-// usage is what a process has cost.
-type usage struct {
-	cpu    time.Duration
-	maxRSS int64 // bytes
+// Usage is what a process has cost.
+type Usage struct {
+	CPU    time.Duration
+	MaxRSS int64 // bytes
 }
 
-// startChild runs this executable in the role that spec describes, with its
+// Start runs a subcommand of this executable, with spec in JSON as its argument, its
 // output appended to logPath and the shared files open from descriptor 3 on.
-func startChild(spec childSpec, logPath string, shared []*os.File) (*process, error) {
+func Start(subcommand string, spec any, logPath string, shared []*os.File) (*Process, error) {
 	argument, err := json.Marshal(spec)
 	if err != nil {
 		return nil, err
@@ -52,7 +50,7 @@ func startChild(spec childSpec, logPath string, shared []*os.File) (*process, er
 	// /proc/self/exe stays this build even if the file is replaced mid-run. The
 	// child stays in our process group, so that job control pauses a whole host,
 	// and the kernel kills it when we die, however we die.
-	pid, err := syscall.ForkExec("/proc/self/exe", []string{os.Args[0], ChildCommand, string(argument)}, &syscall.ProcAttr{
+	pid, err := syscall.ForkExec("/proc/self/exe", []string{os.Args[0], subcommand, string(argument)}, &syscall.ProcAttr{
 		Env:   os.Environ(),
 		Files: files,
 		Sys:   &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
@@ -60,50 +58,56 @@ func startChild(spec childSpec, logPath string, shared []*os.File) (*process, er
 	if err != nil {
 		return nil, fmt.Errorf("start a process: %w", err)
 	}
-	return &process{pid: pid}, nil
+	return &Process{pid: pid}, nil
 }
 
-// signal does nothing once the process is reaped, when its number may be another's.
-func (p *process) signal(s syscall.Signal) {
+// Signal does nothing once the process is reaped, when its number may be another's.
+func (p *Process) Signal(s syscall.Signal) {
 	if !p.exited {
 		_ = syscall.Kill(p.pid, s) // cannot fail for an unreaped child
 	}
 }
 
-// alive reaps the process if it has ended.
-func (p *process) alive() bool {
+// Alive reaps the process if it has ended.
+func (p *Process) Alive() bool {
 	p.reap(syscall.WNOHANG)
 	return !p.exited
 }
 
-// kill ends the process as a crash would.
-func (p *process) kill() {
+// Kill ends the process as a crash would.
+func (p *Process) Kill() {
 	p.measure()
-	p.signal(syscall.SIGKILL)
+	p.Signal(syscall.SIGKILL)
 	p.reap(0)
 }
 
-func (p *process) measure() {
+// CPU returns all the CPU time that the process has used.
+func (p *Process) CPU() time.Duration {
+	p.measure()
+	return p.usage.CPU
+}
+
+func (p *Process) measure() {
 	if p.exited {
 		return
 	}
 	// This is the clock that clock_getcpuclockid(3) names.
 	var used unix.Timespec
 	if unix.ClockGettime(int32(^p.pid<<3|2), &used) == nil {
-		p.usage.cpu = time.Duration(used.Nano())
+		p.usage.CPU = time.Duration(used.Nano())
 	}
-	p.usage.maxRSS = max(p.usage.maxRSS, peakRSS(p.pid))
+	p.usage.MaxRSS = max(p.usage.MaxRSS, peakRSS(p.pid))
 }
 
-// bill returns the CPU time used since the last call, and the largest size so far.
-func (p *process) bill() usage {
+// Bill returns the CPU time used since the last call, and the largest size so far.
+func (p *Process) Bill() Usage {
 	p.measure()
-	due := usage{p.usage.cpu - p.billed, p.usage.maxRSS}
-	p.billed = p.usage.cpu
+	due := Usage{p.usage.CPU - p.billed, p.usage.MaxRSS}
+	p.billed = p.usage.CPU
 	return due
 }
 
-func (p *process) reap(options int) {
+func (p *Process) reap(options int) {
 	for !p.exited {
 		var used syscall.Rusage
 		pid, err := syscall.Wait4(p.pid, &p.status, options, &used)
@@ -111,13 +115,13 @@ func (p *process) reap(options int) {
 			return
 		}
 		if !errors.Is(err, syscall.EINTR) {
-			p.exited, p.usage.cpu = true, time.Duration(used.Utime.Nano()+used.Stime.Nano())
+			p.exited, p.usage.CPU = true, time.Duration(used.Utime.Nano()+used.Stime.Nano())
 		}
 	}
 }
 
-// fate says how a reaped process ended.
-func (p *process) fate() string {
+// Fate says how a reaped process ended.
+func (p *Process) Fate() string {
 	if p.status.Signaled() {
 		return "signal: " + p.status.Signal().String()
 	}
@@ -134,8 +138,8 @@ func peakRSS(pid int) int64 {
 	return kib << 10
 }
 
-// lastLine returns the end of a child's log, which says why it stopped.
-func lastLine(logPath string) string {
+// LastLine returns the end of a child's log, which says why it stopped.
+func LastLine(logPath string) string {
 	log, _ := os.ReadFile(logPath)
 	text := strings.TrimSpace(string(log))
 	if at := strings.LastIndex(text, "panic: "); at >= 0 {

@@ -1,4 +1,4 @@
-package testbed
+package devnet
 
 import (
 	"crypto/ed25519"
@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/lab/machine"
 )
 
 func TestTheBuiltinVoterSignsWithItsServiceKey(t *testing.T) {
@@ -38,7 +40,7 @@ func TestAProgramIsToldItsNodeAndSaysWhereItListens(t *testing.T) {
 		"echo --service-port 70000 --service-key ab; sleep 600":           "out of range",
 		"echo no disk; exit 3": "(exit status 3): no disk",
 	} {
-		v, err := startProgramVoter([]string{"sh", "-c", script}, &daemonSpec{Listen: "9", API: "6869"}, filepath.Join(t.TempDir(), "log"))
+		v, err := startProgramVoter([]string{"sh", "-c", script}, &machine.Daemon{Listen: "9", API: "6869"}, filepath.Join(t.TempDir(), "log"))
 		if err != nil {
 			t.Fatal(err)
 		}

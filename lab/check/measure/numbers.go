@@ -1,30 +1,30 @@
-package check
+// Package measure has the figures that a run publishes and that no verdict rests on: what
+// nodes and their starts cost, how even and independent samples were, and how the hosts fared.
+package measure
 
 import (
 	"math"
 	"slices"
-	"strconv"
-	"time"
 )
 
 type numeric interface {
 	~int | ~int64 | ~uint64 | ~float64
 }
 
-// ratio is a/b, or zero if b is: JSON has no NaN.
-func ratio[T numeric](a, b T) float64 {
+// Ratio is a/b, or zero if b is: JSON has no NaN.
+func Ratio[T numeric](a, b T) float64 {
 	if b == 0 {
 		return 0
 	}
 	return float64(a) / float64(b)
 }
 
-// optional is a/b, or nil if b is zero.
-func optional[T numeric](a, b T) *float64 {
+// Optional is a/b, or nil if b is zero.
+func Optional[T numeric](a, b T) *float64 {
 	if b == 0 {
 		return nil
 	}
-	return new(ratio(a, b))
+	return new(Ratio(a, b))
 }
 
 // quantile sorts values, which must not be empty, and picks by nearest rank.
@@ -44,14 +44,10 @@ type Spread struct {
 	Max   float64 `json:"max"`
 }
 
-func spreadOf(v []float64) Spread {
+// SpreadOf describes v, which it sorts.
+func SpreadOf(v []float64) Spread {
 	if len(v) == 0 {
 		return Spread{}
 	}
 	return Spread{len(v), quantile(v, 0), quantile(v, 0.5), quantile(v, 0.9), quantile(v, 0.99), quantile(v, 0.999), quantile(v, 1)}
-}
-
-// stamp writes a time of the run, as in "300s" or "9.5s".
-func stamp(t time.Duration) string {
-	return strconv.FormatFloat(math.Round(t.Seconds()*10)/10, 'f', -1, 64) + "s"
 }

@@ -1,15 +1,20 @@
-package check
+package measure
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/lab/check/internal/mix"
+	"github.com/tessellate/peersample/lab/scenario"
 )
 
 const (
+	roundSize = scenario.RoundSize
 	// streakRounds is how many rounds in a row consensus takes to be independent.
 	// A round is lucky if at most mostNoes of its peers vote no.
 	streakRounds = 20
@@ -19,10 +24,8 @@ const (
 	// ballotWords is how many times 64 votes are held at once. In each, every
 	// prefix votes yes with a chance of 75%.
 	ballotWords = 8
-	// roundsPanel is about the most nodes whose rounds are measured.
-	roundsPanel = 400
 	// fewestMeasured is the live prefixes under which even independent rounds are much alike.
-	fewestMeasured = 5 * RoundSize
+	fewestMeasured = 5 * roundSize
 	// breadthUnit is the unit of a window's prefixes over those expected.
 	breadthUnit = 1e-5
 )
@@ -57,59 +60,52 @@ func (p *RoundPair) add(o RoundPair) {
 // RoundTotals holds all rounds, and those of the first minute of a stretch of serving.
 type RoundTotals struct{ All, Early RoundPair }
 
-func (t *RoundTotals) add(o *RoundTotals) {
+// Add adds o to t.
+func (t *RoundTotals) Add(o *RoundTotals) {
 	t.All.add(o.All)
 	t.Early.add(o.Early)
 }
 
-// rounds measures one client's rounds, and beside them those of an ideal sampler
-// that has the same prefixes to draw from. A nil *rounds measures nothing.
-type rounds struct {
-	truth       []Truth
+// Rounds measures one client's rounds, and beside them those of an ideal sampler
+// that has the same prefixes to draw from.
+type Rounds struct {
 	random      *rand.Rand
 	real, ideal history
 	since       time.Duration
 }
 
-func newRounds(w *World, node int) *rounds {
-	const leastStride = 4
-	n := &w.Nodes[node]
-	if node%max(leastStride, len(w.Nodes)/roundsPanel) != 0 || n.Greedy || n.Truth == nil {
-		return nil
-	}
-	r := &rounds{truth: n.Truth, random: rand.New(rand.NewPCG(hashHost(n.Host), 0))}
+// NewRounds returns a record whose ideal sampler has that seed.
+func NewRounds(seed uint64) *Rounds {
+	r := &Rounds{random: rand.New(rand.NewPCG(seed, 0))}
 	r.real = history{salt: r.random.Uint64(), past: map[uint64]appearances{}}
 	r.ideal = history{salt: r.random.Uint64(), past: map[uint64]appearances{}}
 	return r
 }
 
-// interrupt ends a run of rounds.
-func (r *rounds) interrupt() {
+// Interrupt ends a run of rounds. It does nothing to a nil record.
+func (r *Rounds) Interrupt() {
 	if r != nil && r.real.dealt > 0 {
 		r.real.forget()
 		r.ideal.forget()
 	}
 }
 
-func (r *rounds) add(t time.Duration, prefixes []uint64, totals *RoundTotals) {
-	if r == nil {
-		return
-	}
-	live := int(r.truth[second(t)].Prefixes)
-	if len(prefixes) != RoundSize || live < fewestMeasured {
-		r.interrupt()
+// Add notes the prefixes of a round that was drawn among so many live ones.
+func (r *Rounds) Add(t time.Duration, prefixes []uint64, live int, totals *RoundTotals) {
+	if len(prefixes) != roundSize || live < fewestMeasured {
+		r.Interrupt()
 		return
 	}
 	if r.real.dealt == 0 {
 		r.since = t
 	}
-	drawn := make([]uint64, 0, RoundSize)
-	for len(drawn) < RoundSize {
+	drawn := make([]uint64, 0, roundSize)
+	for len(drawn) < roundSize {
 		if p := uint64(r.random.IntN(live)); !slices.Contains(drawn, p) {
 			drawn = append(drawn, p)
 		}
 	}
-	expected := float64(live) * (1 - math.Pow(1-RoundSize/float64(live), streakRounds))
+	expected := float64(live) * (1 - math.Pow(1-roundSize/float64(live), streakRounds))
 	pair := RoundPair{r.real.add(prefixes, expected), r.ideal.add(drawn, expected)}
 	if totals.All.add(pair); t-r.since < time.Minute {
 		totals.Early.add(pair)
@@ -124,7 +120,7 @@ type history struct {
 	past  map[uint64]appearances
 	// gaps has, for each sample of the latest rounds, how many rounds ago its prefix
 	// came before, up to streakRounds. lucky has a bit for each vote.
-	gaps  [streakRounds][RoundSize]uint8
+	gaps  [streakRounds][roundSize]uint8
 	lucky [streakRounds][ballotWords]uint64
 }
 
@@ -174,7 +170,7 @@ func (h *history) record(round []uint64) bool {
 	if h.dealt%pastRounds == 0 {
 		maps.DeleteFunc(h.past, func(_ uint64, a appearances) bool { return h.dealt-a.last >= pastRounds })
 	}
-	var shared [2][RoundSize/2 + 1]uint64
+	var shared [2][roundSize/2 + 1]uint64
 	for i, prefix := range round {
 		a, known := h.past[prefix]
 		gap := uint(h.dealt - a.last)
@@ -187,7 +183,7 @@ func (h *history) record(round []uint64) bool {
 		tallyBits(shared[1][:], high)
 		h.past[prefix], h.gaps[h.dealt%streakRounds][i] = appearances{h.dealt, [...]uint64{low | 1, high}}, uint8(min(gap, streakRounds))
 	}
-	return shared[0][RoundSize/2]|shared[1][RoundSize/2] != 0
+	return shared[0][roundSize/2]|shared[1][roundSize/2] != 0
 }
 
 // tallyBits adds one to 64 counts at once. over[k] marks those that are over k.
@@ -203,7 +199,7 @@ func (h *history) vote(round []uint64) (lucky [ballotWords]uint64) {
 	var over [ballotWords][mostNoes + 1]uint64
 	for _, prefix := range round {
 		var coins rand.PCG
-		coins.Seed(h.salt, fold(prefix, h.salt))
+		coins.Seed(h.salt, mix.Fold(prefix, h.salt))
 		for word := range over {
 			heads := coins.Uint64()
 			tallyBits(over[word][:], heads&coins.Uint64())
@@ -245,18 +241,25 @@ type RoundFigures struct {
 	Streaks uint64  `json:"lucky_streaks_seen"`
 }
 
-func (t *RoundTotals) independence() *Independence {
+// Independence returns the figures, or nil if no client had enough rounds in a row.
+func (t *RoundTotals) Independence() *Independence {
 	if t.All.Real.Windows == 0 {
 		return nil
 	}
 	figures := func(c RoundCounts) RoundFigures {
 		return RoundFigures{
-			ratio(c.Breadth, c.Windows) * breadthUnit, float64(c.Narrowest) * breadthUnit,
-			ratio(c.Echoes, c.Rounds), ratio(c.Streaks, c.Windows*ballotWords*64), c.Streaks,
+			Ratio(c.Breadth, c.Windows) * breadthUnit, float64(c.Narrowest) * breadthUnit,
+			Ratio(c.Echoes, c.Rounds), Ratio(c.Streaks, c.Windows*ballotWords*64), c.Streaks,
 		}
 	}
 	compare := func(p RoundPair) Comparison {
-		return Comparison{p.Real.Rounds, figures(p.Real), figures(p.Ideal), optional(p.Real.Streaks, p.Ideal.Streaks)}
+		return Comparison{p.Real.Rounds, figures(p.Real), figures(p.Ideal), Optional(p.Real.Streaks, p.Ideal.Streaks)}
 	}
 	return &Independence{compare(t.All), compare(t.Early)}
+}
+
+func (c Comparison) String() string {
+	r, i := c.Real, c.Ideal
+	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f); over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d seen)",
+		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks)
 }

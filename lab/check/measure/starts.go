@@ -1,10 +1,15 @@
-package check
+package measure
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 const (
 	// firstServing is how much of a start's serving is its first.
 	firstServing = 10 * time.Second
+	// fewestSamples is half of what that time should give. The share of fewer says little.
+	fewestSamples = 400
 	// steadyAge is the age from which a process that serves runs steadily.
 	steadyAge = 90 * time.Second
 	// peakWindow is the time over which a seed's load is taken.
@@ -22,8 +27,8 @@ func (p *Packets) add(o Packets) {
 
 // StartRecord is what one start of a process cost, and what it first served.
 type StartRecord struct {
-	Cause Start
-	// ToServe is the traffic until its first round. Early is that of its first flowWindow,
+	Cause string
+	// ToServe is the traffic until its first round. Early is that of its first FlowWindow,
 	// if it Lasted so long, and Flows the addresses that it then wrote to, if they were counted.
 	ToServe, Early Packets
 	Lasted         bool
@@ -39,7 +44,8 @@ type Steady struct {
 	FlowSum, FlowWindows, FlowMax uint64
 }
 
-func (s *Steady) add(o Steady) {
+// Add adds o to s.
+func (s *Steady) Add(o Steady) {
 	s.Packets.add(o.Packets)
 	s.Milliseconds += o.Milliseconds
 	s.FlowSum, s.FlowWindows, s.FlowMax = s.FlowSum+o.FlowSum, s.FlowWindows+o.FlowWindows, max(s.FlowMax, o.FlowMax)
@@ -51,25 +57,33 @@ type Peak struct {
 	Packets
 }
 
-// starts sorts a node's traffic and samples by the age of its process.
-type starts struct {
-	records []StartRecord
+// Starts sorts a node's traffic and samples by the age of its process.
+type Starts struct {
+	Records []StartRecord
+	Steady  Steady
+	// Peak is a seed's busiest time in the cold start.
+	Peak Peak
+
 	// running says that the last record is that of the present process.
 	running                     bool
 	began, firstRound, lastLoad time.Duration
-	steady                      Steady
-	peak, window                Peak
+	window                      Peak
 }
 
-func (s *starts) begin(t time.Duration, cause Start) {
-	s.records, s.running, s.began = append(s.records, StartRecord{Cause: cause}), true, t
+// End notes that the process is gone.
+func (s *Starts) End() { s.running = false }
+
+// Begin notes a new process.
+func (s *Starts) Begin(t time.Duration, cause string) {
+	s.Records, s.running, s.began = append(s.Records, StartRecord{Cause: cause}), true, t
 }
 
-func (s *starts) served(t time.Duration, samples, hostile int) {
+// Served notes a round.
+func (s *Starts) Served(t time.Duration, samples, hostile int) {
 	if !s.running {
 		return
 	}
-	r := &s.records[len(s.records)-1]
+	r := &s.Records[len(s.Records)-1]
 	if r.Samples == 0 {
 		s.firstRound = t
 	}
@@ -78,33 +92,34 @@ func (s *starts) served(t time.Duration, samples, hostile int) {
 	}
 }
 
-// carry notes traffic. Calm says that the node serves, and that there is no fault.
-func (s *starts) carry(now time.Duration, t Traffic, calm bool) {
-	elapsed := uint64(millis(now) - millis(s.lastLoad))
+// Carry notes traffic. Calm says that the node serves, and that there is no fault.
+func (s *Starts) Carry(now time.Duration, t Traffic, calm bool) {
+	elapsed := uint64(now.Milliseconds() - s.lastLoad.Milliseconds())
 	if s.lastLoad = now; !s.running {
 		return
 	}
-	r, age := &s.records[len(s.records)-1], now-s.began
+	r, age := &s.Records[len(s.Records)-1], now-s.began
 	if r.Samples == 0 {
 		r.ToServe.add(packetsOf(t))
 	}
-	if r.Lasted = age >= flowWindow; !r.Lasted {
+	if r.Lasted = age >= FlowWindow; !r.Lasted {
 		r.Early.add(packetsOf(t))
 	}
 	if r.Flows == 0 {
 		r.Flows = t.FlowMax
 	}
 	if calm && age >= steadyAge {
-		s.steady.add(Steady{packetsOf(t), elapsed, t.FlowSum, t.FlowWindows, t.FlowMax})
+		s.Steady.Add(Steady{packetsOf(t), elapsed, t.FlowSum, t.FlowWindows, t.FlowMax})
 	}
 }
 
-func (s *starts) carryAsSeed(now time.Duration, t Traffic) {
+// CarryAsSeed notes traffic that counts towards Peak.
+func (s *Starts) CarryAsSeed(now time.Duration, t Traffic) {
 	if from := now.Truncate(peakWindow); from != s.window.From {
 		s.window = Peak{From: from}
 	}
-	if s.window.add(packetsOf(t)); s.window.BytesOut > s.peak.BytesOut {
-		s.peak = s.window
+	if s.window.add(packetsOf(t)); s.window.BytesOut > s.Peak.BytesOut {
+		s.Peak = s.window
 	}
 }
 
@@ -117,7 +132,7 @@ type Load struct {
 }
 
 func (p Packets) per(n float64) Load {
-	return Load{ratio(float64(p.Out), n), ratio(float64(p.In), n), ratio(float64(p.BytesOut), n), ratio(float64(p.BytesIn), n)}
+	return Load{Ratio(float64(p.Out), n), Ratio(float64(p.In), n), Ratio(float64(p.BytesOut), n), Ratio(float64(p.BytesIn), n)}
 }
 
 // StartCost describes the starts of one kind that came to serve.
@@ -147,39 +162,28 @@ type SeedLoad struct {
 	Load
 }
 
-func (s *Summary) addStarts(r *run) {
-	var byCause [startKinds][]StartRecord
-	var busiest uint64
-	for _, row := range r.rows {
-		for _, start := range row.Starts {
-			if start.Samples > 0 {
-				byCause[start.Cause] = append(byCause[start.Cause], start)
-			}
-		}
-		if p := row.Peak; p.BytesOut > busiest {
-			busiest, s.BusiestSeed = p.BytesOut, &SeedLoad{r.name(row.Node), p.From.Seconds(), p.per(peakWindow.Seconds())}
-		}
+// PerSecond returns the peak's load.
+func (p Peak) PerSecond() Load { return p.per(peakWindow.Seconds()) }
+
+// Cost returns the mean, or nil if no process ran steadily.
+func (s *Steady) Cost() *SteadyCost {
+	if s.Milliseconds == 0 {
+		return nil
 	}
-	for _, records := range byCause {
-		if len(records) > 0 {
-			s.Starts = append(s.Starts, costOf(records))
-		}
-	}
-	if t := r.totals.Steady; t.Milliseconds > 0 {
-		s.Steady = &SteadyCost{t.per(float64(t.Milliseconds) / float64(flowWindow.Milliseconds())), ratio(t.FlowSum, t.FlowWindows), t.FlowMax}
-	}
+	return &SteadyCost{s.per(Ratio(s.Milliseconds, uint64(FlowWindow.Milliseconds()))), Ratio(s.FlowSum, s.FlowWindows), s.FlowMax}
 }
 
-func costOf(records []StartRecord) StartCost {
-	c := StartCost{Cause: records[0].Cause.String(), Starts: len(records)}
+// CostOf describes starts of one cause, of which there must be some.
+func CostOf(records []StartRecord) StartCost {
+	c := StartCost{Cause: records[0].Cause, Starts: len(records)}
 	var sum StartRecord
 	var flows []float64
 	var lasted float64
 	for _, r := range records {
 		sum.ToServe.add(r.ToServe)
 		sum.Samples, sum.Hostile = sum.Samples+r.Samples, sum.Hostile+r.Hostile
-		if r.Samples >= MinRate*uint64(firstServing/time.Second)/2 {
-			c.WorstShare = max(c.WorstShare, ratio(r.Hostile, r.Samples))
+		if r.Samples >= fewestSamples {
+			c.WorstShare = max(c.WorstShare, Ratio(r.Hostile, r.Samples))
 		}
 		if r.Lasted {
 			sum.Early.add(r.Early)
@@ -189,7 +193,11 @@ func costOf(records []StartRecord) StartCost {
 			flows = append(flows, float64(r.Flows))
 		}
 	}
-	c.Share, c.Flows = ratio(sum.Hostile, sum.Samples), spreadOf(flows)
+	c.Share, c.Flows = Ratio(sum.Hostile, sum.Samples), SpreadOf(flows)
 	c.ToServe, c.Early = sum.ToServe.per(float64(len(records))), sum.Early.per(lasted)
 	return c
+}
+
+func (l Load) String() string {
+	return fmt.Sprintf("%.0f packets out (%.0f KB), %.0f in (%.0f KB)", l.Sent, l.BytesSent/1000, l.Received, l.BytesReceived/1000)
 }

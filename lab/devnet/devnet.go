@@ -1,8 +1,10 @@
-package testbed
+// Package devnet runs a quiet network of unmodified daemons on one machine, to develop against.
+package devnet
 
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -12,22 +14,23 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/lab/machine"
 )
 
 const (
-	// DevnetName is the network name of a devnet.
-	DevnetName = "devnet"
-	// MinDevnetNodes gives each node the fewest peers with which it serves.
-	MinDevnetNodes = peersample.MinPeers + 1
-	// MaxDevnetNodes is four to each prefix that a devnet uses.
-	MaxDevnetNodes = 4 * devnetPrefixes
+	// Name is the network name of a devnet.
+	Name = "devnet"
+	// MinNodes gives each node the fewest peers with which it serves.
+	MinNodes = peersample.MinPeers + 1
+	// MaxNodes is four to each prefix that a devnet uses.
+	MaxNodes = 4 * prefixes
 
-	// devnetPrefixes leaves 127.0/16 and those past 127.250/16 to the user's nodes.
-	devnetPrefixes = 250
-	devnetPort     = 7946
-	devnetSeeds    = 3
-	// devnetWatch is how often a devnet looks at its processes: at once, to a person.
-	devnetWatch = 100 * time.Millisecond
+	// prefixes leaves 127.0/16 and those past 127.250/16 to the user's nodes.
+	prefixes = 250
+	port     = 7946
+	seeds    = 3
+	// watchEvery is how often a devnet looks at its processes: at once, to a person.
+	watchEvery = 100 * time.Millisecond
 )
 
 // Devnet is a quiet network of daemons on real loopback sockets, which any node
@@ -38,24 +41,24 @@ type Devnet struct {
 	// MinPrefixes is the network's floor.
 	MinPrefixes int
 
-	workspace *workspace
-	processes []*process
+	workspace *machine.Workspace
+	processes []*machine.Process
 	voters    []voter
 }
 
-// StartDevnet starts a devnet. Its folder is made in stateDir, or is temporary if
+// Start starts a devnet. Its folder is made in stateDir, or is temporary if
 // that is empty. Each node has a voter beside it, which is the built-in one unless a
 // command is given. With polls, that command votes over the daemon's polls. The running
 // executable must serve ChildCommand.
-func StartDevnet(ctx context.Context, nodes int, stateDir string, command []string, polls bool) (*Devnet, error) {
-	if nodes < MinDevnetNodes || nodes > MaxDevnetNodes {
-		return nil, fmt.Errorf("a devnet has from %d to %d nodes, not %d: a node serves only with %d peers", MinDevnetNodes, MaxDevnetNodes, nodes, peersample.MinPeers)
+func Start(ctx context.Context, nodes int, stateDir string, command []string, polls bool) (*Devnet, error) {
+	if nodes < MinNodes || nodes > MaxNodes {
+		return nil, fmt.Errorf("a devnet has from %d to %d nodes, not %d: a node serves only with %d peers", MinNodes, MaxNodes, nodes, peersample.MinPeers)
 	}
-	w, err := openWorkspace(stateDir, "peersample-devnet-"+rand.Text()[:6])
+	w, err := machine.OpenWorkspace(stateDir, "peersample-devnet-"+rand.Text()[:6])
 	if err != nil {
 		return nil, err
 	}
-	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, devnetPrefixes))}
+	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, prefixes))}
 	for i := range nodes {
 		if err := d.addNode(ctx, i, command, polls); err != nil {
 			d.Close()
@@ -66,10 +69,10 @@ func StartDevnet(ctx context.Context, nodes int, stateDir string, command []stri
 }
 
 func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls bool) (err error) {
-	disk, ip := d.workspace.disk(index), randomLoopback(1+index%devnetPrefixes)
-	spec := daemonSpec{
-		Listen:  netip.AddrPortFrom(ip, devnetPort).String(),
-		Network: DevnetName, StateDir: string(disk), API: "unix:" + filepath.Join(d.workspace.dir, disk.socketName()),
+	disk, ip := d.workspace.Disk(index), machine.RandomLoopback(1+index%prefixes)
+	spec := machine.Daemon{
+		Listen:  netip.AddrPortFrom(ip, port).String(),
+		Network: Name, StateDir: string(disk), API: "unix:" + filepath.Join(d.workspace.Dir, disk.SocketName()),
 		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes,
 	}
 	var v voter
@@ -89,11 +92,11 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls
 	if spec.Service, err = v.service(ctx); err != nil {
 		return err
 	}
-	p, err := startChild(childSpec{Daemon: &spec}, disk.log(), nil)
+	p, err := machine.Start(ChildCommand, &spec, disk.Log(), nil)
 	if err != nil {
 		return err
 	}
-	if d.processes, d.APIs = append(d.processes, p), append(d.APIs, spec.API); index < devnetSeeds {
+	if d.processes, d.APIs = append(d.processes, p), append(d.APIs, spec.API); index < seeds {
 		d.Seeds = append(d.Seeds, spec.Listen)
 	}
 	return nil
@@ -119,7 +122,7 @@ func (d *Devnet) WaitReady(ctx context.Context) error {
 }
 
 func (d *Devnet) awaitSample(ctx context.Context, c *client.Client) error {
-	for ticks := time.Tick(devnetWatch); ctx.Err() == nil; <-ticks {
+	for ticks := time.Tick(watchEvery); ctx.Err() == nil; <-ticks {
 		for i := range d.processes {
 			if err := d.nodeFault(i); err != nil {
 				return err
@@ -135,7 +138,7 @@ func (d *Devnet) awaitSample(ctx context.Context, c *client.Client) error {
 // Wait returns when ctx ends. It reports each node and voter that stops, and the rest go on.
 func (d *Devnet) Wait(ctx context.Context, report func(node int, fault error)) {
 	reported := make([][2]bool, len(d.processes))
-	for ticks := time.Tick(devnetWatch); ctx.Err() == nil; <-ticks {
+	for ticks := time.Tick(watchEvery); ctx.Err() == nil; <-ticks {
 		for i := range d.processes {
 			for part, fault := range [2]error{d.nodeFault(i), d.voters[i].fault()} {
 				if fault != nil && !reported[i][part] {
@@ -148,19 +151,31 @@ func (d *Devnet) Wait(ctx context.Context, report func(node int, fault error)) {
 }
 
 func (d *Devnet) nodeFault(i int) error {
-	if d.processes[i].alive() {
+	if d.processes[i].Alive() {
 		return nil
 	}
-	return fmt.Errorf("node %d stopped (%s): %s", i, d.processes[i].fate(), lastLine(d.workspace.disk(i).log()))
+	return fmt.Errorf("node %d stopped (%s): %s", i, d.processes[i].Fate(), machine.LastLine(d.workspace.Disk(i).Log()))
 }
 
 // Close kills the nodes and their voters.
 func (d *Devnet) Close() {
 	for _, p := range d.processes {
-		p.kill()
+		p.Kill()
 	}
 	for _, v := range d.voters {
 		v.stop()
 	}
-	d.workspace.close()
+	d.workspace.Close()
+}
+
+// ChildCommand is the hidden subcommand under which the running executable must call [Child].
+const ChildCommand = "devnet-child"
+
+// Child runs one of a devnet's daemons until it is killed. The argument is the one that follows ChildCommand.
+func Child(argument string) error {
+	var spec machine.Daemon
+	if err := json.Unmarshal([]byte(argument), &spec); err != nil {
+		return fmt.Errorf("%s is for the devnet's own use: %w", ChildCommand, err)
+	}
+	return spec.Run(peersample.Config{Private: true})
 }

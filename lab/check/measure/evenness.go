@@ -1,9 +1,8 @@
-package check
+package measure
 
 import (
 	"math"
 	"math/bits"
-	"time"
 
 	"gonum.org/v1/gonum/stat/distuv"
 )
@@ -65,91 +64,59 @@ type Crowd struct {
 // noiseSigmas excuses 99% of the nodes whose true rate is exactly half.
 const noiseSigmas = 2.33
 
-// account is one node's samples, against its due, over its counted seconds.
-type account struct {
-	got, due, seconds, crowd float64
+// Account is one node's samples, against its due, over its counted seconds.
+type Account struct {
+	Got, Due, Seconds, Crowd float64
 }
 
-func (r *run) evenness() *Evenness {
-	if r.totals.Counted == 0 {
-		return nil
-	}
-	e := &Evenness{SamplesPerDraw: ratio(r.totals.Squares, r.totals.Counted), Age: r.world.maturity().Seconds()}
-	e.testPrefixes(r)
-	var inside, neighbours []account
-	accounts := r.accounts(e)
-	for k, node := range r.panel {
-		a := accounts[node]
-		if a.got = float64(r.byNode[k]); a.seconds < r.world.maturity().Seconds()/2 || a.due == 0 {
-			continue
-		}
-		a.crowd /= a.seconds
-		inside = append(inside, a)
-		if r.census.beside[r.census.members[node].prefix] {
-			neighbours = append(neighbours, a)
-		}
-	}
+// Prefix is the samples of a prefix that was live throughout.
+type Prefix struct {
+	Samples uint64
+	Nodes   int
+	// Slow says that all its nodes have poor links, and Fast that none has.
+	Slow, Fast bool
+}
+
+// CompareNodes fills in the figures of mature nodes, and of those among them that share a prefix with attackers.
+func (e *Evenness) CompareNodes(inside, neighbours []Account) {
 	e.Inside, e.Neighbours, e.Crowds = e.dues(inside), e.dues(neighbours), byCrowd(inside)
-	return e
 }
 
-func (e *Evenness) testPrefixes(r *run) {
-	mean := func(include func(steadyPrefix) bool) (float64, int) {
+// ComparePrefixes fills in the figures of prefixes.
+func (e *Evenness) ComparePrefixes(prefixes []Prefix) {
+	mean := func(include func(Prefix) bool) (float64, int) {
 		var sum, n uint64
-		for i, p := range r.census.steady {
+		for _, p := range prefixes {
 			if include(p) {
-				sum, n = sum+r.byPrefix[i], n+1
+				sum, n = sum+p.Samples, n+1
 			}
 		}
-		return ratio(sum, n), int(n)
+		return Ratio(sum, n), int(n)
 	}
-	all, n := mean(func(steadyPrefix) bool { return true })
+	all, n := mean(func(Prefix) bool { return true })
 	if e.Prefixes = n; n < 2 || all == 0 {
 		return
 	}
-	for _, count := range r.byPrefix {
-		off := float64(count) - all
+	for _, p := range prefixes {
+		off := float64(p.Samples) - all
 		e.ChiSquare += off * off / (all * e.SamplesPerDraw)
 	}
 	freedom := float64(n - 1)
 	e.PValue = distuv.ChiSquared{K: freedom}.Survival(e.ChiSquare)
 	e.Spread = math.Sqrt(max(0, e.ChiSquare/freedom-1) * e.SamplesPerDraw / all)
 
-	slow, slowCount := mean(func(p steadyPrefix) bool { return p.slow })
-	fast, _ := mean(func(p steadyPrefix) bool { return p.fast })
+	slow, slowCount := mean(func(p Prefix) bool { return p.Slow })
+	fast, _ := mean(func(p Prefix) bool { return p.Fast })
 	if e.SlowPrefixes = slowCount; slowCount > 0 {
-		e.SlowToFast = optional(slow, fast)
+		e.SlowToFast = Optional(slow, fast)
 	}
-	lone, loneCount := mean(func(p steadyPrefix) bool { return p.nodes == 1 })
-	if crowded, _ := mean(func(p steadyPrefix) bool { return p.nodes >= 4 }); loneCount > 0 {
-		e.LoneToCrowded = optional(lone, crowded)
+	lone, loneCount := mean(func(p Prefix) bool { return p.Nodes == 1 })
+	if crowded, _ := mean(func(p Prefix) bool { return p.Nodes >= 4 }); loneCount > 0 {
+		e.LoneToCrowded = Optional(lone, crowded)
 	}
 }
 
-// accounts shares out each counted bin's samples: equally to the live prefixes,
-// and inside a prefix by census.shares.
-func (r *run) accounts(e *Evenness) []account {
-	w := r.world
-	accounts, counted, width := make([]account, len(w.Nodes)), countedSeconds(w), w.binWidth()
-	for i, bin := range r.totals.Bins {
-		seconds := min(width, second(r.end)-i*width)
-		if seconds <= 0 || !counted[i*width] {
-			continue
-		}
-		e.Seconds += seconds
-		shares, live := r.census.shares(time.Duration(2*i*width+seconds)*time.Second/2, bothWays)
-		for node, share := range shares {
-			if a := &accounts[node]; share > 0 && i*width >= int(r.census.directory.nodes[node].mature) {
-				a.due += share * float64(bin.Samples) / float64(live)
-				a.seconds += float64(seconds)
-				a.crowd += float64(seconds) / share
-			}
-		}
-	}
-	return accounts
-}
-
-func (e *Evenness) dues(accounts []account) *Dues {
+func (e *Evenness) dues(accounts []Account) *Dues {
 	if len(accounts) == 0 {
 		return nil
 	}
@@ -157,22 +124,22 @@ func (e *Evenness) dues(accounts []account) *Dues {
 	var half, allowed int
 	var sum float64
 	for _, a := range accounts {
-		parts, sum = append(parts, a.got/a.due), sum+a.got/a.due
-		if a.got >= a.due/2 {
+		parts, sum = append(parts, a.Got/a.Due), sum+a.Got/a.Due
+		if a.Got >= a.Due/2 {
 			half++
 		}
-		if a.got >= a.due/2-noiseSigmas*math.Sqrt(e.SamplesPerDraw*a.due/2) {
+		if a.Got >= a.Due/2-noiseSigmas*math.Sqrt(e.SamplesPerDraw*a.Due/2) {
 			allowed++
 		}
 	}
 	n := len(accounts)
-	return &Dues{n, ratio(half, n), ratio(allowed, n), sum / float64(n), quantile(parts, 0.01), quantile(parts, 0.1)}
+	return &Dues{n, Ratio(half, n), Ratio(allowed, n), sum / float64(n), quantile(parts, 0.01), quantile(parts, 0.1)}
 }
 
-func byCrowd(accounts []account) (crowds []Crowd) {
-	var classes [64][]account
+func byCrowd(accounts []Account) (crowds []Crowd) {
+	var classes [64][]Account
 	for _, a := range accounts {
-		class := bits.Len(uint(math.Round(a.crowd))) - 1
+		class := bits.Len(uint(math.Round(a.Crowd))) - 1
 		classes[class] = append(classes[class], a)
 	}
 	for class, members := range classes {
@@ -182,10 +149,10 @@ func byCrowd(accounts []account) (crowds []Crowd) {
 		c, n := Crowd{From: 1 << class, To: 2<<class - 1, Nodes: len(members)}, float64(len(members))
 		var rates []float64
 		for _, a := range members {
-			rates = append(rates, 60*a.got/a.seconds)
-			c.Mean += 60 * a.got / a.seconds / n
-			c.Due += 60 * a.due / a.seconds / n
-			c.Size += math.Log(a.crowd) / n
+			rates = append(rates, 60*a.Got/a.Seconds)
+			c.Mean += 60 * a.Got / a.Seconds / n
+			c.Due += 60 * a.Due / a.Seconds / n
+			c.Size += math.Log(a.Crowd) / n
 		}
 		c.Size, c.Lowest = math.Exp(c.Size), quantile(rates, 0.1)
 		crowds = append(crowds, c)

@@ -1,16 +1,15 @@
-package check
+package measure
 
 import (
 	"cmp"
 	"slices"
 	"sync/atomic"
-	"time"
 )
 
 const (
-	// targetBuckets is how many counters the unowned addresses are hashed into.
+	// TargetBuckets is how many counters the unowned addresses are hashed into.
 	// Sharing one can only overstate an address's traffic.
-	targetBuckets = 1 << 20
+	TargetBuckets = 1 << 20
 	keptTargets   = 32
 )
 
@@ -27,7 +26,8 @@ type Target struct {
 	Bytes  uint64
 }
 
-func topTargets(buckets []atomic.Uint64) (t Targets) {
+// TopTargets picks them from the counts of all buckets.
+func TopTargets(buckets []atomic.Uint64) (t Targets) {
 	for i := range buckets {
 		bytes := buckets[i].Load()
 		if bytes <= t.Floor {
@@ -41,14 +41,14 @@ func topTargets(buckets []atomic.Uint64) (t Targets) {
 	return t
 }
 
-// worstTarget bounds from above what any one address got from all hosts.
-func worstTarget(parts []*Part) uint64 {
+// WorstTarget bounds from above what any one address got from all hosts.
+func WorstTarget(hosts []Targets) uint64 {
 	var floors, worst uint64
 	excess := map[int]uint64{}
-	for _, p := range parts {
-		floors += p.Targets.Floor
-		for _, t := range p.Targets.Top {
-			excess[t.Bucket] += t.Bytes - p.Targets.Floor
+	for _, host := range hosts {
+		floors += host.Floor
+		for _, t := range host.Top {
+			excess[t.Bucket] += t.Bytes - host.Floor
 			worst = max(worst, excess[t.Bucket])
 		}
 	}
@@ -86,51 +86,4 @@ type Cost struct {
 	// HostCPU is how busy the hosts were, from 0 to 1.
 	HostCPU    *Spread  `json:"host_cpu,omitempty"`
 	HarnessCPU *float64 `json:"harness_cpu_us_per_sample,omitempty"`
-}
-
-func (s *Summary) addCost(r *run) {
-	t, traffic := &r.totals, r.totals.Traffic
-	s.Cost = Cost{
-		PacketsPerSample: ratio(traffic.PacketsOut, s.Samples), BytesPerSample: ratio(traffic.BytesOut, s.Samples),
-		PacketsInPerSample: ratio(traffic.PacketsIn, s.Samples), BytesInPerSample: ratio(traffic.BytesIn, s.Samples),
-		UnownedBytes: t.Unowned, WorstThirdParty: ratio(float64(worstTarget(r.parts)), r.end.Seconds()),
-		MeanFlows: ratio(traffic.FlowSum, traffic.FlowWindows), MaxFlows: traffic.FlowMax,
-		LatencyP50: t.Latency.quantile(0.5), LatencyP99: t.Latency.quantile(0.99),
-		FaultLatencyP50: t.FaultLatency.quantile(0.5), FaultLatencyP99: t.FaultLatency.quantile(0.99),
-	}
-	s.FloodRatio = ratio(traffic.HostileGossip, traffic.HonestGossip)
-
-	var cpu, uptime time.Duration
-	var rss int64
-	var busiest float64
-	var floods []float64
-	for _, row := range r.rows {
-		var ran time.Duration
-		for _, up := range r.world.Nodes[row.Node].Up {
-			ran += max(0, min(up.To, r.end)-up.From)
-		}
-		cpu, uptime, rss = cpu+row.CPU, uptime+ran, max(rss, row.MaxRSS)
-		if ran < min(time.Minute, r.end/2) {
-			continue
-		}
-		busiest = max(busiest, ratio(row.CPU, ran))
-		s.Cost.BusiestBytes = max(s.Cost.BusiestBytes, ratio(float64(row.Bytes), ran.Seconds()))
-		if row.HonestGossip > 0 {
-			floods = append(floods, ratio(row.HostileGossip, row.HonestGossip))
-		}
-	}
-	s.NodeFloodRatio = spreadOf(floods)
-	s.Cost.Challenges = ratio(float64(traffic.Challenges), uptime.Seconds())
-	if !s.Real {
-		return
-	}
-	var harness time.Duration
-	var busy []float64
-	for _, p := range r.parts {
-		harness, busy = harness+p.Host.HarnessCPU, append(busy, p.Host.CPUShare)
-	}
-	s.CPUPerSample = optional(uint64(cpu.Microseconds()), s.Samples)
-	s.MaxRSSMiB = new(float64(rss) / (1 << 20))
-	s.Cost.BusiestCPU, s.Cost.HostCPU = &busiest, new(spreadOf(busy))
-	s.Cost.HarnessCPU = optional(uint64(harness.Microseconds()), s.Samples)
 }

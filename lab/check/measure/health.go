@@ -1,4 +1,4 @@
-package check
+package measure
 
 import (
 	"cmp"
@@ -61,12 +61,18 @@ const (
 	lossyCount = 20
 )
 
-// hostRows adds up the lives of each host that reported.
-func (r *run) hostRows() (rows []HostRow) {
-	hosts := r.parts[0].Host.Count
+// HostLife is what one process of a host reported. A host that was restarted has several.
+type HostLife struct {
+	Host int
+	CPU  float64
+	Health
+}
+
+// HostRows adds up the lives of each host, which must be in order, in a run of that length on so many hosts.
+func HostRows(lives []HostLife, hosts int, length time.Duration) (rows []HostRow) {
 	links := make([][]Link, hosts)
-	for _, p := range r.parts {
-		h, index := &p.Host.Health, p.Host.Index
+	for _, h := range lives {
+		index := h.Host
 		if len(h.Links) != hosts {
 			continue // simulated
 		}
@@ -74,7 +80,7 @@ func (r *run) hostRows() (rows []HostRow) {
 			links[index], rows = make([]Link, hosts), append(rows, HostRow{Host: index})
 		}
 		row := &rows[len(rows)-1]
-		row.CPU, row.Steal, row.Drops = max(row.CPU, p.Host.CPUShare), max(row.Steal, h.Steal), row.Drops+h.Drops
+		row.CPU, row.Steal, row.Drops = max(row.CPU, h.CPU), max(row.Steal, h.Steal), row.Drops+h.Drops
 		if h.PeakCPU > row.PeakCPU {
 			row.PeakCPU, row.PeakAt = h.PeakCPU, h.PeakAt.Seconds()
 		}
@@ -84,11 +90,11 @@ func (r *run) hostRows() (rows []HostRow) {
 		var received uint64
 		for other, l := range h.Links {
 			received += uint64(l.Received)
-			row.Sent += ratio(float64(l.Sent), r.end.Seconds())
+			row.Sent += Ratio(float64(l.Sent), length.Seconds())
 			links[index][other].Sent += l.Sent
 			links[index][other].Received += l.Received
 		}
-		row.Late = max(row.Late, ratio(h.Late, received))
+		row.Late = max(row.Late, Ratio(h.Late, received))
 	}
 	for i := range rows {
 		rows[i].addLinks(links)
@@ -113,33 +119,15 @@ func (row *HostRow) addLinks(links [][]Link) {
 			row.Lossy = append(row.Lossy, from)
 		}
 	}
-	row.Loss = ratio(allLost, allSent)
-}
-
-// whereRan returns the words that follow a node's address in a failure.
-func (r *run) whereRan(node int) string {
-	if host, ok := r.hostOf[node]; ok {
-		return fmt.Sprintf(" on host %d", host)
-	}
-	return ""
-}
-
-func hostsOfNodes(parts []*Part) map[int]int {
-	hostOf := map[int]int{}
-	for _, p := range parts {
-		for i := 0; p.Host.Real && p.Host.Count > 1 && i < len(p.Rows); i++ {
-			hostOf[p.Rows[i].Node] = p.Host.Index
-		}
-	}
-	return hostOf
+	row.Loss = Ratio(allLost, allSent)
 }
 
 // shownHosts is how many hosts are named for each kind of trouble.
 const shownHosts = 3
 
-// printHosts gives the median of each figure, and the hosts where it was worst.
-func (s *Summary) printHosts(w io.Writer) {
-	if len(s.HostRows) == 0 {
+// PrintHosts gives the median of each figure, and the hosts where it was worst.
+func PrintHosts(w io.Writer, hosts []HostRow) {
+	if len(hosts) == 0 {
 		return
 	}
 	for _, figure := range []struct {
@@ -158,7 +146,7 @@ func (s *Summary) printHosts(w io.Writer) {
 		{"lossy links", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Lossy)), 0 }},
 	} {
 		value := func(h HostRow) float64 { v, _ := figure.of(h); return v }
-		rows := slices.SortedStableFunc(slices.Values(s.HostRows), func(a, b HostRow) int { return cmp.Compare(value(b), value(a)) })
+		rows := slices.SortedStableFunc(slices.Values(hosts), func(a, b HostRow) int { return cmp.Compare(value(b), value(a)) })
 		if value(rows[0]) == 0 {
 			continue
 		}

@@ -1,9 +1,10 @@
-package testbed
+package devnet
 
 import (
 	"context"
 
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/lab/machine"
 )
 
 // pollVoter is a user's application that votes over its daemon's polls. It publishes no
@@ -14,7 +15,7 @@ type pollVoter struct {
 	program *programVoter
 }
 
-func (*pollVoter) service(context.Context) (service, error) { return service{}, nil }
+func (*pollVoter) service(context.Context) (machine.Service, error) { return machine.Service{}, nil }
 
 func (v *pollVoter) attach(context.Context, *client.Client) (err error) {
 	v.program, err = v.start()

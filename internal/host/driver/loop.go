@@ -80,7 +80,6 @@ func (l *loop) step(now core.Instant) int {
 	l.transportUse.Lock()
 	defer l.transportUse.Unlock()
 	l.Wakeups.Add(1)
-	late := max(0, now-l.pacer.due)
 	if now-l.lastStep > coldAfter {
 		l.lockLast(now)
 		l.core.Warm()
@@ -106,7 +105,6 @@ func (l *loop) step(now core.Instant) int {
 	replies := len(l.out.packets)
 
 	now = l.lockLast(now)
-	l.core.RanLate(late)
 	l.core.Advance(now, &l.out)
 	l.noteServing(now)
 	l.lastStep, l.longest = now, l.core.Pause()

@@ -29,7 +29,6 @@ type Core struct {
 	// serving is what Serving said at the last step, and changed since when.
 	serving bool
 	changed Instant
-	backoff backoff
 	// warmed only takes the result of memory.Warm.
 	warmed uint16
 }
@@ -37,7 +36,7 @@ type Core struct {
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
 	random := rand.New(rand.NewChaCha8(cfg.Entropy))
-	c := &Core{observer: cfg.Observer, changed: now, backoff: backoff{started: now, unproven: now}}
+	c := &Core{observer: cfg.Observer, changed: now}
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
@@ -67,18 +66,12 @@ func New(cfg Config, now Instant) *Core {
 // once every Pause.
 func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
-	c.x.Advance(c.gate.Phase() != reach.Serving)
+	c.x.Advance(!c.gate.Open())
 
 	c.gate.Size.SetFamilies(c.x.Routed, c.x.Replying())
 	wasCutOff := c.gate.CutOff()
-	redraw := c.gate.Advance(now, reach.Progress{
-		Learning: c.learn.Learning(),
-		Filled:   c.view.Filled(),
-		Slow:     c.x.Slow(),
-		BacksOff: c.backoff.lasts(now),
-	})
-	if redraw {
-		c.view.Redraw()
+	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
+		c.view.Begin(proofFrom)
 	}
 	if wasCutOff && !c.gate.CutOff() {
 		// The other side of a split has forgotten the node.
@@ -88,15 +81,13 @@ func (c *Core) Advance(now Instant, out Outbox) {
 		c.serving, c.changed = serving, now
 	}
 
-	required, met := c.gate.Size.Required(), c.gate.Phase() > reach.Unproven
+	required, met := c.gate.Size.Required(), c.gate.Open()
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now)})
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
 	c.self.Advance(c.memory.Len(), fair)
-	if !c.self.Quiet() && !c.backsOff() {
-		extraTries := c.survey(now)
-		c.view.Survey(extraTries)
+	if !c.self.Quiet() {
 		c.view.Advance()
 	}
 }

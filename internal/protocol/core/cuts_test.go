@@ -224,42 +224,6 @@ func TestBearableLossStopsNobody(t *testing.T) {
 	})
 }
 
-// A survey that gave up sooner than a draw would find a cut on a lossy link.
-func TestSurveyIsSentAsOftenAsADraw(t *testing.T) {
-	t.Parallel()
-	for kind, stop := range map[wire.Kind]func(*siege){
-		wire.Challenge: func(s *siege) { s.passUntil(false, notice) },
-		wire.Ping:      func(s *siege) { s.victim.gate.Restart(s.now) },
-	} {
-		s := newSiege(t, 2000, 1)
-		s.hostile = 0
-		s.settle(Config{})
-		s.blocked = s.prefixes
-		stop(s)
-		others := len(s.flying)
-		s.victim.x.Begin(s.now, s.victim)
-		s.victim.view.Survey(100)
-		sent := map[wire.Nonce]int{}
-		for _, d := range s.flying[others:] {
-			sent[d.parse().Nonce] = 0
-		}
-		s.sent = func(d datagram) {
-			p := d.parse()
-			if _, surveyed := sent[p.Nonce]; surveyed && p.Kind == kind {
-				sent[p.Nonce]++
-			}
-		}
-		s.pass(6 * time.Second)
-		thorough := 0
-		for _, times := range sent {
-			thorough += times / 4
-		}
-		if thorough < 90 {
-			t.Errorf("%d of %d tries were sent four times as kind %v", thorough, len(sent), kind)
-		}
-	}
-}
-
 // Each cut leaves over two thirds of what the one before did.
 func TestCutsInStepsDoNotWearDownTheUsualSize(t *testing.T) {
 	inEachFloor(t, func(s *siege) {

@@ -113,7 +113,7 @@ func (w *world) start(host prefix.Host, cfg Config) *node {
 // and waits until all serve.
 func (w *world) found(count int) []*node {
 	w.t.Helper()
-	w.floor = max(MinPeers, 2*count/3)
+	w.floor = RightFloor(count - 1)
 	for i := range count {
 		w.start(public(i), Config{Seeds: []prefix.Host{public(0)}})
 	}

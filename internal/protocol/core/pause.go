@@ -8,14 +8,14 @@ import "time"
 // after which the peer would repeat it.
 const Rest = 3 * Step
 
-// restAfter lets a new view fill first. Until then a client takes its holders nearly as fast as they are seated.
-const restAfter = 8 * time.Second
+// restAfter lets the last of a first view be drawn, which a client needs as soon as it is seated.
+const restAfter = 3 * time.Second
 
-// Pause returns how long the driver may wait for the next call of Advance. Joining
-// is a chain of round trips, so a node rests only when it serves or leaves its host to others.
+// Pause returns how long the driver may wait for the next call of Advance. Joining is a chain
+// of round trips, and so is a proof. So a node rests while it serves, or waits for a cut to heal.
 func (c *Core) Pause() time.Duration {
 	settled := c.serving && c.x.Now()-c.changed >= restAfter
-	if settled || c.backsOff() || c.standsAside() {
+	if settled || c.gate.CutOff() && !c.gate.Hopeful() {
 		return Rest
 	}
 	return Step

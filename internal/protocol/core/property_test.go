@@ -62,7 +62,7 @@ func TestNoNodeServesWhileClearlyUnderItsFloor(t *testing.T) {
 			t.Parallel()
 			s := newSiege(t, 0, seed)
 			s.prefixes = pick(s, 30, 150, 600, 3000)
-			s.hostile, s.floor = s.prefixes/10, 2*s.prefixes/3
+			s.hostile, s.floor = s.prefixes/10, RightFloor(s.prefixes)
 			s.tellEveryLie()
 			s.randomStart()
 			// under is how long the node has run clearly under its floor, or never if it has no proof from before.
@@ -75,6 +75,8 @@ func TestNoNodeServesWhileClearlyUnderItsFloor(t *testing.T) {
 				if 2*s.live() > s.prefixes {
 					limit = 2 * notice
 				}
+				// It takes a number of draws to notice a cut, and it is by draws that attackers gain from one.
+				limit *= time.Duration(max(1, DefaultDraws/s.victim.cfg.DrawsPerSecond))
 				for range 1 + s.random.IntN(int(40*time.Second/Step)) {
 					if s.step(); 6*s.live() > 5*s.floor {
 						under = 0

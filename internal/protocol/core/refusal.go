@@ -31,10 +31,13 @@ func (r *Refusal) Unwrap() error { return r.Reason }
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {
 	required := int(math.Ceil(c.gate.Size.Required()))
+	short := int(c.gate.Meter.Short())
+	// If the requirement has been lowered since the node fell short, it is only catching up.
+	cutOff := c.gate.CutOff() && short < required
 	switch {
-	case c.gate.CutOff() && required > MinPeers:
-		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
-	case c.gate.CutOff(), c.gate.Serving(now), c.memory.Len() < MinPeers:
+	case cutOff && required > MinPeers:
+		return &Refusal{ErrCutOff, short, required}
+	case cutOff, c.gate.Serving(now), c.memory.Len() < MinPeers:
 		return &Refusal{ErrTooFewPeers, min(c.view.Distinct(now, MinPeers), MinPeers-1), MinPeers}
 	default:
 		return &Refusal{ErrCatchingUp, c.memory.Len(), required}

@@ -445,20 +445,22 @@ func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
 	s := newSiege(t, prefixes, 1)
 	s.settle(Config{})
 	s.pass(time.Minute)
-	distinct := 0
+	held := 0
 	for range rounds {
 		s.step()
 		if s.advanced == s.now {
 			s.advanced -= Step * time.Duration(s.random.IntN(2))
 		}
-		round, err := s.victim.Sample(s.now, Request{Count: MaxCount}, nil)
-		if err != nil {
+		if _, err := s.victim.Sample(s.now, Request{Count: MaxCount}, nil); err != nil {
 			t.Fatal(err)
 		}
-		distinct += round.Distinct
+		for peer := range s.victim.view.Holders() {
+			if s.now < peer.Until {
+				held++
+			}
+		}
 	}
-	want := prefixes * (1 - math.Pow(1-1.0/prefixes, float64(s.victim.view.Slots())))
-	if got := float64(distinct) / rounds; got < want-2 {
-		t.Errorf("it holds %.1f prefixes on average, and a whole view %.1f", got, want)
+	if got, slots := float64(held)/rounds, s.victim.view.Slots(); got < float64(slots)-0.5 {
+		t.Errorf("it holds %.1f of its %d slots on average", got, slots)
 	}
 }

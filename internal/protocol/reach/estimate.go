@@ -4,17 +4,24 @@ package reach
 // node's address. The verdict does not use it.
 const (
 	// fewestTries are the fewest that say anything.
-	fewestTries = 20
+	fewestTries = 15
 	// It rests on leastTries to mostTries: as few as bring its standard error down to steadyError.
 	leastTries, mostTries = 160, 560
 	steadyError           = 0.016
 	// Fewer tries lower it only as if they had grantedAnswers more.
 	grantedAnswers = 5
+	// hopeTries tell an even split from its heal, and are wrong about once in 500.
+	// At hopeAge ticks they have their answers even from peers that rest.
+	hopeTries, hopeAge = 32, 5
 )
 
 // Live returns the estimated number of live prefixes. The estimate lags, but those
 // that the memory has dropped meanwhile are known to be out of reach.
 func (m *Meter) Live() float64 { return min(m.live, m.population) }
+
+// Short returns the latest count of live prefixes that was under the requirement. That is
+// why a node refuses, even if the estimate has since risen and only the proof is lacking.
+func (m *Meter) Short() float64 { return m.short }
 
 // Share returns the share of the remembered prefixes that answer, or 1 if that is not known.
 func (m *Meter) Share() float64 {
@@ -25,25 +32,44 @@ func (m *Meter) Share() float64 {
 }
 
 // estimate goes by the settled tries. Open ones can only gain answers, so they count if they already raise it.
-func (m *Meter) estimate() {
+func (m *Meter) estimate(needed float64) {
 	settled, open := m.steady(m.patience), m.steady(usualAnswer)
-	var needed float32 = fewestTries
+	var least float32 = fewestTries
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
 		// The higher of two runs is too high, unless the second is long, or twice as long as the first.
-		needed = min(leastTries, 2*settled.tries)
+		least = min(leastTries, 2*settled.tries)
 	}
-	if open.tries >= needed && open.live() > m.live {
+	if open.tries >= least && open.live() > m.live {
 		m.adopt(open)
+	}
+	if m.sampled > 0 && m.Live() < needed {
+		m.short = m.Live()
 	}
 }
 
-// completeFirstEstimate is called at a proof, after which the estimate stands until the new
-// view. One that rests on a few open tries alone is too low to stand, so it takes in the rest.
-func (m *Meter) completeFirstEstimate() {
-	if m.steady(m.patience).tries < fewestTries {
-		m.estimate()
+// seemsEnough reports whether the memory would meet the requirement if it answered like the
+// latest tries. That is no proof, but it lags neither behind a heal nor behind a memory that grows.
+func (m *Meter) seemsEnough(needed float64) bool {
+	share := 1.0
+	if open := m.last(hopeTries, hopeAge); open.tries > 0 {
+		share = open.share()
 	}
+	// On a slow link only settled tries have their answers, and among ghosts a few say nothing.
+	if settled := m.last(hopeTries, m.patience); settled.tries > 0 {
+		share = max(share, settled.share())
+	}
+	return share*m.population >= needed || m.Live() >= needed
+}
+
+// last sums the latest tries that are at least age ticks old, until there are so many.
+func (m *Meter) last(tries float32, age int64) (run tally) {
+	for _, run = range m.runs(age) {
+		if run.tries >= tries {
+			break
+		}
+	}
+	return run
 }
 
 // adopt allows for the bad luck in a short run, since one that ends a proof was picked for being the worst.

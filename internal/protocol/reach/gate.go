@@ -4,17 +4,16 @@
 // of the draws that are answered, whatever else they do. A node can only estimate live,
 // so the rule has a half for starting and a half for stopping:
 //
-//	A node starts to serve once its tries have proved that live >= required, and a view
-//	drawn after that has proved it again. It stops once its draws, over any span, have
-//	had 48 fewer answers than the required prefixes would have given, or sooner if
-//	its tries disprove it.
+//	A node starts to serve once its latest draws prove that live >= required, and it deals
+//	only from those draws and later ones. It stops once its draws, over any span, have had 48
+//	fewer answers than the required prefixes would have given, or sooner if they disprove it.
 //
 // So a node may serve for a while with fewer live prefixes than it requires: for seconds
 // after a deep cut, and for minutes at 99%. What the rule bounds is the harm. Over any span
 // that it serves, attackers get on average at most A/required of the draws, and the same
 // share of those 48 and of the draws that are still open: the last 4 seconds, or 6 on a slow link.
 //
-// [Meter] keeps the tries and [Size] the requirement. Seeds, lists and peers' flags can only
+// [Meter] keeps the draws and [Size] the requirement. Seeds, lists and peers' flags can only
 // make a node wait. Two things from outside do move the requirement. The saved usual size can
 // raise it over the floor. And while one address family is silent, the other's floor applies, if
 // the network has set one; attackers who are all in that family then get their share of that floor.
@@ -23,45 +22,25 @@ package reach
 import "time"
 
 const (
-	// longestWait bounds how long a node that has its proof waits to learn more. The right
-	// floor needs no wait. It is for a stale one, which is met while most of the network is unknown.
-	longestWait = 4 * time.Second
-	// A view is drawn over wholeViewSpan, faster than usual, so a cut in that time does more harm
-	// before it is noticed. Once is no matter, and a first view is proved by its firstViewSpan.
-	// But cuts can be repeated, so every later view is proved whole.
-	firstViewSpan = 3 * time.Second
-	wholeViewSpan = 7 * time.Second
+	// A node begins to serve while the last of its view is still being drawn, faster than usual.
+	// A cut at that moment gives attackers a dozen seats before it is noticed. Once is no matter, but
+	// cuts can be timed to each start. So after serving for under shortSpell its proof must span a whole
+	// view and one waryParts more, by which time it draws at the usual pace again.
+	shortSpell = 30 * time.Second
+	waryParts  = 16
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 )
 
-// Phase is how far a node is from serving.
-type Phase uint8
-
-// The phases, in their order.
-const (
-	// Unproven: the draws do not show that enough prefixes answer.
-	Unproven Phase = iota
-	// Proven: they do. Attackers are found first, so a node that served at once would
-	// draw the most that the floor allows. It waits while the memory still grows.
-	Proven
-	// Filling: every slot is being drawn afresh.
-	Filling
-	// Serving: those draws are a proof too.
-	Serving
-)
-
-// Progress is what the gate is told at each step. None of it can stand in for the proof.
-type Progress struct {
-	// Learning says that the memory is still growing, and Filled that a new view
-	// has enough holders to deal from.
-	Learning, Filled bool
-	// Slow says that most replies are late, so that tries must be given longer.
-	Slow bool
-	// BacksOff says that the host is too busy for a new view just now.
-	BacksOff bool
+// Stock says how many draws a proof must span, since its winners are the first view.
+// Either number is enough.
+type Stock struct {
+	// Winners are enough to deal from while the rest are drawn, and Slots make a whole view.
+	Winners, Slots int
+	// Keeps is how long after its draw a winner is still in the view.
+	Keeps time.Duration
 }
 
 // Gate applies the rule.
@@ -69,88 +48,75 @@ type Gate struct {
 	Meter Meter
 	Size  Size
 
-	phase Phase
-	// entered is when the proof came, and advanced the last step.
-	entered, advanced time.Duration
+	// advanced is the last step, and opened when the node last began to serve.
+	advanced, opened time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
-	// viewSpan is how much of the next view must be in its proof.
-	viewSpan time.Duration
-	// cutOff is set from a later shortfall until the node serves again.
+	// wary is set after a short spell of serving.
+	wary    bool
+	hopeful bool
+	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
-	// surveysLeft may be made from nextSurvey on.
-	surveysLeft float64
-	nextSurvey  time.Duration
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, viewSpan: firstViewSpan, surveysLeft: mostSurveys, nextSurvey: now}
-	g.Restart(now)
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime}
+	g.Meter.moveTo(now)
+	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
 
-// Restart forgets the proof.
-func (g *Gate) Restart(now time.Duration) {
-	g.Meter.restart(now)
-	g.phase = Unproven
-}
+// Restart forgets the proof, and every draw so far.
+func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 
-// Advance moves to the next phase, if it is due. It reports whether the node has
-// begun to fill, and so must drop its view and draw another.
-func (g *Gate) Advance(now time.Duration, p Progress) (redraw bool) {
+// Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
+// If the node begins to serve, it must drop the winners of all draws from before proofFrom.
+func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock Stock) (begins bool, proofFrom time.Duration) {
 	elapsed := now - g.advanced
 	g.advanced = now
 	if elapsed > longestStall {
 		g.Restart(now)
 	}
-	g.earnSurveys(elapsed)
-
-	required := g.Size.Required()
-	g.Meter.judge(now, required, p.Slow)
-	switch {
-	case g.Meter.verdict != enough:
-		g.phase = Unproven
-	case g.phase == Unproven:
-		g.phase, g.entered = Proven, now
+	m, needed := &g.Meter, threshold(g.Size.Required())
+	wasOpen := g.Open()
+	m.judge(now, population, needed, slow)
+	if wasOpen {
+		g.wary = now-g.opened < shortSpell
 	}
-	learned := !p.Learning || now-g.entered >= longestWait
-	switch {
-	case g.phase == Proven && learned && !p.BacksOff:
-		g.phase, redraw = Filling, true
-		g.Meter.discard(now)
-		// The view's own draws are usually proof enough, so they get their time first.
-		g.nextSurvey = now + patience*tick
-	case g.phase == Filling && p.Filled && g.Meter.bearsOut(required, g.viewSpan):
-		g.phase, g.joining, g.viewSpan = Serving, now, wholeViewSpan
-		// What the proof has cost must not slow a refusal.
-		g.surveysLeft = mostSurveys
+	if g.wary {
+		stock.Slots += stock.Slots / waryParts
+		stock.Winners = stock.Slots
 	}
-	if g.phase != Proven {
-		// A proof is picked for being the best of many runs, so an estimate from it would be too high.
-		g.Meter.estimate()
+	if begins = !g.Open() && m.seekProof(needed, stock); begins {
+		g.opened, g.joining, proofFrom = now, now, time.Duration(m.oldest)*tick
 	}
-	fallsShort := g.Meter.verdict == tooFew && now >= g.joining
-	g.cutOff = g.phase != Serving && (g.cutOff || fallsShort)
+	m.estimate(needed)
+	g.hopeful = g.Open() || m.seemsEnough(needed)
+	g.cutOff = !g.Open() && (g.cutOff || m.verdict == tooFew && now >= g.joining)
 
 	g.Size.fade(elapsed)
-	recent := g.Meter.latest(g.Meter.patience, recentTicks)
-	if g.phase == Serving && recent.tries > 0 {
+	if recent := m.latest(m.patience, recentTicks); g.Open() && recent.tries > 0 {
 		g.Size.see(elapsed, recent.count())
 	}
-	return redraw
+	return begins, proofFrom
 }
+
+// Open reports whether the node had its proof at the last step.
+func (g *Gate) Open() bool { return g.Meter.verdict == enough }
 
 // Serving reports whether the node may serve at a time, which may be between steps.
-func (g *Gate) Serving(now time.Duration) bool {
-	return g.phase == Serving && now-g.advanced <= longestStall
-}
+func (g *Gate) Serving(now time.Duration) bool { return g.Open() && now-g.advanced <= longestStall }
 
-// Phase returns the phase at the last step.
-func (g *Gate) Phase() Phase { return g.phase }
+// Hopeful reports whether draws are worth making now, because they are likely to be part of
+// a proof. It sets only their pace, so attackers gain nothing by a false hope.
+func (g *Gate) Hopeful() bool { return g.hopeful }
+
+// Lacks reports whether the node is likely to be missing prefixes that it needs.
+func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < threshold(g.Size.Required()) }
 
 // CutOff reports whether the draws have shown too few prefixes, in a node that is past
-// joining. A lucky proof does not end that: only a view that bears it out.
+// joining. Only a proof ends that.
 func (g *Gate) CutOff() bool { return g.cutOff }
 
 // Reach returns the live prefixes as a share of the network, at most 1.

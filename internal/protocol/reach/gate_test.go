@@ -12,28 +12,43 @@ const (
 	ordinaryJoin = 8 * time.Second
 )
 
-// rig draws for a gate as a view would: 20 times a second, and three times as often for the first 7 s of a new view.
+// usualStock is that of the usual view.
+var usualStock = Stock{Winners: 260, Slots: 420, Keeps: 23500 * time.Millisecond}
+
+// rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
+// otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second.
 type rig struct {
 	*Gate
 	t      *testing.T
 	random *rand.Rand
-	// filling is until when a new view is being drawn.
-	now, filling time.Duration
+	now    time.Duration
 	// Of population prefixes, live answer, after roundTrip.
-	population, live  float64
-	roundTrip         time.Duration
-	progress          Progress
-	redraws, surveyed int
-	answers           map[time.Duration][]Try
-	// onlySurveyed more prefixes answer surveys, but no draws.
-	onlySurveyed float64
+	population, live float64
+	roundTrip        time.Duration
+	answers          map[time.Duration][]Try
+	// due draws are still to be made, and made counts all. missed holds the silent ones of the last 4 s.
+	due, made float64
+	missed    [patience]float64
+	// proofs counts the starts, and proofFrom is the first draw of the latest.
+	proofs    int
+	proofFrom time.Duration
 }
 
 func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig {
 	return &rig{
 		Gate: NewGate(time.Hour, NewSize(Floors{All: floor}, usualShare, Usual{}, 0)), t: t, random: rand.New(rand.NewPCG(seed, 1)), now: time.Hour,
-		population: population, live: live, roundTrip: step, progress: Progress{Filled: true}, answers: map[time.Duration][]Try{},
+		population: population, live: live, roundTrip: step, answers: map[time.Duration][]Try{},
 	}
+}
+
+func (r *rig) pace() float64 {
+	switch {
+	case r.Open():
+		return 20 + min(r.missed[r.now/step%patience]/step.Seconds(), 20)
+	case r.Hopeful():
+		return min(max(60, 20/r.Meter.Share()), 120)
+	}
+	return 10
 }
 
 func (r *rig) step() {
@@ -42,36 +57,29 @@ func (r *rig) step() {
 		r.Meter.Answered(try, false)
 	}
 	delete(r.answers, r.now)
-	if r.Advance(r.now, r.progress) {
-		r.redraws, r.filling = r.redraws+1, r.now+7*time.Second
+	if begins, from := r.Advance(r.now, r.population, false, usualStock); begins {
+		r.proofs, r.proofFrom = r.proofs+1, from
 	}
-	draws := 5
-	if r.now < r.filling {
-		draws = 15
-	}
-	survey := r.Survey(r.now, r.population)
-	r.surveyed += survey
-	for range survey {
-		r.ask(r.Meter.Survey(r.now, r.population), r.live+r.onlySurveyed)
-	}
-	for range draws {
-		r.ask(r.Meter.Try(r.now, r.population), r.live)
-	}
-}
-
-func (r *rig) ask(try Try, live float64) {
-	if r.random.Float64() < live/r.population {
-		r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
+	r.due += r.pace() * step.Seconds()
+	missed := &r.missed[r.now/step%patience]
+	for *missed = 0; r.due >= 1; r.due-- {
+		r.made++
+		try := r.Meter.Try(r.now, r.population)
+		if r.random.Float64() < r.live/r.population {
+			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
+		} else {
+			*missed++
+		}
 	}
 }
 
-// until fails the test unless the gate is in a phase within the limit.
-func (r *rig) until(phase Phase, limit time.Duration) time.Duration {
+// until fails the test unless the gate serves, or refuses, within the limit.
+func (r *rig) until(serving bool, limit time.Duration) time.Duration {
 	r.t.Helper()
 	start := r.now
-	for ; r.Phase() != phase; r.step() {
+	for ; r.Open() != serving; r.step() {
 		if r.now-start >= limit {
-			r.t.Fatalf("with %v of %v live it is in phase %d, not %d, after %v", r.live, r.population, r.Phase(), phase, limit)
+			r.t.Fatalf("with %v of %v live, serving is not %v after %v", r.live, r.population, serving, limit)
 		}
 	}
 	return r.now - start
@@ -91,27 +99,27 @@ func TestGhostsNeitherMakeUpTheFloorNorHideIt(t *testing.T) {
 	for seed := range uint64(20) {
 		for _, population := range []float64{1000, 2000, 5000} {
 			newRig(t, seed, 667, population, 520).while(false, 5*time.Minute)
-			newRig(t, seed, 667, population, 1000).until(Serving, time.Minute)
+			newRig(t, seed, 667, population, 1000).until(true, time.Minute)
 		}
 	}
 }
 
 func TestSmallNetworkIsCountedExactly(t *testing.T) {
 	r := newRig(t, 1, 20, 20, 20)
-	r.until(Serving, 20*time.Second)
+	r.until(true, 20*time.Second)
 	r.while(true, 5*time.Minute)
 	newRig(t, 1, 20, 19, 19).while(false, 5*time.Minute)
 }
 
 func TestDeeperCutIsNoticedSooner(t *testing.T) {
-	for left, limit := range map[float64]time.Duration{100: 7 * time.Second, 500: 11 * time.Second, 600: 45 * time.Second} {
+	for left, limit := range map[float64]time.Duration{100: 7 * time.Second, 500: 12 * time.Second, 600: 45 * time.Second} {
 		var sum time.Duration
 		for seed := range uint64(50) {
 			r := newRig(t, seed, 667, 1000, 1000)
-			r.until(Serving, ordinaryJoin)
+			r.until(true, ordinaryJoin)
 			r.while(true, 70*time.Second)
 			r.live = left
-			sum += r.until(Unproven, 2*limit)
+			sum += r.until(false, 2*limit)
 		}
 		if sum/50 > limit {
 			t.Errorf("a cut to %v is noticed after %v on average", left, sum/50)
@@ -122,76 +130,92 @@ func TestDeeperCutIsNoticedSooner(t *testing.T) {
 func TestNoiseStopsNobody(t *testing.T) {
 	for seed := range uint64(10) {
 		r := newRig(t, seed, 667, 1100, 850)
-		r.until(Serving, 30*time.Second)
+		r.until(true, 30*time.Second)
 		r.while(true, time.Hour)
 	}
 }
 
 func TestSlowAnswersAreNoCut(t *testing.T) {
 	r := newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, ordinaryJoin)
+	r.until(true, ordinaryJoin)
 	r.roundTrip = 3500 * time.Millisecond
 	r.while(true, 5*time.Minute)
 }
 
-func TestProgressCanOnlyDelay(t *testing.T) {
-	r := newRig(t, 1, 667, 850, 850)
-	r.progress = Progress{Learning: true}
-	r.until(Proven, 5*time.Second)
-	if waited := r.until(Filling, longestWait+step); waited < longestWait {
-		t.Errorf("it waited %v for a memory that still grows", waited)
+// The floor is stale, and is met long before the memory is whole.
+func TestProofIsFromAMemoryThatIsUpToDate(t *testing.T) {
+	r := newRig(t, 1, 100, 200, 200)
+	for range 10 {
+		r.while(false, 2*time.Second)
+		r.population, r.live = 1.2*r.population, 1.2*r.live
 	}
-	r.while(false, time.Minute)
-	r.progress.Filled = true
-	if r.until(Serving, step); r.redraws != 1 {
-		t.Errorf("it drew %d views", r.redraws)
+	grown := r.now
+	if r.until(true, ordinaryJoin); r.proofFrom < grown {
+		t.Errorf("it deals from draws that were made %v before the memory last grew", grown-r.proofFrom)
 	}
 }
 
-// The cut comes between the proof and the view.
-func TestViewMustBearOutTheProof(t *testing.T) {
+// The first draws answer, which would be a proof by themselves, and then comes a cut. Attackers would get the later slots.
+func TestFirstBitOfAViewIsNoProof(t *testing.T) {
 	for seed := range uint64(20) {
-		r := newRig(t, seed, 667, 850, 850)
-		r.progress.Learning = true
-		r.until(Proven, 5*time.Second)
-		r.while(false, longestWait-2*step)
-		r.live = 500
-		r.while(false, time.Minute)
+		for _, left := range []float64{100, 500} {
+			for _, whole := range []time.Duration{time.Second, 2 * time.Second} {
+				r := newRig(t, seed, 667, 850, 850)
+				r.while(false, whole)
+				r.live = left
+				r.while(false, time.Minute)
+			}
+		}
 	}
 }
 
-func TestAnswersToEarlierTriesDoNotCountForANewView(t *testing.T) {
-	r := newRig(t, 1, 667, 850, 850)
-	r.progress.Learning = true
-	r.until(Proven, 5*time.Second)
-	r.now += step
+func TestAnswersToTriesFromBeforeARestartDoNotCount(t *testing.T) {
+	r := newRig(t, 1, 667, 850, 100)
+	r.step()
 	for range 1000 {
 		r.answers[r.now+step] = append(r.answers[r.now+step], r.Meter.Try(r.now, 850))
 	}
-	r.now -= step
-	r.progress.Learning, r.live = false, 100
+	r.Restart(r.now)
 	r.while(false, time.Minute)
 }
 
-// The first draws of a view answer, and then comes a cut. Attackers would get all the later slots.
-func TestFirstBitOfAViewIsNoProof(t *testing.T) {
-	r := newRig(t, 1, 800, 1000, 1000)
-	r.until(Filling, ordinaryJoin)
-	r.while(false, time.Second)
-	r.live = 100
+// The winners of old draws have left the view, so a proof from those would have nothing to deal.
+func TestLowerFloorTakesFreshDraws(t *testing.T) {
+	r := newRig(t, 1, 1200, 1000, 1000)
 	r.while(false, time.Minute)
+	r.live = 600
+	r.while(false, time.Minute)
+	r.Size.SetFloors(Floors{All: 300})
+	r.while(false, 2*time.Second)
+	r.until(true, ordinaryJoin)
+}
+
+func TestOnlyAShortSpellOfServingSlowsTheNextStart(t *testing.T) {
+	heal := func(spell time.Duration) time.Duration {
+		r := newRig(t, 1, 800, 1000, 1000)
+		r.until(true, ordinaryJoin)
+		r.while(true, spell)
+		r.live = 100
+		r.until(false, 10*time.Second)
+		r.while(false, 30*time.Second)
+		r.live = 1000
+		return r.until(true, time.Minute)
+	}
+	if short, long := heal(0), heal(shortSpell); short < long+2*time.Second || long > ordinaryJoin {
+		t.Errorf("a heal takes %v after a short spell, and %v after a long one", short, long)
+	}
 }
 
 func TestProofLapsesInAStall(t *testing.T) {
 	r := newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, ordinaryJoin)
+	r.until(true, ordinaryJoin)
 	if !r.Serving(r.now+longestStall) || r.Serving(r.now+longestStall+step) {
 		t.Error("the proof does not last for just the longest stall")
 	}
 	r.now += longestStall
 	r.step()
-	if r.until(Serving, ordinaryJoin+wholeViewSpan-firstViewSpan); r.redraws != 2 {
-		t.Errorf("it drew %d views", r.redraws)
+	if r.until(true, ordinaryJoin); r.proofs != 2 {
+		t.Errorf("it made %d proofs", r.proofs)
 	}
 }
 
@@ -204,42 +228,65 @@ func TestShortfallIsTakenForYouthOnlyAtFirst(t *testing.T) {
 		t.Error("it is still not cut off")
 	}
 	r = newRig(t, 1, 667, 1000, 1000)
-	r.until(Serving, ordinaryJoin)
+	r.until(true, ordinaryJoin)
 	r.live = 100
-	if r.until(Unproven, 8*time.Second); !r.CutOff() {
+	if r.until(false, 8*time.Second); !r.CutOff() {
 		t.Error("a node that has served is not cut off")
 	}
 }
 
-func TestLuckyProofDoesNotEndACut(t *testing.T) {
+func TestOnlyAProofEndsACut(t *testing.T) {
 	r := newRig(t, 1, 8000, 12000, 12000)
-	r.until(Serving, 10*time.Second)
+	r.until(true, 10*time.Second)
 	r.live = 3000
-	r.until(Unproven, 20*time.Second)
-	r.live, r.progress.Filled = 12000, false
-	r.until(Filling, 20*time.Second)
-	r.live = 3000
-	for range 10 * time.Second / step {
-		if !r.CutOff() {
-			t.Fatalf("it is not cut off in phase %d", r.Phase())
-		}
+	r.until(false, 20*time.Second)
+	r.while(false, 10*time.Second)
+	for r.live = 12000; !r.Hopeful(); {
 		r.step()
 	}
-	r.live, r.progress.Filled = 12000, true
-	if r.until(Serving, 20*time.Second); r.CutOff() {
+	r.live = 3000
+	for range 10 * time.Second / step {
+		if r.step(); !r.CutOff() {
+			t.Fatal("a hope has ended the cut")
+		}
+	}
+	r.live = 12000
+	if r.until(true, 20*time.Second); r.CutOff() {
 		t.Error("it serves, and is cut off")
 	}
 }
 
-func TestBusyHostPutsOffItsView(t *testing.T) {
-	r := newRig(t, 1, 800, 1000, 1000)
-	r.progress.BacksOff = true
-	r.while(false, 20*time.Second)
-	if r.redraws > 0 {
-		t.Error("it drew a view")
+// On a link that comes and goes, the estimate is often over the requirement while the proof is lacking.
+func TestShortIsUnderTheRequirementWhileANodeIsCutOff(t *testing.T) {
+	r, recovering := newRig(t, 1, 19, 24, 24), 0
+	r.until(true, ordinaryJoin)
+	for range 10 * time.Minute / step {
+		if r.live = 24; r.now%(40*time.Second) < 10*time.Second {
+			r.live = 12
+		}
+		if r.step(); r.CutOff() && r.Meter.Short() >= 19 {
+			t.Fatalf("it is cut off by a count of %.1f", r.Meter.Short())
+		}
+		if r.CutOff() && r.Meter.Live() >= 19 {
+			recovering++
+		}
 	}
-	r.progress.BacksOff = false
-	r.until(Serving, ordinaryJoin)
+	if recovering == 0 {
+		t.Error("the estimate never rose before the proof")
+	}
+}
+
+func TestHopeIsRareInACut(t *testing.T) {
+	const steps = int(time.Hour / step)
+	r, hopes := newRig(t, 1, 8000, 10_000, 5500), 0
+	for range steps {
+		if r.step(); r.Hopeful() {
+			hopes++
+		}
+	}
+	if hopes > steps/50 {
+		t.Errorf("it hopes at %d of %d steps", hopes, steps)
+	}
 }
 
 // A node that is cut off deals partial rounds as soon as it has holders, and each states a reach.
@@ -253,25 +300,19 @@ func TestReachIsStatedBeforeAnyTryHasSettled(t *testing.T) {
 
 func TestFirstEstimateTakesInTheTriesThatMadeAProof(t *testing.T) {
 	r := newRig(t, 1, 52, 61, 45)
-	r.progress.Learning = true
 	r.while(false, 2*time.Second)
 	r.live = 61
-	var before float64
-	for r.Phase() == Unproven {
-		before = r.Meter.Live()
-		r.step()
-	}
-	if live := r.Meter.Live(); live <= before || live < 52 {
-		t.Errorf("it counted %.1f prefixes before its proof of 52, and %.1f after", before, live)
+	if r.until(true, ordinaryJoin); r.Meter.Live() < 52 {
+		t.Errorf("it counts %.1f prefixes after its proof of 52", r.Meter.Live())
 	}
 }
 
 func TestEstimateIsNeverOverTheMemory(t *testing.T) {
 	r := newRig(t, 1, 16, 19, 19)
-	r.until(Serving, time.Minute)
+	r.until(true, time.Minute)
 	r.while(true, 30*time.Second)
 	r.population, r.live = 11, 11
-	r.until(Unproven, time.Second)
+	r.until(false, time.Second)
 	if live := r.Meter.Live(); live > 11 {
 		t.Errorf("it remembers 11 prefixes, and counts %v", live)
 	}

@@ -21,32 +21,24 @@ const (
 // Every try is of a uniformly chosen prefix, so remembered prefixes times the share of
 // tries that answer estimates the live ones, however many ghosts the memory holds.
 type Meter struct {
-	ticks [history]record
+	ticks [history]tally
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
 	// patience is the one in force.
 	patience int64
-	// Answers to tries from before the last discard do not count.
-	discards uint32
-	// population is the memory's size at the latest try.
+	// population is the memory's size at the last step.
 	population float64
 
 	verdict verdict
-	// shortfall is how many answers the draws from the tick shortSince on have lacked. It leaves out
-	// surveys, which may bring a refusal forward but must not put one off: only draws fill the view.
+	// shortfall is how many answers the tries from the tick shortSince on have lacked.
 	shortfall  float64
 	shortSince int64
 
 	// live is the estimate, made among sampled prefixes.
-	live    float64
-	sampled float64
-}
-
-// record holds one tick's tries, and how many of them were draws.
-type record struct {
-	tally
-	draws, drawsAnswered uint16
+	live, sampled float64
+	// short is the latest count that was under the requirement.
+	short float64
 }
 
 // count is a number of prefixes, and how many of them are IPv6.
@@ -69,32 +61,21 @@ func (t tally) share() float64 { return float64(t.answered / t.tried) }
 // Try is one asking of a uniformly chosen prefix.
 type Try struct {
 	tick       int64
-	discards   uint32
 	population float32
-	draw       bool
 }
 
-// Try records a draw for a slot, from the given number of prefixes.
+// Try records a draw from the given number of prefixes.
 func (m *Meter) Try(now time.Duration, population float64) Try {
-	try := m.Survey(now, population)
-	try.draw = true
-	m.at(try.tick).draws++
-	return try
-}
-
-// Survey records a try whose answer will get no slot.
-func (m *Meter) Survey(now time.Duration, population float64) Try {
 	m.moveTo(now)
-	m.population = population
 	r := m.at(m.newest)
 	r.tries++
 	r.tried += float32(population)
-	return Try{tick: m.newest, discards: m.discards, population: float32(population)}
+	return Try{tick: m.newest, population: float32(population)}
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
 func (m *Meter) Answered(try Try, ipv6 bool) {
-	if try.discards != m.discards || try.tick < m.first() {
+	if try.tick < m.first() {
 		return
 	}
 	r := m.at(try.tick)
@@ -102,28 +83,17 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 	if ipv6 {
 		r.answered6 += try.population
 	}
-	if !try.draw {
-		return
-	}
-	r.drawsAnswered++
 	if m.shortSince <= try.tick && try.tick <= m.settled {
 		// The answer is late, and has been counted as lacking.
 		m.fallBehind(-1)
 	}
 }
 
-// restart forgets everything.
+// restart forgets everything, up to the end of the present tick.
 func (m *Meter) restart(now time.Duration) {
-	m.discard(now)
-	m.verdict, m.population, m.live, m.sampled = undecided, 0, 0, 0
-}
-
-// discard drops the tries made so far.
-func (m *Meter) discard(now time.Duration) {
 	m.moveTo(now)
-	m.discards++
-	*m.at(m.newest) = record{}
-	m.decide(m.verdict, m.newest)
+	m.decide(undecided, m.newest+1)
+	m.live, m.sampled = 0, 0
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the
@@ -156,7 +126,7 @@ func (m *Meter) latest(age, ticks int64) (run tally) {
 func (m *Meter) moveTo(now time.Duration) {
 	newest := int64(now / tick)
 	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
-		*m.at(t) = record{}
+		*m.at(t) = tally{}
 	}
 	m.newest = newest
 }
@@ -164,4 +134,4 @@ func (m *Meter) moveTo(now time.Duration) {
 // first returns the earliest tick that is kept and counts.
 func (m *Meter) first() int64 { return max(m.oldest, m.newest-history+1) }
 
-func (m *Meter) at(tick int64) *record { return &m.ticks[tick&(history-1)] }
+func (m *Meter) at(tick int64) *tally { return &m.ticks[tick&(history-1)] }

@@ -29,10 +29,10 @@ func TestEstimateIsCloseAtTheMomentOfACut(t *testing.T) {
 	off := 0
 	for seed := range uint64(1000) {
 		r := newRig(t, seed, 48, 72, 72)
-		r.until(Serving, 10*time.Second)
+		r.until(true, 10*time.Second)
 		r.while(true, 10*time.Second)
 		r.live = 25
-		if r.until(Unproven, time.Minute); math.Abs(r.Meter.Live()-r.live) > 0.1*72 {
+		if r.until(false, time.Minute); math.Abs(r.Meter.Live()-r.live) > 0.1*72 {
 			off++
 		}
 	}
@@ -44,7 +44,7 @@ func TestEstimateIsCloseAtTheMomentOfACut(t *testing.T) {
 func TestEstimateFollowsAMemoryThatGrowsButNotHearsay(t *testing.T) {
 	for _, live := range []float64{700, 1000} {
 		r := newRig(t, 1, 500, 700, 700)
-		r.until(Serving, 10*time.Second)
+		r.until(true, 10*time.Second)
 		r.while(true, time.Minute)
 		r.population, r.live = 1000, live
 		if r.while(true, 15*time.Second); math.Abs(r.Meter.Live()-live) > 70 {
@@ -55,7 +55,7 @@ func TestEstimateFollowsAMemoryThatGrowsButNotHearsay(t *testing.T) {
 
 func TestEstimateIsQuickWhenNearlyAllAnswer(t *testing.T) {
 	r := newRig(t, 1, 500, 730, 700)
-	r.until(Serving, 10*time.Second)
+	r.until(true, 10*time.Second)
 	r.while(true, time.Minute)
 	r.population, r.live = 1040, 1000
 	if r.while(true, 12*time.Second); r.Meter.Live() < 930 {
@@ -67,7 +67,7 @@ func TestEstimateIsQuickWhenNearlyAllAnswer(t *testing.T) {
 func TestEstimateTakesMoreTriesAmongGhosts(t *testing.T) {
 	const steps = int(time.Hour / step)
 	r, squares := newRig(t, 1, 100, 2000, 1000), 0.0
-	r.until(Serving, 10*time.Second)
+	r.until(true, 10*time.Second)
 	for range steps {
 		r.step()
 		squares += math.Pow(r.Meter.Live()/r.live-1, 2)
@@ -81,7 +81,7 @@ func TestEstimateTakesMoreTriesAmongGhosts(t *testing.T) {
 func TestLagDoesNotMakeAVisitLast(t *testing.T) {
 	for seed := range uint64(20) {
 		r := newRig(t, seed, 40, 260, 260)
-		r.until(Serving, 10*time.Second)
+		r.until(true, 10*time.Second)
 		r.while(true, 37*time.Second)
 		r.live = 60
 		for range time.Minute / step {
@@ -90,20 +90,5 @@ func TestLagDoesNotMakeAVisitLast(t *testing.T) {
 		if usual := r.Size.Usual(); usual > 90 {
 			t.Errorf("seed %d: its usual size is %.0f", seed, usual)
 		}
-	}
-}
-
-// Just under its floor a node gets a proof by luck now and then, from a run in which nearly all answer.
-func TestLuckyProofDoesNotRaiseTheEstimate(t *testing.T) {
-	r := newRig(t, 1, rightFloor, 9000, 9000)
-	r.progress.Learning, r.live = true, 6000
-	r.while(false, time.Minute)
-	r.live = 9000
-	r.until(Proven, time.Minute)
-	before := r.Meter.Live()
-	r.live = 6000
-	r.while(false, longestWait-2*step)
-	if live := r.Meter.Live(); live > before || live > 7500 {
-		t.Errorf("it states %.0f, and %.0f at the proof", live, before)
 	}
 }

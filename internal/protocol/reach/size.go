@@ -72,13 +72,10 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // judged by their first minute, a short visit would halt the network.
 func (s *Size) SetFloors(f Floors) {
 	if f != s.floors {
-		s.usual = count{}
-		s.clearSpans()
+		s.Reset()
 	}
 	s.floors = f
 }
-
-func (s *Size) clearSpans() { s.means, s.present, s.began = [spans]count{}, count{}, s.served }
 
 // SetFamilies says in which families the host has routes, and in which of them peers reply.
 func (s *Size) SetFamilies(routed, replying prefix.Family) {
@@ -88,14 +85,13 @@ func (s *Size) SetFamilies(routed, replying prefix.Family) {
 // Floor returns the floor in force.
 func (s *Size) Floor() int { return cmp.Or(s.floors.Of(s.working), s.floors.All) }
 
-// Reset forgets the usual size. The floor stays.
+// Reset forgets the usual size. The floor stays, and so does the time served.
 func (s *Size) Reset() { s.Scale(0) }
 
 // Scale converts the usual size to another unit, as when prefixes are regrouped.
 func (s *Size) Scale(factor float64) {
 	s.usual = s.usual.times(factor)
-	s.served = 0
-	s.clearSpans()
+	s.means, s.present, s.began = [spans]count{}, count{}, s.served
 }
 
 // Usual returns the usual number of live prefixes in the families whose floor is in force.

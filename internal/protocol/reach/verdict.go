@@ -9,7 +9,10 @@ const (
 	// Tries prove that there are enough if they meet the requirement, and a network with
 	// only nearMiss of it would answer so well less often than once in proofOdds.
 	nearMiss  = 15.0 / 16
-	proofOdds = 1e3
+	proofOdds = 1e5
+	// Attackers are found first, and a floor that has gone stale is met while most of the network is
+	// unknown. So the tries of a proof must come from a memory of at least upToDate of its present size.
+	upToDate = 0.9
 	// They disprove it if they do not, and a network with bearable of it would answer so badly less
 	// often than once in disproofOdds. The loss of an eighth leaves 1.09, and must stop
 	// none of 50,000 nodes that each test four times a second.
@@ -31,87 +34,70 @@ const (
 	tooFew
 )
 
-// proofAges are those from which tries are summed for a proof. Open tries can only gain
-// answers, so they may prove enough already. But on a slow link they would hide a proof.
-func (m *Meter) proofAges() [2]int64 { return [...]int64{usualAnswer, m.patience} }
-
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// judge revises the verdict. The shortest run of recent tries
-// that is strong enough decides, so that a deep cut or a heal shows in seconds.
-func (m *Meter) judge(now time.Duration, required float64, slow bool) {
+// judge looks for a shortfall. The shortest run of recent tries
+// that is strong enough decides, so that a deep cut shows in seconds.
+func (m *Meter) judge(now time.Duration, population, needed float64, slow bool) {
 	m.moveTo(now)
-	m.patience = patience
+	m.population, m.patience = population, patience
 	if slow {
 		m.patience = slowPatience
 	}
-	needed := threshold(required)
 	m.settle(needed)
-	switch {
-	case m.population > 0 && m.population < needed:
-		m.verdict = tooFew
-	case m.verdict == enough:
-		m.seekDisproof(needed)
-	case m.verdict == tooFew:
-		m.seekProof(needed)
-	default:
-		m.seekDisproof(needed)
-		m.seekProof(needed)
+	if population > 0 && population < needed {
+		m.verdict, m.short = tooFew, population
 	}
-}
-
-func (m *Meter) seekProof(needed float64) {
-	for _, age := range m.proofAges() {
-		for first, run := range m.runs(age) {
-			if run.proves(needed) {
-				m.completeFirstEstimate()
-				m.decide(enough, first)
-				return
-			}
-		}
+	if m.verdict == tooFew {
+		return
 	}
-}
-
-func (m *Meter) seekDisproof(needed float64) {
 	for first, run := range m.runs(m.patience) {
-		if run.disproves(needed) {
+		if run.disproves(needed) || m.shortfall > allowance && first <= m.shortSince {
+			m.short = run.live()
 			m.decide(tooFew, first)
 			return
 		}
 	}
 	if m.shortfall > allowance {
-		m.decide(tooFew, m.shortSince)
+		// It has built up over more tries than are kept.
+		m.short = needed - 1
+		m.decide(tooFew, m.first())
 	}
+}
+
+// seekProof decides on the shortest run of recent tries that is a proof, and fills the stock.
+// Open tries can only gain answers, so they may prove enough already. But on a slow link they would hide a proof.
+func (m *Meter) seekProof(needed float64, stock Stock) (found bool) {
+	return m.population >= needed && (m.proveAt(usualAnswer, needed, stock) || m.proveAt(m.patience, needed, stock))
+}
+
+// proveAt looks for the proof among the tries that are at least age ticks old.
+func (m *Meter) proveAt(age int64, needed float64, stock Stock) (found bool) {
+	// A good past must not make up for a cut that has just begun.
+	if m.last(hopeTries, max(age, hopeAge)).live() < needed {
+		return false
+	}
+	// The very latest tries count toward the stock, as if they had answered like the others.
+	latest, fresh := m.latest(0, usualAnswer).tries, m.latest(age, int64(stock.Keeps/tick)-age).tries
+	for first, run := range m.runs(age) {
+		if m.at(first).population() < max(needed, upToDate*m.population) {
+			break
+		}
+		tries := float64(min(run.tries, fresh) + latest)
+		stocked := tries >= float64(stock.Slots) || tries*run.share() >= float64(stock.Winners)
+		if stocked && run.proves(needed) {
+			m.decide(enough, first)
+			return true
+		}
+	}
+	return false
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
 func (m *Meter) decide(v verdict, first int64) {
 	m.verdict, m.oldest = v, first
 	m.shortfall, m.shortSince = 0, max(first, m.settled+1)
-}
-
-// bearsOut reports whether all the tries since the last discard, taken together,
-// are a proof, and were made over at least a span of time.
-func (m *Meter) bearsOut(required float64, span time.Duration) bool {
-	for _, age := range m.proofAges() {
-		spanned := time.Duration(m.newest-age-m.oldest) * tick
-		if spanned >= span && m.latest(age, history).proves(threshold(required)) {
-			return true
-		}
-	}
-	return false
-}
-
-// seemsEnough reports whether the memory would meet the requirement if it answered like the
-// recent tries, open or settled. That is no proof, but it does not lag behind a memory that grows.
-func (m *Meter) seemsEnough(required float64) bool {
-	for _, age := range m.proofAges() {
-		if m.latest(age, recentTicks).share()*m.population >= threshold(required) {
-			return true
-		}
-	}
-	return false
 }
 
 func (t tally) proves(needed float64) bool {
@@ -147,9 +133,8 @@ func divergence(seen, expected float64) float64 {
 func (m *Meter) settle(needed float64) {
 	for t := max(m.settled+1, m.first()); t <= m.newest-m.patience; t++ {
 		m.settled = t
-		if r := m.at(t); r.draws > 0 {
-			due := float64(r.draws) * needed / r.population()
-			m.fallBehind(due - float64(r.drawsAnswered))
+		if r := m.at(t); r.tries > 0 {
+			m.fallBehind(float64(r.tries) * (needed/r.population() - r.share()))
 		}
 	}
 }

@@ -12,7 +12,7 @@ const rightFloor = 8000
 func serving(t *testing.T, seed uint64, population float64) *rig {
 	t.Helper()
 	r := newRig(t, seed, rightFloor, population, 10_000)
-	r.until(Serving, time.Minute)
+	r.until(true, time.Minute)
 	r.while(true, time.Minute)
 	return r
 }
@@ -21,7 +21,7 @@ func TestLosingAnEighthStopsNobodyAndIsSoonProved(t *testing.T) {
 	for seed := range uint64(20) {
 		for _, population := range []float64{8800, 10_000, 11_500} {
 			r := newRig(t, seed, rightFloor, population, 8700)
-			r.until(Serving, 25*time.Second)
+			r.until(true, 25*time.Second)
 			r.while(true, 20*time.Minute)
 		}
 	}
@@ -43,23 +43,23 @@ func TestHandfulOfAnswersIsNoProof(t *testing.T) {
 	if lucky.proves(rightFloor) {
 		t.Error("3 answers, where 0.4 were due, are a proof")
 	}
-	lucky.answered = 6 * population
+	lucky.answered = 9 * population
 	if !lucky.proves(rightFloor) {
-		t.Error("6 answers are no proof")
+		t.Error("9 answers are no proof")
 	}
 }
 
-// This is the bound on the attackers' share. Here the surveys find a whole network.
+// This is the bound on the attackers' share.
 func TestDrawsNeverFallFarBehindWhileANodeServes(t *testing.T) {
 	for seed := range uint64(10) {
 		for _, part := range []float64{0.5, 0.8, 0.9, 0.97} {
 			r := serving(t, seed, 12_000)
 			r.live = part * rightFloor
-			r.onlySurveyed = 12_000 - r.live
-			open := patience * tick
-			served := r.until(Unproven, 20*time.Minute) - open
+			before := r.made
+			served := r.until(false, 20*time.Minute)
+			settled := (r.made - before) * (1 - (patience*tick).Seconds()/served.Seconds())
 			// Luck may bring more answers than their mean, but not twice the allowance more.
-			if lacking := 20 * served.Seconds() * (rightFloor - r.live) / r.population; lacking > 3*allowance {
+			if lacking := settled * (rightFloor - r.live) / r.population; lacking > 3*allowance {
 				t.Errorf("at %v of its floor it served for %v, while %.0f answers were lacking", part, served, lacking)
 			}
 		}
@@ -79,12 +79,12 @@ func TestLateAnswersAreNoShortfall(t *testing.T) {
 func TestMemoryUnderTheFloorStopsANodeAtOnce(t *testing.T) {
 	r := serving(t, 1, 10_000)
 	r.population, r.live = rightFloor-1, rightFloor-1
-	r.until(Unproven, 2*step)
+	r.until(false, 2*step)
 }
 
 func TestMemoryWithLittleToSpareMayMissATry(t *testing.T) {
 	r := newRig(t, 1, rightFloor, 1.06*rightFloor, 1.055*rightFloor)
-	r.until(Serving, time.Minute)
+	r.until(true, time.Minute)
 	r.while(true, time.Hour)
 }
 
@@ -92,6 +92,52 @@ func TestSlowLinkDoesNotHideAProof(t *testing.T) {
 	for seed := range uint64(20) {
 		r := newRig(t, seed, rightFloor, 9000, 8750)
 		r.roundTrip = 3500 * time.Millisecond
-		r.until(Serving, 20*time.Second)
+		r.until(true, 20*time.Second)
+	}
+}
+
+func TestGhostsDoNotHideAProof(t *testing.T) {
+	for seed := range uint64(20) {
+		newRig(t, seed, rightFloor, 80_000, 10_000).until(true, 45*time.Second)
+	}
+}
+
+func TestLongWaitForAProofDoesNotSlowARefusal(t *testing.T) {
+	for seed := range uint64(20) {
+		r := newRig(t, seed, rightFloor, 20_000, 7300)
+		r.while(false, 3*time.Minute)
+		r.live = 10_000
+		r.until(true, time.Minute)
+		r.live = 5000
+		r.until(false, 25*time.Second)
+	}
+}
+
+// Half of 1,000 prefixes are cut off, among 4,000 ghosts. At 40 tries a second, 48 answers are
+// lacking after 20 s under the right floor, and 36 s under the lower. Tries take 4 s to settle.
+func TestGhostsDoNotHideACutForLong(t *testing.T) {
+	for floor, limit := range map[int]time.Duration{RightFloor(1000): 25 * time.Second, 667: 42 * time.Second} {
+		var sum time.Duration
+		for seed := range uint64(50) {
+			r := newRig(t, seed, floor, 5000, 1000)
+			r.until(true, time.Minute)
+			r.while(true, 130*time.Second)
+			r.live = 500
+			sum += r.until(false, 3*time.Minute)
+		}
+		if sum/50 > limit {
+			t.Errorf("with a floor of %d it is noticed after %v on average", floor, sum/50)
+		}
+	}
+}
+
+// The latest tries were made from a smaller memory, and would hide its growth for seconds.
+func TestMemoryThatHasJustGrownEnoughGivesHopeAtOnce(t *testing.T) {
+	r := newRig(t, 1, rightFloor, 4000, 4000)
+	r.while(false, 5*time.Second)
+	before := r.Hopeful()
+	r.population, r.live = 10_000, 10_000
+	if r.step(); before || !r.Hopeful() {
+		t.Errorf("hope was %v, and is %v", before, r.Hopeful())
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // The memory has places for only a few hosts of a prefix, so a host of a crowd is seldom
@@ -63,7 +62,7 @@ func (v *View) OfferHost(key prefix.Key, host prefix.Host) { v.OfferCaller(key, 
 // led returns the slot whose next contest a host would lead, or nil.
 func (v *View) led(key prefix.Key, host prefix.Host, loud bool) *slot {
 	i, seated := v.seated[key]
-	if !seated || v.gate.Phase() != reach.Serving {
+	if !seated || !v.gate.Open() {
 		return nil
 	}
 	s := &v.slots[i]

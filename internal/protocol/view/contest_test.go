@@ -7,7 +7,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -23,7 +22,7 @@ func (l *lastSent) Send(_, _ prefix.Host, packet []byte) { _ = network.Parse(pac
 func answerable(v *View) (prepare func(guest prefix.Host) (deliver func())) {
 	out, signer := new(lastSent), sign.Ed25519{}.Signer([32]byte{1})
 	v.x.Scheme, v.x.Signer = sign.Ed25519{}, sign.Ed25519{}.Signer([32]byte{2})
-	v.gate, v.hooks.Flags = reach.NewGate(0, reach.Size{}), func() wire.Flags { return 0 }
+	v.gate, v.hooks.Flags = openGate(), func() wire.Flags { return 0 }
 	v.x.Begin(time.Second, out)
 	return func(guest prefix.Host) func() {
 		answer := wire.Packet{Kind: wire.Answer, Nonce: out.Nonce, Key: signer.Key()}
@@ -56,7 +55,7 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		"its tenure ends":         {func(v *View) { seek(v); succeed(v, 2) }, false},
 		"its prefix wins again":   {func(v *View) { seek(v); succeed(v, 1) }, false},
 		"its successor is sought": {seek, false},
-		"the view is redrawn":     {(*View).Redraw, false},
+		"the view is redrawn":     {func(v *View) { v.Begin(v.x.Now()) }, false},
 	} {
 		v := filled(8)
 		prepare := answerable(v)

@@ -24,14 +24,6 @@ const (
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
 	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
-	// A new view is drawn at fillHaste times the usual pace. All at once would be the largest
-	// burst of a node's life, and after a launch or a heal every node's comes at the same time.
-	fillHaste = 3
-	// It can be dealt from firstShare of its slots: at that pace the rest are seated before
-	// a client of 80 samples a second has had them all.
-	firstShare = 2.0 / 7
-	// leastDraws keeps a node with few draws a second from being slow to find its proof.
-	leastDraws = 20
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
 )
@@ -42,7 +34,6 @@ type attempt struct {
 	count, asked, failed uint8
 	answered             bool
 	try                  reach.Try
-	began                time.Duration
 }
 
 // search is a slot's quest for its next holder.
@@ -63,14 +54,13 @@ func (s *slot) successor() *exchange.Reply {
 // Advance reseeds and seats the slots that are due.
 func (v *View) Advance() {
 	now := v.x.Now()
-	rate, most := float64(triesPerDraw*v.draws), float64(len(v.slots))
-	if v.gate.Phase() < reach.Filling {
-		// It makes up for no silence, and a few hosts must not get all of its tries.
-		rate = min(float64(max(v.draws, leastDraws)), v.memory.Population()/2)
-		most = max(rate/2, 2)
-	}
-	v.tries = min(v.tries+rate*(now-v.advanced).Seconds(), most)
+	elapsed := (now - v.advanced).Seconds()
 	v.advanced = now
+	if v.gate.Open() {
+		v.tries = min(v.tries+elapsed*float64(triesPerDraw*v.draws), float64(len(v.slots)))
+	} else {
+		v.drawForProof(elapsed)
+	}
 	// Tries may run out, so a random slot goes first.
 	start := v.x.Random.IntN(len(v.slots))
 	v.attendDue(start, len(v.slots))
@@ -89,13 +79,15 @@ func (v *View) attendDue(from, to int) {
 func (v *View) attend(i int) {
 	s := &v.slots[i]
 	switch {
+	case s.successor() != nil:
+		v.seat(i)
+	case !v.gate.Open() && (s.search == nil || s.search.attempt == nil):
+		// Without a proof there is no schedule, and silence is not made up for.
+		s.search, v.alarms[i] = nil, never
 	case s.search == nil && v.x.Now() < s.ends-notice:
 		v.holdContest(i)
 	case s.search == nil:
-		s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
-		v.tryPrefix(i)
-	case s.search.successor != nil:
-		v.seat(i)
+		v.reseed(i)
 	case s.search.attempt == nil:
 		// A second choice is seated on a schedule too.
 		s.ends = max(s.ends, v.x.Now()+notice)
@@ -105,35 +97,11 @@ func (v *View) attend(i int) {
 	}
 }
 
-// Redraw drops every holder, and draws the slots afresh, one after another. The first tenures
-// differ in length, so that the reseedings follow on at the usual pace.
-func (v *View) Redraw() {
-	now, n := v.x.Now(), len(v.slots)
-	fillTime := v.tenure / fillHaste
-	for i := range n {
-		from := now + notice + fillTime*time.Duration(i)/time.Duration(n)
-		term := fillTime + (v.tenure-fillTime)*time.Duration(i+1)/time.Duration(n)
-		v.vacate(i, from, term)
-	}
-	v.tries, v.filled = float64(n), now+notice+time.Duration(firstShare*float64(fillTime))
-}
-
-// vacate empties a slot, whose next holder is to sit from a time, for a term.
-func (v *View) vacate(i int, from, term time.Duration) {
-	v.put(i, &exchange.Reply{})
-	v.slots[i], v.alarms[i] = slot{ends: from, term: term}, from-notice
-	v.seatings[i]++
-}
-
-// Filled reports whether a new view's first slots are due to be seated.
-func (v *View) Filled() bool { return v.x.Now() >= v.filled }
-
-// drawPrefix spends a try on the ranking's next prefix.
-func (v *View) drawPrefix(r *Ranking, try reach.Try) *attempt {
-	a := &attempt{try: try, began: v.x.Now()}
-	_, hosts := r.Next(v.memory, a.hosts[:0])
-	a.count = uint8(len(hosts))
-	return a
+// reseed gives a slot a fresh secret, and tries the prefix that it ranks best.
+func (v *View) reseed(i int) {
+	s := &v.slots[i]
+	s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
+	v.tryPrefix(i)
 }
 
 // tryPrefix leaves the alarm ringing if the slot has to wait for a try.
@@ -143,8 +111,10 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := &v.slots[i]
-	try := v.gate.Meter.Try(v.x.Now(), v.memory.Population())
-	s.search.attempt = v.drawPrefix(&s.ranking, try)
+	a := &attempt{try: v.gate.Meter.Try(v.x.Now(), v.memory.Population())}
+	_, hosts := s.ranking.Next(v.memory, a.hosts[:0])
+	a.count = uint8(len(hosts))
+	s.search.attempt, s.drawn = a, v.x.Now()
 	v.tryHost(i)
 }
 
@@ -166,12 +136,12 @@ func (v *View) tryHost(i int) {
 			s.search.attempt, s.search.successor, v.alarms[i] = nil, new(*r), s.ends
 			v.gate.Meter.Answered(a.try, !host.Is4())
 			v.memory.Prove(r.Peer.Prefix, host)
-			v.hooks.Drawn(a.began, r)
+			v.hooks.Drawn(s.drawn, r)
 		default:
 			a.failed++
 			if a.failed == a.count {
 				s.search.attempt = nil
-				v.hooks.Missed(a.began, host)
+				v.hooks.Missed(s.drawn, host)
 			}
 			if a.failed == a.asked {
 				v.alarms[i] = v.x.Now()
@@ -184,7 +154,7 @@ func (v *View) tryHost(i int) {
 // or asks not to be returned.
 func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
 	flags := v.hooks.Flags()
-	if v.gate.Phase() >= reach.Filling {
+	if v.gate.Hopeful() {
 		flags |= wire.Seat
 	}
 	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
@@ -192,9 +162,9 @@ func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
 			done(r)
 			return
 		}
-		// While the node lacks its proof, silence says little about the peer.
+		// While the node lacks prefixes, the fault may be its own link, and it will need these hosts after a heal.
 		silent := r == nil
-		keepProven := silent && v.gate.Phase() == reach.Unproven
+		keepProven := silent && v.gate.Lacks()
 		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
 		if wasBest && silent {
 			v.hooks.Lost(host)

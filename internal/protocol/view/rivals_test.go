@@ -37,22 +37,24 @@ func inSeat(subnet, address int) prefix.Host { return peer(1, subnet<<8|address)
 
 func newArena(t *testing.T) *arena {
 	t.Helper()
-	a := &arena{memory: newPool(rand.New(rand.NewPCG(1, 2)))}
+	a := &arena{memory: newPool(rand.New(rand.NewPCG(1, 2))), gate: openGate()}
 	for group := 2; group <= largeMemory; group++ {
 		a.memory.Hear(peer(group, 0).Prefix, peer(group, 0).Host)
 	}
 	for subnet := range memory.Places {
 		a.memory.Hear(peer(1, 0).Prefix, inSeat(subnet, 0))
 	}
-	a.gate = reach.NewGate(0, reach.NewSize(reach.Floors{All: 8}, 0, reach.Usual{}, 0))
-	for now := time.Duration(0); !a.gate.Serving(now); now += time.Second {
-		if now > time.Minute {
-			t.Fatal("the gate does not open")
-		}
-		a.gate.Meter.Answered(a.gate.Meter.Try(now, largeMemory), false)
-		a.gate.Advance(now, reach.Progress{Filled: true})
-	}
 	return a
+}
+
+// openGate returns the gate of a node that serves.
+func openGate() *reach.Gate {
+	g := reach.NewGate(0, reach.NewSize(reach.Floors{All: 8}, 0, reach.Usual{}, 0))
+	for range 100 {
+		g.Meter.Answered(g.Meter.Try(0, largeMemory), false)
+	}
+	g.Advance(time.Second, largeMemory, false, reach.Stock{})
+	return g
 }
 
 // winners returns who won each contest of a tenure, when the callers call in this order before each.

@@ -64,8 +64,11 @@ type View struct {
 	tenure time.Duration
 	// tries bounds the prefixes tried, so that silence can't make a node work harder.
 	tries float64
-	// advanced is the last step, and filled when the latest new view can be dealt from.
-	advanced, filled time.Duration
+	// advanced is the last step, and dealt the last round.
+	advanced, dealt time.Duration
+	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
+	next int
+	due  float64
 	// shared is the client of callers that have none.
 	shared Client
 }
@@ -75,8 +78,8 @@ type slot struct {
 	contact exchange.Contact
 	// ranking is that of the present search, or else of the holder.
 	ranking Ranking
-	// ends is when the tenure is over, and term is the length of the next.
-	ends, term time.Duration
+	// drawn is when it last tried a prefix, ends when the tenure is over, and term the length of the next.
+	drawn, ends, term time.Duration
 	// search is nil while the slot only holds, as most do.
 	search *search
 	contest
@@ -89,10 +92,10 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws in
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
 		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
-		seated: map[prefix.Key]uint16{},
+		seated: map[prefix.Key]uint16{}, tries: float64(n), dealt: x.Now() - tenure,
 	}
 	for i := range n {
-		v.vacate(i, x.Now(), tenure)
+		v.vacate(i, x.Now())
 	}
 	return v
 }

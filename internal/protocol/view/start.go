@@ -1,0 +1,120 @@
+package view
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
+
+// A node that lacks its proof draws its slots one after another, round and round. The latest
+// draws become the proof and their winners the first view, so no handshake is made twice.
+//
+// Twenty independent rounds take a whole view, and a client takes them in five seconds. So a
+// start has to draw faster than usual. It is the only burst of a node's life, and after a launch
+// or a heal every node's comes at once. So it is as slow as that client allows.
+
+const (
+	// fillTime is how long a whole view takes to draw.
+	fillTime = 7 * time.Second
+	// A node may begin once firstShare of its view is drawn. A client of usualSamples
+	// needs all but a round of the rest to be drawn within restTime.
+	firstShare = 0.62
+	restTime   = 2300 * time.Millisecond
+	// leastDraws keeps a node with few draws a second from being slow to find its proof.
+	leastDraws = 20
+	// idleDraws are enough to notice a heal within two seconds.
+	idleDraws = 10
+)
+
+// Stock returns how many draws a proof must span, for its rounds to be independent.
+func (v *View) Stock() reach.Stock {
+	return reach.Stock{Winners: int(firstShare * float64(len(v.slots))), Slots: len(v.slots), Keeps: notice + v.tenure}
+}
+
+// paces returns how many draws a node without a proof makes in a second, and
+// how many it earns. So it hastens only with what it has saved, however often it hopes in vain.
+func (v *View) paces() (made, earned float64) {
+	usual := float64(max(v.draws, leastDraws))
+	if v.gate.Hopeful() {
+		// A proof takes answers, so a memory full of the dead takes more tries.
+		earned = min(usual/v.gate.Meter.Share(), float64(len(v.slots)))
+		return max(float64(len(v.slots))/fillTime.Seconds(), earned), earned
+	}
+	made = idleDraws
+	if givesPartialRounds := v.x.Now()-v.dealt < v.tenure; givesPartialRounds {
+		made = usual
+	}
+	// A few hosts must not get all of its tries.
+	return min(made, v.memory.Population()/2), usual
+}
+
+// savings are the tries that, beside the usual ones, draw a whole view within fillTime.
+func (v *View) savings() float64 { return float64(len(v.slots)) - float64(v.draws)*fillTime.Seconds() }
+
+// drawForProof draws the next slots. It waits for one that is still being drawn, so
+// the slots bound the open requests.
+func (v *View) drawForProof(seconds float64) {
+	made, earned := v.paces()
+	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1))
+	v.due += min(seconds, 1) * made
+	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < len(v.slots); passed++ {
+		if v.slots[v.next].search == nil {
+			v.due--
+			v.vacate(v.next, v.x.Now()+notice)
+			v.reseed(v.next)
+		}
+		v.next = (v.next + 1) % len(v.slots)
+	}
+	v.due = min(v.due, 1)
+}
+
+// Begin makes a view of the draws from a time on, and has the other slots drawn in time for a client.
+// The first tenures are cut to different lengths, so that the reseedings follow on at the usual pace.
+func (v *View) Begin(proofFrom time.Duration) {
+	now, n := v.x.Now(), len(v.slots)
+	var kept, empty []int
+	for k := range n {
+		i := (v.next + k) % n
+		s := &v.slots[i]
+		if s.search != nil || s.holder.Challenged < proofFrom {
+			v.put(i, &exchange.Reply{})
+		}
+		if s.drawn >= proofFrom && (s.search != nil || now < v.until[i]) {
+			kept = append(kept, i)
+		} else {
+			empty = append(empty, i)
+		}
+	}
+	// The more that are kept, the less the rest need to hasten.
+	usual, hasty := v.tenure/time.Duration(n), fillTime/time.Duration(n)
+	gap := min(max(restTime/time.Duration(max(len(empty)-n/viewRounds, 1)), hasty), usual)
+	seated := now + notice
+	for _, i := range empty {
+		v.vacate(i, seated)
+		seated += gap
+	}
+	for k, i := range append(kept, empty...) {
+		v.endBy(i, seated+usual*time.Duration(k+1))
+	}
+	v.tries = float64(n)
+}
+
+// endBy shortens a slot's present tenure, or its coming one if it has no holder.
+func (v *View) endBy(i int, end time.Duration) {
+	s := &v.slots[i]
+	if s.search != nil || s.holder.Prefix == 0 {
+		s.term = min(s.term, end-s.ends)
+		return
+	}
+	s.ends = min(s.ends, end)
+	v.put(i, &exchange.Reply{Peer: s.holder, Contact: s.contact})
+	v.awaitContest(i)
+}
+
+// vacate empties a slot, whose next holder is to sit from a time.
+func (v *View) vacate(i int, from time.Duration) {
+	v.put(i, &exchange.Reply{})
+	v.slots[i], v.alarms[i] = slot{ends: from, term: v.tenure}, from-notice
+	v.seatings[i]++
+}

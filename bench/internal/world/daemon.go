@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -23,6 +24,9 @@ type Daemon struct {
 	Process
 	API  string
 	stop func()
+	// args start the process, and kill ends it.
+	args []string
+	kill func()
 }
 
 // Start returns once a daemon answers on its API. Each index has a world of its own.
@@ -47,13 +51,8 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
-	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	d.stop = func() { cancel(); _ = cmd.Wait() } // it was killed
-	if err = cmd.Start(); err == nil {
-		d.Process, err = Process(cmd.Process.Pid), d.locate(ctx)
-	}
-	if err != nil {
+	d.args, d.stop = args, func() { cancel(); d.kill() }
+	if err = d.launch(ctx); err != nil {
 		d.Stop()
 		return nil, err
 	}
@@ -61,9 +60,31 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	return d, nil
 }
 
+func (d *Daemon) launch(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	cmd := exec.CommandContext(ctx, d.args[0], d.args[1:]...)
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	d.kill = func() { cancel(); _ = cmd.Wait() } // it was killed
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	d.Process = Process(cmd.Process.Pid)
+	return d.locate(ctx)
+}
+
+// Restart kills the daemon, and starts another on its disk and its address.
+func (d *Daemon) Restart(ctx context.Context) error {
+	d.kill()
+	d.args[slices.Index(d.args, "--listen")+1] = d.daemon.String()
+	return d.launch(ctx)
+}
+
 func (d *Daemon) locate(ctx context.Context) error {
 	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
 		status, err := d.Status(ctx)
+		if err == nil && !d.daemon.IsZero() {
+			return nil
+		}
 		if err == nil {
 			d.daemon, err = prefix.Parse(status.GetListen())
 			return err

@@ -16,8 +16,21 @@ func (w *world) honestList(pull *wire.Packet) wire.Tips {
 	if packed && pull.Flags&wire.Crawl == 0 {
 		room = gossipRoom
 	}
-	tips, _ := wire.AppendList(nil, pick(wire.MaxPacked, w.anyHost), room, packed)
+	tips, _ := wire.AppendList(nil, pick(wire.MaxPacked, w.reachedHost), room, packed)
 	return tips
+}
+
+// isCut reports whether a host is on the other side of the cut.
+func (w *world) isCut(h prefix.Host) bool {
+	return w.Cut.Load() && prefixOf(h)/10%2 == 1 && !isHostile(prefixOf(h))
+}
+
+func (w *world) reachedHost() prefix.Host {
+	for {
+		if h := w.anyHost(); !w.isCut(h) {
+			return h
+		}
+	}
 }
 
 // list returns a full plain list.

@@ -39,6 +39,15 @@ func (p Process) Usage() (u Usage, err error) {
 	return u, err
 }
 
+// Faults counts the process's minor page faults.
+func (p Process) Faults() (int64, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", p))
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(strings.Fields(string(text))[9], 10, 64)
+}
+
 // PeakKiB returns the most that the process has had resident.
 func (p Process) PeakKiB() (int, error) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))

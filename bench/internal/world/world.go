@@ -75,7 +75,9 @@ type world struct {
 	flooder
 
 	// Counting marks the honest requests whose answers are checked off.
-	Counting        atomic.Bool
+	Counting atomic.Bool
+	// Cut silences half of the honest prefixes.
+	Cut             atomic.Bool
 	Asked, Answered atomic.Int64
 	// The gossip sent to the daemon, and all its traffic.
 	honest, hostile       atomic.Int64
@@ -205,7 +207,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 	w.packetsOut.Add(1)
 	w.bytesOut.Add(int64(len(packet)))
 	var p wire.Packet
-	if w.network.Parse(packet, &p) != nil || prefixOf(at) >= w.Prefixes {
+	if w.network.Parse(packet, &p) != nil || prefixOf(at) >= w.Prefixes || w.isCut(at) {
 		return
 	}
 	reply := wire.Packet{Nonce: p.Nonce, Cookie: at.Lo, Host: w.daemon}

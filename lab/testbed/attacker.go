@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/adversary"
@@ -19,6 +18,9 @@ import (
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
+
+// floodStep is the time between two volleys at one node. The load is the lab's, and does not follow the product's step.
+const floodStep = 250 * time.Millisecond
 
 // pollsPerStep makes sure that an attacker's answer is waiting at its victim's
 // next step, whenever that falls.
@@ -33,7 +35,7 @@ const votingPollsPerStep = 25
 // cost a host more than all else that it does.
 const (
 	plainPerStep   = 64
-	plainPerSecond = plainPerStep * int(time.Second/core.Step)
+	plainPerSecond = plainPerStep * int(time.Second/floodStep)
 )
 
 // maxMatchedPerStep is how much honest gossip one step's flood answers for: 80
@@ -63,6 +65,7 @@ type attacker struct {
 	victims []victim
 	byNode  map[int]*victim
 	ledger  ledger
+	packer  packer
 	room    [maxPacket]byte
 }
 
@@ -101,7 +104,7 @@ func runAttacker(spec *childSpec) error {
 	for i := range taps {
 		a.victims = append(a.victims, victim{attacker: a, via: offset(a.spec.Base, a.spec.First+i), tap: &taps[i]})
 	}
-	if a.carrier, err = listen(a.spec.Listen, spec.header(), maxParcel); err != nil {
+	if a.carrier, err = listen(a.spec.Listen, spec.header(), maxDatagram); err != nil {
 		return err
 	}
 	if a.hose, err = newHose(a.spec.Base.Addr(), spec.Mark); err != nil {
@@ -116,9 +119,9 @@ func runAttacker(spec *childSpec) error {
 	if a.plan.Scenario.Clients.VoteEvery.Duration > 0 {
 		turns = votingPollsPerStep
 	}
-	period := core.Step / time.Duration(turns)
+	period := floodStep / time.Duration(turns)
 	for stepped := time.Duration(-1); ; {
-		step := a.now().Truncate(core.Step)
+		step := a.now().Truncate(floodStep)
 		if err := a.poll(step != stepped); err != nil {
 			return err
 		}
@@ -148,7 +151,7 @@ func (a *attacker) poll(step bool) error {
 			v.leaves, v.plain = a.now(), plainPerStep
 			v.matched = min(v.tap.honestGossip.Load()-v.gossipBefore, v.matched+maxMatchedPerStep)
 			v.agent.Step(v.leaves, v.matched, v)
-			v.agent.FloodPolls(v.leaves, core.Step, v)
+			v.agent.FloodPolls(v.leaves, floodStep, v)
 			err = a.answerAll()
 		}
 	}
@@ -157,8 +160,12 @@ func (a *attacker) poll(step bool) error {
 
 func (a *attacker) answerAll() (err error) {
 	now := a.now()
-	for more := true; more; {
-		more, err = a.carrier.receive(func(l letter) { a.answer(now, l) })
+	answer := func(l letter) { a.answer(now, l) }
+	for i := range a.victims {
+		a.victims[i].tap.toAttackers.drain(answer)
+	}
+	for more := a.spec.PlainFlood; more; {
+		more, err = a.carrier.receive(answer)
 	}
 	a.hose.flush()
 	return err
@@ -202,12 +209,11 @@ func (v *victim) Send(from, to prefix.Host, packet []byte, extra time.Duration) 
 	p := v.attacker.plan
 	delay, _ := p.Network.Fate(v.leaves, network.Link{}, p.Nodes[v.tenant.node].Link, 0) // attackers lose nothing
 	e := envelope{due: v.leaves + delay + extra, hostile: !v.attacker.notary.genuine(from, packet), from: from, to: to}
-	hose := v.attacker.hose
-	hose.aim(v.via)
 	if v.plain--; v.plain >= 0 || v.attacker.spec.PlainFlood {
-		hose.send(&e, packet)
+		v.attacker.hose.aim(v.via)
+		v.attacker.hose.send(&e, packet)
 	} else {
-		hose.pack(&e, packet)
+		v.tap.fromAttackers.put(v.attacker.packer.pack(&e, packet))
 	}
 }
 

@@ -20,7 +20,9 @@ type carrier struct {
 }
 
 // fromAfar reports whether the datagram being received comes from another host of those given.
-func (c *carrier) fromAfar(hosts int) bool { return c.sender != c.header && int(c.sender.host) < hosts }
+func (c *carrier) fromAfar(hosts int) bool {
+	return c.sender.host != c.host && int(c.sender.host) < hosts
+}
 
 // listen opens a carrier that takes datagrams of up to size bytes.
 func listen(addr netip.AddrPort, h header, size int) (*carrier, error) {
@@ -37,9 +39,9 @@ func (c *carrier) send(via netip.AddrPort, e *envelope, packet []byte) {
 }
 
 // forward queues a datagram of letters that are already encoded.
-func (c *carrier) forward(via netip.AddrPort, h header, letters []byte) {
+func (c *carrier) forward(via netip.AddrPort, letters []byte) {
 	start := len(c.payload)
-	c.payload = append(h.append(c.payload), letters...)
+	c.payload = append(c.append(c.payload), letters...)
 	c.queue(via, c.payload[start:])
 }
 

@@ -61,15 +61,15 @@ type childSpec struct {
 // clock returns the time since the run's start.
 func (s *childSpec) clock() time.Duration { return clock.Now() - s.Zero }
 
-func (s *childSpec) header() header { return header{s.Mark, uint16(s.Host)} }
+func (s *childSpec) header() header { return header{mark: s.Mark, host: uint16(s.Host)} }
 
 // nodeSpec puts a daemon on the emulated network.
 type nodeSpec struct {
 	machine.Daemon
 	// Socket is its real socket, and Attackers that of the process that floods it.
 	Socket, Attackers netip.AddrPort
-	// Uplink, if set, takes its letters to other hosts.
-	Uplink     netip.AddrPort
+	// Gather has the uplink take its letters to other hosts.
+	Gather     bool
 	PlainFlood bool
 	Port       int
 	Routes     routeSizes
@@ -111,7 +111,7 @@ func Child(argument string) error {
 
 func runNode(spec *childSpec) error {
 	node, nice := spec.Node, int32(nodeNice)
-	if node.Uplink.IsValid() {
+	if node.Gather {
 		nice = gatherNice
 	}
 	if err := spec.standBack(nice); err != nil {
@@ -125,7 +125,7 @@ func runNode(spec *childSpec) error {
 	if err != nil {
 		return err
 	}
-	carrier, err := listen(node.Socket, spec.header(), maxFloodParcel)
+	carrier, err := listen(node.Socket, spec.header(), maxDatagram)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -93,14 +94,17 @@ func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, ph
 func (h *host) stream(ctx context.Context, c *client.Client, s *subject, period, phase time.Duration) {
 	request := peersample.StreamRequest{Request: peersample.Request{Count: scenario.RoundSize}, Interval: period, Ahead: lookAhead}
 	for answered := false; h.sleepUntil(ctx, (h.clock()-phase).Truncate(period)+period+phase); {
-		for event, err := range peersample.WhenDue(ctx, trueClock{c}, request, nil) {
+		source, next := &trueClock{Client: c}, uint64(0)
+		for event, err := range peersample.WhenDue(ctx, source, request, nil) {
 			received := h.clock()
 			switch reason := reasonOf(event.Refusal); {
 			case err == nil && event.Refusal == nil:
 				answered = true
+				h.vitals.missed.Add(source.cameInTime(cmp.Or(next, event.Number), event.Number))
+				next = event.Number + 1
 				h.observer.round(s, received-time.Since(event.DueAt), received, &event.Round)
 			case reason != "":
-				answered = true
+				answered, next = true, 0
 				h.observer.refusal(s, reason)
 			case answered && ctx.Err() == nil && !s.stopping.Load():
 				h.observer.failure(s, cmp.Or(err, event.Refusal))
@@ -111,13 +115,30 @@ func (h *host) stream(ctx context.Context, c *client.Client, s *subject, period,
 
 // trueClock moves a stream's times from its node's emulated wall clock to this
 // machine's, by which peersample.WhenDue goes.
-type trueClock struct{ *client.Client }
+type trueClock struct {
+	*client.Client
+	// inTime has the numbers of the latest rounds that came before they were due.
+	inTime [32]atomic.Uint64
+}
 
-func (c trueClock) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+// cameInTime counts such rounds from one number up to another.
+func (c *trueClock) cameInTime(from, to uint64) (count uint64) {
+	for number := from; number < to; number++ {
+		if c.inTime[number%uint64(len(c.inTime))].Load() == number {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *trueClock) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
 		for event, err := range c.Client.Stream(ctx, request) {
 			stated := event.DueAt
 			event.DueAt = time.Now().Add(min(stated.Sub(c.WallClock()), request.Ahead))
+			if event.Refusal == nil && stated.After(c.WallClock()) {
+				c.inTime[event.Number%uint64(len(c.inTime))].Store(event.Number)
+			}
 			for i := range event.Peers {
 				p := &event.Peers[i]
 				p.ExpiresAt = event.DueAt.Add(p.ExpiresAt.Sub(stated))

@@ -15,7 +15,7 @@ import (
 
 const (
 	// maxHeldBytes bounds the letters in flight to one node. Past it they wait in
-	// the real socket, and then the kernel drops them.
+	// the real socket or a mailbox, until that is full.
 	maxHeldBytes = 512 << 10
 	reportEvery  = 250 * time.Millisecond
 )
@@ -37,7 +37,7 @@ type conn struct {
 	station station
 	nat     *network.NAT // nil for a node that has its address to itself
 
-	toAttackers, toUplink parcel
+	packer packer
 
 	// held and due are runs of letters, and unread is the end of due.
 	held, due, unread []byte
@@ -54,7 +54,8 @@ type conn struct {
 func newConn(spec *nodeSpec, now func() time.Duration, carrier *carrier, routes *routes, tap *tap) *conn {
 	c := &conn{spec: spec, now: now, carrier: carrier, routes: routes, tap: tap, station: spec.Stations[0]}
 	c.edge, c.gossipBefore = check.NewEdge(networkName, true), tap.honestGossip.Load()
-	c.toAttackers.via, c.toUplink.via = spec.Attackers, spec.Uplink
+	tap.fromUplink.discard()
+	tap.fromAttackers.discard()
 	c.edge.Scheme = sign.Ed25519{}
 	if !spec.knowsAddress() {
 		c.nat = c.newRouter()
@@ -111,40 +112,18 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 		case !honest && c.spec.PlainFlood: // the attackers drop what they do not own either
 			c.carrier.send(c.spec.Attackers, &e, p.Data)
 		case !honest:
-			c.pack(&c.toAttackers, &e, p.Data)
+			c.tap.toAttackers.put(c.packer.pack(&e, p.Data))
 		case at.host == c.carrier.host:
 			c.carrier.send(c.routes.socket(at), &e, p.Data)
-		case c.spec.Uplink.IsValid():
-			c.pack(&c.toUplink, &e, p.Data)
+		case c.spec.Gather:
+			c.tap.toUplink.put(c.packer.pack(&e, p.Data))
 		default:
 			c.routes.links[at.host].sent.Add(1)
 			c.carrier.send(c.routes.socket(at), &e, p.Data)
 		}
 	}
-	c.seal(&c.toAttackers)
-	c.seal(&c.toUplink)
 	c.carrier.flush()
 	return len(packets), nil
-}
-
-// parcel gathers letters for another process of this host.
-type parcel struct {
-	via     netip.AddrPort
-	letters []byte
-}
-
-func (c *conn) pack(p *parcel, e *envelope, packet []byte) {
-	if headerSize+len(p.letters)+envelopeSize+len(packet) > maxParcel {
-		c.seal(p)
-	}
-	p.letters = appendLetter(p.letters, e, packet, unpadded(packet))
-}
-
-func (c *conn) seal(p *parcel) {
-	if len(p.letters) > 0 {
-		c.carrier.forward(p.via, c.carrier.header, p.letters)
-		p.letters = p.letters[:0]
-	}
 }
 
 func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
@@ -202,12 +181,15 @@ func (c *conn) collect(now time.Duration) error {
 	return err
 }
 
-// receive reads one batch from the socket, and passes on the letters that are not for the prompt queue.
+// receive reads one batch from the socket and from each mailbox, and passes on the letters that are not for the prompt queue.
 func (c *conn) receive(now time.Duration, use func(letter)) (more bool, err error) {
-	more, err = c.carrier.receive(func(l letter) {
+	take := func(l letter) {
 		if !c.prompt.take(l) {
 			use(l)
 		}
+	}
+	more, err = c.carrier.receive(func(l letter) {
+		take(l)
 		if c.carrier.fromAfar(len(c.routes.links)) {
 			c.routes.links[c.carrier.sender.host].count(l, c.emptied)
 		}
@@ -215,7 +197,8 @@ func (c *conn) receive(now time.Duration, use func(letter)) (more bool, err erro
 	if !more {
 		c.emptied = now
 	}
-	return more, err
+	gathered, flood := c.tap.fromUplink.receive(take), c.tap.fromAttackers.receive(take)
+	return more || gathered || flood, err
 }
 
 func (c *conn) sort(now time.Duration, l letter) {

@@ -46,7 +46,7 @@ func newRig(t *testing.T, nat network.NATKind, windows ...network.Window) *rig {
 	}
 	defer file.Close()
 	open := func(port int) *carrier {
-		c := must(listen(offset(hosts[0], port), testHeader, maxParcel))
+		c := must(listen(offset(hosts[0], port), testHeader, maxDatagram))
 		t.Cleanup(func() { _ = c.socket.Close() })
 		return c
 	}
@@ -123,16 +123,17 @@ func TestEmulatedAddressNeverReachesTheKernel(t *testing.T) {
 	defer bystander.socket.Close()
 	to := prefix.From(bystander.socket.LocalAddr())
 	r.a.write(to, []byte("hello"))
+	r.a.spec.PlainFlood = true
+	r.a.write(to, []byte("hello"))
 	if n := must(bystander.socket.ReadBatch(bystander.in[:])); n > 0 {
 		t.Error("the packet went to the real address")
 	}
 	var got []prefix.Host
-	must(r.attackers.receive(func(l letter) {
-		e, _ := l.open(new([maxPacket]byte))
-		got = append(got, e.to)
-	}))
-	if !slices.Equal(got, []prefix.Host{to}) {
-		t.Errorf("the attackers' socket got letters for %v", got)
+	note := func(l letter) { got = append(got, l.to()) }
+	r.a.tap.toAttackers.drain(note)
+	must(r.attackers.receive(note))
+	if !slices.Equal(got, []prefix.Host{to, to}) {
+		t.Errorf("the attackers got letters for %v", got)
 	}
 }
 
@@ -163,7 +164,8 @@ func TestFloodArrivesWholeWhetherPackedOrNot(t *testing.T) {
 	h := must(newHose(r.a.carrier.socket.LocalAddr().Addr(), testHeader.mark))
 	defer h.close()
 	h.aim(r.a.carrier.socket.LocalAddr())
-	for name, send := range map[string]func(*envelope, []byte){"plain": h.send, "packed": h.pack} {
+	pack := func(e *envelope, packet []byte) { r.a.tap.fromAttackers.put(new(packer).pack(e, packet)) }
+	for name, send := range map[string]func(*envelope, []byte){"plain": h.send, "packed": pack} {
 		var want, got [][]byte
 		for i := range 120 {
 			packet := codec.AppendMarshal(nil, &wire.Packet{Kind: wire.Kind(1 + i%7), Nonce: wire.Nonce{byte(i)}, Tips: bytes.Repeat([]byte{1}, i)})
@@ -191,7 +193,7 @@ func TestDatagramOfAnotherRunIsDropped(t *testing.T) {
 }
 
 func FuzzLetters(f *testing.F) {
-	f.Add(appendLetter(appendLetter(nil, &envelope{hostile: true}, zeros[:], 5), &envelope{due: 1}, []byte("abc"), 3))
+	f.Add(appendLetter(appendLetter(nil, &envelope{hostile: true}, zeros[:], 5), &envelope{due: 1, from: prefix.V4(1, 2), to: prefix.V4(3, 4)}, []byte("abc"), 3))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		eachLetter(b, func(l letter) {
 			e, packet := l.open(new([maxPacket]byte))
@@ -205,6 +207,7 @@ func FuzzLetters(f *testing.F) {
 
 func TestOverflowOfASocketIsSeen(t *testing.T) {
 	r := newRig(t, network.Open)
+	r.a.spec.PlainFlood = true
 	socket := r.attackers.socket.LocalAddr()
 	if lost := socketDrops(socket); lost > 0 {
 		t.Fatalf("a new socket lost %d", lost)

@@ -12,38 +12,48 @@ import (
 // A real datagram is a header and any number of letters. A letter is an
 // emulated packet in its envelope:
 //
-//	due(8) hostile(1) size(2) stored(2) from(18) to(18) packet(stored)
+//	due(4) flags and size(2) stored(2) from(6) to(6) packet(stored) [from(12) to(12)]
 //
-// A packet is size bytes long. Those that are not stored are zeros.
+// A packet is size bytes long. Those that are not stored are zeros. Only a wide
+// letter, which has an IPv6 address, ends in the upper bytes of its addresses.
 const (
-	headerSize   = 6
-	hostSize     = 18
-	envelopeSize = 13 + 2*hostSize
+	headerSize   = 7
+	envelopeSize = 20
+	upperSize    = 12
+
+	hostileFlag = 1 << 15
+	wideFlag    = 1 << 14
+	sizeMask    = wideFlag - 1
+	// dueUnit lets four bytes cover the longest run.
+	dueUnit = 50 * time.Microsecond
+
 	// maxPacket leaves room for a packet that is too long, which a node must see as such.
 	maxPacket   = wire.MaxPacket + 1
-	maxDatagram = headerSize + envelopeSize + maxPacket
-	// maxParcel is the size of a datagram to the attackers or an uplink. It leaves its host only with Config.Relay.
+	maxDatagram = headerSize + envelopeSize + maxPacket + 2*upperSize
+	// maxParcel is the size of a datagram between uplinks that relay.
 	maxParcel = 16_000
-	// maxFloodParcel is smaller, since every node needs room for a batch of them.
-	maxFloodParcel = 5000
 )
 
 // header says which run a datagram belongs to, and which host sent it.
 type header struct {
 	mark uint32
 	host uint16
+	// burst is the ticks until an uplink's next burst.
+	burst uint8
 }
 
-// noHost is the sender of datagrams that cross no link, or were counted when they did.
+// noHost is the sender of datagrams that cross no link.
 const noHost = 1<<16 - 1
 
-func (h header) append(b []byte) []byte { return le.AppendUint16(le.AppendUint32(b, h.mark), h.host) }
+func (h header) append(b []byte) []byte {
+	return append(le.AppendUint16(le.AppendUint32(b, h.mark), h.host), h.burst)
+}
 
 func cutHeader(b []byte) (h header, letters []byte, ok bool) {
 	if len(b) < headerSize {
 		return h, nil, false
 	}
-	return header{le.Uint32(b), le.Uint16(b[4:])}, b[headerSize:], true
+	return header{le.Uint32(b), le.Uint16(b[4:]), b[6]}, b[headerSize:], true
 }
 
 var le = binary.LittleEndian
@@ -57,14 +67,40 @@ type envelope struct {
 	from, to prefix.Host
 }
 
+func (e *envelope) wide() bool { return !e.from.Is4() || !e.to.Is4() }
+
+// letterSize returns that of a letter which stores so many bytes.
+func letterSize(stored int, wide bool) int {
+	if wide {
+		stored += 2 * upperSize
+	}
+	return envelopeSize + stored
+}
+
 // appendLetter appends a letter that stores the first bytes of packet.
 func appendLetter(b []byte, e *envelope, packet []byte, stored int) []byte {
-	b = append(le.AppendUint64(b, uint64(e.due)), 0)
+	size := uint16(len(packet))
 	if e.hostile {
-		b[len(b)-1] = 1
+		size |= hostileFlag
 	}
-	b = le.AppendUint16(le.AppendUint16(b, uint16(len(packet))), uint16(stored))
-	return append(appendHost(appendHost(b, e.from), e.to), packet[:stored]...)
+	if e.wide() {
+		size |= wideFlag
+	}
+	b = le.AppendUint32(b, uint32((e.due+dueUnit-1)/dueUnit))
+	b = le.AppendUint16(le.AppendUint16(b, size), uint16(stored))
+	b = append(appendLower(appendLower(b, e.from), e.to), packet[:stored]...)
+	if e.wide() {
+		b = appendUpper(appendUpper(b, e.from), e.to)
+	}
+	return b
+}
+
+func appendLower(b []byte, h prefix.Host) []byte {
+	return le.AppendUint16(le.AppendUint32(b, uint32(h.Lo)), h.Port)
+}
+
+func appendUpper(b []byte, h prefix.Host) []byte {
+	return le.AppendUint32(le.AppendUint64(b, h.Hi), uint32(h.Lo>>32))
 }
 
 var zeros [maxPacket]byte
@@ -87,28 +123,42 @@ func cutLetter(b []byte) (first letter, rest []byte) {
 	if len(b) < envelopeSize {
 		return nil, nil
 	}
-	size, stored := int(le.Uint16(b[9:])), int(le.Uint16(b[11:]))
-	if size > maxPacket || stored > size || len(b) < envelopeSize+stored {
+	l := letter(b)
+	end := letterSize(l.stored(), l.has(wideFlag))
+	if l.size() > maxPacket || l.stored() > l.size() || len(b) < end {
 		return nil, nil
 	}
-	return b[:envelopeSize+stored], b[envelopeSize+stored:]
+	return b[:end], b[end:]
 }
 
-func (l letter) due() time.Duration { return time.Duration(le.Uint64(l)) }
+func (l letter) due() time.Duration   { return time.Duration(le.Uint32(l)) * dueUnit }
+func (l letter) has(flag uint16) bool { return le.Uint16(l[4:])&flag != 0 }
+func (l letter) size() int            { return int(le.Uint16(l[4:]) & sizeMask) }
+func (l letter) stored() int          { return int(le.Uint16(l[6:])) }
+func (l letter) from() prefix.Host    { return l.host(l[8:], 2*upperSize) }
+func (l letter) to() prefix.Host      { return l.host(l[14:], upperSize) }
 
-func (l letter) to() prefix.Host { return readHost(l[13+hostSize:]) }
+// host reads an address whose upper bytes, if it has any, begin so far before the letter's end.
+func (l letter) host(lower []byte, beforeEnd int) prefix.Host {
+	h := prefix.V4(le.Uint32(lower), le.Uint16(lower[4:]))
+	if l.has(wideFlag) {
+		upper := l[len(l)-beforeEnd:]
+		h.Hi, h.Lo = le.Uint64(upper), uint64(le.Uint32(upper[8:]))<<32|uint64(uint32(h.Lo))
+	}
+	return h
+}
 
 // open returns the envelope, and the packet, which it puts in room with its padding.
 func (l letter) open(room *[maxPacket]byte) (envelope, []byte) {
-	packet := room[:le.Uint16(l[9:])]
-	clear(packet[copy(packet, l[envelopeSize:]):])
-	return envelope{l.due(), l[8] != 0, readHost(l[13:]), l.to()}, packet
+	packet := room[:l.size()]
+	clear(packet[copy(packet, l[envelopeSize:][:l.stored()]):])
+	return envelope{l.due(), l.has(hostileFlag), l.from(), l.to()}, packet
 }
 
-func appendHost(b []byte, h prefix.Host) []byte {
-	return le.AppendUint16(le.AppendUint64(le.AppendUint64(b, h.Hi), h.Lo), h.Port)
-}
+// packer makes the shortest letter of a packet, which is good until the next.
+type packer []byte
 
-func readHost(b []byte) prefix.Host {
-	return prefix.Host{Hi: le.Uint64(b), Lo: le.Uint64(b[8:]), Port: le.Uint16(b[16:])}
+func (p *packer) pack(e *envelope, packet []byte) letter {
+	*p = appendLetter((*p)[:0], e, packet, unpadded(packet))
+	return letter(*p)
 }

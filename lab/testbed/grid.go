@@ -39,6 +39,8 @@ func (g grid) next(from, to int) int {
 	return to
 }
 
+func (g grid) inRow(a, b int) bool { return a/g.width == b/g.width }
+
 func (g grid) inLine(a, b int) bool { return g.at(a, b) == a || g.at(a, b) == b }
 
 // neighbours returns the hosts that one host writes to while all are well.
@@ -49,16 +51,4 @@ func (g grid) neighbours(of int) (list []int) {
 		}
 	}
 	return list
-}
-
-// share returns the part of a letter's whole wait, in ticks, that one hop may take.
-func (g grid) share(ticks, from, to int) int {
-	switch {
-	case g.width == g.hosts:
-		return ticks
-	case from/g.width == to/g.width:
-		return ticks - ticks/2
-	default:
-		return ticks / 2
-	}
 }

@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-func TestEveryPathHasTwoHopsWithinTheWait(t *testing.T) {
-	const ticks = 5
+func TestEveryPathHasTwoHops(t *testing.T) {
 	for _, hosts := range []int{1, 2, 3, 5, 7, 20, 99, 100, 101, 1000} {
 		g := newGrid(hosts, true)
 		for from := range hosts {
@@ -20,8 +19,8 @@ func TestEveryPathHasTwoHopsWithinTheWait(t *testing.T) {
 					continue
 				}
 				via := g.next(from, to)
-				if !slices.Contains(neighbours, via) || via != to && (g.next(via, to) != to || g.share(ticks, from, via)+g.share(ticks, via, to) > ticks) {
-					t.Fatalf("of %d hosts, %d does not reach %d in time through %d", hosts, from, to, via)
+				if !slices.Contains(neighbours, via) || via != to && g.next(via, to) != to {
+					t.Fatalf("of %d hosts, %d does not reach %d through %d", hosts, from, to, via)
 				}
 			}
 		}
@@ -30,7 +29,7 @@ func TestEveryPathHasTwoHopsWithinTheWait(t *testing.T) {
 
 func TestRelayedPacketsArriveOnceAndEveryHopIsCounted(t *testing.T) {
 	var now time.Duration
-	sites := newSitesWith(t, 7, &now, true)
+	sites := newSitesWith(t, 7, &now, 2*gatherUnit, true)
 	var nodes []*conn
 	for _, s := range sites {
 		nodes = append(nodes, s.nodes...)
@@ -40,7 +39,7 @@ func TestRelayedPacketsArriveOnceAndEveryHopIsCounted(t *testing.T) {
 			from.write(to.station.Addr, []byte{1, byte(i), byte(j)})
 		}
 	}
-	for range 3 { // two hops and the delivery
+	for range 3 * gatherUnit / uplinkTick { // two hops and the delivery
 		for _, s := range sites {
 			s.uplink.step(now)
 		}
@@ -72,7 +71,7 @@ func TestLettersGoRoundFailedHostsAndReturnToThem(t *testing.T) {
 	// A longer outage would cost nodes on other hosts their proof that enough prefixes answer.
 	const noticeWithin = 2500 * time.Millisecond
 	var now time.Duration
-	sites := newSitesWith(t, 9, &now, true)
+	sites := newSitesWith(t, 9, &now, 2*gatherUnit, true)
 	from, to := sites[0].nodes[0], sites[4].nodes[0]
 	for _, phase := range []struct {
 		failed []int
@@ -91,7 +90,7 @@ func TestLettersGoRoundFailedHostsAndReturnToThem(t *testing.T) {
 		link := &sites[0].routes.links[phase.via].sent
 		before := link.Load()
 		from.write(to.station.Addr, []byte("hello"))
-		run(4)
+		run(int(4 * gatherUnit / uplinkTick))
 		now += time.Second
 		if got, sent := len(to.readAll()), link.Load()-before; got != 1 || sent != 1 {
 			t.Errorf("without hosts %v, %d packets came and %d went to host %d, want 1 each", phase.failed, got, sent, phase.via)

@@ -24,8 +24,6 @@ type hose struct {
 	fd      int
 	to      netip.AddrPort
 	bundles [8]bundle
-	// parcel is a datagram that packets share.
-	parcel  []byte
 	control []byte
 	// err is the first failure to send.
 	err error
@@ -43,7 +41,7 @@ func newHose(family netip.Addr, mark uint32) (*hose, error) {
 		domain = unix.AF_INET
 	}
 	fd, err := unix.Socket(domain, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	h := &hose{header: header{mark, noHost}, fd: fd, control: make([]byte, unix.CmsgSpace(2))}
+	h := &hose{header: header{mark: mark, host: noHost}, fd: fd, control: make([]byte, unix.CmsgSpace(2))}
 	control := (*unix.Cmsghdr)(unsafe.Pointer(&h.control[0]))
 	control.Level, control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
 	control.SetLen(unix.CmsgLen(2))
@@ -60,27 +58,9 @@ func (h *hose) aim(via netip.AddrPort) {
 
 // send queues a packet in a datagram of its own.
 func (h *hose) send(e *envelope, packet []byte) {
-	b := h.bundleFor(headerSize + envelopeSize + len(packet))
+	b := h.bundleFor(headerSize + letterSize(len(packet), e.wide()))
 	b.data = appendLetter(h.append(b.data), e, packet, len(packet))
 	h.writeIfFull(b)
-}
-
-// pack queues a packet in a datagram that it shares with dozens of others, which
-// spares the victim most of the kernel's work too.
-func (h *hose) pack(e *envelope, packet []byte) {
-	stored := unpadded(packet)
-	if len(h.parcel)+envelopeSize+stored > maxFloodParcel {
-		h.closeParcel()
-	}
-	if len(h.parcel) == 0 {
-		h.parcel = h.append(h.parcel)
-	}
-	h.parcel = appendLetter(h.parcel, e, packet, stored)
-}
-
-func (h *hose) closeParcel() {
-	h.write(&bundle{len(h.parcel), h.parcel})
-	h.parcel = h.parcel[:0]
 }
 
 func (h *hose) writeIfFull(b *bundle) {
@@ -107,7 +87,6 @@ func (h *hose) bundleFor(size int) *bundle {
 }
 
 func (h *hose) flush() {
-	h.closeParcel()
 	for i := range h.bundles {
 		h.write(&h.bundles[i])
 	}

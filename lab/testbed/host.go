@@ -56,7 +56,7 @@ type Config struct {
 	// If it is empty, that folder is temporary.
 	StateDir string
 	// PlainFlood gives every packet of the flood a datagram of its own. Otherwise
-	// those past 256 a second at one node share datagrams, and so do its replies.
+	// those past 256 a second at one node pass through shared memory, and so do its replies.
 	PlainFlood bool
 	// Gather is how long a packet for another host may wait to leave in a burst,
 	// in steps of 50 ms. At zero each leaves at once, from its node's socket.
@@ -138,7 +138,11 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 
 	watching, stopWatching := context.WithCancel(ctx)
 	var watchers, lineages sync.WaitGroup
-	watchers.Go(func() { h.runUplink(watching) })
+	watchers.Go(func() {
+		if err := h.runUplink(watching); err != nil {
+			h.abort(err)
+		}
+	})
 	watchers.Go(func() { h.watch(watching) })
 	for _, l := range h.lineages() {
 		lineages.Go(func() {
@@ -170,11 +174,11 @@ func (h *host) prepare() (err error) {
 	if h.Index < 0 || h.Index >= len(h.Hosts) {
 		return fmt.Errorf("there is no host %d: the %d hosts are numbered from 0", h.Index, len(h.Hosts))
 	}
-	if h.Gather < 0 || h.Gather > maxGather || h.Gather%uplinkTick != 0 {
-		return fmt.Errorf("cannot gather packets for %v: give a multiple of %v, up to %v", h.Gather, uplinkTick, maxGather)
+	if h.Gather < 0 || h.Gather > maxGather || h.Gather%gatherUnit != 0 {
+		return fmt.Errorf("cannot gather packets for %v: give a multiple of %v, up to %v", h.Gather, gatherUnit, maxGather)
 	}
-	if h.Relay && h.Gather < 2*uplinkTick {
-		return fmt.Errorf("cannot relay packets unless they gather for %v or more", 2*uplinkTick)
+	if h.Relay && h.Gather < 2*gatherUnit {
+		return fmt.Errorf("cannot relay packets unless they gather for %v or more", 2*gatherUnit)
 	}
 	if h.plan, err = plan.New(h.Scenario, len(h.Hosts)); err != nil {
 		return err
@@ -283,10 +287,13 @@ func (h *host) startAttackers() error {
 	return nil
 }
 
-// attackersLost returns how many datagrams overflowed the attackers' sockets.
+// attackersLost returns how many packets found the attackers' sockets and mailboxes full.
 func (h *host) attackersLost() (lost uint64) {
 	for i := range h.attackers {
 		lost += socketDrops(h.socket(h.placement.ports[h.Index] + i))
+	}
+	for i := range h.taps {
+		lost += h.taps[i].toAttackers.lost.Load()
 	}
 	return lost
 }

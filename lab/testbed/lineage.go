@@ -180,13 +180,10 @@ func (l *lineage) specFor(steps []step) childSpec {
 		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),
 		Port:      l.port, Routes: l.routeSizes, Model: l.plan.Network.Emulated(),
 		NAT: n.NAT, NATTimeout: l.Scenario.Population.NATTimeout.Duration,
-		FullDisk: s.Disk == scenario.FullDisk, PlainFlood: l.PlainFlood,
+		FullDisk: s.Disk == scenario.FullDisk, PlainFlood: l.PlainFlood, Gather: l.Gather > 0,
 	}
 	if l.files.Local != nil {
 		spec.Node.NetworkFile, spec.Node.MinPrefixes = string(l.files.Local), 0
-	}
-	if l.Gather > 0 {
-		spec.Node.Uplink = offset(l.local, l.placement.uplink(l.Index))
 	}
 	for _, seed := range n.Seeds {
 		spec.Node.Seeds = append(spec.Node.Seeds, seed.String())

@@ -2,6 +2,7 @@ package testbed
 
 import (
 	"bytes"
+	"hash/crc32"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
@@ -17,17 +18,27 @@ type notary struct {
 	codec         *wire.Network
 	last          sign.Claim
 	transcriptBuf []byte
+	// signers has the latest for each place that a seed hashes to. Deriving a key costs as much
+	// as signing, and a seated fake signs many votes.
+	signers [1 << 12]notarySigner
 }
 
 type notarySigner struct {
 	sign.Signer
+	seed   [32]byte
 	notary *notary
 }
 
 func newNotary() *notary { return &notary{codec: wire.NewNetwork(networkName)} }
 
 // Signer implements sign.Scheme.
-func (n *notary) Signer(seed [32]byte) sign.Signer { return notarySigner{n.Ed25519.Signer(seed), n} }
+func (n *notary) Signer(seed [32]byte) sign.Signer {
+	s := &n.signers[crc32.ChecksumIEEE(seed[:])%uint32(len(n.signers))]
+	if s.Signer == nil || s.seed != seed {
+		*s = notarySigner{n.Ed25519.Signer(seed), seed, n}
+	}
+	return *s
+}
 
 func (s notarySigner) Sign(message []byte) sign.Signature {
 	last := &s.notary.last

@@ -65,7 +65,7 @@ func newObserver(h *host) (*observer, error) {
 		return nil, err
 	}
 	if h.Index == 0 && !h.PlainFlood && h.Scenario.Attack.PrefixShare > 0 {
-		o.notes.add(fmt.Sprintf("flood packets past %d a second at one node, and its packets to the attackers, shared datagrams, which lowers its CPU figure; --plain-flood turns that off", plainPerSecond))
+		o.notes.add(fmt.Sprintf("flood packets past %d a second at one node, and its packets to the attackers, passed through shared memory, which lowers its CPU figure; --plain-flood turns that off", plainPerSecond))
 	}
 	if h.Index == 0 && h.Gather > 0 && len(h.Hosts) > 1 {
 		o.notes.add(fmt.Sprintf("packets between hosts waited up to %v to leave together, which lowers the CPU figures", h.Gather))

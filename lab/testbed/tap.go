@@ -27,6 +27,9 @@ type tap struct {
 	traffic    ring[measure.Traffic, [256]measure.Traffic]
 	// From the attackers. A heavy flood from forged sources makes many.
 	strays ring[stray, [8192]stray]
+
+	// The letters between the node and the lab's own processes, unless they are to have a datagram each.
+	toUplink, fromUplink, toAttackers, fromAttackers mailbox
 }
 
 // tenant is a node's index in the plan, and a number that changes whenever a

@@ -5,11 +5,15 @@ import (
 	"net/netip"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 const (
-	// uplinkTick is how often the uplink reads its socket and sends a burst.
-	uplinkTick = 50 * time.Millisecond
+	// uplinkTick is how often the uplink reads its socket and its mailboxes.
+	uplinkTick = 25 * time.Millisecond
+	// gatherUnit is the step in which Config.Gather is given.
+	gatherUnit = 2 * uplinkTick
 	// maxGather is one step of a node. Much more would make its requests time out.
 	maxGather = 250 * time.Millisecond
 	// greetTicks is the time in which a waiting host writes to all its neighbours.
@@ -34,26 +38,30 @@ const (
 type uplink struct {
 	carrier *carrier
 	routes  *routes
-	// local is the real socket at this host's port 0, and others are the uplinks, by host.
-	local  netip.AddrPort
+	taps    []tap
+	// others are the uplinks, and bags the letters that wait for them, by host.
 	others []netip.AddrPort
+	bags   []bag
 	grid   grid
+	timetable
 	// neighbours are the hosts that it greets, each once in so many ticks.
 	neighbours []int
 	greetEvery int
 	// size bounds its datagrams.
 	size int
-	// outbound has the letters that wait for each host, and inbound those for
-	// each port, which wait only within a tick.
-	outbound, inbound [][]byte
-	// waited counts the ticks that each host's oldest letter has seen. Counting from
-	// it, and not by a fixed round, fills more datagrams for the same longest wait.
-	waited []int
-	turns  int
-	now    time.Duration
+	now  time.Duration
 
 	greeted []bool
 	heard   atomic.Int32
+	// datagrams counts those sent.
+	datagrams atomic.Uint64
+}
+
+// bag is the letters that wait for one host.
+type bag struct {
+	letters []byte
+	// leaves is the tick in which they must be sent, and sent that in which the last were.
+	leaves, sent int
 }
 
 func (h *host) openUplink() (*uplink, error) {
@@ -62,9 +70,8 @@ func (h *host) openUplink() (*uplink, error) {
 		return nil, err
 	}
 	u := &uplink{
-		carrier: c, routes: h.routes, local: h.local, turns: max(1, int(h.Gather/uplinkTick)),
-		outbound: make([][]byte, len(h.Hosts)), inbound: make([][]byte, h.placement.ports[h.Index]),
-		waited: make([]int, len(h.Hosts)), greeted: make([]bool, len(h.Hosts)),
+		carrier: c, routes: h.routes, taps: h.taps, timetable: newTimetable(len(h.Hosts), int(h.Gather/uplinkTick), h.Relay),
+		bags: make([]bag, len(h.Hosts)), greeted: make([]bool, len(h.Hosts)),
 	}
 	u.grid, u.size, u.greetEvery = newGrid(len(h.Hosts), h.Relay), maxDatagram, greetTicks
 	if u.neighbours = u.grid.neighbours(h.Index); h.Relay {
@@ -77,11 +84,26 @@ func (h *host) openUplink() (*uplink, error) {
 }
 
 // runUplink returns when ctx ends.
-func (h *host) runUplink(ctx context.Context) {
+func (h *host) runUplink(ctx context.Context) error {
+	if len(h.Hosts) == 1 {
+		return nil
+	}
+	sleeper, err := clock.NewSleeper()
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, sleeper.Stop)
 	// Hosts take turns, or the network would get all their bursts at once.
 	phase := uplinkTick * time.Duration(h.Index) / time.Duration(len(h.Hosts))
-	for tick := 0; len(h.Hosts) > 1 && h.sleepUntil(ctx, (h.clock()-phase).Round(uplinkTick)+uplinkTick+phase); tick++ {
-		h.turnUplink(tick, h.clock())
+	h.uplink.tick = h.Index
+	for now, tick := h.clock(), 0; ; tick++ {
+		due := (now - phase).Round(uplinkTick) + uplinkTick + phase
+		if !sleeper.Sleep(max(1, due-h.clock())) {
+			return nil
+		}
+		now = h.clock()
+		h.vitals.woke(due, now)
+		h.turnUplink(tick, now)
 	}
 }
 
@@ -101,85 +123,85 @@ var greeting = appendLetter(nil, &envelope{}, nil, 0)
 func (u *uplink) greet(tick int) {
 	for _, host := range u.neighbours {
 		if (host+int(u.carrier.host)+tick)%u.greetEvery == 0 {
-			u.enclose(greeting, host)
+			u.enclose(greeting, host, u.ownLeaves(host))
 		}
 	}
 }
 
-// step sorts the letters that have come, and sends those that have waited long enough.
+// step sorts the letters that have come, and sends those whose time it is.
 func (u *uplink) step(now time.Duration) {
-	u.now = now
+	u.now, u.carrier.burst = now, uint8(u.burst()-u.tick)
 	for more, batches := true, 0; more && batches < maxTickBatches; batches++ {
 		more, _ = u.carrier.receive(u.sort) // a real network may lose packets too
 	}
-	for port := range u.inbound {
-		u.deliver(port)
+	for i := range u.taps {
+		u.taps[i].toUplink.drain(u.post)
 	}
-	for host, bag := range u.outbound {
-		if u.grid.silent[host]++; len(bag) == 0 {
-			continue
-		}
-		if u.waited[host]++; u.waited[host] >= u.grid.share(u.turns, int(u.carrier.host), host) {
+	for host := range u.bags {
+		if u.grid.silent[host]++; len(u.bags[host].letters) > 0 && u.bags[host].leaves <= u.tick {
 			u.send(host)
 		}
 	}
 	u.carrier.flush()
+	u.tick++
 }
 
+// sort takes a letter from another host.
 func (u *uplink) sort(l letter) {
-	c := u.carrier
-	if c.fromAfar(len(u.others)) {
-		u.grid.silent[c.sender.host] = 0
+	if !u.carrier.fromAfar(len(u.others)) {
+		return
 	}
-	switch at, _, honest := u.routes.find(l.to()); {
-	case honest && c.sender == c.header:
-		u.post(l, at)
-	case !c.fromAfar(len(u.others)):
-	case honest && at.host == c.host:
-		u.routes.links[c.sender.host].count(l, u.now)
-		if headerSize+len(u.inbound[at.port])+len(l) > min(u.size, maxFloodParcel) {
-			u.deliver(int(at.port))
+	sender := int(u.carrier.sender.host)
+	u.grid.silent[sender] = 0
+	u.hear(sender, int(u.carrier.sender.burst))
+	at, _, honest := u.routes.find(l.to())
+	if !honest {
+		if !u.greeted[sender] {
+			u.greeted[sender] = true
+			u.heard.Add(1)
 		}
-		u.inbound[at.port] = append(u.inbound[at.port], l...)
-	case honest:
-		u.routes.links[c.sender.host].count(l, u.now)
-		u.post(l, at)
-	case !u.greeted[c.sender.host]:
-		u.greeted[c.sender.host] = true
-		u.heard.Add(1)
+		return
+	}
+	u.routes.links[sender].count(l, u.now)
+	if at.host != u.carrier.host {
+		u.enclose(l, u.hop(at), u.relayed())
+	} else if tap := &u.taps[at.port]; tap.getTenant() != (tenant{}) {
+		tap.fromUplink.put(l)
 	}
 }
 
-// post adds a letter to those for the next host on its way.
-func (u *uplink) post(l letter, to place) {
+// post takes a letter from one of this host's nodes.
+func (u *uplink) post(l letter) {
+	at, _, _ := u.routes.find(l.to()) // the node has found it too
+	host := u.hop(at)
+	u.enclose(l, host, u.ownLeaves(host))
+}
+
+// hop returns the next host on a letter's way, and counts the letter as sent to it.
+func (u *uplink) hop(to place) int {
 	host := u.grid.next(int(u.carrier.host), int(to.host))
 	u.routes.links[host].sent.Add(1)
-	u.enclose(l, host)
+	return host
 }
 
-func (u *uplink) enclose(l letter, host int) {
-	if headerSize+len(u.outbound[host])+len(l) > u.size {
+func (u *uplink) ownLeaves(host int) int {
+	return u.own(host, u.grid.inRow(int(u.carrier.host), host), u.bags[host].sent)
+}
+
+func (u *uplink) enclose(l letter, host, leaves int) {
+	b := &u.bags[host]
+	if headerSize+len(b.letters)+len(l) > u.size {
 		u.send(host)
 	}
-	u.outbound[host] = append(u.outbound[host], l...)
-}
-
-func (u *uplink) deliver(port int) {
-	if bag := u.inbound[port]; len(bag) > 0 {
-		u.carrier.forward(offset(u.local, port), header{u.carrier.mark, noHost}, bag)
-		u.inbound[port] = bag[:0]
+	if len(b.letters) == 0 || leaves < b.leaves {
+		b.leaves = leaves
 	}
+	b.letters = append(b.letters, l...)
 }
 
 func (u *uplink) send(host int) {
-	bag, via := u.outbound[host], u.others[host]
-	first, rest := cutLetter(bag)
-	if first == nil {
-		return
-	}
-	if at, _, honest := u.routes.find(first.to()); honest && len(rest) == 0 && int(at.host) == host {
-		via = u.routes.socket(at) // a lone letter needs no sorting at the other end
-	}
-	u.carrier.forward(via, u.carrier.header, bag)
-	u.outbound[host], u.waited[host] = bag[:0], 0
+	b := &u.bags[host]
+	u.carrier.forward(u.others[host], b.letters)
+	b.letters, b.sent = b.letters[:0], u.tick
+	u.datagrams.Add(1)
 }

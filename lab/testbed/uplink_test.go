@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,19 +17,21 @@ type site struct {
 }
 
 func newSites(t *testing.T, hosts int, now *time.Duration) []site {
-	return newSitesWith(t, hosts, now, false)
+	return newSitesWith(t, hosts, now, 2*gatherUnit, false)
 }
 
-func newSitesWith(t *testing.T, hosts int, now *time.Duration, relay bool) (sites []site) {
-	p, addrs := planOf("nodes = 20\nchurn = 0\nlinks = {loss = 0, poor = 0}", hosts), Loopback(hosts)
+func newSitesWith(t *testing.T, hosts int, now *time.Duration, gather time.Duration, relay bool) (sites []site) {
+	p, addrs := planOf(fmt.Sprintf("nodes = %d\nchurn = 0\nlinks = {loss = 0, poor = 0}", max(20, hosts)), hosts), Loopback(hosts)
 	pl := must(placeNodes(p, addrs))
 	for i, base := range addrs {
 		file, sizes, err := writeRoutes(p, addrs, pl.places)
 		if err != nil {
 			t.Fatal(err)
 		}
-		h := &host{Config: Config{Hosts: addrs, Index: i, Bind: base.Addr(), Gather: 2 * uplinkTick, Relay: relay}, plan: p, placement: pl, local: base}
+		h := &host{Config: Config{Hosts: addrs, Index: i, Bind: base.Addr(), Gather: gather, Relay: relay}, plan: p, placement: pl, local: base}
 		h.Host, h.routes, h.shared[routesFile] = i, must(openRoutes(file, sizes)), file
+		h.shared[tapsFile] = must(newMemory("taps", pl.ports[i]*sizeOf[tap]()))
+		h.taps = must(mapMemory[tap](h.shared[tapsFile], 0, pl.ports[i]))
 		h.uplink = must(h.openUplink())
 		t.Cleanup(h.close)
 		sites = append(sites, site{host: h})
@@ -41,24 +44,31 @@ func newSitesWith(t *testing.T, hosts int, now *time.Duration, relay bool) (site
 }
 
 func (s *site) connect(t *testing.T, index int, n *plan.Node, now *time.Duration) *conn {
-	spec := &nodeSpec{Uplink: s.uplink.carrier.socket.LocalAddr(), Stations: []station{{uint32(index), n.Addr, n.Link, nil}}}
-	carrier := must(listen(s.socket(int(s.placement.places[index].port)), s.header(), maxDatagram))
+	spec := &nodeSpec{Gather: true, Stations: []station{{uint32(index), n.Addr, n.Link, nil}}}
+	port := int(s.placement.places[index].port)
+	s.taps[port].setTenant(tenant{uint32(index), 1})
+	carrier := must(listen(s.socket(port), s.header(), maxDatagram))
 	t.Cleanup(func() { _ = carrier.socket.Close() })
-	return newConn(spec, func() time.Duration { return *now }, carrier, s.routes, new(tap))
+	return newConn(spec, func() time.Duration { return *now }, carrier, s.routes, &s.taps[port])
+}
+
+// wait steps the uplink for as long as it may gather.
+func (s *site) wait(now time.Duration) {
+	for range s.Gather / uplinkTick {
+		s.uplink.step(now)
+	}
 }
 
 func TestGatheredPacketsArriveWholeInFewDatagrams(t *testing.T) {
-	for packets, datagrams := range map[int]int{1: 1, 8: 1, 9: 2, 20: 3} { // eight fit in one
+	for packets, datagrams := range map[int]int{1: 1, 10: 1, 11: 2, 21: 3} { // ten fit in one
 		var now time.Duration
 		sites := newSites(t, 2, &now)
 		from, to := sites[0], sites[1]
 		for i := range packets {
 			from.nodes[i%3].write(to.nodes[i%2].station.Addr, slices.Repeat([]byte{byte(1 + i)}, 100))
 		}
-		must(from.uplink.carrier.receive(from.uplink.sort))
-		from.uplink.send(1)
-		left := len(from.uplink.carrier.out)
-		from.uplink.carrier.flush()
+		from.wait(now)
+		left := int(from.uplink.datagrams.Load())
 		to.uplink.step(now)
 		now += time.Second
 		got := 0
@@ -83,13 +93,12 @@ func TestOnlyADatagramThatWasHeldUpIsLate(t *testing.T) {
 	var now time.Duration
 	sites := newSites(t, 2, &now)
 	from, to := sites[0], sites[1]
-	for late, polls := range []bool{false, true} { // a node that is slow to look is not the network's fault
+	for late, held := range []time.Duration{0, time.Second + measure.Late} {
 		from.nodes[0].write(to.nodes[0].station.Addr, []byte("hello"))
-		if now += time.Second + measure.Late; polls {
-			to.nodes[0].readAll()
-		}
-		from.uplink.step(now)
-		from.uplink.step(now)
+		now += held
+		from.wait(now)
+		to.uplink.step(now)
+		now += time.Second + measure.Late // a node that is slow to look is not the network's fault
 		to.nodes[0].readAll()
 		if got := to.describe(0).Health.Late; got != uint64(late) {
 			t.Errorf("%d are late, want %d", got, late)
@@ -99,7 +108,7 @@ func TestOnlyADatagramThatWasHeldUpIsLate(t *testing.T) {
 
 func TestGreetingsShowWhoIsMissing(t *testing.T) {
 	sites := newSites(t, 4, new(time.Duration))
-	for tick := range greetTicks + 2 {
+	for tick := range greetTicks + sites[0].uplink.period {
 		for _, s := range sites[:3] {
 			s.uplink.greet(tick)
 			s.uplink.step(0)

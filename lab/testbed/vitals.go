@@ -3,6 +3,7 @@ package testbed
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample/lab/check"
@@ -17,6 +18,9 @@ const (
 
 // vitals watch the machine under the run, so that its faults can be told from the nodes'.
 type vitals struct {
+	// missed counts the rounds that a client had before they were due, and came too late to use.
+	missed atomic.Uint64
+
 	mu sync.Mutex
 	// first is the reading at the start of the run.
 	first       load
@@ -51,6 +55,15 @@ func (h *host) watch(ctx context.Context) {
 	}
 }
 
+// woke notes how late the uplink's tick came. The heartbeat can miss up to a whole beat of a standstill.
+func (v *vitals) woke(due, now time.Duration) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if due >= 0 {
+		v.health.Standstill = max(v.health.Standstill, now-due)
+	}
+}
+
 // describe says how the host has fared so far. Its attackers have used that much CPU time.
 func (h *host) describe(attackers time.Duration) check.HostInfo {
 	v, now := &h.vitals, newLoad()
@@ -60,6 +73,11 @@ func (h *host) describe(attackers time.Duration) check.HostInfo {
 	info.CPUShare, info.Health.Steal = now.since(v.first)
 	info.Health.PeakCPU = max(info.Health.PeakCPU, info.CPUShare) // a run may be shorter than the window
 	info.Health.Drops = machineDrops() - v.dropsBefore
+	info.Health.Datagrams, info.Health.Missed = h.uplink.datagrams.Load(), v.missed.Load()
+	for i := range h.taps {
+		t := &h.taps[i]
+		info.Health.Drops += t.toUplink.lost.Load() + t.fromUplink.lost.Load() + t.toAttackers.lost.Load() + t.fromAttackers.lost.Load()
+	}
 	for i := range h.routes.links {
 		l := &h.routes.links[i]
 		info.Health.Links = append(info.Health.Links, measure.Link{Sent: l.sent.Load(), Received: l.received.Load()})

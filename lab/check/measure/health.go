@@ -13,12 +13,18 @@ import (
 type Health struct {
 	// Stall is the longest that a heartbeat came late, and StallAt when it was due.
 	Stall, StallAt time.Duration
+	// Standstill is the same by a pulse ten times as quick, which misses less of it.
+	Standstill time.Duration
+	// Missed counts the rounds that its clients had in time, and came too late to use.
+	Missed uint64
+	// Datagrams counts those that it sent to other hosts with gathered packets.
+	Datagrams uint64
 	// PeakCPU is how busy the host was in its busiest 10 s, which ended at PeakAt.
 	PeakCPU float64
 	PeakAt  time.Duration
 	// Steal is the share of the time that a hypervisor kept from it.
 	Steal float64
-	// Drops counts the UDP datagrams that its kernel had no room for.
+	// Drops counts what found a socket or a mailbox full.
 	Drops uint64
 	// Late counts the packets that the real network held up for over [Late].
 	Late uint64
@@ -42,6 +48,9 @@ type HostRow struct {
 	StallSeconds float64 `json:"longest_stall_seconds"`
 	StallAt      float64 `json:"stall_at"`
 	Drops        uint64  `json:"kernel_drops"`
+	Standstill   float64 `json:"longest_standstill_seconds"`
+	Missed       uint64  `json:"rounds_missed_by_clients"`
+	Datagrams    float64 `json:"datagrams_sent_per_second"`
 	// Sent is how many packets a second its nodes sent to other hosts.
 	Sent float64 `json:"packets_sent_per_second"`
 	// Loss is the share of the packets sent to it that never came.
@@ -87,6 +96,9 @@ func HostRows(lives []HostLife, hosts int, length time.Duration) (rows []HostRow
 		if h.Stall.Seconds() > row.StallSeconds {
 			row.StallSeconds, row.StallAt = h.Stall.Seconds(), h.StallAt.Seconds()
 		}
+		row.Standstill = max(row.Standstill, h.Standstill.Seconds())
+		row.Missed += h.Missed
+		row.Datagrams += Ratio(float64(h.Datagrams), length.Seconds())
 		var received uint64
 		for other, l := range h.Links {
 			received += uint64(l.Received)
@@ -138,8 +150,11 @@ func PrintHosts(w io.Writer, hosts []HostRow) {
 		{"CPU over 10s", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.PeakCPU, h.PeakAt }},
 		{"steal", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.Steal, 0 }},
 		{"longest stall", "%.2fs", func(h HostRow) (_, _ float64) { return h.StallSeconds, h.StallAt }},
+		{"standstill", "%.2fs", func(h HostRow) (_, _ float64) { return h.Standstill, 0 }},
+		{"rounds missed", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Missed), 0 }},
 		{"kernel drops", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Drops), 0 }},
 		{"packets sent", "%.0f/s", func(h HostRow) (_, _ float64) { return h.Sent, 0 }},
+		{"datagrams sent", "%.0f/s", func(h HostRow) (_, _ float64) { return h.Datagrams, 0 }},
 		{"packets lost", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Loss, 0 }},
 		{"packets late", "%.1f%%", func(h HostRow) (_, _ float64) { return 100 * h.Late, 0 }},
 		{"hosts never heard", "%.0f", func(h HostRow) (_, _ float64) { return float64(len(h.Unheard)), 0 }},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/check/voting"
 	"github.com/tessellate/peersample/lab/snowball"
 )
@@ -15,8 +16,10 @@ import (
 const votingHorizon = 30 * time.Second
 
 // Vote notes one place in the round of a poll whose result the node's client got at t.
-func (r *Recorder) Vote(v *voting.Tally, t time.Duration, hostile, counted bool) {
-	v.Counts[r.judge.world.condition(r.index, moment(t))].Vote(hostile, counted)
+func (r *Recorder) Vote(v *voting.Tally, t time.Duration, peer prefix.Host, counted bool) {
+	index := r.judge.directory.lookUp(peer)
+	noClient := index != hostile && r.judge.world.Nodes[index-1].NoClient
+	v.Counts[r.judge.world.condition(r.index, moment(t))].Vote(index == hostile, noClient, counted)
 }
 
 // Decide notes that the node's client has finalised a colour at t.

@@ -106,7 +106,7 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 		}
 	}
 	for _, r := range j.recorders {
-		if r != nil {
+		if r != nil && !w.Nodes[r.index].NoClient {
 			if row := r.finish(to, &p.Totals); len(row.Life.Stints)+len(row.Life.Splits)+len(row.Starts) > 0 || row.Samples > 0 {
 				p.Rows = append(p.Rows, row)
 			}
@@ -138,7 +138,7 @@ func (p *Part) thinned() *Part {
 	}
 	seen := make(sighting.Set, w.seconds())
 	_ = seen.Decode(p.Sightings, len(w.Nodes)) // Judge.Part encoded them
-	ranked := seen.Rank(len(w.Nodes), p.Host.Index, p.census.worth())
+	ranked := seen.Rank(len(w.Nodes), p.Host.Index, p.Host.Count, p.census.worth())
 	// Packed size is nearly proportional to count, so a few corrections find it.
 	keep := min(len(ranked), room/2)
 	for try := 0; ; try++ {

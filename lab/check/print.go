@@ -34,6 +34,9 @@ func (s *Summary) Print(w io.Writer) {
 	}
 	voting.Print(w, s.Voting)
 	measure.PrintHosts(w, s.HostRows)
+	if len(s.HostRows) > 1 {
+		measure.PrintSound(w, s.HostRows, s.failuresByHost())
+	}
 	for _, note := range s.Notes {
 		fmt.Fprintf(w, "  note: %s\n", note)
 	}
@@ -47,6 +50,16 @@ func (s *Summary) Print(w io.Writer) {
 		fmt.Fprintf(w, "replay: %s\n", s.Replay)
 	}
 	fmt.Fprintf(w, "\n%s\n", s.Conclusion())
+}
+
+func (s *Summary) failuresByHost() map[string]map[int]int {
+	failures := map[string]map[int]int{}
+	for _, v := range s.Verdicts {
+		for _, k := range v.Kinds {
+			failures[k.Kind] = k.ByHost
+		}
+	}
+	return failures
 }
 
 // Conclusion says in plain words what became of the run.

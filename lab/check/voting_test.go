@@ -1,11 +1,14 @@
 package check
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/lab/check/voting"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
 	"github.com/tessellate/peersample/lab/snowball"
 )
 
@@ -56,7 +59,11 @@ func TestAgreementIsJudgedAcrossHosts(t *testing.T) {
 func TestUndecidedQuestionsAndMissingVotesCount(t *testing.T) {
 	s := votedOn(t, func(host int, v *voting.Tally, r *Recorder) {
 		for _, vote := range [][2]bool{{true, true}, {false, true}, {false, false}, {false, false}} {
-			r.Vote(v, time.Minute, vote[0], vote[1])
+			peer := r.judge.world.Nodes[0].Host
+			if vote[0] {
+				peer = r.judge.world.Fakes[0]
+			}
+			r.Vote(v, time.Minute, peer, vote[1])
 		}
 		// Questions 6 to 9 are timed, and one node leaves the last undecided.
 		for question := range 10 - host {
@@ -69,5 +76,19 @@ func TestUndecidedQuestionsAndMissingVotesCount(t *testing.T) {
 	}
 	if got := row.Agreed.String() + "; " + row.Contested.String(); got != "4.2s, 4.2s (0 of 4 undecided); 4.2s, never (1 of 4 undecided)" {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestADaemonWithoutAnApplicationIsCountedInRoundsAndNotJudged(t *testing.T) {
+	w, p := plannedWorld(t, "voting-idle", scenario.Overrides{Nodes: 50}, 1)
+	idle := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.NoClient })
+	j, v := New(w), voting.New(10*time.Second)
+	j.Node(idle).Up(0, FirstStart)
+	j.Node(0).Vote(v, time.Minute, p.Nodes[idle].Addr, false)
+	j.Node(0).Vote(v, time.Minute, p.Nodes[1].Addr, true)
+	part := j.Part(0, w.Duration, HostInfo{})
+	part.Voting = v
+	if s := summarize(t, w, part); s.NodesJudged != 0 || s.Voting[0].NoClientSampled != 0.5 {
+		t.Error(printed(s))
 	}
 }

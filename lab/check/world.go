@@ -105,8 +105,9 @@ type Node struct {
 	Host prefix.Host
 	// Up lists, in order, when its process exists.
 	Up []Span
-	// Unreachable nodes are behind a NAT: they sample, but need not be sampled.
-	Unreachable bool
+	// Unreachable nodes need not be sampled: they are behind a NAT, or have NoClient.
+	// Such a node cannot vote, and nobody asks it for a round, so it is not judged.
+	Unreachable, NoClient bool
 	// Slow nodes have a poor link.
 	Slow bool
 	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.

@@ -73,6 +73,7 @@ type lineage struct {
 	nat        network.NATKind
 	greedy     bool
 	neverReads bool
+	noClient   bool
 
 	state
 }

@@ -52,7 +52,7 @@ func (b *builder) countPrefixes() {
 	}
 	live := maps.Clone(b.hostileGroups)
 	for _, l := range b.lineages {
-		if l.nat.Reachable() {
+		if l.counts() {
 			live[b.Rules.Of(l.first)]++
 		}
 	}

@@ -129,6 +129,9 @@ func (b *builder) assignRoles() {
 	for _, i := range b.choose(portion(b.s.Clients.NeverRead, n), n) {
 		b.lineages[i].neverReads = true
 	}
+	for _, i := range b.choose(portion(b.s.Clients.None, n), n-b.Founders) {
+		b.lineages[b.Founders+i].noClient = true
+	}
 	kinds := slices.Concat(
 		slices.Repeat([]network.NATKind{network.Forwarded}, portion(pop.Forwarded, n)),
 		slices.Repeat([]network.NATKind{network.Cone}, portion(pop.Cone, n)),
@@ -152,7 +155,7 @@ func (b *builder) assignRoles() {
 func (b *builder) addJoiners() error {
 	var hosts []int // lineages whose homes can take a joiner
 	for i, l := range b.lineages {
-		if l.nat.Reachable() && !b.InHostilePrefix(l.first) {
+		if l.counts() && !b.InHostilePrefix(l.first) {
 			hosts = append(hosts, i)
 		}
 	}

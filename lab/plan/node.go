@@ -17,7 +17,7 @@ func (b *builder) addNode(index int, addr prefix.Host, at time.Duration) {
 	l := &b.lineages[index]
 	n := Node{
 		Addr: addr, Start: at, Leave: Never, Link: b.newLink(), NAT: l.nat,
-		RoundsPerSecond: b.s.Clients.RoundsPerSecond, NeverReads: l.neverReads,
+		RoundsPerSecond: b.s.Clients.RoundsPerSecond, NeverReads: l.neverReads, NoClient: l.noClient,
 		Host: l.host, Lineage: index,
 	}
 	n.Link.Faults, n.Link.Place = l.faults, b.homes[l.home].place
@@ -96,3 +96,8 @@ func (b *builder) markTakenPorts() error {
 	}
 	return nil
 }
+
+// Counts reports whether others should sample the node, so that it keeps its prefix live.
+func (n *Node) Counts() bool { return n.NAT.Reachable() && !n.NoClient }
+
+func (l *lineage) counts() bool { return l.nat.Reachable() && !l.noClient }

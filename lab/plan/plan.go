@@ -67,6 +67,8 @@ type Node struct {
 	RoundsPerSecond int
 	// NeverReads gives it a second client, which opens a stream and never reads.
 	NeverReads bool
+	// NoClient leaves it without an application, so that it cannot vote.
+	NoClient bool
 	// Host is where it runs.
 	Host int
 	// Lineage is shared with the nodes that it replaces and that replace it.

@@ -107,6 +107,8 @@ type Clients struct {
 	// VoteEvery, if set, has the testbed's clients poll their rounds, and decide a new
 	// question by Snowball so often. The simulator does not poll.
 	VoteEvery Duration `toml:"vote_every"`
+	// None is the share of nodes that have no application, in a network that votes.
+	None float64 `toml:"none"`
 }
 
 // Links is the [links] table: the network's quality outside faults.
@@ -147,6 +149,7 @@ func (s *Scenario) Validate() error {
 		within("clients.rounds_per_second", s.Clients.RoundsPerSecond, 1, 100),
 		within("clients.greedy", s.Clients.Greedy, 0, 1),
 		within("clients.never_read", s.Clients.NeverRead, 0, 1),
+		within("clients.none", s.Clients.None, 0, 1),
 		within("clients.vote_every", cmp.Or(s.Clients.VoteEvery.Duration, time.Second), time.Second, MaxDuration),
 		within("links.loss", s.Links.Loss, 0, 1),
 		within("links.poor", s.Links.Poor, 0, 1),
@@ -171,6 +174,9 @@ func (s *Scenario) Validate() error {
 	}
 	if s.Attack.PollFlood > 0 && s.Clients.VoteEvery.Duration == 0 {
 		errs = append(errs, errors.New("attack.poll_flood needs nodes that poll: set clients.vote_every"))
+	}
+	if s.Clients.None > 0 && s.Clients.VoteEvery.Duration == 0 {
+		errs = append(errs, errors.New("clients.none needs a network that votes: set clients.vote_every"))
 	}
 	if len(s.Faults) > MaxFaults {
 		errs = append(errs, fmt.Errorf("%d faults; the limit is %d (use repeat and every)", len(s.Faults), MaxFaults))

@@ -33,6 +33,9 @@ const (
 
 // startClients starts the applications of a node's process. stop waits for them.
 func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, port int, api string, started time.Duration) (stop func(), err error) {
+	if node.NoClient {
+		return func() {}, nil
+	}
 	c, err := client.New(api)
 	if err != nil {
 		return nil, err

@@ -83,7 +83,7 @@ func (o *observer) poll(s *subject, deadline time.Duration, result *peersample.P
 	defer o.mu.Unlock()
 	for i := range result.Votes {
 		vote := &result.Votes[i]
-		s.recorder.Vote(o.voting, now, o.host.plan.IsFake(prefix.From(vote.Peer.Addr)), vote.Err == nil)
+		s.recorder.Vote(o.voting, now, prefix.From(vote.Peer.Addr), vote.Err == nil)
 	}
 }
 

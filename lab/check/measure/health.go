@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -174,5 +176,37 @@ func PrintHosts(w io.Writer, hosts []HostRow) {
 			}
 		}
 		fmt.Fprintln(w)
+	}
+}
+
+// A host that a hypervisor kept waiting for this share of the time, or for this long at once, can break a promise by itself.
+const (
+	unsoundSteal = 0.1
+	unsoundStall = 0.25
+)
+
+// PrintSound says which failures fell on sound hosts, by either measure of standing still.
+// Failures are counted by kind and host.
+func PrintSound(w io.Writer, hosts []HostRow, failures map[string]map[int]int) {
+	for _, by := range []struct {
+		name    string
+		seconds func(HostRow) float64
+	}{
+		{"stall", func(h HostRow) float64 { return h.StallSeconds }},
+		{"standstill", func(h HostRow) float64 { return max(h.StallSeconds, h.Standstill) }},
+	} {
+		sound := slices.DeleteFunc(slices.Clone(hosts), func(h HostRow) bool { return h.Steal >= unsoundSteal || by.seconds(h) >= unsoundStall })
+		var found []string
+		for _, kind := range slices.Sorted(maps.Keys(failures)) {
+			count := 0
+			for _, h := range sound {
+				count += failures[kind][h.Host]
+			}
+			if count > 0 {
+				found = append(found, fmt.Sprintf("%d %s", count, kind))
+			}
+		}
+		fmt.Fprintf(w, "  hosts: %d of %d had under a tenth stolen and no %s of %gs; failures on those: %s\n",
+			len(sound), len(hosts), by.name, unsoundStall, cmp.Or(strings.Join(found, ", "), "none"))
 	}
 }

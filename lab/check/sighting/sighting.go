@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -80,9 +81,8 @@ func EachPosition(b []byte, end uint64, visit func(at int)) error {
 }
 
 const (
-	// echoSeconds is a little over a slot's life: a sighting so soon after
-	// another is probably the same seating, and says little more.
-	echoSeconds = 23
+	// turnSeconds is a quarter of the time in which a node must be seen, and more than a seating lasts.
+	turnSeconds = 30
 	// maxCandidates bounds the memory of thinning.
 	maxCandidates = 1 << 17
 )
@@ -91,10 +91,10 @@ const (
 // second*nodes + node. Any subset is safe: leaving a sighting out can make a
 // node look starved, but cannot hide one that is.
 //
-// Each sighting draws a lot, which is divided by its worth.
-// The hosts' lots are independent, and together they keep about equally many
-// sightings of every node.
-func (s Set) Rank(nodes, host int, worth func(sec, node int) float64) []int {
+// A host keeps at most one sighting of a node in each turn. That draws a lot, which is divided
+// by its worth. The hosts' lots for one node and turn are evenly spaced, so that together they
+// keep some of every node that many saw. Independent lots would now and then leave a long gap.
+func (s Set) Rank(nodes, host, hosts int, worth func(sec, node int) float64) []int {
 	type lot struct {
 		at   int
 		draw float64
@@ -109,9 +109,11 @@ func (s Set) Rank(nodes, host int, worth func(sec, node int) float64) []int {
 		if sec < quietUntil[node] {
 			return
 		}
-		quietUntil[node] = sec + echoSeconds
-		at := sec*nodes + node
-		draw := float64(mix.Fold(mix.Fold(uint64(at), uint64(host)), 0)>>11) / (1 << 53) / worth(sec, node)
+		turn := sec / turnSeconds
+		quietUntil[node] = (turn + 1) * turnSeconds
+		first := float64(mix.Fold(mix.Fold(uint64(turn), uint64(node)), 0)>>11) / (1 << 53)
+		_, place := math.Modf(first + float64(host)/float64(hosts))
+		at, draw := sec*nodes+node, place/worth(sec, node)
 		if draw > worst {
 			return
 		}

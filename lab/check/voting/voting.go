@@ -41,6 +41,8 @@ type Tally struct {
 type Counts struct {
 	Sampled, HostileSampled uint64
 	Counted, HostileCounted uint64
+	// NoClientSampled counts the places that went to daemons without an application.
+	NoClientSampled uint64
 	// Agreed and Contested are the times to finality of the two kinds of question.
 	Agreed, Contested measure.Latencies
 }
@@ -72,8 +74,11 @@ func (v *Tally) Clone() *Tally {
 }
 
 // Vote notes one place in the round of a poll.
-func (c *Counts) Vote(hostile, counted bool) {
+func (c *Counts) Vote(hostile, noClient, counted bool) {
 	c.Sampled++
+	if noClient {
+		c.NoClientSampled++
+	}
 	if hostile {
 		c.HostileSampled++
 	}
@@ -103,12 +108,13 @@ func (c *Counts) Time(question int, took time.Duration) {
 
 // Row sums up the polls under one condition. Shares run from 0 to 1.
 type Row struct {
-	Condition      string   `json:"condition"`
-	InTime         float64  `json:"votes_in_time"`
-	HostileSampled float64  `json:"hostile_sampled"`
-	HostileCounted float64  `json:"hostile_counted"`
-	Agreed         Finality `json:"finality_agreed"`
-	Contested      Finality `json:"finality_contested"`
+	Condition       string   `json:"condition"`
+	InTime          float64  `json:"votes_in_time"`
+	HostileSampled  float64  `json:"hostile_sampled"`
+	HostileCounted  float64  `json:"hostile_counted"`
+	NoClientSampled float64  `json:"no_application_sampled"`
+	Agreed          Finality `json:"finality_agreed"`
+	Contested       Finality `json:"finality_contested"`
 }
 
 // Finality has the times from a question to a node's decision, rounded up by at most an
@@ -156,6 +162,7 @@ func (v *Tally) Add(other *Tally) {
 		c, o := &v.Counts[i], &other.Counts[i]
 		c.Sampled += o.Sampled
 		c.HostileSampled += o.HostileSampled
+		c.NoClientSampled += o.NoClientSampled
 		c.Counted += o.Counted
 		c.HostileCounted += o.HostileCounted
 		for k := range c.Agreed {
@@ -175,7 +182,8 @@ func (v *Tally) Rows(agreed, contested [Conditions]uint64) (rows []Row) {
 		rows = append(rows, Row{
 			Condition: conditionNames[i], InTime: measure.Ratio(c.Counted, c.Sampled),
 			HostileSampled: measure.Ratio(c.HostileSampled, c.Sampled), HostileCounted: measure.Ratio(c.HostileCounted, c.Counted),
-			Agreed: finalityOf(&c.Agreed, agreed[i]), Contested: finalityOf(&c.Contested, contested[i]),
+			NoClientSampled: measure.Ratio(c.NoClientSampled, c.Sampled),
+			Agreed:          finalityOf(&c.Agreed, agreed[i]), Contested: finalityOf(&c.Contested, contested[i]),
 		})
 	}
 	return rows
@@ -186,6 +194,9 @@ func Print(w io.Writer, rows []Row) {
 	for _, row := range rows {
 		fmt.Fprintf(w, "  polls, %s: %.2f%% of votes in time; hostile %.2f%% of those sampled, %.2f%% of those counted\n",
 			row.Condition, 100*row.InTime, 100*row.HostileSampled, 100*row.HostileCounted)
+		if row.NoClientSampled > 0 {
+			fmt.Fprintf(w, "    %.2f%% of those sampled had no application\n", 100*row.NoClientSampled)
+		}
 		fmt.Fprintf(w, "    finality (median, p99): all agree %v; contested %v\n", row.Agreed, row.Contested)
 	}
 }

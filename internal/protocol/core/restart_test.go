@@ -106,6 +106,15 @@ func TestSpareHostsDoNotHoldUpARestart(t *testing.T) {
 	}
 }
 
+// movedDisk is a memory of the whole network, in which one host in so many has moved.
+func (s *siege) movedDisk(oneIn int) []prefix.Host {
+	hosts := s.decayedDisk(1).Hosts
+	for i := s.hostile; i < len(hosts); i += oneIn {
+		hosts[i] = beside(hosts[i], 0)
+	}
+	return hosts
+}
+
 // badDisks returns disks that are of little use, by name.
 func (s *siege) badDisks() map[string][]prefix.Host {
 	var ghosts, poison []prefix.Host
@@ -119,6 +128,10 @@ func (s *siege) badDisks() map[string][]prefix.Host {
 	return map[string][]prefix.Host{
 		"180 dead prefixes for each live one": slices.Concat(ghosts, live),
 		"a third dead":                        slices.Concat(ghosts[:s.prefixes/2], live),
+		"a quarter dead":                      slices.Concat(ghosts[:s.prefixes/3], live),
+		"a quarter moved":                     s.movedDisk(4),
+		"a third moved":                       s.movedDisk(3),
+		"poisoned behind live hosts":          slices.Concat(live, poison),
 		"mostly moved":                        s.decayedDisk(6).Hosts,
 		"poisoned":                            slices.Concat(poison, live),
 		"only attackers":                      live[:s.hostile],

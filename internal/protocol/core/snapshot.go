@@ -1,8 +1,6 @@
 package core
 
 import (
-	"slices"
-
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -11,8 +9,7 @@ import (
 // that is what it was started with: half a crawl must not replace a whole memory.
 func (c *Core) Snapshot() Snapshot {
 	usual := c.gate.Size.Lasting()
-	hosts, _ := c.learn.Saved()
-	hosts = slices.Clone(hosts)
+	hosts := c.learn.Saved()
 	if len(hosts) == 0 {
 		hosts = c.hosts()
 	}
@@ -21,8 +18,7 @@ func (c *Core) Snapshot() Snapshot {
 
 // remembered counts the prefixes in the memory, or those of the disk while they are more.
 func (c *Core) remembered() int {
-	_, saved := c.learn.Saved()
-	return max(c.memory.Len(), saved)
+	return max(c.memory.Len(), c.learn.SavedPrefixes())
 }
 
 // hosts returns all that the memory holds.

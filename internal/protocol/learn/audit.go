@@ -15,6 +15,12 @@ const (
 	forgivingPings = 5
 )
 
+// spotCheck says how many hosts an audit pings, and how many of those may be silent.
+type spotCheck struct {
+	pings, forgiven int
+	tries           exchange.Tries
+}
+
 // verdict is how an audit ended.
 type verdict struct {
 	passed bool
@@ -27,37 +33,31 @@ type verdict struct {
 // hosts if a random few of them answer, and calls done once.
 //
 // An attacker wants to fill the memory with dead addresses, so that draws are wasted.
-func (l *Learner) audit(hosts []prefix.Host, pings int, tries exchange.Tries, done func(verdict)) {
+func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)) {
 	if len(hosts) == 0 {
 		done(verdict{passed: true})
 		return
 	}
-	sample := l.pick(hosts, pings)
-	forgiven := min(len(sample)/forgivingPings, 1)
+	sample := l.pick(hosts, check.pings)
 	var answered []exchange.Contact
 	silent := 0
 	judge := func(peer *exchange.Contact) {
 		if peer == nil {
 			silent++
-			if silent == forgiven+1 {
+			if silent == check.forgiven+1 {
 				l.x.Counters.RejectedReplies++
 				done(verdict{})
 			}
 			return
 		}
 		answered = append(answered, *peer)
-		if len(answered) == len(sample)-forgiven {
+		if len(answered) == len(sample)-check.forgiven {
 			news := l.admit(hosts)
 			done(verdict{passed: true, answered: answered, news: news})
 		}
 	}
-	// A node that knows only its seeds may get no other list, so a failed audit must not lose all of this one.
-	mayBeLast := l.memory.Len() <= len(l.seeds)
 	for _, host := range sample {
-		if mayBeLast {
-			l.NoteLost(host)
-		}
-		l.ping(host, tries, judge)
+		l.ping(host, check.tries, judge)
 	}
 }
 

@@ -54,6 +54,8 @@ type crawl struct {
 	// found is when a list last had over fewPrefixes of news, grew when the memory
 	// last grew fast, and met when the node last had enough prefixes.
 	found, grew, met time.Duration
+	// served is the last step at which the node served.
+	served time.Duration
 }
 
 // lead is a peer that has just answered. Its worth is the number of new prefixes that it came with.
@@ -73,7 +75,7 @@ func (c *crawl) addLead(peer exchange.Contact, worth int) {
 }
 
 // Learning reports whether the memory is still growing fast, or may be about to.
-func (l *Learner) Learning() bool { return l.growing() || l.stale() }
+func (l *Learner) Learning() bool { return l.growing() && !l.inShortCut() || l.stale() }
 
 // growing reports whether a recent list was largely news.
 func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }
@@ -87,7 +89,15 @@ func (l *Learner) wantsLongLists() bool {
 }
 
 // crawling reports whether there is news that is worth the pace. Until the node serves, even a trickle is.
-func (l *Learner) crawling() bool { return l.growing() || !l.need.Serving && l.finding() }
+func (l *Learner) crawling() bool {
+	return !l.inShortCut() && (l.growing() || !l.need.Serving && l.finding())
+}
+
+// inShortCut reports whether the node has lately stopped serving. Its memory is then
+// as good as it was, and what it lacks is out of reach, so a crawl would only cost.
+func (l *Learner) inShortCut() bool {
+	return l.hasServed && !l.need.Serving && l.x.Now()-l.crawl.served <= staleTime
+}
 
 // stale reports whether the network may have changed much since the node last saw enough of it.
 func (l *Learner) stale() bool { return l.x.Now()-l.crawl.met > staleTime }
@@ -109,6 +119,9 @@ func (l *Learner) advanceCrawl() {
 	c := &l.crawl
 	elapsed := min(l.x.Now()-c.paced, spareTime)
 	c.paced = l.x.Now()
+	if l.need.Serving {
+		c.served = l.x.Now()
+	}
 	if l.need.Met {
 		if l.stale() {
 			c.found, c.grew = l.x.Now(), l.x.Now()
@@ -119,16 +132,25 @@ func (l *Learner) advanceCrawl() {
 		c.leads, c.credit = nil, 0
 		return
 	}
+	if l.inShortCut() {
+		c.credit = 0
+		return
+	}
 	pace := l.pace()
 	if c.credit < pace*spareTime.Seconds() {
 		c.credit += pace * elapsed.Seconds()
 	}
 	for c.credit >= 1 && len(c.leads) > 0 {
-		peer := c.leads[0].Contact
-		c.leads = c.leads[1:]
 		c.credit--
-		l.pull(peer, exchange.Twice, func(SeedState) {})
+		l.pull(c.takeLead(), exchange.Twice, func(SeedState) {})
 	}
+}
+
+// takeLead removes and returns the best lead.
+func (c *crawl) takeLead() exchange.Contact {
+	peer := c.leads[0].Contact
+	c.leads = c.leads[1:]
+	return peer
 }
 
 // follow accounts for the audit of the news in a list of so many hosts.

@@ -113,6 +113,20 @@ func TestNodeThatWasLongCutOffLooksForNewsBeforeItServes(t *testing.T) {
 	}
 }
 
+func TestOnlyALongCutStartsACrawl(t *testing.T) {
+	for cut, crawls := range map[time.Duration]bool{staleTime / 2: false, 2 * staleTime: true} {
+		r := newRig(t)
+		r.needs.Prefixes = 9600
+		r.settle()
+		r.needs.Met, r.needs.Serving = false, false
+		r.pass(cut)
+		r.amid(12_000, 0)
+		if pulls := r.pullsIn(10 * time.Second); pulls < 3 || pulls > 12 != crawls {
+			t.Errorf("after a cut of %v it pulls %d times in 10 s", cut, pulls)
+		}
+	}
+}
+
 func TestNewHostsAreNewsOnlyToAnOutdatedMemory(t *testing.T) {
 	for answering, renewed := range map[float64]bool{0.3: true, 0.95: false} {
 		r := newRig(t)

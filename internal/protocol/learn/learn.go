@@ -4,8 +4,8 @@
 //	list if a random few of its hosts answer, and if the list was news it pulls
 //	from those too.
 //
-// So hearsay travels one hop: lists are never written from the memory. Seeds, saved
-// hosts, lost hosts and callers are only ways in, and each enters the memory by its own
+// So hearsay travels one hop: lists are never written from the memory. The disk is audited
+// as a list is. Seeds, lost hosts and callers are only ways in, and each enters the memory by its own
 // answer. A lie can cost a node time, and never a sample: the gate counts only what answers.
 package learn
 
@@ -57,8 +57,10 @@ type Learner struct {
 	need Need
 	// served is when the node last began to serve, and ticked when it last did a second's work.
 	served, ticked time.Duration
+	hasServed      bool
 	seeds          []*seed
-	past           past
+	disk           disk
+	lost           []prefix.Host
 	crawl          crawl
 	relay          relay
 	lister         lister
@@ -71,7 +73,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
-		past: newPast(x, cfg.Saved), crawl: newCrawl(now), relay: newRelay(x), lister: newLister(x),
+		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), relay: newRelay(x), lister: newLister(x),
 	}
 }
 
@@ -79,13 +81,14 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 func (l *Learner) Advance(need Need) {
 	now := l.x.Now()
 	if need.Serving && !l.need.Serving {
-		l.served, l.past.outgrown = now, true
+		l.served, l.hasServed = now, true
 	}
 	l.need = need
 	l.askSeeds()
 	if l.self.Quiet() {
 		return
 	}
+	l.readDisk()
 	l.advanceCrawl()
 	if now-l.ticked < time.Second {
 		return
@@ -94,15 +97,18 @@ func (l *Learner) Advance(need Need) {
 	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
 	l.relay.passSecond(l.memory.Len())
 	l.gossip()
-	l.recallSaved()
 	l.recallLost()
 }
 
 // gossip pulls from a holder. Holders are drawn uniformly, so attackers write only their share of it.
+// In a cut, half of the pulls go to leads instead, which may be from the other side.
 func (l *Learner) gossip() {
-	holder, ok := l.view.RandomHolder()
+	peer, ok := l.view.RandomHolder()
+	if l.inShortCut() && len(l.crawl.leads) > 0 && l.x.Random.IntN(2) == 0 {
+		peer, ok = l.crawl.takeLead(), true
+	}
 	if ok {
-		l.pull(holder, exchange.Twice, func(SeedState) {})
+		l.pull(peer, exchange.Twice, func(SeedState) {})
 	}
 }
 

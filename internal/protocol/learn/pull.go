@@ -59,14 +59,21 @@ func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(
 func (l *Learner) take(got list, report func(SeedState)) {
 	news, others := l.sift(got.hosts)
 	others = l.pick(others, mostHosts)
-	l.audit(others, (len(others)+hostsPerPing-1)/hostsPerPing, exchange.Twice, func(verdict) {})
+	l.audit(others, spotCheck{pings: (len(others) + hostsPerPing - 1) / hostsPerPing}, func(verdict) {})
 
-	pings, tries := min(1+len(news)/newsPerPing, mostPings), exchange.Twice
+	check := spotCheck{pings: min(1+len(news)/newsPerPing, mostPings)}
+	check.forgiven = check.pings / forgivingPings
 	if got.slow {
-		tries = exchange.Insist
+		check.tries = exchange.Insist
+	}
+	// A node that knows only its seeds may get no other list, so a failed audit must not lose all of this one.
+	if l.memory.Len() <= len(l.seeds) {
+		for _, host := range l.pick(news, mostPings) {
+			l.NoteLost(host)
+		}
 	}
 	listed, caughtUp := len(got.hosts), got.caughtUp
-	l.audit(news, pings, tries, func(v verdict) {
+	l.audit(news, check, func(v verdict) {
 		l.crawl.follow(l.x.Now(), v, listed, caughtUp)
 		switch {
 		case !v.passed:

@@ -16,7 +16,7 @@ func (l *Learner) isNews(novelty memory.Novelty) bool {
 		return novelty == memory.NewPrefix
 	}
 	outdated := l.need.Answering < outdatedShare && l.memory.Population() >= l.need.Prefixes
-	return outdated && !l.need.Serving
+	return outdated && !l.need.Serving && !l.inShortCut()
 }
 
 // sift returns the hosts of a list that would change the memory: the news, one

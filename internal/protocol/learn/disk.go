@@ -1,0 +1,86 @@
+package learn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+const (
+	// A disk is taken whole if all but a quarter of diskPings hosts answer. With more dead
+	// than that, a proof from it would take longer than learning the network afresh.
+	diskPings = 64
+	// The further hosts of its prefixes matter less, and get fewer pings.
+	furtherPings = 16
+	// A disk that has failed is audited again after diskRetry. Those who answer are
+	// ways in, and so many pings find one even if few of its hosts are left.
+	diskRetry = 8 * time.Second
+)
+
+// disk holds the hosts of an earlier run. It may be old, dead or poisoned, so it is
+// hearsay, and is audited as a list is.
+type disk struct {
+	// firsts has the first host of each prefix, which is the one that answered last, and further the rest.
+	firsts, further []prefix.Host
+	// due is the time of the next audit, unless the disk has been taken.
+	due   time.Duration
+	taken bool
+}
+
+func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
+	d := disk{due: x.Now()}
+	prefixes := map[prefix.Key]bool{}
+	for _, host := range saved {
+		switch key := x.Rules.Of(host); {
+		case !x.Rules.Admits(host):
+		case prefixes[key]:
+			d.further = append(d.further, host)
+		default:
+			d.firsts, prefixes[key] = append(d.firsts, host), true
+		}
+	}
+	return d
+}
+
+// Saved returns the hosts of the earlier run, until the node has served, and so has a better memory to save.
+func (l *Learner) Saved() []prefix.Host {
+	if l.hasServed {
+		return nil
+	}
+	return slices.Concat(l.disk.firsts, l.disk.further)
+}
+
+// SavedPrefixes returns the number of their prefixes.
+func (l *Learner) SavedPrefixes() int {
+	if l.hasServed {
+		return 0
+	}
+	return len(l.disk.firsts)
+}
+
+// readDisk audits the disk when that is due. It goes on for a while after
+// the node serves, or groups that restart together might never meet.
+func (l *Learner) readDisk() {
+	d := &l.disk
+	if l.settled() || d.taken && l.hasServed {
+		d.firsts, d.further = nil, nil
+	}
+	if d.taken || len(d.firsts) == 0 || l.x.Now() < d.due {
+		return
+	}
+	d.due = l.x.Now() + diskRetry
+	l.auditSaved(d.firsts, diskPings, func(v verdict) {
+		d.taken = v.passed && len(v.answered) > 0
+		if d.taken {
+			l.auditSaved(d.further, furtherPings, func(verdict) {})
+		}
+	})
+}
+
+func (l *Learner) auditSaved(saved []prefix.Host, pings int, done func(verdict)) {
+	hosts := slices.DeleteFunc(slices.Clone(saved), func(host prefix.Host) bool { return !l.x.Admits(host) })
+	pings = min(pings, len(hosts))
+	l.audit(hosts, spotCheck{pings: pings, forgiven: pings / 4}, done)
+}

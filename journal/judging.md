@@ -1,6 +1,6 @@
 # Judging a run
 
-The rules are in `docs/judging.md`. This is why they are as they are. Figures are from a 32-core Xeon virtual machine that was busy with other work,
+The rules are in `lab/docs/judging.md`. This is why they are as they are. Figures are from a 32-core Xeon virtual machine that was busy with other work,
 so timings are rough. "Ideal" is the perfect sampler in `lab/check/synthetic_test.go`: 160 slots, 20 reseeded a second, no network.
 
 ## The allowance for short windows

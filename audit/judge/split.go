@@ -11,7 +11,7 @@ import (
 const (
 	// A side that keeps this much of the network is excused from nothing.
 	wholeReach = 7.0 / 8
-	// The time to refuse, which docs/judging.md gives.
+	// The time to refuse, which lab/docs/judging.md gives.
 	cutOffTime = 20.0
 )
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Summary is the judgement of a whole run, and the content of summary.json.
-// Shares run from 0 to 1. docs/judging.md defines each figure.
+// Shares run from 0 to 1. lab/docs/judging.md says how it is reached.
 type Summary struct {
 	Scenario string  `json:"scenario"`
 	Replay   string  `json:"replay"`

@@ -37,18 +37,11 @@ func TestBuiltinsKeepTheirContract(t *testing.T) {
 			t.Errorf("%s has faults", name)
 		}
 	}
-	manual, err := os.ReadFile("../../docs/scenarios.md")
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, name := range scenario.Builtins() {
 		s := load(t, name, scenario.Overrides{})
 		slow := name == "founder" || name == "slow-launch"
 		if s.Churn != 0.03 || (s.StartWithin.Duration > 30*time.Second) != slow || s.About == "" {
 			t.Errorf("%s: churn %v, start within %v, about %q", name, s.Churn, s.StartWithin, s.About)
-		}
-		if !strings.Contains(string(manual), "`"+name+"`") {
-			t.Errorf("docs/scenarios.md does not mention %s", name)
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package trace writes a run's events as JSON lines, so that anyone can check
-// the run without trusting package check. docs/judging.md lists the events.
+// the run without trusting package check. lab/docs/judging.md lists the events.
 package trace
 
 import (

@@ -184,3 +184,23 @@ func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
 	s.prefixes = 60
 	s.passWhile(true, 5*time.Minute)
 }
+
+func TestVisitJustAfterTheUsualSizeIsForgottenStopsNobody(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]func(*siege){
+		"a new floor": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: s.floor - 1}) },
+		"a reset":     func(s *siege) { s.victim.ResetReach(s.now) },
+		"new rules":   func(s *siege) { s.victim.SetRules(s.now, prefix.Rules{Bits4: 17}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiege(t, 60, 1)
+			s.settle(Config{})
+			s.pass(10 * time.Minute)
+			forget(s)
+			s.prefixes = 120
+			s.pass(2 * time.Minute)
+			s.prefixes = 60
+			s.passWhile(true, 5*time.Minute)
+		})
+	}
+}

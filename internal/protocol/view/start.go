@@ -38,8 +38,9 @@ func (v *View) paces() (made, earned float64) {
 	usual := float64(max(v.draws, leastDraws))
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
-		earned = min(usual/v.gate.Meter.Share(), float64(len(v.slots)))
-		return max(float64(len(v.slots))/fillTime.Seconds(), earned), earned
+		hasty := max(float64(len(v.slots))/fillTime.Seconds(), usual)
+		earned = min(usual/v.gate.Meter.Share(), triesPerDraw*hasty)
+		return max(hasty, earned), earned
 	}
 	made = idleDraws
 	if givesPartialRounds := v.x.Now()-v.dealt < v.tenure; givesPartialRounds {

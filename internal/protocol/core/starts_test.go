@@ -1,0 +1,197 @@
+package core
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// starts are the ways in which a node comes to need a new view.
+var starts = map[string]func(*siege){
+	"join": func(s *siege) { s.join(Config{}) },
+	"restart": func(s *siege) {
+		s.join(Config{Saved: s.decayedDisk(1)})
+	},
+	"heal": func(s *siege) {
+		s.join(Config{Saved: s.decayedDisk(1)})
+		s.passUntil(true, time.Minute)
+		s.pass(40 * time.Second)
+		s.blocked = s.prefixes / 2
+		s.pass(30 * time.Second)
+		s.blocked = 0
+	},
+}
+
+// Lucky streaks come of peers that are met again within 20 rounds. Each such pair makes a streak
+// about 1.011 times as likely, when three quarters vote yes and a round takes 15 of 20.
+func TestRoundsAreIndependentFromTheFirstOfAnyStart(t *testing.T) {
+	t.Parallel()
+	const prefixes, eachPair = 12_000, 1.011
+	chance := 20 * 20 * 190.0 / prefixes
+	for name, start := range starts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(3) {
+				s, client := newSiege(t, prefixes, seed), new(Client)
+				s.loss = 0.02
+				s.tellEveryLie()
+				start(s)
+				s.passUntil(true, time.Minute)
+				var h history
+				for range time.Minute / Step {
+					h.take(s, client, 20)
+					s.step()
+				}
+				windows, streaks := len(h)-20, 0.0
+				for first := range windows {
+					streaks += math.Pow(eachPair, float64(h[first:first+20].pairs())-chance)
+					if variety := h.variety(first, prefixes); variety < 0.96 {
+						t.Fatalf("siege %d: those from round %d on hold %.1f%% as many prefixes", seed, first, 100*variety)
+					}
+				}
+				if ratio := streaks / float64(windows); ratio > 1.1 {
+					t.Errorf("siege %d: a streak is %.2f times as likely", seed, ratio)
+				}
+			}
+		})
+	}
+}
+
+// pairs counts the pairs of samples that are of one prefix.
+func (h history) pairs() (n int) {
+	seen := map[int]int{}
+	for _, i := range slices.Concat(h...) {
+		n += seen[i]
+		seen[i]++
+	}
+	return n
+}
+
+func TestStartWithAWholeMemoryTakesSecondsAndOneView(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"restart", "heal"} {
+		for seed := range uint64(5) {
+			s := newSiege(t, 3000, seed)
+			starts[name](s)
+			before := s.victim.status().Counters.Challenges
+			took := s.passUntil(true, 7*time.Second)
+			s.pass(10*time.Second - took)
+			if sent, view := s.victim.status().Counters.Challenges-before, s.victim.view.Slots(); int(sent) > view+5*DefaultDraws {
+				t.Errorf("%s %d: it sent %d challenges in 10 s, for a view of %d", name, seed, sent, view)
+			}
+		}
+	}
+}
+
+// draws counts the challenges that the victim begins in a second, without their repeats.
+func (s *siege) draws(duration time.Duration) float64 {
+	asked := map[wire.Nonce]bool{}
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Challenge {
+			asked[p.Nonce] = true
+		}
+	}
+	s.idle(duration)
+	return float64(len(asked)) / duration.Seconds()
+}
+
+func TestNodeThatIsCutOffRestsAndDrawsLessThanOneThatServes(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 3000, 1)
+	s.settle(Config{})
+	s.blocked = s.prefixes / 2
+	s.passUntil(false, notice)
+	s.pass(time.Minute)
+	steps, rests := 0, 0
+	s.each = func() {
+		if steps++; s.victim.Pause() == Rest {
+			rests++
+		}
+	}
+	if draws := s.draws(5 * time.Minute); draws > 0.6*DefaultDraws || rests < steps*9/10 {
+		t.Errorf("it draws %.1f times a second, and rests at %d of %d steps", draws, rests, steps)
+	}
+	s.each = func() { _, _ = s.victim.Sample(s.now, Request{Count: 20, AllowPartial: true}, nil) }
+	if draws := s.draws(time.Minute); draws < 0.95*DefaultDraws {
+		t.Errorf("for a client of partial rounds it draws %.1f times a second", draws)
+	}
+}
+
+// Just under its floor a node hopes most of the time, and never gets its proof.
+func TestVainHopeCostsNoMoreDrawsThanServing(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 3000, 1)
+	s.settle(Config{})
+	s.blocked = s.prefixes / 2
+	s.passUntil(false, notice)
+	s.blocked = s.prefixes * 24 / 100
+	if draws, serving := s.draws(5*time.Minute), DefaultDraws/0.76; draws > serving {
+		t.Errorf("it draws %.1f times a second, and would serve with %.1f", draws, serving)
+	}
+}
+
+func TestOnlyAJoinAndAProofAreMadeWithoutRest(t *testing.T) {
+	s := newSiege(t, 300, 1)
+	s.join(Config{})
+	joining := s.victim.Pause()
+	s.passUntil(true, time.Minute)
+	filling := s.victim.Pause()
+	s.pass(restAfter)
+	if joining != Step || filling != Step || s.victim.Pause() != Rest {
+		t.Errorf("its pauses were %v, %v and %v", joining, filling, s.victim.Pause())
+	}
+}
+
+// Nineteen of twenty remembered prefixes are dead, each with four hosts, and the floor then accepts that.
+func TestProofAmongTheDeadOverrunsNoTable(t *testing.T) {
+	t.Parallel()
+	const prefixes, left = 5000, 250
+	var saved Snapshot
+	for i := range prefixes {
+		saved.Hosts = append(saved.Hosts, inPrefix(i, 4)...)
+	}
+	for _, draws := range []int{DefaultDraws, MaxDraws} {
+		s := newSiege(t, prefixes, 1)
+		s.hostile = 0
+		s.join(Config{Saved: saved, DrawsPerSecond: draws})
+		s.passUntil(true, time.Minute)
+		s.prefixes = left
+		s.pass(time.Minute)
+
+		s.victim.SetFloors(s.now, Floors{All: RightFloor(left)})
+		before, most := s.victim.x.Counters.Sent, uint64(0)
+		for range time.Minute / Step {
+			s.step()
+			most, before = max(most, s.victim.x.Counters.Sent-before), s.victim.x.Counters.Sent
+		}
+		if shed := s.victim.x.Counters.Shed; shed > 0 || most > 2000 {
+			t.Errorf("at %d draws it failed %d of its own requests unsent, and sent up to %d packets in one step: %s", draws, shed, most, s.describe())
+		}
+		s.passUntil(true, time.Minute)
+	}
+}
+
+func TestRefusalQuotesACountUnderWhatItNeeds(t *testing.T) {
+	t.Parallel()
+	s, refusals := newSiege(t, 24, 1), 0
+	s.settle(Config{})
+	for range 10 * time.Minute / Step {
+		if s.blocked = 0; s.now%(40*time.Second) < 15*time.Second {
+			s.blocked = s.prefixes / 2
+		}
+		s.step()
+		_, err := s.victim.Sample(s.now, Request{Count: 20}, nil)
+		if refusal, ok := errors.AsType[*Refusal](err); ok && errors.Is(err, ErrCutOff) {
+			if refusals++; refusal.Have >= refusal.Need || refusal.Have < 8 {
+				t.Fatalf("it says %v", err)
+			}
+		}
+	}
+	if refusals == 0 {
+		t.Error("it was never cut off")
+	}
+}

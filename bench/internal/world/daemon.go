@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -36,22 +37,21 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 		return nil, err
 	}
 	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock")}
-	args := append([]string{
-		o.Program, "run", "--network", networkName, "--private", "--ipv4-prefix", strconv.Itoa(prefixBits),
-		"--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
-		"--listen", "127.255.254.1:0", "--state", dir, "--api", d.API, "--log-level", "error",
-	}, o.Args...)
-	for seed := range 8 {
-		args = append(args, "--seed", w.host(2+seed, 0).String()) // the last is hostile
+	args := []string{
+		"run", "--network", NetworkName, "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
+		"--listen", w.own(), "--state", dir, "--api", d.API, "--log-level", "error",
 	}
-	if o.Cores != "" {
-		args = append([]string{"taskset", "-c", o.Cores}, args...)
+	if !o.Public {
+		args = append(args, "--private", "--ipv4-prefix", strconv.Itoa(loopbackBits))
+	}
+	for seed := range 8 {
+		args = append(args, "--seed", w.Host(2+seed, 0).String()) // the last is hostile
 	}
 	if d.Client, err = client.New(d.API); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	d.args, d.stop = args, func() { cancel(); d.kill() }
+	d.args, d.stop = o.commandLine(args...), func() { _ = d.Close(); cancel(); d.kill() }
 	if err = d.launch(ctx); err != nil {
 		d.Stop()
 		return nil, err
@@ -60,10 +60,30 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	return d, nil
 }
 
+// commandLine runs the program with these arguments and the options' own.
+func (o *Options) commandLine(args ...string) []string {
+	line := slices.Concat([]string{o.Program}, args, o.Args)
+	if o.Cores != "" {
+		return append([]string{"taskset", "-c", o.Cores}, line...)
+	}
+	return line
+}
+
+func command(ctx context.Context, line []string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, line[0], line[1:]...)
+	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// Application returns a command that runs a program beside the daemon, with the path of the API's socket.
+func (d *Daemon) Application(ctx context.Context, program string) *exec.Cmd {
+	beside := Options{Program: program, Cores: d.Cores}
+	return command(ctx, beside.commandLine(strings.TrimPrefix(d.API, "unix:")))
+}
+
 func (d *Daemon) launch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	cmd := exec.CommandContext(ctx, d.args[0], d.args[1:]...)
-	cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := command(ctx, d.args)
 	d.kill = func() { cancel(); _ = cmd.Wait() } // it was killed
 	if err := cmd.Start(); err != nil {
 		return err
@@ -96,10 +116,7 @@ func (d *Daemon) locate(ctx context.Context) error {
 }
 
 // Stop kills the daemon, and ends its world.
-func (d *Daemon) Stop() {
-	_ = d.Close()
-	d.stop()
-}
+func (d *Daemon) Stop() { d.stop() }
 
 // Traffic is what the daemon has sent and received since it started.
 type Traffic struct {

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -16,7 +17,26 @@ const (
 	maxCallers        = 512
 )
 
-// flooder sends the mix of lab/adversary, which itself knows only public addresses.
+// FloodKind is a flag that says what a flood sends. Empty is the mix of lab/adversary, which is the cheapest to receive.
+type FloodKind string
+
+// The kinds of flood.
+const (
+	Mix        FloodKind = "mix"
+	Pings      FloodKind = "ping"
+	Challenges FloodKind = "challenge"
+)
+
+func (k *FloodKind) String() string { return string(*k) }
+
+// Set implements flag.Value.
+func (k *FloodKind) Set(text string) error {
+	if *k = FloodKind(text); *k != Mix && *k != Pings && *k != Challenges {
+		return errors.New("want mix, ping or challenge")
+	}
+	return nil
+}
+
 type flooder struct {
 	owed float64
 	// callers are fakes that hold a cookie, the newest last.
@@ -38,8 +58,6 @@ func (w *world) enlist(fake prefix.Host, cookie uint64) {
 	w.callers = append(w.callers[max(0, len(w.callers)-maxCallers):], caller{fake, cookie})
 }
 
-// flood sends, of every 32 packets, 22 pushes and 2 pulls with valid cookies, 4
-// lists that nobody asked for, and 4 with forged sources. A malformed one comes on top.
 func (w *world) flood(elapsed time.Duration) {
 	if w.FloodRatio == 0 {
 		return
@@ -55,23 +73,36 @@ func (w *world) flood(elapsed time.Duration) {
 	w.owed = max(0, w.owed-float64(due))
 	w.hostile.Add(int64(due))
 	for range due {
-		c, mix := w.callers[w.random.IntN(len(w.callers))], w.random.IntN(32)
-		p := wire.Packet{Kind: wire.Push, Flags: pushFlags[w.random.IntN(len(pushFlags))], Cookie: c.cookie, Host: c.host}
-		switch {
-		case mix == 0:
-			w.post(c.host, w.stock[:wire.PingSize])
-		case mix >= 28:
-			c.host = w.ghost()
-		case mix >= 24:
-			w.post(c.host, w.stock)
-			continue
+		switch c := w.callers[w.random.IntN(len(w.callers))]; w.FloodKind {
+		case Pings:
+			w.send(c.host, &wire.Packet{Kind: wire.Ping, Cookie: c.cookie, Nonce: w.nonce(noise)})
+		case Challenges:
+			w.send(c.host, &wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Cookie: c.cookie, Nonce: w.nonce(noise), Host: w.daemon})
+		default:
+			w.sendMix(c)
 		}
-		if mix == 22 || mix == 23 || mix == 31 {
-			p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, w.nonce(noise)
-		}
-		if mix == 23 { // a crawl gets the longest list
-			p.Flags |= wire.Crawl | wire.Long
-		}
-		w.send(c.host, &p)
 	}
+}
+
+// sendMix sends, of every 32 packets, 22 pushes and 2 pulls with valid cookies, 4
+// lists that nobody asked for, and 4 with forged sources. A malformed one comes on top.
+func (w *world) sendMix(c caller) {
+	mix := w.random.IntN(32)
+	p := wire.Packet{Kind: wire.Push, Flags: pushFlags[w.random.IntN(len(pushFlags))], Cookie: c.cookie, Host: c.host}
+	switch {
+	case mix == 0:
+		w.post(c.host, w.stock[:wire.PingSize])
+	case mix >= 28:
+		c.host = w.ghost()
+	case mix >= 24:
+		w.post(c.host, w.stock)
+		return
+	}
+	if mix == 22 || mix == 23 || mix == 31 {
+		p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, w.nonce(noise)
+	}
+	if mix == 23 { // a crawl gets the longest list
+		p.Flags |= wire.Crawl | wire.Long
+	}
+	w.send(c.host, &p)
 }

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Package world runs the shipped daemon as one node of a full-size network. The other
-// nodes and the flood are played on loopback addresses.
+// nodes and the flood are played on local addresses.
 package world
 
 import (
@@ -21,13 +21,9 @@ import (
 )
 
 const (
-	networkName = "fullsize"
-	// Loopback has room for 16,384 prefixes of 22 bits, each with four /24s.
-	prefixBits  = 22
-	allPrefixes = 1 << (prefixBits - 8)
-	// Every tenth prefix is hostile, and holds this many identities.
-	fakesPerPrefix = 166
-	tick           = 10 * time.Millisecond
+	// NetworkName is that of every world.
+	NetworkName = "fullsize"
+	tick        = 10 * time.Millisecond
 )
 
 // Options describe a network, and the daemon in it.
@@ -36,11 +32,14 @@ type Options struct {
 	Program string
 	Args    []string
 	// Cores, if set, keeps the daemon on that list of cores, as taskset reads it.
-	Cores           string
+	Cores string
+	// Public is that of the Layout.
+	Public          bool
 	Nodes, Prefixes int
 	// Challenges and Pulls are the honest ones that the daemon gets each second, and
 	// FloodRatio is hostile gossip as a multiple of the honest.
 	Challenges, Pulls, FloodRatio float64
+	FloodKind                     FloodKind
 	// Service, if set, gives the port and key that the node at an IP publishes.
 	Service func(netip.Addr) (uint16, []byte)
 	// Seated, if set, is told of each honest node that has verified the daemon, and of its cookie.
@@ -57,6 +56,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.Float64Var(&o.Challenges, "challenges", 20, "honest challenges to a daemon each second")
 	flags.Float64Var(&o.Pulls, "pulls", 1, "honest pulls each second, each followed by a push")
 	flags.Float64Var(&o.FloodRatio, "flood", 100, "hostile gossip as a multiple of the honest")
+	flags.Var(&o.FloodKind, "kind", "what the flood sends: mix, which is the lab's, ping or challenge")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the network's choices")
 }
 
@@ -64,6 +64,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 // for every loopback address, and replies from the one that was contacted.
 type world struct {
 	*Options
+	Layout
 	socket  *udp.Socket
 	polls   udp.Prompt
 	network *wire.Network
@@ -83,6 +84,8 @@ type world struct {
 	honest, hostile       atomic.Int64
 	packetsIn, packetsOut atomic.Int64
 	bytesIn, bytesOut     atomic.Int64
+	// Sent counts the daemon's packets by kind, apart from those of polls.
+	Sent [wire.Push + 1]atomic.Int64
 }
 
 // A request's purpose is the first byte of its nonce, which the reply echoes.
@@ -99,50 +102,18 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 	if o.Prefixes < 100 || o.Prefixes > 16000 || o.Nodes/o.Prefixes > 1000 {
 		return nil, errors.New("want 100 to 16000 prefixes of at most 1000 nodes")
 	}
+	if err := CheckIsolated(); o.Public && err != nil {
+		return nil, err
+	}
 	socket, err := udp.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), 0), wire.MaxPacket)
-	w := &world{Options: o, socket: socket, network: wire.NewNetwork(networkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
-	if err == nil && o.Seated != nil {
+	if err != nil {
+		return nil, err
+	}
+	w := &world{Options: o, Layout: Layout{o.Public, socket.LocalAddr().Port()}, socket: socket, network: wire.NewNetwork(NetworkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
+	if o.Seated != nil {
 		w.polls, err = socket.Prompt(byte(wire.Query), byte(wire.Retry))
 	}
 	return w, err
-}
-
-// host returns the nth host of a prefix. Neighbours take turns among its /24s.
-func (w *world) host(inPrefix, n int) prefix.Host {
-	return prefix.V4(uint32(127<<24|inPrefix<<(32-prefixBits)|n%4<<8|(1+n/4)), w.socket.LocalAddr().Port())
-}
-
-func prefixOf(h prefix.Host) int { return int(uint32(h.Lo) >> (32 - prefixBits) % allPrefixes) }
-
-func isHostile(inPrefix int) bool { return inPrefix%10 == 9 }
-
-// Hostile reports whether an IP is an attacker's.
-func Hostile(ip netip.Addr) bool { return isHostile(prefixOf(prefix.From(netip.AddrPortFrom(ip, 1)))) }
-
-func (w *world) anyHost() prefix.Host { return w.hostIn(w.random.IntN(w.Prefixes)) }
-
-func (w *world) hostIn(p int) prefix.Host {
-	if isHostile(p) {
-		return w.host(p, w.random.IntN(fakesPerPrefix))
-	}
-	return w.host(p, w.random.IntN(max(1, w.Nodes/w.Prefixes)))
-}
-
-func (w *world) honestHost() prefix.Host {
-	for {
-		if h := w.anyHost(); !isHostile(prefixOf(h)) {
-			return h
-		}
-	}
-}
-
-func (w *world) fake() prefix.Host {
-	return w.host(10*w.random.IntN(w.Prefixes/10)+9, w.random.IntN(fakesPerPrefix))
-}
-
-// ghost returns an address in a prefix where nobody lives.
-func (w *world) ghost() prefix.Host {
-	return w.host(w.Prefixes+w.random.IntN(allPrefixes-w.Prefixes), 0)
 }
 
 func (w *world) run(ctx context.Context) {
@@ -150,6 +121,7 @@ func (w *world) run(ctx context.Context) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var in [64]udp.Packet
+	var pulls float64
 	for last := time.Now(); ctx.Err() == nil; <-ticker.C {
 		for n := len(in); n == len(in); {
 			n, _ = w.socket.ReadBatch(in[:]) // a lost packet shows as an unanswered request
@@ -164,7 +136,8 @@ func (w *world) run(ctx context.Context) {
 		for range w.times(w.Challenges * elapsed.Seconds()) {
 			w.ask(challenging)
 		}
-		for range w.times(w.Pulls * elapsed.Seconds()) {
+		// Each pull buys hundreds of hostile packets, so a random number of them would blur any comparison.
+		for pulls += w.Pulls * elapsed.Seconds(); pulls >= 1; pulls-- {
 			w.ask(pulling)
 		}
 		w.flood(elapsed)
@@ -207,7 +180,11 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 	w.packetsOut.Add(1)
 	w.bytesOut.Add(int64(len(packet)))
 	var p wire.Packet
-	if w.network.Parse(packet, &p) != nil || prefixOf(at) >= w.Prefixes || w.isCut(at) {
+	if w.network.Parse(packet, &p) != nil || p.Kind > wire.Push {
+		return
+	}
+	w.Sent[p.Kind].Add(1)
+	if prefixOf(at) >= w.Prefixes || w.isCut(at) {
 		return
 	}
 	reply := wire.Packet{Nonce: p.Nonce, Cookie: at.Lo, Host: w.daemon}
@@ -237,7 +214,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 	case p.Kind == wire.Peers && purpose == pulling:
 		w.checkOff(&p)
 		w.sendHonest(at, &wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: p.Cookie, Host: at})
-	case p.Kind == wire.Answer:
+	case p.Kind == wire.Answer && purpose != noise:
 		claim := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: w.network.AppendTranscript(nil, &p, w.daemon)}}
 		if (sign.Ed25519{}).Verify(claim); claim[0].Valid {
 			w.holder = caller{at, p.Cookie}

@@ -1,0 +1,125 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// What a steady node does in a second.
+const draws, pulls, pings, samples = 20, 1, 4, 80
+
+type peer struct {
+	host prefix.Host
+	key  sign.Key
+}
+
+func (p *peer) appendTo(b []byte) []byte {
+	order := binary.BigEndian
+	return order.AppendUint16(order.AppendUint64(order.AppendUint64(append(b, p.key[:]...), p.host.Hi), p.host.Lo), p.host.Port)
+}
+
+type challenger struct {
+	from  prefix.Host
+	nonce wire.Nonce
+}
+
+type sampler struct {
+	view          [420]peer
+	seated, dealt int
+	challengers   []challenger
+	answers       claims
+	list          wire.Tips
+	// pushes counts those with a good cookie.
+	pushes int
+}
+
+func (n *node) anyHost() prefix.Host { return n.Host(rand.IntN(n.prefixes), rand.IntN(4)) }
+
+func (n *node) makeList() {
+	hosts := make([]prefix.Host, wire.MaxTips/2)
+	for i := range hosts {
+		hosts[i] = n.anyHost()
+	}
+	n.list = wire.AppendTips(nil, hosts)
+}
+
+func (n *node) receive(from prefix.Host, p *wire.Packet) {
+	switch p.Kind {
+	case wire.Challenge:
+		n.challengers = append(n.challengers, challenger{from, p.Nonce})
+	case wire.Answer:
+		n.answers.add(p.Key, p.Signature, n.network.AppendTranscript(n.answers.messages, p, from))
+		n.view[n.seated%len(n.view)] = peer{from, p.Key}
+		n.seated++
+	case wire.Push:
+		if p.Cookie == n.cookieFor(from) {
+			n.pushes++
+		}
+	case wire.Ping, wire.Pull:
+		reply := wire.Packet{Kind: wire.Cookie, Cookie: n.cookieFor(from), Nonce: p.Nonce, Host: from}
+		if p.Kind == wire.Pull && p.Cookie == reply.Cookie {
+			reply.Kind, reply.Tips = wire.Peers, n.list
+		}
+		n.send(from, &reply)
+	}
+}
+
+func (n *node) step() {
+	for batch := range slices.Chunk(n.challengers, wire.Leaves(nil)) {
+		n.answer(batch)
+	}
+	n.challengers = n.challengers[:0]
+	n.answers.verify()
+	for range inStep(draws) {
+		to := n.anyHost()
+		n.send(to, &wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Host: to})
+	}
+	for range inStep(pulls) {
+		n.send(n.anyHost(), &wire.Packet{Kind: wire.Pull, Flags: wire.Long})
+	}
+	for range inStep(pings) {
+		n.send(n.anyHost(), &wire.Packet{Kind: wire.Ping})
+	}
+	if n.gather == 0 {
+		n.scratch = n.scratch[:0]
+		for range inStep(samples) {
+			n.scratch = n.deal().appendTo(n.scratch)
+		}
+		transfer(unix.SYS_WRITE, unix.Stdout, n.scratch)
+	}
+}
+
+// inStep rounds at random, so that small rates come out right.
+func inStep(perSecond float64) int { return int(perSecond*rest.Seconds() + rand.Float64()) }
+
+func (n *node) answer(batch []challenger) {
+	var tree wire.Tree
+	for _, c := range batch {
+		tree.Add(c.nonce)
+	}
+	tree.Seal()
+	answer := wire.Packet{Kind: wire.Answer, Key: n.signer.Key()}
+	var path [wire.MaxServiceKey]byte
+	for i, c := range batch {
+		answer.Nonce, answer.Path, answer.Host, answer.Cookie = c.nonce, tree.AppendPath(path[:0], i), c.from, n.cookieFor(c.from)
+		if i == 0 {
+			n.scratch = n.network.AppendTranscript(n.scratch[:0], &answer, prefix.From(n.socket.LocalAddr()))
+			answer.Signature = n.signer.Sign(n.scratch)
+		}
+		n.send(c.from, &answer)
+	}
+}
+
+func (n *node) deal() *peer {
+	n.dealt++
+	return &n.view[n.dealt%max(1, min(n.seated, len(n.view)))]
+}

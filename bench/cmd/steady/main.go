@@ -1,0 +1,156 @@
+//go:build linux
+
+// Command steady runs builds of the daemon side by side, each as one node of a full-size
+// network, and prints what each costs once it has settled.
+//
+//	steady [FLAG]... NAME=PROGRAM[,FLAG[=VALUE]]...
+//
+// The flags after a program are for that build alone. Costs are compared with the first build's.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/bench/internal/world"
+)
+
+const (
+	// stagger spreads the daemons' steps evenly.
+	stagger  = 67 * time.Millisecond
+	joinTime = 2 * time.Minute
+)
+
+// options are those of one build. The first build's times count for all.
+type options struct {
+	world.Options
+	name, use, application string
+	floor                  bool
+	daemons                int
+	hold, warmUp, duration time.Duration
+}
+
+func main() {
+	builds, err := parse(os.Args[1:])
+	if err == nil && builds[0].Public {
+		err = world.Isolate()
+	}
+	if err == nil {
+		// The clients share this process with the flood, whose garbage would often pause them.
+		debug.SetGCPercent(400)
+		err = run(builds, os.Stdout)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "steady:", err)
+		os.Exit(1)
+	}
+}
+
+func (o *options) flags() *flag.FlagSet {
+	flags := flag.NewFlagSet("steady", flag.ContinueOnError)
+	o.AddFlags(flags)
+	flags.BoolVar(&o.Public, "public", true, "use real /16s, in a network namespace; with false, /22s of loopback")
+	flags.StringVar(&o.use, "use", "stream", "what the client does: stream (a second ahead), call (for each round), vote or idle")
+	flags.StringVar(&o.application, "app", "", "a voter's `program` that answers each query, such as cmd/answer; without one it sets a reply after each poll")
+	flags.BoolVar(&o.floor, "floor", false, "the program is cmd/floor")
+	flags.DurationVar(&o.hold, "hold", 0, "how long the other voters let queries gather; the floor does the same, or takes 25 ms")
+	flags.Func("arg", "one more argument for the program", func(arg string) error { o.Args = append(o.Args, arg); return nil })
+	flags.IntVar(&o.daemons, "daemons", 4, "daemons of each build, each in a network of its own")
+	flags.DurationVar(&o.warmUp, "warmup", 25*time.Second, "how long all serve before they are measured")
+	flags.DurationVar(&o.duration, "duration", 30*time.Second, "how long they are measured")
+	return flags
+}
+
+func parse(args []string) (builds []*build, err error) {
+	common := new(options).flags()
+	if err := common.Parse(args); err != nil {
+		return nil, err
+	}
+	if common.NArg() == 0 {
+		return nil, errors.New("name a build, as in new=../bin/peersample")
+	}
+	for _, arg := range common.Args() {
+		b, parts := new(build), strings.Split(arg, ",")
+		own := append([]string(nil), args[:len(args)-common.NArg()]...)
+		for _, part := range parts[1:] {
+			own = append(own, "-"+part)
+		}
+		if err := b.flags().Parse(own); err != nil {
+			return nil, err
+		}
+		b.name, b.Program, _ = strings.Cut(parts[0], "=")
+		if b.Program == "" || uses[b.use] == nil || b.daemons < 1 || b.duration < time.Second {
+			return nil, fmt.Errorf("%s: want NAME=PROGRAM, a known use, a daemon, and a second to measure", arg)
+		}
+		builds = append(builds, b)
+	}
+	return builds, nil
+}
+
+func run(builds []*build, out io.Writer) error {
+	dir, err := os.MkdirTemp("", "steady")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }()
+	ctx, fail := context.WithCancelCause(context.Background())
+	var joining, running sync.WaitGroup
+	defer running.Wait()
+	defer fail(nil)
+	for _, b := range builds {
+		// Daemons that run one file keep its code warm for each other, so each build gets a copy.
+		program, err := os.ReadFile(b.Program)
+		b.Program = filepath.Join(dir, b.name)
+		if err := cmp.Or(err, os.WriteFile(b.Program, program, 0o700)); err != nil {
+			return err
+		}
+	}
+	for _, b := range builds {
+		for i := range b.daemons {
+			n, err := b.start(ctx, i, b.Program+"-"+strconv.Itoa(i))
+			if err != nil {
+				return fmt.Errorf("%s: %w", b.name, err)
+			}
+			joining.Add(1)
+			running.Go(func() {
+				defer n.Stop()
+				fail(fmt.Errorf("%s: %w", b.name, n.live(ctx, joining.Done)))
+			})
+			time.Sleep(stagger)
+		}
+	}
+	joining.Wait()
+	sleep(ctx, builds[0].warmUp)
+	log.Print("measuring")
+	for _, b := range builds {
+		b.beginMeasuring()
+	}
+	sleep(ctx, builds[0].duration)
+	for _, b := range builds {
+		b.endMeasuring()
+	}
+	sleep(ctx, time.Second) // for the last answers
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return report(builds, out)
+}
+
+func sleep(ctx context.Context, span time.Duration) {
+	select {
+	case <-time.After(span):
+	case <-ctx.Done():
+	}
+}

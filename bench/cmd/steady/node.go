@@ -1,0 +1,154 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/bench/internal/world"
+)
+
+const (
+	roundSize     = 20
+	roundEvery    = 250 * time.Millisecond
+	ahead         = time.Second
+	defaultGather = 25 * time.Millisecond
+)
+
+var query, reply = make([]byte, 40), make([]byte, 200)
+
+// uses are the clients. Each runs until ctx ends or it fails.
+var uses = map[string]func(*node, context.Context) error{
+	"stream": (*node).stream, "call": (*node).call, "vote": (*node).vote, "idle": (*node).idle,
+}
+
+// node is one daemon and its client.
+type node struct {
+	*world.Daemon
+	*options
+	voters *voters
+	began  time.Time
+
+	// mu guards what follows.
+	mu sync.Mutex
+	// applicationID is zero if there is none.
+	applicationID world.Process
+	joined        time.Duration
+	// waits says how long each round or poll took. A voter has had so many votes from so many peers.
+	waits        []time.Duration
+	votes, peers int
+}
+
+func (b *build) start(ctx context.Context, index int, dir string) (n *node, err error) {
+	n = &node{options: &b.options, voters: &voters{hold: b.hold}, began: time.Now()}
+	o := b.Options
+	if b.use == "vote" {
+		o.Seated = n.voters.seated
+	}
+	switch {
+	case !b.floor:
+		n.Daemon, err = world.Start(ctx, &o, index, dir)
+	case b.use == "vote":
+		o.Args = append([]string{"-gather", cmp.Or(b.hold, defaultGather).String()}, o.Args...)
+		n.Daemon, err = world.StartFloor(ctx, &o, index, reply)
+	default:
+		n.Daemon, err = world.StartFloor(ctx, &o, index, nil)
+	}
+	b.nodes = append(b.nodes, n)
+	return n, err
+}
+
+// live calls joined once the daemon serves, or has failed to.
+func (n *node) live(ctx context.Context, joined func()) error {
+	if n.use == "vote" {
+		defer n.PollsEnd().Queue.Close()
+		go n.voters.run(n.PollsEnd())
+	}
+	if n.floor {
+		joined()
+		return n.idle(ctx)
+	}
+	joining, cancel := context.WithTimeout(ctx, joinTime)
+	err := n.WaitReady(joining)
+	cancel()
+	n.joined = time.Since(n.began)
+	if joined(); err != nil {
+		return err
+	}
+	return uses[n.use](n, ctx)
+}
+
+func (n *node) note(wait time.Duration, votes []peersample.Vote) {
+	if !n.Counting.Load() {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.waits, n.peers = append(n.waits, wait), n.peers+len(votes)
+	for _, vote := range votes {
+		if vote.Err == nil {
+			n.votes++
+		}
+	}
+}
+
+func (*node) idle(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func (n *node) call(ctx context.Context) error {
+	for tick := time.Tick(roundEvery); ; <-tick {
+		began := time.Now()
+		if _, err := n.SampleContext(ctx, peersample.Request{Count: roundSize}); err != nil {
+			return err
+		}
+		n.note(time.Since(began), nil)
+	}
+}
+
+// stream reads rounds ahead, as a consensus client should. Its wait is how much of that lead a round has lost.
+func (n *node) stream(ctx context.Context) error {
+	request := peersample.StreamRequest{Request: peersample.Request{Count: roundSize}, Interval: roundEvery, Ahead: ahead}
+	for event, err := range n.Stream(ctx, request) {
+		if err := cmp.Or(err, event.Refusal); err != nil {
+			return err
+		}
+		n.note(ahead-time.Until(event.DueAt), nil)
+	}
+	return errors.New("the stream has ended")
+}
+
+func (n *node) vote(ctx context.Context) error {
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	if n.application != "" {
+		cmd := n.Application(ctx, n.application)
+		if err := cmd.Start(); err != nil {
+			return err
+		}
+		n.mu.Lock()
+		n.applicationID = world.Process(cmd.Process.Pid)
+		n.mu.Unlock()
+		go func() { fail(fmt.Errorf("the application has ended: %w", cmd.Wait())) }()
+	}
+	var schedule peersample.PollSchedule
+	schedule.Count, schedule.Query = roundSize, query
+	began := time.Now()
+	for event, err := range n.Polls(ctx, schedule) {
+		if err == nil && n.application == "" {
+			err = n.SetReply(ctx, reply, 0)
+		}
+		if err := cmp.Or(context.Cause(ctx), err, event.Refusal); err != nil {
+			return err
+		}
+		n.note(time.Since(began)-time.Duration(event.Number-1)*roundEvery, event.Votes)
+	}
+	return errors.New("the polls have ended")
+}

@@ -1,0 +1,137 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const samplesPerSecond = roundSize * float64(time.Second/roundEvery)
+
+// build is one program's daemons.
+type build struct {
+	options
+	nodes []*node
+	// before is the reading at the start of the measured time, and rates are of one daemon in one second of that time.
+	before, rates reading
+	from          time.Time
+	errs          []error
+}
+
+// reading has counters, by the constants below.
+type reading [sentOfKind + wire.Push + 1]float64
+
+const (
+	daemonCPU = iota
+	applicationCPU
+	switches
+	packetsIn
+	packetsOut
+	bytesOut
+	sentOfKind
+)
+
+var kindNames = [...]string{"pings", "cookies", "challenges", "answers", "pulls", "lists", "pushes"}
+
+// read adds up the daemons, and starts or stops their counting.
+func (b *build) read(counting bool) (r reading) {
+	for _, n := range b.nodes {
+		n.Counting.Store(counting)
+		n.voters.count(counting)
+		n.mu.Lock()
+		application, errApplication := n.applicationID.Usage()
+		n.mu.Unlock()
+		daemon, err := n.Usage()
+		b.errs = append(b.errs, err, errApplication)
+		t := n.Traffic()
+		for i, count := range []int64{int64(daemon.CPU), int64(application.CPU), daemon.Switches, t.PacketsIn, t.PacketsOut, t.BytesOut} {
+			r[i] += float64(count)
+		}
+		for kind := range n.Sent {
+			r[sentOfKind+kind] += float64(n.Sent[kind].Load())
+		}
+	}
+	return r
+}
+
+func (b *build) beginMeasuring() { b.before, b.from = b.read(true), time.Now() }
+
+func (b *build) endMeasuring() {
+	for i, after := range b.read(false) {
+		b.rates[i] = (after - b.before[i]) / time.Since(b.from).Seconds() / float64(b.daemons)
+	}
+}
+
+func (b *build) cpu() float64 { return b.rates[daemonCPU] + b.rates[applicationCPU] }
+
+// report prints the cost of each build, and then what each did for it.
+func report(builds []*build, out io.Writer) error {
+	var errs []error
+	for _, b := range builds {
+		fmt.Fprintf(out, "%-10s x%.3f %6.1f us a sample, %.3f%% of a core (application %.3f%%); %.1f switches, %.0f packets in, %.0f out, %.1f KB out\n",
+			b.name, b.cpu()/builds[0].cpu(), b.cpu()/1e3/samplesPerSecond, b.cpu()/1e7, b.rates[applicationCPU]/1e7,
+			b.rates[switches], b.rates[packetsIn], b.rates[packetsOut], b.rates[bytesOut]/1e3)
+	}
+	for _, b := range builds {
+		fmt.Fprintf(out, "%s:", b.name)
+		for i, name := range kindNames {
+			fmt.Fprintf(out, " %.1f %s", b.rates[sentOfKind+int(wire.Ping)+i], name)
+		}
+		b.reportSampling(out)
+		if b.use == "vote" {
+			b.reportVoting(out)
+		}
+		errs = append(errs, b.errs...)
+	}
+	return errors.Join(errs...)
+}
+
+func (b *build) reportSampling(out io.Writer) {
+	var asked, answered int64
+	var waits []time.Duration
+	var joined time.Duration
+	var peakKiB int
+	for _, n := range b.nodes {
+		kib, err := n.PeakKiB()
+		b.errs = append(b.errs, err)
+		n.mu.Lock()
+		waits, joined, peakKiB = append(waits, n.waits...), max(joined, n.joined), max(peakKiB, kib)
+		n.mu.Unlock()
+		asked, answered = asked+n.Asked.Load(), answered+n.Answered.Load()
+	}
+	fmt.Fprintf(out, "\n  answered %d of %d; %d rounds took %s; slowest start %.1f s; peak %.1f MiB\n",
+		answered, asked, len(waits), spread(waits), joined.Seconds(), float64(peakKiB)/1024)
+	if answered != asked {
+		b.errs = append(b.errs, fmt.Errorf("%s: some honest requests got no answer", b.name))
+	}
+}
+
+func (b *build) reportVoting(out io.Writer) {
+	var votes, peers, queries, unanswered int
+	var holds []time.Duration
+	for _, n := range b.nodes {
+		n.mu.Lock()
+		votes, peers = votes+n.votes, peers+n.peers
+		n.mu.Unlock()
+		n.voters.mu.Lock()
+		queries, unanswered, holds = queries+n.voters.queries, unanswered+len(n.voters.asked), append(holds, n.voters.holds...)
+		n.voters.mu.Unlock()
+	}
+	fmt.Fprintf(out, "  got %d of %d votes (%.2f%%) for %d queries; gave %d of %d, which took %s\n",
+		votes, peers, 100*float64(votes)/float64(max(1, peers)), queries, len(holds), len(holds)+unanswered, spread(holds))
+}
+
+func spread(waits []time.Duration) string {
+	if len(waits) == 0 {
+		return "no time"
+	}
+	slices.Sort(waits)
+	ms := func(percent int) float64 { return waits[(len(waits)-1)*percent/100].Seconds() * 1e3 }
+	return fmt.Sprintf("%.1f ms (p99 %.1f, worst %.1f)", ms(50), ms(99), ms(100))
+}

@@ -1,0 +1,47 @@
+//go:build linux
+
+package main
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/tessellate/peersample/bench/internal/world"
+	"github.com/tessellate/peersample/bench/internal/world/worldtest"
+)
+
+func TestEveryUseIsServed(t *testing.T) {
+	daemon, floor, answer := worldtest.Build(t), worldtest.BuildIn(t, "../floor"), worldtest.BuildIn(t, "../answer")
+	// A small flood overflows no socket, so no answer is lost on a slow machine.
+	builds, err := parse(append(strings.Fields("-public=false -daemons 1 -nodes 800 -prefixes 200 -flood 2 -warmup 3s -duration 4s"),
+		"stream="+daemon, "call="+daemon+",use=call,kind=ping", "floor="+floor+",floor,kind=challenge",
+		"vote="+daemon+",use=vote", "answer="+daemon+",use=vote,app="+answer, "floor-vote="+floor+",floor,use=vote"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var out strings.Builder
+	if err := run(builds, &out); err != nil {
+		t.Error(err)
+	}
+	for pattern, want := range map[string]int{`answered [1-9]`: 6, `; [1-9]\d* rounds`: 4, `got [1-9]`: 2, `gave [1-9]`: 3, `application 0\.000%`: 5} {
+		if got := len(regexp.MustCompile(pattern).FindAllString(out.String(), -1)); got != want {
+			t.Errorf("%d builds match %q, not %d:\n%s", got, pattern, want, &out)
+		}
+	}
+}
+
+func TestABuildsFlagsAreItsOwn(t *testing.T) {
+	builds, err := parse([]string{"-flood", "7", "a=x,flood=3,kind=ping", "b=y"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if a, b := builds[0], builds[1]; a.FloodRatio != 3 || a.FloodKind != world.Pings || b.FloodRatio != 7 || b.FloodKind != "" || b.Program != "y" {
+		t.Errorf("got %+v and %+v", a.options, b.options)
+	}
+	for _, bad := range []string{"a", "a=x,use=dance", "a=x,daemons=0"} {
+		if _, err := parse([]string{bad}); err == nil {
+			t.Errorf("%s is accepted", bad)
+		}
+	}
+}

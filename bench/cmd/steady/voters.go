@@ -1,0 +1,124 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/bench/internal/world"
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// A node polls a peer so often while it has it in its view.
+	pollsPerSeat = 4
+	seatTime     = 21 * time.Second
+	// Honest peers are so far away, and lose such a share each way. Attackers are the fastest, and lose nothing.
+	fastest, slowest = 20 * time.Millisecond, 300 * time.Millisecond
+	loss             = 0.01
+)
+
+// voters plays the other nodes' end of polls. Each packet leaves on a timer of its own.
+type voters struct {
+	// hold is the longest that an honest peer lets a query gather.
+	hold time.Duration
+
+	// mu guards what follows, and writes to the queue. That is nil until run begins.
+	mu sync.Mutex
+	world.Polls
+	counting bool
+	// asked has the counted queries to the daemon that have had no reply, and holds says how long the others took.
+	asked map[wire.Nonce]time.Time
+	holds []time.Duration
+	// queries counts those that the daemon has sent.
+	queries int
+}
+
+func (v *voters) count(on bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.counting = on
+}
+
+// run returns when the queue is closed.
+func (v *voters) run(polls world.Polls) {
+	v.mu.Lock()
+	v.Polls, v.asked = polls, map[wire.Nonce]time.Time{}
+	v.mu.Unlock()
+	var packets [32]udp.Packet
+	for {
+		count, err := polls.Queue.WaitBatch(packets[:])
+		if err != nil {
+			return
+		}
+		for _, p := range packets[:count] {
+			v.receive(prefix.From(p.Local), p.Data)
+		}
+	}
+}
+
+func (v *voters) receive(at prefix.Host, packet []byte) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	var p wire.PollPacket
+	if v.Network.ParsePoll(packet, &p) != nil {
+		return
+	}
+	if sent, ok := v.asked[p.Nonce]; ok && p.Kind == wire.Reply && len(p.Data) == len(reply) {
+		v.holds = append(v.holds, time.Since(sent))
+		delete(v.asked, p.Nonce)
+	}
+	if p.Kind != wire.Query {
+		return
+	}
+	if v.counting {
+		v.queries++
+	}
+	roundTrip := fastest
+	if !world.Hostile(at.Addr()) {
+		if rand.Float64() < 2*loss {
+			return
+		}
+		const odd = 0x9e3779b97f4a7c15
+		roundTrip += time.Duration(at.Lo*odd>>32)%(slowest-fastest) + rand.N(v.hold+1)
+	}
+	vote := wire.PollPacket{Kind: wire.Reply, Nonce: p.Nonce, Data: reply}
+	vote.Signature = world.Signer(at).Sign(v.Network.AppendReplyTranscript(nil, &p, &vote))
+	v.sendAfter(roundTrip, at, &vote)
+}
+
+// seated has a node that has just verified the daemon poll it a few times, as callers do.
+func (v *voters) seated(caller prefix.Host, cookie uint64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.Queue == nil {
+		return
+	}
+	for range pollsPerSeat {
+		// The question changes with each round, and callers are up to three rounds behind.
+		wait := rand.N(seatTime)
+		round := time.Now().Add(wait).UnixNano()/int64(roundEvery) - rand.Int64N(4)
+		p := wire.PollPacket{Kind: wire.Query, Cookie: cookie, Target: v.Daemon, Data: make([]byte, len(query))}
+		binary.LittleEndian.PutUint64(p.Data, uint64(round))
+		binary.LittleEndian.PutUint64(p.Nonce[:], rand.Uint64())
+		v.sendAfter(wait, caller, &p)
+	}
+}
+
+func (v *voters) sendAfter(wait time.Duration, from prefix.Host, p *wire.PollPacket) {
+	packet := v.Network.AppendPoll(nil, p)
+	time.AfterFunc(wait, func() {
+		v.mu.Lock()
+		defer v.mu.Unlock()
+		if p.Kind == wire.Query && v.counting {
+			v.asked[p.Nonce] = time.Now()
+		}
+		// A failure shows as a lost packet.
+		_, _ = v.Queue.WriteBatch([]udp.Packet{{Remote: v.Daemon.AddrPort(), Local: from.AddrPort(), Data: packet}})
+	})
+}

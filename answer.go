@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -17,8 +19,8 @@ const DefaultReplyExpiry = 10 * time.Second
 // SetReply has the node give this reply, of up to MaxPollBytes, to every query, until
 // it is replaced or expires. An expiry of zero means DefaultReplyExpiry.
 //
-// Once it expires the node declines queries and leaves other nodes' samples, until the
-// next call. So call it after every poll, and a node whose application has stopped stops voting.
+// Once it expires the node declines queries until the next call, and goes on standby if the
+// network votes. So call it after every poll, and a node whose application has stopped stops voting.
 func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
 	if expiry < 0 {
 		return fmt.Errorf("%w: the expiry is %v, and must not be negative", ErrInvalidRequest, expiry)
@@ -27,6 +29,11 @@ func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration)
 		return err
 	}
 	return n.driver.SetReply(reply, cmp.Or(expiry, DefaultReplyExpiry))
+}
+
+// SetReply is [Node.SetReply]: all clients of a node share one reply.
+func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
+	return c.node.SetReply(ctx, reply, expiry)
 }
 
 // Query is a question from another node.
@@ -61,7 +68,7 @@ type QuerySource interface {
 
 // TakeQueries implements [QuerySource]. For five seconds after each call, queries wait for
 // the next one and are not given the reply of SetReply. After that the application is taken
-// to have stopped: unless such a reply stands, the node leaves other nodes' samples.
+// to have stopped: unless such a reply stands, it is as if a reply had expired.
 //
 // Several goroutines may call it, and each query goes to one of them. An answer to a query
 // that is unknown, answered or too old is ignored. If a reply is too long, none is sent.
@@ -81,13 +88,20 @@ func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, erro
 	return queries, err
 }
 
+// TakeQueries is [Node.TakeQueries].
+func (c *Client) TakeQueries(ctx context.Context, answers []Answer) ([]Query, error) {
+	return c.node.TakeQueries(ctx, answers)
+}
+
 // AnswerQueries calls answer for each query, one at a time, and sends its reply. If ok is
-// false it declines the query. The reply is copied, and has up to MaxPollBytes.
+// false it declines the query. The reply is copied. One of over MaxPollBytes declines its
+// query too, and the first such is reported to the default logger.
 //
 // It runs until ctx ends or something fails, and returns why. Callers wait for under a second
 // as a rule, so answer must be quick. It may be asked the same query twice.
 func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {
 	var answers []Answer
+	var warning sync.Once
 	for {
 		queries, err := source.TakeQueries(ctx, answers)
 		if err != nil {
@@ -96,6 +110,13 @@ func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (
 		answers = answers[:0]
 		for _, query := range queries {
 			reply, ok := answer(query)
+			if err := checkPollSize("reply", reply); ok && err != nil {
+				warning.Do(func() { slog.Warn("peersample declines queries whose reply is too long", "error", err) })
+				ok = false
+			}
+			if !ok {
+				reply = nil
+			}
 			answers = append(answers, Answer{ID: query.ID, Reply: bytes.Clone(reply), Decline: !ok})
 		}
 	}

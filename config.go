@@ -87,6 +87,8 @@ type Config struct {
 	ServiceKey []byte
 	// NotServing starts the node as after SetServing(false, 0).
 	NotServing bool
+	// Standby starts the node as after SetStandby(true, 0).
+	Standby bool
 
 	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
 	// A network publishes it, as four fifths of its live prefixes. It is required,

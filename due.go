@@ -3,7 +3,6 @@ package peersample
 import (
 	"context"
 	"iter"
-	"slices"
 	"sync"
 	"time"
 )
@@ -110,10 +109,8 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	for len(h.rounds) > 0 && !h.rounds[0].DueAt.After(now) {
 		event, h.rounds = h.rounds[0], h.rounds[1:]
 	}
-	// Go's monotonic clock stops during a suspend, and the wall clock can be set back.
-	expired := func(p Peer) bool { return !p.ExpiresAt.After(now) || !p.ExpiresAt.After(now.Round(0)) }
 	switch {
-	case len(event.Peers) > 0 && !slices.ContainsFunc(event.Peers, expired):
+	case len(event.Peers) > 0 && !event.Expired(now):
 		return event, 0, nil
 	case len(h.rounds) > 0:
 		return Event{}, h.rounds[0].DueAt.Sub(now), nil

@@ -51,6 +51,7 @@ type Node struct {
 	driver *driver.Driver
 	disk   *store.Keeper
 	close  func() error
+	hands  hands
 	// changed wakes the goroutine that logs.
 	changed clock.Signal
 
@@ -143,6 +144,7 @@ func (n *Node) run(parsed *parsedFields) {
 		if fileChanged {
 			machine.ResetReach(now)
 		}
+		machine.SetStandby(c.Standby, 0)
 		if c.NotServing {
 			machine.SetServing(false, 0)
 		}

@@ -45,7 +45,7 @@ var ErrTooManyPolls = poll.ErrBusy
 // both (Dropped, ReceivedBytes, SentBytes).
 type PollCounters = poll.Counters
 
-// Voter is what a consensus protocol needs. A *Node is one, and so is the client of a daemon.
+// Voter is what a consensus protocol needs. A *Node is one, and so are its Clients and the client of a daemon.
 type Voter interface {
 	QuerySource
 	// Poll asks the peers of one round.
@@ -56,7 +56,10 @@ type Voter interface {
 	SetReply(ctx context.Context, reply []byte, expiry time.Duration) error
 }
 
-var _ Voter = (*Node)(nil)
+var (
+	_ Voter = (*Node)(nil)
+	_ Voter = (*Client)(nil)
+)
 
 // PollRequest asks for a round, and for a vote from each of its peers.
 type PollRequest struct {
@@ -93,6 +96,8 @@ type Vote struct {
 
 // PollResult is the answer to a PollRequest.
 type PollResult struct {
+	// Query is what was asked.
+	Query []byte
 	// Votes has one for each peer of the round, in its order, missing votes included.
 	// A peer that the round repeats is asked once, and its vote stands in each of its places.
 	Votes []Vote
@@ -103,17 +108,27 @@ type PollResult struct {
 }
 
 // Poll draws a round and puts the query to its peers. It returns as soon as all have
-// replied, or at the timeout. It is refused when Sample would be. All its callers count as
-// one user of the node, as those of Sample do; each use of Polls is a user of its own.
+// replied, or at the timeout. It is refused when Sample would be, and with ErrExpired after a long
+// pause of the process. Its rounds are independent of each other, whatever Sample and Polls
+// are asked. All its callers count as one user of the node: give any other a [Client].
 //
 // Compare a tally with the size of the round, never with the number of replies:
 // attackers always reply, so they gain from every honest vote that is left out.
 func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
+	return n.poll(ctx, &n.hands, request)
+}
+
+// Poll is [Node.Poll] for this client.
+func (c *Client) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
+	return c.node.poll(ctx, &c.hands, request)
+}
+
+func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (PollResult, error) {
 	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
 		return PollResult{}, err
 	}
 	changed := make(chan struct{}, 1)
-	p, err := n.startPoll(nil, request, false, changed)
+	p, err := n.startPoll(&hands.calls, request, false, changed)
 	if err != nil {
 		return PollResult{}, err
 	}
@@ -121,6 +136,9 @@ func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error
 	select {
 	case <-changed:
 		p.collect(nil)
+		if p.result.Expired(n.config.WallClock()) {
+			return PollResult{}, ErrExpired
+		}
 		return p.result, nil
 	case <-ctx.Done():
 		return PollResult{}, ctx.Err()
@@ -153,7 +171,7 @@ func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, c
 	wall := n.config.WallClock()
 	var err error
 	p.running, err = n.driver.StartPoll(request.forCore(client), asked, func(dealt core.Round, now core.Instant) {
-		p.result = PollResult{Votes: make([]Vote, len(dealt.Peers)), Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
+		p.result = PollResult{Query: asked.Query, Votes: make([]Vote, len(dealt.Peers)), Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
 		for i, peer := range dealt.Peers {
 			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)
 		}

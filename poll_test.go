@@ -162,13 +162,12 @@ func TestPollsWorkOverATransportWithOneQueue(t *testing.T) {
 
 func TestANodeThatUsesNoPollsIsAMissingVoteAndPaysNothing(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		v := newVoters(m, time.Millisecond)
-		bystander := v.startVoter(testAddress(10), member())
-		converge(t, append(v.nodes, bystander))
-		if vote := voteOf(t, v.nodes[0].Node, bystander.addr); !errors.Is(vote.Err, ErrNoReply) {
+		nodes := m.cluster(10)
+		bystander := nodes[9]
+		if vote := voteOf(t, nodes[0].Node, bystander.addr); !errors.Is(vote.Err, ErrNoReply) {
 			t.Errorf("got %q, error %v", vote.Reply, vote.Err)
 		}
-		if status := bystander.Status(); v.queues[bystander.addr] != nil || status.Counters.Polling != (PollCounters{}) || !status.Offered {
+		if status := bystander.Status(); status.Counters.Polling != (PollCounters{}) || !status.Offered {
 			t.Errorf("the bystander has taken part: %+v", status)
 		}
 	})
@@ -273,8 +272,8 @@ func TestAnApplicationAnswersEachQueryUntilItHangs(t *testing.T) {
 		wantAddresses(t, []Vote{ask("the standing reply?")})
 		setReply(t, answerer.Node, "", time.Nanosecond)
 		time.Sleep(time.Second)
-		if answerer.Status().Offered {
-			t.Error("a node whose application hangs is offered")
+		if !answerer.Status().Polling.Standby {
+			t.Error("a node whose application hangs is not on standby")
 		}
 		cancel()
 		if err := <-ended; !errors.Is(err, context.Canceled) {

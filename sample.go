@@ -106,6 +106,7 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 type Client struct {
 	node  *Node
 	dealt core.Client
+	hands hands
 }
 
 // NewClient returns a sampler for one of several users of the node. All callers

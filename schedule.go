@@ -13,6 +13,9 @@ import (
 // PollSchedule asks for a poll at each interval.
 type PollSchedule struct {
 	PollRequest
+	// NextQuery, if set, gives the query in place of Query. It is called on the reader's
+	// goroutine as each poll starts. A query that is too long is that poll's Refusal.
+	NextQuery func() []byte
 	// Interval is the time between the starts of polls, which may overlap. The default is DefaultInterval.
 	Interval time.Duration
 	// EachVote also yields each vote as it arrives, which costs more CPU.
@@ -40,18 +43,29 @@ type PollEvent struct {
 const staleAfter = time.Second
 
 // Polls makes a poll at once and then at each interval, and yields their results in order.
-// Their rounds are independent of each other, whatever other callers ask. Refusals are
-// events. An error ends the sequence, and is ctx's error if ctx has ended.
+// Their rounds are independent of each other, whatever other callers ask, and of those of
+// the last schedule that has ended. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
 //
 // No poll starts while the reader is busy, and a result that has waited for it until a
 // second after its timeout is dropped. So the reader never acts on old votes.
 func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
+	return n.polls(ctx, &n.hands, schedule)
+}
+
+// Polls is [Node.Polls] for this client.
+func (c *Client) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
+	return c.node.polls(ctx, &c.hands, schedule)
+}
+
+func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) iter.Seq2[PollEvent, error] {
 	return func(yield func(PollEvent, error) bool) {
 		if err := schedule.Validate(); err != nil {
 			yield(PollEvent{}, err)
 			return
 		}
-		s := newScheduler(n, schedule)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		s := newScheduler(n, hands.take(ctx), schedule)
 		defer s.stop()
 		for {
 			event, err := s.next(ctx)
@@ -66,7 +80,7 @@ func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollE
 type scheduler struct {
 	node     *Node
 	schedule PollSchedule
-	client   core.Client
+	client   *core.Client
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
@@ -86,11 +100,12 @@ type scheduledPoll struct {
 	arrived []Vote
 }
 
-func newScheduler(n *Node, schedule PollSchedule) *scheduler {
+func newScheduler(n *Node, client *core.Client, schedule PollSchedule) *scheduler {
 	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
 	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
 	return &scheduler{
 		node:     n,
+		client:   client,
 		schedule: schedule,
 		began:    n.driver.Now(),
 		timer:    time.NewTimer(schedule.Interval),
@@ -123,6 +138,9 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 			return PollEvent{}, err
 		}
 		event, ok := s.takeEvent()
+		if ok && event.Expired(s.node.config.WallClock()) {
+			event = PollEvent{Number: event.Number, Refusal: ErrExpired}
+		}
 		if ok {
 			return event, nil
 		}
@@ -145,13 +163,23 @@ func (s *scheduler) startIfDue(now core.Instant) error {
 		return nil
 	}
 	s.started = number
-	p, err := s.node.startPoll(&s.client, s.schedule.PollRequest, s.schedule.EachVote, s.changed)
-	_, refused := errors.AsType[*Refusal](err)
-	if err != nil && !refused && !errors.Is(err, ErrTooManyPolls) {
+	p, err := s.start()
+	if errors.Is(err, ErrClosed) {
 		return err
 	}
 	s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})
 	return nil
+}
+
+func (s *scheduler) start() (*openPoll, error) {
+	request := s.schedule.PollRequest
+	if s.schedule.NextQuery != nil {
+		request.Query = s.schedule.NextQuery()
+	}
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	return s.node.startPoll(s.client, request, s.schedule.EachVote, s.changed)
 }
 
 // takeEvent returns a vote that has arrived, or the oldest poll's outcome. Outcomes keep

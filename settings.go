@@ -58,19 +58,13 @@ func (n *Node) SetSeeds(seeds []string) error {
 }
 
 // SetServing says whether other nodes may return this one to their clients, which
-// Status.Offered shows. A seed, or an application that is syncing, should say no;
-// the node still gossips and samples.
+// Status.Offered shows. A seed should say no. The node still gossips and samples, but
+// no longer counts for the floor, so an application that is syncing uses SetStandby instead.
 //
 // After a positive expiry the setting becomes the opposite. So SetServing(true,
 // 10*time.Second) is a lease: unless it is renewed, the node leaves others' samples.
 func (n *Node) SetServing(serving bool, expiry time.Duration) {
-	n.driver.Do(func(c *core.Core, now core.Instant) {
-		var until core.Instant
-		if expiry > 0 && now+expiry > now {
-			until = now + expiry
-		}
-		c.SetServing(serving, until)
-	})
+	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetServing(serving, leaseEnd(now, expiry)) })
 	n.changed.Raise()
 }
 

@@ -49,6 +49,8 @@ type Status struct {
 
 	// Offered is what SetServing sets: whether others may return this node.
 	Offered bool
+	// Polling says how the node takes part in votes.
+	Polling PollStatus
 	// ServicePort and ServiceKey are what the node tells its peers.
 	ServicePort uint16
 	ServiceKey  ServiceKey
@@ -170,7 +172,8 @@ func (n *Node) Status() Status {
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
 		c, file, lastStep = n.facts(machine, now), n.file.status(), n.driver.LastStep()
 	})
-	verdict := c.JudgeFloor()
+	c.Bottleneck = n.driver.Bottleneck()
+	verdict, standing := c.JudgeFloor(), c.Standing
 	s := Status{
 		ID:                 n.ID(),
 		Network:            c.Network,
@@ -192,6 +195,7 @@ func (n *Node) Status() Status {
 		Warnings:           Warnings{verdict.TooLow, verdict.TooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder},
 		Signals:            c.Signals,
 		Offered:            c.Offered,
+		Polling:            PollStatus{standing.Answering, standing.NetworkVotes, standing.Standby, standing.StandbyShare, standing.Withdrawn, c.Bottleneck},
 		ServicePort:        n.config.ServicePort,
 		ServiceKey:         ServiceKey{string(n.config.ServiceKey)},
 		Address:            c.Address.AddrPort(),

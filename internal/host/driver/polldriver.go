@@ -191,9 +191,9 @@ func (pd *pollDriver) run(use func(now core.Instant)) {
 
 // noteAnswering keeps the node in others' samples for as long as it will answer them. The caller holds mu.
 func (pd *pollDriver) noteAnswering() {
-	now := pd.sampler.lock()
+	pd.sampler.lock()
 	defer pd.sampler.mu.Unlock()
-	pd.sampler.core.SetAnswering(now, pd.core.AnswersUntil())
+	pd.sampler.core.SetAnswering(pd.core.AnswersUntil())
 }
 
 // lender is the sampler as polls see it.

@@ -131,3 +131,14 @@ func (d *Driver) PollCounters() poll.Counters {
 	defer pd.mu.Unlock()
 	return pd.core.Counters
 }
+
+// Bottleneck returns what has lately cost queries or polls.
+func (d *Driver) Bottleneck() poll.Bottleneck {
+	pd := d.polls.Load()
+	if pd == nil {
+		return ""
+	}
+	pd.mu.Lock()
+	defer pd.mu.Unlock()
+	return pd.core.Bottleneck(d.Now())
+}

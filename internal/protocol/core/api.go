@@ -172,7 +172,8 @@ type Status struct {
 	Refusal *Refusal
 	Since   Instant
 	// Offered is false while the node is set to "not serving".
-	Offered bool
+	Offered  bool
+	Standing presence.Standing
 	// Verified counts the prefixes in the view, and Remembered those in memory.
 	Verified, Remembered int
 	// Live, Usual and Required count prefixes that answer.

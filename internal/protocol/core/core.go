@@ -40,7 +40,8 @@ func New(cfg Config, now Instant) *Core {
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
-		Called: func(h prefix.Host) { c.self.NoteCall(h) },
+		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
+		Settled: func(h prefix.Host, flags wire.Flags) { c.self.NoteSettled(h, flags) },
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
@@ -87,6 +88,9 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
 	c.self.Advance(c.memory.Len(), fair)
+	if met {
+		c.self.ForgetWithdrawn()
+	}
 	if !c.self.Quiet() {
 		c.view.Advance()
 	}
@@ -94,6 +98,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
 	c.spread.Drawn(r)
+	c.self.NoteDraw(r.Flags)
 	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
 	if c.observer != nil {
 		c.observer.Drawn(began, r.Host, c.memory.Population())

@@ -35,9 +35,9 @@ func (c *Core) Vet(now Instant, from, local prefix.Host, query *wire.PollPacket)
 	return source
 }
 
-// SetAnswering says until when the application answers polls. After that the node
-// is not returned as a sample.
-func (c *Core) SetAnswering(now, until Instant) {
-	c.x.Begin(now, nil)
-	c.self.SetAnswering(until)
-}
+// SetAnswering says until when the application answers polls.
+func (c *Core) SetAnswering(until Instant) { c.self.SetAnswering(until) }
+
+// SetStandby sets whether the node is on standby even while it answers. At until
+// that becomes the opposite, or never if that is zero.
+func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(standby, until) }

@@ -42,7 +42,7 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 	if !c.x.Admit(from, local, p) {
 		return
 	}
-	flags := c.self.ReplyFlags() | c.spread.AnswerFlags(p.Edition)
+	flags := c.self.AnswerFlags() | c.spread.AnswerFlags(p.Edition)
 	if c.learn.Wants(from, p.Flags&wire.Announce != 0) {
 		flags |= wire.Wanted
 	}

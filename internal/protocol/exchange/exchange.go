@@ -38,6 +38,8 @@ type Config struct {
 	Routed prefix.Family
 	// Called, if set, hears of every host that the node writes to first.
 	Called func(prefix.Host)
+	// Settled, if set, hears of every reply that ends a request.
+	Settled func(prefix.Host, wire.Flags)
 }
 
 // Exchange is a node's end of the wire. The other parts take from it the time of

@@ -185,6 +185,9 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
 	x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
+	if x.Settled != nil {
+		x.Settled(r.To, reply.Flags)
+	}
 	r.Done(reply)
 }
 

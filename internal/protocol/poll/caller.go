@@ -115,6 +115,7 @@ type caller struct {
 // Start sends a poll's queries. Call Advance next, and Release in the end.
 func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	if c.places+request.Places > maxPlaces {
+		c.strain.openPolls = now + bottleneckTime
 		return nil, ErrBusy
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now}

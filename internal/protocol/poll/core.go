@@ -96,6 +96,7 @@ type Core struct {
 
 	caller
 	responder
+	strain strain
 
 	// Scratch space.
 	incoming           wire.PollPacket
@@ -109,6 +110,7 @@ func New(config Config, now time.Duration) *Core {
 		config:    config,
 		network:   wire.NewNetwork(config.Network),
 		random:    random,
+		strain:    newStrain(now),
 		caller:    caller{asked: map[wire.Nonce]*Ballot{}},
 		responder: responder{quota: newQuota(now, keyed.New(random)), inbox: newInbox(random.Uint64()), standingUntil: now, takerUntil: now},
 	}

@@ -43,7 +43,7 @@ func (c *Core) Take(now time.Duration, limit int) (queries []Query) {
 		q := c.inbox.take()
 		if q.stale(now) {
 			c.inbox.remove(q.id)
-			c.Counters.ShedQueries++
+			c.shed(now, &c.strain.application)
 		} else {
 			queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})
 		}
@@ -58,7 +58,7 @@ func (c *Core) Answer(now time.Duration, id uint64, reply []byte, decline bool) 
 	switch {
 	case q == nil:
 	case q.stale(now):
-		c.Counters.ShedQueries++
+		c.shed(now, &c.strain.application)
 	case decline:
 		c.reply(q.from, q.local, &q.packet, wire.Declined, nil)
 	default:
@@ -84,8 +84,10 @@ func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Ke
 	withinQuota := c.quota.admit(now, from, group, c.keepsUp(now))
 	taken := now < c.takerUntil
 	switch {
-	case !withinQuota, taken && c.inbox.waiting() == maxWaiting:
-		c.Counters.ShedQueries++
+	case !withinQuota:
+		c.shed(now, &c.strain.flood)
+	case taken && c.inbox.waiting() == maxWaiting:
+		c.shed(now, &c.strain.application)
 	case taken:
 		c.inbox.add(now, from, local, query)
 	case now < c.standingUntil:

@@ -54,11 +54,6 @@ type Presence struct {
 	x    *exchange.Exchange
 	view View
 
-	// offered says whether the node may be returned, until it changes at flips.
-	offered bool
-	flips   time.Duration
-	// answering is until when the application answers polls.
-	answering time.Duration
 	// renewed is when it last became new, and news paces its saying so.
 	renewed time.Duration
 	news    limit.Bucket
@@ -66,7 +61,10 @@ type Presence struct {
 	claimed time.Duration
 	// seated is when a peer last challenged the node in order to seat it.
 	seated time.Duration
+	// fair says that attackers can't be most of the draws.
+	fair bool
 
+	standing
 	address
 	trial
 	contacts   contacts
@@ -79,9 +77,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 	return &Presence{
 		x:          x,
 		view:       view,
-		offered:    true,
-		flips:      never,
-		answering:  never,
+		standing:   newStanding(),
 		renewed:    now,
 		news:       limit.NewBucket(now, newsRate, newsBurst),
 		claimed:    now,
@@ -96,52 +92,15 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 // Advance does what is due. Remembered is the memory's size, and fair says that
 // attackers can't be most of the draws.
 func (p *Presence) Advance(remembered int, fair bool) {
-	if p.x.Now() >= p.flips {
-		p.SetOffered(!p.offered, 0)
+	if p.x.Now() >= p.offered.flips {
+		p.SetOffered(!p.offered.value, 0)
 	}
-	p.remembered = remembered
+	p.remembered, p.fair = remembered, fair
 	p.vote(fair)
 }
 
 // Renew makes the node announce itself as a new one would, and puts its address on trial again.
 func (p *Presence) Renew() { p.renewed = p.x.Now() }
-
-// SetOffered sets whether the node may be returned as a sample. At until that
-// becomes the opposite, or never if that is zero.
-func (p *Presence) SetOffered(offered bool, until time.Duration) {
-	// Peers forget a host that declines.
-	if offered && !p.offered {
-		p.Renew()
-	}
-	p.offered, p.flips = offered, until
-	if until == 0 {
-		p.flips = never
-	}
-}
-
-// SetAnswering sets until when the application answers polls. After that the node
-// is not returned, whatever SetOffered says.
-func (p *Presence) SetAnswering(until time.Duration) {
-	was := p.Offered()
-	p.answering = until
-	if !was && p.Offered() {
-		p.Renew()
-	}
-}
-
-// Offered reports whether the node may be returned as a sample.
-func (p *Presence) Offered() bool {
-	now := p.x.Now()
-	return p.offered != (now >= p.flips) && now < p.answering
-}
-
-// ReplyFlags returns the flags that every reply carries.
-func (p *Presence) ReplyFlags() wire.Flags {
-	if p.Offered() {
-		return 0
-	}
-	return wire.NotServing
-}
 
 // PingFlags returns those of the reply to a ping.
 func (p *Presence) PingFlags() wire.Flags {

@@ -293,22 +293,3 @@ func TestHelpIsRationed(t *testing.T) {
 		}
 	}
 }
-
-func TestNodeIsOfferedOnlyWhileSetToBeAndAnswering(t *testing.T) {
-	l := newLine(t, 30, none)
-	l.SetAnswering(l.now + newsTime)
-	l.run(2 * newsTime)
-	l.SetOffered(true, 0)
-	if l.ReplyFlags() != wire.NotServing {
-		t.Error("it is offered though its application is silent")
-	}
-	l.SetAnswering(l.now + time.Hour)
-	if !l.Offered() || l.ChallengeFlags() != wire.Announce {
-		t.Error("it does not come back as a new node")
-	}
-	l.SetOffered(false, 0)
-	l.SetAnswering(l.now + time.Hour)
-	if l.Offered() {
-		t.Error("answering overrides the setting")
-	}
-}

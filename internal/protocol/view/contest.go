@@ -127,7 +127,7 @@ func (v *View) invite(i int, host prefix.Host) {
 	s := &v.slots[i]
 	seed := s.ranking.seed
 	v.challenge(host, func(r *exchange.Reply) {
-		if r != nil && s.ranking.seed == seed && r.Peer.Prefix == s.holder.Prefix {
+		if r != nil && !onStandby(r) && s.ranking.seed == seed && r.Peer.Prefix == s.holder.Prefix {
 			v.put(i, r)
 		}
 	})

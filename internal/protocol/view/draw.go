@@ -132,8 +132,11 @@ func (v *View) tryHost(i int) {
 		switch {
 		case s.search == nil || s.search.attempt != a:
 		case r != nil:
-			s.ends = max(s.ends, v.x.Now())
-			s.search.attempt, s.search.successor, v.alarms[i] = nil, new(*r), s.ends
+			s.search.attempt, v.alarms[i] = nil, v.x.Now()
+			if v.admits(r) {
+				s.ends = max(s.ends, v.x.Now())
+				s.search.successor, v.alarms[i] = new(*r), s.ends
+			}
 			v.gate.Meter.Answered(a.try, !host.Is4())
 			v.memory.Prove(r.Peer.Prefix, host)
 			v.hooks.Drawn(s.drawn, r)
@@ -141,6 +144,7 @@ func (v *View) tryHost(i int) {
 			a.failed++
 			if a.failed == a.count {
 				s.search.attempt = nil
+				v.owe()
 				v.hooks.Missed(s.drawn, host)
 			}
 			if a.failed == a.asked {

@@ -67,8 +67,9 @@ type View struct {
 	// advanced is the last step, and dealt the last round.
 	advanced, dealt time.Duration
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
-	next int
-	due  float64
+	next  int
+	due   float64
+	spare spare
 	// shared is the client of callers that have none.
 	shared Client
 }

@@ -19,6 +19,14 @@ const (
 	Retry
 )
 
+// What a signed Answer says of its sender's part in votes.
+const (
+	// Votes: an application answers polls there.
+	Votes Flags = 0x01
+	// Standby: count the sender for the floor, and return it only as far as the floor needs it.
+	Standby Flags = 0x04
+)
+
 // Declined (Reply, signed): the sender's application has no reply to this query.
 const Declined Flags = 0x01
 

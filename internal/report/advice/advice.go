@@ -10,6 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -24,9 +25,9 @@ func (s *Facts) Advice() string {
 	case s.Closed:
 		return "The node is closed: start a new one."
 	case s.Refusal != nil:
-		return strings.Join(append([]string{s.whyRefused()}, s.threats()...), " ")
+		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused())}, s.threats()...), " ")
 	}
-	advice := append([]string{cmp.Or(s.whyUnsampled(), s.hostFault()), s.floorFault()}, s.threats()...)
+	advice := append([]string{cmp.Or(s.whyUnsampled(), s.hostFault(), s.pollFault(), s.whyOnStandby()), s.floorFault()}, s.threats()...)
 	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
 	switch {
 	case len(advice) > 0:
@@ -39,6 +40,8 @@ func (s *Facts) Advice() string {
 
 func (s *Facts) whyRefused() string {
 	switch {
+	case s.Bottleneck == poll.Uplink:
+		return s.pollFault()
 	case s.lacksPrivate():
 		return "Private addresses are being ignored: if this is a private network, turn on the setting private (--private) on every node; if not, give public seeds, and let no proxy hide the callers."
 	case s.losesLargePackets():

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/address"
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/report/census"
 )
@@ -25,6 +26,7 @@ type Facts struct {
 	Proposals   address.Proposals
 	SeedResults []seeds.Result
 	Signals     census.Signals
+	Bottleneck  poll.Bottleneck
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
 	// Earlier is from History.Earlier.

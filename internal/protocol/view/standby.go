@@ -1,0 +1,38 @@
+package view
+
+import (
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// A peer on standby is alive, but of little use to a client, so its draw is made again. That
+// raises every other prefix's chance, the attackers' too. The floor is there to bound that chance:
+// no prefix gets more than one seat in as many as are required. So a peer on standby is passed over
+// only while that still holds, and is seated otherwise. It can neither halt a node nor weaken its floor.
+//
+// A try finds a given prefix once in as many times as the memory has prefixes. So the bound holds if
+// each try owes required/remembered of a seat. The node keeps that account, and needs no estimate.
+
+// mostSpare bounds the account both ways. It outlasts chance, and is a small part of one view.
+const mostSpare = 32
+
+// spare is how many more seats the draws have filled than they owe.
+type spare float64
+
+// owe enters a try that has ended.
+func (v *View) owe() {
+	owed := min(1, v.gate.Size.Required()/max(1, v.memory.Population()))
+	v.spare = max(v.spare-spare(owed), -mostSpare)
+}
+
+// admits enters a try that was answered, and reports whether to seat its winner.
+func (v *View) admits(r *exchange.Reply) bool {
+	v.owe()
+	if onStandby(r) && v.spare >= 0 {
+		return false
+	}
+	v.spare = min(v.spare+1, mostSpare)
+	return true
+}
+
+func onStandby(r *exchange.Reply) bool { return r.Flags&wire.Standby != 0 }

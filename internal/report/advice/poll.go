@@ -1,0 +1,40 @@
+package advice
+
+import (
+	"fmt"
+
+	"github.com/tessellate/peersample/internal/protocol/poll"
+)
+
+// heldByWithdrawn says so if the node would meet its floor with the peers that are set to not serving.
+func (s *Facts) heldByWithdrawn() string {
+	withdrawn := s.Standing.Withdrawn
+	if s.Live >= s.Required || s.Live+withdrawn < s.Required {
+		return ""
+	}
+	return fmt.Sprintf("Nodes that are set to not serving hold the network under its floor: about %d prefixes serve, %d have withdrawn, and %d are needed. Set those nodes to serving, and put one that is syncing on standby instead.", s.Live, withdrawn, s.Required)
+}
+
+func (s *Facts) whyOnStandby() string {
+	switch standing := s.Standing; {
+	case !standing.Standby:
+		return ""
+	case standing.NetworkVotes && !standing.Answering:
+		return "The network votes and no application answers polls here, so the node is on standby and seldom sampled: start the application, if this node is meant to vote."
+	}
+	return "The node is set to standby, or its lease has run out, so it is seldom sampled: end that once its application is ready."
+}
+
+func (s *Facts) pollFault() string {
+	switch s.Bottleneck {
+	case poll.Uplink:
+		return "The uplink is full, so the node holds back replies to polls: stop other uploads, shorten the replies, or find a faster link."
+	case poll.Application:
+		return "The application answers fewer queries than come, so others lose this node's vote: make it quicker, or answer from several threads."
+	case poll.Flood:
+		return "Callers ask more than their quotas allow, and the excess is shed: watch the node's processor time and uplink."
+	case poll.OpenPolls:
+		return "Polls are refused because too many are open: poll less often, with smaller rounds or with a shorter timeout."
+	}
+	return ""
+}

@@ -1,0 +1,77 @@
+package peersample
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/poll"
+)
+
+// SetStandby says whether the node is on standby, as it should be while its application syncs.
+// It then samples, polls and answers as ever, and counts for its peers' floor. But they return it only
+// as far as the other nodes fall short of that floor. So any number may be on standby at once,
+// whereas a network halts if over a fifth of it is set to not serving.
+//
+// After a positive expiry the setting becomes the opposite, so SetStandby(false, 10*time.Second) is a lease.
+// A node that answers no polls in a network that votes is on standby whatever this says.
+func (n *Node) SetStandby(standby bool, expiry time.Duration) {
+	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetStandby(standby, leaseEnd(now, expiry)) })
+	n.changed.Raise()
+}
+
+// leaseEnd returns zero for a setting that does not expire.
+func leaseEnd(now core.Instant, expiry time.Duration) core.Instant {
+	if expiry > 0 && now+expiry > now {
+		return now + expiry
+	}
+	return 0
+}
+
+// LeaveTime is how long a node that is set to not serving may still be asked for its vote.
+const LeaveTime = core.Validity
+
+// Leave takes the node out of others' samples, and waits for LeaveTime. An application that
+// answers polls until then, and only then calls Close, costs nobody a vote.
+func (n *Node) Leave(ctx context.Context) error {
+	n.SetServing(false, 0)
+	select {
+	case <-time.After(LeaveTime):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.driver.Done():
+		return ErrClosed
+	}
+}
+
+// PollStatus says how a node takes part in votes.
+type PollStatus struct {
+	// Answering says that an application answers polls: it has set a reply, or takes queries.
+	Answering bool
+	// NetworkVotes says that most of the peers that the node draws are answering.
+	NetworkVotes bool
+	// Standby says that the node is on standby: as it was set, or since it is not answering in a network that votes.
+	Standby bool
+	// StandbyShare is the share of the node's latest draws that were on standby.
+	StandbyShare float64
+	// WithdrawnPrefixes have lately replied that they are not serving. They do not count for the floor.
+	WithdrawnPrefixes int
+	// Bottleneck is what has lately made the node shed queries or refuse polls, or empty.
+	Bottleneck Bottleneck
+}
+
+// Bottleneck is what keeps a node from answering every query, or from making every poll.
+type Bottleneck = poll.Bottleneck
+
+// The bottlenecks.
+const (
+	// BottleneckUplink: the node holds replies back, since its link does not carry them all.
+	BottleneckUplink = poll.Uplink
+	// BottleneckApplication: the application answers fewer queries than come.
+	BottleneckApplication = poll.Application
+	// BottleneckFlood: callers ask more than their quotas allow.
+	BottleneckFlood = poll.Flood
+	// BottleneckOpenPolls: the node's own polls are refused with ErrTooManyPolls.
+	BottleneckOpenPolls = poll.OpenPolls
+)

@@ -1,6 +1,7 @@
 package testbed
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 	"os"
@@ -15,24 +16,25 @@ const (
 	maxSegmentBytes = 60_000
 )
 
+// sizeStep is what datagrams are filled up to a multiple of, so that a flood has few sizes.
+const sizeStep = 128
+
+// filler is no letter, and so ends a datagram.
+var filler = bytes.Repeat([]byte{0xff}, sizeStep)
+
 // hose sends the attackers' packets to one node after another. Packets of one
 // size go down the kernel's stack as one buffer, which is split only at the
 // node's socket (UDP_SEGMENT). The node still reads a datagram for each packet,
 // so the flood is cheaper to send and costs its victim the same.
 type hose struct {
 	header
-	fd      int
-	to      netip.AddrPort
-	bundles [8]bundle
+	fd int
+	to netip.AddrPort
+	// bundles has the datagrams that wait, by their size in steps of sizeStep.
+	bundles [maxDatagram/sizeStep + 1][]byte
 	control []byte
 	// err is the first failure to send.
 	err error
-}
-
-// bundle holds datagrams of one size.
-type bundle struct {
-	size int
-	data []byte
 }
 
 func newHose(family netip.Addr, mark uint32) (*hose, error) {
@@ -58,53 +60,36 @@ func (h *hose) aim(via netip.AddrPort) {
 
 // send queues a packet in a datagram of its own.
 func (h *hose) send(e *envelope, packet []byte) {
-	b := h.bundleFor(headerSize + letterSize(len(packet), e.wide()))
-	b.data = appendLetter(h.append(b.data), e, packet, len(packet))
-	h.writeIfFull(b)
-}
-
-func (h *hose) writeIfFull(b *bundle) {
-	if len(b.data) == maxSegments*b.size || len(b.data) > maxSegmentBytes {
-		h.write(b)
+	size := headerSize + letterSize(len(packet), e.wide())
+	class := (size - 1) / sizeStep
+	b, full := &h.bundles[class], segmentSize(class)
+	*b = append(appendLetter(h.append(*b), e, packet, len(packet)), filler[:full-size]...)
+	if len(*b) == maxSegments*full || len(*b) > maxSegmentBytes {
+		h.write(class)
 	}
 }
 
-// bundleFor returns the bundle of that size, or else frees the emptiest for it.
-func (h *hose) bundleFor(size int) *bundle {
-	emptiest := &h.bundles[0]
-	for i := range h.bundles {
-		b := &h.bundles[i]
-		if b.size == size {
-			return b
-		}
-		if len(b.data)*emptiest.size < len(emptiest.data)*b.size || b.size == 0 {
-			emptiest = b
-		}
-	}
-	h.write(emptiest)
-	emptiest.size = size
-	return emptiest
-}
+func segmentSize(class int) int { return min((class+1)*sizeStep, maxDatagram) }
 
 func (h *hose) flush() {
-	for i := range h.bundles {
-		h.write(&h.bundles[i])
+	for class := range h.bundles {
+		h.write(class)
 	}
 }
 
-func (h *hose) write(b *bundle) {
-	if len(b.data) == 0 {
+func (h *hose) write(class int) {
+	if len(h.bundles[class]) == 0 {
 		return
 	}
 	var to unix.Sockaddr = &unix.SockaddrInet6{Addr: h.to.Addr().As16(), Port: int(h.to.Port())}
 	if h.to.Addr().Is4() {
 		to = &unix.SockaddrInet4{Addr: h.to.Addr().As4(), Port: int(h.to.Port())}
 	}
-	binary.NativeEndian.PutUint16(h.control[unix.CmsgLen(0):], uint16(b.size))
-	if err := unix.Sendmsg(h.fd, b.data, h.control, to, 0); err != nil && h.err == nil {
+	binary.NativeEndian.PutUint16(h.control[unix.CmsgLen(0):], uint16(segmentSize(class)))
+	if err := unix.Sendmsg(h.fd, h.bundles[class], h.control, to, 0); err != nil && h.err == nil {
 		h.err = os.NewSyscallError("sendmsg", err)
 	}
-	b.data = b.data[:0]
+	h.bundles[class] = h.bundles[class][:0]
 }
 
 func (h *hose) close() { _ = unix.Close(h.fd) }

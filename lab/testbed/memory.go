@@ -3,6 +3,7 @@ package testbed
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,7 +46,4 @@ func unmapMemory[T any](values []T) {
 	}
 }
 
-func sizeOf[T any]() int {
-	var value T
-	return int(unsafe.Sizeof(value))
-}
+func sizeOf[T any]() int { return int(reflect.TypeFor[T]().Size()) }

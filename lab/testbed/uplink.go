@@ -102,7 +102,9 @@ func (h *host) runUplink(ctx context.Context) error {
 			return nil
 		}
 		now = h.clock()
-		h.vitals.woke(due, now)
+		if 0 <= due && due < h.plan.Duration {
+			h.vitals.woke(now - due)
+		}
 		h.turnUplink(tick, now)
 	}
 }

@@ -56,12 +56,10 @@ func (h *host) watch(ctx context.Context) {
 }
 
 // woke notes how late the uplink's tick came. The heartbeat can miss up to a whole beat of a standstill.
-func (v *vitals) woke(due, now time.Duration) {
+func (v *vitals) woke(late time.Duration) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if due >= 0 {
-		v.health.Standstill = max(v.health.Standstill, now-due)
-	}
+	v.health.Standstill = max(v.health.Standstill, late)
 }
 
 // describe says how the host has fared so far. Its attackers have used that much CPU time.

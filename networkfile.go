@@ -37,17 +37,17 @@ const (
 // NetworkFileStatus describes the network's file in force.
 type NetworkFileStatus struct {
 	// Serial is zero if the file has none, or if there is no file.
-	Serial uint32
+	Serial uint32 `json:"serial"`
 	// Digest, in hex, tells signed files of one serial apart. It is empty unless the file is signed.
-	Digest string
-	Source FileSource
+	Digest string     `json:"digest"`
+	Source FileSource `json:"source"`
 	// From is valid if Source is FilePeer.
-	From netip.AddrPort
+	From netip.AddrPort `json:"from"`
 	// MinSignatures of the Publishers must sign the next file.
-	Publishers    []string
-	MinSignatures int
+	Publishers    []string `json:"publishers,omitzero"`
+	MinSignatures int      `json:"minSignatures"`
 	// Follows says that the node takes newer signed files.
-	Follows bool
+	Follows bool `json:"follows"`
 }
 
 func (f *fileStatus) status() NetworkFileStatus {

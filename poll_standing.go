@@ -48,17 +48,17 @@ func (n *Node) Leave(ctx context.Context) error {
 // PollStatus says how a node takes part in votes.
 type PollStatus struct {
 	// Answering says that an application answers polls: it has set a reply, or takes queries.
-	Answering bool
+	Answering bool `json:"answering"`
 	// NetworkVotes says that most of the peers that the node draws are answering.
-	NetworkVotes bool
+	NetworkVotes bool `json:"networkVotes"`
 	// Standby says that the node is on standby: as it was set, or since it is not answering in a network that votes.
-	Standby bool
+	Standby bool `json:"standby"`
 	// StandbyShare is the share of the node's latest draws that were on standby.
-	StandbyShare float64
+	StandbyShare float64 `json:"standbyShare"`
 	// WithdrawnPrefixes have lately replied that they are not serving. They do not count for the floor.
-	WithdrawnPrefixes int
+	WithdrawnPrefixes int `json:"withdrawnPrefixes"`
 	// Bottleneck is what has lately made the node shed queries or refuse polls, or empty.
-	Bottleneck Bottleneck
+	Bottleneck Bottleneck `json:"bottleneck"`
 }
 
 // Bottleneck is what keeps a node from answering every query, or from making every poll.

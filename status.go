@@ -10,71 +10,74 @@ import (
 	"github.com/tessellate/peersample/internal/report/advice"
 )
 
-// Status describes a node for its operator.
+// Status describes a node for its operator. Its JSON has the names of `peersample status --json`.
 type Status struct {
-	ID      ID
-	Network string
+	ID      ID     `json:"id"`
+	Network string `json:"network"`
 	// Listen is the bound address.
-	Listen netip.AddrPort
-	Uptime time.Duration
+	Listen netip.AddrPort `json:"listen"`
+	Uptime time.Duration  `json:"-"`
 
 	// Serving says whether Sample succeeds. If not, Refusal says why.
-	Serving bool
-	Refusal *Refusal
+	Serving bool     `json:"serving"`
+	Refusal *Refusal `json:"refusal,omitzero"`
 	// For is how long the node has been serving, or refusing.
-	For time.Duration
+	For time.Duration `json:"-"`
 	// Advice is what to do next: a sentence, and one more for each of Warnings.
-	Advice string
+	Advice string `json:"advice"`
 
 	// VerifiedPrefixes are ready to be returned now. RememberedPrefixes are all
 	// that the node has heard of and keeps.
-	VerifiedPrefixes, RememberedPrefixes int
+	VerifiedPrefixes   int `json:"verifiedPrefixes"`
+	RememberedPrefixes int `json:"rememberedPrefixes"`
 	// LivePrefixes is an estimate of those that answer. The node refuses if it
 	// falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
-	LivePrefixes, UsualPrefixes, RequiredPrefixes int
+	LivePrefixes     int `json:"livePrefixes"`
+	UsualPrefixes    int `json:"usualPrefixes"`
+	RequiredPrefixes int `json:"requiredPrefixes"`
 	// Reach is the share of the usual prefixes that are live.
-	Reach float64
+	Reach float64 `json:"reach"`
 	// Floor is the floor in force: MinPrefixes, or that of the only family that works.
-	Floor int
+	Floor int `json:"floor"`
 	// NetworkFile says which of the network's files is in force, and where it came from.
-	NetworkFile NetworkFileStatus
+	NetworkFile NetworkFileStatus `json:"networkFile"`
 	// Families are the address families in which peers reply.
-	Families Families
+	Families Families `json:"families"`
 	// Warnings are what the network's operators should know.
-	Warnings Warnings
+	Warnings Warnings `json:"warnings"`
 	// Signals has the figures behind the warnings that come from the census.
-	Signals Signals
+	Signals Signals `json:"signals"`
 	// Seeds has an entry for each address that is being tried, and for each name without one.
-	Seeds []SeedStatus
+	Seeds []SeedStatus `json:"seeds,omitzero"`
 
 	// Offered is what SetServing sets: whether others may return this node.
-	Offered bool
+	Offered bool `json:"offered"`
 	// Polling says how the node takes part in votes.
-	Polling PollStatus
+	Polling PollStatus `json:"polling"`
 	// ServicePort and ServiceKey are what the node tells its peers.
-	ServicePort uint16
-	ServiceKey  ServiceKey
+	ServicePort uint16     `json:"servicePort"`
+	ServiceKey  ServiceKey `json:"serviceKey"`
 	// Address is where others see the node. It is invalid until it is known.
-	Address netip.AddrPort
+	Address netip.AddrPort `json:"address"`
 	// Observed is where the latest peers saw the node's packets come from, if valid.
-	Observed netip.AddrPort
+	Observed netip.AddrPort `json:"observedAddress"`
 	// Reachability is whether strangers can reach that address.
-	Reachability Reachability
+	Reachability Reachability `json:"reachability"`
 	// PortRewritten says that a NAT gives the node a new port for each peer.
-	PortRewritten bool
+	PortRewritten bool `json:"portRewritten"`
 	// Seated says whether a peer has ever verified this node in order to return
 	// it, and LastSeated how long ago one last did.
-	Seated     bool
-	LastSeated time.Duration
+	Seated     bool          `json:"-"`
+	LastSeated time.Duration `json:"-"`
 
 	// LastStep is how long ago the node's loop last ran. It runs once a
 	// second at least, so a watchdog can take several seconds for a hang.
-	LastStep time.Duration
+	LastStep time.Duration `json:"-"`
 	// Overflowing says that the socket has been found full in the last 30 seconds.
-	Overflowing bool
+	Overflowing bool `json:"overflowing"`
 	// DiskError is why the memory was last not saved, or empty.
-	DiskError string
-	Counters  Counters
+	DiskError string   `json:"diskError"`
+	Counters  Counters `json:"counters"`
 }
 
 // Families is a set of address families.
@@ -83,15 +86,15 @@ type Families struct{ IPv4, IPv6 bool }
 // Warnings are signs that the promises are at risk, though the node may serve.
 type Warnings struct {
 	// FloorTooLow: the floor is under 70% of the live prefixes.
-	FloorTooLow bool
+	FloorTooLow bool `json:"floorTooLow"`
 	// FloorTooHigh: the floor is over 90% of the live prefixes, so a halt is near or has come.
-	FloorTooHigh bool
+	FloorTooHigh bool `json:"floorTooHigh"`
 	// Flood: far more gossip arrives than an honest network sends.
-	Flood bool
+	Flood bool `json:"flood"`
 	// SuddenGrowth: many new prefixes have appeared at once.
-	SuddenGrowth bool
+	SuddenGrowth bool `json:"suddenGrowth"`
 	// LargeHolder: one AS or address block gets over 5% of the samples.
-	LargeHolder bool
+	LargeHolder bool `json:"largeHolder"`
 }
 
 // Reachability is whether strangers can reach a node.
@@ -108,12 +111,12 @@ const (
 // SeedStatus is the result of one address of a seed.
 type SeedStatus struct {
 	// Seed is the entry of Config.Seeds.
-	Seed string
+	Seed string `json:"name"`
 	// Addr is invalid if the seed is a name that has not been resolved.
-	Addr  netip.AddrPort
-	State SeedState
+	Addr  netip.AddrPort `json:"address"`
+	State SeedState      `json:"state"`
 	// Error is why the name's last look-up failed, or empty.
-	Error string
+	Error string `json:"error"`
 }
 
 // SeedState is how far a seed has brought the node.
@@ -142,18 +145,14 @@ const (
 	SeedSelf SeedState = "self"
 )
 
-// Counters count events since Start.
+// Counters count events since Start. Their tags name and explain them in the status and the metrics.
 type Counters struct {
 	ProtocolCounters
-	// Wakeups counts the steps of the node's loop.
-	Wakeups uint64
-	// TransportErrors counts failed reads, packets that could not be sent, and
-	// queues that could not be opened.
-	TransportErrors uint64
-	// SaveFailures counts the times that the memory could not be written.
-	SaveFailures uint64
+	Wakeups         uint64 `json:"wakeups" help:"Steps of the node's loop."`
+	TransportErrors uint64 `json:"transport_errors" help:"Failed reads, packets that could not be sent, and queues that could not be opened."`
+	SaveFailures    uint64 `json:"save_failures" help:"Times that the memory could not be written."`
 	// Polling counts polls and their packets, which the other counters leave out.
-	Polling PollCounters
+	Polling PollCounters `json:"-"`
 }
 
 // ProtocolCounters count packets (Received, Sent, ReceivedBytes, SentBytes),

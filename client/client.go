@@ -14,7 +14,6 @@ import (
 	"io/fs"
 	"net"
 	"net/http"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -154,12 +153,35 @@ func (c *Client) Census(ctx context.Context) (peersample.Census, error) {
 // clients. After an expiry other than zero the setting becomes the opposite, so
 // SetServing(ctx, true, 10*time.Second) is a lease that must be renewed.
 func (c *Client) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
-	request := &pb.SetServingRequest{Serving: &serving}
-	if expiry != 0 {
-		request.ExpiresIn = durationpb.New(expiry)
-	}
-	_, err := call(ctx, c, c.api.SetServing, request)
+	_, err := call(ctx, c, c.api.SetServing, &pb.SetServingRequest{Serving: &serving, ExpiresIn: optional(expiry)})
 	return err
+}
+
+// SetStandby does what [peersample.Node.SetStandby] does, until the daemon restarts.
+func (c *Client) SetStandby(ctx context.Context, standby bool, expiry time.Duration) error {
+	_, err := call(ctx, c, c.api.SetStandby, &pb.SetStandbyRequest{Standby: &standby, ExpiresIn: optional(expiry)})
+	return err
+}
+
+func optional(d time.Duration) *durationpb.Duration {
+	if d == 0 {
+		return nil
+	}
+	return durationpb.New(d)
+}
+
+// Leave does what [peersample.Node.Leave] does. The daemon stays out of others'
+// samples until SetServing says otherwise, or it restarts.
+func (c *Client) Leave(ctx context.Context) error {
+	if err := c.SetServing(ctx, false, 0); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(peersample.LeaveTime):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // SetMinPrefixes does what [peersample.Node.SetMinPrefixes] does, until the
@@ -191,14 +213,11 @@ func call[Request, Reply any](ctx context.Context, c *Client, method func(contex
 
 // explain turns an API error into the library's, or says which daemon failed.
 func (c *Client) explain(err error) error {
-	if refusal := apiconv.RefusalIn(err); refusal != nil {
-		return refusal
+	if known := apiconv.DecodeError(err); known != nil {
+		return known
 	}
 	if c.open.Err() != nil {
 		return peersample.ErrClosed
-	}
-	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Code() == connect.CodeInvalidArgument {
-		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, strings.TrimPrefix(remote.Message(), peersample.ErrInvalidRequest.Error()+": "))
 	}
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return fmt.Errorf("the daemon at %s is older than this program, and lacks the call: upgrade and restart it (%w)", c.at, err)

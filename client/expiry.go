@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -9,10 +8,8 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
-// ErrExpired is returned when rounds hold expired peers by the time they arrive.
-// A pause, or a clock that is set forward, causes it now and then. If it lasts,
-// the daemon is on another host whose clock is behind.
-var ErrExpired = errors.New("expired: the round was too old when it arrived")
+// ErrExpired is peersample.ErrExpired.
+var ErrExpired = peersample.ErrExpired
 
 // stampSlack is how far a daemon's expiry may lie beyond the client's own
 // reckoning, which is early by the time that the request took to reach it.

@@ -3,13 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"iter"
 	"slices"
 	"time"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tessellate/peersample"
@@ -26,9 +24,6 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 		return peersample.PollResult{}, err
 	}
 	reply, err := call(ctx, c, c.api.Poll, apiconv.EncodePollRequest(request))
-	if remote, ok := errors.AsType[*connect.Error](err); ok && remote.Message() == peersample.ErrTooManyPolls.Error() {
-		err = peersample.ErrTooManyPolls
-	}
 	if err != nil {
 		return peersample.PollResult{}, err
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
@@ -21,5 +20,5 @@ func (c *Client) Publish(ctx context.Context, signed []byte, options peersample.
 		signed = tidied
 	}
 	_, err = call(ctx, c, c.api.Publish, &pb.PublishRequest{File: signed, Force: options.Force, DryRun: options.DryRun})
-	return apiconv.DecodePublishError(err)
+	return err
 }

@@ -95,21 +95,34 @@ func newSample() *cobra.Command {
 }
 
 func newSetServing() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:       "set-serving true|false",
-		Short:     "Say whether other nodes may return this one in their samples",
-		Long:      "Say whether other nodes may return this one in their samples. Either way it gossips and samples.\nA restart goes back to the setting not-serving.",
-		Example:   "  peersample set-serving false --for 10m",
-		Args:      cobra.ExactArgs(1),
-		ValidArgs: []string{"true", "false"},
-	}
-	expiry := cmd.Flags().Duration("for", 0, "switch to the opposite after this `DURATION`, such as 10m; with true it is a lease")
+	return newSwitch((*client.Client).SetServing, &cobra.Command{
+		Use:     "set-serving true|false",
+		Short:   "Say whether other nodes may return this one in their samples",
+		Long:    "Say whether other nodes may return this one in their samples. Either way it gossips and samples.\nA restart goes back to the setting not-serving.",
+		Example: "  peersample set-serving false --for 10m",
+	})
+}
+
+func newSetStandby() *cobra.Command {
+	return newSwitch((*client.Client).SetStandby, &cobra.Command{
+		Use:   "set-standby true|false",
+		Short: "Say whether the node is on standby, as while its application syncs",
+		Long: "Say whether the node is on standby, as while its application syncs. It then counts for the floor,\n" +
+			"and is sampled only where the others fall short of that. A restart goes back to the setting standby.",
+		Example: "  peersample set-standby true --for 10m",
+	})
+}
+
+// newSwitch makes cmd a command that sets a switch of the node, for a time or for good.
+func newSwitch(set func(*client.Client, context.Context, bool, time.Duration) error, cmd *cobra.Command) *cobra.Command {
+	cmd.Args, cmd.ValidArgs = cobra.ExactArgs(1), []string{"true", "false"}
+	expiry := cmd.Flags().Duration("for", 0, "switch to the opposite after this `DURATION`, such as 10m")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		serving, err := strconv.ParseBool(args[0])
+		on, err := strconv.ParseBool(args[0])
 		if err != nil {
-			return fmt.Errorf("set-serving %q: want true or false", args[0])
+			return fmt.Errorf("%s %q: want true or false", cmd.Name(), args[0])
 		}
-		return c.SetServing(ctx, serving, *expiry)
+		return set(c, ctx, on, *expiry)
 	})
 }
 

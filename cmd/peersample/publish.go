@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
-	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
@@ -144,30 +143,4 @@ func newPublish() *cobra.Command {
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serial %d is in force at this node, which passes it on.\n", f.Serial)
 		return err
 	})
-}
-
-// describeFile is the line of status on the network's file, or empty if that has neither serial nor publishers.
-func describeFile(s *pb.StatusResponse) string {
-	file := s.GetNetworkFile()
-	if s.GetNetworkSerial() == 0 && len(file.GetPublishers()) == 0 {
-		return ""
-	}
-	source := map[peersample.FileSource]string{
-		peersample.FileLocal:     "the local file",
-		peersample.FilePublished: "published here",
-		peersample.FilePeer:      "from the peer " + file.GetFrom(),
-		peersample.FileDisk:      "kept in the state directory",
-	}[peersample.FileSource(file.GetSource())]
-	next := fmt.Sprintf("the next needs %d of %d publishers", file.GetMinSignatures(), len(file.GetPublishers()))
-	switch {
-	case len(file.GetPublishers()) == 0:
-		next = "it names no publishers"
-	case !file.GetFollows():
-		next = "newer ones are ignored (ignore-publishers)"
-	}
-	signed := "not signed"
-	if file.GetDigest() != "" {
-		signed = fmt.Sprintf("digest %.8s", file.GetDigest())
-	}
-	return fmt.Sprintf("serial %d (%s), %s; %s", s.GetNetworkSerial(), signed, source, next)
 }

@@ -48,6 +48,7 @@ type settings struct {
 	ServicePort      int      `toml:"service-port"`
 	ServiceKey       string   `toml:"service-key"`
 	NotServing       bool     `toml:"not-serving"`
+	Standby          bool     `toml:"standby"`
 	IgnorePublishers bool     `toml:"ignore-publishers"`
 	DrawsPerSecond   int      `toml:"draws-per-second"`
 	MinReach         float64  `toml:"min-reach"`
@@ -104,6 +105,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.ServicePort, "service-port", 0, "`PORT` at which the application listens, on this node's IP")
 	f.StringVar(&s.ServiceKey, "service-key", "", "the application's key in `HEX`, up to 64 bytes")
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
+	f.BoolVar(&s.Standby, "standby", false, "start on standby, until the application says that it has synced")
 	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 5 to 80")
 	f.Float64Var(&s.MinReach, "min-reach", 0, "refuse below this `SHARE` of the usual prefixes (default two thirds)")
 	f.StringVar(&s.CensusASMap, "census-asmap", "", "asmap `FILE` that only names holders, for the census and its warning")
@@ -160,6 +162,7 @@ func (s settings) check(shipped layer) (configuration, error) {
 		ServicePort:      uint16(s.ServicePort),
 		ServiceKey:       key,
 		NotServing:       s.NotServing,
+		Standby:          s.Standby,
 		MinPrefixes:      s.MinPrefixes,
 		MinReach:         s.MinReach,
 		DrawsPerSecond:   s.DrawsPerSecond,

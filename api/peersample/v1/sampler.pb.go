@@ -1375,6 +1375,7 @@ type StatusResponse struct {
 	LastSeatedAge *durationpb.Duration `protobuf:"bytes,19,opt,name=last_seated_age,json=lastSeatedAge,proto3" json:"last_seated_age,omitempty"`
 	// False while SetServing keeps it out of other nodes' samples.
 	Offered bool                 `protobuf:"varint,20,opt,name=offered,proto3" json:"offered,omitempty"`
+	Polling *Polling             `protobuf:"bytes,33,opt,name=polling,proto3" json:"polling,omitempty"`
 	Uptime  *durationpb.Duration `protobuf:"bytes,21,opt,name=uptime,proto3" json:"uptime,omitempty"`
 	// Why the memory was last not saved, or empty.
 	DiskError string `protobuf:"bytes,22,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
@@ -1387,6 +1388,8 @@ type StatusResponse struct {
 	// Where the latest peers saw its packets come from, or empty.
 	ObservedAddress string    `protobuf:"bytes,26,opt,name=observed_address,json=observedAddress,proto3" json:"observed_address,omitempty"`
 	Warnings        *Warnings `protobuf:"bytes,27,opt,name=warnings,proto3" json:"warnings,omitempty"`
+	// The figures behind the warnings that come from the census.
+	Signals *Signals `protobuf:"bytes,32,opt,name=signals,proto3" json:"signals,omitempty"`
 	// The time since the node's loop last ran, which it does at least once a second.
 	LastStepAge *durationpb.Duration `protobuf:"bytes,28,opt,name=last_step_age,json=lastStepAge,proto3" json:"last_step_age,omitempty"`
 	// Whether the UDP socket has been found full in the last 30 s.
@@ -1603,6 +1606,13 @@ func (x *StatusResponse) GetOffered() bool {
 	return false
 }
 
+func (x *StatusResponse) GetPolling() *Polling {
+	if x != nil {
+		return x.Polling
+	}
+	return nil
+}
+
 func (x *StatusResponse) GetUptime() *durationpb.Duration {
 	if x != nil {
 		return x.Uptime
@@ -1652,6 +1662,13 @@ func (x *StatusResponse) GetWarnings() *Warnings {
 	return nil
 }
 
+func (x *StatusResponse) GetSignals() *Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
 func (x *StatusResponse) GetLastStepAge() *durationpb.Duration {
 	if x != nil {
 		return x.LastStepAge
@@ -1680,6 +1697,97 @@ func (x *StatusResponse) GetServiceKey() string {
 	return ""
 }
 
+// How the node takes part in votes.
+type Polling struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An application has set a reply, or takes queries.
+	Answering bool `protobuf:"varint,1,opt,name=answering,proto3" json:"answering,omitempty"`
+	// Most of the peers that the node draws are answering.
+	NetworkVotes bool `protobuf:"varint,2,opt,name=network_votes,json=networkVotes,proto3" json:"network_votes,omitempty"`
+	// As it was set, or since the node is not answering in a network that votes.
+	Standby bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
+	// The share of the node's latest draws that were on standby.
+	StandbyShare float64 `protobuf:"fixed64,4,opt,name=standby_share,json=standbyShare,proto3" json:"standby_share,omitempty"`
+	// The prefixes that have lately replied that they are not serving.
+	WithdrawnPrefixes int32 `protobuf:"varint,5,opt,name=withdrawn_prefixes,json=withdrawnPrefixes,proto3" json:"withdrawn_prefixes,omitempty"`
+	// What has lately cost queries or polls: application, uplink, flood, open_polls, or empty.
+	Bottleneck    string `protobuf:"bytes,6,opt,name=bottleneck,proto3" json:"bottleneck,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Polling) Reset() {
+	*x = Polling{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Polling) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Polling) ProtoMessage() {}
+
+func (x *Polling) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Polling.ProtoReflect.Descriptor instead.
+func (*Polling) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Polling) GetAnswering() bool {
+	if x != nil {
+		return x.Answering
+	}
+	return false
+}
+
+func (x *Polling) GetNetworkVotes() bool {
+	if x != nil {
+		return x.NetworkVotes
+	}
+	return false
+}
+
+func (x *Polling) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
+func (x *Polling) GetStandbyShare() float64 {
+	if x != nil {
+		return x.StandbyShare
+	}
+	return 0
+}
+
+func (x *Polling) GetWithdrawnPrefixes() int32 {
+	if x != nil {
+		return x.WithdrawnPrefixes
+	}
+	return 0
+}
+
+func (x *Polling) GetBottleneck() string {
+	if x != nil {
+		return x.Bottleneck
+	}
+	return ""
+}
+
 // Signs that the promises are at risk, though the node may serve.
 type Warnings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1699,7 +1807,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1819,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1832,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -1779,7 +1887,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1899,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1912,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Seed) GetName() string {
@@ -1845,7 +1953,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1965,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1978,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -1926,7 +2034,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2046,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2059,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -2145,7 +2253,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2157,7 +2265,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2170,7 +2278,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FileShare) GetKind() string {
@@ -2228,7 +2336,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2348,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2361,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -2324,7 +2432,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2336,7 +2444,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2349,7 +2457,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -2414,7 +2522,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2534,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2547,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -2478,7 +2586,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2598,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2611,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -2548,7 +2656,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2668,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2681,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -2598,7 +2706,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2718,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2731,98 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+}
+
+type SetStandbyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Required.
+	Standby *bool `protobuf:"varint,1,opt,name=standby,proto3,oneof" json:"standby,omitempty"`
+	// After this long the setting becomes the opposite. Absent means never. With
+	// standby false it is a lease, which the application renews while it can vote.
+	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStandbyRequest) Reset() {
+	*x = SetStandbyRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStandbyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStandbyRequest) ProtoMessage() {}
+
+func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
+func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *SetStandbyRequest) GetStandby() bool {
+	if x != nil && x.Standby != nil {
+		return *x.Standby
+	}
+	return false
+}
+
+func (x *SetStandbyRequest) GetExpiresIn() *durationpb.Duration {
+	if x != nil {
+		return x.ExpiresIn
+	}
+	return nil
+}
+
+type SetStandbyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStandbyResponse) Reset() {
+	*x = SetStandbyResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStandbyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStandbyResponse) ProtoMessage() {}
+
+func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
+func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 type ReloadRequest struct {
@@ -2634,7 +2833,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2845,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2858,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 type ReloadResponse struct {
@@ -2672,7 +2871,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2684,7 +2883,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2697,7 +2896,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -2721,7 +2920,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2932,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2945,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -2778,7 +2977,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2989,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +3002,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 // The network's file in force.
@@ -2819,14 +3018,16 @@ type NetworkFile struct {
 	Publishers    []string `protobuf:"bytes,4,rep,name=publishers,proto3" json:"publishers,omitempty"`
 	MinSignatures int32    `protobuf:"varint,5,opt,name=min_signatures,json=minSignatures,proto3" json:"min_signatures,omitempty"`
 	// Whether the node takes newer signed files.
-	Follows       bool `protobuf:"varint,6,opt,name=follows,proto3" json:"follows,omitempty"`
+	Follows bool `protobuf:"varint,6,opt,name=follows,proto3" json:"follows,omitempty"`
+	// As StatusResponse.network_serial.
+	Serial        uint32 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +3039,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +3052,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -2896,6 +3097,13 @@ func (x *NetworkFile) GetFollows() bool {
 	return false
 }
 
+func (x *NetworkFile) GetSerial() uint32 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
 type PublishRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The signed file.
@@ -2910,7 +3118,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +3130,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3143,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -2967,7 +3175,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2979,7 +3187,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2992,7 +3200,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 type ResetReachRequest struct {
@@ -3003,7 +3211,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3223,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3236,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 type ResetReachResponse struct {
@@ -3039,7 +3247,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3259,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3272,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -3159,7 +3367,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
-	"\rStatusRequest\"\xc0\v\n" +
+	"\rStatusRequest\"\xa4\f\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -3186,7 +3394,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\freachability\x18\x11 \x01(\tR\freachability\x12%\n" +
 	"\x0eport_rewritten\x18\x12 \x01(\bR\rportRewritten\x12A\n" +
 	"\x0flast_seated_age\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\rlastSeatedAge\x12\x18\n" +
-	"\aoffered\x18\x14 \x01(\bR\aoffered\x121\n" +
+	"\aoffered\x18\x14 \x01(\bR\aoffered\x120\n" +
+	"\apolling\x18! \x01(\v2\x16.peersample.v1.PollingR\apolling\x121\n" +
 	"\x06uptime\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\x16 \x01(\tR\tdiskError\x12G\n" +
@@ -3194,7 +3403,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05floor\x18\x18 \x01(\x05R\x05floor\x12\x1a\n" +
 	"\bfamilies\x18\x19 \x03(\tR\bfamilies\x12)\n" +
 	"\x10observed_address\x18\x1a \x01(\tR\x0fobservedAddress\x123\n" +
-	"\bwarnings\x18\x1b \x01(\v2\x17.peersample.v1.WarningsR\bwarnings\x12=\n" +
+	"\bwarnings\x18\x1b \x01(\v2\x17.peersample.v1.WarningsR\bwarnings\x120\n" +
+	"\asignals\x18  \x01(\v2\x16.peersample.v1.SignalsR\asignals\x12=\n" +
 	"\rlast_step_age\x18\x1c \x01(\v2\x19.google.protobuf.DurationR\vlastStepAge\x12 \n" +
 	"\voverflowing\x18\x1d \x01(\bR\voverflowing\x12!\n" +
 	"\fservice_port\x18\x1e \x01(\rR\vservicePort\x12\x1f\n" +
@@ -3202,7 +3412,16 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"serviceKey\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x01\n" +
+	"\aPolling\x12\x1c\n" +
+	"\tanswering\x18\x01 \x01(\bR\tanswering\x12#\n" +
+	"\rnetwork_votes\x18\x02 \x01(\bR\fnetworkVotes\x12\x18\n" +
+	"\astandby\x18\x03 \x01(\bR\astandby\x12#\n" +
+	"\rstandby_share\x18\x04 \x01(\x01R\fstandbyShare\x12-\n" +
+	"\x12withdrawn_prefixes\x18\x05 \x01(\x05R\x11withdrawnPrefixes\x12\x1e\n" +
+	"\n" +
+	"bottleneck\x18\x06 \x01(\tR\n" +
+	"bottleneck\"\xb2\x01\n" +
 	"\bWarnings\x12\"\n" +
 	"\rfloor_too_low\x18\x01 \x01(\bR\vfloorTooLow\x12$\n" +
 	"\x0efloor_too_high\x18\x02 \x01(\bR\ffloorTooHigh\x12\x14\n" +
@@ -3287,7 +3506,14 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\n" +
 	"\n" +
 	"\b_serving\"\x14\n" +
-	"\x12SetServingResponse\"\x0f\n" +
+	"\x12SetServingResponse\"x\n" +
+	"\x11SetStandbyRequest\x12\x1d\n" +
+	"\astandby\x18\x01 \x01(\bH\x00R\astandby\x88\x01\x01\x128\n" +
+	"\n" +
+	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\n" +
+	"\n" +
+	"\b_standby\"\x14\n" +
+	"\x12SetStandbyResponse\"\x0f\n" +
 	"\rReloadRequest\"3\n" +
 	"\x0eReloadResponse\x12!\n" +
 	"\fneed_restart\x18\x01 \x03(\tR\vneedRestart\"\x92\x01\n" +
@@ -3295,7 +3521,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\fmin_prefixes\x18\x01 \x01(\x05R\vminPrefixes\x12*\n" +
 	"\x11min_prefixes_ipv4\x18\x02 \x01(\x05R\x0fminPrefixesIpv4\x12*\n" +
 	"\x11min_prefixes_ipv6\x18\x03 \x01(\x05R\x0fminPrefixesIpv6\"\x18\n" +
-	"\x16SetMinPrefixesResponse\"\xb2\x01\n" +
+	"\x16SetMinPrefixesResponse\"\xca\x01\n" +
 	"\vNetworkFile\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x12\n" +
@@ -3304,7 +3530,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"publishers\x18\x04 \x03(\tR\n" +
 	"publishers\x12%\n" +
 	"\x0emin_signatures\x18\x05 \x01(\x05R\rminSignatures\x12\x18\n" +
-	"\afollows\x18\x06 \x01(\bR\afollows\"S\n" +
+	"\afollows\x18\x06 \x01(\bR\afollows\x12\x16\n" +
+	"\x06serial\x18\a \x01(\rR\x06serial\"S\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
@@ -3316,14 +3543,16 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\x92\b\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xe5\b\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
 	"\x06Status\x12\x1c.peersample.v1.StatusRequest\x1a\x1d.peersample.v1.StatusResponse\x12E\n" +
 	"\x06Census\x12\x1c.peersample.v1.CensusRequest\x1a\x1d.peersample.v1.CensusResponse\x12Q\n" +
 	"\n" +
-	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12]\n" +
+	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12Q\n" +
+	"\n" +
+	"SetStandby\x12 .peersample.v1.SetStandbyRequest\x1a!.peersample.v1.SetStandbyResponse\x12]\n" +
 	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12H\n" +
 	"\aPublish\x12\x1d.peersample.v1.PublishRequest\x1a\x1e.peersample.v1.PublishResponse\x12Q\n" +
 	"\n" +
@@ -3347,7 +3576,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -3369,99 +3598,107 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*Answer)(nil),                 // 17: peersample.v1.Answer
 	(*StatusRequest)(nil),          // 18: peersample.v1.StatusRequest
 	(*StatusResponse)(nil),         // 19: peersample.v1.StatusResponse
-	(*Warnings)(nil),               // 20: peersample.v1.Warnings
-	(*Seed)(nil),                   // 21: peersample.v1.Seed
-	(*CensusRequest)(nil),          // 22: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),         // 23: peersample.v1.CensusResponse
-	(*FileShare)(nil),              // 24: peersample.v1.FileShare
-	(*Holder)(nil),                 // 25: peersample.v1.Holder
-	(*Signals)(nil),                // 26: peersample.v1.Signals
-	(*Reading)(nil),                // 27: peersample.v1.Reading
-	(*Sighting)(nil),               // 28: peersample.v1.Sighting
-	(*SetServingRequest)(nil),      // 29: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),     // 30: peersample.v1.SetServingResponse
-	(*ReloadRequest)(nil),          // 31: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),         // 32: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),  // 33: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil), // 34: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),            // 35: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),         // 36: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),        // 37: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),      // 38: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 39: peersample.v1.ResetReachResponse
-	nil,                            // 40: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 41: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 42: google.protobuf.Duration
+	(*Polling)(nil),                // 20: peersample.v1.Polling
+	(*Warnings)(nil),               // 21: peersample.v1.Warnings
+	(*Seed)(nil),                   // 22: peersample.v1.Seed
+	(*CensusRequest)(nil),          // 23: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),         // 24: peersample.v1.CensusResponse
+	(*FileShare)(nil),              // 25: peersample.v1.FileShare
+	(*Holder)(nil),                 // 26: peersample.v1.Holder
+	(*Signals)(nil),                // 27: peersample.v1.Signals
+	(*Reading)(nil),                // 28: peersample.v1.Reading
+	(*Sighting)(nil),               // 29: peersample.v1.Sighting
+	(*SetServingRequest)(nil),      // 30: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),     // 31: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),      // 32: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),     // 33: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),          // 34: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),         // 35: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),  // 36: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 37: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),            // 38: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),         // 39: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),        // 40: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),      // 41: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 42: peersample.v1.ResetReachResponse
+	nil,                            // 43: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 44: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 45: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	41, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	41, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	44, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	44, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	42, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	42, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	45, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	45, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	41, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	42, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	44, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	45, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	9,  // 11: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 12: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	7,  // 13: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	42, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	45, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	8,  // 15: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 16: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	9,  // 17: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	42, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	45, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
 	17, // 19: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
 	16, // 20: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
 	4,  // 21: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	42, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	35, // 23: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	21, // 24: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	42, // 25: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	42, // 26: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	40, // 27: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	20, // 28: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	42, // 29: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	25, // 30: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	25, // 31: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	26, // 32: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	27, // 33: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	28, // 34: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	24, // 35: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	42, // 36: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 37: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 38: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	18, // 39: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	22, // 40: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	29, // 41: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	33, // 42: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	36, // 43: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	38, // 44: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	7,  // 45: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	10, // 46: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	12, // 47: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	14, // 48: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	31, // 49: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 50: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 51: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	19, // 52: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	23, // 53: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	30, // 54: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	34, // 55: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	37, // 56: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	39, // 57: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	8,  // 58: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	11, // 59: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	13, // 60: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	15, // 61: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	32, // 62: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	50, // [50:63] is the sub-list for method output_type
-	37, // [37:50] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	45, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	38, // 23: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	22, // 24: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	45, // 25: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	20, // 26: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	45, // 27: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	43, // 28: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	21, // 29: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	27, // 30: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	45, // 31: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	26, // 32: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	26, // 33: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	27, // 34: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	28, // 35: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	29, // 36: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	25, // 37: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	45, // 38: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	45, // 39: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 40: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 41: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	18, // 42: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	23, // 43: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	30, // 44: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	32, // 45: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	36, // 46: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	39, // 47: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	41, // 48: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	7,  // 49: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	10, // 50: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	12, // 51: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	14, // 52: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	34, // 53: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 54: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 55: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	19, // 56: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	24, // 57: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	31, // 58: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	33, // 59: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	37, // 60: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	40, // 61: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	42, // 62: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	8,  // 63: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	11, // 64: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	13, // 65: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	15, // 66: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	35, // 67: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	54, // [54:68] is the sub-list for method output_type
+	40, // [40:54] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -3485,15 +3722,16 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamPollsResponse_Refusal)(nil),
 		(*StreamPollsResponse_Arrived)(nil),
 	}
-	file_peersample_v1_sampler_proto_msgTypes[24].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[28].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[25].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[29].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,9 +28,11 @@ func fill(v reflect.Value, last *int) {
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		fill(v.Index(0), last)
-	case v.Type().PkgPath() != "net/netip":
-		for _, field := range v.Fields() {
-			fill(field, last)
+	case v.Kind() == reflect.Struct:
+		for about, field := range v.Fields() {
+			if about.IsExported() {
+				fill(field, last)
+			}
 		}
 	}
 }
@@ -41,7 +43,10 @@ func TestCensusSurvivesTheTripAndKeepsItsJSON(t *testing.T) {
 	want.TopBlocks[0].ASN, want.TopBlocks[0].Block = 0, netip.MustParsePrefix("3.0.0.0/8")
 	want.Sightings[0].Addr = netip.MustParseAddr("2001:db8::")
 	want.DrawnPrefixes[0] = netip.MustParsePrefix("3.4.0.0/16")
-	m := EncodeCensus(&want)
+	m, err := EncodeCensus(want)
+	if err != nil {
+		t.Fatal(err)
+	}
 	if got, err := DecodeCensus(overTheWire(t, m)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 	}
@@ -50,7 +55,7 @@ func TestCensusSurvivesTheTripAndKeepsItsJSON(t *testing.T) {
 	var fromAPI, fromReport map[string]any
 	api, apiErr := JSON("json").Marshal(m)
 	report, reportErr := json.Marshal(want)
-	err := errors.Join(apiErr, reportErr, json.Unmarshal(api, &fromAPI), json.Unmarshal(report, &fromReport))
+	err = errors.Join(apiErr, reportErr, json.Unmarshal(api, &fromAPI), json.Unmarshal(report, &fromReport))
 	if delete(fromAPI, "sightings"); err != nil || !reflect.DeepEqual(fromAPI, fromReport) {
 		t.Errorf("the API gives %s\nand the report %s, %v", api, report, err)
 	}

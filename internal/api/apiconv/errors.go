@@ -2,6 +2,8 @@ package apiconv
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +15,14 @@ var reasons = map[pb.RefusalReason]error{
 	pb.RefusalReason_REFUSAL_REASON_TOO_FEW_PEERS: peersample.ErrTooFewPeers,
 	pb.RefusalReason_REFUSAL_REASON_CATCHING_UP:   peersample.ErrCatchingUp,
 	pb.RefusalReason_REFUSAL_REASON_CUT_OFF:       peersample.ErrCutOff,
+}
+
+// codes are those of the library's errors. Any other is "unavailable".
+var codes = map[error]connect.Code{
+	peersample.ErrInvalidRequest: connect.CodeInvalidArgument,
+	peersample.ErrFileRefused:    connect.CodeFailedPrecondition,
+	peersample.ErrFileDoubtful:   connect.CodeOutOfRange,
+	peersample.ErrTooManyPolls:   connect.CodeResourceExhausted,
 }
 
 // EncodeRefusal returns the message for a refusal, or nil for nil.
@@ -41,10 +51,14 @@ func DecodeRefusal(m *pb.Refusal) error {
 
 // EncodeError gives an error of the library its API code and details.
 func EncodeError(err error) error {
-	if errors.Is(err, peersample.ErrInvalidRequest) {
-		return connect.NewError(connect.CodeInvalidArgument, err)
+	code := connect.CodeUnavailable
+	for known, its := range codes {
+		if errors.Is(err, known) {
+			code = its
+		}
 	}
-	encoded := connect.NewError(connect.CodeUnavailable, err)
+	// Protocol Buffers refuse text that is not UTF-8, and an error may quote a file.
+	encoded := connect.NewError(code, errors.New(strings.ToValidUTF8(err.Error(), "\ufffd")))
 	if refusal, ok := errors.AsType[*peersample.Refusal](err); ok {
 		detail, err := connect.NewErrorDetail(EncodeRefusal(refusal))
 		if err != nil {
@@ -55,8 +69,8 @@ func EncodeError(err error) error {
 	return encoded
 }
 
-// RefusalIn returns the refusal among the details of an API error, or nil.
-func RefusalIn(err error) error {
+// DecodeError is the inverse of EncodeError. It returns nil for what is no error of the library.
+func DecodeError(err error) error {
 	encoded, ok := errors.AsType[*connect.Error](err)
 	if !ok {
 		return nil
@@ -67,6 +81,15 @@ func RefusalIn(err error) error {
 		if m, ok := value.(*pb.Refusal); ok {
 			return DecodeRefusal(m)
 		}
+	}
+	for known, code := range codes {
+		before, after, named := strings.Cut(encoded.Message(), known.Error())
+		if named && code == encoded.Code() {
+			return fmt.Errorf("%s%w%s", before, known, after)
+		}
+	}
+	if encoded.Code() == connect.CodeInvalidArgument {
+		return fmt.Errorf("%w: %s", peersample.ErrInvalidRequest, encoded.Message())
 	}
 	return nil
 }

@@ -6,9 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"sync"
 
@@ -16,21 +14,17 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/server"
 )
 
 // Options describe a daemon.
 type Options struct {
 	// Node is passed to peersample.Start. The daemon shares its Logger.
 	Node peersample.Config
-	// API is where the local API listens: unix:PATH or tcp:HOST:PORT.
-	API string
-	// Metrics is the HOST:PORT that serves /metrics, /healthz and /readyz. If
-	// empty, nothing does.
-	Metrics string
-	// Reload, if set, applies the settings files again, or else changes nothing. It
-	// names the settings that need a restart. The API calls it, as does each of Hangups.
-	Reload  func(*peersample.Node) (needRestart []string, _ error)
-	Hangups <-chan os.Signal
+	// API, Metrics, Reload and Hangups are those of server.Config, but API is required.
+	API, Metrics string
+	Reload       func(*peersample.Node) (needRestart []string, _ error)
+	Hangups      <-chan os.Signal
 	// Attend, if set, runs beside the node once the API listens, for work such as
 	// a watchdog. It must return when its ctx ends; the node is closed after that.
 	Attend func(context.Context, *peersample.Node)
@@ -38,8 +32,7 @@ type Options struct {
 
 // Run serves until ctx ends, and then saves the node's memory and returns nil.
 func Run(ctx context.Context, options Options) (err error) {
-	at, err := endpoint.Parse(options.API)
-	if err != nil {
+	if _, err := endpoint.Parse(options.API); err != nil {
 		return err
 	}
 	// A stop that comes during the start is a clean stop too.
@@ -49,34 +42,18 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 	log := cmp.Or(options.Node.Logger, slog.Default())
-	api := newService(node, func() sampler { return node.NewClient() })
+	config := server.Config{API: options.API, Metrics: options.Metrics, Version: Version(), Logger: log, Hangups: options.Hangups}
+	if options.Reload != nil {
+		config.Reload = func() ([]string, error) { return options.Reload(node) }
+	}
+	api, err := server.Start(node, config)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
 
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	failed := make(chan error, 2)
-	if options.Reload != nil {
-		api.reloader.calls = make(chan chan<- verdict)
-		go api.reloader.serve(ctx, options.Hangups, func() ([]string, error) { return options.Reload(node) }, log)
-	}
-
-	listener, err := listen(at)
-	if err != nil {
-		return fmt.Errorf("api %s: %w", at, err)
-	}
-	defer api.serve(ctx, listener, log, failed)()
-	log.Info("api listening", "api", at.String())
-	if tcp, ok := listener.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
-		log.Warn("the api has no authentication, and other hosts can reach it", "api", at.String())
-	}
-
-	if options.Metrics != "" {
-		listener, err := net.Listen("tcp", options.Metrics)
-		if err != nil {
-			return fmt.Errorf("metrics %q: want a free HOST:PORT: %w", options.Metrics, err)
-		}
-		defer api.serveMonitoring(ctx, listener, log, failed)()
-	}
-
 	// Readiness does not wait for samples: a founder may have no peers for days.
 	notify(systemd.SdNotifyReady, log)
 	var attendant sync.WaitGroup
@@ -85,7 +62,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	select {
 	case <-ctx.Done():
-	case err = <-failed:
+	case err = <-api.Failed():
 	}
 	notify(systemd.SdNotifyStopping, log)
 	log.Info("stopping")

@@ -5,13 +5,11 @@ package daemon
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -69,38 +67,17 @@ func TestRunNotifiesServesAndCleansUp(t *testing.T) {
 	}
 }
 
-func TestStaleSocketIsReplaced(t *testing.T) {
-	path := socketPath(t)
-	crashed, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
+// socketPath avoids t.TempDir, whose names can be too long for a socket.
+func socketPath(t *testing.T) string {
+	dir, err := os.MkdirTemp("", "api")
 	check(t, err)
-	crashed.SetUnlinkOnClose(false)
-	crashed.Close()
-
-	listener, err := listenUnix(path)
-	check(t, err)
-	defer listener.Close()
-	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o660 {
-		t.Errorf("the socket is %v, %v", info, err)
-	}
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return filepath.Join(dir, "api.sock")
 }
 
-func TestPathInUseIsLeftAlone(t *testing.T) {
-	for want, occupy := range map[string]func(path string) (io.Closer, error){
-		"another daemon":  func(path string) (io.Closer, error) { return listenUnix(path) },
-		"another program": func(path string) (io.Closer, error) { return net.Listen("unix", path) },
-		"not a socket":    func(path string) (io.Closer, error) { return os.Create(path) },
-	} {
-		path := socketPath(t)
-		owner, err := occupy(path)
-		check(t, err)
-		defer owner.Close()
-		before, err := os.Stat(path)
-		check(t, err)
-		if _, err := listenUnix(path); err == nil || !strings.Contains(err.Error(), want) {
-			t.Errorf("got %v, want %q", err, want)
-		}
-		if after, err := os.Stat(path); err != nil || !os.SameFile(before, after) {
-			t.Errorf("%s: the path was replaced: %v", want, err)
-		}
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -27,6 +28,11 @@ func (r *Refusal) Error() string {
 
 // Unwrap returns the reason.
 func (r *Refusal) Unwrap() error { return r.Reason }
+
+// MarshalJSON writes the reason as its word, such as "cut_off".
+func (r *Refusal) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]any{"reason": fmt.Sprint(r.Reason), "message": r.Error(), "have": r.Have, "need": r.Need})
+}
 
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {

@@ -68,22 +68,17 @@ type Config struct {
 
 // Counters count events since the first use of polls.
 type Counters struct {
-	// Polls counts the node's own. Votes and MissingVotes count their distinct peers.
-	Polls, Votes, MissingVotes uint64
-	// RepeatedQueries were sent again: after silence, or with a new cookie.
-	RepeatedQueries uint64
-	// BadReplies had the right nonce and a wrong signature.
-	BadReplies uint64
-	// Replies were signed for other nodes.
-	Replies uint64
-	// ShedQueries were over their quota, or the application was too slow to take them.
-	ShedQueries uint64
-	// UnprovenQueries had no valid cookie, and got one.
-	UnprovenQueries uint64
-	// Dropped packets were malformed, misaddressed, late or not asked for.
-	Dropped uint64
-	// ReceivedBytes and SentBytes count UDP payload.
-	ReceivedBytes, SentBytes uint64
+	Polls           uint64 `json:"polls" help:"The node's own polls."`
+	Votes           uint64 `json:"poll_votes" help:"Peers that replied to the node's polls."`
+	MissingVotes    uint64 `json:"poll_missing_votes" help:"Peers that declined the node's polls, or gave no valid reply in time."`
+	RepeatedQueries uint64 `json:"poll_repeated_queries" help:"Queries sent again, after silence or with a new cookie."`
+	BadReplies      uint64 `json:"poll_bad_replies" help:"Replies with a wrong signature."`
+	Replies         uint64 `json:"poll_replies" help:"Replies signed for other nodes."`
+	ShedQueries     uint64 `json:"poll_shed_queries" help:"Queries left unanswered because of a flood, or a slow application."`
+	UnprovenQueries uint64 `json:"poll_unproven_queries" help:"Queries without a valid cookie, which were given one."`
+	Dropped         uint64 `json:"poll_dropped_packets" help:"Packets of polls that were malformed, misaddressed, late or not asked for."`
+	ReceivedBytes   uint64 `json:"poll_received_bytes" help:"UDP payload of polls received."`
+	SentBytes       uint64 `json:"poll_sent_bytes" help:"UDP payload of polls sent."`
 }
 
 // Core is a node's end of all polls: its own, and those of others.

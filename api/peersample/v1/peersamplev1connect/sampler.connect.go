@@ -45,6 +45,9 @@ const (
 	// SamplerServiceSetServingProcedure is the fully-qualified name of the SamplerService's SetServing
 	// RPC.
 	SamplerServiceSetServingProcedure = "/peersample.v1.SamplerService/SetServing"
+	// SamplerServiceSetStandbyProcedure is the fully-qualified name of the SamplerService's SetStandby
+	// RPC.
+	SamplerServiceSetStandbyProcedure = "/peersample.v1.SamplerService/SetStandby"
 	// SamplerServiceSetMinPrefixesProcedure is the fully-qualified name of the SamplerService's
 	// SetMinPrefixes RPC.
 	SamplerServiceSetMinPrefixesProcedure = "/peersample.v1.SamplerService/SetMinPrefixes"
@@ -83,6 +86,9 @@ type SamplerServiceClient interface {
 	Census(context.Context, *v1.CensusRequest) (*v1.CensusResponse, error)
 	// SetServing says whether other nodes may return this one in their samples.
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
+	// SetStandby says whether the node is on standby, as it should be while its application
+	// syncs. It then counts for the floor, and is sampled only where others fall short of that.
+	SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error)
 	// SetMinPrefixes replaces the floors, until a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// Publish gives the node a signed network file, which it applies and passes on. It fails
@@ -150,6 +156,12 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("SetServing")),
 			connect.WithClientOptions(opts...),
 		),
+		setStandby: connect.NewClient[v1.SetStandbyRequest, v1.SetStandbyResponse](
+			httpClient,
+			baseURL+SamplerServiceSetStandbyProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("SetStandby")),
+			connect.WithClientOptions(opts...),
+		),
 		setMinPrefixes: connect.NewClient[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse](
 			httpClient,
 			baseURL+SamplerServiceSetMinPrefixesProcedure,
@@ -208,6 +220,7 @@ type samplerServiceClient struct {
 	status         *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	census         *connect.Client[v1.CensusRequest, v1.CensusResponse]
 	setServing     *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
+	setStandby     *connect.Client[v1.SetStandbyRequest, v1.SetStandbyResponse]
 	setMinPrefixes *connect.Client[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse]
 	publish        *connect.Client[v1.PublishRequest, v1.PublishResponse]
 	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
@@ -253,6 +266,15 @@ func (c *samplerServiceClient) Census(ctx context.Context, req *v1.CensusRequest
 // SetServing calls peersample.v1.SamplerService.SetServing.
 func (c *samplerServiceClient) SetServing(ctx context.Context, req *v1.SetServingRequest) (*v1.SetServingResponse, error) {
 	response, err := c.setServing.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetStandby calls peersample.v1.SamplerService.SetStandby.
+func (c *samplerServiceClient) SetStandby(ctx context.Context, req *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error) {
+	response, err := c.setStandby.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -343,6 +365,9 @@ type SamplerServiceHandler interface {
 	Census(context.Context, *v1.CensusRequest) (*v1.CensusResponse, error)
 	// SetServing says whether other nodes may return this one in their samples.
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
+	// SetStandby says whether the node is on standby, as it should be while its application
+	// syncs. It then counts for the floor, and is sampled only where others fall short of that.
+	SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error)
 	// SetMinPrefixes replaces the floors, until a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// Publish gives the node a signed network file, which it applies and passes on. It fails
@@ -406,6 +431,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("SetServing")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServiceSetStandbyHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceSetStandbyProcedure,
+		svc.SetStandby,
+		connect.WithSchema(samplerServiceMethods.ByName("SetStandby")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceSetMinPrefixesHandler := connect.NewUnaryHandlerSimple(
 		SamplerServiceSetMinPrefixesProcedure,
 		svc.SetMinPrefixes,
@@ -466,6 +497,8 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceCensusHandler.ServeHTTP(w, r)
 		case SamplerServiceSetServingProcedure:
 			samplerServiceSetServingHandler.ServeHTTP(w, r)
+		case SamplerServiceSetStandbyProcedure:
+			samplerServiceSetStandbyHandler.ServeHTTP(w, r)
 		case SamplerServiceSetMinPrefixesProcedure:
 			samplerServiceSetMinPrefixesHandler.ServeHTTP(w, r)
 		case SamplerServicePublishProcedure:
@@ -509,6 +542,10 @@ func (UnimplementedSamplerServiceHandler) Census(context.Context, *v1.CensusRequ
 
 func (UnimplementedSamplerServiceHandler) SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetServing is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetStandby is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error) {

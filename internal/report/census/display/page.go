@@ -41,8 +41,19 @@ func isText(v any) bool {
 // Page writes a census as one HTML file that loads nothing else.
 func Page(out io.Writer, r *census.Report, taken time.Time) error {
 	var p page
-	p.add(`<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1">`)
-	p.WriteString("<title>peersample census</title><style>\n" + style + "</style>\n")
+	p.open("peersample census")
+	p.census(r, taken)
+	_, err := io.WriteString(out, p.String())
+	return err
+}
+
+func (p *page) open(title string) {
+	p.add(`<!doctype html><html lang="en"><meta charset="utf-8"><meta name="viewport" content="width=device-width, initial-scale=1"><title>%s</title>`, title)
+	p.WriteString("<style>\n" + style + "</style>\n")
+}
+
+// census ends the page.
+func (p *page) census(r *census.Report, taken time.Time) {
 	p.add(`<h1>Who holds the prefixes</h1><small>As one node saw it at %s</small>`, taken.UTC().Format("2006-01-02 15:04 UTC"))
 	p.add(`<p><b>%s</b></p>`, r.Advice)
 	for _, text := range warnings(r) {
@@ -65,8 +76,6 @@ func Page(out io.Writer, r *census.Report, taken time.Time) error {
 		p.holders(r, l)
 	}
 	p.add(`<p><small>%s</small></p></html>`, strings.Join(footnotes(r), " "))
-	_, err := io.WriteString(out, p.String())
-	return err
 }
 
 func (p *page) files(shares []census.FileShare) {

@@ -1,0 +1,179 @@
+// Package statustext puts a node's status into words, for the command and the page alike.
+package statustext
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// Text lays out the lines for a terminal, and ends with the advice.
+func Text(s *pb.StatusResponse) string {
+	var text strings.Builder
+	for _, line := range append(Lines(s), [2]string{"Next:", s.GetAdvice()}) {
+		fmt.Fprintf(&text, "%-10s %s\n", line[0], line[1])
+	}
+	return text.String()
+}
+
+// Lines gives pairs of a topic and its text.
+func Lines(s *pb.StatusResponse) (lines [][2]string) {
+	line := func(topic, format string, args ...any) {
+		lines = append(lines, [2]string{topic, fmt.Sprintf(format, args...)})
+	}
+	if s.GetServing() {
+		line("Samples:", "serving for %v", seconds(s.GetStateAge()))
+	} else {
+		line("Samples:", "refused for %v: %s", seconds(s.GetStateAge()), s.GetRefusal().GetMessage())
+	}
+	line("Prefixes:", "%d live, %d usual, %d required (reach %.0f%%); %d verified, %d remembered",
+		s.GetLivePrefixes(), s.GetUsualPrefixes(), s.GetRequiredPrefixes(), 100*s.GetReach(), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
+	if s.GetFloor() != 0 { // zero only from a daemon that is too old to give it
+		line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
+	}
+	if file := describeFile(s); file != "" {
+		line("File:", "%s", file)
+	}
+	if len(s.GetSeeds()) == 0 {
+		line("Seeds:", "none")
+	}
+	for _, seed := range s.GetSeeds() {
+		line("Seed:", "%s", describeSeed(seed))
+	}
+	line("Address:", "%s, %s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), describeReachability(s), s.GetListen())
+	if seen := s.GetObservedAddress(); seen != "" && seen != s.GetAddress() {
+		line("Seen as:", "%s by the latest peers", seen)
+	}
+	line("Sampled:", "%s", describeSeating(s))
+	if votes := describeVotes(s); votes != "" {
+		line("Votes:", "%s", votes)
+	}
+	for _, warning := range describeWarnings(s.GetWarnings()) {
+		line("Warning:", "%s", warning)
+	}
+	if s.GetDiskError() != "" {
+		line("Disk:", "%s", s.GetDiskError())
+	}
+	if s.GetReloadError() != "" {
+		line("Reload:", "refused: %s", s.GetReloadError())
+	}
+	if len(s.GetNeedRestart()) > 0 {
+		line("Reload:", "a restart is needed for %s", strings.Join(s.GetNeedRestart(), ", "))
+	}
+	if int(s.GetKnownFields()) < s.ProtoReflect().Descriptor().Fields().Len() {
+		line("Daemon:", "older than this command, so some facts are missing; restart it after an upgrade")
+	}
+	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
+	return lines
+}
+
+// describeVotes is empty in a network that does not use polls.
+func describeVotes(s *pb.StatusResponse) string {
+	var parts []string
+	add := func(holds bool, format string, args ...any) {
+		if holds {
+			parts = append(parts, fmt.Sprintf(format, args...))
+		}
+	}
+	p, count := s.GetPolling(), s.GetCounters()
+	votes, asked := count["poll_votes"], count["poll_votes"]+count["poll_missing_votes"]
+	add(p.GetAnswering(), "its application answers, %d times so far", count["poll_replies"])
+	add(!p.GetAnswering() && p.GetNetworkVotes(), "the network votes, but no application answers here")
+	add(asked > 0, "%d of the %d votes that it asked for have come", votes, asked)
+	add(p.GetStandbyShare() > 0, "%.0f%% of its draws are on standby", 100*p.GetStandbyShare())
+	add(p.GetBottleneck() != "", "the bottleneck: %s", strings.ReplaceAll(p.GetBottleneck(), "_", " "))
+	return strings.Join(parts, "; ")
+}
+
+func describeFamilies(families []string) string {
+	if len(families) == 0 {
+		return "no peer replies"
+	}
+	return "peers reply over " + strings.ReplaceAll(strings.Join(families, " and "), "ip", "IP")
+}
+
+// describeWarnings lists them all, since the advice names only the most pressing.
+func describeWarnings(w *pb.Warnings) (texts []string) {
+	add := func(raised bool, text string) {
+		if raised {
+			texts = append(texts, text)
+		}
+	}
+	add(w.GetFloorTooLow(), "the floor is under 70% of the live prefixes")
+	add(w.GetFloorTooHigh(), "the floor is over 90% of the live prefixes")
+	add(w.GetFlood(), "far more gossip arrives than an honest network sends")
+	add(w.GetSuddenGrowth(), "the network has grown suddenly")
+	add(w.GetLargeHolder(), "one holder gets over 5% of the samples")
+	return texts
+}
+
+func describeSeed(seed *pb.Seed) string {
+	text := seed.GetName()
+	if address := seed.GetAddress(); address != "" && address != text {
+		text += " (" + address + ")"
+	}
+	text += " " + strings.ReplaceAll(seed.GetState(), "_", " ")
+	if seed.GetError() != "" {
+		text += ": " + seed.GetError()
+	}
+	return text
+}
+
+func describeReachability(s *pb.StatusResponse) string {
+	reachability := peersample.Reachability(s.GetReachability())
+	switch {
+	case reachability == peersample.Reachable:
+		return "others can reach it"
+	case s.GetPortRewritten():
+		return "others cannot reach it: a NAT rewrites its port"
+	case reachability == peersample.Unreachable:
+		return "others cannot reach it"
+	}
+	return "too early to say whether others can reach it"
+}
+
+func describeSeating(s *pb.StatusResponse) string {
+	switch {
+	case !s.GetOffered():
+		return "no, it is set to not serving"
+	case s.GetPolling().GetStandby():
+		return "it is on standby, so only where the others fall short of the floor"
+	case s.GetLastSeatedAge() == nil:
+		return "no node has seated it yet"
+	}
+	return fmt.Sprintf("last seated by another node %v ago", seconds(s.GetLastSeatedAge()))
+}
+
+func seconds(d *durationpb.Duration) time.Duration { return d.AsDuration().Round(time.Second) }
+
+// describeFile is the line of status on the network's file, or empty if that has neither serial nor publishers.
+func describeFile(s *pb.StatusResponse) string {
+	file := s.GetNetworkFile()
+	if s.GetNetworkSerial() == 0 && len(file.GetPublishers()) == 0 {
+		return ""
+	}
+	source := map[peersample.FileSource]string{
+		peersample.FileLocal:     "the local file",
+		peersample.FilePublished: "published here",
+		peersample.FilePeer:      "from the peer " + file.GetFrom(),
+		peersample.FileDisk:      "kept in the state directory",
+	}[peersample.FileSource(file.GetSource())]
+	next := fmt.Sprintf("the next needs %d of %d publishers", file.GetMinSignatures(), len(file.GetPublishers()))
+	switch {
+	case len(file.GetPublishers()) == 0:
+		next = "it names no publishers"
+	case !file.GetFollows():
+		next = "newer ones are ignored (ignore-publishers)"
+	}
+	signed := "not signed"
+	if file.GetDigest() != "" {
+		signed = fmt.Sprintf("digest %.8s", file.GetDigest())
+	}
+	return fmt.Sprintf("serial %d (%s), %s; %s", s.GetNetworkSerial(), signed, source, next)
+}

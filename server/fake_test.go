@@ -1,0 +1,254 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/report/census"
+)
+
+const serviceURL = "http://localhost/peersample.v1.SamplerService/"
+
+// fakeNode gives the API whatever a test needs, with no network behind it.
+type fakeNode struct {
+	mu      sync.Mutex
+	refusal *peersample.Refusal
+	rounds  int
+	idle    time.Duration
+	controls
+}
+
+func (f *fakeNode) refuse(r *peersample.Refusal) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.refusal = r
+}
+
+// controls is what the API has told a fakeNode.
+type controls struct {
+	offered bool
+	standby bool
+	expiry  time.Duration
+	resets  int
+	floors  peersample.Floors
+}
+
+func (f *fakeNode) told() controls {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.controls
+}
+
+func (f *fakeNode) drawn() int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.rounds
+}
+
+// fakeClient counts its own rounds, and gives the count as its peers' age in milliseconds.
+type fakeClient struct {
+	*fakeNode
+	dealt atomic.Int32
+}
+
+func (f *fakeNode) newClient() sampler { return &fakeClient{fakeNode: f} }
+
+func (c *fakeClient) SampleInto(_ []peersample.Peer, request peersample.Request) (peersample.Round, error) {
+	round, err := c.draw(request)
+	for i := range round.Peers {
+		round.Peers[i].Age = time.Duration(c.dealt.Load()%1000) * time.Millisecond
+	}
+	c.dealt.Add(1)
+	return round, err
+}
+
+func (f *fakeNode) StreamInto(ctx context.Context, _ []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for number := uint64(1); ; number++ {
+			round, err := f.draw(request.Request)
+			round.DueAt = time.Now().Add(request.Ahead)
+			for i := range round.Peers {
+				round.Peers[i].KeepUntil = round.DueAt.Add(5 * time.Second)
+			}
+			if !yield(peersample.Event{Number: number, Round: round, Refusal: err}, nil) {
+				return
+			}
+			select {
+			case <-time.After(cmp.Or(request.Interval, peersample.DefaultInterval)):
+			case <-ctx.Done():
+				yield(peersample.Event{}, ctx.Err())
+				return
+			}
+		}
+	}
+}
+
+func (f *fakeNode) Census() peersample.Census {
+	report := peersample.Census{LivePrefixes: 12_000, Sightings: make([]census.Sighting, 6000)}
+	for i := range report.Sightings {
+		report.Sightings[i] = census.Sighting{Addr: netip.MustParseAddr("2001:db8:ffff:ffff::"), Draws: 1, Prefixes: 2.0 / 3, Appeared: 1.0 / 3}
+	}
+	return report
+}
+
+func (f *fakeNode) SetMinPrefixes(floors peersample.Floors) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if floors.All < 0 {
+		return peersample.ErrInvalidRequest
+	}
+	f.floors = floors
+	return nil
+}
+
+func (f *fakeNode) draw(request peersample.Request) (peersample.Round, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.rounds++
+	if f.refusal != nil && !request.AllowPartial {
+		return peersample.Round{}, f.refusal
+	}
+	round := peersample.Round{Peers: make([]peersample.Peer, request.Count), Distinct: request.Count, Reach: 0.98, Partial: f.refusal != nil}
+	expires := time.Now().Add(30 * time.Second)
+	key, _ := peersample.NewServiceKey(bytes.Repeat([]byte{0xab}, peersample.MaxServiceKey))
+	for i := range round.Peers {
+		ip := netip.AddrFrom4([4]byte{127, byte(9 + i%200), byte(i / 200), 1})
+		round.Peers[i] = peersample.Peer{
+			ID: peersample.ID{byte(i + 1)}, Addr: netip.AddrPortFrom(ip, 7946),
+			Prefix:    peersample.Prefix{Range: netip.PrefixFrom(ip, 16).Masked()},
+			ExpiresAt: expires, ServicePort: 9651, ServiceKey: key,
+		}
+	}
+	return round, nil
+}
+
+func (f *fakeNode) Status() peersample.Status {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := peersample.Status{Serving: f.refusal == nil, Refusal: f.refusal, LivePrefixes: 40, Offered: f.offered, Floor: f.floors.All, LastStep: f.idle}
+	s.Warnings.FloorTooLow, s.Signals.Holder, s.Signals.HolderShare, s.ServicePort = true, "AS64496", 0.17, 9651
+	s.Counters.Malformed = 3
+	return s
+}
+
+func (f *fakeNode) SetServing(serving bool, expiry time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.offered, f.expiry = serving, expiry
+}
+
+func (f *fakeNode) SetStandby(standby bool, expiry time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.standby, f.expiry = standby, expiry
+}
+
+func (f *fakeNode) ResetReach() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.resets++
+}
+
+// rig is the real API server and client around a fake node.
+type rig struct {
+	*service
+	fake   *fakeNode
+	path   string
+	client *client.Client
+	stop   func()
+}
+
+func newRig(t testing.TB) *rig { return newRigAt(t, socketPath(t)) }
+
+func newRigAt(t testing.TB, path string) *rig {
+	r := &rig{fake: &fakeNode{}, path: path}
+	r.service = newService(r.fake, r.fake.newClient)
+	listener, err := listenUnix(r.path)
+	check(t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
+	r.stop = sync.OnceFunc(func() { cancel(); shutDown() })
+	t.Cleanup(r.stop)
+	r.client = newClient(t, "unix:"+r.path)
+	return r
+}
+
+func newClient(t testing.TB, address string) *client.Client {
+	c, err := client.New(address)
+	check(t, err)
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (r *rig) grpc(t testing.TB) peersamplev1connect.SamplerServiceClient {
+	return peersamplev1connect.NewSamplerServiceClient(r.httpClient(t, true), "http://localhost", connect.WithGRPC())
+}
+
+// socketPath avoids t.TempDir, whose names can be too long for a socket.
+func socketPath(t testing.TB) string {
+	dir, err := os.MkdirTemp("", "api")
+	check(t, err)
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return filepath.Join(dir, "api.sock")
+}
+
+func (r *rig) httpClient(t testing.TB, http2 bool) *http.Client {
+	transport := &http.Transport{
+		Protocols:   new(http.Protocols),
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", r.path) },
+	}
+	transport.Protocols.SetHTTP1(!http2)
+	transport.Protocols.SetUnencryptedHTTP2(http2)
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
+}
+
+func postJSON(t testing.TB, c *http.Client, method, body string) (int, string) {
+	t.Helper()
+	response, err := c.Post(serviceURL+method, "application/json", strings.NewReader(body))
+	check(t, err)
+	defer response.Body.Close()
+	if response.Uncompressed {
+		t.Error("the reply was compressed")
+	}
+	reply, err := io.ReadAll(response.Body)
+	check(t, err)
+	return response.StatusCode, string(reply)
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func await(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(20 * time.Second); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (*fakeNode) Publish([]byte, peersample.PublishOptions) error { return peersample.ErrFileRefused }

@@ -1,0 +1,104 @@
+// Package server serves a node's local API and its metrics. The daemon is a node
+// and this server. A program that embeds a node starts one too, so that the commands
+// status, census and publish reach it, and so do Prometheus and a browser.
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"sync"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/api/endpoint"
+)
+
+// Config says what to serve, and where.
+type Config struct {
+	// API is where the local API listens: unix:PATH or tcp:HOST:PORT. If empty, nothing does.
+	API string
+	// Metrics is the HOST:PORT that serves /metrics, /healthz, /readyz and a page at /.
+	// If empty, nothing does.
+	Metrics string
+	// Version is what the status and the metrics give as the program's version.
+	Version string
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// Reload, if set, applies the program's settings again, or else changes nothing. It
+	// names the settings that need a restart. The API calls it, as does each of Hangups.
+	Reload  func() (needRestart []string, _ error)
+	Hangups <-chan os.Signal
+}
+
+// Server serves one node.
+type Server struct {
+	stop      context.CancelFunc
+	shutDowns []func()
+	closing   sync.Once
+	failed    chan error
+}
+
+// Start returns once the server listens. Close it before the node.
+func Start(node *peersample.Node, config Config) (*Server, error) {
+	return start(newService(node, func() sampler { return node.NewClient() }), config)
+}
+
+func start(api *service, config Config) (*Server, error) {
+	log := cmp.Or(config.Logger, slog.Default())
+	api.version = cmp.Or(config.Version, "unknown")
+	ctx, stop := context.WithCancel(context.Background())
+	s := &Server{stop: stop, failed: make(chan error, 2)}
+	if config.Reload != nil {
+		api.reloader.calls = make(chan chan<- verdict)
+		go api.reloader.serve(ctx, config.Hangups, config.Reload, log)
+	}
+	if config.API != "" {
+		listener, err := listenAPI(config.API, log)
+		if err != nil {
+			s.Close()
+			return nil, err
+		}
+		s.shutDowns = append(s.shutDowns, api.serve(ctx, listener, log, s.failed))
+	}
+	if config.Metrics != "" {
+		listener, err := net.Listen("tcp", config.Metrics)
+		if err != nil {
+			s.Close()
+			return nil, fmt.Errorf("metrics %q: want a free HOST:PORT: %w", config.Metrics, err)
+		}
+		s.shutDowns = append(s.shutDowns, api.serveMonitoring(ctx, listener, log, s.failed))
+	}
+	return s, nil
+}
+
+func listenAPI(address string, log *slog.Logger) (net.Listener, error) {
+	at, err := endpoint.Parse(address)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := listen(at)
+	if err != nil {
+		return nil, fmt.Errorf("api %s: %w", at, err)
+	}
+	log.Info("api listening", "api", at.String())
+	if tcp, ok := listener.Addr().(*net.TCPAddr); ok && !tcp.IP.IsLoopback() {
+		log.Warn("the api has no authentication, and other hosts can reach it", "api", at.String())
+	}
+	return listener, nil
+}
+
+// Failed gives the error of a listener that has stopped working.
+func (s *Server) Failed() <-chan error { return s.failed }
+
+// Close ends all calls and streams, and removes the socket. The node keeps running.
+func (s *Server) Close() {
+	s.closing.Do(func() {
+		s.stop()
+		for _, shutDown := range s.shutDowns {
+			shutDown()
+		}
+	})
+}

@@ -1,0 +1,15 @@
+//go:build !linux
+
+package server
+
+import (
+	"net"
+	"syscall"
+)
+
+// closeToOthers does nothing here: only Linux lets a socket's mode be set
+// before it is bound.
+func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
+
+// shortenQueue does nothing here: the BSDs' queue is short already.
+func shortenQueue(*net.UnixListener) error { return nil }

@@ -47,7 +47,7 @@ func (b *builder) settleAttackers() error {
 func (b *builder) reachableHomes() []int {
 	var homes []int
 	for _, l := range b.lineages {
-		if l.counts() {
+		if l.nat.Reachable() {
 			homes = append(homes, l.home)
 		}
 	}

@@ -52,7 +52,7 @@ func (b *builder) countPrefixes() {
 	}
 	live := maps.Clone(b.hostileGroups)
 	for _, l := range b.lineages {
-		if l.counts() {
+		if l.nat.Reachable() {
 			live[b.Rules.Of(l.first)]++
 		}
 	}

@@ -155,7 +155,7 @@ func (b *builder) assignRoles() {
 func (b *builder) addJoiners() error {
 	var hosts []int // lineages whose homes can take a joiner
 	for i, l := range b.lineages {
-		if l.counts() && !b.InHostilePrefix(l.first) {
+		if l.nat.Reachable() && !b.InHostilePrefix(l.first) {
 			hosts = append(hosts, i)
 		}
 	}

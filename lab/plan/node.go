@@ -96,8 +96,3 @@ func (b *builder) markTakenPorts() error {
 	}
 	return nil
 }
-
-// Counts reports whether others should sample the node, so that it keeps its prefix live.
-func (n *Node) Counts() bool { return n.NAT.Reachable() && !n.NoClient }
-
-func (l *lineage) counts() bool { return l.nat.Reachable() && !l.noClient }

@@ -50,7 +50,7 @@ func fromText(t testing.TB, text string) *plan.Plan {
 func census(p *plan.Plan, at time.Duration) map[prefix.Key]int {
 	counts := map[prefix.Key]int{}
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.Running(at) && n.NAT.Reachable() && !n.NoClient {
+		if n := &p.Nodes[i]; n.Running(at) && n.NAT.Reachable() {
 			counts[plan.PrefixOf(n.Addr)]++
 		}
 	}

@@ -48,7 +48,7 @@ type turn struct {
 func (p *Plan) turns() (turns []turn) {
 	for i := range p.Nodes {
 		n, runs := &p.Nodes[i], false
-		if !n.Counts() {
+		if !n.NAT.Reachable() {
 			continue
 		}
 		for _, e := range n.Events {
@@ -106,7 +106,7 @@ func (p *Plan) Reach(link network.Link) Counts {
 func (p *Plan) LastingPrefixes() int {
 	staying := maps.Clone(p.hostileGroups)
 	for i := range p.Nodes {
-		if n := &p.Nodes[i]; n.Leave == Never && n.Counts() {
+		if n := &p.Nodes[i]; n.Leave == Never && n.NAT.Reachable() {
 			staying[p.Rules.Of(n.Addr)]++
 		}
 	}

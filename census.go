@@ -36,7 +36,7 @@ func (n *Node) Census() Census {
 		status := c.Status(now)
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
-			Edition: n.file.File.Edition, OneFamily: n.floors.Of(status.Families) > 0,
+			Edition: n.policy.File.Edition, OneFamily: n.policy.Floors.Of(status.Families) > 0,
 		})
 	})
 	return snapshot.Report()

@@ -1,6 +1,7 @@
 package peersample
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -55,8 +57,11 @@ type Config struct {
 	// Network, the floors, ASMap, Private and the prefix lengths where those are unset, and its
 	// seeds are tried beside Seeds. If it names publishers, the node takes each newer file that
 	// they sign from its peers. Such a file replaces the floors, however they were set, and
-	// this file's seeds and publishers. Set StateDir, so that it outlasts a restart.
+	// the publishers, and adds its seeds. Set StateDir, so that it outlasts a restart.
 	NetworkFile []byte
+	// Merged says that NetworkFile is to fill in no other field, so a zero there overrides it. It is
+	// off since most programs want the file's values. Set it if yours has merged them with its own flags.
+	Merged bool
 	// IgnorePublishers keeps NetworkFile in force, whatever its publishers sign.
 	IgnorePublishers bool
 
@@ -125,34 +130,56 @@ type Config struct {
 // Validate reports every setting that Start would refuse. It changes no file,
 // and does not read the AS map.
 func (c *Config) Validate() error {
-	_, _, err := c.parse()
-	return err
+	whole := *c
+	_, err := whole.local()
+	_, _, addressErr := whole.addresses()
+	return errors.Join(err, addressErr)
 }
 
-// parsedFields are those of a Config that are text, or that several fields make up.
-type parsedFields struct {
-	listen    netip.AddrPort
-	advertise names.Target
-	seeds     []names.Target
-	rules     prefix.Rules
-	floors    Floors
-	// file is empty, not nil, if there is none.
-	file *netfile.File
-}
-
-// parse also returns the Config with its unset fields taken from NetworkFile.
-func (c *Config) parse() (Config, parsedFields, error) {
-	whole, file, err := c.withFile()
-	if err != nil {
-		return whole, parsedFields{}, err
+// mergeFile fills in the unset fields from NetworkFile, and returns that file, which is empty if there is none.
+func (c *Config) mergeFile() (*netfile.File, error) {
+	f, err := netfile.Parse(c.NetworkFile)
+	if err == nil {
+		c.Network = cmp.Or(c.Network, f.Network)
+		f.Network = cmp.Or(f.Network, c.Network)
+		err = f.CheckNetwork(c.Network)
 	}
-	whole.ServiceKey = slices.Clone(c.ServiceKey)
-	parsed, err := whole.parseFields()
-	parsed.file = file
-	return whole, parsed, err
+	if err != nil {
+		return nil, fmt.Errorf("network file: %w", err)
+	}
+	if !c.Merged {
+		c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
+		c.MinPrefixesIPv4 = cmp.Or(c.MinPrefixesIPv4, f.MinPrefixesIPv4)
+		c.MinPrefixesIPv6 = cmp.Or(c.MinPrefixesIPv6, f.MinPrefixesIPv6)
+		c.ASMap = cmp.Or(c.ASMap, f.ASMap)
+		c.Private = c.Private || f.Private
+		c.IPv4PrefixBits = cmp.Or(c.IPv4PrefixBits, f.IPv4Prefix)
+		c.IPv6PrefixBits = cmp.Or(c.IPv6PrefixBits, f.IPv6Prefix)
+	}
+	return f, nil
 }
 
-func (c *Config) parseFields() (parsedFields, error) {
+// local merges NetworkFile into c, checks all but the addresses, and returns what
+// policy decides from. The AS maps are still to be read.
+func (c *Config) local() (policy.Local, error) {
+	file, err := c.mergeFile()
+	if err != nil {
+		return policy.Local{}, err
+	}
+	seeds, seedErr := parseSeeds(c.Seeds)
+	floors, floorErr := c.floors()
+	rules := prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
+	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floors: floors, Seeds: seeds, Rules: rules}
+	return local, errors.Join(c.checkLimits(), floorErr, seedErr)
+}
+
+func (c *Config) addresses() (listen netip.AddrPort, advertise names.Target, _ error) {
+	listen, listenErr := c.listenAddr()
+	advertise, advertiseErr := c.advertise()
+	return listen, advertise, errors.Join(listenErr, advertiseErr)
+}
+
+func (c *Config) checkLimits() error {
 	var faults []error
 	check := func(ok bool, format string, args ...any) {
 		if !ok {
@@ -174,14 +201,7 @@ func (c *Config) parseFields() (parsedFields, error) {
 		"a longer prefix needs the setting private: on the internet it would let one attacker count many times")
 
 	check(!c.PortMapping || c.Transport == nil, "port-mapping: it needs the node's own socket, not a Transport")
-
-	listen, listenErr := c.listenAddr()
-	advertise, advertiseErr := c.advertise()
-	seeds, seedErr := parseSeeds(c.Seeds)
-	floors, floorErr := c.floors()
-	rules := prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
-	parsed := parsedFields{listen: listen, advertise: advertise, seeds: seeds, rules: rules, floors: floors}
-	return parsed, errors.Join(append(faults, floorErr, listenErr, advertiseErr, seedErr)...)
+	return errors.Join(faults...)
 }
 
 func zeroOrWithin(v, low, high int) bool { return v == 0 || low <= v && v <= high }

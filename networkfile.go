@@ -1,12 +1,12 @@
 package peersample
 
 import (
-	"cmp"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"net/netip"
 
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/keeper"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
@@ -14,9 +14,9 @@ import (
 var (
 	// ErrFileRefused: the file is malformed, forged, not newer, short of signatures or for
 	// another network, or the node follows no publishers.
-	ErrFileRefused = errors.New("the node does not take the file")
+	ErrFileRefused = keeper.ErrRefused
 	// ErrFileDoubtful: the file holds a likely mistake. PublishOptions.Force overrides it.
-	ErrFileDoubtful = errors.New("the file looks like a mistake")
+	ErrFileDoubtful = keeper.ErrDoubtful
 )
 
 // FileSource is where the network's file in force came from.
@@ -25,13 +25,13 @@ type FileSource string
 // The sources of a network's file.
 const (
 	// FileLocal: Config.NetworkFile, or SetNetworkFile.
-	FileLocal FileSource = "local"
+	FileLocal FileSource = keeper.Local
 	// FilePublished: Publish, on this node.
-	FilePublished FileSource = "published"
+	FilePublished FileSource = keeper.Published
 	// FilePeer: another node.
-	FilePeer FileSource = "peer"
+	FilePeer FileSource = keeper.Peer
 	// FileDisk: the state directory, which kept it from earlier.
-	FileDisk FileSource = "disk"
+	FileDisk FileSource = keeper.Disk
 )
 
 // NetworkFileStatus describes the network's file in force.
@@ -50,14 +50,19 @@ type NetworkFileStatus struct {
 	Follows bool `json:"follows"`
 }
 
-func (f *fileStatus) status() NetworkFileStatus {
-	s := NetworkFileStatus{Serial: f.File.Edition.Serial, Source: f.Source, From: f.Giver.AddrPort()}
+// fileStatus needs the driver's Do.
+func (n *Node) fileStatus() NetworkFileStatus {
+	f := n.policy
+	s := NetworkFileStatus{Serial: f.File.Edition.Serial, Source: FileSource(f.Source)}
+	if s.Source == FilePeer {
+		s.From = f.Giver.AddrPort()
+	}
 	if f.File.Signed != nil {
 		s.Digest = hex.EncodeToString(f.File.Edition.Digest[:])
 	}
 	if len(f.File.Publishers) > 0 {
 		s.Publishers = append(s.Publishers, f.File.Publishers...)
-		s.MinSignatures, s.Follows = f.File.Needed(), !f.Ignores
+		s.MinSignatures, s.Follows = f.File.Needed(), !n.config.IgnorePublishers
 	}
 	return s
 }
@@ -72,9 +77,9 @@ type PublishOptions struct {
 
 // Publish gives the node a signed network file. The node applies its floors, seeds and
 // publishers, saves it and passes it on. It is no error if that very file is in force
-// already. After an error nothing has changed.
+// already, provided that this copy has the signatures that peers demand. After an error nothing has changed.
 func (n *Node) Publish(signed []byte, options PublishOptions) error {
-	return n.publishFile(signed, options.Force, options.DryRun)
+	return n.policy.Publish(signed, options.Force, options.DryRun)
 }
 
 // SetNetworkFile replaces Config.NetworkFile, and the floors of Config that take the place
@@ -82,39 +87,17 @@ func (n *Node) Publish(signed []byte, options PublishOptions) error {
 // vouch, that stays in force. What a prefix is does not change. After an error nothing has changed.
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 	config := Config{
-		Network: n.config.Network, NetworkFile: text,
+		Network: n.config.Network, NetworkFile: text, Merged: n.config.Merged,
 		MinPrefixes: floors.All, MinPrefixesIPv4: floors.IPv4, MinPrefixesIPv6: floors.IPv6,
 	}
-	config, file, err := config.withFile()
+	file, err := config.mergeFile()
+	if err == nil {
+		config.Private = n.rules.Private
+		floors, err = config.floors()
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	config.Private = n.rules.Private
-	complete, err := config.floors()
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
-	}
-	n.setFile(file, complete)
+	n.policy.Change(func(l *policy.Local, _ *netfile.File) { l.File, l.Floors, l.Override = file, floors, policy.Override{} })
 	return nil
-}
-
-// withFile returns the Config with its unset fields taken from NetworkFile, and that file.
-func (c Config) withFile() (Config, *netfile.File, error) {
-	f, err := netfile.Parse(c.NetworkFile)
-	if err != nil {
-		return c, nil, fmt.Errorf("network file: %w", err)
-	}
-	c.Network = cmp.Or(c.Network, f.Network)
-	f.Network = cmp.Or(f.Network, c.Network)
-	if err := f.CheckNetwork(c.Network); err != nil {
-		return c, nil, fmt.Errorf("network file: %w", err)
-	}
-	c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
-	c.MinPrefixesIPv4 = cmp.Or(c.MinPrefixesIPv4, f.MinPrefixesIPv4)
-	c.MinPrefixesIPv6 = cmp.Or(c.MinPrefixesIPv6, f.MinPrefixesIPv6)
-	c.ASMap = cmp.Or(c.ASMap, f.ASMap)
-	c.Private = c.Private || f.Private
-	c.IPv4PrefixBits = cmp.Or(c.IPv4PrefixBits, f.IPv4Prefix)
-	c.IPv6PrefixBits = cmp.Or(c.IPv6PrefixBits, f.IPv6Prefix)
-	return c, f, nil
 }

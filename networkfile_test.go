@@ -87,16 +87,16 @@ func TestWhatWinsAmongFilesAndSettings(t *testing.T) {
 		wantInForce(t, n, 1, FileLocal, 11, 9, 1)
 
 		wantNoError(t, n.Publish(alice.sign(t, alice.file(5, 50, 5)), force))
-		wantInForce(t, n, 5, FilePublished, 50, 9, 5)
+		wantInForce(t, n, 5, FilePublished, 50, 9, 5, 1)
 		wantNoError(t, n.SetMinPrefixes(Floors{All: 51}))
 		time.Sleep(time.Second)
-		wantInForce(t, n, 5, FilePublished, 51, 9, 5)
+		wantInForce(t, n, 5, FilePublished, 51, 9, 5, 1)
 		wantNoError(t, n.SetNetworkFile(alice.file(2, 20, 2), Floors{}))
-		wantInForce(t, n, 5, FilePublished, 50, 9, 5)
+		wantInForce(t, n, 5, FilePublished, 50, 9, 5, 2)
 
 		closeNode(t, n.Node)
 		n = m.start(testAddress(0), config)
-		wantInForce(t, n, 5, FileDisk, 50, 9, 5)
+		wantInForce(t, n, 5, FileDisk, 50, 9, 5, 1)
 		wantNoError(t, n.SetNetworkFile(alice.file(6, 60, 6), Floors{}))
 		wantInForce(t, n, 6, FileLocal, 60, 9, 6)
 		wantText(t, n.SetNetworkFile([]byte("network = \"other\"\n"), Floors{}), `for the network "other"`)
@@ -148,24 +148,31 @@ func TestPublishStopsMistakes(t *testing.T) {
 	})
 }
 
-func TestANewerFileStartsTheUsualSizeAfresh(t *testing.T) {
+func TestOnlyAChangedFloorStartsTheUsualSizeAfresh(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
-		nodes := m.following(alice.file(1, 8, 0), 10)
+		nodes := m.following(alice.file(1, 8, 0), 12)
 		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
-		n := m.start(testAddress(10), config)
+		n := m.start(testAddress(12), config)
 		time.Sleep(2 * time.Minute)
-		for serial := 1; serial <= 2; serial++ {
+		for i, floor := range []int{8, 8, 9} {
 			closeNode(t, n.Node)
-			config.NetworkFile = alice.file(serial, 8, 0)
-			n = m.start(testAddress(10), config)
-			if usual := n.Status().UsualPrefixes; (usual > 0) != (serial == 1) {
-				t.Errorf("restarted with serial %d, its usual size is %d", serial, usual)
+			config.NetworkFile = alice.file(1+i, floor, 0)
+			n = m.start(testAddress(12), config)
+			if usual := n.Status().UsualPrefixes; (usual > 0) != (floor == 8) {
+				t.Errorf("restarted with serial %d and floor %d, its usual size is %d", 1+i, floor, usual)
 			}
 		}
 
 		awaitAll(t, nodes, "all know the usual size", func(s Status) bool { return s.UsualPrefixes > 0 })
-		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(3, 8, 0)), PublishOptions{}))
+		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(4, 8, 1)), PublishOptions{}))
+		awaitAll(t, nodes, "all take new seeds", func(s Status) bool {
+			if s.UsualPrefixes == 0 {
+				t.Fatal("a file with the same floor made a node forget its usual size")
+			}
+			return s.NetworkFile.Serial == 4
+		})
+		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(5, 9, 1)), PublishOptions{}))
 		awaitAll(t, nodes, "all forget it", func(s Status) bool { return s.UsualPrefixes == 0 && s.Serving })
 	})
 }
@@ -197,7 +204,7 @@ func TestANodeReturnsAMonthLater(t *testing.T) {
 		const month = 30 * 24 * time.Hour
 		back := m.startSkewed(testAddress(17), config, month)
 		waitReady(t, back.Node, 2*time.Minute)
-		wantInForce(t, back, 4, FilePeer, 8, 5)
+		wantInForce(t, back, 4, FilePeer, 8, 0, 5)
 	})
 }
 
@@ -219,7 +226,7 @@ func TestTwoFilesOfOneSerialEndTheSameEverywhere(t *testing.T) {
 		alice := newPublisher(t, 1)
 		nodes := m.following(alice.file(1, 8, 0), 10)
 		for i := range 3 {
-			rival := newPublisher(t, byte(1+i)).file(2, 8, i)
+			rival := alice.file(2, 8, i)
 			wantNoError(t, nodes[i].Publish(alice.sign(t, rival), PublishOptions{}))
 		}
 		awaitAll(t, nodes, "all agree", func(s Status) bool { return s.NetworkFile.Digest == nodes[0].Status().NetworkFile.Digest })

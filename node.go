@@ -18,16 +18,22 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/address"
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/keeper"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/spread"
@@ -55,16 +61,13 @@ type Node struct {
 	// changed wakes the goroutine that logs.
 	changed clock.Signal
 
-	// settings orders changes to grouping, which take too long for the driver's Do.
-	settings sync.Mutex
-	grouping grouping
+	// policy holds what is in force.
+	policy *keeper.Keeper
 
 	// Only functions that the driver's Do runs may use what follows.
 	census     *census.Recorder
 	seeds      *seeds.Keeper
 	address    address.Keeper
-	floors     Floors
-	file       networkFile
 	history    advice.History
 	nextReview core.Instant
 	wasServing bool
@@ -80,10 +83,12 @@ var (
 // network. It does not wait for any peer or name. The node runs until Close;
 // ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Node, error) {
-	config, parsed, err := config.parse()
-	n := &Node{config: config, rules: parsed.rules, floors: parsed.floors, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
-	if err = cmp.Or(ctx.Err(), err); err == nil {
-		err = n.openFiles()
+	config.ServiceKey = slices.Clone(config.ServiceKey)
+	local, err := config.local()
+	listen, advertise, addressErr := config.addresses()
+	n := &Node{config: config, rules: local.Rules, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
+	if err = cmp.Or(ctx.Err(), errors.Join(err, addressErr)); err == nil {
+		err = n.openFiles(&local)
 	}
 	if err != nil {
 		if config.Transport != nil {
@@ -91,25 +96,30 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 		}
 		return nil, err
 	}
-	n.driver, err = driver.Open(config.Transport, parsed.listen, config.Clock)
+	n.driver, err = driver.Open(config.Transport, listen, config.Clock)
 	if err != nil {
 		return nil, errors.Join(err, n.disk.Close())
 	}
-	n.run(&parsed)
+	n.run(local, advertise)
 	return n, nil
 }
 
 // openFiles reads the AS maps, and opens the state directory.
-func (n *Node) openFiles() (err error) {
-	n.grouping, err = newGrouping(n.rules, &n.config, n.floors.All)
+func (n *Node) openFiles(local *policy.Local) (err error) {
+	local.ASMap, err = loadASMap(n.config.ASMap)
+	if err == nil {
+		local.CensusMap, err = loadASMap(n.config.CensusASMap)
+	}
 	if err == nil {
 		n.disk, err = store.Keep(n.config.StateDir, n.log, n.state)
 	}
 	return err
 }
 
+func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(driver.NewEntropy())) }
+
 // run makes the core and starts the node's goroutines.
-func (n *Node) run(parsed *parsedFields) {
+func (n *Node) run(local policy.Local, advertise names.Target) {
 	c, d := &n.config, n.driver
 	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
 	if c.WallClock == nil {
@@ -121,45 +131,45 @@ func (n *Node) run(parsed *parsedFields) {
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
 	saved, keptFiles := n.disk.Recall(c.Network)
-	fileChanged := n.openFile(parsed, keptFiles)
-	n.census = census.New(n.grouping.rules, n.grouping.lookup(), newSecret())
-	n.seeds = seeds.New(d, c.Resolver, n.log, n.file.seeds())
-	n.address = address.Keeper{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: parsed.advertise.Host}}
+	local.Rules.Secret = newSecret()
+	p := keeper.New(local, keptFiles.Signed)
+	n.policy = p
+	n.census = census.New(p.Rules, p.Lookup(), newSecret())
+	n.seeds = seeds.New(d, c.Resolver, n.log, p.Seeds)
+	p.Host = keeper.Host{Driver: d, Disk: n.disk, Seeder: n.seeds, Log: n.log, Regrouped: func() { n.census.Regroup(p.Rules, p.Lookup()) }}
+	n.address = address.Keeper{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: advertise.Host}}
 	families, followsRoutes := address.Families(d.LocalAddr().Addr(), c.Transport != nil, c.Private)
 	firstSeeds, seedsPending := n.seeds.First()
 	d.NewCore(core.Config{
 		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer,
-		Rules: n.grouping.rules, Families: families, Advertise: parsed.advertise.Host,
+		Rules: p.Rules, Families: families, Advertise: advertise.Host,
 		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
-		MinPrefixes: n.floors.All, MinPrefixesIPv4: n.floors.IPv4, MinPrefixesIPv6: n.floors.IPv6,
+		MinPrefixes: p.Floors.All, MinPrefixesIPv4: p.Floors.IPv4, MinPrefixesIPv6: p.Floors.IPv6,
 		MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
 		Seeds: firstSeeds, SeedsPending: seedsPending,
 		Observer: n.census,
-		Files:    spread.Config{Chain: n.file.chain, Ignore: n.file.Ignores, Read: n.census.Read},
+		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
 		Saved:    core.Snapshot{Hosts: saved.Hosts, Usual: saved.Usual, UsualIPv6: saved.UsualIPv6, Floors: saved.Floors, Served: saved.Served},
 		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})
 	d.Do(func(machine *core.Core, now core.Instant) {
-		if fileChanged {
-			machine.ResetReach(now)
-		}
 		machine.SetStandby(c.Standby, 0)
 		if c.NotServing {
 			machine.SetServing(false, 0)
 		}
-		n.seeds.Set(machine, now, n.file.seeds())
+		n.seeds.Set(machine, now, p.Seeds)
 	})
 
 	d.Run(n.stepped)
 	d.Go(n.logChanges)
 	d.Go(n.disk.Run)
-	d.Go(n.followFile)
+	d.Go(p.Run)
 	if followsRoutes {
 		d.Go(func(ctx context.Context) { n.address.FollowRoutes(ctx, families) })
 	}
-	if parsed.advertise.Name != "" {
-		d.Go(func(ctx context.Context) { n.address.FollowName(ctx, c.Resolver, parsed.advertise, &n.rules) })
+	if advertise.Name != "" {
+		d.Go(func(ctx context.Context) { n.address.FollowName(ctx, c.Resolver, advertise, &n.rules) })
 	}
 	if c.PortMapping {
 		// A few bytes of the key are enough to tell the nodes of one home apart.
@@ -170,7 +180,7 @@ func (n *Node) run(parsed *parsedFields) {
 // stepped ends each step of the driver's loop.
 func (n *Node) stepped(c *core.Core, now core.Instant) {
 	serving := n.driver.Serving()
-	n.watchFile(c, now)
+	n.policy.Watch(now)
 	n.census.Watch(now, c.Status)
 	n.disk.Watch(now, serving, c.Usual())
 	if serving != n.wasServing {
@@ -207,7 +217,7 @@ func (n *Node) state(withMemory bool) (s store.State) {
 		if withMemory {
 			snapshot = c.Snapshot()
 		}
-		s.Files = n.file.kept()
+		s.Files = n.policy.Kept()
 	})
 	s.Memory = store.Memory{
 		Network: n.config.Network, SavedAt: n.config.WallClock(), Hosts: snapshot.Hosts,

@@ -3,8 +3,12 @@ package peersample
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -37,10 +41,9 @@ func (n *Node) SetMinPrefixes(floors Floors) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.settings.Lock()
-	defer n.settings.Unlock()
-	n.followCap(complete.All)
-	n.setFloors(complete)
+	n.policy.Change(func(l *policy.Local, inForce *netfile.File) {
+		l.Override = policy.Override{Floors: complete, Under: inForce.Edition}
+	})
 	return nil
 }
 
@@ -50,11 +53,41 @@ func (n *Node) SetSeeds(seeds []string) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.driver.Do(func(c *core.Core, now core.Instant) {
-		n.file.ownSeeds = targets
-		n.seeds.Set(c, now, n.file.seeds())
+	n.policy.Change(func(l *policy.Local, _ *netfile.File) { l.Seeds = targets })
+	return nil
+}
+
+// SetASMap reads an AS map, as Config.ASMap does, and regroups the node's memory.
+// An empty path removes the map. After an error nothing has changed.
+func (n *Node) SetASMap(path string) error {
+	return n.setMap(path, func(l *policy.Local) **asmap.Map { return &l.ASMap })
+}
+
+// SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the
+// map. After an error nothing has changed.
+func (n *Node) SetCensusASMap(path string) error {
+	return n.setMap(path, func(l *policy.Local) **asmap.Map { return &l.CensusMap })
+}
+
+// setMap keeps a map that is read again unchanged, since regrouping makes a node refuse for seconds.
+func (n *Node) setMap(path string, field func(*policy.Local) **asmap.Map) error {
+	m, err := loadASMap(path)
+	if err != nil {
+		return err
+	}
+	n.policy.Change(func(l *policy.Local, _ *netfile.File) {
+		if held := field(l); !reflect.DeepEqual(*held, m) {
+			*held = m
+		}
 	})
 	return nil
+}
+
+func loadASMap(path string) (*asmap.Map, error) {
+	if path == "" {
+		return nil, nil
+	}
+	return asmap.Load(path)
 }
 
 // SetServing says whether other nodes may return this one to their clients, which

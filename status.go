@@ -95,6 +95,8 @@ type Warnings struct {
 	SuddenGrowth bool `json:"suddenGrowth"`
 	// LargeHolder: one AS or address block gets over 5% of the samples.
 	LargeHolder bool `json:"largeHolder"`
+	// FileApart: most peers have another network file, which this node refuses, or they refuse its own.
+	FileApart bool `json:"fileApart"`
 }
 
 // Reachability is whether strangers can reach a node.
@@ -169,7 +171,7 @@ func (n *Node) Status() Status {
 	var file NetworkFileStatus
 	var lastStep core.Instant
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
-		c, file, lastStep = n.facts(machine, now), n.file.status(), n.driver.LastStep()
+		c, file, lastStep = n.facts(machine, now), n.fileStatus(), n.driver.LastStep()
 	})
 	c.Bottleneck = n.driver.Bottleneck()
 	verdict, standing := c.JudgeFloor(), c.Standing
@@ -191,7 +193,7 @@ func (n *Node) Status() Status {
 		NetworkFile:        file,
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
-		Warnings:           Warnings{verdict.TooLow, verdict.TooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder},
+		Warnings:           Warnings{verdict.TooLow, verdict.TooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder, c.FileApart},
 		Signals:            c.Signals,
 		Offered:            c.Offered,
 		Polling:            PollStatus{standing.Answering, standing.NetworkVotes, standing.Standby, standing.StandbyShare, standing.Withdrawn, c.Bottleneck},
@@ -221,9 +223,9 @@ func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
 	status := c.Status(now)
 	return &advice.Facts{
 		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
-		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules, Floors: n.floors,
+		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules, Floors: n.policy.Floors,
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live),
-		DiskError: n.disk.LastError(), Earlier: n.history.Earlier,
+		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(),
 	}
 }
 

@@ -3,6 +3,9 @@ package main
 import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 func newCheck() *cobra.Command {
@@ -32,9 +35,17 @@ func newCheck() *cobra.Command {
 		for _, name := range strayVariables() {
 			cmd.PrintErrf("peersample: ignoring %s, which is no setting\n", name)
 		}
+		if err := policy.DoubtLeast(config.settings.MinPrefixes); err != nil {
+			cmd.PrintErrln("peersample:", err)
+		}
+		if f, err := netfile.Parse(config.daemon.Node.NetworkFile); err == nil && f.Signed != nil && f.Signatures() < f.Needed() {
+			cmd.PrintErrf("peersample: %d of the file's publishers have signed it, and it asks for %d: unless it is signed by earlier ones, "+
+				"it is cut short or not fully signed, and peers will not take it from this node\n", f.Signatures(), f.Needed())
+		}
 		if *quiet {
 			return nil
 		}
+		cmd.PrintErrln("peersample: with this floor", policy.Needs(config.settings.MinPrefixes))
 		return toml.NewEncoder(cmd.OutOrStdout()).Encode(config.settings)
 	}
 	return cmd

@@ -65,8 +65,3 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 func (s *settings) agreesWith(f *netfile.File) bool {
 	return f.Network == s.Network && f.Serial == s.Serial && f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers)
 }
-
-// ownSeeds returns the seeds that stay when a signed file replaces the shipped one.
-func (s *settings) ownSeeds(shipped layer) []string {
-	return slices.DeleteFunc(slices.Clone(s.Seeds), func(seed string) bool { return slices.Contains(shipped.given.Seeds, seed) })
-}

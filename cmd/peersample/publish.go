@@ -11,10 +11,11 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
-const forceHelp = "go on in spite of a floor that the node could not meet, or one far under what it sees"
+const forceHelp = "go on in spite of a likely mistake, such as a floor that the network could not meet"
 
 func newKeygen() *cobra.Command {
 	return &cobra.Command{
@@ -28,13 +29,41 @@ func newKeygen() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := writeSecret(args[0], secret+"\n"); err != nil {
+			err = writeSecret(args[0], secret+"\n")
+			if errors.Is(err, os.ErrExist) {
+				// The shell has just emptied the file that had the old key's public half.
+				return errors.Join(err, printPublic(cmd, args))
+			}
+			if err != nil {
 				return err
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), public)
 			return err
 		},
 	}
+}
+
+func newPubkey() *cobra.Command {
+	return &cobra.Command{
+		Use:     "pubkey KEYFILE",
+		Short:   "Print the public half of a publisher's key",
+		Example: "  peersample pubkey alice.key > alice.pub",
+		Args:    cobra.ExactArgs(1),
+		RunE:    printPublic,
+	}
+}
+
+func printPublic(cmd *cobra.Command, args []string) error {
+	secret, err := readText(args[0])
+	if err != nil {
+		return fmt.Errorf("key %s: %w", args[0], err)
+	}
+	public, err := netfile.PublicHalf(string(secret))
+	if err != nil {
+		return fmt.Errorf("%s: %w", args[0], err)
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), public)
+	return err
 }
 
 // writeSecret makes a file that only its owner can read. It never replaces one.
@@ -79,8 +108,12 @@ func newSign() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if doubts := policy.OwnDoubts(f); doubts != nil && !*force {
+			return suggestForce(fmt.Errorf("%w: %w", peersample.ErrFileDoubtful, doubts))
+		}
 		cmd.PrintErrf("peersample: signed serial %d of %q, with min-prefixes %d; %d of the %d publishers that it names have signed, and %d must sign the next\n",
 			f.Serial, f.Network, f.MinPrefixes, f.Signatures(), len(f.Publishers), f.Needed())
+		cmd.PrintErrln("peersample: with that floor", policy.Needs(f.MinPrefixes))
 		_, err = cmd.OutOrStdout().Write(signed)
 		return err
 	}

@@ -34,7 +34,7 @@ func newDesk(t *testing.T, publishers ...string) desk {
 func (d desk) key(name string) string { return filepath.Join(d.dir, name+".key") }
 
 // file writes one that all the publishers that it names must follow.
-func (d desk) file(serial, floor int, publishers ...string) string {
+func (d desk) file(serial int64, floor int, publishers ...string) string {
 	var keys []string
 	for _, name := range publishers {
 		keys = append(keys, fmt.Sprintf("%q", d.public[name]))
@@ -74,7 +74,9 @@ func TestKeygenKeepsTheSecret(t *testing.T) {
 	if public := d.public["alice"]; info.Mode().Perm() != 0o600 || strings.Contains(public, "PRIVATE") || strings.Contains(public, "\n") {
 		t.Errorf("the key has mode %v, and keygen printed %q", info.Mode(), public)
 	}
-	execute(t, d.binary, "keygen", d.key("alice")).expect(t, exitFailed, "file exists")
+	execute(t, d.binary, "keygen", d.key("alice")).expect(t, exitFailed, "file exists", d.public["alice"])
+	execute(t, d.binary, "pubkey", d.key("alice")).expect(t, 0, d.public["alice"])
+	execute(t, d.binary, "pubkey", tempFile(t, d.public["alice"])).expect(t, exitFailed, "not the secret half")
 	if readFile(t, d.key("alice")) != secret {
 		t.Error("the key was replaced")
 	}
@@ -101,6 +103,36 @@ func TestCheckRefusesACutOrEditedFile(t *testing.T) {
 		checking(strings.Replace(plain, "publisher+", "x+", 1)).expect(t, exitFailed, "not a public key")
 	}
 	execute(t, d.binary, "sign", "--key", d.key("alice"), tempFile(t, plain+"listen = \":1\"\n")).expect(t, exitFailed, "belongs in the node's own")
+}
+
+func TestTheCommandsSayThatNineNodesAreTheLeast(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	const nine = "at least 9 nodes"
+	execute(t, d.binary, "sign", "--key", d.key("alice"), d.file(1, 6, "alice")).expect(t, exitFailed, "acts as 8", nine, "--force")
+	execute(t, d.binary, "sign", "--key", d.key("alice"), d.file(1, 8, "alice")).expect(t, 0, nine)
+	execute(t, d.binary, "check", "--quiet", "--network-file", d.file(1, 6, "alice")).expect(t, 0, "acts as 8", nine)
+	execute(t, d.binary, "check", "--network-file", d.file(1, 8, "alice")).expect(t, 0, nine)
+	d.grow(1, "--network-file", d.file(1, 20, "alice"))
+	d.command(d.nodes[0], "publish", d.sign(d.file(2, 8, "alice"), "alice")).expect(t, exitFailed, "would halt", nine)
+}
+
+func TestSignRefusesASerialThatLeavesNoNext(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	execute(t, d.binary, "sign", "--key", d.key("alice"), d.file(1<<32-1, 8, "alice")).expect(t, exitFailed, "too few for later files")
+}
+
+func TestAnInstalledFileThatLacksASignature(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice", "bob")
+	once := d.sign(d.file(2, 8, "alice", "bob"), "alice")
+	execute(t, d.binary, "check", "--quiet", "--network-file", once).expect(t, 0, "cut short or not fully signed")
+	d.grow(1, "--network-file", d.file(1, 8, "alice", "bob"))
+	d.grow(2, "--network-file", once)
+	d.command(d.nodes[1], "publish", once).expect(t, exitFailed, "needs 2")
+	d.command(d.nodes[1], "publish", d.sign(once, "bob")).expect(t, 0)
+	d.awaitSerial(2, d.nodes[0])
 }
 
 func TestPublishersAmongANodesOwnSettings(t *testing.T) {

@@ -120,8 +120,8 @@ type configuration struct {
 }
 
 // check reports every bad setting at once.
-// Shipped is the last file that gave a serial or publishers.
-func (s settings) check(shipped layer) (configuration, error) {
+// Shipped is the last file that gave a serial or publishers, and ownSeeds are those from all other sources.
+func (s settings) check(shipped layer, ownSeeds []string) (configuration, error) {
 	s.fillDefaults()
 	var faults []error
 	key, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s.ServiceKey)), "0x"))
@@ -148,10 +148,11 @@ func (s settings) check(shipped layer) (configuration, error) {
 	faults = append(faults, err)
 	config := peersample.Config{
 		NetworkFile:      networkFile,
+		Merged:           true,
 		IgnorePublishers: s.IgnorePublishers,
 		Listen:           s.Listen,
 		Network:          s.Network,
-		Seeds:            s.ownSeeds(shipped),
+		Seeds:            ownSeeds,
 		StateDir:         s.State,
 		Private:          s.Private,
 		IPv4PrefixBits:   s.IPv4Prefix,

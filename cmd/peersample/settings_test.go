@@ -3,16 +3,19 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/daemon"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
@@ -137,6 +140,35 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	}
 }
 
+func TestAZeroFlagOverridesANumberedFile(t *testing.T) {
+	file := tempFile(t, "serial = 1\nnetwork = \"test\"\nprivate = true\nmin-prefixes-ipv4 = 300\nmin-prefixes = 600\n")
+	if _, err := load(t, nil, "--network-file", file, "--private=false", "--advertise=10.0.0.1:7946"); err == nil {
+		t.Error("with --private=false the node still admits private addresses")
+	}
+	options, err := load(t, nil, "--network-file", file, "--min-prefixes-ipv4=0", "--listen=127.0.0.1:0")
+	check(t, err)
+	options.Node.StateDir, options.Node.Logger = "", slog.New(slog.DiscardHandler)
+	node, err := peersample.Start(t.Context(), options.Node)
+	check(t, err)
+	defer node.Close()
+	check(t, node.SetNetworkFile(options.Node.NetworkFile, peersample.Floors{All: 601}))
+	for node.Status().Counters.Wakeups < 2 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	if floor := node.Status().Floor; floor != 601 {
+		t.Errorf("without a floor for IPv4 the floor in force is %d", floor)
+	}
+}
+
+func TestAVolunteersSeedStaysItsOwnThoughTheFileNamesItToo(t *testing.T) {
+	const seed = "192.0.2.1:7946"
+	options, err := load(t, nil, "--network-file", tempFile(t, "serial = 1\n"+networkFile), "--seed", seed)
+	check(t, err)
+	if !slices.Equal(options.Node.Seeds, []string{seed}) {
+		t.Errorf("its own seeds are %q", options.Node.Seeds)
+	}
+}
+
 func TestNetworkFileCannotTouchOwnSettings(t *testing.T) {
 	for _, line := range []string{`API = "tcp:127.0.0.1:1"`, `state = "/"`, `service-key = "ab"`, `port-mapping = true`} {
 		t.Setenv("PEERSAMPLE_NETWORK_FILE", tempFile(t, networkFile+line))
@@ -195,7 +227,7 @@ func FuzzConfig(f *testing.F) {
 		if s.decode(text, allSettings) != nil {
 			return
 		}
-		config, err := s.check(layer{})
+		config, err := s.check(layer{}, s.Seeds)
 		if n := config.daemon.Node; err == nil && (n.Network == "" || int(n.ServicePort) != s.ServicePort || n.MinPrefixes <= 0 && !n.Private) {
 			t.Errorf("accepted %+v", s)
 		}

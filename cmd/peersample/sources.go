@@ -43,7 +43,7 @@ func (from *sources) load() (configuration, error) {
 	parser := pflag.NewFlagSet("", pflag.ContinueOnError)
 	s.bind(parser)
 
-	var seeds []string
+	var seeds, ownSeeds []string
 	var shipped layer
 	for _, file := range from.files() {
 		l, err := s.readLayer(file.path, file.allowed)
@@ -51,21 +51,23 @@ func (from *sources) load() (configuration, error) {
 			return configuration{}, fmt.Errorf("%s %s: %w", file.flag, file.path, err)
 		}
 		if l.given.numbered() {
-			shipped = l
+			ownSeeds, shipped = append(ownSeeds, shipped.given.Seeds...), l
+		} else {
+			ownSeeds = append(ownSeeds, s.Seeds...)
 		}
 		seeds, s.Seeds = append(seeds, s.Seeds...), nil
 	}
 	if err := s.readEnvironment(parser); err != nil {
 		return configuration{}, err
 	}
-	seeds = append(seeds, s.Seeds...)
+	given := slices.Concat(s.Seeds, from.flagged.Seeds)
 	for _, k := range allSettings {
 		if from.flags.Changed(k.flag()) {
 			k.in(&s).Set(k.in(&from.flagged))
 		}
 	}
-	s.Seeds = names.SplitList(append(seeds, from.flagged.Seeds...))
-	return s.check(shipped)
+	s.Seeds = names.SplitList(append(seeds, given...))
+	return s.check(shipped, names.SplitList(append(ownSeeds, given...)))
 }
 
 type settingsFile struct {

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/lab/plan"
@@ -10,7 +11,7 @@ import (
 
 // files are the network files of a run, if it publishes any.
 type files struct {
-	local     *netfile.File
+	local     *policy.Local
 	published []plan.Publication
 	// took is Options.TookFile.
 	took func(node int, at time.Duration, serial int)
@@ -22,19 +23,23 @@ func newFiles(p *plan.Plan, o Options) (files, error) {
 		return files{}, err
 	}
 	local, err := netfile.Parse(planned.Local)
-	return files{local, planned.Published, o.TookFile}, err
-}
-
-// openFiles gives a starting node the local file and those on its disk, as the library does.
-func (w *worker) openFiles(config *core.Config) {
-	if w.files.local == nil {
-		return
+	if err != nil {
+		return files{}, err
 	}
-	config.Files.Chain = netfile.NewChain(w.files.local, w.station.disk.files)
-	config.MinPrefixes = config.Files.Chain.Newest().MinPrefixes
+	return files{&policy.Local{File: local, Floors: local.Floors()}, planned.Published, o.TookFile}, nil
 }
 
-// followFile gives the node a file that is due, and applies a new one, as the library does.
+// openFiles gives a starting node the local file and those on its disk. The chain is nil if the run publishes none.
+func (w *worker) openFiles(config *core.Config) *netfile.Chain {
+	if w.files.local == nil {
+		return nil
+	}
+	chain := w.files.local.Chain(w.station.disk.files)
+	config.Files.Chain, config.MinPrefixes = chain, policy.Decide(w.files.local, chain.Newest()).Floors.All
+	return chain
+}
+
+// followFile gives the node a file that is due, and applies a new one.
 func (w *worker) followFile() {
 	st := w.station
 	node, ok := st.node.(*core.Core)
@@ -43,18 +48,21 @@ func (w *worker) followFile() {
 	}
 	now := st.boot + w.now
 	for _, p := range w.files.published {
-		if p.Node == st.index && p.At <= w.now && int(st.chain.Newest().Serial) < p.Serial {
-			// A node refuses it while an earlier file has not come, and is given it again.
-			_ = node.Publish(now, p.Signed)
+		if p.Node != st.index || p.At > w.now || int(st.chain.Newest().Serial) >= p.Serial {
+			continue
+		}
+		// A node refuses it while an earlier file has not come, and is given it again.
+		if f, err := netfile.Parse(p.Signed); err == nil && st.chain.Publish(f) == nil {
+			node.SetChain(now, st.chain)
 		}
 	}
-	file, _ := node.File()
+	file := st.chain.Newest()
 	if file == st.file {
 		return
 	}
 	if st.file != nil {
-		node.SetFloors(now, file.Floors())
-		node.ResetReach(now)
+		before, next := policy.Decide(w.files.local, st.file), policy.Decide(w.files.local, file)
+		next.Apply(node, now, &before)
 		if !st.disk.full {
 			st.disk.files = st.chain.Signed()
 		}

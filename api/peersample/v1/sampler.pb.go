@@ -1800,7 +1800,9 @@ type Warnings struct {
 	// Many new prefixes have appeared at once.
 	SuddenGrowth bool `protobuf:"varint,4,opt,name=sudden_growth,json=suddenGrowth,proto3" json:"sudden_growth,omitempty"`
 	// One AS or address block gets over 5% of the samples.
-	LargeHolder   bool `protobuf:"varint,5,opt,name=large_holder,json=largeHolder,proto3" json:"large_holder,omitempty"`
+	LargeHolder bool `protobuf:"varint,5,opt,name=large_holder,json=largeHolder,proto3" json:"large_holder,omitempty"`
+	// Most peers have another network file, which this node refuses, or they refuse its own.
+	FileApart     bool `protobuf:"varint,6,opt,name=file_apart,json=fileApart,proto3" json:"file_apart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1866,6 +1868,13 @@ func (x *Warnings) GetSuddenGrowth() bool {
 func (x *Warnings) GetLargeHolder() bool {
 	if x != nil {
 		return x.LargeHolder
+	}
+	return false
+}
+
+func (x *Warnings) GetFileApart() bool {
+	if x != nil {
+		return x.FileApart
 	}
 	return false
 }
@@ -3421,13 +3430,15 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x12withdrawn_prefixes\x18\x05 \x01(\x05R\x11withdrawnPrefixes\x12\x1e\n" +
 	"\n" +
 	"bottleneck\x18\x06 \x01(\tR\n" +
-	"bottleneck\"\xb2\x01\n" +
+	"bottleneck\"\xd1\x01\n" +
 	"\bWarnings\x12\"\n" +
 	"\rfloor_too_low\x18\x01 \x01(\bR\vfloorTooLow\x12$\n" +
 	"\x0efloor_too_high\x18\x02 \x01(\bR\ffloorTooHigh\x12\x14\n" +
 	"\x05flood\x18\x03 \x01(\bR\x05flood\x12#\n" +
 	"\rsudden_growth\x18\x04 \x01(\bR\fsuddenGrowth\x12!\n" +
-	"\flarge_holder\x18\x05 \x01(\bR\vlargeHolder\"`\n" +
+	"\flarge_holder\x18\x05 \x01(\bR\vlargeHolder\x12\x1d\n" +
+	"\n" +
+	"file_apart\x18\x06 \x01(\bR\tfileApart\"`\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

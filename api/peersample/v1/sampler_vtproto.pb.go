@@ -1656,6 +1656,16 @@ func (m *Warnings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FileApart {
+		i--
+		if m.FileApart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LargeHolder {
 		i--
 		if m.LargeHolder {
@@ -3609,6 +3619,9 @@ func (m *Warnings) SizeVT() (n int) {
 		n += 2
 	}
 	if m.LargeHolder {
+		n += 2
+	}
+	if m.FileApart {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -8204,6 +8217,26 @@ func (m *Warnings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LargeHolder = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FileApart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FileApart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -21,13 +20,13 @@ const (
 	editionSize = serialSize + len(wire.Edition{}.Digest)
 	lengthSize  = 2
 	// maxNetworkSize holds the longest chain, and a local file.
-	maxNetworkSize = frameSize + editionSize + (netfile.MaxChain+1)*(lengthSize+netfile.MaxSize)
+	maxNetworkSize = frameSize + editionSize + (wire.MaxChain+1)*(lengthSize+wire.MaxFile)
 )
 
 // NetworkFiles are the signed files that a node holds. They are all in one file
 // on the disk, so that a crash leaves the old chain or the new.
 type NetworkFiles struct {
-	// InForce is the edition under which the saved memory saw its usual size.
+	// InForce is the edition that was in force. The format has room for it, but the chain decides.
 	InForce wire.Edition
 	Signed  [][]byte
 }

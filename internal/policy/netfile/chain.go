@@ -1,35 +1,27 @@
 package netfile
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"math"
 	"reflect"
-	"slices"
-	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-const (
-	// MaxChain bounds the files that a node keeps: one for each change of publishers.
-	MaxChain = 256
-	// tieTime is twice as long as a file takes to reach every node.
-	tieTime = 2 * time.Minute
-)
+// MaxChain bounds the changes of publishers that a node keeps.
+const MaxChain = wire.MaxChain
 
 // Chain is the newest file for which the publishers of a node's local file vouch, directly
 // or through their successors, and the changes of publishers that lead to it. It is not
 // safe for concurrent use.
 //
-// Two files with one serial must end the same way at every node, so the publishers who
-// signed one can replace it with another of a higher digest. But a thief of their keys must
-// not undo in that way the file that replaced them. Only time tells the two cases apart.
-// So replaced publishers keep that right for tieTime, or until the next serial.
+// It has one rule: a file is taken if its edition is higher than the newest's, and enough of
+// the publishers whom the newest names have signed it. So replaced keys have no power left.
+// Nor can they settle rival changes of publishers: a rival by a thief of those keys would
+// look just like an honest one. A later file that both lists have signed does that.
 type Chain struct {
 	// files is in order of edition. Besides the newest, it needs only those that change the publishers.
-	files   []*File
-	tieEnds time.Duration
+	files []*File
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
@@ -43,14 +35,14 @@ func NewChain(local *File, kept [][]byte) *Chain {
 		case err != nil || f.Signed == nil || f.Network != local.Network:
 		case local.Edition.After(f.Edition):
 			earlier = append(earlier, f)
-		case f.copies(local):
-			// Only the signed copy can be passed on.
+		case f.copies(local), f.Edition == local.Edition && len(f.Signed) > len(local.Signed):
+			// Only a copy with enough signatures can be passed on.
 			local = f
 		default:
 			later = append(later, f)
 		}
 	}
-	c := &Chain{tieEnds: math.MinInt64}
+	c := &Chain{}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
 		for _, f := range earlier[max(0, n-MaxChain/2):] {
@@ -59,20 +51,9 @@ func NewChain(local *File, kept [][]byte) *Chain {
 	}
 	c.push(local)
 	for _, f := range later {
-		if f.Edition.After(c.Newest().Edition) && c.Newest().signers.approve(f.Signed) == nil {
-			c.push(f)
-		}
+		_ = c.Take(f.Signed) // one that does not follow is dropped
 	}
 	return c
-}
-
-// splitSigned is Split for a file that must be signed.
-func splitSigned(text []byte) (body, signed []byte, err error) {
-	body, signed, err = Split(text)
-	if err == nil && signed == nil {
-		err = errors.New("the file is not signed")
-	}
-	return body, signed, err
 }
 
 // copies reports whether f is the signed form of a file that is not signed.
@@ -97,58 +78,69 @@ func (c *Chain) push(f *File) {
 // Newest returns the file in force.
 func (c *Chain) Newest() *File { return c.files[len(c.files)-1] }
 
-// Check returns what Take would, and changes nothing.
-func (c *Chain) Check(text []byte, now time.Duration) error {
-	_, _, err := c.judge(text, now)
-	return err
+// Edition returns that of the newest file, or zero if it names no publishers.
+func (c *Chain) Edition() wire.Edition {
+	if len(c.Newest().Publishers) == 0 {
+		return wire.Edition{}
+	}
+	return c.Newest().Edition
 }
 
-// Take puts a signed file in force, or says why not.
-func (c *Chain) Take(text []byte, now time.Duration) error {
-	f, follows, err := c.judge(text, now)
+// Take adds a signed file from a peer or the disk, or says why not. The signatures come
+// first, so that the TOML parser reads only what publishers wrote.
+func (c *Chain) Take(text []byte) error {
+	_, signed, err := Split(text)
 	if err != nil {
 		return err
 	}
-	if f.Serial > c.Newest().Serial {
-		c.tieEnds = now + tieTime
+	newest := c.Newest()
+	if err := newest.signers.approve(signed); err != nil {
+		return err
 	}
-	c.files = c.files[:follows]
+	f, err := Parse(signed)
+	if err != nil {
+		return err
+	}
+	if !f.Edition.After(newest.Edition) {
+		return fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
+	}
+	if err := cmp.Or(f.CheckNetwork(newest.Network), c.checkRoom(f)); err != nil {
+		return err
+	}
 	c.push(f)
 	return nil
 }
 
-// judge also returns how many of the chain's files the new one follows. The
-// signatures come first, so that the TOML parser reads only what publishers wrote.
-func (c *Chain) judge(text []byte, now time.Duration) (f *File, follows int, err error) {
-	body, signed, err := splitSigned(text)
-	if err != nil {
-		return nil, 0, err
+// checkRoom always has room for a file that keeps the publishers, so a full chain can still be cured.
+func (c *Chain) checkRoom(f *File) error {
+	if len(c.files) >= MaxChain && !f.signers.equal(c.Newest().signers) {
+		return fmt.Errorf("the publishers have changed %d times; install a newer local file", MaxChain)
 	}
-	newest := c.Newest()
-	follows = len(c.files)
-	disapproval := newest.signers.approve(signed)
-	if disapproval != nil {
-		// It may be a rival of the newest file, by the publishers who signed that.
-		follows = slices.IndexFunc(c.files, func(held *File) bool { return held.Serial == newest.Serial })
-		if follows == 0 || now >= c.tieEnds || c.files[follows-1].signers.approve(signed) != nil {
-			return nil, 0, disapproval
-		}
+	return nil
+}
+
+// CheckPublish returns what Publish would, and changes nothing.
+func (c *Chain) CheckPublish(f *File) error {
+	last := len(c.files) - 1
+	if f.Edition == c.files[last].Edition {
+		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
+		return c.files[max(last-1, 0)].signers.approve(f.Signed)
 	}
-	f, err = parse(body, signed)
+	return cmp.Or(f.CheckFollows(c.files[last]), c.files[last].signers.approve(f.Signed), c.checkRoom(f))
+}
+
+// Publish adds a publisher's file, or says why not. A copy of the newest takes its place,
+// since that may have been installed without the signatures that peers demand.
+func (c *Chain) Publish(f *File) error {
+	err := c.CheckPublish(f)
 	switch {
 	case err != nil:
-		return nil, 0, err
-	case disapproval != nil && f.Serial > newest.Serial:
-		return nil, 0, disapproval
-	case f.Network != newest.Network:
-		return nil, 0, f.CheckNetwork(newest.Network)
-	case !f.Edition.After(newest.Edition):
-		return nil, 0, fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
-	case follows >= MaxChain:
-		return nil, 0, fmt.Errorf("the publishers have changed %d times; install a newer local file", MaxChain)
+	case f.Edition == c.Newest().Edition:
+		c.files[len(c.files)-1] = f
+	default:
+		c.push(f)
 	}
-	// NewChain reads the file again with Parse, and must not find fault with it then.
-	return f, follows, f.checkUnedited()
+	return err
 }
 
 // Next returns the signed file that a node with that edition needs first, or nil.

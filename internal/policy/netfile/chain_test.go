@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"pgregory.net/rapid"
 )
@@ -30,7 +29,7 @@ func TestBadFilesChangeNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			chain := chainOf(t, local, inForce)
-			wantError(t, chain.Take([]byte(c.text), 0), c.want)
+			wantError(t, chain.Take([]byte(c.text)), c.want)
 			if kept := chain.Signed(); len(kept) != 1 || string(kept[0]) != inForce {
 				t.Errorf("it holds %q", kept)
 			}
@@ -95,7 +94,7 @@ func TestLocalFileAgainstKeptOnes(t *testing.T) {
 func TestALocalFileUndoesAThiefsHighestSerial(t *testing.T) {
 	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(MaxSerial, 1, 1, mallory), alice))
 	cured := NewChain(parsed(t, plain(2, 100, 1, bob)), taken.Signed())
-	if err := cured.Take([]byte(signedBy(t, plain(3, 100, 1, bob), bob)), 0); err != nil {
+	if err := cured.Take([]byte(signedBy(t, plain(3, 100, 1, bob), bob))); err != nil {
 		t.Error(err)
 	}
 }
@@ -113,24 +112,21 @@ func outranking(t *testing.T, rival string, text string, signer key) []byte {
 func TestAReplacedKeyIsDead(t *testing.T) {
 	local, change := plain(1, 100, 1, alice), signedBy(t, plain(2, 100, 1, bob), alice)
 	tie := outranking(t, change, plain(2, 1, 1, mallory), alice)
-	if err := chainOf(t, local, change).Take(tie, tieTime-time.Second); err != nil {
-		t.Fatalf("a tie is open at first: %v", err)
-	}
-	wantError(t, chainOf(t, local, change).Take([]byte(signedBy(t, plain(3, 1, 1, mallory), alice)), 0), "signed by 0")
-	wantError(t, chainOf(t, local, change).Take(tie, tieTime), "signed by 0")
+	wantError(t, chainOf(t, local, change).Take([]byte(signedBy(t, plain(3, 1, 1, mallory), alice))), "signed by 0")
+	wantError(t, chainOf(t, local, change).Take(tie), "signed by 0")
 
 	restarted := NewChain(parsed(t, local), chainOf(t, local, change).Signed())
-	wantError(t, restarted.Take(tie, 0), "signed by 0")
+	wantError(t, restarted.Take(tie), "signed by 0")
 
 	seal := signedBy(t, plain(3, 100, 1, bob), bob)
-	wantError(t, chainOf(t, local, change, seal).Take(tie, 0), "signed by 0")
-	wantError(t, chainOf(t, local, change, seal).Take(outranking(t, seal, plain(3, 1, 1, mallory), alice), 0), "signed by 0")
+	wantError(t, chainOf(t, local, change, seal).Take(tie), "signed by 0")
+	wantError(t, chainOf(t, local, change, seal).Take(outranking(t, seal, plain(3, 1, 1, mallory), alice)), "signed by 0")
 }
 
 func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 	local := plain(1, 100, 1, alice, bob)
 	var rivals []string
-	for i, named := range [][]key{{alice, bob}, {alice, bob}, {alice}, {bob, carol}, {carol}, {mallory}} {
+	for i, named := range [][]key{{alice, bob}, {alice, bob}, {bob, alice}, {alice, bob, carol}} {
 		text := plain(2, 200+i, 1, named...)
 		rivals = append(rivals, signedBy(t, text, alice), signedBy(t, text, bob))
 	}
@@ -141,7 +137,7 @@ func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 			if f := parsed(t, text); f.Edition.After(winner.Edition) {
 				winner = f
 			}
-			_ = chain.Take([]byte(text), 0) // a loser is refused
+			_ = chain.Take([]byte(text)) // a loser is refused
 		}
 		restarted, behind := NewChain(parsed(t, local), chain.Signed()), chainOf(t, local)
 		catchUp(behind, chain)
@@ -159,16 +155,36 @@ func TestAFileThatBothSidesSignHealsAFork(t *testing.T) {
 	}
 }
 
+func TestPublishingTheNewestAgainNeedsAndBringsItsSignatures(t *testing.T) {
+	text := plain(2, 100, 2, alice, bob, carol)
+	once, whole := signedBy(t, text, alice), signedBy(t, text, alice, bob)
+	chain := chainOf(t, once)
+	wantError(t, chain.Publish(parsed(t, once)), "needs 2")
+	if err := chain.Publish(parsed(t, whole)); err != nil {
+		t.Fatal(err)
+	}
+	for _, ahead := range []*Chain{chain, NewChain(parsed(t, once), chain.Signed())} {
+		behind := chainOf(t, plain(1, 100, 2, alice, bob, carol))
+		catchUp(behind, ahead)
+		wantSerial(t, behind, 2)
+	}
+}
+
 func TestTheChainIsBounded(t *testing.T) {
 	keys := []key{alice, bob}
 	chain := chainOf(t, plain(1, 100, 1, keys[1]))
 	var err error
 	for serial := 2; err == nil && serial <= 2*MaxChain; serial++ {
-		err = chain.Take([]byte(signedBy(t, plain(serial, 100, 1, keys[serial%2]), keys[(serial-1)%2])), 0)
+		err = chain.Take([]byte(signedBy(t, plain(serial, 100, 1, keys[serial%2]), keys[(serial-1)%2])))
 	}
 	wantError(t, err, "install a newer local file")
+	for serial := 1000; serial < 1003; serial++ {
+		if err := chain.Take([]byte(signedBy(t, plain(serial, 100, 1, key{public: chain.Newest().Publishers[0]}), alice, bob))); err != nil || len(chain.files) > MaxChain+1 {
+			t.Fatalf("a full chain of %d files, given one that keeps the publishers: %v", len(chain.files), err)
+		}
+	}
 	chain = NewChain(chain.Newest(), chain.Signed())
-	if err := chain.Take([]byte(signedBy(t, plain(MaxChain+1, 100, 1, alice), alice, bob)), 0); err != nil {
+	if err := chain.Take([]byte(signedBy(t, plain(2000, 100, 1, carol), alice, bob))); err != nil {
 		t.Error(err)
 	}
 }
@@ -185,7 +201,7 @@ func BenchmarkRefuse(b *testing.B) {
 	for name, text := range map[string]string{"replayed": old, "forged": strings.Replace(old, "serial = 1", "serial = 3", 1)} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				if chain.Take([]byte(text), 0) == nil {
+				if chain.Take([]byte(text)) == nil {
 					b.Fatal("it was taken")
 				}
 			}
@@ -200,7 +216,7 @@ func TestWhatAChainTakesItKeepsAcrossARestart(t *testing.T) {
 	falseLine := other[strings.LastIndex(other, "— "):]
 
 	chain := chainOf(t, local)
-	wantError(t, chain.Take([]byte(change+falseLine), 0), "does not fit the text")
-	_ = chain.Take([]byte(change), 0) // what counts is the restart
+	wantError(t, chain.Take([]byte(change+falseLine)), "does not fit the text")
+	_ = chain.Take([]byte(change)) // what counts is the restart
 	wantSerial(t, NewChain(parsed(t, local), chain.Signed()), 2)
 }

@@ -21,9 +21,8 @@ import (
 )
 
 const (
-	// MaxSize bounds a signed file, and so what a lying peer can make a node fetch.
-	// It holds the most seeds, publishers and signatures, with room for comments.
-	MaxSize = 8 << 10
+	// MaxSize holds the most seeds, publishers and signatures, with room for comments.
+	MaxSize = wire.MaxFile
 	// MaxSerial fits a time in seconds, or a date as YYYYMMDDNN, and is a plain number in JSON.
 	MaxSerial = math.MaxUint32
 )

@@ -7,10 +7,10 @@ import (
 	"testing"
 
 	"golang.org/x/mod/sumdb/note"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/tessellate/peersample/internal/protocol/learn"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestSignedFilesAsPeopleSaveThem(t *testing.T) {
@@ -45,7 +45,7 @@ func TestNoCutChangesASignedFile(t *testing.T) {
 		if f, err := Parse(cut); err == nil && f.Edition != whole.Edition {
 			t.Fatalf("a cut at %d reads as %+v", end, f.Settings)
 		}
-		if chainOf(t, plain(1, 9000, 2, alice, bob)).Take(cut, 0) == nil {
+		if chainOf(t, plain(1, 9000, 2, alice, bob)).Take(cut) == nil {
 			t.Fatalf("a cut at %d was taken", end)
 		}
 	}
@@ -152,33 +152,22 @@ func TestASerialAlwaysLeavesRoomForTheNext(t *testing.T) {
 	}
 }
 
-func TestDoubts(t *testing.T) {
-	both := prefix.IPv4 | prefix.IPv6
-	for _, c := range []struct {
-		floor int
-		more  string
-		sight Sight
-		want  string
-	}{
-		{800, "", Sight{Floor: 700, Live: 1000, Families: both}, ""},
-		{8000, "", Sight{Floor: 700, Live: 1000, Families: both}, "would halt"},
-		{80, "", Sight{Floor: 700, Live: 1000, Families: both}, "under half"},
-		{480, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
-		{700, "", Sight{Floor: 800, Live: 600, Families: both}, "would halt"},
-		{800, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
-		{200, "", Sight{Floor: 100, Live: 1000, Families: both}, ""},
-		{800, "min-prefixes-ipv4 = 560\n", Sight{Floor: 500, Live: 700, Families: prefix.IPv4}, ""},
-		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
-		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
-		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},
-		{800, "ipv6-prefix = 64\n", Sight{Floor: 700, Live: 1000}, "changes ipv6-prefix"},
+func TestAFileChangedOnItsWayIsRefusedForTheTrueReason(t *testing.T) {
+	text := signedBy(t, plain(2, 8000, 2, alice, bob), alice, bob)
+	misread, _ := charmap.Windows1252.NewDecoder().String(text)
+	saved, _ := charmap.Windows1252.NewEncoder().String(text)
+	for changed, want := range map[string]string{
+		misread:                                  "another encoding",
+		saved:                                    "another encoding",
+		strings.ReplaceAll(text, "\n", "\n    "): "indented",
+		"Here is the file:\n" + text:             "does not start with the line",
+		"# ours\n" + text:                        "does not start with the line",
+		text + "min-prefixes-ipv4 = 7000\n":      "added after the signatures",
+		strings.Replace(text, "\n\n", "\n", 1):   "one empty line",
+		text[:len(text)-95]:                      "cut short",
 	} {
-		err := parsed(t, plain(2, c.floor, 1, alice)+c.more).Doubts(c.sight)
-		if c.want != "" {
-			wantError(t, err, c.want)
-		} else if err != nil {
-			t.Errorf("%+v: %v", c, err)
-		}
+		_, err := Parse([]byte(changed))
+		wantError(t, err, want)
 	}
 }
 
@@ -192,7 +181,7 @@ func FuzzTake(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c := NewChain(local, nil)
-		if c.Take(data, 0) == nil && c.Newest().Edition != genuine.Edition {
+		if c.Take(data) == nil && c.Newest().Edition != genuine.Edition {
 			t.Fatalf("took %q", data)
 		}
 		read, err := Parse(data)

@@ -55,7 +55,7 @@ func chainOf(t testing.TB, local string, later ...string) *Chain {
 	t.Helper()
 	c := NewChain(parsed(t, local), nil)
 	for _, text := range later {
-		if err := c.Take([]byte(text), 0); err != nil {
+		if err := c.Take([]byte(text)); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -66,7 +66,7 @@ func chainOf(t testing.TB, local string, later ...string) *Chain {
 func catchUp(behind, ahead *Chain) (files int) {
 	for {
 		next := ahead.Next(behind.Newest().Edition)
-		if next == nil || behind.Take(next, 0) != nil {
+		if next == nil || behind.Take(next) != nil {
 			return files
 		}
 		files++

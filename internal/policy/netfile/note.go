@@ -2,9 +2,13 @@ package netfile
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"strings"
 
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/text/encoding/unicode"
@@ -27,6 +31,21 @@ func NewKey(random io.Reader) (secret, public string, err error) {
 	return note.GenerateKey(random, keyName)
 }
 
+var errNoSecret = errors.New("the key is not the secret half of a publisher's key")
+
+// PublicHalf returns what NewKey returned beside a secret.
+func PublicHalf(secret string) (string, error) {
+	secret = strings.TrimSpace(secret)
+	signer, err := note.NewSigner(secret)
+	if err != nil {
+		return "", errNoSecret
+	}
+	// NewSigner has checked the form: PRIVATE+KEY+NAME+HASH+KEY, where KEY is an algorithm's byte and a seed.
+	const fields = 5
+	raw, _ := base64.StdEncoding.DecodeString(strings.SplitN(secret, "+", fields)[fields-1])
+	return note.NewEd25519VerifierKey(signer.Name(), ed25519.PublicKey(ed25519.NewKeyFromSeed(raw[1:])[ed25519.SeedSize:]))
+}
+
 // Split returns the TOML of a file. If the file is signed, it also returns the whole of it,
 // as it was before any editor or mail program changed its white space.
 func Split(text []byte) (body, signed []byte, err error) {
@@ -40,6 +59,9 @@ func Split(text []byte) (body, signed []byte, err error) {
 	}
 	signed = tidy(text)
 	if !bytes.HasPrefix(signed, []byte(Heading)) {
+		if signatureLine.Match(signed) {
+			return nil, nil, fmt.Errorf("the file has signatures, but counts as not signed, since it does not start with the line %q: %s", strings.TrimSpace(Heading), fetchAgain)
+		}
 		return text, nil, nil
 	}
 	n, err := openNote(signed)
@@ -69,14 +91,39 @@ func openNote(signed []byte) (*note.Note, error) {
 	if unverified, ok := errors.AsType[*note.UnverifiedNoteError](err); ok {
 		return unverified.Note, nil
 	}
-	return nil, fmt.Errorf("%w: its first line says that it is signed, but it does not end in signatures", ErrCutShort)
+	return nil, whyNoNote(signed)
+}
+
+// signatureLine finds a whole signature outside a comment, whatever has become of the dash before it.
+var signatureLine = regexp.MustCompile(`(?m)^([^#\n]*) ` + keyName + ` [A-Za-z0-9+/]{91}=$`)
+
+const fetchAgain = "undo that, or copy the signed file again without any change"
+
+// whyNoNote tells a file that has lost its end from one that was changed on its way.
+func whyNoNote(signed []byte) error {
+	lines := signatureLine.FindAllSubmatchIndex(signed, -1)
+	for _, at := range lines {
+		if dash := signed[at[2]:at[3]]; string(dash) != "—" {
+			return fmt.Errorf("a signature starts with %q instead of \"—\", so the file has been indented, or read in another encoding than UTF-8: %s", dash, fetchAgain)
+		}
+	}
+	if len(lines) > 0 {
+		// Of a signature that is cut, at least the first byte of its dash is left.
+		switch rest := bytes.TrimSpace(signed[lines[len(lines)-1][1]:]); {
+		case len(rest) == 0:
+			return errors.New("the file was changed after it was signed; it must be UTF-8, with one empty line before the signatures: " + fetchAgain)
+		case rest[0] != "—"[0]:
+			return fmt.Errorf("text has been added after the signatures (%.40q): %s", rest, fetchAgain)
+		}
+	}
+	return fmt.Errorf("%w: its first line says that it is signed, but it does not end in signatures", ErrCutShort)
 }
 
 // Sign returns the signed file. To one that is signed already it adds a signature.
 func Sign(text []byte, secret string) ([]byte, error) {
-	signer, err := note.NewSigner(string(bytes.TrimSpace([]byte(secret))))
+	signer, err := note.NewSigner(strings.TrimSpace(secret))
 	if err != nil {
-		return nil, errors.New("the key is not the secret half of a publisher's key")
+		return nil, errNoSecret
 	}
 	body, signed, err := Split(text)
 	if err != nil {

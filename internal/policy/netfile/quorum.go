@@ -83,6 +83,9 @@ func (q quorum) count(signed []byte) (int, error) {
 
 // approve returns nil if enough of the keys have signed.
 func (q quorum) approve(signed []byte) error {
+	if signed == nil {
+		return errors.New("the file is not signed")
+	}
 	count, err := q.count(signed)
 	if err == nil && count < q.needed {
 		return fmt.Errorf("it is signed by %d of the publishers in force, and needs %d", count, q.needed)

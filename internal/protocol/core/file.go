@@ -1,23 +1,21 @@
 package core
 
 import (
-	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/spread"
 )
 
-// File returns the network's file in force, or nil if the local one names no publishers,
-// and the peer that gave it, or zero. When its edition changes, the driver applies its
-// floors and seeds, calls ResetReach, and keeps the chain.
-func (c *Core) File() (*netfile.File, prefix.Host) { return c.spread.Newest() }
-
-// SetChain replaces the chain of files, as when the local one has changed. It may be nil.
-func (c *Core) SetChain(now Instant, chain *netfile.Chain) {
+// SetChain is called when the chain of the network's files has been replaced, or added to by anyone but the core.
+func (c *Core) SetChain(now Instant, chain spread.Chain) {
 	c.x.Begin(now, nil)
 	c.spread.SetChain(chain)
 }
 
-// Publish puts a signed file in force and passes it on, or says why not. The node must have a chain.
-func (c *Core) Publish(now Instant, signed []byte) error {
-	c.x.Begin(now, nil)
-	return c.spread.Take(signed, prefix.Host{})
-}
+// FileGiver returns the peer that gave the chain's newest file, or zero.
+func (c *Core) FileGiver() prefix.Host { return c.spread.Giver() }
+
+// FileApart reports whether most peers have lastingly had another file than the node.
+func (c *Core) FileApart() bool { return c.spread.Apart() }
+
+// Estimate is the live prefixes by recent tries alone. Status.Live also counts verified peers, which outlast a loss.
+func (c *Core) Estimate() int { return int(c.gate.Meter.Live()) }

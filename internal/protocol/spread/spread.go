@@ -13,7 +13,6 @@ package spread
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/limit"
@@ -31,7 +30,21 @@ const (
 	offerTime = 10 * time.Minute
 	// offerBytes leaves a thousand prefixes 6% of the bits.
 	offerBytes = 2 << 10
+	// See pick.
+	skipOdds = 3
+	// apartTime is three times as long as a file takes to reach every node.
+	apartTime = time.Minute
 )
+
+// Chain is a node's files, in order of edition. It alone knows who may sign one.
+type Chain interface {
+	// Edition is that of the newest file, or zero if that names no publishers. The Spreader then does nothing.
+	Edition() wire.Edition
+	// Next returns the first signed file after an edition, or nil.
+	Next(after wire.Edition) []byte
+	// Take adds a signed file, or says why not.
+	Take(text []byte) error
+}
 
 // Holding is what a drawn peer has.
 type Holding uint8
@@ -56,8 +69,8 @@ type Reading struct {
 
 // Config says what a Spreader starts with.
 type Config struct {
-	// Chain is nil if the node's file names no publishers. The Spreader then does nothing.
-	Chain *netfile.Chain
+	// Chain may be nil.
+	Chain Chain
 	// Ignore keeps the node from fetching. It still tells and gives what it has.
 	Ignore bool
 	// Read, if set, hears of each reading. It must not call back into the core.
@@ -71,9 +84,17 @@ type Spreader struct {
 	// edition is that of the newest file, or zero, and giver the peer from which it came, or zero.
 	edition wire.Edition
 	giver   prefix.Host
+	// refused says that the chain has refused a file since it took that one.
+	refused bool
 
 	fromDrawn, fromCallers limit.Bucket
 	offered                limit.Recent
+
+	// lead is by how many the draws with another file have outnumbered the rest, in the
+	// span that ends at tallyEnds. Apart is the outcome of the last span.
+	lead      int
+	tallyEnds time.Duration
+	apart     bool
 }
 
 // New returns a Spreader that asks through an exchange.
@@ -87,12 +108,12 @@ func New(x *exchange.Exchange, cfg Config) *Spreader {
 	return s
 }
 
-// SetChain replaces the chain, as when the local file has changed.
-func (s *Spreader) SetChain(chain *netfile.Chain) {
+// SetChain is called when the chain has been replaced or added to.
+func (s *Spreader) SetChain(chain Chain) {
 	s.Chain = chain
 	var edition wire.Edition
 	if chain != nil {
-		edition = chain.Newest().Edition
+		edition = chain.Edition()
 	}
 	if edition != s.edition {
 		s.hold(edition, prefix.Host{})
@@ -100,32 +121,25 @@ func (s *Spreader) SetChain(chain *netfile.Chain) {
 }
 
 func (s *Spreader) hold(edition wire.Edition, giver prefix.Host) {
-	s.edition, s.giver = edition, giver
+	s.edition, s.giver, s.refused = edition, giver, false
+	s.lead, s.tallyEnds, s.apart = 0, s.x.Now()+apartTime, false
 	s.x.NameEdition(edition)
 	s.offered = limit.NewRecent(s.x.Now(), offerBytes, offerTime, keyed.New(s.x.Random))
 }
 
-// Newest returns the file in force, or nil, and the peer that gave it, or zero.
-func (s *Spreader) Newest() (*netfile.File, prefix.Host) {
-	if s.Chain == nil {
-		return nil, prefix.Host{}
-	}
-	return s.Chain.Newest(), s.giver
-}
+func (s *Spreader) idle() bool { return s.edition == wire.Edition{} }
 
-// Take puts a signed file in force, or says why not. There must be a chain.
-func (s *Spreader) Take(text []byte, giver prefix.Host) error {
-	if err := s.Chain.Take(text, s.x.Now()); err != nil {
-		return err
-	}
-	s.hold(s.Chain.Newest().Edition, giver)
-	return nil
-}
+// Giver returns the peer that gave the newest file, or zero.
+func (s *Spreader) Giver() prefix.Host { return s.giver }
+
+// Apart reports whether most drawn peers have had another file for longer than one takes to
+// spread. Then the node refuses theirs, or they refuse its own.
+func (s *Spreader) Apart() bool { return s.apart }
 
 // AnswerFlags returns those with which to answer a challenge that names an edition.
 func (s *Spreader) AnswerFlags(named wire.Edition) wire.Flags {
 	switch {
-	case s.Chain == nil || named == wire.Edition{}:
+	case s.idle() || named == wire.Edition{}:
 		return 0
 	case named == s.edition:
 		return wire.HasFile | wire.SameFile
@@ -135,7 +149,11 @@ func (s *Spreader) AnswerFlags(named wire.Edition) wire.Flags {
 
 // Drawn looks at the answer of a draw's winner.
 func (s *Spreader) Drawn(r *exchange.Reply) {
-	if s.Chain == nil || s.x.Random.IntN(drawOdds) != 0 {
+	if s.idle() {
+		return
+	}
+	s.tally(r.Flags&(wire.HasFile|wire.SameFile) == wire.HasFile)
+	if s.x.Random.IntN(drawOdds) != 0 {
 		return
 	}
 	peer := r.Contact
@@ -149,6 +167,17 @@ func (s *Spreader) Drawn(r *exchange.Reply) {
 	}
 }
 
+func (s *Spreader) tally(differs bool) {
+	if now := s.x.Now(); now >= s.tallyEnds {
+		s.lead, s.tallyEnds, s.apart = 0, now+apartTime, s.lead > 0
+	}
+	if differs {
+		s.lead++
+	} else {
+		s.lead--
+	}
+}
+
 // compare learns a drawn peer's edition, and tells it the node's own.
 func (s *Spreader) compare(peer exchange.Contact) {
 	held := s.edition
@@ -158,17 +187,21 @@ func (s *Spreader) compare(peer exchange.Contact) {
 			return
 		}
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Edition})
-		t := transfer{peer, held, piece.Size}
-		if s.wants(t) && s.fromDrawn.Has(s.x.Now()) {
-			s.fromDrawn.Spend(s.x.Now())
-			s.fetch(t)
+		t := transfer{peer, held, held, piece.Size}
+		if !s.wants(t) || !s.fromDrawn.Take(s.x.Now()) {
+			return
 		}
+		if after := s.pick(piece.Edition); after != held {
+			s.start(peer, after)
+			return
+		}
+		s.fetch(t)
 	})
 }
 
 // OnFetch answers a Fetch, in no more bytes than it has, so a forged source gains nothing.
 func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
-	if s.Chain == nil {
+	if s.idle() {
 		return
 	}
 	asked := wire.ReadFetch(p.Body)
@@ -179,16 +212,15 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 
 	// A caller that is ahead may be one that nobody draws, such as a publisher's node behind a NAT.
 	if asked.Edition.After(s.edition) && !s.Ignore && s.x.Proves(p.Cookie, from) {
-		s.onOffer(from)
+		s.onOffer(from, asked.Edition)
 	}
 }
 
 // onOffer spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
-func (s *Spreader) onOffer(caller prefix.Host) {
+func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Edition) {
 	now := s.x.Now()
 	first := s.offered.Add(now, uint64(s.x.Rules.Of(caller)), 0)
-	if first && s.fromCallers.Has(now) {
-		s.fromCallers.Spend(now)
-		s.start(exchange.Contact{Host: caller})
+	if first && s.fromCallers.Take(now) {
+		s.start(exchange.Contact{Host: caller}, s.pick(theirs))
 	}
 }

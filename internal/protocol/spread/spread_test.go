@@ -68,12 +68,18 @@ func (w *world) add(t testing.TB, host prefix.Host, serial int) *node {
 	n.Spreader = New(x, Config{Chain: netfile.NewChain(local, nil), Read: func(_ time.Duration, r Reading) { n.readings = append(n.readings, r) }})
 	if serial > 1 {
 		signed, _ := netfile.Sign(fileText(serial), secret) // Take refuses nil
-		if err := n.Take(signed, prefix.Host{}); err != nil {
+		if err := n.publish(signed); err != nil {
 			t.Fatal(err)
 		}
 	}
 	w.nodes[host] = n
 	return n
+}
+
+func (n *node) publish(signed []byte) error {
+	err := n.Chain.Take(signed)
+	n.SetChain(n.Chain)
+	return err
 }
 
 func (n *node) Send(_, to prefix.Host, packet []byte) {
@@ -176,13 +182,13 @@ func TestOneMeetingBringsEveryMissedFile(t *testing.T) {
 	nextSecret, nextPublic, _ := netfile.NewKey(rand.NewChaCha8([32]byte{1}))
 	for i, signer := range []string{secret, nextSecret} {
 		signed, _ := netfile.Sign(bytes.Replace(fileText(2+i), []byte(public), []byte(nextPublic), 1), signer)
-		if err := ahead.Take(signed, prefix.Host{}); err != nil {
+		if err := ahead.publish(signed); err != nil {
 			t.Fatal(err)
 		}
 	}
 	behind.compare(exchange.Contact{Host: ahead.host})
 	w.run(5*time.Second, func() {})
-	if _, giver := behind.Newest(); behind.edition.Serial != 3 || giver != ahead.host {
+	if giver := behind.Giver(); behind.edition.Serial != 3 || giver != ahead.host {
 		t.Errorf("it holds %v, from %v", behind.edition, giver)
 	}
 }

@@ -121,6 +121,9 @@ func (s *Facts) hostFault() string {
 }
 
 func (s *Facts) threats() (advice []string) {
+	if s.FileApart {
+		advice = append(advice, fileApartAdvice)
+	}
 	if s.Signals.Flood {
 		advice = append(advice, fmt.Sprintf("The node is being flooded, with %.0f unasked packets a second: that does not bias its samples, but watch its processor time and tell the network's operators.", s.Signals.UnaskedPerSecond))
 	}

@@ -27,6 +27,8 @@ type Facts struct {
 	SeedResults []seeds.Result
 	Signals     census.Signals
 	Bottleneck  poll.Bottleneck
+	// FileApart says that most peers have lastingly had another network file.
+	FileApart bool
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
 	// Earlier is from History.Earlier.

@@ -1,0 +1,79 @@
+package policy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/tessellate/peersample/internal/policy/floor"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// Sight is what the publisher's own node knows, by which a likely mistake is told.
+type Sight struct {
+	// Floor is the floor in force, and Live the prefixes that answer, in Families.
+	Floor, Live int
+	Families    prefix.Family
+	// Stale is how many of Live may have gone in the last half minute.
+	Stale int
+	// Rules say what the node counts as a prefix.
+	Rules    prefix.Rules
+	HasASMap bool
+}
+
+// OwnDoubts returns the likely mistakes that show without a node.
+func OwnDoubts(f *netfile.File) error { return errors.Join(f.CheckLeap(), DoubtLeast(f.MinPrefixes)) }
+
+// DoubtLeast finds fault with a floor that promises to serve a network in which no node can.
+func DoubtLeast(minPrefixes int) error {
+	if minPrefixes < core.MinPeers {
+		return fmt.Errorf("a floor of %d acts as %d, since no node serves with fewer prefixes: %s", minPrefixes, core.MinPeers, Needs(minPrefixes))
+	}
+	return nil
+}
+
+// Needs says what a floor asks of a network, as a clause in lower case.
+func Needs(minPrefixes int) string {
+	return fmt.Sprintf("the network needs at least %d nodes in different prefixes, since a node counts neither itself nor those set to not serving", max(minPrefixes, core.MinPeers)+1)
+}
+
+// Doubts returns the likely mistakes in a file, as a node sees them.
+func Doubts(f *netfile.File, s Sight) error {
+	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFloor(f, s), doubtUnit(f, s))
+}
+
+// doubtFloor has nothing against the floor in force, nor against a step towards the right one that
+// lets nodes serve. A low floor gets more room than the verdict gives, since one for an AS map is published before the map.
+func doubtFloor(f *netfile.File, s Sight) error {
+	next := cmp.Or(f.Floors().Of(s.Families), f.MinPrefixes)
+	switch v := floor.Judge(next, s.Live, s.Live); {
+	case next == s.Floor:
+	case v.Floor > v.Live:
+		return fmt.Errorf("it would halt the network, as this node sees it: %s; %s", v.Finding(), Needs(next))
+	case v.Action == floor.Lower && next > s.Floor:
+		return errors.New("as this node sees it, " + v.Finding())
+	case 2*next < s.Live-s.Stale && next < s.Floor:
+		return fmt.Errorf("its floor of %d is under half of the %d live prefixes that this node sees, so a node that is cut off would serve unfair samples", next, s.Live)
+	}
+	return nil
+}
+
+func doubtUnit(f *netfile.File, s Sight) error {
+	bits4, bits6 := cmp.Or(s.Rules.Bits4, prefix.DefaultBits4), cmp.Or(s.Rules.Bits6, prefix.DefaultBits6)
+	var key string
+	switch {
+	case f.Private && !s.Rules.Private:
+		key = "private"
+	case f.ASMap != "" && !s.HasASMap:
+		key = "asmap"
+	case cmp.Or(f.IPv4Prefix, bits4) != bits4:
+		key = "ipv4-prefix"
+	case cmp.Or(f.IPv6Prefix, bits6) != bits6:
+		key = "ipv6-prefix"
+	default:
+		return nil
+	}
+	return fmt.Errorf("it changes %s, which nodes take only from their local files, so they would count its floor in another unit", key)
+}

@@ -1,0 +1,184 @@
+// Package keeper keeps a running node at what package policy decides. Every change, whether
+// from the operator, a publisher or a peer, takes the same road: decide anew, and apply.
+package keeper
+
+import (
+	"context"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/seeds"
+	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+const (
+	// A node refuses for some seconds when the cap on an AS changes. A signed file comes to all
+	// nodes at once, so each that serves waits for a random part of capSpread.
+	capSpread = 10 * time.Minute
+	never     = core.Instant(math.MaxInt64)
+)
+
+// The sources of the file in force. The root package documents them.
+const (
+	Local     = "local"
+	Published = "published"
+	Peer      = "peer"
+	Disk      = "disk"
+)
+
+// Keeper owns a node's settings. Its exported fields, and the methods that take an instant,
+// are for functions that the driver's Do runs. The other methods are safe for concurrent use.
+type Keeper struct {
+	Host
+	policy.InForce
+	// Source says where the file in force came from, and Giver from which peer.
+	Source string
+	Giver  prefix.Host
+	// Chain can be a step ahead of the file in force, since the core adds to it.
+	Chain *netfile.Chain
+	// capDue is when the cap on an AS is to follow the floor, or never.
+	capDue core.Instant
+	// behind wakes Run.
+	behind clock.Signal
+
+	// mu guards local, and orders changes, which take too long for the driver's Do.
+	mu    sync.Mutex
+	local policy.Local
+}
+
+// Host is the rest of the node. It must be set before the driver runs.
+type Host struct {
+	Driver *driver.Driver
+	Disk   *store.Keeper
+	Seeder *seeds.Keeper
+	Log    *slog.Logger
+	// Regrouped is called, as Do would, when the rules or the holders' map have changed.
+	Regrouped func()
+}
+
+// New decides what a node starts with.
+func New(local policy.Local, kept [][]byte) *Keeper {
+	k := &Keeper{local: local, Chain: local.Chain(kept), capDue: never, behind: clock.NewSignal()}
+	k.InForce = policy.Decide(&local, k.Chain.Newest())
+	k.Source = k.sourceOf(k.File, Disk)
+	return k
+}
+
+// Lookup returns the function that gives an address's AS to the census, or nil.
+func (k *Keeper) Lookup() func(netip.Addr) uint32 {
+	if k.Holders == nil {
+		return nil
+	}
+	return k.Holders.Lookup
+}
+
+// Kept returns what the disk is to have, or nil for a node that follows no publishers. It needs the driver's Do.
+func (k *Keeper) Kept() *store.NetworkFiles {
+	if len(k.File.Publishers) == 0 {
+		return nil
+	}
+	return &store.NetworkFiles{InForce: k.File.Edition, Signed: k.Chain.Signed()}
+}
+
+// Change edits the local settings, and puts the outcome in force at once.
+func (k *Keeper) Change(edit func(local *policy.Local, inForce *netfile.File)) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	installed := k.local.File
+	edit(&k.local, k.File)
+	k.Driver.Do(func(c *core.Core, now core.Instant) {
+		k.capDue = now
+		if k.local.File != installed {
+			k.Chain = k.local.Chain(k.Chain.Signed())
+			c.SetChain(now, k.Chain)
+		}
+	})
+	k.update(Disk)
+}
+
+// Watch is called at each step of the driver's loop.
+func (k *Keeper) Watch(now core.Instant) {
+	if k.Chain.Newest() != k.File || k.capIsDue(now) {
+		k.behind.Raise()
+	}
+}
+
+// capIsDue lets a node that refuses change its cap at once.
+func (k *Keeper) capIsDue(now core.Instant) bool {
+	return k.capDue != never && (now >= k.capDue || !k.Driver.Serving())
+}
+
+// Run applies the files that peers give, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	k.Disk.SaveSoon()
+	for k.behind.Wait(ctx) {
+		k.mu.Lock()
+		k.update(Disk)
+		k.mu.Unlock()
+	}
+}
+
+// update puts in force what policy now decides. A new file that is neither the local one
+// nor a peer's is from source. The caller holds mu.
+func (k *Keeper) update(source string) {
+	var newest *netfile.File
+	var giver prefix.Host
+	k.Driver.Do(func(c *core.Core, _ core.Instant) { newest, giver = k.Chain.Newest(), c.FileGiver() })
+	if !giver.IsZero() {
+		source = Peer
+	}
+	before, next := k.InForce, policy.Decide(&k.local, newest)
+
+	k.Driver.Do(func(c *core.Core, now core.Instant) {
+		if next.SameUnit(&before) || k.capIsDue(now) {
+			k.capDue = never
+		} else {
+			next.Rules = before.Rules
+			if k.capDue == never {
+				k.capDue = now + rand.N(capSpread)
+			}
+		}
+		if newest.Edition != before.File.Edition || k.Source == Local {
+			k.Source, k.Giver = source, giver
+		}
+		k.InForce, k.Source = next, k.sourceOf(newest, k.Source)
+		next.Apply(c, now, &before)
+		k.Seeder.Set(c, now, next.Seeds)
+		if !next.SameUnit(&before) || next.Holders != before.Holders {
+			k.Regrouped()
+		}
+	})
+	k.Disk.SaveSoon()
+	k.logChanges(&before)
+}
+
+func (k *Keeper) sourceOf(f *netfile.File, otherwise string) string {
+	if f.Edition == k.local.File.Edition {
+		return Local
+	}
+	return otherwise
+}
+
+func (k *Keeper) logChanges(before *policy.InForce) {
+	if k.File.Edition != before.File.Edition {
+		k.Log.Info("network file changed", "serial", k.File.Serial, "source", k.Source, "publishers", len(k.File.Publishers))
+	}
+	if k.Floors != before.Floors {
+		k.Log.Info("floors changed", "min_prefixes", k.Floors.All, "ipv4", k.Floors.IPv4, "ipv6", k.Floors.IPv6)
+	}
+	if k.ASMap != before.ASMap {
+		k.Log.Info("AS map changed")
+	} else if !k.SameUnit(before) {
+		k.Log.Info("the cap on an AS changed", "prefixes", k.Rules.Buckets)
+	}
+}

@@ -1,0 +1,110 @@
+// Package policy decides which floors, seeds and rules are in force. It does no I/O.
+//
+// A node's own settings are merged once, into a Local. Publishers' files go into a chain
+// (package netfile). Decide takes the two, and is the only place where one wins over the other.
+// Package keeper runs it in a real node, and the simulator calls it too.
+package policy
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// Local is all that a node's operator and its application have set.
+type Local struct {
+	// File is empty, not nil, if there is none. Its floors and rules have been merged into the fields below.
+	File             *netfile.File
+	IgnorePublishers bool
+	Floors           core.Floors
+	// Seeds are tried beside the file's.
+	Seeds []names.Target
+	// Rules are those without an AS map.
+	Rules prefix.Rules
+	// Each map may be nil. The census's only names holders.
+	ASMap, CensusMap *asmap.Map
+	// Override holds the floors that the application has set, or is zero.
+	Override Override
+}
+
+// Override replaces the floors for as long as the file of one edition is in force.
+type Override struct {
+	Floors core.Floors
+	Under  wire.Edition
+}
+
+// Chain returns the chain that leads on from the local file, through the signed files that the node has kept.
+func (l *Local) Chain(kept [][]byte) *netfile.Chain {
+	if l.IgnorePublishers || len(l.File.Publishers) == 0 {
+		kept = nil
+	}
+	return netfile.NewChain(l.File, kept)
+}
+
+// InForce is what a node goes by.
+type InForce struct {
+	File   *netfile.File
+	Floors core.Floors
+	Seeds  []names.Target
+	// Rules cap each AS of ASMap, if that is not nil, by the floor.
+	Rules prefix.Rules
+	ASMap *asmap.Map
+	// Holders is the map by which the census names holders, or nil.
+	Holders *asmap.Map
+}
+
+// Decide returns what is in force when newest is the last file of the chain. It reads the whole of an AS map.
+func Decide(local *Local, newest *netfile.File) InForce {
+	f := InForce{
+		File: newest, Floors: local.Floors, Rules: local.Rules,
+		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
+	}
+	switch {
+	case local.Override != Override{} && local.Override.Under == newest.Edition:
+		f.Floors = local.Override.Floors
+	case newest.Edition != local.File.Edition:
+		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure.
+		f.Floors = newest.Floors()
+	}
+	if f.ASMap != nil {
+		f.Rules = f.ASMap.Cap(local.Rules, f.Floors.All)
+	}
+	// The local file's seeds stay. They are how a node that remembers nobody gets the
+	// next file, if the newest has mistyped ones.
+	f.Seeds = inTurns(slices.Concat(local.Seeds, local.File.Targets), newest.Targets)
+	return f
+}
+
+// inTurns joins two lists without repeats. A node tries only so many seeds, and neither list may crowd out the other.
+func inTurns(local, signed []names.Target) (all []names.Target) {
+	signed = slices.DeleteFunc(slices.Clone(signed), func(seed names.Target) bool { return slices.ContainsFunc(local, seed.Same) })
+	for i := range max(len(local), len(signed)) {
+		for _, list := range [][]names.Target{local, signed} {
+			if i < len(list) && !slices.ContainsFunc(all, list[i].Same) {
+				all = append(all, list[i])
+			}
+		}
+	}
+	return all
+}
+
+// SameUnit reports whether both count prefixes alike.
+func (f *InForce) SameUnit(other *InForce) bool {
+	return f.ASMap == other.ASMap && f.Rules.Buckets == other.Rules.Buckets
+}
+
+// Apply moves a core from what was in force before. Only changed floors start its usual
+// size afresh, so a file that changes something else ends no refusal. Seeds may be names,
+// and are left to the host.
+func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
+	if !f.SameUnit(before) {
+		c.SetRules(now, f.Rules)
+	}
+	c.SetFloors(now, f.Floors)
+}

@@ -1,0 +1,72 @@
+package policy
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func parsed(t *testing.T, text string) *netfile.File {
+	t.Helper()
+	f, err := netfile.Parse([]byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
+	full := func(name string) (list string) {
+		for i := range core.MaxSeeds {
+			list += fmt.Sprintf("%s%d.test:1 ", name, i)
+		}
+		return list
+	}
+	for _, lists := range [][2]string{{full("dead"), "good.test:1"}, {"good.test:1", full("mistyped")}} {
+		local := &Local{File: parsed(t, fmt.Sprintf("serial = 1\nseeds = [%q]\n", lists[0]))}
+		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1]))).Seeds[:core.MaxSeeds]
+		if !slices.ContainsFunc(tried, func(seed names.Target) bool { return seed.Text == "good.test:1" }) {
+			t.Errorf("it tries %v", tried)
+		}
+	}
+}
+
+func TestDoubts(t *testing.T) {
+	both := prefix.IPv4 | prefix.IPv6
+	for _, c := range []struct {
+		floor int
+		more  string
+		sight Sight
+		want  string
+	}{
+		{800, "", Sight{Floor: 700, Live: 1000, Families: both}, ""},
+		{8000, "", Sight{Floor: 700, Live: 1000, Families: both}, "would halt"},
+		{80, "", Sight{Floor: 700, Live: 1000, Families: both}, "under half"},
+		{480, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
+		{700, "", Sight{Floor: 800, Live: 600, Families: both}, "would halt"},
+		{800, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
+		{950, "", Sight{Floor: 800, Live: 1000, Families: both}, "a small loss would halt"},
+		{950, "", Sight{Floor: 970, Live: 1000, Families: both}, ""},
+		{6, "", Sight{Floor: 8, Live: 7, Families: both}, "at least 9 nodes"},
+		{8, "", Sight{Floor: 9, Live: 7, Families: both}, "at least 9 nodes"},
+		{8, "", Sight{Floor: 9, Live: 8, Families: both}, ""},
+		{8, "", Sight{Floor: 9, Live: 19, Stale: 7, Families: both}, ""},
+		{200, "", Sight{Floor: 100, Live: 1000, Families: both}, ""},
+		{800, "min-prefixes-ipv4 = 560\n", Sight{Floor: 500, Live: 700, Families: prefix.IPv4}, ""},
+		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
+		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
+		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},
+		{800, "ipv6-prefix = 64\n", Sight{Floor: 700, Live: 1000}, "changes ipv6-prefix"},
+	} {
+		err := Doubts(parsed(t, fmt.Sprintf("min-prefixes = %d\n%s", c.floor, c.more)), c.sight)
+		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}

@@ -70,7 +70,10 @@ type QuerySource interface {
 // the next one and are not given the reply of SetReply. After that the application is taken
 // to have stopped: unless such a reply stands, it is as if a reply had expired.
 //
-// Several goroutines may call it, and each query goes to one of them. An answer to a query
+// It returns as many as the application answers in about 50 ms. If that falls behind, the
+// excess is shed. Several goroutines may call it, and each query goes to one of them.
+//
+// An answer to a query
 // that is unknown, answered or too old is ignored. If a reply is too long, none is sent.
 func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, error) {
 	checked := make([]driver.PollAnswer, len(answers))

@@ -132,7 +132,7 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 	if err != nil {
 		return PollResult{}, err
 	}
-	defer p.running.Release()
+	defer p.running.Cancel()
 	select {
 	case <-changed:
 		p.collect(nil)

@@ -122,7 +122,7 @@ func (s *scheduler) stop() {
 
 func (s *scheduler) dropOldest() {
 	if p := s.open[0]; p.refusal == nil {
-		p.running.Release()
+		p.running.Cancel()
 	}
 	s.open = s.open[1:]
 }

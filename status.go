@@ -170,10 +170,11 @@ func (n *Node) Status() Status {
 	var c *advice.Facts
 	var file NetworkFileStatus
 	var lastStep core.Instant
+	var polling PollCounters
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
 		c, file, lastStep = n.facts(machine, now), n.fileStatus(), n.driver.LastStep()
+		polling, _ = n.driver.PollStatus()
 	})
-	c.Bottleneck = n.driver.Bottleneck()
 	verdict, standing := c.JudgeFloor(), c.Standing
 	s := Status{
 		ID:                 n.ID(),
@@ -207,7 +208,7 @@ func (n *Node) Status() Status {
 		LastStep:           c.Now - lastStep,
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
-		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), n.driver.PollCounters()},
+		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), polling},
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated
@@ -221,11 +222,12 @@ func (n *Node) Status() Status {
 // facts gathers what the status and the log rest on.
 func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
 	status := c.Status(now)
+	_, bottleneck := n.driver.PollStatus()
 	return &advice.Facts{
 		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
 		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules, Floors: n.policy.Floors,
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live),
-		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(),
+		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck,
 	}
 }
 

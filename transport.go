@@ -12,7 +12,8 @@ import (
 type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node reads
-// it every 250 to 750 ms, from one goroutine, so no method may block.
+// it every 250 to 750 ms, or every 25 ms while it votes. It reads and
+// writes from one goroutine, so no method may block.
 //
 // The node reads sooner under load, assuming room for 192 waiting packets. A
 // transport with more can say so with a method Capacity() int, and save wake-ups.
@@ -30,20 +31,21 @@ type Transport interface {
 	Close() error
 }
 
-// Prompter is a Transport that keeps the packets of polls apart, so that they wake the node
-// and no others do. Polls work over any Transport, but without this method the node then reads
-// it 200 times a second, and also writes to it from other goroutines, one at a time.
+// Prompter was a Transport that kept the packets of polls apart.
+//
+// Deprecated: the node never calls Prompt. It reads any Transport every 25 ms while it votes.
 type Prompter interface {
-	// Prompt is called once, at the first use of polls, while no other method runs. From then on
-	// packets whose second byte is from first to last should go to the queue. Any that
-	// ReadBatch still returns are handled at the node's next step.
 	Prompt(first, last byte) (PromptQueue, error)
 }
 
-// PromptQueue has the methods WaitBatch, WriteBatch and Close. They are like those of Transport,
-// but run beside them and each other, and WaitBatch waits for at least one packet. After Close
-// it returns net.ErrClosed.
-type PromptQueue = udp.Prompt
+// PromptQueue is what a Prompter returned.
+//
+// Deprecated: the node uses none.
+type PromptQueue interface {
+	WaitBatch(packets []Packet) (int, error)
+	WriteBatch(packets []Packet) (int, error)
+	Close() error
+}
 
 // Resolver looks up host names. A *net.Resolver is one.
 type Resolver interface {

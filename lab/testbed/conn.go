@@ -3,7 +3,6 @@ package testbed
 import (
 	"math/rand/v2"
 	"net/netip"
-	"sync"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -24,10 +23,6 @@ const (
 // the product's. The sender decides a packet's fate. The receiver holds it until
 // it is due, which needs no timer, since the node polls anyway.
 type conn struct {
-	// mu keeps the node's steps and its prompt queue apart. That is nil until the node polls.
-	mu     sync.Mutex
-	prompt *promptQueue
-
 	spec    *nodeSpec
 	now     func() time.Duration
 	carrier *carrier
@@ -95,8 +90,6 @@ func (c *conn) follow() {
 }
 
 func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	now := c.now()
 	for i := range packets {
 		p := &packets[i]
@@ -127,8 +120,6 @@ func (c *conn) WriteBatch(packets []peersample.Packet) (int, error) {
 }
 
 func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	now := c.now()
 	if len(c.unread) == 0 && !c.draining {
 		c.release(now)
@@ -181,13 +172,8 @@ func (c *conn) collect(now time.Duration) error {
 	return err
 }
 
-// receive reads one batch from the socket and from each mailbox, and passes on the letters that are not for the prompt queue.
-func (c *conn) receive(now time.Duration, use func(letter)) (more bool, err error) {
-	take := func(l letter) {
-		if !c.prompt.take(l) {
-			use(l)
-		}
-	}
+// receive reads one batch from the socket and from each mailbox.
+func (c *conn) receive(now time.Duration, take func(letter)) (more bool, err error) {
 	more, err = c.carrier.receive(func(l letter) {
 		take(l)
 		if c.carrier.fromAfar(len(c.routes.links)) {

@@ -3,7 +3,11 @@
 package world
 
 import (
+	"bytes"
 	"encoding/binary"
+	"net"
+	"sync"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -14,7 +18,7 @@ import (
 // Polls is the other nodes' end of a daemon's polls, which the world leaves to its user.
 type Polls struct {
 	// Queue has the packets of polls that the daemon sends to any node, and writes from any.
-	Queue   udp.Prompt
+	Queue   *Queue
 	Network *wire.Network
 	Daemon  prefix.Host
 }
@@ -28,3 +32,48 @@ func Signer(at prefix.Host) sign.Signer {
 	binary.LittleEndian.PutUint64(seed[:], at.Lo)
 	return sign.Ed25519{}.Signer(seed)
 }
+
+// pollTick is how often a world reads while it plays polls, whose round trips that lengthens.
+const pollTick = time.Millisecond
+
+// Queue has the packets of polls that the world has read, and shares its socket for writing.
+type Queue struct {
+	packets chan udp.Packet
+	closed  chan struct{}
+	writing sync.Mutex
+	socket  *udp.Socket
+}
+
+func newQueue(socket *udp.Socket) *Queue {
+	const room = 1024
+	return &Queue{packets: make(chan udp.Packet, room), closed: make(chan struct{}), socket: socket}
+}
+
+// put loses a packet that finds no room.
+func (q *Queue) put(p udp.Packet) {
+	p.Data = bytes.Clone(p.Data)
+	select {
+	case q.packets <- p:
+	default:
+	}
+}
+
+// WaitBatch waits for one packet, or for Close.
+func (q *Queue) WaitBatch(packets []udp.Packet) (int, error) {
+	select {
+	case packets[0] = <-q.packets:
+		return 1, nil
+	case <-q.closed:
+		return 0, net.ErrClosed
+	}
+}
+
+// WriteBatch may be called from any goroutine.
+func (q *Queue) WriteBatch(packets []udp.Packet) (int, error) {
+	q.writing.Lock()
+	defer q.writing.Unlock()
+	return q.socket.WriteBatch(packets)
+}
+
+// Close ends all waits.
+func (q *Queue) Close() { close(q.closed) }

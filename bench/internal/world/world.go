@@ -66,7 +66,7 @@ type world struct {
 	*Options
 	Layout
 	socket  *udp.Socket
-	polls   udp.Prompt
+	polls   *Queue
 	network *wire.Network
 	random  *rand.Rand
 	daemon  prefix.Host
@@ -110,23 +110,28 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 		return nil, err
 	}
 	w := &world{Options: o, Layout: Layout{o.Public, socket.LocalAddr().Port()}, socket: socket, network: wire.NewNetwork(NetworkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
-	if o.Seated != nil {
-		w.polls, err = socket.Prompt(byte(wire.Query), byte(wire.Retry))
-	}
-	return w, err
+	w.polls = newQueue(socket)
+	return w, nil
 }
 
 func (w *world) run(ctx context.Context) {
 	defer w.socket.Close()
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+	if w.Seated != nil {
+		ticker.Reset(pollTick)
+	}
 	var in [64]udp.Packet
 	var pulls float64
 	for last := time.Now(); ctx.Err() == nil; <-ticker.C {
 		for n := len(in); n == len(in); {
 			n, _ = w.socket.ReadBatch(in[:]) // a lost packet shows as an unanswered request
 			for _, p := range in[:n] {
-				if prefix.From(p.Remote) == w.daemon {
+				switch {
+				case prefix.From(p.Remote) != w.daemon:
+				case wire.KindOf(p.Data).IsPoll():
+					w.polls.put(p)
+				default:
 					w.receive(prefix.From(p.Local), p.Data)
 				}
 			}
@@ -141,7 +146,7 @@ func (w *world) run(ctx context.Context) {
 			w.ask(pulling)
 		}
 		w.flood(elapsed)
-		_, _ = w.socket.WriteBatch(w.out)
+		_, _ = w.polls.WriteBatch(w.out)
 		w.out = w.out[:0]
 	}
 }

@@ -1,7 +1,7 @@
 // Package driver runs a core on a real transport and clock, since the core has neither.
 //
 // One lock guards the core. The loop (loop.go) feeds it packets and time, and everyone else
-// gets at it through Do. Polls have a core and a lock of their own (polldriver.go).
+// gets at it through Do. The same lock and loop serve the core of polls (polls.go).
 package driver
 
 import (
@@ -40,10 +40,10 @@ type Driver struct {
 	Wakeups, TransportErrors atomic.Uint64
 
 	transport Transport
-	// identity is what the core was made from. Polls sign with the same key.
-	identity core.Config
-	pacer    pacer
-	knocks   knocks
+	// network is the name of the core's.
+	network string
+	pacer     pacer
+	knocks    knocks
 	// newSleeper makes a timer that suits the clock.
 	newSleeper func() (clock.Sleeper, error)
 
@@ -52,17 +52,14 @@ type Driver struct {
 	stop    context.CancelFunc
 	workers sync.WaitGroup
 
-	// polls is nil until they are used. They take transportUse to get at the transport
-	// between two steps of the loop.
-	polls        atomic.Pointer[pollDriver]
-	transportUse sync.Mutex
-
 	// mu guards what follows. It is never held across a system call that can
 	// wait, or a log line, and the loop holds it for one packet at a time.
 	mu sync.Mutex
 	// callers counts the goroutines that wait for mu, other than the loop.
-	callers       atomic.Int32
-	core          *core.Core
+	callers atomic.Int32
+	core    *core.Core
+	// polls is nil until they are used.
+	polls         *polls
 	now, lastStep core.Instant
 	dealt         []*core.Peer
 	// ready is closed while the core serves, and replaced when it stops.
@@ -103,8 +100,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
 	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.add, NewEntropy()
-	d.core, d.lastStep = core.New(config, d.now), d.now
-	d.identity = core.Config{Network: config.Network, Scheme: config.Scheme, Signer: config.Signer}
+	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 
 // Run starts the loop. It calls stepped at the end of each step, as Do would.
@@ -139,7 +135,7 @@ func (d *Driver) Close() error {
 	d.Do(func(*core.Core, core.Instant) { d.closed = true })
 	d.stop()
 	d.workers.Wait()
-	return errors.Join(d.closePolls(), d.transport.Close())
+	return d.transport.Close()
 }
 
 // NewSleeper returns a function that waits for a time, unless ctx ends or the driver is

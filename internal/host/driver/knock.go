@@ -24,7 +24,7 @@ func (k knocks) add(to prefix.Host) {
 }
 
 func (d *Driver) knockWhenAsked() {
-	ping := wire.NewNetwork(d.identity.Network).AppendMarshal(nil, &wire.Packet{Kind: wire.Ping})
+	ping := wire.NewNetwork(d.network).AppendMarshal(nil, &wire.Packet{Kind: wire.Ping})
 	for {
 		select {
 		case <-d.done.Done():

@@ -2,11 +2,12 @@ package driver
 
 import (
 	"runtime"
-	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -36,6 +37,7 @@ type loop struct {
 	// capacity is how many packets can wait, and gather how many the loop lets wait while it sleeps.
 	capacity, gather int
 	overflow         overflow
+	voting           voting
 	// longest is the pause that the core allowed at the last step.
 	longest time.Duration
 }
@@ -47,6 +49,7 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 	}
 	// Two thirds of the room are left for a flood that grows within a step.
 	l := &loop{Driver: d, stepped: stepped, capacity: capacity, gather: min(mostGathered, capacity/3)}
+	l.voting = voting{due: poll.Never, sends: limit.NewBucket(d.now, sendRate, sendBurst)}
 	l.overflow.queues, _ = d.transport.(queues)
 	l.pacer.due = d.now
 	return l
@@ -57,7 +60,10 @@ func (l *loop) run() {
 		began := l.Now()
 		packets := l.step(began)
 		pause = l.nextPause(pause, packets)
-		running := l.pacer.sleep(began, l.Now(), l.pauseForPolls(pause))
+		if l.voting.active {
+			pause = min(pause, poll.GatherTime)
+		}
+		running := l.pacer.sleep(began, l.Now(), l.voting.shorten(pause, began, len(l.out.packets)))
 		if !running {
 			return
 		}
@@ -77,10 +83,10 @@ func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 // step returns how many packets to expect in as long again: as many as came, or
 // a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
-	l.transportUse.Lock()
-	defer l.transportUse.Unlock()
 	l.Wakeups.Add(1)
-	if now-l.lastStep > coldAfter {
+	// A voter steps far more often than the sampler's timers need.
+	samplerDue := !l.voting.active || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
+	if samplerDue && now-l.lastStep > coldAfter {
 		l.lockLast(now)
 		l.core.Warm()
 		l.mu.Unlock()
@@ -98,33 +104,34 @@ func (l *loop) step(now core.Instant) int {
 			break
 		}
 		if len(l.out.packets) >= batchSize {
-			l.flush(false)
+			l.flush(now, false)
 		}
 		now = l.Now()
 	}
 	replies := len(l.out.packets)
 
 	now = l.lockLast(now)
-	l.core.Advance(now, &l.out)
-	l.noteServing(now)
-	l.lastStep, l.longest = now, l.core.Pause()
-	l.stepped(l.core, now)
+	if samplerDue {
+		l.core.Advance(now, &l.out)
+		l.noteServing(now)
+		l.lastStep, l.longest = now, l.core.Pause()
+		l.stepped(l.core, now)
+	}
+	l.advancePolls(now)
 	l.mu.Unlock()
 
 	requests := len(l.out.packets) - replies
-	l.flush(true)
+	l.flush(now, true)
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 
 func (l *loop) receive(now core.Instant, packets []udp.Packet) {
 	for i := range packets {
 		p := &packets[i]
-		diverted := l.divertToPolls(p)
-		if diverted {
-			continue
-		}
 		locked := l.lockLast(now)
-		l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
+		if forPolls := l.receivePoll(locked, p); !forPolls {
+			l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
+		}
 		l.mu.Unlock()
 	}
 }
@@ -141,46 +148,18 @@ func (l *loop) lockLast(now core.Instant) core.Instant {
 	return l.advanceTo(now)
 }
 
-// flush sends the outbox. The last flush of a step also gives up the queues of requests that have ended.
-func (l *loop) flush(last bool) {
+// flush sends what may leave now. The last flush of a step also gives up the queues of requests that have ended.
+func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
-	l.send(&l.out, l.transport)
-}
-
-// writer is the transport, or its queue for polls.
-type writer interface {
-	WriteBatch(packets []udp.Packet) (int, error)
-}
-
-// send empties an outbox. To the protocol a packet that cannot be sent is one more that is lost.
-func (d *Driver) send(out *outbox, w writer) {
-	if len(out.packets) == 0 {
+	count := l.voting.allowance(now, len(l.out.packets))
+	if count == 0 {
 		return
 	}
-	sent, _ := w.WriteBatch(out.packets)
-	if sent < len(out.packets) {
-		d.TransportErrors.Add(uint64(len(out.packets) - sent))
+	// To the protocol a packet that cannot be sent is one more that is lost.
+	if sent, _ := l.transport.WriteBatch(l.out.packets[:count]); sent < count {
+		l.TransportErrors.Add(uint64(count - sent))
 	}
-	*out = outbox{packets: out.packets[:0], bytes: out.bytes[:0]}
-}
-
-// outbox gathers what the core sends, to be written once mu is released. It is
-// bounded by what the core sends for one batch and one Advance.
-type outbox struct {
-	packets []udp.Packet
-	bytes   []byte
-	// calls says that some packet is not a reply.
-	calls bool
-}
-
-// Send implements core.Outbox.
-func (o *outbox) Send(from, to prefix.Host, packet []byte) {
-	// If bytes moves as it grows, earlier packets keep the old array alive.
-	start := len(o.bytes)
-	o.bytes = append(o.bytes, packet...)
-	data := slices.Clip(o.bytes[start:])
-	o.packets = append(o.packets, udp.Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: data})
-	o.calls = o.calls || from.IsZero()
+	l.out.drop(count)
 }

@@ -4,21 +4,54 @@ import (
 	"context"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
-const (
-	// longestTake is how long TakeQueries waits. An application that calls it again at
-	// once is thus heard from twice within its lease.
-	longestTake = 2 * time.Second
-	// mostTaken bounds the queries of one call, so that their answers make a small request.
-	mostTaken = 8
-)
+// longestTake is how long TakeQueries waits. An application that calls it again at
+// once is thus heard from twice within its lease.
+const longestTake = 2 * time.Second
+
+// polls is the core of polls and what connects it to the loop. It exists from their first use. The driver's mu guards it.
+type polls struct {
+	*poll.Core
+	// out has the packets that the loop has yet to send.
+	out outbox
+	// usedUntil is until when the loop reads often enough for polls.
+	usedUntil core.Instant
+	// queriesWait wakes a caller of TakeQueries.
+	queriesWait clock.Signal
+}
+
+// usePolls runs a quick function on the polls, as Do would, and wakes the loop if that has left it work.
+func (d *Driver) usePolls(use func(p *polls, now core.Instant) error) error {
+	now := d.lock()
+	defer d.mu.Unlock()
+	if d.closed {
+		return ErrClosed
+	}
+	if d.polls == nil {
+		d.polls = &polls{usedUntil: now, queriesWait: clock.NewSignal()}
+		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
+	}
+	p := d.polls
+	err := use(p, now)
+	if len(p.out.packets) > 0 || now >= p.usedUntil {
+		d.pacer.sleeper.Wake()
+	}
+	if p.Waiting() {
+		p.queriesWait.Raise()
+	}
+	// Peers may hold the node, and ask it, for that long after its application has gone.
+	p.usedUntil = max(now, p.AnswersUntil()) + core.Validity
+	d.core.SetAnswering(p.AnswersUntil())
+	return err
+}
 
 // Poll is one that has been started.
 type Poll struct {
-	driver *pollDriver
+	driver *Driver
 	poll   *poll.Poll
 	// collected counts the settled ballots that Collect has passed on.
 	collected int
@@ -26,24 +59,24 @@ type Poll struct {
 
 // StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
 func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(core.Round, core.Instant)) (*Poll, error) {
-	pd, err := d.openPolls()
-	if err != nil {
-		return nil, err
-	}
-	err = d.Deal(round, func(dealt core.Round, now core.Instant) {
-		request.Places = len(dealt.Peers)
-		request.Peers = make([]poll.Peer, dealt.Distinct)
+	started := &Poll{driver: d}
+	return started, d.usePolls(func(p *polls, now core.Instant) error {
+		// A refused poll must not use up a round, or those that follow would not be independent.
+		if err := p.HasRoom(now, round.Count); err != nil {
+			return err
+		}
+		dealt, err := d.core.Sample(now, round, d.dealt)
+		if err != nil {
+			return err
+		}
+		d.dealt, request.Places, request.Peers = dealt.Peers, len(dealt.Peers), make([]poll.Peer, dealt.Distinct)
 		for i := range request.Peers {
 			request.Peers[i] = d.core.PollPeer(dealt.Peers[i])
 		}
 		use(dealt, now)
+		started.poll, err = p.Start(now, request)
+		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	p := &Poll{driver: pd}
-	pd.run(func(now core.Instant) { p.poll, err = pd.core.Start(now, request) })
-	return p, err
 }
 
 // Collect passes on the ballots that have been settled since the last call, each with
@@ -59,24 +92,19 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 	return p.poll.Done()
 }
 
-// Release ends a poll, done or not. Call it once.
-func (p *Poll) Release() {
+// Cancel ends a poll, unless it is done.
+func (p *Poll) Cancel() {
 	p.driver.mu.Lock()
 	defer p.driver.mu.Unlock()
-	p.driver.core.Release(p.poll)
+	p.driver.polls.Cancel(p.poll)
 }
 
 // SetReply makes reply the answer to every query for so long.
 func (d *Driver) SetReply(reply []byte, expiry time.Duration) error {
-	pd, err := d.openPolls()
-	if err != nil {
-		return err
-	}
-	pd.run(func(now core.Instant) {
-		pd.core.SetReply(reply, now+min(expiry, poll.Never/2))
-		pd.noteAnswering()
+	return d.usePolls(func(p *polls, now core.Instant) error {
+		p.SetReply(reply, now+min(expiry, poll.Never/2))
+		return nil
 	})
-	return nil
 }
 
 // PollAnswer is an application's answer to a query that it has taken.
@@ -88,28 +116,25 @@ type PollAnswer struct {
 
 // TakeQueries sends answers, and then waits for queries. It returns none after longestTake.
 func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries []poll.Query, err error) {
-	pd, err := d.openPolls()
-	if err != nil {
-		return nil, err
-	}
-	take := func(now core.Instant) {
-		queries = pd.core.Take(now, mostTaken)
-		pd.noteAnswering()
-	}
-	pd.run(func(now core.Instant) {
+	var queriesWait clock.Signal
+	exchange := func(p *polls, now core.Instant) error {
 		for _, a := range answers {
-			pd.core.Answer(now, a.ID, a.Reply, a.Decline)
+			p.Answer(now, a.ID, a.Reply, a.Decline)
 		}
 		if ctx.Err() == nil {
-			take(now)
+			queries = p.Take(now)
 		}
-	})
+		answers, queriesWait = nil, p.queriesWait
+		return nil
+	}
 	giveUp := time.NewTimer(longestTake)
 	defer giveUp.Stop()
-	for len(queries) == 0 {
+	for {
+		if err := d.usePolls(exchange); err != nil || len(queries) > 0 {
+			return queries, err
+		}
 		select {
-		case <-pd.queriesWait:
-			pd.run(take)
+		case <-queriesWait:
 		case <-giveUp.C:
 			return nil, nil
 		case <-ctx.Done():
@@ -118,27 +143,12 @@ func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries
 			return nil, ErrClosed
 		}
 	}
-	return queries, nil
 }
 
-// PollCounters returns zeros until polls are used.
-func (d *Driver) PollCounters() poll.Counters {
-	pd := d.polls.Load()
-	if pd == nil {
-		return poll.Counters{}
+// PollStatus returns zeros until polls are used. Only functions that Do runs may call it.
+func (d *Driver) PollStatus() (poll.Counters, poll.Bottleneck) {
+	if d.polls == nil {
+		return poll.Counters{}, ""
 	}
-	pd.mu.Lock()
-	defer pd.mu.Unlock()
-	return pd.core.Counters
-}
-
-// Bottleneck returns what has lately cost queries or polls.
-func (d *Driver) Bottleneck() poll.Bottleneck {
-	pd := d.polls.Load()
-	if pd == nil {
-		return ""
-	}
-	pd.mu.Lock()
-	defer pd.mu.Unlock()
-	return pd.core.Bottleneck(d.Now())
+	return d.polls.Counters, d.polls.Bottleneck(d.now)
 }

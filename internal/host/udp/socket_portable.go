@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 )
 
 // queueBytes bounds what waits between two calls of ReadBatch.
@@ -19,7 +18,6 @@ type Socket struct {
 	conn    *net.UDPConn
 	local   netip.AddrPort
 	maxSize int
-	prompt  atomic.Pointer[promptQueue]
 
 	mu      sync.Mutex
 	filling queue
@@ -57,10 +55,6 @@ func (s *Socket) fill() {
 			return
 		} else if err != nil {
 			continue // Windows reports oversized packets and ICMP errors here.
-		}
-		if q := s.prompt.Load(); q.takes(room[:n]) {
-			q.Put(Packet{Remote: unmap(from), Local: s.local, Data: room[:n]})
-			continue
 		}
 		s.mu.Lock()
 		if q := &s.filling; (len(q.packets)+1)*s.maxSize <= queueBytes {

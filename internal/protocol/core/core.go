@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/learn"
 	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/reach"
@@ -24,6 +25,8 @@ type Core struct {
 	self   *presence.Presence
 	learn  *learn.Learner
 	spread *spread.Spreader
+	// polls is nil until they are used.
+	polls *poll.Core
 
 	observer Observer
 	// serving is what Serving said at the last step, and changed since when.
@@ -98,7 +101,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
 	c.spread.Drawn(r)
-	c.self.NoteDraw(r.Flags)
+	c.lendDraw(r)
 	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
 	if c.observer != nil {
 		c.observer.Drawn(began, r.Host, c.memory.Population())

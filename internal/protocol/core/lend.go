@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -13,12 +14,17 @@ func (c *Core) PollPeer(peer *Peer) poll.Peer {
 	return poll.Peer{Host: peer.Host, Key: peer.Key, Cookie: c.view.Cookie(peer)}
 }
 
+// NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
+func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
+	c.polls = poll.New(poll.Config{Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out}, now)
+	return c.polls
+}
+
 // KeepCookie replaces the cookie that PollPeer gives for a peer.
 func (c *Core) KeepCookie(peer prefix.Host, cookie uint64) { c.view.KeepCookie(peer, cookie) }
 
 // Vet judges a query that came from one address and arrived at a local one.
-func (c *Core) Vet(now Instant, from, local prefix.Host, query *wire.PollPacket) poll.Source {
-	c.x.Begin(now, nil)
+func (c *Core) Vet(from, local prefix.Host, query *wire.PollPacket) poll.Source {
 	// A node that has restarted behind a NAT must vote before it has learned its outside
 	// address. Its callers verified that address for its key in its last run.
 	unknown := query.Target.Is4() && !c.self.Address().Is4()
@@ -41,3 +47,11 @@ func (c *Core) SetAnswering(until Instant) { c.self.SetAnswering(until) }
 // SetStandby sets whether the node is on standby even while it answers. At until
 // that becomes the opposite, or never if that is zero.
 func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(standby, until) }
+
+// lendDraw tells of a draw's winner. Attackers can't be most of those, so they show how the network and the node's link fare.
+func (c *Core) lendDraw(r *exchange.Reply) {
+	c.self.NoteDraw(r.Flags)
+	if c.polls != nil {
+		c.polls.NoteDraw(r.Took)
+	}
+}

@@ -19,17 +19,17 @@ func TestADealtPeersCookieProvesOnlyItsCaller(t *testing.T) {
 		}
 	}
 	query := &wire.PollPacket{Cookie: dealt.Cookie, Target: dealt.Host}
-	if source := peer.Vet(w.now, caller.host, peer.host, query); !source.Admitted || !source.Proven || source.Misaddressed {
+	if source := peer.Vet(caller.host, peer.host, query); !source.Admitted || !source.Proven || source.Misaddressed {
 		t.Errorf("the caller is judged %+v", source)
 	}
 	moved := prefix.Host{Hi: caller.host.Hi, Lo: caller.host.Lo, Port: 1}
-	source := peer.Vet(w.now, moved, peer.host, query)
+	source := peer.Vet(moved, peer.host, query)
 	query.Cookie = source.Cookie
-	if source.Proven || !peer.Vet(w.now, moved, peer.host, query).Proven {
+	if source.Proven || !peer.Vet(moved, peer.host, query).Proven {
 		t.Errorf("at another port it is judged %+v", source)
 	}
 	query.Target = public(99)
-	if !peer.Vet(w.now, moved, peer.host, query).Misaddressed {
+	if !peer.Vet(moved, peer.host, query).Misaddressed {
 		t.Error("a query for another's address is accepted")
 	}
 }
@@ -38,7 +38,7 @@ func TestANodeBehindANATVotesBeforeItKnowsItsAddress(t *testing.T) {
 	w := newWorld(t)
 	inside, outside := mustParse("192.168.1.2:7946"), public(1)
 	n := w.start(inside, Config{})
-	if n.Vet(w.now, public(2), inside, &wire.PollPacket{Target: outside}).Misaddressed {
+	if n.Vet(public(2), inside, &wire.PollPacket{Target: outside}).Misaddressed {
 		t.Error("it refuses a query for its outside address")
 	}
 }

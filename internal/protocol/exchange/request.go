@@ -55,6 +55,8 @@ type Request struct {
 // Reply is how a peer has answered a request.
 type Reply struct {
 	Flags wire.Flags
+	// Took is how long after the first try it was read.
+	Took time.Duration
 	Contact
 	// Peer is set for a challenge, and Tips for a pull.
 	Peer Peer
@@ -153,7 +155,7 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
 		return
 	}
 	r, reply := &x.requests.open[i], &x.reply
-	*reply = Reply{Flags: p.Flags, Contact: Contact{Host: from, Cookie: p.Cookie}}
+	*reply = Reply{Flags: p.Flags, Took: x.now - r.sent, Contact: Contact{Host: from, Cookie: p.Cookie}}
 	if p.Kind == wire.Cookie || p.Kind == wire.Answer {
 		reply.Observed, reply.Direct = p.Host, p.Host == local
 	}

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -12,12 +13,12 @@ import (
 )
 
 const (
-	// maxPlaces bounds the rounds of all polls that have not been released. It is
+	// maxPlaces bounds the rounds of all open polls. It is
 	// enough for rounds of 20 at the shortest interval and the longest timeout.
 	maxPlaces = 8192
-	// longestPatience is the round trip to the far side of the world. A peer that is
+	// longestPatience is the round trip to the far side of the world, and a peer's gathering. A peer that is
 	// silent for so long, or for three fifths of a shorter timeout, is asked again.
-	longestPatience = 300 * time.Millisecond
+	longestPatience = 300*time.Millisecond + GatherTime
 	// maxRepeats is how often, at twice the wait each time. Three tries lose a vote
 	// under once in a hundred times even at 10% loss.
 	maxRepeats = 2
@@ -105,24 +106,33 @@ type caller struct {
 	open []*Poll
 	// asked has the ballots that are not settled.
 	asked map[wire.Nonce]*Ballot
-	// places counts those of the polls that have not been released.
+	// places counts those of the open polls.
 	places int
 
 	checker sign.Checker
 	claims  []sign.Claim
 }
 
-// Start sends a poll's queries. Call Advance next, and Release in the end.
-func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
-	if c.places+request.Places > maxPlaces {
+// HasRoom returns ErrBusy unless a poll with so many places could start.
+func (c *Core) HasRoom(now time.Duration, places int) error {
+	if c.places+places > maxPlaces {
 		c.strain.openPolls = now + bottleneckTime
-		return nil, ErrBusy
+		return ErrBusy
+	}
+	return nil
+}
+
+// Start sends a poll's queries. Call Advance next.
+func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
+	if err := c.HasRoom(now, request.Places); err != nil {
+		return nil, err
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now}
 	for i, peer := range request.Peers {
 		b := &p.Ballots[i]
 		*b = Ballot{poll: p, position: i, peer: peer}
-		_, _ = c.random.Read(b.nonce[:]) // documented never to fail
+		binary.LittleEndian.PutUint64(b.nonce[:], c.config.Random.Uint64())
+		binary.LittleEndian.PutUint64(b.nonce[8:], c.config.Random.Uint64())
 		c.asked[b.nonce] = b
 		c.ask(b)
 	}
@@ -132,9 +142,13 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	return p, nil
 }
 
-// Release forgets a poll, done or not, and makes room for another. Call it once.
-func (c *Core) Release(p *Poll) {
-	c.open = slices.DeleteFunc(c.open, func(open *Poll) bool { return open == p })
+// Cancel forgets a poll. One that is done has been forgotten already, whether or not anyone has read it.
+func (c *Core) Cancel(p *Poll) {
+	at := slices.Index(c.open, p)
+	if at < 0 {
+		return
+	}
+	c.open = slices.Delete(c.open, at, at+1)
 	c.places -= p.request.Places
 	for i := range p.Ballots {
 		delete(c.asked, p.Ballots[i].nonce)
@@ -226,15 +240,16 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 	}
 }
 
-// Advance does what is due in the node's own polls, and returns when to call it again.
+// Advance does what is due, and returns when the node's own polls next need it.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
+	c.uplink.review(now)
 	for _, p := range c.open {
 		c.advancePoll(now, p)
 	}
 	c.open = slices.DeleteFunc(c.open, (*Poll).Done)
-	next = Never
+	next, c.places = Never, 0
 	for _, p := range c.open {
-		next = min(next, p.due())
+		next, c.places = min(next, p.due()), c.places+p.request.Places
 	}
 	return next
 }
@@ -245,6 +260,7 @@ func (c *Core) advancePoll(now time.Duration, p *Poll) {
 		c.check(p)
 	}
 	switch {
+	case p.Done():
 	case now >= p.deadline():
 		c.giveUp(p)
 	case now >= p.due():

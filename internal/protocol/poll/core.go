@@ -25,6 +25,9 @@ const (
 	// MaxTimeout is the longest that a poll waits. A peer that has just been dealt
 	// stays verified for so long.
 	MaxTimeout = 3 * time.Second
+	// GatherTime is how long the packets of polls may wait to be read. Waking for each would
+	// cost half as much again as all other work together.
+	GatherTime = 25 * time.Millisecond
 	// Never is what Advance returns when nothing is due.
 	Never = time.Duration(math.MaxInt64)
 )
@@ -60,8 +63,8 @@ type Config struct {
 	Network string
 	Scheme  sign.Scheme
 	Signer  sign.Signer
-	// Entropy seeds the nonces. It must be fresh at each start.
-	Entropy [32]byte
+	// Random gives the nonces, and must be secret.
+	Random *rand.Rand
 	Sampler Sampler
 	Outbox  Outbox
 }
@@ -74,7 +77,7 @@ type Counters struct {
 	RepeatedQueries uint64 `json:"poll_repeated_queries" help:"Queries sent again, after silence or with a new cookie."`
 	BadReplies      uint64 `json:"poll_bad_replies" help:"Replies with a wrong signature."`
 	Replies         uint64 `json:"poll_replies" help:"Replies signed for other nodes."`
-	ShedQueries     uint64 `json:"poll_shed_queries" help:"Queries left unanswered because of a flood, or a slow application."`
+	ShedQueries     uint64 `json:"poll_shed_queries" help:"Queries left unanswered because of a flood, a slow application or a full uplink."`
 	UnprovenQueries uint64 `json:"poll_unproven_queries" help:"Queries without a valid cookie, which were given one."`
 	Dropped         uint64 `json:"poll_dropped_packets" help:"Packets of polls that were malformed, misaddressed, late or not asked for."`
 	ReceivedBytes   uint64 `json:"poll_received_bytes" help:"UDP payload of polls received."`
@@ -87,7 +90,6 @@ type Core struct {
 
 	config  Config
 	network *wire.Network
-	random  *rand.ChaCha8
 
 	caller
 	responder
@@ -100,14 +102,16 @@ type Core struct {
 
 // New returns a core with no open poll and no reply to give.
 func New(config Config, now time.Duration) *Core {
-	random := rand.NewChaCha8(config.Entropy)
+	random := config.Random
 	return &Core{
-		config:    config,
-		network:   wire.NewNetwork(config.Network),
-		random:    random,
-		strain:    newStrain(now),
-		caller:    caller{asked: map[wire.Nonce]*Ballot{}},
-		responder: responder{quota: newQuota(now, keyed.New(random)), inbox: newInbox(random.Uint64()), standingUntil: now, takerUntil: now},
+		config:  config,
+		network: wire.NewNetwork(config.Network),
+		strain:  newStrain(now),
+		caller:  caller{asked: map[wire.Nonce]*Ballot{}},
+		responder: responder{
+			quota: newQuota(now, keyed.New(random)), uplink: newUplink(now), repeats: repeats{hash: keyed.New(random)},
+			application: newApplication(now, random.Uint64()), standingUntil: now,
+		},
 	}
 }
 

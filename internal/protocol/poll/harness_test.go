@@ -3,6 +3,7 @@ package poll
 import (
 	"bytes"
 	"crypto/sha512"
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -55,6 +56,8 @@ type world struct {
 	carry func(datagram)
 	// events are sorted by time.
 	events []event
+	// queries counts those that queryFrom has made.
+	queries uint64
 }
 
 type event struct {
@@ -135,7 +138,7 @@ func (w *world) start(host prefix.Host) *node {
 func (n *node) restart() {
 	w := n.world
 	n.cookies, n.due = keyed.New(w.random), Never
-	n.Core = New(Config{Network: testNetwork, Scheme: w.scheme, Signer: n.signer, Entropy: w.secret(), Sampler: n, Outbox: n}, w.now)
+	n.Core = New(Config{Network: testNetwork, Scheme: w.scheme, Signer: n.signer, Random: rand.New(rand.NewChaCha8(w.secret())), Sampler: n, Outbox: n}, w.now)
 	n.SetReply([]byte(n.host.String()), Never)
 }
 
@@ -196,6 +199,8 @@ func (n *node) poll(request Request) *Poll {
 // queryFrom returns a query that proves its source.
 func (n *node) queryFrom(from prefix.Host) datagram {
 	query := wire.PollPacket{Kind: wire.Query, Cookie: n.cookieFor(from), Target: n.host, Data: []byte("red or blue?")}
+	n.world.queries++
+	binary.LittleEndian.PutUint64(query.Nonce[:], n.world.queries)
 	return datagram{from, n.host, testWire.AppendPoll(nil, &query)}
 }
 

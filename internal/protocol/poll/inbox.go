@@ -12,21 +12,9 @@ const (
 	// maxWaiting is how many queries may wait to be taken: about those that the busiest
 	// honest node gets in MaxTimeout.
 	maxWaiting = 1024
-	// shortQueue is as many as an application that answers 500 a second clears in a
-	// quarter of a poll's time. A longer queue takes only queries within their prefix's quota.
-	shortQueue = 64
 	// inboxSize leaves room for as many again that have been taken and not yet answered.
 	inboxSize = 2 * maxWaiting
 )
-
-// Query is a question from another node, for the application to answer.
-type Query struct {
-	// ID names the query in Core.Answer.
-	ID uint64
-	// From is the caller's address, which its cookie has proved.
-	From prefix.Host
-	Data []byte
-}
 
 // inbox keeps queries until the application answers them. They are numbered as they come,
 // and each takes the place of the one that came inboxSize before it.
@@ -41,10 +29,10 @@ type keptQuery struct {
 	from, local prefix.Host
 	packet      wire.PollPacket
 	arrived     time.Duration
+	// taken is when it was handed to the application, and place how many its batch had up to it.
+	taken time.Duration
+	place int
 }
-
-// stale reports whether the caller has surely given up.
-func (q *keptQuery) stale(now time.Duration) bool { return now-q.arrived > MaxTimeout }
 
 // newInbox starts at a random number, so that an answer that was meant for an earlier
 // run of the node fits no query. The number stays exact as a JavaScript float.

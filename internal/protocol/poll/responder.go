@@ -8,19 +8,15 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// TakerLease is how long after an application last took queries it is taken to be there.
-// It outlasts MaxTimeout, after which a reply is of no use anyway.
-const TakerLease = 5 * time.Second
-
 // responder answers other nodes' queries. It keeps nothing about a caller but counts.
 type responder struct {
-	quota quota
-	inbox inbox
+	quota       quota
+	uplink      uplink
+	repeats     repeats
+	application application
 	// standing is the reply to every query, until standingUntil.
 	standing      []byte
 	standingUntil time.Duration
-	// takerUntil is until when queries are kept for the application to answer.
-	takerUntil time.Duration
 }
 
 // SetReply makes reply the answer to every query until a time, except while the
@@ -30,41 +26,7 @@ func (c *Core) SetReply(reply []byte, until time.Duration) {
 }
 
 // AnswersUntil returns the time from which queries will be declined, unless the application is heard from.
-func (c *Core) AnswersUntil() time.Duration { return max(c.standingUntil, c.takerUntil) }
-
-// Waiting reports whether there are queries to take.
-func (c *Core) Waiting() bool { return c.inbox.waiting() > 0 }
-
-// Take hands the application up to limit of the queries that wait for it, and keeps
-// later ones for it for TakerLease. It leaves out those whose callers have given up.
-func (c *Core) Take(now time.Duration, limit int) (queries []Query) {
-	c.takerUntil = now + TakerLease
-	for len(queries) < limit && c.Waiting() {
-		q := c.inbox.take()
-		if q.stale(now) {
-			c.inbox.remove(q.id)
-			c.shed(now, &c.strain.application)
-		} else {
-			queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})
-		}
-	}
-	return queries
-}
-
-// Answer replies to a query that was taken, or declines it. It does nothing if the
-// query is unknown, stale or answered already.
-func (c *Core) Answer(now time.Duration, id uint64, reply []byte, decline bool) {
-	q := c.inbox.remove(id)
-	switch {
-	case q == nil:
-	case q.stale(now):
-		c.shed(now, &c.strain.application)
-	case decline:
-		c.reply(q.from, q.local, &q.packet, wire.Declined, nil)
-	default:
-		c.reply(q.from, q.local, &q.packet, 0, reply)
-	}
-}
+func (c *Core) AnswersUntil() time.Duration { return max(c.standingUntil, c.application.until) }
 
 func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.PollPacket) {
 	source := c.config.Sampler.Vet(from, local, query)
@@ -81,15 +43,11 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 
 // serve answers a query from a proven source, or keeps it for the application.
 func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Key, query *wire.PollPacket) {
-	withinQuota := c.quota.admit(now, from, group, c.keepsUp(now))
-	taken := now < c.takerUntil
+	a := &c.application
 	switch {
-	case !withinQuota:
-		c.shed(now, &c.strain.flood)
-	case taken && c.inbox.waiting() == maxWaiting:
-		c.shed(now, &c.strain.application)
-	case taken:
-		c.inbox.add(now, from, local, query)
+	case !c.admit(now, from, group, query.Nonce):
+	case a.present(now):
+		a.inbox.add(now, from, local, query)
 	case now < c.standingUntil:
 		c.reply(from, local, query, 0, c.standing)
 	default:
@@ -97,9 +55,40 @@ func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Ke
 	}
 }
 
-// keepsUp reports whether a query would be answered without much of a wait.
-func (c *Core) keepsUp(now time.Duration) bool {
-	return now >= c.takerUntil || c.inbox.waiting() < shortQueue
+// admit is the one door at which queries are shed, before any work is done for them. Whatever is
+// short of room takes no repeats: they would be answered late, in the place of a query that is not.
+func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonce wire.Nonce) bool {
+	a, u := &c.application, &c.uplink
+	sighting, repeated := c.repeats.note(from, nonce)
+	if sighting.served {
+		u.echoes++
+		sighting.served = false // a query has one say, however often it comes
+	}
+	keepsUp, hasSpare := a.keepsUp(now), u.hasSpare(now)
+	switch {
+	case repeated && (u.suspect(now) || a.behind(now)):
+		c.Counters.ShedQueries++
+	case !u.hasRoom(now):
+		c.shedForUplink(now)
+	case a.present(now) && a.inbox.waiting() == maxWaiting:
+		c.shedForApplication(now)
+	case c.quota.admit(now, from, group, keepsUp && hasSpare):
+		u.spend(now)
+		sighting.served = true
+		return true
+	case !hasSpare:
+		c.shedForUplink(now)
+	case !keepsUp:
+		c.shedForApplication(now)
+	default:
+		c.shed(now, &c.strain.flood)
+	}
+	return false
+}
+
+func (c *Core) shedForUplink(now time.Duration) {
+	c.uplink.refused++
+	c.shed(now, &c.strain.uplink)
 }
 
 func (c *Core) reply(to, local prefix.Host, query *wire.PollPacket, flags wire.Flags, data []byte) {

@@ -1,0 +1,49 @@
+package driver
+
+import (
+	"slices"
+
+	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// outbox gathers what a core sends, to be written once mu is released. It is
+// bounded by what the cores send for one batch and one Advance, and by the open polls.
+type outbox struct {
+	packets []udp.Packet
+	bytes   []byte
+	// calls says that some packet is not a reply.
+	calls bool
+}
+
+// Send implements core.Outbox.
+func (o *outbox) Send(from, to prefix.Host, packet []byte) {
+	o.add(udp.Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: packet})
+}
+
+// add copies a packet's data.
+func (o *outbox) add(p udp.Packet) {
+	// If bytes moves as it grows, earlier packets keep the old array alive.
+	start := len(o.bytes)
+	o.bytes = append(o.bytes, p.Data...)
+	p.Data = slices.Clip(o.bytes[start:])
+	o.packets = append(o.packets, p)
+	o.calls = o.calls || !p.Local.IsValid()
+}
+
+// drop removes the first packets, and moves the others to the front.
+func (o *outbox) drop(count int) {
+	rest := o.packets[count:]
+	*o = outbox{packets: o.packets[:0], bytes: o.bytes[:0]}
+	for _, p := range rest {
+		o.add(p)
+	}
+}
+
+// moveTo empties the outbox into another.
+func (o *outbox) moveTo(other *outbox) {
+	for _, p := range o.packets {
+		other.add(p)
+	}
+	o.drop(len(o.packets))
+}

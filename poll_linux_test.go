@@ -4,33 +4,36 @@ package peersample
 
 import (
 	"errors"
+	"net"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-func TestPollsOnRealSocketsDoNotWakeTheSampler(t *testing.T) {
+// Any second socket on the port would let another process bind it too, and would need kernel features that are optional.
+func TestAVoterKeepsItsPortToItself(t *testing.T) {
 	t.Parallel()
 	nodes := startLoopback(t, 10)
 	for _, n := range nodes {
 		setReply(t, n, n.Status().Listen.String(), MaxInterval)
 	}
-	const polls = 200
-	before := nodes[0].Status().Counters.Wakeups
-	for range polls {
-		result, err := nodes[0].Poll(t.Context(), PollRequest{Request: Request{Count: 8}, Timeout: MaxPollTimeout})
-		if err != nil {
-			t.Fatal(err)
-		}
-		wantAddresses(t, result.Votes)
+	result, err := nodes[0].Poll(t.Context(), PollRequest{Request: Request{Count: 8}, Timeout: MaxPollTimeout})
+	if err != nil {
+		t.Fatal(err)
 	}
-	// Replies that waited for the sampler's loop would need a step of it for each poll.
-	if steps := nodes[0].Status().Counters.Wakeups - before; steps >= polls {
-		t.Errorf("%d steps in %d polls", steps, polls)
+	wantAddresses(t, result.Votes)
+	sharing := net.ListenConfig{Control: func(_, _ string, conn syscall.RawConn) error {
+		return conn.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1) })
+	}}
+	if _, err := sharing.ListenPacket(t.Context(), "udp", nodes[0].Status().Listen.String()); !errors.Is(err, unix.EADDRINUSE) {
+		t.Errorf("binding the port again gave %v", err)
 	}
 }
 
-// Some nodes close while their first call is opening the queue of polls, and others in mid-poll.
+// Some nodes close while their first call is opening the polls, and others in mid-poll.
 func TestCloseEndsEveryCallOfPolls(t *testing.T) {
 	t.Parallel()
 	nodes := startLoopback(t, 12)

@@ -11,56 +11,51 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// voters is a network in memory whose transports are Prompters.
+// voters is a network in memory that delays the packets of polls.
 type voters struct {
 	*memNet
-	nodes []*testNode
-
-	queuesMu sync.Mutex
-	queues   map[netip.AddrPort]*udp.Mailbox
-	// oneWay is the delay of each packet of a poll.
+	nodes  []*testNode
 	oneWay time.Duration
 }
 
-type promptPort struct {
+type delayedPort struct {
 	*memPort
-	voters *voters
+	oneWay time.Duration
 }
 
-func (p promptPort) Prompt(_, _ byte) (PromptQueue, error) {
-	queue := udp.NewMailbox(p.writePolls)
-	p.voters.queuesMu.Lock()
-	defer p.voters.queuesMu.Unlock()
-	p.voters.queues[p.addr] = queue
-	return queue, nil
-}
-
-func (p promptPort) writePolls(packets []Packet) (int, error) {
-	p.voters.queuesMu.Lock()
-	defer p.voters.queuesMu.Unlock()
+func (p delayedPort) WriteBatch(packets []Packet) (int, error) {
 	for _, packet := range packets {
-		queue := p.voters.queues[packet.Remote]
-		if queue == nil {
-			_, _ = p.WriteBatch([]Packet{packet})
-			continue
+		packet.Data = bytes.Clone(packet.Data)
+		write := func() { _, _ = p.memPort.WriteBatch([]Packet{packet}) }
+		if wire.KindOf(packet.Data).IsPoll() {
+			time.AfterFunc(p.oneWay, write)
+		} else {
+			write()
 		}
-		arriving := Packet{Remote: p.addr, Local: packet.Remote, Data: bytes.Clone(packet.Data)}
-		time.AfterFunc(p.voters.oneWay, func() { queue.Put(arriving) })
 	}
 	return len(packets), nil
 }
 
+// wantRoundTrips fails unless a time is that of so many, with a gathering at each end of each,
+// and a wait behind one burst of the sampler's.
+func (v *voters) wantRoundTrips(took, trips time.Duration) {
+	v.t.Helper()
+	const burst = 80 * time.Millisecond
+	if least := 2 * trips * v.oneWay; took < least || took > least+2*trips*poll.GatherTime+burst {
+		v.t.Errorf("the poll took %v, want %v and its gathering", took, least)
+	}
+}
+
 // newVoters starts ten nodes, of which each replies with its address for an hour.
 func newVoters(m *memNet, oneWay time.Duration) *voters {
-	v := &voters{memNet: m, queues: map[netip.AddrPort]*udp.Mailbox{}, oneWay: oneWay}
+	v := &voters{memNet: m, oneWay: oneWay}
 	for i := range 10 {
 		v.nodes = append(v.nodes, v.startVoter(testAddress(i), member()))
 	}
@@ -71,7 +66,7 @@ func newVoters(m *memNet, oneWay time.Duration) *voters {
 
 func (v *voters) startVoter(addr netip.AddrPort, config Config) *testNode {
 	n := &testNode{port: v.listen(addr), addr: addr}
-	config.Network, config.Transport, config.Logger = "test", promptPort{n.port, v}, slog.New(slog.DiscardHandler)
+	config.Network, config.Transport, config.Logger = "test", delayedPort{n.port, v.oneWay}, slog.New(slog.DiscardHandler)
 	config.Clock = func() time.Duration { return time.Since(v.epoch) }
 	var err error
 	n.Node, err = Start(v.t.Context(), config)
@@ -131,12 +126,13 @@ func voteOf(t testing.TB, n *Node, peer netip.AddrPort) Vote {
 
 func TestAPollTakesOneRoundTripAndOneQueryForEachDistinctPeer(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		v := newVoters(m, 50*time.Millisecond)
+		v := newVoters(m, 100*time.Millisecond)
 		began := time.Now()
 		result, err := v.nodes[0].Poll(t.Context(), askTwenty)
-		if took := time.Since(began); err != nil || took != 100*time.Millisecond || len(result.Votes) != 20 {
-			t.Fatalf("%d votes after %v, error %v", len(result.Votes), took, err)
+		if err != nil || len(result.Votes) != 20 {
+			t.Fatalf("%d votes, error %v", len(result.Votes), err)
 		}
+		v.wantRoundTrips(time.Since(began), 1)
 		wantAddresses(t, result.Votes)
 		var replies uint64
 		for _, n := range v.nodes {
@@ -148,14 +144,19 @@ func TestAPollTakesOneRoundTripAndOneQueryForEachDistinctPeer(t *testing.T) {
 	})
 }
 
-func TestPollsWorkOverATransportWithOneQueue(t *testing.T) {
+func TestANodeRestsAgainOnceItHasStoppedVoting(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		nodes := m.cluster(10)
-		replyWithAddresses(t, nodes)
-		began := time.Now()
-		wantAddresses(t, pollOnce(t, nodes[0].Node))
-		if took := time.Since(began); took > 20*time.Millisecond {
-			t.Errorf("the poll took %v", took)
+		n := m.cluster(10)[0]
+		stepsIn := func(span time.Duration) uint64 {
+			before := n.Status().Counters.Wakeups
+			time.Sleep(span)
+			return n.Status().Counters.Wakeups - before
+		}
+		setReply(t, n.Node, "once", 0)
+		voting := stepsIn(10 * time.Second)
+		time.Sleep(LeaveTime + 2*time.Second)
+		if resting := stepsIn(10 * time.Second); voting < 400 || voting > 480 || resting > 15 {
+			t.Errorf("%d steps in 10 s while it votes, and %d after", voting, resting)
 		}
 	})
 }
@@ -292,12 +293,10 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 		converge(t, append(v.nodes, peer))
 		closeNode(t, peer.Node)
 		replyWithAddresses(t, []*testNode{v.startVoter(testAddress(10), config)})
-		for _, want := range []time.Duration{600 * time.Millisecond, 300 * time.Millisecond} {
+		for _, trips := range []time.Duration{2, 1} {
 			began := time.Now()
 			wantAddresses(t, pollOnce(t, v.nodes[0].Node))
-			if took := time.Since(began); took != want {
-				t.Errorf("the poll took %v, want %v", took, want)
-			}
+			v.wantRoundTrips(time.Since(began), trips)
 		}
 	})
 }
@@ -307,26 +306,32 @@ func TestAFloodOfPollsIsShedAndCostsNeitherVotesNorSamples(t *testing.T) {
 		v := newVoters(m, time.Millisecond)
 		victim, flooder, network := v.nodes[0], testAddress(50), wire.NewNetwork("test")
 		query := wire.PollPacket{Kind: wire.Query, Target: prefix.From(victim.addr)}
-		send := func() {
-			v.queues[victim.addr].Put(Packet{Remote: flooder, Local: victim.addr, Data: network.AppendPoll(nil, &query)})
-		}
 		port, retry := m.listen(flooder), wire.PollPacket{}
+		send := func() { _, _ = port.WriteBatch([]Packet{{Remote: victim.addr, Data: network.AppendPoll(nil, &query)}}) }
 		send()
-		synctest.Wait()
+		time.Sleep(2 * poll.GatherTime)
 		if err := network.ParsePoll(port.queue[0].Data, &retry); err != nil {
 			t.Fatal(err)
 		}
 		query.Cookie = retry.Cookie
 
 		// The flood has 8,000 queries a second.
-		during(5*time.Second, func() {
-			for range 2000 {
-				send()
-				synctest.Wait()
+		ctx, stop := context.WithCancel(t.Context())
+		var flooding sync.WaitGroup
+		defer flooding.Wait()
+		defer stop()
+		flooding.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+				for range 8 {
+					send()
+				}
 			}
+		})
+		during(5*time.Second, func() {
 			wantAddresses(t, pollOnce(t, v.nodes[1].Node))
 			wantAddresses(t, pollOnce(t, victim.Node))
 		})
+		wantText(t, victim.Status().Polling.Bottleneck, "flood")
 		if counters := victim.Status().Counters; counters.Polling.ShedQueries < 30_000 || counters.Shed != 0 {
 			t.Errorf("%+v", counters)
 		}
@@ -348,8 +353,8 @@ func TestScheduledPollsOverlapAndComeInOrderWithEachVoteFirst(t *testing.T) {
 			}
 			finished++
 			wantAddresses(t, event.Votes)
-			want := time.Duration(finished-1)*50*time.Millisecond + 200*time.Millisecond
-			if event.Number != finished || arrived[finished] != 20 || len(event.Votes) != 20 || time.Since(began) != want {
+			v.wantRoundTrips(time.Since(began)-time.Duration(finished-1)*50*time.Millisecond, 1)
+			if event.Number != finished || arrived[finished] != 20 || len(event.Votes) != 20 {
 				t.Fatalf("result %d is number %d, at %v, after %d single votes", finished, event.Number, time.Since(began), arrived[finished])
 			}
 			if finished == 10 {

@@ -3,6 +3,7 @@ package tradeoffs
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -91,7 +92,7 @@ func BenchmarkVoteSigned(b *testing.B) {
 	for _, eager := range []bool{false, true} {
 		b.Run(fmt.Sprintf("each-vote=%v", eager), func(b *testing.B) {
 			network, host, signer := new(trusting), prefix.V4(1, 1), sign.Ed25519{}.Signer([32]byte{})
-			core := poll.New(poll.Config{Scheme: sign.Ed25519{}, Signer: signer, Sampler: network, Outbox: network}, 0)
+			core := poll.New(poll.Config{Scheme: sign.Ed25519{}, Signer: signer, Random: rand.New(rand.NewChaCha8([32]byte{})), Sampler: network, Outbox: network}, 0)
 			core.SetReply(pollReply, poll.Never)
 			request := poll.Request{Query: pollQuery, Timeout: time.Second, Eager: eager, Changed: func() {}}
 			for range 20 {

@@ -131,7 +131,8 @@ func TestAFloodFromAFewPrefixesDoesNotBuryTheApplication(t *testing.T) {
 		askedAt, inTime := map[prefix.Host]time.Duration{}, 0
 		for i := range int((floodTime + testTimeout) / step) {
 			w.now += step
-			for _, query := range n.Take(w.now, 1) {
+			n.application.batch = 1
+			for _, query := range n.Take(w.now) {
 				if at, honest := askedAt[query.From]; honest && w.now-at < testTimeout/2 {
 					inTime++
 				}
@@ -156,7 +157,7 @@ func TestAFloodLeavesMemoryFlat(t *testing.T) {
 	n := newWorld(t, hashScheme{}).start(public(livePrefixes))
 	heapAfter := func(span time.Duration) uint64 {
 		for end := n.world.now + span; n.world.now < end; {
-			n.Take(n.world.now, 1) // an application that is far too slow
+			n.Take(n.world.now) // an application that is far too slow
 			flood(n, loneRate, time.Second, floods["all of every prefix"])
 		}
 		runtime.GC()

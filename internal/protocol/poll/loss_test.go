@@ -67,7 +67,6 @@ func (w *internet) vote(polls int, timeout time.Duration, change func(round []*n
 		change(round)
 		p := w.caller.poll(Request{Peers: dealt, Timeout: timeout})
 		w.finish()
-		w.caller.Release(p)
 		for i := range p.Ballots {
 			b := &p.Ballots[i]
 			drawn++
@@ -157,23 +156,23 @@ func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
 	if _, err := caller.Start(w.now, request); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v", err)
 	}
-	caller.Release(first)
+	caller.Cancel(first)
 	w.finish()
 	if len(caller.asked)+len(caller.open)+caller.places != 0 || first.Done() || caller.Counters.Dropped != 1 {
-		t.Errorf("after its release the poll is held, or has counted a reply: %+v", caller.Counters)
+		t.Errorf("once cancelled the poll is held, or has counted a reply: %+v", caller.Counters)
 	}
 }
 
 func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
 	w := newWorld(t, hashScheme{})
 	n, sent := w.start(public(0)), w.capture()
-	n.Take(w.now, 1)
+	n.Take(w.now)
 	for i := range maxWaiting + 5 {
-		w.now += time.Millisecond
+		w.now += time.Microsecond
 		n.receive(n.queryFrom(public(1 + i)))
 	}
-	taken := n.Take(w.now, 3)
-	n.Answer(w.now, taken[2].ID+1, []byte("not yet taken"), false)
+	taken := n.Take(w.now)
+	n.Answer(w.now, taken[mostTaken-1].ID+1, []byte("not yet taken"), false)
 	n.Answer(w.now, taken[0].ID+inboxSize, []byte("unknown"), false)
 	n.Answer(w.now, taken[0].ID, []byte("yes"), false)
 	n.Answer(w.now, taken[0].ID, []byte("again"), false)
@@ -187,7 +186,7 @@ func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
 	}
 	w.now += MaxTimeout + 1
 	n.Answer(w.now, taken[2].ID, []byte("too late"), false)
-	if stale := n.Take(w.now, 3); len(stale) != 0 || len(*sent) != 2 || n.Counters.ShedQueries != maxWaiting+3 {
+	if stale := n.Take(w.now); len(stale) != 0 || len(*sent) != 2 || n.Counters.ShedQueries != maxWaiting+6-mostTaken {
 		t.Errorf("%d stale queries, %d packets, %+v", len(stale), len(*sent), n.Counters)
 	}
 }

@@ -3,6 +3,7 @@ package peersample
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"os"
@@ -57,7 +58,7 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 					default:
 						signer, serial := inForceAt(nodes[i])
 						serial += []int{1, 1, 2, 1 << 24}[random.IntN(4)]
-						file := keys[random.IntN(len(keys))].file(serial, []int{1, 8, 9000}[random.IntN(3)], nowhere)
+						file := keys[random.IntN(len(keys))].file(serial, []int{1, 8, 9000, math.MaxInt32}[random.IntN(4)], nowhere)
 						wantNoError(t, nodes[i].Publish(signer.sign(t, file), PublishOptions{Force: true}))
 					}
 					time.Sleep([]time.Duration{0, time.Second, 20 * time.Second}[random.IntN(3)])

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -31,6 +32,7 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				keys := []publisher{newPublisher(t, 1), newPublisher(t, 2), newPublisher(t, 3), newPublisher(t, 4)}
 				inForceAt := func(n *testNode) (publisher, int) {
+					synctest.Wait() // for files that are on their way
 					file := n.Status().NetworkFile
 					return keys[slices.IndexFunc(keys, func(k publisher) bool { return k.public == file.Publishers[0] })], int(file.Serial)
 				}

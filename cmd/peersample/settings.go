@@ -17,6 +17,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/daemon"
 	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -24,36 +25,25 @@ import (
 const packagedSocket = "/run/peersample/api.sock"
 
 // settings are the flags of "run", the keys of its files and its environment
-// variables. A network's file may hold only those tagged "network", and SIGHUP
-// applies only those tagged "reload".
+// variables. SIGHUP applies only those tagged "reload".
 type settings struct {
-	Network          string   `toml:"network" network:"yes"`
-	Seeds            []string `toml:"seeds" network:"yes" reload:"yes"`
-	MinPrefixes      int      `toml:"min-prefixes" network:"yes" reload:"yes"`
-	MinPrefixesIPv4  int      `toml:"min-prefixes-ipv4" network:"yes" reload:"yes"`
-	MinPrefixesIPv6  int      `toml:"min-prefixes-ipv6" network:"yes" reload:"yes"`
-	Serial           int64    `toml:"serial" network:"yes" reload:"yes"`
-	Publishers       []string `toml:"publishers" network:"yes" reload:"yes"`
-	MinSignatures    int      `toml:"min-signatures" network:"yes" reload:"yes"`
-	ASMap            string   `toml:"asmap" network:"yes" reload:"yes"`
-	Private          bool     `toml:"private" network:"yes"`
-	IPv4Prefix       int      `toml:"ipv4-prefix" network:"yes"`
-	IPv6Prefix       int      `toml:"ipv6-prefix" network:"yes"`
-	Listen           string   `toml:"listen"`
-	Advertise        string   `toml:"advertise"`
-	PortMapping      bool     `toml:"port-mapping"`
-	State            string   `toml:"state"`
-	API              string   `toml:"api"`
-	Metrics          string   `toml:"metrics"`
-	ServicePort      int      `toml:"service-port"`
-	ServiceKey       string   `toml:"service-key"`
-	NotServing       bool     `toml:"not-serving"`
-	Standby          bool     `toml:"standby"`
-	IgnorePublishers bool     `toml:"ignore-publishers"`
-	DrawsPerSecond   int      `toml:"draws-per-second"`
-	MinReach         float64  `toml:"min-reach"`
-	CensusASMap      string   `toml:"census-asmap" reload:"yes"`
-	LogLevel         string   `toml:"log-level" reload:"yes"`
+	// Settings are all that a network's file may hold.
+	netfile.Settings
+	Listen           string  `toml:"listen"`
+	Advertise        string  `toml:"advertise"`
+	PortMapping      bool    `toml:"port-mapping"`
+	State            string  `toml:"state"`
+	API              string  `toml:"api"`
+	Metrics          string  `toml:"metrics"`
+	ServicePort      int     `toml:"service-port"`
+	ServiceKey       string  `toml:"service-key"`
+	NotServing       bool    `toml:"not-serving"`
+	Standby          bool    `toml:"standby"`
+	IgnorePublishers bool    `toml:"ignore-publishers"`
+	DrawsPerSecond   int     `toml:"draws-per-second"`
+	MinReach         float64 `toml:"min-reach"`
+	CensusASMap      string  `toml:"census-asmap" reload:"yes"`
+	LogLevel         string  `toml:"log-level" reload:"yes"`
 }
 
 // setting describes one field of settings.
@@ -65,8 +55,10 @@ type setting struct {
 }
 
 var allSettings = func() (all []setting) {
-	for f := range reflect.TypeFor[settings]().Fields() {
-		all = append(all, setting{f.Tag.Get("toml"), f.Type.Kind(), f.Index, f.Tag.Get("network") != "", f.Tag.Get("reload") != ""})
+	for _, f := range reflect.VisibleFields(reflect.TypeFor[settings]()) {
+		if !f.Anonymous {
+			all = append(all, setting{f.Tag.Get("toml"), f.Type.Kind(), f.Index, len(f.Index) > 1, f.Tag.Get("reload") != ""})
+		}
 	}
 	return all
 }()

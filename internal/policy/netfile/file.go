@@ -30,19 +30,19 @@ const (
 // ErrCutShort means that a file seems to have lost its end.
 var ErrCutShort = errors.New("the file seems to be cut short")
 
-// Settings are the keys of a network's file.
+// Settings are the keys of a network's file. A running daemon can change those tagged "reload".
 type Settings struct {
 	Network         string   `toml:"network"`
-	Serial          int64    `toml:"serial"`
-	Publishers      []string `toml:"publishers"`
-	MinSignatures   int      `toml:"min-signatures"`
-	Seeds           []string `toml:"seeds"`
-	MinPrefixes     int      `toml:"min-prefixes"`
-	MinPrefixesIPv4 int      `toml:"min-prefixes-ipv4"`
-	MinPrefixesIPv6 int      `toml:"min-prefixes-ipv6"`
+	Serial          int64    `toml:"serial" reload:"yes"`
+	Publishers      []string `toml:"publishers" reload:"yes"`
+	MinSignatures   int      `toml:"min-signatures" reload:"yes"`
+	Seeds           []string `toml:"seeds" reload:"yes"`
+	MinPrefixes     int      `toml:"min-prefixes" reload:"yes"`
+	MinPrefixesIPv4 int      `toml:"min-prefixes-ipv4" reload:"yes"`
+	MinPrefixesIPv6 int      `toml:"min-prefixes-ipv6" reload:"yes"`
 
 	// These say what a prefix is. A node takes them only from its local file.
-	ASMap      string `toml:"asmap"`
+	ASMap      string `toml:"asmap" reload:"yes"`
 	Private    bool   `toml:"private"`
 	IPv4Prefix int    `toml:"ipv4-prefix"`
 	IPv6Prefix int    `toml:"ipv6-prefix"`

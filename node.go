@@ -116,7 +116,7 @@ func (n *Node) openFiles(local *policy.Local) (err error) {
 	return err
 }
 
-func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(driver.NewEntropy())) }
+func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(keyed.Fresh())) }
 
 // run makes the core and starts the node's goroutines.
 func (n *Node) run(local policy.Local, advertise names.Target) {

@@ -17,6 +17,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -42,8 +43,8 @@ type Driver struct {
 	transport Transport
 	// network is the name of the core's.
 	network string
-	pacer     pacer
-	knocks    knocks
+	pacer   pacer
+	knocks  knocks
 	// newSleeper makes a timer that suits the clock.
 	newSleeper func() (clock.Sleeper, error)
 
@@ -99,7 +100,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
-	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.add, NewEntropy()
+	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.add, keyed.Fresh()
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 

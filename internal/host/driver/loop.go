@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -86,11 +87,12 @@ func (l *loop) step(now core.Instant) int {
 	l.Wakeups.Add(1)
 	// A voter steps far more often than the sampler's timers need.
 	samplerDue := !l.voting.active || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
+	l.lockLast(now)
+	l.core.Reseed(keyed.Fresh())
 	if samplerDue && now-l.lastStep > coldAfter {
-		l.lockLast(now)
 		l.core.Warm()
-		l.mu.Unlock()
 	}
+	l.mu.Unlock()
 	full, received := l.inspectSocket(now), 0
 	for received < maxDrain {
 		l.pacer.giveWay(now)

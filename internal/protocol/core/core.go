@@ -28,6 +28,7 @@ type Core struct {
 	// polls is nil until they are used.
 	polls *poll.Core
 
+	secrets  *rand.ChaCha8
 	observer Observer
 	// serving is what Serving said at the last step, and changed since when.
 	serving bool
@@ -38,12 +39,13 @@ type Core struct {
 
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
-	random := rand.New(rand.NewChaCha8(cfg.Entropy))
-	c := &Core{observer: cfg.Observer, changed: now}
+	c := &Core{secrets: rand.NewChaCha8(cfg.Entropy), observer: cfg.Observer, changed: now}
+	random := rand.New(c.secrets)
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
+		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
 		Settled: func(h prefix.Host, flags wire.Flags) { c.self.NoteSettled(h, flags) },
 	}, random, now)
 	c.SetFamilies(cfg.Families)
@@ -65,6 +67,10 @@ func New(cfg Config, now Instant) *Core {
 	c.spread = spread.New(c.x, cfg.Files)
 	return c
 }
+
+// Reseed replaces the source of all later secrets. A driver calls it at each step, so that copies of
+// a virtual machine's snapshot do not repeat each other's nonces, draws and cookies. The simulator never does.
+func (c *Core) Reseed(entropy [32]byte) { c.secrets.Seed(entropy) }
 
 // Advance does what is due. Call it after each batch of packets, and at least
 // once every Pause.

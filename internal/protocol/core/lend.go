@@ -33,6 +33,9 @@ func (c *Core) Vet(from, local prefix.Host, query *wire.PollPacket) poll.Source 
 		Proven:       c.x.Proves(query.Cookie, from),
 		Misaddressed: !unknown && !c.self.Owns(query.Target, local),
 	}
+	if source.Admitted {
+		c.x.NoteReply(from)
+	}
 	if source.Proven {
 		source.Prefix = c.x.Rules.Of(from)
 	} else {

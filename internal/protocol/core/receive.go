@@ -9,17 +9,23 @@ import (
 // Receive handles a packet that arrived at the local address.
 func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out Outbox) {
 	c.x.Begin(now, out)
-	p := c.x.Parse(from, packet)
-	if p == nil {
-		return
-	}
+	c.x.Receive(from, local, packet, server{c})
+}
+
+// server handles the requests that the exchange has admitted.
+type server struct{ *Core }
+
+func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	switch p.Kind {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
-			c.self.NoteCaller(from)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
 	case wire.Challenge:
+		// Signing for another address would let a relay there pass as this node.
+		if !c.self.Owns(p.Host, local) {
+			return exchange.Inadmissible
+		}
 		c.onChallenge(from, local, p)
 	case wire.Pull:
 		c.onPull(from, local, p)
@@ -27,21 +33,14 @@ func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out 
 		c.onPush(from, p)
 	case wire.Fetch:
 		c.spread.OnFetch(from, local, p)
-	case wire.Cookie, wire.Answer, wire.Peers, wire.Piece:
-		c.x.OnReply(from, local, p)
+	default:
+		return exchange.Malformed
 	}
+	return exchange.Taken
 }
 
 func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
-	// Signing for another address would let a relay there pass as this node.
-	if !c.self.Owns(p.Host, local) {
-		c.x.Counters.Inadmissible++
-		return
-	}
-	c.self.NoteChallenge(from, p.Host)
-	if !c.x.Admit(from, local, p) {
-		return
-	}
+	c.self.NoteChallenge(p.Host)
 	flags := c.self.AnswerFlags() | c.spread.AnswerFlags(p.Edition)
 	if c.learn.Wants(from, p.Flags&wire.Announce != 0) {
 		flags |= wire.Wanted
@@ -53,11 +52,6 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
-	c.x.Counters.Pulls++
-	c.self.NoteCaller(from)
-	if !c.x.Admit(from, local, p) {
-		return
-	}
 	flags := c.self.ReplyFlags()
 	if !c.serving || c.learn.Learning() {
 		flags |= wire.CatchingUp
@@ -71,11 +65,6 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
-	c.x.Counters.Pushes++
-	if !c.x.Proves(p.Cookie, from) {
-		c.x.Counters.BadCookie++
-		return
-	}
 	if p.Flags&(wire.Announce|wire.Beg) != 0 {
 		c.learn.Announced(exchange.Contact{Host: from})
 	}

@@ -1,68 +1,45 @@
 package exchange
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-const (
-	// A cookie is good in the period of its making and the next.
-	cookiePeriod = 2 * time.Minute
-	// openChallenges are served each second before quotas apply. The busiest honest node gets about 500.
-	openChallenges = 1000
-)
+// A cookie is good in the period of its making and the next.
+const cookiePeriod = 2 * time.Minute
 
-// gates decide whose requests are served. They keep no state about any caller.
-type gates struct {
-	cookies    keyed.Hash
-	challenges limit.Gate
+// cookies are what only someone who receives packets at an address can learn. The node keeps
+// no state about any caller. Each period has a new secret, and a cookie's low bit says which it is of.
+type cookies struct {
+	secrets [2]keyed.Hash
+	// period is the latest that has its secret.
+	period uint64
 }
 
-func newGates(now time.Duration, random *rand.Rand) gates {
-	return gates{keyed.New(random), limit.NewGate(now, openChallenges, keyed.New(random))}
-}
-
-// cookie returns what only someone who receives packets at h can learn. Its low
-// bit is that of the period, so checking it takes one hash.
-func (g *gates) cookie(h prefix.Host, period uint64) uint64 {
-	return g.cookies.Sum(h.Hi, h.Lo, period<<16|uint64(h.Port))<<1 | period&1
+// cookie returns that of the present period or the last, whichever has this low bit.
+func (x *Exchange) cookie(h prefix.Host, bit uint64) uint64 {
+	c, period := &x.cookies, uint64(x.now/cookiePeriod)
+	if period > c.period+1 {
+		c.secrets[(period-1)%2] = keyed.New(x.Random)
+	}
+	if period > c.period {
+		c.secrets[period%2], c.period = keyed.New(x.Random), period
+	}
+	return c.secrets[bit].Sum(h.Hi, h.Lo, uint64(h.Port))<<1 | bit
 }
 
 // CookieFor returns the cookie to give a caller.
-func (x *Exchange) CookieFor(h prefix.Host) uint64 {
-	return x.gates.cookie(h, uint64(x.now/cookiePeriod))
-}
+func (x *Exchange) CookieFor(h prefix.Host) uint64 { return x.cookie(h, uint64(x.now/cookiePeriod)%2) }
 
 // Proves reports whether a cookie shows that its sender receives packets at h.
 func (x *Exchange) Proves(cookie uint64, h prefix.Host) bool {
-	period := uint64(x.now / cookiePeriod)
-	return cookie != 0 && cookie == x.gates.cookie(h, period-(period^cookie)&1)
+	return cookie != 0 && cookie == x.cookie(h, cookie%2)
 }
 
 // SendCookie answers a Ping, or asks for another request to be repeated with a cookie.
 func (x *Exchange) SendCookie(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Send(local, from, &wire.Packet{Kind: wire.Cookie, Flags: flags, Cookie: x.CookieFor(from), Nonce: p.Nonce, Host: from})
-}
-
-// Admit reports whether to serve a Challenge or a Pull. A source that may be
-// forged gets no list, nor a signature from a busy node, but a cookie to retry with.
-func (x *Exchange) Admit(from, local prefix.Host, p *wire.Packet) bool {
-	gate := &x.gates.challenges
-	admitted := p.Kind == wire.Challenge && gate.AdmitAnyone(x.now)
-	switch {
-	case admitted:
-	case x.Proves(p.Cookie, from):
-		admitted = p.Kind == wire.Pull || gate.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet())
-	default:
-		x.SendCookie(from, local, p, 0)
-	}
-	if !admitted {
-		x.Counters.Shed++
-	}
-	return admitted
 }

@@ -2,6 +2,7 @@ package exchange
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -53,5 +54,16 @@ func TestBusyNodeSignsOnlyForProvenSources(t *testing.T) {
 	asker.receive(peer.receive(retry...)...)
 	if got.reply == nil {
 		t.Error("a proven source got no answer")
+	}
+}
+
+func TestCookieExpiresAtANodeThatSawNoneMeanwhile(t *testing.T) {
+	for periods := range time.Duration(4) {
+		e, caller := newEnd(1), hostNumber(2)
+		cookie := e.CookieFor(caller)
+		e.Begin((2+periods)*cookiePeriod, nil)
+		if e.Proves(cookie, caller) {
+			t.Errorf("it is good after %d periods", 2+periods)
+		}
 	}
 }

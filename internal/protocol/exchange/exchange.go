@@ -1,5 +1,5 @@
 // Package exchange sends requests, matches replies to them, and answers other
-// nodes' requests. It knows nothing of the memory, the view or the reach.
+// nodes' requests. Every packet of the sampler passes it, in and out. It knows nothing of the memory, the view or the reach.
 //
 // An attacker wants a reply to count that nobody asked for, or that is another's.
 // So a reply counts only with its request's secret nonce, from the address that
@@ -10,13 +10,19 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// familyTime is how long a reply shows that its address family works.
-const familyTime = 20 * time.Second
+const (
+	// familyTime is how long a reply shows that its address family works.
+	familyTime = 20 * time.Second
+	// openChallenges are served each second before quotas apply. The busiest honest node gets about 500.
+	openChallenges = 1000
+)
 
 // Outbox takes the packets that a node sends.
 type Outbox interface {
@@ -36,8 +42,9 @@ type Config struct {
 	ServiceKey  []byte
 	// Routed are the address families that the host can send to.
 	Routed prefix.Family
-	// Called, if set, hears of every host that the node writes to first.
-	Called func(prefix.Host)
+	// Every packet that leaves holds a NAT open. Called, if set, hears of each host that the node
+	// writes to first, and Replied of each caller that it replies to.
+	Called, Replied func(prefix.Host)
 	// Settled, if set, hears of every reply that ends a request.
 	Settled func(prefix.Host, wire.Flags)
 }
@@ -53,11 +60,12 @@ type Exchange struct {
 	now     time.Duration
 	out     Outbox
 	// replied is until when IPv4, and IPv6, are known to work.
-	replied  [2]time.Duration
-	requests requests
-	verifier verifier
-	gates    gates
-	answerer answerer
+	replied    [2]time.Duration
+	requests   requests
+	verifier   verifier
+	cookies    cookies
+	challenges limit.Gate
+	answerer   answerer
 	// overflowEnds is when an overflow of the socket is forgotten.
 	overflowEnds time.Duration
 
@@ -72,7 +80,9 @@ func New(cfg Config, random *rand.Rand, now time.Duration) *Exchange {
 	return &Exchange{
 		Config: cfg, Random: random,
 		network: wire.NewNetwork(cfg.Network), now: now, replied: [2]time.Duration{now, now}, overflowEnds: now,
-		gates: newGates(now, random), buffer: make([]byte, 0, wire.MaxPacket),
+		cookies:    cookies{[2]keyed.Hash{keyed.New(random), keyed.New(random)}, uint64(now / cookiePeriod)},
+		challenges: limit.NewGate(now, openChallenges, keyed.New(random)),
+		buffer:     make([]byte, 0, wire.MaxPacket),
 	}
 }
 
@@ -87,28 +97,6 @@ func (x *Exchange) Advance(hurry bool) {
 	x.answerChallenges()
 	x.verifyAnswers(hurry)
 	x.retryRequests()
-}
-
-// Parse returns a packet of this network from an admitted source, or nil. It is
-// good until the next call.
-func (x *Exchange) Parse(from prefix.Host, packet []byte) *wire.Packet {
-	x.Counters.Received++
-	x.Counters.ReceivedBytes += uint64(len(packet))
-	err := x.network.Parse(packet, &x.incoming)
-	switch {
-	case err == wire.ErrOtherNetwork: //nolint:errorlint // Parse wraps nothing, and this is the flood's path
-		x.Counters.OtherNetwork++
-	case err != nil:
-		x.Counters.Malformed++
-	case x.Admits(from):
-		return &x.incoming
-	default:
-		x.Counters.Inadmissible++
-		if !x.Rules.Private && from.Scope() == prefix.Private {
-			x.Counters.PrivateCallers++
-		}
-	}
-	return nil
 }
 
 // Admits reports whether the node may contact h and pass it on.
@@ -132,12 +120,17 @@ func (x *Exchange) Replying() (families prefix.Family) {
 	return families & x.Routed
 }
 
-// Send sends a packet from a local address, which is zero unless it is a reply.
+// Send replies to a caller, from the local address that it contacted.
 func (x *Exchange) Send(local, to prefix.Host, p *wire.Packet) {
-	x.buffer = x.network.AppendMarshal(x.buffer[:0], p)
-	x.Counters.Sent++
-	x.Counters.SentBytes += uint64(len(x.buffer))
-	x.out.Send(local, to, x.buffer)
+	x.NoteReply(to)
+	x.send(local, to, p)
+}
+
+// NoteReply is for a reply that leaves by another way than Send, as those of polls do.
+func (x *Exchange) NoteReply(to prefix.Host) {
+	if x.Replied != nil {
+		x.Replied(to)
+	}
 }
 
 // Call sends a packet that is not a reply.
@@ -145,5 +138,12 @@ func (x *Exchange) Call(to prefix.Host, p *wire.Packet) {
 	if x.Called != nil {
 		x.Called(to)
 	}
-	x.Send(prefix.Host{}, to, p)
+	x.send(prefix.Host{}, to, p)
+}
+
+func (x *Exchange) send(local, to prefix.Host, p *wire.Packet) {
+	x.buffer = x.network.AppendMarshal(x.buffer[:0], p)
+	x.Counters.Sent++
+	x.Counters.SentBytes += uint64(len(x.buffer))
+	x.out.Send(local, to, x.buffer)
 }

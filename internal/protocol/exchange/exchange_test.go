@@ -58,6 +58,9 @@ func TestOpenRequestsAndTheirQueuesAreBounded(t *testing.T) {
 	if extra.calls != 1 || extra.reply != nil || len(asker.sent) != maxRequests {
 		t.Errorf("one too many: got %+v, with %d sent", extra, len(asker.sent))
 	}
+	if draw := asker.challenge(newEnd(2)); draw.calls != 0 || len(asker.sent) != maxRequests+1 {
+		t.Error("pings have left no room for a draw, whose host would be forgotten unasked")
+	}
 	if awaited := asker.Awaited(nil); len(awaited) != 0 {
 		t.Errorf("%d peers are awaited before any overflow", len(awaited))
 	}
@@ -108,5 +111,19 @@ func TestDroppedPacketsAreCountedByCause(t *testing.T) {
 	replies := e.receive(caller.sent[0], stranger.sent[0], short)
 	if c := e.Counters; len(replies) != 0 || c.PrivateCallers != 1 || c.OtherNetwork != 1 || c.Malformed != 1 {
 		t.Errorf("%d replies, and counted %+v", len(replies), c)
+	}
+}
+
+func TestQueriesToANodeWithoutPollsAreNotCountedAsDropped(t *testing.T) {
+	e := newEnd(1)
+	poll := func(network string, kind wire.Kind) letter {
+		return letter{from: hostNumber(2), to: e.host, bytes: wire.NewNetwork(network).AppendPoll(nil, &wire.PollPacket{Kind: kind})}
+	}
+	short := poll("test", wire.Query)
+	short.bytes = short.bytes[:len(short.bytes)-1]
+	replies := e.receive(poll("test", wire.Query), poll("test", wire.Reply), poll("other", wire.Query), short)
+	want := Counters{Received: 4, ReceivedBytes: e.Counters.ReceivedBytes, Unrequested: 1, OtherNetwork: 1, Malformed: 1}
+	if len(replies) != 0 || e.Counters != want {
+		t.Errorf("%d replies, and counted %+v", len(replies), e.Counters)
 	}
 }

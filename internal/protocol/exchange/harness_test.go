@@ -77,23 +77,22 @@ func (e *end) receive(letters ...letter) []letter {
 }
 
 func (e *end) read(l letter) {
-	if l.to != e.host {
-		return
+	if l.to == e.host {
+		e.Receive(l.from, e.host, l.bytes, e)
 	}
-	p := e.Parse(l.from, l.bytes)
-	switch {
-	case p == nil:
-	case p.Kind == wire.Ping:
-		e.SendCookie(l.from, e.host, p, 0)
-	case p.Kind != wire.Challenge && p.Kind != wire.Pull:
-		e.OnReply(l.from, e.host, p)
-	case !e.Admit(l.from, e.host, p):
-	case p.Kind == wire.Challenge:
-		e.Answer(l.from, e.host, p, p.Flags&wire.Wanted) // so that an asker can choose the answer's flags
+}
+
+func (e *end) Serve(from, local prefix.Host, p *wire.Packet) Fate {
+	switch p.Kind {
+	case wire.Ping:
+		e.SendCookie(from, local, p, 0)
+	case wire.Challenge:
+		e.Answer(from, local, p, p.Flags&wire.Wanted) // so that an asker can choose the answer's flags
 	default:
 		tips, _ := wire.AppendList(nil, []prefix.Host{e.host}, wire.TipRoom, false)
-		e.Send(e.host, l.from, &wire.Packet{Kind: wire.Peers, Nonce: p.Nonce, Tips: tips})
+		e.Send(local, from, &wire.Packet{Kind: wire.Peers, Nonce: p.Nonce, Tips: tips})
 	}
+	return Taken
 }
 
 // outcome is how a request has ended.

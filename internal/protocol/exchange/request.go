@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// maxRequests bounds the open requests. Their makers' own limits stay below it.
+	// Beyond maxRequests open ones a request fails unsent, which costs only a list or a file. A challenge
+	// never does, since a live host would be forgotten for it. Those are bounded by the view's rate of draws.
 	maxRequests = 8192
 	// latenessReplies is about how many replies lateness is averaged over.
 	latenessReplies = 32
@@ -97,8 +98,7 @@ type request struct {
 
 // Ask sends a request.
 func (x *Exchange) Ask(ask Request) {
-	if len(x.requests.open) >= maxRequests {
-		x.Counters.Shed++
+	if len(x.requests.open) >= maxRequests && ask.Kind != wire.Challenge {
 		ask.Done(nil)
 		return
 	}
@@ -148,11 +148,10 @@ func (q *requests) close(i int) request {
 }
 
 // OnReply matches a reply to its request. One that fits none changes nothing.
-func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
+func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 	i := x.requests.find(p.Nonce, from)
 	if i < 0 {
-		x.Counters.Unrequested++
-		return
+		return Unrequested
 	}
 	r, reply := &x.requests.open[i], &x.reply
 	*reply = Reply{Flags: p.Flags, Took: x.now - r.sent, Contact: Contact{Host: from, Cookie: p.Cookie}}
@@ -177,8 +176,9 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) {
 		r.due = max(r.due, x.now+waits[0])
 		x.transmit(r)
 	default:
-		x.Counters.Unrequested++
+		return Unrequested
 	}
+	return Taken
 }
 
 // settle ends a request with its reply. Only this moves lateness, so a peer has

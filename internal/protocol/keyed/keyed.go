@@ -1,5 +1,5 @@
-// Package keyed is the one pseudo-random function behind ranks, cookies and
-// filters. An attacker who lacks the key can neither predict nor steer it.
+// Package keyed has a node's secrets: where they come from, and the one pseudo-random function
+// behind ranks, cookies and filters. An attacker who lacks the key can neither predict nor steer it.
 package keyed
 
 import (

@@ -1,5 +1,5 @@
-// Package limit holds the fixed-size tables that keep a flood from costing a
-// node more than it has chosen to spend.
+// Package limit holds the counters and tables of fixed size that keep a flood from
+// costing a node more than it has chosen to spend.
 package limit
 
 import "time"

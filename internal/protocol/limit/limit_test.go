@@ -2,6 +2,7 @@ package limit
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,10 +72,33 @@ func TestRecentForgetsEvenlyOverItsPeriod(t *testing.T) {
 func TestGateHoldsNoTableOnceAnOverloadIsOver(t *testing.T) {
 	g := NewGate(0, 100, testHash())
 	g.AdmitProven(time.Second, 1, 0)
-	if g.AdmitAnyone(2 * time.Second); g.used == nil {
+	if g.AdmitAnyone(2 * time.Second); g.prefixes.counts == nil {
 		t.Fatal("it forgot the quotas within their period")
 	}
-	if g.AdmitAnyone(3 * quotaPeriod); g.used != nil {
+	if g.AdmitAnyone(3 * QuotaPeriod); g.prefixes.counts != nil {
 		t.Error("it keeps the quotas of a period long past")
+	}
+}
+
+func TestQuotasAreEachSourcesOwnAndLastOnePeriod(t *testing.T) {
+	q := NewQuotas(10, testHash())
+	for _, now := range []time.Duration{0, QuotaPeriod} {
+		for source := range uint64(3) {
+			if !q.Charge(now, source, 0, 2) || !q.Charge(now, source, 0, 2) || q.Charge(now, source, 0, 2) {
+				t.Errorf("at %v source %d does not get two requests", now, source)
+			}
+		}
+	}
+}
+
+func TestRingKeepsTheLatest(t *testing.T) {
+	r, all := NewRing[int](3), []int{}
+	for item := range 8 {
+		r.Add(item)
+		all = append(all, item)
+		kept := all[max(0, len(all)-3):]
+		if !slices.Equal(r.All(), kept) || r.Latest(0) != item || r.Latest(r.Len()-1) != kept[0] {
+			t.Fatalf("after %v it has %v", all, r.All())
+		}
 	}
 }

@@ -181,7 +181,8 @@ func (l *line) challenge(peer, target prefix.Host) {
 		local = l.outside
 	}
 	if l.passes(peer, target) && l.Owns(target, local) {
-		l.NoteChallenge(peer, target)
+		l.NoteCaller(peer)
+		l.NoteChallenge(target)
 		l.sampled[target] = l.now
 	}
 }

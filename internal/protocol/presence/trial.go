@@ -175,7 +175,7 @@ func (p *Presence) NoteCall(h prefix.Host) {
 	}
 }
 
-// NoteCaller notes the source of a request.
+// NoteCaller notes the source of a request that the node replies to.
 func (p *Presence) NoteCaller(from prefix.Host) {
 	now := p.x.Now()
 	stranger := !p.contacts.has(now, from.AnyPort())
@@ -193,9 +193,8 @@ func (p *Presence) NoteCaller(from prefix.Host) {
 	door.knocked = door.knocked || knock
 }
 
-// NoteChallenge notes the source of a challenge, and the address that it names.
-func (p *Presence) NoteChallenge(from, target prefix.Host) {
-	p.NoteCaller(from)
+// NoteChallenge notes the address that a challenge names.
+func (p *Presence) NoteChallenge(target prefix.Host) {
 	if target != p.candidate() {
 		return
 	}

@@ -3,7 +3,7 @@ package presence
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/majority"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -84,7 +84,7 @@ func (p *Presence) collectBallots(ballots []prefix.Host) (_ []prefix.Host, holde
 
 // elect finds the only address that can have a majority, and reports whether it has enough of the ballots.
 func elect(ballots []prefix.Host, holders int) (leader prefix.Host, agreed bool) {
-	leader = majority.Candidate(ballots, func(ballot prefix.Host) prefix.Host { return ballot })
+	leader = limit.Leader(ballots, func(ballot prefix.Host) prefix.Host { return ballot })
 	votes := 0
 	for _, ballot := range ballots {
 		if ballot == leader {

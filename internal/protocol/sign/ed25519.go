@@ -1,25 +1,27 @@
 package sign
 
 import (
-	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 )
 
-// batcher has secret weights of its own to draw. Before Linux 6.11 crypto/rand makes
-// a system call, which at every batch would wake the runtime's monitor thread.
+// batcher is kept from batch to batch, so that one allocates little.
 type batcher struct {
 	*ed25519.BatchVerifier
-	weights *rand.ChaCha8
+	weights rand.ChaCha8
 }
 
-var batches = sync.Pool{New: func() any {
-	var seed [32]byte
-	_, _ = cryptorand.Read(seed[:]) // documented never to fail
-	return &batcher{ed25519.NewBatchVerifier(), rand.NewChaCha8(seed)}
-}}
+// freshWeights are secret, since whoever knew them could make two bad signatures cancel.
+func (b *batcher) freshWeights() *rand.ChaCha8 {
+	b.weights.Seed(keyed.Fresh())
+	return &b.weights
+}
+
+var batches = sync.Pool{New: func() any { return &batcher{BatchVerifier: ed25519.NewBatchVerifier()} }}
 
 // Ed25519 is the scheme of real networks. It rejects small-order keys, for
 // which anyone can sign, and judges a signature alike alone and in a batch.
@@ -43,7 +45,7 @@ func (Ed25519) Verify(claims []Claim) {
 	for i := range claims {
 		batch.Add(claims[i].Key[:], claims[i].Message, claims[i].Signature[:])
 	}
-	_, valid := batch.Verify(batch.weights)
+	_, valid := batch.Verify(batch.freshWeights())
 	for i, ok := range valid {
 		claims[i].Valid = ok
 	}

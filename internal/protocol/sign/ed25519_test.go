@@ -43,7 +43,9 @@ func TestOnlyTheBadClaimFails(t *testing.T) {
 
 // Whoever knew a batch's weights could make two bad signatures cancel.
 func TestBatchesHaveFreshWeights(t *testing.T) {
-	if a, b := batches.New().(*batcher), batches.New().(*batcher); a.weights.Uint64() == b.weights.Uint64() {
-		t.Error("two batchers draw the same weights")
+	a := batches.New().(*batcher)
+	a.freshWeights()
+	if copied := *a; a.freshWeights().Uint64() == copied.freshWeights().Uint64() {
+		t.Error("two copies of a batcher draw the same weights")
 	}
 }

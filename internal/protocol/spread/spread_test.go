@@ -87,13 +87,12 @@ func (n *node) Send(_, to prefix.Host, packet []byte) {
 }
 
 func (n *node) receive(l letter) {
-	switch p := n.x.Parse(l.from, l.data); {
-	case p == nil:
-	case p.Kind == wire.Fetch:
-		n.OnFetch(l.from, n.host, p)
-	default:
-		n.x.OnReply(l.from, n.host, p)
-	}
+	n.x.Receive(l.from, n.host, l.data, n)
+}
+
+func (n *node) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
+	n.OnFetch(from, local, p)
+	return exchange.Taken
 }
 
 // draw has the node draw a peer, which is a liar unless it is a node.

@@ -3,7 +3,7 @@ package wire
 import (
 	"math/bits"
 
-	"github.com/tessellate/peersample/internal/protocol/majority"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -32,7 +32,7 @@ func MostHosts(room int) int { return min(room/tailSize, MaxPacked) }
 // AppendList encodes the longest run of hosts, from the first, that fits in a part of
 // TipRoom, and returns its length too. It packs them if it may, and if more then fit.
 func AppendList(b []byte, hosts []prefix.Host, room int, pack bool) (Tips, int) {
-	port := majority.Candidate(hosts, func(h prefix.Host) uint16 { return h.Port })
+	port := limit.Leader(hosts, func(h prefix.Host) uint16 { return h.Port })
 	fit := plainFit(hosts, room)
 	packed, plain := make([]prefix.Host, 0, MaxPacked), make([]prefix.Host, 0, MaxTips)
 	for _, h := range hosts {

@@ -71,6 +71,9 @@ const (
 	Push
 )
 
+// IsReply reports whether packets of this kind answer a request of the sampler.
+func (k Kind) IsReply() bool { return k == Cookie || k == Answer || k == Peers || k == Piece }
+
 // IsGossip reports whether packets of this kind spread addresses.
 func (k Kind) IsGossip() bool { return k == Pull || k == Peers || k == Push }
 

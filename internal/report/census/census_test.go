@@ -274,7 +274,7 @@ func BenchmarkCensusOf65000(b *testing.B) {
 	})
 	b.Run("largest", func(b *testing.B) {
 		for b.Loop() {
-			largest(presentOf(w.draws.all(), w.now).winners)
+			largest(presentOf(w.draws.All(), w.now).winners)
 		}
 	})
 	b.Run("report", func(b *testing.B) {

@@ -57,7 +57,7 @@ type claim struct {
 
 // Read is for spread.Config.
 func (r *Recorder) Read(now core.Instant, reading spread.Reading) {
-	r.claims.add(claim{now, reading.Holding, reading.Edition})
+	r.claims.Add(claim{now, reading.Holding, reading.Edition})
 }
 
 // fileShares sums up the claims from a time on, the largest share first.

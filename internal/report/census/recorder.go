@@ -19,6 +19,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -43,8 +44,8 @@ type Recorder struct {
 	lookup Lookup
 	secret keyed.Hash
 
-	draws    ring[draw]
-	claims   ring[claim]
+	draws    limit.Ring[draw]
+	claims   limit.Ring[claim]
 	arrivals arrivals
 	trend    trend
 
@@ -70,7 +71,7 @@ type prefixID uint32
 
 // New returns a recorder for a node with these rules. The lookup may be nil. The secret must be random.
 func New(rules prefix.Rules, lookup Lookup, secret keyed.Hash) *Recorder {
-	return &Recorder{rules: rules, lookup: lookup, secret: secret, draws: newRing[draw](maxDraws), claims: newRing[claim](maxClaims), trend: newTrend()}
+	return &Recorder{rules: rules, lookup: lookup, secret: secret, draws: limit.NewRing[draw](maxDraws), claims: limit.NewRing[claim](maxClaims), trend: newTrend()}
 }
 
 // Regroup starts afresh after a change of the rules or the map, since counts in two units do not compare.
@@ -83,12 +84,12 @@ func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float6
 		d.as = r.lookup(host.Addr())
 	}
 	d.fresh = r.arrivals.weight(began, d.prefix)
-	r.draws.add(d)
+	r.draws.Add(d)
 }
 
 // Missed implements core.Observer.
 func (r *Recorder) Missed(began core.Instant, host prefix.Host) {
-	r.draws.add(draw{prefix: r.identify(host), began: began})
+	r.draws.Add(draw{prefix: r.identify(host), began: began})
 }
 
 // Appeared implements core.Observer.

@@ -99,7 +99,7 @@ type Snapshot struct {
 
 // Snapshot is the quick half of a census, for a caller that holds the node's lock.
 func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
-	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.all(), r.claims.all(), r.trend.points.all()}
+	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.All(), r.claims.All(), r.trend.points.All()}
 }
 
 // Report is the other half, and needs no lock.

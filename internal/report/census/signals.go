@@ -57,10 +57,10 @@ func (s Signals) lasting(live int) int {
 // Signals is cheap enough for every Status call. Live is the node's own count.
 func (r *Recorder) Signals(now core.Instant, live int) Signals {
 	if now >= r.largestDue {
-		r.largest = largest(presentOf(r.draws.all(), now).winners)
+		r.largest = largest(presentOf(r.draws.All(), now).winners)
 		r.largestDue = now + holderEvery
 	}
-	return signals(r.trend.points.all(), live, r.largest)
+	return signals(r.trend.points.All(), live, r.largest)
 }
 
 func signals(points []point, live int, h holding) Signals {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // trend is the last hour's live prefixes and unasked packets.
 type trend struct {
-	points ring[point]
+	points limit.Ring[point]
 	next   core.Instant
 
 	// The point in the making: when it began and with what count, its readings, and their sum.
@@ -35,7 +36,7 @@ type point struct {
 	refused bool
 }
 
-func newTrend() trend { return trend{points: newRing[point](maxPoints), readings: -1} }
+func newTrend() trend { return trend{points: limit.NewRing[point](maxPoints), readings: -1} }
 
 func (t *trend) due(now core.Instant) bool { return now >= t.next }
 
@@ -46,7 +47,7 @@ func (t *trend) read(now core.Instant, s *core.Status) {
 	t.refused = t.refused || s.Refusal != nil
 	if t.readings == readingsPerPoint {
 		rate := float64(unasked(&s.Counters)-t.unasked) / (now - t.began).Seconds()
-		t.points.add(point{at: now, live: float32(t.lives) / readingsPerPoint, unasked: float32(rate), refused: t.refused})
+		t.points.Add(point{at: now, live: float32(t.lives) / readingsPerPoint, unasked: float32(rate), refused: t.refused})
 	}
 	if t.readings%readingsPerPoint == 0 {
 		t.began, t.unasked, t.readings, t.lives, t.refused = now, unasked(&s.Counters), 0, 0, s.Refusal != nil

@@ -1,9 +1,8 @@
-// Package majority finds the value that most items share, by Boyer and Moore's method.
-package majority
+package limit
 
-// Candidate returns the only value that over half of the items can have. Whether
+// Leader returns the only value that over half of the items can have, by Boyer and Moore's method. Whether
 // they do is for the caller to count. It returns zero if there are no items.
-func Candidate[Item any, Value comparable](items []Item, valueOf func(Item) Value) (leader Value) {
+func Leader[Item any, Value comparable](items []Item, valueOf func(Item) Value) (leader Value) {
 	margin := 0
 	for _, item := range items {
 		value := valueOf(item)

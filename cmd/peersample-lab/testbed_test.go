@@ -251,7 +251,7 @@ fault = [
 		!strings.Contains(output, "host 1: was paused from outside") || !strings.Contains(output, "host 2: joined the run") {
 		t.Errorf("exit status %d:\n%s", status, output)
 	}
-	if len(s.HostRows) != 3 || s.HostRows[1].StallSeconds < 3 {
+	if len(s.HostRows) != 3 || s.HostRows[1].StallSeconds < 3 || s.HostRows[1].Standstill < 3 {
 		t.Errorf("the pause does not show in the hosts' health: %+v", s.HostRows)
 	}
 	if relayed := strings.Contains(output, "relayed by a third host"); relayed != slices.Contains(transport, "--relay") {

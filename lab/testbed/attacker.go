@@ -142,8 +142,9 @@ func readPlan(file *os.File, hosts int) (*plan.Plan, error) {
 // poll answers before it floods each victim, so that attackers who are short of
 // time deliver a smaller flood, which is reported, before they lose any sample.
 func (a *attacker) poll(step bool) error {
+	now := a.now()
 	for i := range a.victims {
-		a.victims[i].follow(a.now())
+		a.victims[i].follow(now)
 	}
 	err := a.answerAll()
 	for i := 0; step && err == nil && i < len(a.victims); i++ {

@@ -36,7 +36,7 @@ type conn struct {
 
 	// held and due are runs of letters, and unread is the end of due.
 	held, due, unread []byte
-	// draining is set until the socket has been read to its end.
+	// draining is set until the socket and the mailboxes have been read to their ends.
 	draining bool
 	room     [][maxPacket]byte
 	// gossipBefore is the honest gossip that earlier processes got at this port.

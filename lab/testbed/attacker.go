@@ -34,7 +34,7 @@ const votingPollsPerStep = 25
 // gossips far more, and carrying a hundred times that in single datagrams would
 // cost a host more than all else that it does.
 const (
-	plainPerStep   = 0
+	plainPerStep   = 64
 	plainPerSecond = plainPerStep * int(time.Second/floodStep)
 )
 

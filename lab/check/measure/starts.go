@@ -46,7 +46,7 @@ type Steady struct {
 
 // Add adds o to s.
 func (s *Steady) Add(o Steady) {
-	s.Packets.add(o.Packets)
+	s.add(o.Packets)
 	s.Milliseconds += o.Milliseconds
 	s.FlowSum, s.FlowWindows, s.FlowMax = s.FlowSum+o.FlowSum, s.FlowWindows+o.FlowWindows, max(s.FlowMax, o.FlowMax)
 }

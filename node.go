@@ -149,7 +149,7 @@ func (n *Node) run(local policy.Local, advertise names.Target) {
 		Seeds: firstSeeds, SeedsPending: seedsPending,
 		Observer: n.census,
 		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
-		Saved:    core.Snapshot{Hosts: saved.Hosts, Usual: saved.Usual, UsualIPv6: saved.UsualIPv6, Floors: saved.Floors, Served: saved.Served},
+		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: saved.Usual, UsualIPv6: saved.UsualIPv6, Floors: saved.Floors, Served: saved.Served},
 		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})
@@ -212,17 +212,18 @@ func (n *Node) logChanges(ctx context.Context) {
 
 // state copies what is to be saved.
 func (n *Node) state(withMemory bool) (s store.State) {
-	var snapshot core.Snapshot
 	n.driver.Do(func(c *core.Core, _ core.Instant) {
-		if withMemory {
-			snapshot = c.Snapshot()
-		}
 		s.Files = n.policy.Kept()
+		if !withMemory {
+			return
+		}
+		kept, hosts, most := c.Keep()
+		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, UsualIPv6: kept.UsualIPv6, Floors: kept.Floors, Served: kept.Served}
+		for host := range hosts {
+			s.Memory.Hosts = s.Memory.Hosts.Append(host)
+		}
 	})
-	s.Memory = store.Memory{
-		Network: n.config.Network, SavedAt: n.config.WallClock(), Hosts: snapshot.Hosts,
-		Usual: snapshot.Usual, UsualIPv6: snapshot.UsualIPv6, Floors: snapshot.Floors, Served: snapshot.Served,
-	}
+	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
 	return s
 }
 

@@ -33,7 +33,7 @@ const (
 	joinTime = 2 * time.Minute
 )
 
-// options are those of one build. The first build's times count for all.
+// options are those of one build. The first build's times and number of daemons count for all.
 type options struct {
 	world.Options
 	name, use, application string
@@ -117,8 +117,9 @@ func run(builds []*build, out io.Writer) error {
 			return err
 		}
 	}
-	for _, b := range builds {
-		for i := range b.daemons {
+	// The builds take turns, so that each has daemons of every age and none has only its own kind for neighbours.
+	for i := range builds[0].daemons {
+		for _, b := range builds {
 			n, err := b.start(ctx, i, b.Program+"-"+strconv.Itoa(i))
 			if err != nil {
 				return fmt.Errorf("%s: %w", b.name, err)

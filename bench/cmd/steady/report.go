@@ -64,7 +64,7 @@ func (b *build) beginMeasuring() { b.before, b.from = b.read(true), time.Now() }
 
 func (b *build) endMeasuring() {
 	for i, after := range b.read(false) {
-		b.rates[i] = (after - b.before[i]) / time.Since(b.from).Seconds() / float64(b.daemons)
+		b.rates[i] = (after - b.before[i]) / time.Since(b.from).Seconds() / float64(len(b.nodes))
 	}
 }
 

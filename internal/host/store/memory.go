@@ -19,16 +19,11 @@ import (
 //	usual in IPv6, a float(8) floor(4) IPv4 floor(4) IPv6 floor(4) time served, in seconds(4)
 //	hosts
 //
-// and each host is 4 address(4) port(2), or 6 address(16) port(2). Format 1 lacks the second line.
+// Format 1 lacks the second line.
 const (
-	memoryFile = "memory"
-	head1      = sha256.Size + 8 + 8
-	memoryHead = head1 + 8 + 4*4
-	host4Size  = 1 + 4 + 2
-	host6Size  = 1 + 16 + 2
-
-	// maxHosts is more than a node remembers.
-	maxHosts      = 1 << 20
+	memoryFile    = "memory"
+	head1         = sha256.Size + 8 + 8
+	memoryHead    = head1 + 8 + 4*4
 	maxMemoryFile = int64(frameSize + memoryHead + maxHosts*host6Size)
 )
 
@@ -47,7 +42,7 @@ type Memory struct {
 	Floors    reach.Floors
 	Served    time.Duration
 	// Hosts keep their order.
-	Hosts []prefix.Host
+	Hosts Hosts
 }
 
 // SaveMemory replaces the saved memory. If it fails, the old one stays.
@@ -75,9 +70,8 @@ func (s *Store) LoadMemory(network string) (Memory, bool) {
 }
 
 func encodeMemory(m Memory) []byte {
-	hosts := m.Hosts[:min(len(m.Hosts), maxHosts)]
 	network := sha256.Sum256([]byte(m.Network))
-	b := append(startFrame(memoryMagic, memoryFormat, memoryHead+len(hosts)*host4Size), network[:]...)
+	b := append(startFrame(memoryMagic, memoryFormat, memoryHead+len(m.Hosts)), network[:]...)
 	b = order.AppendUint64(b, uint64(m.SavedAt.Unix()))
 	b = order.AppendUint64(b, math.Float64bits(m.Usual))
 	b = order.AppendUint64(b, math.Float64bits(m.UsualIPv6))
@@ -85,15 +79,7 @@ func encodeMemory(m Memory) []byte {
 		b = order.AppendUint32(b, uint32(floor))
 	}
 	b = order.AppendUint32(b, uint32(m.Served/time.Second))
-	for _, h := range hosts {
-		if h.Is4() {
-			b = order.AppendUint32(append(b, 4), uint32(h.Lo))
-		} else {
-			b = order.AppendUint64(order.AppendUint64(append(b, 6), h.Hi), h.Lo)
-		}
-		b = order.AppendUint16(b, h.Port)
-	}
-	return endFrame(b)
+	return endFrame(append(b, m.Hosts...))
 }
 
 func decodeMemory(file []byte, network string) (Memory, error) {
@@ -126,19 +112,9 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 			return Memory{}, fmt.Errorf("%w: it counts %v prefixes", errDamaged, count)
 		}
 	}
-	b = b[head:]
-	m.Hosts = make([]prefix.Host, 0, min(len(b)/host4Size, maxHosts))
-	for len(b) > 0 {
-		switch {
-		case len(m.Hosts) == maxHosts:
-			return Memory{}, fmt.Errorf("%w: it has over %d hosts", errDamaged, maxHosts)
-		case b[0] == 4 && len(b) >= host4Size:
-			m.Hosts, b = append(m.Hosts, prefix.V4(order.Uint32(b[1:]), order.Uint16(b[5:]))), b[host4Size:]
-		case b[0] == 6 && len(b) >= host6Size:
-			m.Hosts, b = append(m.Hosts, prefix.Host{Hi: order.Uint64(b[1:]), Lo: order.Uint64(b[9:]), Port: order.Uint16(b[17:])}), b[host6Size:]
-		default:
-			return Memory{}, fmt.Errorf("%w: host %d is malformed", errDamaged, len(m.Hosts))
-		}
+	m.Hosts = b[head:]
+	if err := m.Hosts.each(func(prefix.Host) {}); err != nil {
+		return Memory{}, err
 	}
 	return m, nil
 }

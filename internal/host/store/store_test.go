@@ -20,7 +20,7 @@ var sampleMemory = Memory{
 	Network: "fixture",
 	SavedAt: time.Unix(1_800_000_000, 0),
 	Usual:   11000.5,
-	Hosts:   []prefix.Host{prefix.V4(0x7f090001, 7946), {Hi: 0xfd00 << 48, Lo: 1, Port: 9651}, prefix.V4(0x7f010203, 1)},
+	Hosts:   Hosts{}.Append(prefix.V4(0x7f090001, 7946)).Append(prefix.Host{Hi: 0xfd00 << 48, Lo: 1, Port: 9651}).Append(prefix.V4(0x7f010203, 1)),
 }
 
 func must[T any](v T, err error) T {
@@ -207,7 +207,7 @@ func BenchmarkSaveMemory(b *testing.B) {
 	s := must(Open(b.TempDir(), slog.Default()))
 	m := Memory{Network: "bench"}
 	for i := range uint32(48_000) {
-		m.Hosts = append(m.Hosts, prefix.V4(i<<14, 7946))
+		m.Hosts = m.Hosts.Append(prefix.V4(i<<14, 7946))
 	}
 	for b.Loop() {
 		if err := s.SaveMemory(m); err != nil {
@@ -251,5 +251,12 @@ func TestKeyWithTheWrongOwnerIsToBeGivenBackNotDeleted(t *testing.T) {
 	}
 	if key, _, _, err := visit(t, dir, "fixture"); err != nil || key != want {
 		t.Errorf("key %q, error %v", key, err)
+	}
+}
+
+func TestHostsComeBackInOrder(t *testing.T) {
+	want := []prefix.Host{prefix.V4(0x7f090001, 7946), {Hi: 0xfd00 << 48, Lo: 1, Port: 9651}, prefix.V4(0x7f010203, 1)}
+	if got := sampleMemory.Hosts.Unpack(); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v", got)
 	}
 }

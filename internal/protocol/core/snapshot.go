@@ -1,6 +1,9 @@
 package core
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -8,12 +11,19 @@ import (
 // Snapshot returns what is worth keeping across a restart. Until the node has served,
 // that is what it was started with: half a crawl must not replace a whole memory.
 func (c *Core) Snapshot() Snapshot {
+	s, hosts, most := c.Keep()
+	s.Hosts = slices.AppendSeq(make([]prefix.Host, 0, most), hosts)
+	return s
+}
+
+// Keep is Snapshot for a caller that copies the hosts itself, before it uses the core again. Most bounds their number.
+func (c *Core) Keep() (s Snapshot, hosts iter.Seq[prefix.Host], most int) {
 	usual := c.gate.Size.Lasting()
-	hosts := c.learn.Saved()
-	if len(hosts) == 0 {
-		hosts = c.hosts()
+	s = Snapshot{Usual: usual.All, UsualIPv6: usual.IPv6, Floors: usual.Floors, Served: usual.Served}
+	if saved := c.learn.Saved(); len(saved) > 0 {
+		return s, slices.Values(saved), len(saved)
 	}
-	return Snapshot{Usual: usual.All, UsualIPv6: usual.IPv6, Floors: usual.Floors, Served: usual.Served, Hosts: hosts}
+	return s, c.hosts, memory.Places * c.memory.Len()
 }
 
 // remembered counts the prefixes in the memory, or those of the disk while they are more.
@@ -21,18 +31,22 @@ func (c *Core) remembered() int {
 	return max(c.memory.Len(), c.learn.SavedPrefixes())
 }
 
-// hosts returns all that the memory holds.
-func (c *Core) hosts() []prefix.Host {
-	hosts := make([]prefix.Host, 0, memory.Places*c.memory.Len())
+// hosts yields all that the memory holds.
+func (c *Core) hosts(yield func(prefix.Host) bool) {
+	var places [memory.Places]prefix.Host
 	for cell := range c.memory.Cells() {
-		_, hosts = c.memory.Hosts(memory.Cell(cell), hosts)
+		_, hosts := c.memory.Hosts(memory.Cell(cell), places[:0])
+		for _, host := range hosts {
+			if !yield(host) {
+				return
+			}
+		}
 	}
-	return hosts
 }
 
 // regroup sorts the memory's hosts into the prefixes of the rules that are now in force.
 func (c *Core) regroup() {
-	hosts := c.hosts()
+	hosts := slices.Collect(c.hosts)
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	for _, host := range hosts {
 		if c.x.Admits(host) {

@@ -4,8 +4,12 @@ package udp
 
 import (
 	"net/netip"
+	"os/exec"
+	"runtime"
 	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestWildcardRepliesFromTheContactedAddress(t *testing.T) {
@@ -47,5 +51,25 @@ func TestBatchesDoNotAllocate(t *testing.T) {
 	})
 	if allocations != 0 || received == 0 {
 		t.Fatalf("%v allocations a packet, %d packets", allocations, received)
+	}
+}
+
+func TestANarrowPathGetsFragments(t *testing.T) {
+	// The thread ends with the test, and takes its namespace along.
+	runtime.LockOSThread()
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skip("needs a network namespace:", err)
+	}
+	if out, err := exec.Command("ip", "link", "set", "lo", "up", "mtu", "600").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	for _, addr := range []string{"127.0.0.1:0", "0.0.0.0:0"} {
+		s := listen(t, addr)
+		to := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), s.LocalAddr().Port())
+		packets := []Packet{{Remote: to, Data: make([]byte, 50)}, {Remote: to, Data: make([]byte, 1200)}, {Remote: to, Data: make([]byte, 50)}}
+		if n, err := s.WriteBatch(packets); n != len(packets) || err != nil {
+			t.Fatalf("on %s it sent %d: %v", addr, n, err)
+		}
+		read(t, s, len(packets))
 	}
 }

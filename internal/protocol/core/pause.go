@@ -21,5 +21,15 @@ func (c *Core) Pause() time.Duration {
 	return Step
 }
 
+// A step that repeats manyRepeats challenges has lost two thirds of a step's draws. Acting on that
+// at once lets the repeats through, so it need not be remembered for longer than lossyTime.
+const (
+	manyRepeats = 10
+	lossyTime   = 5 * time.Second
+)
+
+// Lossy reports whether many challenges have just had to be repeated. The driver then spaces its packets.
+func (c *Core) Lossy() bool { return c.x.Now() < c.lossyUntil }
+
 // Warm changes nothing, but makes the step after a rest cheaper. Call it before that step's packets.
 func (c *Core) Warm() { c.warmed = c.memory.Warm() }

@@ -16,6 +16,15 @@ var starts = map[string]func(*siege){
 	"restart": func(s *siege) {
 		s.join(Config{Saved: s.decayedDisk(1)})
 	},
+	"restart among peers on standby": func(s *siege) {
+		s.honest = func(i int, _, reply *wire.Packet) time.Duration {
+			if reply.Kind == wire.Answer && i%3 == 0 {
+				reply.Flags |= wire.Standby
+			}
+			return 0
+		}
+		s.join(Config{Saved: s.decayedDisk(1)})
+	},
 	"heal": func(s *siege) {
 		s.join(Config{Saved: s.decayedDisk(1)})
 		s.passUntil(true, time.Minute)
@@ -193,5 +202,32 @@ func TestRefusalQuotesACountUnderWhatItNeeds(t *testing.T) {
 	}
 	if refusals == 0 {
 		t.Error("it was never cut off")
+	}
+}
+
+// Each prefix has a live host and three dead ones, which no draw has yet had the chance to forget.
+func TestDeadHostsGetFewRepeats(t *testing.T) {
+	t.Parallel()
+	const prefixes = 12_000
+	var saved Snapshot
+	for i := range prefixes {
+		saved.Hosts = append(saved.Hosts, inPrefix(i, 4)...)
+	}
+	s := newSiege(t, prefixes, 1)
+	s.hostile = 0
+	s.join(Config{Saved: saved})
+	s.passUntil(true, time.Minute)
+	s.pass(10 * time.Second)
+	tries := func() float64 {
+		before := s.victim.x.Counters.Challenges
+		asked := s.draws(time.Minute) * time.Minute.Seconds()
+		return float64(s.victim.x.Counters.Challenges-before) / asked
+	}
+	serving := tries()
+	s.blocked = prefixes
+	s.passUntil(false, notice)
+	s.pass(10 * time.Second)
+	if cutOff := tries(); serving > 2 || cutOff > 2.5 {
+		t.Errorf("a host gets %.2f challenges while the node serves, and %.2f while it is cut off", serving, cutOff)
 	}
 }

@@ -49,6 +49,8 @@ type Request struct {
 	// Body is that of a Fetch.
 	Body  []byte
 	Tries Tries
+	// Moot, if set, reports that a reply is no longer worth a repeat.
+	Moot func() bool
 	// Done is called once: with the reply, which is good until it returns, or with nil.
 	Done func(*Reply)
 }
@@ -220,7 +222,7 @@ func (x *Exchange) retryRequests() {
 			}
 			repeats := r.Tries != Once && r.tries == repeatTry
 			insists := r.Tries == Insist && (last || !slow)
-			if repeats || insists {
+			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
 				x.transmit(r)
 			}
 		}

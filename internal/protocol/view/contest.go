@@ -126,8 +126,9 @@ func (v *View) holdContest(i int) {
 func (v *View) invite(i int, host prefix.Host) {
 	s := &v.slots[i]
 	seed := s.ranking.seed
-	v.challenge(host, func(r *exchange.Reply) {
-		if r != nil && !onStandby(r) && s.ranking.seed == seed && r.Peer.Prefix == s.holder.Prefix {
+	isOver := func() bool { return s.ranking.seed != seed }
+	v.challenge(host, isOver, func(r *exchange.Reply) {
+		if r != nil && !onStandby(r) && !isOver() && r.Peer.Prefix == s.holder.Prefix {
 			v.put(i, r)
 		}
 	})

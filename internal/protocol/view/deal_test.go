@@ -111,3 +111,21 @@ func TestKeysMoveNoShare(t *testing.T) {
 		}
 	}
 }
+
+// The slots of a young view are filled in a row.
+func TestRandomHolderOfAPartlyFilledViewIsAnyOfThem(t *testing.T) {
+	const held, picks = 10, 2000
+	v, counts := filled(usualSlots), map[prefix.Host]int{}
+	for i := held; i < usualSlots; i++ {
+		v.vacate(i, 0)
+	}
+	for range picks {
+		contact, _ := v.RandomHolder()
+		counts[contact.Host]++
+	}
+	for i := range held {
+		if n := counts[peer(1+i, 0).Host]; n < picks/held*3/4 {
+			t.Errorf("holder %d was picked %d times of %d", i, n, picks)
+		}
+	}
+}

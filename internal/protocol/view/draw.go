@@ -32,7 +32,6 @@ const (
 type attempt struct {
 	hosts                [memory.Places]prefix.Host
 	count, asked, failed uint8
-	answered             bool
 	try                  reach.Try
 }
 
@@ -128,9 +127,14 @@ func (v *View) tryHost(i int) {
 	} else {
 		v.alarms[i] = never
 	}
-	v.challenge(host, func(r *exchange.Reply) {
+	isOver := func() bool { return s.search == nil || s.search.attempt != a }
+	// Insisting keeps a lossy prefix its share. That takes no more once one of its hosts has answered.
+	// And in a cut, where every host is silent, it would be most of what a node sends.
+	nth := a.asked
+	moot := func() bool { return isOver() || a.asked > nth && !v.gate.Hopeful() }
+	v.challenge(host, moot, func(r *exchange.Reply) {
 		switch {
-		case s.search == nil || s.search.attempt != a:
+		case isOver():
 		case r != nil:
 			s.search.attempt, v.alarms[i] = nil, v.x.Now()
 			if v.admits(r) {
@@ -155,13 +159,13 @@ func (v *View) tryHost(i int) {
 }
 
 // challenge calls done with the verified reply, or with nil if the host is silent
-// or asks not to be returned.
-func (v *View) challenge(host prefix.Host, done func(*exchange.Reply)) {
+// or asks not to be returned. It insists until that is moot.
+func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange.Reply)) {
 	flags := v.hooks.Flags()
 	if v.gate.Hopeful() {
 		flags |= wire.Seat
 	}
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Done: func(r *exchange.Reply) {
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
 			return

@@ -16,6 +16,9 @@ import (
 // mostSpare bounds the account both ways. It outlasts chance, and is a small part of one view.
 const mostSpare = 32
 
+// The share of winners that are passed over is averaged over about passedOverDraws.
+const passedOverDraws = 64
+
 // spare is how many more seats the draws have filled than they owe.
 type spare float64
 
@@ -28,7 +31,9 @@ func (v *View) owe() {
 // admits enters a try that was answered, and reports whether to seat its winner.
 func (v *View) admits(r *exchange.Reply) bool {
 	v.owe()
+	v.passedOver -= v.passedOver / passedOverDraws
 	if onStandby(r) && v.spare >= 0 {
+		v.passedOver += 1.0 / passedOverDraws
 		return false
 	}
 	v.spare = min(v.spare+1, mostSpare)

@@ -29,7 +29,9 @@ const (
 
 // Stock returns how many draws a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	return reach.Stock{Winners: int(firstShare * float64(len(v.slots))), Slots: len(v.slots), Keeps: notice + v.tenure}
+	// Winners that get no seat are missing both from the stock and from the draws to come.
+	winners := (firstShare + 2*v.passedOver) * float64(len(v.slots))
+	return reach.Stock{Winners: int(winners), Slots: len(v.slots), Keeps: notice + v.tenure}
 }
 
 // paces returns how many draws a node without a proof makes in a second, and

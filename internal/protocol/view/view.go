@@ -70,6 +70,8 @@ type View struct {
 	next  int
 	due   float64
 	spare spare
+	// passedOver is the share of recent winners that got no seat.
+	passedOver float64
 	// shared is the client of callers that have none.
 	shared Client
 }
@@ -120,12 +122,18 @@ func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
 	}
 }
 
-// RandomHolder returns a slot's holder, if there is any.
+// RandomHolder returns one of the holders, if there are any, each as likely as the next.
 func (v *View) RandomHolder() (exchange.Contact, bool) {
-	for _, contact := range v.Holders() {
-		return contact, true
+	held := make([]uint16, 0, mostSlots)
+	for i, until := range v.until {
+		if v.x.Now() < until {
+			held = append(held, uint16(i))
+		}
 	}
-	return exchange.Contact{}, false
+	if len(held) == 0 {
+		return exchange.Contact{}, false
+	}
+	return v.slots[held[v.x.Random.IntN(len(held))]].contact, true
 }
 
 // put makes a verified peer the holder of a slot, until the tenure ends.

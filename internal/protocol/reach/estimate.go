@@ -1,5 +1,7 @@
 package reach
 
+import "time"
+
 // The estimate is for the stated reach and the census, and guides learning and the vote on the
 // node's address. The verdict does not use it.
 const (
@@ -8,6 +10,8 @@ const (
 	// It rests on leastTries to mostTries: as few as bring its standard error down to steadyError.
 	leastTries, mostTries = 160, 560
 	steadyError           = 0.016
+	// A node that refuses draws slowly, so it goes back only longestLag ticks.
+	longestLag = int64(28 * time.Second / tick)
 	// Fewer tries lower it only as if they had grantedAnswers more.
 	grantedAnswers = 5
 	// hopeTries tell an even split from its heal, and are wrong about once in 500.
@@ -84,10 +88,12 @@ func (m *Meter) adopt(run tally) {
 
 // steady sums enough of the latest tries that are at least age ticks old.
 func (m *Meter) steady(age int64) (run tally) {
-	for _, run = range m.runs(age) {
+	for first, sum := range m.runs(age) {
+		run = sum
 		share := run.share()
 		precise := 1-share <= steadyError*steadyError*share*float64(run.tries)
-		if run.tries >= mostTries || run.tries >= leastTries && precise {
+		lags := m.verdict != enough && m.newest-age-first >= longestLag
+		if lags || run.tries >= mostTries || run.tries >= leastTries && precise {
 			break
 		}
 	}

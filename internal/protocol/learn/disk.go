@@ -71,6 +71,11 @@ func (l *Learner) readDisk() {
 		return
 	}
 	d.due = l.x.Now() + diskRetry
+	if l.memory.Population() >= l.need.Prefixes {
+		// A bad disk passes now and then by luck, and would dilute a memory that no longer needs it.
+		l.auditSaved(l.pick(d.firsts, diskPings), diskPings, func(verdict) {})
+		return
+	}
 	l.auditSaved(d.firsts, diskPings, func(v verdict) {
 		d.taken = v.passed && len(v.answered) > 0
 		if d.taken {

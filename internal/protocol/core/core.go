@@ -139,6 +139,9 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 		c.x.Counters.Refusals++
 		return Round{}, c.refusal(now)
 	}
+	if partial {
+		c.view.WantPartial(now)
+	}
 	need := max(MinPeers, req.MinDistinct)
 	peers, distinct := c.view.Deal(now, req.Client, req.Count, need, buf)
 	if peers == nil {

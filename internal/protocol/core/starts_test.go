@@ -114,7 +114,6 @@ func TestNodeThatIsCutOffRestsAndDrawsLessThanOneThatServes(t *testing.T) {
 	s.settle(Config{})
 	s.blocked = s.prefixes / 2
 	s.passUntil(false, notice)
-	s.pass(time.Minute)
 	steps, rests := 0, 0
 	s.each = func() {
 		if steps++; s.victim.Pause() == Rest {

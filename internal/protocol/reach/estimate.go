@@ -2,8 +2,8 @@ package reach
 
 import "time"
 
-// The estimate is for the stated reach and the census, and guides learning and the vote on the
-// node's address. The verdict does not use it.
+// The estimate is for the stated reach and the census, and guides the pace of draws, learning and
+// the vote on the node's address. The verdict does not use it.
 const (
 	// fewestTries are the fewest that say anything.
 	fewestTries = 15

@@ -93,7 +93,8 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	m.estimate(needed)
 	g.hopeful = g.Open() || m.seemsEnough(needed)
-	g.cutOff = !g.Open() && (g.cutOff || m.verdict == tooFew && now >= g.joining)
+	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
+	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 
 	g.Size.fade(elapsed)
 	if recent := m.latest(m.patience, recentTicks); g.Open() && recent.tries > 0 {

@@ -317,3 +317,13 @@ func TestEstimateIsNeverOverTheMemory(t *testing.T) {
 		t.Errorf("it remembers 11 prefixes, and counts %v", live)
 	}
 }
+
+func TestNewcomerThatIsMakingItsProofIsNotCutOff(t *testing.T) {
+	r := newRig(t, 1, 800, 500, 500)
+	r.while(false, joinTime-time.Second)
+	for r.population, r.live = 1000, 1000; !r.Open(); r.step() {
+		if r.CutOff() {
+			t.Fatal("it is cut off")
+		}
+	}
+}

@@ -7,14 +7,15 @@ import (
 
 const (
 	// Tries prove that there are enough if they meet the requirement, and a network with
-	// only nearMiss of it would answer so well less often than once in proofOdds.
+	// only nearMiss of it would answer so well less often than once in proofOdds. The odds are
+	// long because a node that refuses tests every run of its latest tries, at every step.
 	nearMiss  = 15.0 / 16
 	proofOdds = 1e5
 	// Attackers are found first, and a floor that has gone stale is met while most of the network is
 	// unknown. So the tries of a proof must come from a memory of at least upToDate of its present size.
 	upToDate = 0.9
-	// They disprove it if they do not, and a network with bearable of it would answer so badly less
-	// often than once in disproofOdds. The loss of an eighth leaves 1.09, and must stop
+	// Tries disprove it if they fall short of the requirement, and a network with bearable of it would answer
+	// so badly less often than once in disproofOdds. The loss of an eighth leaves 1.09, and must stop
 	// none of 50,000 nodes that each test four times a second.
 	bearable     = 1.08
 	disproofOdds = 1e9
@@ -52,17 +53,20 @@ func (m *Meter) judge(now time.Duration, population, needed float64, slow bool) 
 	if m.verdict == tooFew {
 		return
 	}
+	behind, since := m.shortfall > allowance, m.shortSince
 	for first, run := range m.runs(m.patience) {
-		if run.disproves(needed) || m.shortfall > allowance && first <= m.shortSince {
+		if run.disproves(needed) {
 			m.short = run.live()
 			m.decide(tooFew, first)
 			return
 		}
+		if behind && first >= since {
+			// A shortfall may have built up over more tries than are kept.
+			m.short = min(run.live(), math.Floor(needed))
+		}
 	}
-	if m.shortfall > allowance {
-		// It has built up over more tries than are kept.
-		m.short = needed - 1
-		m.decide(tooFew, m.first())
+	if behind {
+		m.decide(tooFew, since)
 	}
 }
 

@@ -23,8 +23,8 @@ type Ranking struct {
 // NewRanking returns the order of a seed, ready to name its best prefix.
 func NewRanking(seed keyed.Hash) Ranking { return Ranking{seed: seed} }
 
-// Next returns the best prefix not yet named, and appends its hosts, best first.
-// The memory must not be empty.
+// Next returns the next prefix of the sequence, and appends its hosts, best first. A prefix
+// may come again, so every call is a fresh uniform draw. The memory must not be empty.
 func (r *Ranking) Next(p *memory.Memory, hosts []prefix.Host) (prefix.Key, []prefix.Host) {
 	for {
 		cell := memory.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), p.Cells()))

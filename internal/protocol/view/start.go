@@ -34,6 +34,9 @@ func (v *View) Stock() reach.Stock {
 	return reach.Stock{Winners: int(winners), Slots: len(v.slots), Keeps: notice + v.tenure}
 }
 
+// WantPartial has a node that is cut off draw at the usual pace for a while, since a client takes what it finds.
+func (v *View) WantPartial(now time.Duration) { v.partial = now + v.tenure }
+
 // paces returns how many draws a node without a proof makes in a second, and
 // how many it earns. So it hastens only with what it has saved, however often it hopes in vain.
 func (v *View) paces() (made, earned float64) {
@@ -45,7 +48,7 @@ func (v *View) paces() (made, earned float64) {
 		return max(hasty, earned), earned
 	}
 	made = idleDraws
-	if givesPartialRounds := v.x.Now()-v.dealt < v.tenure; givesPartialRounds {
+	if v.x.Now() < v.partial {
 		made = usual
 	}
 	// A few hosts must not get all of its tries.

@@ -64,8 +64,8 @@ type View struct {
 	tenure time.Duration
 	// tries bounds the prefixes tried, so that silence can't make a node work harder.
 	tries float64
-	// advanced is the last step, and dealt the last round.
-	advanced, dealt time.Duration
+	// advanced is the last step, and until partial the node draws for a client of partial rounds.
+	advanced, partial time.Duration
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
 	next  int
 	due   float64
@@ -95,7 +95,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws in
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
 		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
-		seated: map[prefix.Key]uint16{}, tries: float64(n), dealt: x.Now() - tenure,
+		seated: map[prefix.Key]uint16{}, tries: float64(n), partial: x.Now(),
 	}
 	for i := range n {
 		v.vacate(i, x.Now())

@@ -22,6 +22,7 @@ func TestThinningRaisesNoFalseAlarm(t *testing.T) {
 	}
 	w, p := plannedWorld(t, "flood", scenario.Overrides{Nodes: 50 * hosts, Duration: 10 * time.Minute}, hosts)
 	d, parts, all := newIdeal(w), make([]*Part, hosts), make(sighting.Set, w.seconds())
+	d.tamper = func(_ int, t time.Duration, a *act) { a.refuse = a.refuse || t < w.FloorMet }
 	var workers sync.WaitGroup
 	var lock sync.Mutex
 	turns, largest := make(chan struct{}, runtime.GOMAXPROCS(0)), 0

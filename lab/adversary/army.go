@@ -59,7 +59,8 @@ type Army struct {
 	// lies are the kinds of dead address that lists hold.
 	lies  []lie
 	stock [][]byte
-	tour  []stop
+	// tour has every prefix in a random order, and bySector in that of the sectors.
+	tour, bySector []stop
 	// forgery is nil unless the run publishes files.
 	forgery []byte
 }
@@ -73,6 +74,7 @@ func New(p *plan.Plan, network string, scheme sign.Scheme) *Army {
 	a.frugal = a.attack.Pumps() || a.attack.Uses(scenario.Revolve)
 	a.survey()
 	a.planTour()
+	a.planSectors()
 	a.lies = a.chooseLies()
 	a.stockUp()
 	a.forgery = a.forgeFile(network)

@@ -96,11 +96,15 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply 
 	list := wire.Packet{Kind: wire.Peers, Nonce: reply.Nonce, Cookie: reply.Cookie}
 	var named []prefix.Host
 	g.packs = pull.Flags&wire.Long != 0
+	// A quarter of the long lists are those of the attack's tactics.
+	tours := g.packs && pull.Flags&wire.Crawl != 0 && g.attacking(now) && !g.random.oneIn(4)
+	replies := true
 	switch {
 	case g.singledOut && g.attacking(now) && g.army.attack.Pumps():
 		named = g.pumpList(now, fake, hosts[:0])
-	case g.packs && pull.Flags&wire.Crawl != 0 && g.attacking(now) && !g.random.oneIn(4):
-		// The other quarter are the lists of the attack's tactics.
+	case tours && pull.Flags&wire.Sector != 0 && wire.Sectors(g.army.plan.Floors.At(now)) > 1:
+		named, replies = g.sectorList(now, fake, hosts[:0])
+	case tours:
 		named = g.tourList(now, hosts[:0])
 	default:
 		named = g.list(now, pull.Flags&wire.Crawl != 0, hosts[:0])
@@ -110,5 +114,7 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply 
 	if g.stalls && g.attacking(now) {
 		list.Flags |= wire.CatchingUp
 	}
-	out.Send(fake, victim, g.encode(&list), 0)
+	if replies {
+		out.Send(fake, victim, g.encode(&list), 0)
+	}
 }

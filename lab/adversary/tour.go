@@ -82,13 +82,21 @@ const (
 
 // tourList appends a packed list for a victim that is catching up.
 func (g *Agent) tourList(now time.Duration, hosts []prefix.Host) []prefix.Host {
-	a, lie := g.army, ownOnly
-	if len(a.lies) > 0 || a.attack.Uses(scenario.FalseReady) {
-		lie = tourLie(g.random.below(int(tourLies)))
+	return g.stretch(now, g.army.tour, g.chooseTourLie(), hosts)
+}
+
+func (g *Agent) chooseTourLie() tourLie {
+	if a := g.army; len(a.lies) > 0 || a.attack.Uses(scenario.FalseReady) {
+		return tourLie(g.random.below(int(tourLies)))
 	}
-	start, hostilePrefixes, baits := g.random.below(len(a.tour)), len(a.plan.HostilePrefixes), 0
-	for n := 0; n < len(a.tour) && len(hosts) < wire.MaxPacked; n++ {
-		s := &a.tour[(start+n)%len(a.tour)]
+	return ownOnly
+}
+
+// stretch appends what a lie says of some stops, from a random one on, until a list is full.
+func (g *Agent) stretch(now time.Duration, stops []stop, lie tourLie, hosts []prefix.Host) []prefix.Host {
+	start, hostilePrefixes, baits := g.random.below(len(stops)), len(g.army.plan.HostilePrefixes), 0
+	for n := 0; n < len(stops) && len(hosts) < wire.MaxPacked; n++ {
+		s := &stops[(start+n)%len(stops)]
 		switch {
 		case s.members == nil:
 			if (int(s.hostile)-g.first+hostilePrefixes)%hostilePrefixes < g.open {

@@ -72,6 +72,9 @@ func (l *Learner) admit(hosts []prefix.Host) (news int) {
 		if novelty == memory.NewPrefix {
 			l.noteNewPrefix(host)
 		}
+		if novelty == memory.NewPrefix || novelty == memory.FreePlace {
+			l.confirm(host)
+		}
 	}
 	return news
 }

@@ -152,40 +152,6 @@ func TestFailedAuditOfAnOnlyListIsTriedAgain(t *testing.T) {
 	}
 }
 
-// Attackers who are silent to this node fill the news of every honest list.
-func TestNodeNearItsFloorTakesTheLiveHostsOfAFailedList(t *testing.T) {
-	for _, c := range []struct{ remembered, least, most int }{{1100, 10, 10}, {1200, 0, 4}} {
-		r, live := newRig(t), hosts(2000, 10, 0)
-		r.answers = func(h prefix.Host) bool { return slices.Contains(live, h) || h == host(firstGhost-1, 0) }
-		r.prove(hosts(0, c.remembered, 0))
-		r.settle()
-		r.tell(slices.Concat(live, hosts(3000, 70, 0)))
-		if known := r.known(live); known < c.least || known > c.most {
-			t.Errorf("with %d prefixes for a floor of 1000, it has taken %d of 10 live hosts", c.remembered, known)
-		}
-	}
-}
-
-func TestSalvageIsBoundedAndOnlyForANodeThatServes(t *testing.T) {
-	for name, c := range map[string]struct {
-		change func(*rig)
-		most   int
-	}{
-		"serving":  {func(*rig) {}, 128 + 2*mostPings},
-		"refusing": {func(r *rig) { r.needs.Serving = false }, 2 * mostPings},
-		"crawling": {func(r *rig) { r.crawl.grew = r.now + time.Minute }, 2 * mostPings},
-	} {
-		r := newRig(t)
-		r.prove(hosts(0, 1100, 0))
-		r.settle()
-		c.change(r)
-		r.tell(hosts(firstGhost, 300, 0))
-		if len(r.pinged) > c.most {
-			t.Errorf("%s, it sent %d pings for a list of ghosts", name, len(r.pinged))
-		}
-	}
-}
-
 func TestNoMixOfBaitAddsManyDeadHosts(t *testing.T) {
 	const lists = 100
 	for _, mix := range []struct{ bait, dead int }{{12, 12}, {32, 16}, {48, 48}, {77, 19}, {270, 60}} {

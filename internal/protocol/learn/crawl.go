@@ -21,9 +21,8 @@ const (
 	staleTime = 2 * time.Minute
 
 	// While there is news, a node pulls once a second for each prefixesPerPull of its network.
-	// With 340 hosts to a list that covers any network in four seconds, and in a cold
-	// start it about keeps up with the nodes' arrival.
-	prefixesPerPull = 1200
+	// That sweeps any network in under three seconds.
+	prefixesPerPull = 600
 	// leastPace is the pace in a small network, and of a node that is stuck. MostPace
 	// is that of a memory that is full.
 	leastPace = 1
@@ -42,8 +41,9 @@ const (
 // only if its hosts answer, and they have few live prefixes to name. So the crawl goes on
 // to the hosts of the lists that brought most.
 //
-// A network that is starting has little to tell yet, and all its nodes crawl at once, so
-// the pace is slow. But news from a peer that has caught up earns more pulls.
+// Where peers keep sectors it sweeps those instead, and leads are for a node that is stuck.
+//
+// News from a peer that has caught up earns more pulls than the pace allows.
 // So in a running network the crawl doubles with each round trip.
 type crawl struct {
 	// leads are peers to pull, the most promising first.
@@ -110,6 +110,9 @@ func (l *Learner) pace() float64 {
 	if !l.crawling() {
 		return leastPace
 	}
+	if l.launch.waits {
+		return l.waitingPace()
+	}
 	// The floor may be far too low.
 	size := max(l.need.Prefixes, float64(l.memory.Len()))
 	return min(max(size/prefixesPerPull, leastPace), mostPace)
@@ -119,6 +122,7 @@ func (l *Learner) advanceCrawl() {
 	c := &l.crawl
 	elapsed := min(l.x.Now()-c.paced, spareTime)
 	c.paced = l.x.Now()
+	l.keepUp(elapsed)
 	if l.need.Serving {
 		c.served = l.x.Now()
 	}
@@ -137,20 +141,41 @@ func (l *Learner) advanceCrawl() {
 		return
 	}
 	pace := l.pace()
-	if c.credit < pace*spareTime.Seconds() {
+	switch spare := pace * spareTime.Seconds(); {
+	case c.credit < spare:
 		c.credit += pace * elapsed.Seconds()
+	case !l.crawling():
+		// What the news had earned ends with it.
+		c.credit = spare
 	}
-	for c.credit >= 1 && len(c.leads) > 0 {
+	for c.credit >= 1 && l.pullNext() {
 		c.credit--
-		l.pull(c.takeLead(), exchange.Twice, func(SeedState) {})
 	}
 }
 
-// takeLead removes and returns the best lead.
-func (c *crawl) takeLead() exchange.Contact {
+// pullNext pulls the most promising peer, and reports whether there was one.
+func (l *Learner) pullNext() bool {
+	switch {
+	case !l.sweeping():
+		return l.pullLead()
+	case l.crawling():
+		return l.askUnread()
+	default:
+		// A stuck node's leads are its callers and lost hosts.
+		return l.pullLead() || l.askUnread()
+	}
+}
+
+// pullLead pulls the best lead, and reports whether there was one.
+func (l *Learner) pullLead() bool {
+	c := &l.crawl
+	if len(c.leads) == 0 {
+		return false
+	}
 	peer := c.leads[0].Contact
 	c.leads = c.leads[1:]
-	return peer
+	l.pull(peer, exchange.Twice, func(SeedState) {})
+	return true
 }
 
 // follow accounts for the audit of the news in a list of so many hosts.

@@ -34,7 +34,7 @@ func TestCrawlOfARunningNetworkIsQuickAndThenEnds(t *testing.T) {
 	r := newRig(t)
 	r.needs.Prefixes = 9600
 	r.amid(12_000, 0)
-	r.pass(5 * time.Second)
+	r.pass(4 * time.Second)
 	if r.memory.Len() < 11_000 || !r.Learning() {
 		t.Errorf("it knows %d prefixes; learning: %v", r.memory.Len(), r.Learning())
 	}
@@ -144,7 +144,7 @@ func TestLeadsOfTheListThatBroughtMostArePulledFirst(t *testing.T) {
 	r, rich := newRig(t), hosts(0, 300, 0)
 	r.hearAReply()
 	for _, news := range [][]prefix.Host{rich, hosts(1000, 40, 0)} {
-		r.take(list{hosts: news}, func(SeedState) {})
+		r.takeList(news)
 	}
 	r.pass(5 * time.Second)
 	if len(r.pulled) < 3 || slices.ContainsFunc(r.pulled, func(h prefix.Host) bool { return !slices.Contains(rich, h) }) {
@@ -175,7 +175,7 @@ func TestNodeThatServesAsksForLongListsUntilTheyHaveLongBeenBarren(t *testing.T)
 	r.settle()
 	asks := []bool{r.asksForLongList()}
 	r.pass(step)
-	r.take(list{hosts: hosts(100, 20, 0)}, func(SeedState) {})
+	r.takeList(hosts(100, 20, 0))
 	for _, wait := range []time.Duration{time.Second, 8 * time.Second, 3 * time.Second} {
 		r.pass(wait)
 		asks = append(asks, r.asksForLongList())

@@ -45,14 +45,17 @@ type request struct {
 	packet []byte
 }
 
-func newRig(t *testing.T, saved ...prefix.Host) *rig {
+func newRig(t *testing.T, saved ...prefix.Host) *rig { return newRigAt(t, prefix.Host{}, saved...) }
+
+// newRigAt returns the rig of a node that knows its address, and so keeps a sector.
+func newRigAt(t *testing.T, address prefix.Host, saved ...prefix.Host) *rig {
 	r := &rig{t: t, now: time.Hour, answers: isLive, list: func(prefix.Host) []prefix.Host { return nil }}
 	random := rand.New(rand.NewPCG(1, 2))
 	x := exchange.New(exchange.Config{Network: "test", Routed: prefix.IPv4 | prefix.IPv6, Called: func(prefix.Host) {}}, random, r.now)
 	x.Begin(r.now, r)
 	memory := memory.New(memory.Capacity, random)
 	v := view.New(x, memory, nil, 20, view.Hooks{})
-	r.Learner = New(x, memory, v, presence.New(x, v, presence.Config{}), Config{Saved: saved, Appeared: func(prefix.Host) {}})
+	r.Learner = New(x, memory, v, presence.New(x, v, presence.Config{Advertise: address}), Config{Saved: saved, Appeared: func(prefix.Host) {}})
 	r.needs = Need{Prefixes: 1000, Answering: 1}
 	return r
 }
@@ -135,6 +138,11 @@ func (r *rig) tell(list []prefix.Host) (last SeedState) {
 	r.pull(exchange.Contact{Host: teller}, exchange.Twice, func(state SeedState) { last = state })
 	r.pass(8 * time.Second)
 	return last
+}
+
+// takeList hands the learner a list that it has not asked for.
+func (r *rig) takeList(hosts []prefix.Host) {
+	r.take(list{length: len(hosts)}, r.sift(prefix.Host{}, hosts), func(SeedState) {})
 }
 
 // amid gives the learner a seed in a network whose lists are uniform.

@@ -1,12 +1,14 @@
 // Package learn fills the memory and keeps it fresh, by one rule:
 //
-//	A node names only hosts that it has heard from in the last minute. It takes a
-//	list if a random few of its hosts answer, and if the list was news it pulls
-//	from those too.
+//	A node names only hosts that it has lately heard from. It takes a list if a
+//	random few of its hosts answer, and goes on pulling while lists are news.
 //
-// So hearsay travels one hop: lists are never written from the memory. The disk is audited
-// as a list is. Seeds, lost hosts and callers are only ways in, and each enters the memory by its own
-// answer. A lie can cost a node time, and never a sample: the gate counts only what answers.
+// So hearsay travels one hop: lists are never written from the memory. The disk is audited as a list
+// is. Seeds, lost hosts and callers are only ways in, and each enters the memory by its own answer.
+// A lie can cost a node time, and never a sample: the gate counts only what answers.
+//
+// So that lists need not overlap, the prefixes are divided into sectors. Each node keeps hearing from
+// one (keeper.go). A newcomer reads one list of each (sweep.go), once the network is large enough (launch.go).
 package learn
 
 import (
@@ -62,6 +64,9 @@ type Learner struct {
 	disk           disk
 	lost           []prefix.Host
 	crawl          crawl
+	sectors        []sector
+	launch         launch
+	keeper         keeper
 	relay          relay
 	lister         lister
 }
@@ -73,7 +78,8 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
-		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), relay: newRelay(x), lister: newLister(x),
+		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now, small: now},
+		relay: newRelay(x), lister: newLister(x),
 	}
 }
 
@@ -84,10 +90,10 @@ func (l *Learner) Advance(need Need) {
 		l.served, l.hasServed = now, true
 	}
 	l.need = need
+	l.divide()
+	l.followSector()
+	l.followLaunch()
 	l.askSeeds()
-	if l.self.Quiet() {
-		return
-	}
 	l.readDisk()
 	l.advanceCrawl()
 	if now-l.ticked < time.Second {
@@ -96,19 +102,31 @@ func (l *Learner) Advance(need Need) {
 	// A late step delays the next second's work by what it is late beyond half a second.
 	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
 	l.relay.passSecond(l.memory.Len())
+	l.forgetReadings()
 	l.gossip()
 	l.recallLost()
+	l.renewSector()
 }
 
-// gossip pulls from a holder. Holders are drawn uniformly, so attackers write only their share of it.
-// In a cut, half of the pulls go to leads instead, which may be from the other side.
+// gossip makes the one pull of each second. That usually goes to a holder. Holders
+// are drawn uniformly, so attackers write only their share of it.
 func (l *Learner) gossip() {
-	peer, ok := l.view.RandomHolder()
-	if l.inShortCut() && len(l.crawl.leads) > 0 && l.x.Random.IntN(2) == 0 {
-		peer, ok = l.crawl.takeLead(), true
+	var pulled bool
+	switch {
+	case l.launch.waits:
+		pulled = l.x.Random.IntN(holderOdds) > 0 && l.pullMate()
+	case l.inShortCut():
+		// A lead may be from the other side.
+		pulled = l.x.Random.IntN(2) == 0 && l.pullLead()
+	case l.wantsLongLists() && l.sweeping():
+		// The sectors in turn bring the last prefixes sooner than random ones.
+		pulled = l.askKeeper(func(reading) bool { return true })
 	}
-	if ok {
-		l.pull(peer, exchange.Twice, func(SeedState) {})
+	if pulled {
+		return
+	}
+	if holder, ok := l.view.RandomHolder(); ok {
+		l.pull(holder, exchange.Twice, func(SeedState) {})
 	}
 }
 
@@ -117,7 +135,9 @@ func (l *Learner) settled() bool { return l.need.Serving && l.x.Now()-l.served >
 
 // vouch remembers a host that is known to receive packets, and returns what that was worth.
 func (l *Learner) vouch(host prefix.Host) memory.Novelty {
-	novelty := l.memory.Vouch(l.x.Rules.Of(host), host)
+	key := l.x.Rules.Of(host)
+	l.keep(key, host)
+	novelty := l.memory.Vouch(key, host)
 	if novelty == memory.NewPrefix {
 		l.noteNewPrefix(host)
 	}
@@ -125,6 +145,7 @@ func (l *Learner) vouch(host prefix.Host) memory.Novelty {
 }
 
 func (l *Learner) noteNewPrefix(host prefix.Host) {
+	l.sectors[l.sectorOf(host)].latest = host
 	if l.settled() {
 		l.appeared(host)
 	}

@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -25,9 +26,9 @@ const (
 	foundRoom = 256
 )
 
-// lister writes the lists that answer pulls. Both kinds name slot holders. A crawl list
+// lister writes the lists that answer pulls. All kinds name slot holders. A crawl list
 // fills a packet, and begins with the node's latest finds, which are what few others
-// know yet. A gossip list has the relayed callers instead.
+// know yet. A sector list is mostly the node's sector. A gossip list has the relayed callers instead.
 //
 // A flood of pulls wants to buy the node's bandwidth, or else to cut honest callers' lists
 // short. An honest prefix seldom pulls from one node twice, and attackers have few. So a prefix
@@ -55,6 +56,7 @@ type listKind uint64
 
 const (
 	crawlList listKind = iota
+	sectorList
 	wholeGossip
 	sharedGossip
 )
@@ -96,7 +98,10 @@ func (l *Learner) kindFor(caller prefix.Host, flags wire.Flags) listKind {
 		kind = crawlList
 	}
 	// When a whole network starts, the hosts of a crowded prefix all crawl at once.
-	if kind == crawlList && !l.settled() {
+	if kind == crawlList && flags&wire.Sector != 0 && l.keeper.keepsSector() {
+		kind = sectorList
+	}
+	if kind != wholeGossip && !l.settled() {
 		return kind
 	}
 	isFirst := l.lister.callers.Add(l.x.Now(), uint64(l.x.Rules.Of(caller)), uint64(kind))
@@ -106,36 +111,51 @@ func (l *Learner) kindFor(caller prefix.Host, flags wire.Flags) listKind {
 	return kind
 }
 
-// write appends a list of hosts that the node has itself heard from in the last minute.
+// write appends a list of hosts that the node has itself lately heard from.
 func (l *Learner) write(b []byte, f form) wire.Tips {
-	now := l.x.Now()
-	hosts := make([]prefix.Host, 0, wire.MaxPacked+foundRoom)
-	room := mostRoom
+	var scratch [wire.MaxPacked + keptRoom]prefix.Host
+	hosts, room := scratch[:0], wire.TipRoom
 	switch f.kind {
 	case crawlList:
-		room = wire.TipRoom
-		hosts = l.lister.found.appendAll(hosts, now)
+		hosts = l.appendForCrawl(hosts)
+	case sectorList:
+		hosts = slices.DeleteFunc(l.appendForCrawl(hosts), l.inOwnSector)
+		hosts = l.insertKept(hosts, min(leastSpare, len(hosts)))
+	case wholeGossip:
+		room = mostRoom
+		hosts = l.appendGossip(hosts, wire.MostHosts(room))
 	case sharedGossip:
 		room = min(max(gossipBytes/l.lister.expected, leastRoom), mostRoom)
-	case wholeGossip:
-	}
-	most := wire.MostHosts(room)
-	n := 0
-	for holder := range l.view.Holders() {
-		if len(hosts) >= most {
-			break
-		}
-		if f.kind != crawlList {
-			hosts = l.relay.roomy.appendNth(hosts, n, now)
-			hosts = l.relay.crowded.appendNth(hosts, n, now)
-			n++
-		}
-		hosts = append(hosts, holder.Host)
-	}
-	// A view that is being drawn has few holders or none.
-	if f.kind != crawlList && len(hosts) < most {
-		hosts = l.lister.found.appendAll(hosts, now)
+		hosts = l.appendGossip(hosts, wire.MostHosts(room))
 	}
 	tips, _ := wire.AppendList(b, hosts, room, f.packed)
 	return tips
+}
+
+// appendForCrawl appends the latest finds, and then holders until a packet is full.
+func (l *Learner) appendForCrawl(hosts []prefix.Host) []prefix.Host {
+	hosts = l.lister.found.appendAll(hosts, l.x.Now())
+	for holder := range l.view.Holders() {
+		if len(hosts) >= wire.MaxPacked {
+			break
+		}
+		hosts = append(hosts, holder.Host)
+	}
+	return hosts
+}
+
+// appendGossip appends relayed callers and holders in turn, until there are enough.
+func (l *Learner) appendGossip(hosts []prefix.Host, enough int) []prefix.Host {
+	n, now := 0, l.x.Now()
+	for holder := range l.view.Holders() {
+		if len(hosts) >= enough {
+			return hosts
+		}
+		hosts = l.relay.roomy.appendNth(hosts, n, now)
+		hosts = l.relay.crowded.appendNth(hosts, n, now)
+		hosts = append(hosts, holder.Host)
+		n++
+	}
+	// A view that is being drawn has few holders or none.
+	return l.lister.found.appendAll(hosts, now)
 }

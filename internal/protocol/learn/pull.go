@@ -17,15 +17,13 @@ const (
 	// A list that takes over slowList to come shows a poor link, over which
 	// few honest lists would pass with the usual two tries of each ping.
 	slowList = 1500 * time.Millisecond
-	// A node is near its floor under nearFloor times it. Silent attackers leave at most 1.125.
-	nearFloor = 1.15
-	// mostSalvaged is more news than a gossip list has even then.
-	mostSalvaged = 128
 )
 
 // list is a peer's reply to a pull.
 type list struct {
-	hosts []prefix.Host
+	sender prefix.Host
+	// length counts its hosts.
+	length int
 	// caughtUp is the peer's claim that it serves and knows the network.
 	caughtUp bool
 	slow     bool
@@ -37,7 +35,7 @@ func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(
 	flags := wire.Long | l.self.PullFlags(peer)
 	// After the crawl, gossip brings the last prefixes six times as fast with a crawl's lists.
 	if l.wantsLongLists() {
-		flags |= wire.Crawl
+		flags |= wire.Crawl | wire.Sector
 	}
 	asked := l.x.Now()
 	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags, Tries: tries, Done: func(r *exchange.Reply) {
@@ -46,19 +44,28 @@ func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(
 			return
 		}
 		report(SeedCrawling)
-		l.take(list{
-			hosts:    r.Tips.AppendHosts(make([]prefix.Host, 0, wire.MaxPacked)),
-			caughtUp: r.Flags&wire.CatchingUp == 0,
-			slow:     l.x.Now()-asked > slowList,
-		}, report)
+		var room [wire.MaxPacked]prefix.Host
+		hosts := r.Tips.AppendHosts(room[:0])
+		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList}
+		l.take(got, l.sift(peer.Host, hosts), report)
 	}})
+}
+
+// visit pulls a host that is known only by name. It is pinged first, as a pull is too large to send on hearsay.
+func (l *Learner) visit(host prefix.Host, report func(SeedState)) {
+	l.ping(host, exchange.Twice, func(peer *exchange.Contact) {
+		if peer == nil {
+			report(SeedSilent)
+			return
+		}
+		l.pull(*peer, exchange.Twice, report)
+	})
 }
 
 // take audits a list. Its news is audited apart from its other hosts, of which
 // attackers have as many as they like.
-func (l *Learner) take(got list, report func(SeedState)) {
-	news, others := l.sift(got.hosts)
-	others = l.pick(others, mostHosts)
+func (l *Learner) take(got list, s sifted, report func(SeedState)) {
+	news, others := s.news, s.others
 	l.audit(others, spotCheck{pings: (len(others) + hostsPerPing - 1) / hostsPerPing}, func(verdict) {})
 
 	check := spotCheck{pings: min(1+len(news)/newsPerPing, mostPings)}
@@ -72,31 +79,18 @@ func (l *Learner) take(got list, report func(SeedState)) {
 			l.NoteLost(host)
 		}
 	}
-	listed, caughtUp := len(got.hosts), got.caughtUp
 	l.audit(news, check, func(v verdict) {
-		l.crawl.follow(l.x.Now(), v, listed, caughtUp)
+		if v.passed {
+			l.noteList(got, s.inSector, v.news)
+		}
+		l.crawl.follow(l.x.Now(), v, got.length, got.caughtUp)
 		switch {
 		case !v.passed:
-			l.salvage(news)
 			report(SeedUnreliable)
-		case caughtUp:
+		case got.caughtUp:
 			report(SeedDone)
 		default:
 			report(SeedCatchingUp)
 		}
 	})
-}
-
-// salvage pings each host of a list that has failed its audit, if the node can't spare a prefix.
-//
-// Honest lists name attackers too. To a node at which those are silent they are always
-// news, so every audit fails, and the honest prefixes beside them would never get in.
-func (l *Learner) salvage(news []prefix.Host) {
-	live := l.need.Answering * l.memory.Population()
-	if !l.need.Serving || l.crawling() || live >= nearFloor*l.need.Prefixes {
-		return
-	}
-	for _, host := range l.pick(news, mostSalvaged) {
-		l.ping(host, exchange.Once, func(*exchange.Contact) {})
-	}
 }

@@ -105,28 +105,21 @@ func (l *Learner) Announced(caller exchange.Contact) {
 	}
 }
 
-// Wants reports whether a Push from a challenger would be worth its packet.
+// Wants reports whether a Push from a challenger would be worth its packet. IsNew is the challenger's claim.
 func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
 	key := l.x.Rules.Of(host)
 	novelty := l.memory.Classify(key, host)
-	switch {
-	case novelty == memory.Known:
+	if novelty == memory.Known {
 		return false
-	case novelty == memory.NewPrefix && l.stuck():
-		// A node that has lost its disk is still drawn by those who knew it. If its
-		// honest seeds are out, they are its way back.
-		return true
-	case novelty == memory.Crowded && l.memory.RarelyOutranks(key, host):
-		return true
 	}
 	loud := l.relay.mentioned.Has(l.relay.clock, uint64(key), l.relay.mentionOf(host, novelty))
-	if novelty == memory.Crowded && l.view.Wants(key, host, loud) {
-		return true
-	}
-	if novelty == memory.Crowded && !loud && l.drownedOut(key) {
-		return true
-	}
+	crowded := novelty == memory.Crowded
+
+	// A node that has lost its disk is still drawn by those who knew it. If its honest seeds are out, they are its way back.
+	isWayBack := novelty == memory.NewPrefix && l.stuck()
+	leadsContest := crowded && l.view.Wants(key, host, loud)
+	isDrownedOut := crowded && !loud && l.drownedOut(key)
 	// When a whole network starts everyone is new, and nobody would gain by saying so.
-	heedsNew := l.settled() || novelty == memory.NewPrefix && l.need.Serving
-	return isNew && heedsNew && !loud
+	isNewcomer := isNew && !loud && (l.settled() || novelty == memory.NewPrefix && l.need.Serving)
+	return isWayBack || leadsContest || isDrownedOut || isNewcomer
 }

@@ -40,11 +40,7 @@ func TestQuietCallerIsWantedWhereFakesHaveBeenLoud(t *testing.T) {
 				r.Announced(exchange.Contact{Host: fake})
 			}
 		}
-		// The caller must have no other reason to be wanted.
 		caller := host(7, quiet)
-		for r.memory.RarelyOutranks(r.x.Rules.Of(caller), caller) {
-			caller.Lo += 1 << 8
-		}
 		for range 100 {
 			if r.Wants(caller, false) {
 				count++

@@ -3,6 +3,7 @@ package learn
 import (
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -10,42 +11,28 @@ import (
 const ringTime = time.Minute
 
 // ring holds the latest hosts that the node has heard from.
-type ring struct {
-	entries []ringEntry
-	next    int
-}
+type ring struct{ entries limit.Ring[ringEntry] }
 
 type ringEntry struct {
 	host  prefix.Host
 	heard time.Duration
 }
 
-func newRing(room int) ring { return ring{entries: make([]ringEntry, 0, room)} }
+func newRing(room int) ring { return ring{limit.NewRing[ringEntry](room)} }
 
-func (r *ring) add(host prefix.Host, now time.Duration) {
-	if len(r.entries) < cap(r.entries) {
-		r.entries = r.entries[:len(r.entries)+1]
-	}
-	r.entries[r.next] = ringEntry{host, now}
-	r.next = (r.next + 1) % cap(r.entries)
-}
+func (r *ring) add(host prefix.Host, now time.Duration) { r.entries.Add(ringEntry{host, now}) }
 
 // appendNth appends the host that came n before the latest, if it is still recent.
 func (r *ring) appendNth(hosts []prefix.Host, n int, now time.Duration) []prefix.Host {
-	size := len(r.entries)
-	if n >= size {
-		return hosts
+	if n < r.entries.Len() && now-r.entries.Latest(n).heard < ringTime {
+		hosts = append(hosts, r.entries.Latest(n).host)
 	}
-	e := &r.entries[(r.next+size-1-n)%size]
-	if now-e.heard >= ringTime {
-		return hosts
-	}
-	return append(hosts, e.host)
+	return hosts
 }
 
 // appendAll appends the hosts that are still recent, the latest first.
 func (r *ring) appendAll(hosts []prefix.Host, now time.Duration) []prefix.Host {
-	for n := range r.entries {
+	for n := range r.entries.Len() {
 		hosts = r.appendNth(hosts, n, now)
 	}
 	return hosts

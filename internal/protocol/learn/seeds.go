@@ -17,7 +17,9 @@ const (
 	firstRetry  = time.Second
 	needyRetry  = 8 * time.Second
 	silentRetry = time.Minute
-	doneRetry   = 10 * time.Minute
+	// One that has answered at all is left for answeredRetry while the crawl has news.
+	answeredRetry = 15 * time.Second
+	doneRetry     = 10 * time.Minute
 )
 
 // SeedState is how far a seed has brought the node.
@@ -56,7 +58,7 @@ type seed struct {
 	SeedStatus
 	// asking is set until the audit of its list is over, so that results come in order.
 	asking bool
-	// asked is when it was last asked, and retry how long after that it is asked again.
+	// asked is when it was last asked, and retry how long after that it is asked again: twice the last wait.
 	asked, retry time.Duration
 }
 
@@ -113,6 +115,9 @@ func (l *Learner) askSeeds() {
 		if !l.need.Met {
 			retry = min(retry, needyRetry)
 		}
+		if s.State != SeedSilent && l.crawling() {
+			retry = max(retry, answeredRetry)
+		}
 		if s.asking || l.x.Now()-s.asked < retry || s.State == SeedSelf {
 			continue
 		}
@@ -128,7 +133,7 @@ func (l *Learner) askSeeds() {
 }
 
 func (l *Learner) askSeed(s *seed) {
-	s.asking, s.asked = true, l.x.Now()
+	s.asking, s.asked, s.retry = true, l.x.Now(), l.x.Now()-s.asked
 	report := func(state SeedState) { l.noteSeed(s, state) }
 	l.ping(s.Host, exchange.Insist, func(peer *exchange.Contact) {
 		if peer == nil {

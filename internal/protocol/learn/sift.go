@@ -1,9 +1,13 @@
 package learn
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // A memory is outdated when under outdatedShare of its prefixes answer. A healthy one has five sixths or more.
@@ -19,41 +23,80 @@ func (l *Learner) isNews(novelty memory.Novelty) bool {
 	return outdated && !l.need.Serving && !l.inShortCut()
 }
 
-// sift returns the hosts of a list that would change the memory: the news, one
-// for each prefix, and the others. It writes nothing to the memory.
-func (l *Learner) sift(listed []prefix.Host) (news, others []prefix.Host) {
+// sifted holds the hosts of a list that would change the memory.
+type sifted struct {
+	// news has one host for each prefix, and others at most mostHosts.
+	news, others []prefix.Host
+	// inSector counts the prefixes of the sender's sector that are known, or among the news.
+	inSector int
+}
+
+// sift sorts the hosts of a list. It writes nothing to the memory.
+func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
+	var (
+		newsRoom, othersRoom [wire.MaxPacked]prefix.Host
+		news, others         = newsRoom[:0], othersRoom[:0]
+		inSilentFamily       prefix.Host
+	)
 	// A prefix counts once as news, and has one entry in a contest, however often a list names it.
-	named := map[prefix.Key]bool{}
 	// Nor does an address come twice among the others, or a list could aim all their pings at it.
-	addresses := map[prefix.Host]bool{}
-	replying := l.x.Replying()
-	var inSilentFamily prefix.Host
+	named, addresses, counted := l.newSet(), l.newSet(), l.newSet()
+	replying, sector := l.x.Replying(), l.sectorOf(sender)
 	for _, host := range listed {
 		key := l.x.Rules.Of(host)
 		novelty := l.memory.Classify(key, host)
 		switch {
-		case novelty == memory.Known || !l.x.Admits(host) || l.self.Is(host):
+		case novelty == memory.Known:
+		case !l.x.Admits(host) || l.self.Is(host):
+			continue
 		case host.Family()&replying == 0:
 			inSilentFamily = host
+			continue
 		case novelty == memory.Crowded && !l.memory.Outranks(key, host):
 			// It would get no place, and a contest challenges its winner.
-			if !named[key] {
-				named[key] = true
+			if named.add(0, uint64(key)) {
 				l.view.OfferHost(key, host)
 			}
 		case !l.isNews(novelty):
-			if address := host.AnyPort(); !addresses[address] {
-				addresses[address] = true
+			if addresses.add(host.Hi, host.Lo) {
 				others = append(others, host)
 			}
-		case !named[key]:
-			named[key] = true
+		case named.add(0, uint64(key)):
 			news = append(news, host)
+		}
+		if l.sectorOf(host) == sector && counted.add(0, uint64(key)) {
+			s.inSector++
 		}
 	}
 	// A route is not connectivity. Hosts of a silent family would fail every audit, so one is tried alone.
 	if !inSilentFamily.IsZero() {
 		l.ping(inSilentFamily, exchange.Twice, func(*exchange.Contact) {})
 	}
-	return news, others
+	s.news, s.others = slices.Clone(news), slices.Clone(l.pick(others, mostHosts))
+	return s
+}
+
+// set holds the numbers of one list. A map for each list was most of a start's garbage.
+type set struct {
+	secret uint64
+	// marks is open-addressed, and never half full.
+	marks [1024]uint32
+}
+
+func (l *Learner) newSet() set { return set{secret: l.x.Random.Uint64() | 1} }
+
+// add reports whether a number is new. One in billions is taken for another, and so left out of this list.
+func (s *set) add(high, low uint64) bool {
+	over, under := bits.Mul64((high*s.secret+low)^s.secret, s.secret)
+	hash := (over ^ under) * s.secret
+	mark := uint32(hash>>16) | 1
+	for i := hash >> 48; ; i++ {
+		switch at := &s.marks[i%uint64(len(s.marks))]; *at {
+		case mark:
+			return false
+		case 0:
+			*at = mark
+			return true
+		}
+	}
 }

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/tessellate/peersample/internal/protocol/prefix"
+import (
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
 
 // Tips is an encoded address list. It stays encoded until it is wanted, so that
 // an unrequested list costs nothing and one list can serve many replies.
@@ -68,4 +71,24 @@ func (t Tips) AppendHosts(hosts []prefix.Host) []prefix.Host {
 		hosts = append(hosts, readHost(b))
 	}
 	return hosts
+}
+
+// A network's prefixes are divided into sectors, of which each node keeps the one that its own prefix is in.
+const (
+	// Sector (Pull, with Crawl and Long): the sender wants the live hosts of the receiver's sector.
+	Sector Flags = 0x20
+	// SectorShare prefixes of the floor make a sector. A network is a quarter larger than
+	// its floor, so a sector and some 60 other hosts then fill a packed list.
+	SectorShare = 240
+)
+
+// Sectors returns the number of sectors in a network with this floor.
+func Sectors(floor int) int { return max(1, (floor+SectorShare/2)/SectorShare) }
+
+// SectorOf returns which of so many sectors a host is in. Only the rules' lengths count, as they are the same on all nodes.
+func SectorOf(rules *prefix.Rules, h prefix.Host, sectors int) int {
+	// Multiples of 2^64 over the golden ratio spread neighbouring prefixes evenly.
+	const golden = 0x9e3779b97f4a7c15
+	byLength := prefix.Rules{Bits4: rules.Bits4, Bits6: rules.Bits6}
+	return keyed.Below(uint64(byLength.Of(h))*golden, sectors)
 }

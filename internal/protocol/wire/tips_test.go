@@ -53,3 +53,21 @@ func FuzzAppendList(f *testing.F) {
 		}
 	})
 }
+
+func TestSectorsAreFixedByTheProtocolAndEven(t *testing.T) {
+	var rules prefix.Rules
+	if few, many := Sectors(359), Sectors(9600); few != 1 || many != 40 {
+		t.Errorf("floors of 359 and 9,600 have %d and %d sectors", few, many)
+	}
+	four, six := prefix.V4(0xcb007107, 7946), prefix.Host{Hi: 0x20010db8 << 32, Lo: 1, Port: 7946}
+	if a, b := SectorOf(&rules, four, 40), SectorOf(&rules, six, 40); a != 2 || b != 17 {
+		t.Errorf("they are in sectors %d and %d", a, b)
+	}
+	sizes := make([]int, 40)
+	for i := range uint32(12_000) {
+		sizes[SectorOf(&rules, prefix.V4((5000+i)<<16|i, 1), 40)]++
+	}
+	if slices.Min(sizes) < 290 || slices.Max(sizes) > 310 {
+		t.Errorf("neighbouring prefixes fill the sectors with %v", sizes)
+	}
+}

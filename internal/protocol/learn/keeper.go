@@ -1,0 +1,135 @@
+package learn
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// Each prefix of the sector is pinged once in roundTime, and its host named for keptTime after it has answered.
+	roundTime = 2 * time.Minute
+	keptTime  = roundTime + 30*time.Second
+	// keptRoom is twice a sector's share of the floor. What fills it is no fair sample of a larger sector.
+	keptRoom = 512
+)
+
+// keeper holds a live host in each prefix of the node's own sector.
+//
+// A node may name only hosts that it has heard from, and lists of random ones overlap: it takes three
+// times the network to cover it. So each node makes a point of hearing from one sector, which fits
+// in one list. A node with no address of its own keeps none, and nor does one whose network fits in a list.
+type keeper struct {
+	// own is which of so many sectors the node keeps. Both are zero if it keeps none.
+	own, sectors int
+	// kept is in the order of the prefixes.
+	kept []keptHost
+	// round is the cell of the memory that the pings have reached.
+	round float64
+}
+
+type keptHost struct {
+	key   prefix.Key
+	host  prefix.Host
+	heard time.Duration
+}
+
+// followSector takes up another sector if the node's address or its requirement has changed.
+func (l *Learner) followSector() {
+	var own, sectors int
+	if address, count := l.self.Address(), len(l.sectors); !address.IsZero() && count > 1 {
+		own, sectors = l.sectorOf(address), count
+	}
+	k := &l.keeper
+	if own == k.own && sectors == k.sectors {
+		return
+	}
+	k.own, k.sectors = own, sectors
+	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return !l.inOwnSector(e.host) })
+	// A node that serves is in no hurry, and its requirement may waver.
+	if !l.need.Serving {
+		l.pingOwnSector(0, l.memory.Cells())
+	}
+}
+
+func (l *Learner) inOwnSector(host prefix.Host) bool {
+	k := &l.keeper
+	return k.sectors > 0 && wire.SectorOf(&l.x.Rules, host, k.sectors) == k.own
+}
+
+// keep notes a host that has just been heard from.
+func (l *Learner) keep(key prefix.Key, host prefix.Host) {
+	if !l.inOwnSector(host) {
+		return
+	}
+	k, entry := &l.keeper, keptHost{key, host, l.x.Now()}
+	at, found := slices.BinarySearchFunc(k.kept, key, func(e keptHost, key prefix.Key) int { return cmp.Compare(e.key, key) })
+	switch {
+	case found:
+		k.kept[at] = entry
+	case len(k.kept) < keptRoom:
+		k.kept = slices.Insert(k.kept, at, entry)
+	}
+}
+
+// confirm pings a host that the memory has on hearsay, if it is in the node's sector.
+// It has passed an audit, so liars can aim no more of these pings than of the draws.
+func (l *Learner) confirm(host prefix.Host) {
+	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom {
+		l.ping(host, exchange.Twice, func(*exchange.Contact) {})
+	}
+}
+
+// renewSector does a second's part of the round.
+func (l *Learner) renewSector() {
+	k, cells := &l.keeper, float64(l.memory.Cells())
+	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return l.x.Now()-e.heard >= keptTime })
+	if !l.need.Serving || k.sectors == 0 {
+		return
+	}
+	if k.round >= cells {
+		k.round = 0
+	}
+	from := int(k.round)
+	k.round += cells / roundTime.Seconds()
+	l.pingOwnSector(from, int(k.round))
+}
+
+// pingOwnSector confirms a random host of each prefix in some cells of the memory.
+func (l *Learner) pingOwnSector(from, to int) {
+	for cell := from; cell < to; cell++ {
+		if host, ok := l.hostIn(memory.Cell(cell)); ok {
+			l.confirm(host)
+		}
+	}
+}
+
+// hostIn returns a random host of a cell, if it has any.
+func (l *Learner) hostIn(cell memory.Cell) (prefix.Host, bool) {
+	var places [memory.Places]prefix.Host
+	_, hosts := l.memory.Hosts(cell, places[:0])
+	if len(hosts) == 0 {
+		return prefix.Host{}, false
+	}
+	return hosts[l.x.Random.IntN(len(hosts))], true
+}
+
+// keepsSector reports whether the node has a sector to name.
+func (k *keeper) keepsSector() bool { return len(k.kept) > 0 && len(k.kept) < keptRoom }
+
+// insertKept inserts the sector's hosts from a random one on, since a list may not hold them all.
+func (l *Learner) insertKept(hosts []prefix.Host, at int) []prefix.Host {
+	kept := l.keeper.kept
+	hosts = slices.Grow(hosts, len(kept))[:len(hosts)+len(kept)]
+	copy(hosts[at+len(kept):], hosts[at:])
+	start := l.x.Random.IntN(len(kept))
+	for i := range kept {
+		hosts[at+i] = kept[(start+i)%len(kept)].host
+	}
+	return hosts
+}

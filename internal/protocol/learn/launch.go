@@ -1,0 +1,87 @@
+package learn
+
+import "time"
+
+// When a whole network starts, a sweep that comes too soon must be made again. So until the network is
+// large enough a node only keeps up with its own sector, by pulling others of it. That sector
+// is also its measure of the network: it has pinged every prefix of it, so liars can't inflate it.
+
+const (
+	// The network is large enough at ripeSize times its floor, or after ripeTime at nearSize times.
+	ripeSize = 1.15
+	nearSize = 0.9
+	ripeTime = 4500 * time.Millisecond
+	// Nothing is gained by knowing the sector soon while it is small. At the floor, matePace pulls
+	// a second are added to gossip, and bring a newcomer to all its sector in about 5 s.
+	matePace = 1.5
+	// In a running network the lists of ripeLists other sectors show that sooner. Liars can pad
+	// theirs by the sixth that an audit lets through, which costs a node a second sweep at worst.
+	ripeLists = 3
+	// A node that knows mostlyKnown of the floor has a disk, or peers that keep no sectors.
+	mostlyKnown = 0.75
+	// After longestLaunch a node sweeps anyway, which leaves it twice the time that it needs to serve within a minute.
+	longestLaunch = 35 * time.Second
+	// Attackers make up about half of hostileSize. Until its sector is larger, the node follows searchPace
+	// leads a second. One gossip pull in holderOdds always goes to a holder, in case they crowd into its sector.
+	hostileSize = 0.25
+	searchPace  = 2
+	holderOdds  = 4
+)
+
+// launch tells whether it is too soon to sweep.
+type launch struct {
+	// began is when the node started, and small the last step at which its sector was under nearSize.
+	began, small time.Duration
+	// credit is how many pulls are due on top of gossip.
+	credit float64
+	// waits is the answer, and over is set once that can't be yes again.
+	waits, over bool
+}
+
+func (l *Learner) followLaunch() {
+	c, now := &l.launch, l.x.Now()
+	if c.over {
+		return
+	}
+	size := l.timesFloor(len(l.keeper.kept))
+	if size < nearSize {
+		c.small = now
+	}
+	ripe := 0
+	for i := range l.sectors {
+		if l.timesFloor(l.sectors[i].size) >= ripeSize {
+			ripe++
+		}
+	}
+	largeEnough := size >= ripeSize || now-c.small >= ripeTime || ripe >= ripeLists || l.memory.Population() >= mostlyKnown*l.need.Prefixes
+	c.over = largeEnough || now-c.began >= longestLaunch
+	c.waits = !c.over && l.keeper.sectors > 0
+}
+
+// waitingPace returns how many leads a node that waits pulls in a second: none, unless all its sector may be attackers.
+func (l *Learner) waitingPace() float64 {
+	if l.timesFloor(len(l.keeper.kept)) < hostileSize {
+		return searchPace
+	}
+	return 0
+}
+
+// keepUp pulls for a node that waits, given the time since its last step.
+func (l *Learner) keepUp(elapsed time.Duration) {
+	c, size := &l.launch, l.timesFloor(len(l.keeper.kept))
+	if !c.waits {
+		return
+	}
+	for c.credit += matePace * size * size * elapsed.Seconds(); c.credit >= 1; c.credit-- {
+		l.pullMate()
+	}
+}
+
+// pullMate pulls a random host of the node's own sector, and reports whether there was one.
+func (l *Learner) pullMate() bool {
+	kept := l.keeper.kept
+	if len(kept) > 0 {
+		l.visit(kept[l.x.Random.IntN(len(kept))].host, func(SeedState) {})
+	}
+	return len(kept) > 0
+}

@@ -1,0 +1,178 @@
+package learn
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	keptNetwork = 6000
+	keptSectors = 20
+)
+
+// keepers is a rig among peers that each name their sector, and some other hosts.
+type keepers struct {
+	*rig
+	// started is how many of the prefixes run.
+	started int
+	random  *rand.Rand
+}
+
+func newKeepers(t *testing.T, started int) *keepers {
+	k := &keepers{rig: newRigAt(t, host(firstGhost-2, 0)), started: started, random: rand.New(rand.NewPCG(5, 6))}
+	k.needs.Prefixes = keptSectors * wire.SectorShare
+	k.list = func(from prefix.Host) []prefix.Host { return k.withSpares(k.sectorWith(from)) }
+	k.SetSeeds([]prefix.Host{host(0, 0)})
+	return k
+}
+
+// sectorWith returns the running hosts of a host's sector.
+func (k *keepers) sectorWith(member prefix.Host) []prefix.Host {
+	rules := &k.x.Rules
+	sector := wire.SectorOf(rules, member, keptSectors)
+	return slices.DeleteFunc(hosts(0, k.started, 0), func(h prefix.Host) bool { return wire.SectorOf(rules, h, keptSectors) != sector })
+}
+
+func (k *keepers) withSpares(list []prefix.Host) []prefix.Host {
+	for range 40 {
+		list = append(list, host(k.random.IntN(k.started), 0))
+	}
+	return list
+}
+
+func (k *keepers) ownSector() []prefix.Host { return k.sectorWith(k.self.Address()) }
+
+// pullsUntilKnown returns how many pulls it takes to know so many percent of the network.
+func (k *keepers) pullsUntilKnown(percent int, limit time.Duration) int {
+	k.t.Helper()
+	before, all := len(k.pulled), hosts(0, k.started, 0)
+	for end := k.now + limit; k.known(all) < k.started*percent/100; k.pass(step) {
+		if k.now >= end {
+			k.t.Fatalf("after %v and %d pulls it knows %d prefixes", limit, len(k.pulled)-before, k.known(all))
+		}
+	}
+	return len(k.pulled) - before
+}
+
+func TestNewcomerReadsEachSectorAboutOnce(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	if pulls := k.pullsUntilKnown(99, 5*time.Second); pulls > keptSectors*3/2 {
+		t.Errorf("it pulls %d times", pulls)
+	}
+	if pulls := k.pullsIn(4 * time.Second); pulls > 10 {
+		t.Errorf("it then pulls %d times in 4 s", pulls)
+	}
+}
+
+func TestNodeSweepsOnlyOnceALaunchIsLargeEnough(t *testing.T) {
+	k := newKeepers(t, keptNetwork/3)
+	k.flags = wire.CatchingUp
+	if pulls := k.pullsIn(15 * time.Second); pulls > 25 || k.known(k.ownSector()) != len(k.ownSector()) {
+		t.Errorf("in a third of a network it pulls %d times, and knows %d of its sector", pulls, k.known(k.ownSector()))
+	}
+	k.started = keptNetwork
+	if pulls := k.pullsUntilKnown(99, 7*time.Second); pulls > 2*keptSectors {
+		t.Errorf("it then pulls %d times", pulls)
+	}
+}
+
+func TestNodeDoesNotWaitForEverForALaunchToGrow(t *testing.T) {
+	for started, limit := range map[int]time.Duration{keptNetwork * 4 / 5: ripeTime, keptNetwork * 2 / 3: longestLaunch} {
+		k := newKeepers(t, started)
+		k.flags = wire.CatchingUp
+		k.needs.Prefixes = keptSectors * wire.SectorShare
+		k.pass(limit + 4*time.Second)
+		if k.launch.waits {
+			t.Errorf("among %d prefixes it still waits", started)
+		}
+	}
+}
+
+func TestHostileKeeperCannotPassOffAPartOfItsSector(t *testing.T) {
+	for name, lie := range map[string]func(sector []prefix.Host) []prefix.Host{
+		"two thirds": func(sector []prefix.Host) []prefix.Host { return sector[:200] },
+		"padded with spare hosts": func(sector []prefix.Host) []prefix.Host {
+			for i := range sector[100:] {
+				sector[100+i] = sector[i%100]
+				sector[100+i].Lo += uint64(1 + i/100)
+			}
+			return sector
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k, lied := newKeepers(t, keptNetwork), map[prefix.Host]bool{}
+			k.list = func(from prefix.Host) []prefix.Host {
+				sector := k.sectorWith(from)
+				if first := sector[0]; !lied[first] {
+					sector, lied[first] = lie(sector), true
+				}
+				return k.withSpares(sector)
+			}
+			k.pullsUntilKnown(99, rereadTime)
+		})
+	}
+}
+
+// IPv6 hosts, or odd ports, leave room for only a part of a sector.
+func TestSectorThatDoesNotFitAListIsReadUntilItIsDry(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	k.list = func(from prefix.Host) []prefix.Host {
+		return append(k.withSpares(nil)[:leastSpare], k.pick(k.sectorWith(from), 250)...)
+	}
+	k.pullsUntilKnown(97, 10*time.Second)
+}
+
+func TestKeeperNamesOnlyThoseOfItsSectorThatHaveAnswered(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	sector := k.ownSector()
+	dead := sector[len(sector)-10:]
+	k.answers = func(h prefix.Host) bool { return isLive(h) && !slices.Contains(dead, h) }
+	k.pass(10 * time.Second)
+	named := k.names(host(1, 0), wire.Crawl|wire.Sector)
+	for _, h := range sector {
+		if slices.Contains(named, h) == slices.Contains(dead, h) {
+			t.Fatalf("%v is named: %v", h, slices.Contains(named, h))
+		}
+	}
+	if k.known(dead) == 0 || len(named) < len(sector)+leastSpare {
+		t.Errorf("it knows %d dead hosts, and names %d hosts", k.known(dead), len(named))
+	}
+	// A node of an earlier release would follow such a list's hosts round and round one sector.
+	if ordinary := k.names(host(2, 0), wire.Crawl); len(slices.DeleteFunc(ordinary, k.inOwnSector)) < len(ordinary)/2 {
+		t.Error("it names its sector to a caller that has not asked for that")
+	}
+}
+
+func TestKeeperRenewsItsSectorWithAFewPingsASecond(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	k.pass(10 * time.Second)
+	k.settle()
+	sector := k.ownSector()
+	gone := sector[:100]
+	k.answers = func(h prefix.Host) bool { return isLive(h) && !slices.Contains(gone, h) }
+	k.pinged = nil
+	k.pass(keptTime + time.Second)
+	named := k.names(host(1, 0), wire.Crawl|wire.Sector)
+	if kept := slices.DeleteFunc(sector, func(h prefix.Host) bool { return !slices.Contains(named, h) }); len(kept) != len(sector)-100 {
+		t.Errorf("it names %d of %d hosts, of which 100 are gone", len(kept), len(sector))
+	}
+	if rate := float64(len(k.pinged)) / keptTime.Seconds(); rate > 4 {
+		t.Errorf("it sends %.1f pings a second", rate)
+	}
+}
+
+// Under a floor that is far too low, what a keeper met first is mostly attackers, and the same at every keeper.
+func TestKeeperOfASectorThatOverflowsGivesAnOrdinaryList(t *testing.T) {
+	r := newRigAt(t, host(firstGhost-2, 0))
+	r.needs.Prefixes = 2 * wire.SectorShare
+	r.amid(3000, 0)
+	r.pass(10 * time.Second)
+	if kind := r.kindFor(host(1, 0), wire.Crawl|wire.Sector); len(r.keeper.kept) != keptRoom || kind != crawlList {
+		t.Errorf("it keeps %d hosts, and gives a list of kind %d", len(r.keeper.kept), kind)
+	}
+}

@@ -139,14 +139,13 @@ func (n *Node) run(local policy.Local, advertise names.Target) {
 	p.Host = keeper.Host{Driver: d, Disk: n.disk, Seeder: n.seeds, Log: n.log, Regrouped: func() { n.census.Regroup(p.Rules, p.Lookup()) }}
 	n.address = address.Keeper{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: advertise.Host}}
 	families, followsRoutes := address.Families(d.LocalAddr().Addr(), c.Transport != nil, c.Private)
-	firstSeeds, seedsPending := n.seeds.First()
 	d.NewCore(core.Config{
 		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer,
 		Rules: p.Rules, Families: families, Advertise: advertise.Host,
 		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
 		MinPrefixes: p.Floors.All, MinPrefixesIPv4: p.Floors.IPv4, MinPrefixesIPv6: p.Floors.IPv6,
 		MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
-		Seeds: firstSeeds, SeedsPending: seedsPending,
+		Seeds:    n.seeds.First(),
 		Observer: n.census,
 		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
 		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: saved.Usual, UsualIPv6: saved.UsualIPv6, Floors: saved.Floors, Served: saved.Served},

@@ -48,8 +48,8 @@ func (l *list) replace(targets []names.Target) {
 }
 
 // choose takes each seed's first address before any second, so that names with many cannot
-// push an honest seed off the list. Pending says that a first look-up is under way.
-func (l list) choose() (hosts []prefix.Host, pending bool) {
+// push an honest seed off the list.
+func (l list) choose() (hosts []prefix.Host) {
 	for i := range hostsPerName {
 		for _, s := range l {
 			if i < len(s.hosts) && len(hosts) < core.MaxSeeds && !slices.Contains(hosts, s.hosts[i]) {
@@ -57,7 +57,7 @@ func (l list) choose() (hosts []prefix.Host, pending bool) {
 			}
 		}
 	}
-	return hosts, slices.ContainsFunc(l, func(s *seed) bool { return len(s.hosts) == 0 && s.err == nil })
+	return hosts
 }
 
 // rotate sends the addresses that were tried in vain to the back of their queues.

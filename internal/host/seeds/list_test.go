@@ -17,7 +17,7 @@ func TestEverySeedKeepsAPlaceInAFullList(t *testing.T) {
 		}
 		all = append(all, s)
 	}
-	hosts, _ := all.choose()
+	hosts := all.choose()
 	for i, s := range all {
 		if len(hosts) > core.MaxSeeds || !slices.Contains(hosts, s.hosts[0]) {
 			t.Fatalf("seed %d has %v, and the list is %v", i, s.hosts, hosts)
@@ -30,7 +30,7 @@ func TestNameThatAlwaysGivesNewAddressesKeepsFewOldOnes(t *testing.T) {
 	for i := range uint32(100) {
 		host := prefix.V4(127<<24|i, 1)
 		s.merge([]prefix.Host{host}, func(prefix.Host) bool { return true })
-		if hosts, _ := (list{&s}).choose(); len(s.hosts) > hostsPerName || !slices.Contains(hosts, host) || hosts[0] != prefix.V4(127<<24, 1) {
+		if hosts := (list{&s}).choose(); len(s.hosts) > hostsPerName || !slices.Contains(hosts, host) || hosts[0] != prefix.V4(127<<24, 1) {
 			t.Fatalf("answer %d left %v", i, s.hosts)
 		}
 	}

@@ -28,8 +28,8 @@ func New(d *driver.Driver, resolver names.Resolver, log *slog.Logger, targets []
 	return k
 }
 
-// First returns the addresses for a new core. Pending says that there are names to look up too.
-func (k *Keeper) First() (hosts []prefix.Host, pending bool) { return k.seeds.choose() }
+// First returns the addresses for a new core.
+func (k *Keeper) First() []prefix.Host { return k.seeds.choose() }
 
 // Set replaces the seeds, and keeps what is known of those that stay.
 func (k *Keeper) Set(c *core.Core, now core.Instant, targets []names.Target) {
@@ -91,7 +91,7 @@ func (k *Keeper) TryOthers(c *core.Core, now core.Instant, results []core.SeedSt
 }
 
 func (k *Keeper) offer(c *core.Core, now core.Instant) {
-	hosts, _ := k.seeds.choose()
+	hosts := k.seeds.choose()
 	c.SetSeeds(now, hosts)
 }
 

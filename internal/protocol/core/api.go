@@ -79,8 +79,6 @@ type Config struct {
 	DrawsPerSecond int
 	// Seeds are the first contacts. SetSeeds replaces them.
 	Seeds []prefix.Host
-	// SeedsPending says that SetSeeds will follow, because names are being resolved.
-	SeedsPending bool
 	// Files is how the node follows its network's signed file.
 	Files spread.Config
 	// Saved is the memory of an earlier run, and Downtime how long ago it was saved.

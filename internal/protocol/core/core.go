@@ -62,7 +62,7 @@ func New(cfg Config, now Instant) *Core {
 		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, HasSeeds: len(cfg.Seeds) > 0 || cfg.SeedsPending,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
 	})
 	c.learn = learn.New(c.x, c.memory, c.view, c.self, learn.Config{Saved: cfg.Saved.Hosts, Appeared: c.appeared})
 	c.learn.SetSeeds(cfg.Seeds)
@@ -106,9 +106,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	if met {
 		c.self.ForgetWithdrawn()
 	}
-	if !c.self.Quiet() {
-		c.view.Advance()
-	}
+	c.view.Advance()
 }
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -373,20 +372,6 @@ func TestVoteWaitsForTheSlowerAnswers(t *testing.T) {
 	}
 }
 
-// In a small network it would otherwise soon have called everyone, and no stranger could test it.
-func TestNodeBehindNATLeavesStrangersUncalledAtFirst(t *testing.T) {
-	t.Parallel()
-	s, called := newSiege(t, 200, 1), map[prefix.Host]bool{}
-	s.seenAt(public(900))
-	s.sent = func(d datagram) { called[d.to] = true }
-	s.join(Config{Saved: s.decayedDisk(1), Seeds: []prefix.Host{public(100)}})
-	s.pass(2 * time.Second)
-	if len(called) > 20 {
-		t.Errorf("it called %d hosts", len(called))
-	}
-	s.passUntil(true, 15*time.Second)
-}
-
 // When a whole large network starts, everyone is new to everyone.
 func TestOnlyANodeThatHasSettledAsksNewcomersToAnnounceThemselves(t *testing.T) {
 	t.Parallel()
@@ -404,29 +389,5 @@ func TestOnlyANodeThatHasSettledAsksNewcomersToAnnounceThemselves(t *testing.T) 
 		if wanted != c.wanted {
 			t.Errorf("after %v it asks: %v", c.after, wanted)
 		}
-	}
-}
-
-// Without that, a host that is no longer new would be lost from a crowded prefix's places for good.
-func TestSomeCallersOfACrowdAreAskedToAnnounceThemselves(t *testing.T) {
-	t.Parallel()
-	s, wanted := newSiege(t, 5000, 1), 0
-	s.settle(Config{})
-	s.sent = func(d datagram) {
-		if p := d.parse(); p.Kind == wire.Answer && p.Flags&wire.Wanted != 0 && indexOf(d.to) >= s.prefixes {
-			wanted++
-		}
-	}
-	const crowds = 600
-	for i := range crowds {
-		hosts := inPrefix(s.prefixes+i, memory.Places+1)
-		for _, host := range hosts[1:] {
-			s.victim.push(host, wire.Announce, host)
-		}
-		s.send(hosts[0], Step, &wire.Packet{Kind: wire.Challenge, Host: s.victim.host})
-		s.step()
-	}
-	if wanted < crowds/100 || wanted > crowds/10 {
-		t.Errorf("%d of %d are", wanted, crowds)
 	}
 }

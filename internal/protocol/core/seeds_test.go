@@ -182,7 +182,7 @@ func TestStatusSaysWhatCameOfEachSeed(t *testing.T) {
 		{Host: mustParse("10.0.0.1:7946"), State: learn.SeedNotAdmitted},
 		{Host: public(303), State: learn.SeedSelf},
 	}
-	n := w.start(public(303), Config{SeedsPending: true})
+	n := w.start(public(303), Config{})
 	var seeds []prefix.Host
 	for _, seed := range want {
 		seeds = append(seeds, seed.Host, seed.Host)

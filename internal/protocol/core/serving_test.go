@@ -61,7 +61,6 @@ func TestCallersAloneDoNotMakeANodeServe(t *testing.T) {
 	for name, cfg := range map[string]Config{
 		"is silent":       {Seeds: []prefix.Host{public(999)}},
 		"is not admitted": {Seeds: []prefix.Host{mustParse("10.0.0.1:7946")}},
-		"is a name":       {SeedsPending: true},
 		"is missing":      {},
 	} {
 		w := newWorld(t)

@@ -2,7 +2,6 @@ package memory
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -109,13 +108,4 @@ func (p *Memory) Outranks(key prefix.Key, h prefix.Host) bool {
 	var e entry
 	p.table.find(key, &e)
 	return p.classify(&e, key, h) == Crowded && p.weakest(&e, h) < Places
-}
-
-// rareRank is the share of ranks that can win a place in a prefix of 128 subnets.
-const rareRank = math.MaxUint64 / 32
-
-// RarelyOutranks reports whether it would with a rank that its subnet has at few nodes.
-// Among many subnets those are the only places that it can hold.
-func (p *Memory) RarelyOutranks(key prefix.Key, h prefix.Host) bool {
-	return Order{Seed: p.rank}.Rank(h) <= rareRank && p.Outranks(key, h)
 }

@@ -100,22 +100,3 @@ func TestPoolThatOverflowedTakesEveryPrefixOnceTheyFit(t *testing.T) {
 }
 
 // So few nodes ask a crowd's hosts to announce themselves, and those are the ones that keep them.
-func TestHostOfACrowdRarelyOutranksAndThenIsKept(t *testing.T) {
-	const nodes = 3000
-	crowd, caller, outranks := neighbours(12, 1, 1), host(2, 99), 0
-	for seed := range uint64(nodes) {
-		p := newSeededPool(Capacity, seed)
-		for _, h := range crowd {
-			p.Vouch(rules.Of(h), h)
-		}
-		if p.RarelyOutranks(rules.Of(caller), caller) {
-			outranks++
-			if p.Vouch(rules.Of(caller), caller); p.Classify(rules.Of(caller), caller) != Known {
-				t.Fatalf("seed %d: it is not kept", seed)
-			}
-		}
-	}
-	if outranks < nodes/100 || outranks > nodes/20 {
-		t.Errorf("it does at %d of %d nodes", outranks, nodes)
-	}
-}

@@ -64,7 +64,7 @@ type Config struct {
 	Scheme  sign.Scheme
 	Signer  sign.Signer
 	// Random gives the nonces, and must be secret.
-	Random *rand.Rand
+	Random  *rand.Rand
 	Sampler Sampler
 	Outbox  Outbox
 }

@@ -37,8 +37,6 @@ type Config struct {
 	Advertise prefix.Host
 	// Port is the one that the node listens on, or zero if it is not known.
 	Port uint16
-	// HasSeeds says that the node joins a network, and does not found one.
-	HasSeeds bool
 	// Knock, if set, pings a host once from another port than the node's. It must not block.
 	Knock func(prefix.Host)
 }
@@ -83,7 +81,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		claimed:    now,
 		seated:     never,
 		address:    newAddress(now, config),
-		trial:      newTrial(now, config),
+		trial:      newTrial(now),
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config.Knock),
 	}
@@ -133,7 +131,7 @@ func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
 // that the peer has asked for the node's address.
 func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	p.noteReply(peer)
-	p.noteFirstReply(peer.Direct)
+	p.answered = true
 	if !p.Offered() {
 		return
 	}

@@ -35,9 +35,6 @@ const (
 	// in for a stranger. Some NATs let that in too, but with every peer called about once
 	// a minute, those NATs let in everyone.
 	tinyNetwork = 1024
-	// Not every peer can knock. So a node that may be behind a NAT calls only its seeds
-	// and a few others for quietTime, while all the rest are still strangers.
-	quietTime = 2 * time.Second
 )
 
 // trial holds what peers have shown of the node's addresses.
@@ -50,8 +47,7 @@ type trial struct {
 	// and visited the last challenge to name it.
 	echoed, visited sighting
 	// answered says that some peer has replied.
-	answered  bool
-	quietEnds time.Duration
+	answered bool
 	// asking paces the node's requests for help.
 	asking limit.Bucket
 }
@@ -79,16 +75,11 @@ func (s sighting) of(h prefix.Host) time.Duration {
 	return s.at
 }
 
-func newTrial(now time.Duration, config Config) trial {
-	t := trial{
-		doors:     [families]door{{entered: longAgo}, {entered: longAgo}},
-		quietEnds: now,
-		asking:    limit.NewBucket(now, eagerRate, eagerBurst),
+func newTrial(now time.Duration) trial {
+	return trial{
+		doors:  [families]door{{entered: longAgo}, {entered: longAgo}},
+		asking: limit.NewBucket(now, eagerRate, eagerBurst),
 	}
-	if config.HasSeeds && config.Advertise.IsZero() {
-		t.quietEnds += quietTime
-	}
-	return t
 }
 
 // stands reports whether a confirmation has yet to expire.
@@ -213,20 +204,4 @@ func (p *Presence) source(family prefix.Family) prefix.Host {
 		return prefix.Host{}
 	}
 	return cmp.Or(p.voted, p.bound[ipv4])
-}
-
-// Quiet reports whether the node should leave its strangers unused for a moment.
-func (p *Presence) Quiet() bool {
-	return p.x.Now() < p.quietEnds && p.doors[ipv4].entered == longAgo
-}
-
-// noteFirstReply ends the quiet if there is no NAT, and otherwise counts it from now.
-func (p *Presence) noteFirstReply(direct bool) {
-	switch {
-	case direct:
-		p.quietEnds = min(p.quietEnds, p.x.Now())
-	case !p.answered && p.Quiet():
-		p.quietEnds = p.x.Now() + quietTime
-	}
-	p.answered = true
 }

@@ -1,0 +1,109 @@
+package peersample
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/netip"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// waysToPoll each make so many polls, four a second, and pass on their results.
+var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, error)){
+	"a new schedule for every poll": func(p *puppets, polls int, use func(PollResult, error)) {
+		everyInterval(polls, func() {
+			for event, err := range p.Polls(p.t.Context(), PollSchedule{PollRequest: askTwenty, Interval: time.Hour}) {
+				use(event.PollResult, errors.Join(err, event.Refusal))
+				break
+			}
+		})
+	},
+	"a new schedule beside one that runs on": func(p *puppets, polls int, use func(PollResult, error)) {
+		p.background(func(ctx context.Context) {
+			for range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) { //nolint:revive // it only takes rounds
+			}
+		})
+		everyInterval(polls, func() {
+			// The last one's context has ended, but its reader has not yet noticed.
+			ctx, cancel := context.WithCancel(p.t.Context())
+			defer cancel()
+			event, err := pullPolls(p.t, p.Polls(ctx, PollSchedule{PollRequest: askTwenty, Interval: time.Hour}))()
+			use(event.PollResult, errors.Join(err, event.Refusal))
+		})
+	},
+	"Poll beside Sample": func(p *puppets, polls int, use func(PollResult, error)) {
+		everyInterval(polls, func() {
+			sample(p.t, p.Node)
+			use(p.Poll(p.t.Context(), askTwenty))
+		})
+	},
+	"Poll beside another client's Poll": func(p *puppets, polls int, use func(PollResult, error)) {
+		other := p.NewClient()
+		p.background(func(ctx context.Context) {
+			everyInterval(polls, func() { _, _ = other.Poll(ctx, askTwenty) })
+		})
+		everyInterval(polls, func() { use(p.Poll(p.t.Context(), askTwenty)) })
+	},
+}
+
+// everyInterval does not wait after a call that takes longer.
+func everyInterval(times int, call func()) {
+	for range times {
+		began := time.Now()
+		call()
+		time.Sleep(DefaultInterval - time.Since(began))
+	}
+}
+
+func TestEveryWayOfPollingMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {
+	const peers, window, polls = 1000, 20, 600
+	want := peers * (1 - math.Pow(1-20.0/peers, window))
+	for name, way := range waysToPoll {
+		t.Run(name, func(t *testing.T) {
+			amongPuppets(t, peers, func(t *testing.T, p *puppets) {
+				met, made, seen := 0, 0, map[netip.AddrPort]bool{}
+				way(p, polls, func(result PollResult, err error) {
+					if err != nil {
+						t.Fatal(err)
+					}
+					for _, vote := range result.Votes {
+						seen[vote.Peer.Addr] = true
+					}
+					if made++; made%window == 0 {
+						met += len(seen)
+						clear(seen)
+					}
+				})
+				got := float64(met) / (polls / window)
+				if t.Logf("%d rounds meet %.1f peers, and independent ones %.1f", window, got, want); math.Abs(got/want-1) > 0.02 {
+					t.Error("that is over 2% apart")
+				}
+			})
+		})
+	}
+}
+
+func TestAScheduleAsksForEachPollsQuery(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		const tooLong = 3
+		asked := 0
+		next := pullPolls(t, p.Polls(t.Context(), PollSchedule{PollRequest: askTwenty, Interval: 100 * time.Millisecond, NextQuery: func() []byte {
+			if asked++; asked == tooLong {
+				return make([]byte, MaxPollBytes+1)
+			}
+			return []byte(strconv.Itoa(asked))
+		}}))
+		for number := 1; number < 10; number++ {
+			event, err := next()
+			if number == tooLong && errors.Is(event.Refusal, ErrInvalidRequest) {
+				continue
+			}
+			// A puppet replies with the query.
+			if want := strconv.Itoa(number); err != nil || string(event.Query) != want || string(event.Votes[0].Reply) != want {
+				t.Fatalf("poll %d gave %+v, error %v", number, event, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,229 @@
+package peersample
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestASlowApplicationStillAnswersAsManyAsItCan(t *testing.T) {
+	for _, c := range []struct {
+		rate, overload   float64
+		callers, workers int
+	}{{80, 1.5, 300, 1}, {80, 10, 300, 1}, {333, 1.5, 300, 1}, {333, 10, 300, 1}, {333, 1.5, 9, 1}, {333, 10, 9, 1}, {333, 1.5, 9, 8}, {2000, 10, 300, 8}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+				capacity := c.rate / c.overload
+				for range c.workers {
+					p.background(func(ctx context.Context) {
+						_ = AnswerQueries(ctx, p, func(Query) ([]byte, bool) {
+							time.Sleep(time.Duration(float64(c.workers) / capacity * float64(time.Second)))
+							return nil, true
+						})
+					})
+				}
+				p.ask(c.callers, c.rate)
+				time.Sleep(5 * time.Second)
+				share := p.votesIn(20*time.Second) / capacity
+				if t.Logf("%.0f%% of what it can answer comes in time", 100*share); share < 0.8 {
+					t.Error("that is under 80%")
+				}
+				wantText(t, p.Status().Advice, "The application answers fewer queries than come")
+			})
+		})
+	}
+}
+
+func TestAnApplicationThatKeepsUpLosesNoQuery(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		var answered atomic.Int64
+		p.background(func(ctx context.Context) {
+			_ = AnswerQueries(ctx, p, func(Query) ([]byte, bool) {
+				time.Sleep(time.Millisecond)
+				if answered.Add(1)%1000 == 0 {
+					time.Sleep(120 * time.Millisecond)
+				}
+				return nil, true
+			})
+		})
+		p.ask(300, 333)
+		time.Sleep(20 * time.Second)
+		if s := p.Status(); s.Counters.Polling.ShedQueries > 0 || s.Polling.Bottleneck != "" || answered.Load() < 6000 {
+			t.Errorf("it has answered %d: %+v", answered.Load(), s.Counters.Polling)
+		}
+	})
+}
+
+func TestAReplyThatIsTooLongCostsOnlyItsOwnQuery(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		v := newVoters(m, time.Millisecond)
+		answerer, size := v.nodes[9], MaxPollBytes+2
+		go func() {
+			_ = AnswerQueries(t.Context(), answerer, func(Query) ([]byte, bool) {
+				size--
+				return make([]byte, size), true
+			})
+		}()
+		time.Sleep(time.Second)
+		first, second := voteOf(t, v.nodes[0].Node, answerer.addr), voteOf(t, v.nodes[0].Node, answerer.addr)
+		if !errors.Is(first.Err, ErrDeclined) || len(second.Reply) != MaxPollBytes {
+			t.Errorf("first %v, and then %d bytes and %v", first.Err, len(second.Reply), second.Err)
+		}
+	})
+}
+
+func TestCallersBeyondTheOpenPollsAreRefusedAndTheOthersGetEveryVote(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		const room = 8192 / 20
+		var whole, refused atomic.Int64
+		var callers sync.WaitGroup
+		for range 10 * room {
+			callers.Go(func() {
+				result, err := p.Poll(t.Context(), askTwenty)
+				if errors.Is(err, ErrTooManyPolls) {
+					refused.Add(1)
+				} else if err == nil && len(result.Votes) == countVotes(result) {
+					whole.Add(1)
+				}
+			})
+		}
+		callers.Wait()
+		if whole.Load() != room || refused.Load() != 9*room || p.Status().Polling.Bottleneck != BottleneckOpenPolls {
+			t.Errorf("%d got every vote, and %d were refused: %+v", whole.Load(), refused.Load(), p.Status().Polling)
+		}
+	})
+}
+
+func countVotes(result PollResult) (votes int) {
+	for _, vote := range result.Votes {
+		if vote.Err == nil {
+			votes++
+		}
+	}
+	return votes
+}
+
+func TestAScheduleThatIsNotReadKeepsNoPlaces(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		large := PollRequest{Request: Request{Count: MaxCount}}
+		if _, err := pullPolls(t, p.Polls(t.Context(), PollSchedule{PollRequest: large, Interval: MinInterval}))(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		var callers sync.WaitGroup
+		for range 8 {
+			callers.Go(func() {
+				if _, err := p.Poll(t.Context(), large); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		callers.Wait()
+	})
+}
+
+func TestAPollThatWasOpenInAPauseGivesNoOldPeers(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(10)
+		replyWithAddresses(t, nodes)
+		pause := func() { nodes[0].wallOffset.Add(int64(30 * time.Second)) }
+		time.AfterFunc(time.Millisecond, pause)
+		if _, err := nodes[0].Poll(t.Context(), askTwenty); !errors.Is(err, ErrExpired) {
+			t.Errorf("Poll gave %v", err)
+		}
+		time.AfterFunc(time.Millisecond, pause)
+		event, err := pullPolls(t, nodes[0].Polls(t.Context(), PollSchedule{PollRequest: askTwenty, EachVote: true}))()
+		if err != nil || !errors.Is(event.Refusal, ErrExpired) || event.Arrived != nil {
+			t.Errorf("Polls gave %+v, error %v", event, err)
+		}
+	})
+}
+
+// modem is an uplink with a queue.
+type modem struct {
+	bitsPerSecond float64
+	queue         time.Duration
+	// free is when the queue will be empty.
+	free time.Time
+}
+
+func (m *modem) carry(size int) (wait time.Duration, lost bool) {
+	const headers = 42
+	wait = max(0, time.Until(m.free)) + time.Duration(float64(8*(size+headers))/m.bitsPerSecond*float64(time.Second))
+	if wait > m.queue {
+		return 0, true
+	}
+	m.free = time.Now().Add(wait)
+	return wait, false
+}
+
+// behind puts the node behind a modem, where it answers 333 queries a second with about 1 Mbit/s.
+func (p *puppets) behind(m *modem) {
+	p.locked(func() { p.uplink = m.carry })
+	setReply(p.t, p.Node, string(make([]byte, 200)), time.Hour)
+	p.ask(len(p.hosts), 333)
+}
+
+func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
+	for _, megabits := range []float64{1.2, 2} {
+		for _, upload := range []time.Duration{3 * time.Second, 12 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(megabits, " Mbit, ", upload), func(t *testing.T) {
+				amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+					link := &modem{bitsPerSecond: megabits * 1e6, queue: time.Second}
+					p.behind(link)
+					time.Sleep(10 * time.Second)
+					for range upload / time.Millisecond {
+						p.locked(func() { link.carry(1000) })
+						time.Sleep(time.Millisecond)
+					}
+					recovery := time.Duration(0)
+					for second := time.Second; second <= time.Minute; second += time.Second {
+						if p.votesIn(time.Second) < 0.8*333 || !p.Status().Serving {
+							recovery = second
+						}
+					}
+					if t.Logf("it votes and serves again after %v", recovery); recovery > 30*time.Second {
+						t.Error("that is over 30 s")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
+	for _, link := range []modem{{0.65e6, time.Second, time.Time{}}, {0.2e6, time.Second, time.Time{}}, {0.3e6, 100 * time.Millisecond, time.Time{}}} {
+		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
+			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+				p.behind(&link)
+				time.Sleep(30 * time.Second)
+				p.background(func(context.Context) {
+					during(2*time.Minute, func() { sample(t, p.Node) })
+				})
+				const samplersBits, replysBits = 60e3, 8 * (97 + 200 + 42)
+				share := p.votesIn(2*time.Minute) * replysBits / (link.bitsPerSecond - samplersBits)
+				if t.Logf("%.0f%% of what the link can carry comes in time", 100*share); share < 0.5 {
+					t.Error("that is under half")
+				}
+				wantText(t, p.Status().Advice, "The uplink is full")
+			})
+		})
+	}
+}
+
+func TestALinkThatIsOnlySlowKeepsItsReplies(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return time.Second, false } })
+		setReply(t, p.Node, "", time.Hour)
+		p.ask(300, 80)
+		time.Sleep(8 * time.Minute)
+		share := float64(p.Status().Counters.Polling.Replies) / (80 * 8 * 60)
+		if t.Logf("it has answered %.0f%% of the queries", 100*share); share < 0.9 {
+			t.Error("that is under 90%")
+		}
+	})
+}

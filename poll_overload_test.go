@@ -196,18 +196,23 @@ func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
 }
 
 func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
-	for _, link := range []modem{{0.65e6, time.Second, time.Time{}}, {0.2e6, time.Second, time.Time{}}, {0.3e6, 100 * time.Millisecond, time.Time{}}} {
+	for _, link := range []modem{{0.65e6, time.Second, time.Time{}}, {0.2e6, time.Second, time.Time{}}, {0.65e6, 100 * time.Millisecond, time.Time{}}} {
 		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
 			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
 				p.behind(&link)
 				time.Sleep(30 * time.Second)
+				var refusals atomic.Int64
 				p.background(func(context.Context) {
-					during(2*time.Minute, func() { sample(t, p.Node) })
+					during(2*time.Minute, func() {
+						if _, err := p.Sample(20); err != nil {
+							refusals.Add(1)
+						}
+					})
 				})
 				const samplersBits, replysBits = 60e3, 8 * (97 + 200 + 42)
 				share := p.votesIn(2*time.Minute) * replysBits / (link.bitsPerSecond - samplersBits)
-				if t.Logf("%.0f%% of what the link can carry comes in time", 100*share); share < 0.5 {
-					t.Error("that is under half")
+				if t.Logf("%.0f%% of what the link can carry comes in time, and %d rounds are refused", 100*share, refusals.Load()); share < 0.5 || refusals.Load() > 0 {
+					t.Error("that is under half, or more than none")
 				}
 				wantText(t, p.Status().Advice, "The uplink is full")
 			})

@@ -55,6 +55,6 @@ func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(stand
 func (c *Core) lendDraw(r *exchange.Reply) {
 	c.self.NoteDraw(r.Flags)
 	if c.polls != nil {
-		c.polls.NoteDraw(r.Took)
+		c.polls.NoteDraw(c.x.Now(), r.Took)
 	}
 }

@@ -31,7 +31,7 @@ func (c *Core) shed(now time.Duration, cause *time.Duration) {
 // returns the one that the operator can do most about.
 func (c *Core) Bottleneck(now time.Duration) Bottleneck {
 	switch s := &c.strain; {
-	case now < s.uplink || c.uplink.full:
+	case now < s.uplink:
 		return Uplink
 	case now < s.application:
 		return Application

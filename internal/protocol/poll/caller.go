@@ -242,7 +242,9 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 
 // Advance does what is due, and returns when the node's own polls next need it.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
-	c.uplink.review(now)
+	if full := c.uplink.review(now); full {
+		c.strain.uplink = now + bottleneckTime
+	}
 	for _, p := range c.open {
 		c.advancePoll(now, p)
 	}

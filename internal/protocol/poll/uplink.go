@@ -11,26 +11,34 @@ import (
 // whose link is full answers no repeats, and finds the rate of replies that the link carries.
 //
 // An attacker would like honest nodes to hold back their votes. It can repeat its own queries as it likes,
-// so the evidence for a full link is that most of the sampler's draws are late, and most draws are not its own.
-// Only while that evidence is fresh do repeats count too. They show a growing queue much sooner.
+// so the proof of a full link is that most of the sampler's draws are late, and most draws are not its own.
+// Repeats show a growing queue much sooner. They count only after such a proof, and while no draw is quick.
 
 const (
-	// lateHandshake is over a peer's longest rest and the longest round trip together.
-	lateHandshake = 1100 * time.Millisecond
-	// reviewEvery is how often the rate changes. A cut needs cutTime to show.
-	reviewEvery = 500 * time.Millisecond
-	cutTime     = 3 * reviewEvery
-	// leastDraws are the fewest that are judged together.
-	leastDraws = 10
-	// evidenceTime is how long late draws stay fresh as evidence.
-	evidenceTime = 20 * time.Second
+	// A draw is late after a peer's longest rest and the longest round trip together. One in
+	// four is quick, unless the node's packets wait in a queue.
+	lateDraw, quickDraw = 1100 * time.Millisecond, 300 * time.Millisecond
+	// quickTime has two of the sampler's steps.
+	quickTime = 1500 * time.Millisecond
+	// A link is full when late draws lead the others by provingLead. Attackers with 15% of
+	// the draws bring that about once in months.
+	provingLead = 10
+	// warningLead does for a slight cut, on a link that has proved full before.
+	warningLead = 4
+	// suspectTime is how long after a proof a link is watched.
+	suspectTime = 5 * time.Minute
 
-	// A cut leaves cutShare of the replies, down to leastRate a second.
-	cutShare  = 0.6
-	leastRate = 4
-	// The rate grows slowly for probeTime after a cut, and then fast, so that the deepest cut is over in 20 s.
-	probeTime              = 8 * time.Second
-	slowGrowth, fastGrowth = 1.03, 1.25
+	// reviewEvery is how often the rate changes.
+	reviewEvery = 500 * time.Millisecond
+	// A proof leaves deepCut of the replies, and repeats leave slightCut, down to leastRate a
+	// second. A cut shows after cutTime.
+	deepCut, slightCut = 0.25, 0.6
+	leastRate          = 4
+	cutTime            = 1500 * time.Millisecond
+	// With fastGrowth at each review, the deepest cut is over in 20 s. But a full link shows only seconds
+	// later, so from nearShare of the rate that last filled it, up to that rate, the growth is slow.
+	fastGrowth, slowGrowth = 1.15, 1.025
+	nearShare              = 0.5
 	// burstTime lets the queries of two gatherings be answered at once.
 	burstTime = 2 * GatherTime
 
@@ -44,37 +52,44 @@ type uplink struct {
 	// rate is how many a second may be sent, or zero for all.
 	rate   float64
 	bucket limit.Bucket
+	// raised says that the rate has grown since the last cut, and ceiling is the last one that it grew to before a cut.
+	raised  bool
+	ceiling float64
 	// reviewed is when the rate was last looked at, and cut when it was last lowered.
 	reviewed, cut time.Duration
 	// Since the last review, so many queries were served, refused for the rate, and asked again after they were served.
 	served, refused, echoes int
 
-	// draws and lateDraws count those since the last verdict, which was given at judged.
-	draws, lateDraws int
-	judged           time.Duration
-	// full is that verdict, and suspectUntil is until when the latest such one is fresh.
-	full         bool
+	// lead is that of late draws over the others, and never negative. The last quick one came at quick.
+	lead         int
+	quick        time.Duration
 	suspectUntil time.Duration
 	// excusedUntil is until when no cut is made, and excuse how long that lasts the next time.
 	excusedUntil, excuse time.Duration
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{reviewed: now, cut: now - probeTime, judged: now, suspectUntil: now, excusedUntil: now, excuse: firstExcuse}
+	return uplink{reviewed: now, cut: now - cutTime, quick: now, suspectUntil: now, excusedUntil: now}
 }
 
 // NoteDraw tells how long the handshake of one of the sampler's draws took.
-func (c *Core) NoteDraw(took time.Duration) {
-	c.uplink.draws++
-	if took > lateHandshake {
-		c.uplink.lateDraws++
+func (c *Core) NoteDraw(now, took time.Duration) {
+	u := &c.uplink
+	switch began := now - took; {
+	case took <= lateDraw:
+		u.lead = max(u.lead-1, 0)
+	case began > u.cut+reviewEvery: // an earlier one tells nothing of the present rate
+		u.lead++
+	}
+	if took < quickDraw {
+		u.quick = now
 	}
 }
 
 // suspect reports whether the link has lately been found full.
 func (u *uplink) suspect(now time.Duration) bool { return now < u.suspectUntil }
 
-// hasRoom reports whether a reply may be sent, and hasSpare whether several may.
+// hasRoom reports whether a reply may be sent, and hasSpare whether another may after it.
 func (u *uplink) hasRoom(now time.Duration) bool  { return u.rate == 0 || u.bucket.Has(now) }
 func (u *uplink) hasSpare(now time.Duration) bool { return u.hasRoom(now - GatherTime/2) }
 
@@ -83,51 +98,59 @@ func (u *uplink) spend(now time.Duration) {
 	u.bucket.Spend(now)
 }
 
-func (u *uplink) review(now time.Duration) {
+// review sets the rate, and reports whether the link has just proved full.
+func (u *uplink) review(now time.Duration) (full bool) {
 	if now-u.reviewed < reviewEvery {
-		return
+		return false
 	}
-	u.judgeDraws(now)
-	servedRate := float64(u.served) / (now - u.reviewed).Seconds()
-	echoing := u.suspect(now) && u.echoes > u.served/3+1
-	switch {
+	full = u.lead >= provingLead
+	if full {
+		u.noteProof(now)
+	}
+	echoing := u.echoes > u.served/4
+	queued := u.suspect(now) && (u.lead >= warningLead || echoing && now-u.quick > quickTime)
+	switch sinceCut := now - u.cut; {
 	case now < u.excusedUntil:
-	case u.full || echoing:
-		u.lower(now, servedRate)
-	case u.rate == 0:
-	case now-u.cut < probeTime:
-		u.setRate(now, u.rate*slowGrowth)
-	case u.refused > 0:
-		u.setRate(now, u.rate*fastGrowth)
-	default:
-		u.setRate(now, 0)
-	}
-	u.reviewed, u.served, u.refused, u.echoes = now, 0, 0, 0
-}
-
-func (u *uplink) judgeDraws(now time.Duration) {
-	if u.draws < leastDraws || now-u.judged < cutTime {
-		return
-	}
-	u.full = u.lateDraws > u.draws/2+1
-	if u.full {
-		u.suspectUntil = now + evidenceTime
-	}
-	if u.lateDraws <= u.draws/10 {
-		u.excusedUntil, u.excuse = now, firstExcuse
-	}
-	u.judged, u.draws, u.lateDraws = now, 0, 0
-}
-
-func (u *uplink) lower(now time.Duration, servedRate float64) {
-	switch {
-	case now-u.cut < cutTime:
-	case u.rate == leastRate && u.full:
+	case full && u.rate == leastRate:
 		u.excusedUntil, u.excuse = now+u.excuse, min(2*u.excuse, longestExcuse)
 		u.setRate(now, 0)
+	case full:
+		u.lower(now, deepCut)
+	case queued && sinceCut >= cutTime && u.rate != leastRate:
+		u.lower(now, slightCut)
+	case u.rate == 0 || sinceCut < cutTime || queued || echoing && now-u.quick > reviewEvery:
 	default:
-		u.cut = now
-		u.setRate(now, max(cutShare*servedRate, leastRate))
+		u.raise(now)
+	}
+	u.reviewed, u.served, u.refused, u.echoes = now, 0, 0, 0
+	return full
+}
+
+func (u *uplink) noteProof(now time.Duration) {
+	if !u.suspect(now) {
+		u.excuse = firstExcuse
+	}
+	u.lead, u.suspectUntil = 0, now+suspectTime
+}
+
+// lower leaves a share of what was served since the last review.
+func (u *uplink) lower(now time.Duration, share float64) {
+	if u.raised {
+		u.ceiling = u.rate
+	}
+	u.cut, u.raised = now, false
+	u.setRate(now, max(share*float64(u.served)/(now-u.reviewed).Seconds(), leastRate))
+}
+
+func (u *uplink) raise(now time.Duration) {
+	u.raised = true
+	switch {
+	case u.refused == 0:
+		u.setRate(now, 0)
+	case u.rate > nearShare*u.ceiling && u.rate < u.ceiling:
+		u.setRate(now, u.rate*slowGrowth)
+	default:
+		u.setRate(now, u.rate*fastGrowth)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
@@ -127,7 +128,7 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
 		return PollResult{}, err
 	}
-	changed := make(chan struct{}, 1)
+	changed := clock.NewSignal()
 	p, err := n.startPoll(&hands.calls, request, false, changed)
 	if err != nil {
 		return PollResult{}, err
@@ -155,17 +156,12 @@ type openPoll struct {
 }
 
 // startPoll signals on changed when the poll is done and, if it is eager, at each vote.
-func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, changed chan<- struct{}) (*openPoll, error) {
+func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
 	asked := poll.Request{
 		Query:   bytes.Clone(request.Query),
 		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
 		Eager:   eager,
-		Changed: func() {
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
-		},
+		Changed: changed.Raise,
 	}
 	p := new(openPoll)
 	wall := n.config.WallClock()

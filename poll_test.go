@@ -43,12 +43,10 @@ func (p delayedPort) WriteBatch(packets []Packet) (int, error) {
 	return len(packets), nil
 }
 
-// wantRoundTrips fails unless a time is that of so many, with a gathering at each end of each,
-// and a wait behind one burst of the sampler's.
+// wantRoundTrips fails unless a time is that of so many, with a gathering at each end of each.
 func (v *voters) wantRoundTrips(took, trips time.Duration) {
 	v.t.Helper()
-	const burst = 80 * time.Millisecond
-	if least := 2 * trips * v.oneWay; took < least || took > least+2*trips*poll.GatherTime+burst {
+	if least := 2 * trips * v.oneWay; took < least || took > least+2*trips*poll.GatherTime*9/8 {
 		v.t.Errorf("the poll took %v, want %v and its gathering", took, least)
 	}
 }
@@ -155,7 +153,7 @@ func TestANodeRestsAgainOnceItHasStoppedVoting(t *testing.T) {
 		setReply(t, n.Node, "once", 0)
 		voting := stepsIn(10 * time.Second)
 		time.Sleep(LeaveTime + 2*time.Second)
-		if resting := stepsIn(10 * time.Second); voting < 400 || voting > 480 || resting > 15 {
+		if resting := stepsIn(10 * time.Second); voting < 320 || voting > 340 || resting > 15 {
 			t.Errorf("%d steps in 10 s while it votes, and %d after", voting, resting)
 		}
 	})

@@ -7,7 +7,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
 // PollSchedule asks for a poll at each interval.
@@ -84,8 +86,8 @@ type scheduler struct {
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
-	timer   *time.Timer
-	changed chan struct{}
+	// changed is raised when a poll has news, and when the next is due.
+	changed clock.Signal
 	// open has the polls whose results have not been yielded, oldest first.
 	open []*scheduledPoll
 }
@@ -108,13 +110,12 @@ func newScheduler(n *Node, client *core.Client, schedule PollSchedule) *schedule
 		client:   client,
 		schedule: schedule,
 		began:    n.driver.Now(),
-		timer:    time.NewTimer(schedule.Interval),
-		changed:  make(chan struct{}, 1),
+		changed:  clock.NewSignal(),
 	}
 }
 
 func (s *scheduler) stop() {
-	s.timer.Stop()
+	_ = s.node.driver.SetAlarm(s.changed, poll.Never) // a closed node has none
 	for len(s.open) > 0 {
 		s.dropOldest()
 	}
@@ -144,9 +145,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		if ok {
 			return event, nil
 		}
-		s.timer.Reset(s.began + time.Duration(s.started)*s.schedule.Interval - now)
 		select {
-		case <-s.timer.C:
 		case <-s.changed:
 		case <-ctx.Done():
 		case <-s.node.driver.Done():
@@ -168,7 +167,7 @@ func (s *scheduler) startIfDue(now core.Instant) error {
 		return err
 	}
 	s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})
-	return nil
+	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(number)*s.schedule.Interval)
 }
 
 func (s *scheduler) start() (*openPoll, error) {

@@ -12,7 +12,7 @@ import (
 type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node reads
-// it every 250 to 750 ms, or every 25 ms while it votes. It reads and
+// it every 250 to 750 ms, or every 31 ms while it votes. It reads and
 // writes from one goroutine, so no method may block.
 //
 // The node reads sooner under load, assuming room for 192 waiting packets. A
@@ -33,7 +33,7 @@ type Transport interface {
 
 // Prompter was a Transport that kept the packets of polls apart.
 //
-// Deprecated: the node never calls Prompt. It reads any Transport every 25 ms while it votes.
+// Deprecated: the node never calls Prompt. It reads any Transport every 31 ms while it votes.
 type Prompter interface {
 	Prompt(first, last byte) (PromptQueue, error)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -39,6 +38,7 @@ type loop struct {
 	capacity, gather int
 	overflow         overflow
 	voting           voting
+	spacing          spacing
 	// longest is the pause that the core allowed at the last step.
 	longest time.Duration
 }
@@ -50,7 +50,7 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 	}
 	// Two thirds of the room are left for a flood that grows within a step.
 	l := &loop{Driver: d, stepped: stepped, capacity: capacity, gather: min(mostGathered, capacity/3)}
-	l.voting = voting{due: poll.Never, sends: limit.NewBucket(d.now, sendRate, sendBurst)}
+	l.voting.due, l.spacing = poll.Never, newSpacing(d.now)
 	l.overflow.queues, _ = d.transport.(queues)
 	l.pacer.due = d.now
 	return l
@@ -64,7 +64,7 @@ func (l *loop) run() {
 		if l.voting.active {
 			pause = min(pause, poll.GatherTime)
 		}
-		running := l.pacer.sleep(began, l.Now(), l.voting.shorten(pause, began, len(l.out.packets)))
+		running := l.pacer.sleep(began, l.Now(), l.spacing.shorten(l.voting.fit(pause, began), len(l.out.packets)))
 		if !running {
 			return
 		}
@@ -85,14 +85,12 @@ func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 // a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
 	l.Wakeups.Add(1)
-	// A voter steps far more often than the sampler's timers need.
-	samplerDue := !l.voting.active || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
-	l.lockLast(now)
-	l.core.Reseed(keyed.Fresh())
-	if samplerDue && now-l.lastStep > coldAfter {
-		l.core.Warm()
+	// A voter, and a node that holds packets back, step far more often than the sampler's timers need.
+	hurried := l.voting.active || len(l.out.packets) > 0
+	samplerDue := !hurried || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
+	if samplerDue {
+		l.prepareSampler(now)
 	}
-	l.mu.Unlock()
 	full, received := l.inspectSocket(now), 0
 	for received < maxDrain {
 		l.pacer.giveWay(now)
@@ -127,6 +125,15 @@ func (l *loop) step(now core.Instant) int {
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 
+func (l *loop) prepareSampler(now core.Instant) {
+	l.lockLast(now)
+	defer l.mu.Unlock()
+	l.core.Reseed(keyed.Fresh())
+	if now-l.lastStep > coldAfter {
+		l.core.Warm()
+	}
+}
+
 func (l *loop) receive(now core.Instant, packets []udp.Packet) {
 	for i := range packets {
 		p := &packets[i]
@@ -155,7 +162,7 @@ func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
-	count := l.voting.allowance(now, len(l.out.packets))
+	count := l.spacing.allowance(now, len(l.out.packets))
 	if count == 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
@@ -20,6 +21,8 @@ type polls struct {
 	out outbox
 	// usedUntil is until when the loop reads often enough for polls.
 	usedUntil core.Instant
+	// alarms has when to raise each signal. The loop does that, so that it shares their wake-ups.
+	alarms map[clock.Signal]core.Instant
 	// queriesWait wakes a caller of TakeQueries.
 	queriesWait clock.Signal
 }
@@ -32,7 +35,7 @@ func (d *Driver) usePolls(use func(p *polls, now core.Instant) error) error {
 		return ErrClosed
 	}
 	if d.polls == nil {
-		d.polls = &polls{usedUntil: now, queriesWait: clock.NewSignal()}
+		d.polls = &polls{usedUntil: now, alarms: map[clock.Signal]core.Instant{}, queriesWait: clock.NewSignal()}
 		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
 	}
 	p := d.polls
@@ -65,6 +68,7 @@ func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(co
 		if err := p.HasRoom(now, round.Count); err != nil {
 			return err
 		}
+		d.core.Reseed(keyed.Fresh())
 		dealt, err := d.core.Sample(now, round, d.dealt)
 		if err != nil {
 			return err
@@ -97,6 +101,21 @@ func (p *Poll) Cancel() {
 	p.driver.mu.Lock()
 	defer p.driver.mu.Unlock()
 	p.driver.polls.Cancel(p.poll)
+}
+
+// SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.
+func (d *Driver) SetAlarm(signal clock.Signal, at core.Instant) error {
+	return d.usePolls(func(p *polls, now core.Instant) error {
+		if at == poll.Never {
+			delete(p.alarms, signal)
+			return nil
+		}
+		// The loop sees a later one at its next step.
+		if p.alarms[signal] = at; at < now+2*poll.GatherTime {
+			d.pacer.sleeper.Wake()
+		}
+		return nil
+	})
 }
 
 // SetReply makes reply the answer to every query for so long.

@@ -5,32 +5,18 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// While a node votes, its loop steps once in poll.GatherTime, and runs the sampler's timers
-// only as often as it otherwise would. Being awake anyway, it also spreads out what it sends:
-// a policer drops the end of a burst, however low the mean rate.
-
-const (
-	// A voter sends up to sendBurst packets at once, and sendRate a second, which is a third
-	// more than the busiest honest one needs. Policers of 1,000 a second in bursts of 20 are common.
-	sendBurst, sendRate = 16, 800
-	// mostHeld is the end of the sampler's largest usual burst. Any more leave at once, so that a node
-	// with more to send than sendRate is not held to it, and no packet waits for over 80 ms.
-	mostHeld = 64
-)
-
-// voting is the loop's part in polls.
+// voting is the loop's part in polls. While a node votes, its loop steps once in poll.GatherTime,
+// and runs the sampler's timers only as often as it otherwise would.
 type voting struct {
 	// active is set while polls are in use.
 	active bool
-	// due is when the polls' timers next are.
-	due   core.Instant
-	sends limit.Bucket
+	// due is when the polls' timers, or an alarm, next are.
+	due core.Instant
 }
 
 // receivePoll takes a packet if it is for polls, and they have been used. The caller holds mu.
@@ -54,31 +40,25 @@ func (l *loop) advancePolls(now core.Instant) {
 		return
 	}
 	l.voting.active, l.voting.due = now < p.usedUntil, p.Advance(now)
+	for signal, at := range p.alarms {
+		if at > now {
+			l.voting.due = min(l.voting.due, at)
+			continue
+		}
+		signal.Raise()
+		delete(p.alarms, signal)
+	}
 	if p.Waiting() {
 		p.queriesWait.Raise()
 	}
 	p.out.moveTo(&l.out)
 }
 
-// allowance returns how many of the waiting packets to send now.
-func (v *voting) allowance(now core.Instant, waiting int) (count int) {
-	if !v.active {
-		return waiting
-	}
-	for count < waiting && v.sends.Take(now) {
-		count++
-	}
-	return max(count, waiting-mostHeld)
-}
-
-// shorten returns how long the loop may pause after a step that began at a time, and has held back so many packets.
-func (v *voting) shorten(pause time.Duration, began core.Instant, held int) time.Duration {
-	if !v.active {
-		return pause
-	}
-	pause = min(pause, v.due-began)
-	if held > 0 {
-		pause = min(pause, time.Duration(min(held+1, sendBurst))*time.Second/sendRate)
+// fit returns how long to pause after a step that began at a time. A timer that
+// is due just after the usual pause does not get a wake-up of its own.
+func (v *voting) fit(pause time.Duration, began core.Instant) time.Duration {
+	if v.due <= began+pause+min(pause, poll.GatherTime)/8 {
+		return v.due - began
 	}
 	return pause
 }

@@ -94,9 +94,9 @@ type Ballot struct {
 	position int
 	peer     Peer
 	nonce    wire.Nonce
-	// held is the reply that waits for its check, or nil.
-	held                *wire.PollPacket
-	settled             bool
+	// held is the reply that waits for its check, while holds is set.
+	held                wire.PollPacket
+	holds, settled      bool
 	retries, badReplies int
 }
 
@@ -128,6 +128,7 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 		return nil, err
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now}
+	p.Settled, p.unchecked = make([]int, 0, len(p.Ballots)), make([]*Ballot, 0, len(p.Ballots))
 	for i, peer := range request.Peers {
 		b := &p.Ballots[i]
 		*b = Ballot{poll: p, position: i, peer: peer}
@@ -183,14 +184,14 @@ func (c *Core) onResponse(now time.Duration, from prefix.Host, p *wire.PollPacke
 // hold keeps a reply for its check. An earlier one is checked first, so the first
 // valid reply counts, and a forgery neither displaces it nor keeps it out.
 func (c *Core) hold(b *Ballot, reply *wire.PollPacket) {
-	if b.held != nil {
+	if b.holds {
 		c.check(b.poll)
 	}
 	if b.settled {
 		c.Counters.Dropped++
 		return
 	}
-	b.held = new(*reply)
+	b.held, b.holds = *reply, true
 	b.held.Data = bytes.Clone(reply.Data)
 	b.poll.unchecked = append(b.poll.unchecked, b)
 }
@@ -201,13 +202,13 @@ func (c *Core) check(p *Poll) {
 	for _, b := range p.unchecked {
 		// If the buffer moves as it grows, earlier claims keep the old array alive.
 		start := len(c.transcript)
-		c.transcript = c.network.AppendReplyTranscript(c.transcript, b.query(), b.held)
+		c.transcript = c.network.AppendReplyTranscript(c.transcript, b.query(), &b.held)
 		c.claims = append(c.claims, sign.Claim{Key: b.peer.Key, Signature: b.held.Signature, Message: c.transcript[start:]})
 	}
 	c.checker.Verify(c.config.Scheme, c.claims)
 	for i, b := range p.unchecked {
-		reply := b.held
-		b.held = nil
+		reply := &b.held
+		b.holds = false
 		switch {
 		case !c.claims[i].Valid:
 			c.noteBadReply(b)

@@ -26,8 +26,8 @@ const (
 	// stays verified for so long.
 	MaxTimeout = 3 * time.Second
 	// GatherTime is how long the packets of polls may wait to be read. Waking for each would
-	// cost half as much again as all other work together.
-	GatherTime = 25 * time.Millisecond
+	// cost half as much again as all other work together. Eight of them fit in the usual time between polls.
+	GatherTime = 31 * time.Millisecond
 	// Never is what Advance returns when nothing is due.
 	Never = time.Duration(math.MaxInt64)
 )

@@ -196,7 +196,12 @@ func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
 }
 
 func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
-	for _, link := range []modem{{0.65e6, time.Second, time.Time{}}, {0.2e6, time.Second, time.Time{}}, {0.65e6, 100 * time.Millisecond, time.Time{}}} {
+	// On the thinnest link each burst of the sampler's takes a fifth of a second, and makes replies late.
+	for link, least := range map[modem]float64{
+		{bitsPerSecond: 0.65e6, queue: time.Second}:            0.6,
+		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.6,
+		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.15,
+	} {
 		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
 			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
 				p.behind(&link)
@@ -211,8 +216,8 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 				})
 				const samplersBits, replysBits = 60e3, 8 * (97 + 200 + 42)
 				share := p.votesIn(2*time.Minute) * replysBits / (link.bitsPerSecond - samplersBits)
-				if t.Logf("%.0f%% of what the link can carry comes in time, and %d rounds are refused", 100*share, refusals.Load()); share < 0.5 || refusals.Load() > 0 {
-					t.Error("that is under half, or more than none")
+				if t.Logf("%.0f%% of what the link can carry comes in time, and %d rounds are refused", 100*share, refusals.Load()); share < least || refusals.Load() > 0 {
+					t.Errorf("want %.0f%%, and none", 100*least)
 				}
 				wantText(t, p.Status().Advice, "The uplink is full")
 			})

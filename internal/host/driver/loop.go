@@ -116,6 +116,9 @@ func (l *loop) step(now core.Instant) int {
 		l.noteServing(now)
 		l.lastStep, l.longest = now, l.core.Pause()
 		l.stepped(l.core, now)
+		if l.core.Lossy() {
+			l.spacing.noteLoss(now)
+		}
 	}
 	l.advancePolls(now)
 	l.mu.Unlock()

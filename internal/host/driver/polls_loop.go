@@ -48,6 +48,9 @@ func (l *loop) advancePolls(now core.Instant) {
 		signal.Raise()
 		delete(p.alarms, signal)
 	}
+	if p.Bottleneck(now) == poll.Uplink {
+		l.spacing.noteLoss(now)
+	}
 	if p.Waiting() {
 		p.queriesWait.Raise()
 	}

@@ -119,6 +119,7 @@ func (c *Core) drawn(began Instant, r *exchange.Reply) {
 }
 
 func (c *Core) missed(began Instant, host prefix.Host) {
+	c.lendMiss(began)
 	if c.observer != nil {
 		c.observer.Missed(began, host)
 	}

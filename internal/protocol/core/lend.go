@@ -58,3 +58,9 @@ func (c *Core) lendDraw(r *exchange.Reply) {
 		c.polls.NoteDraw(c.x.Now(), r.Took)
 	}
 }
+
+func (c *Core) lendMiss(began Instant) {
+	if c.polls != nil {
+		c.polls.NoteMiss(c.x.Now(), began)
+	}
+}

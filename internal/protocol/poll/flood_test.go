@@ -2,10 +2,12 @@ package poll
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"runtime"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -19,7 +21,7 @@ const (
 	meanRate, loneRate = 80, 333
 	// crowdShare is that of a prefix with 2,500 of 50,000 nodes.
 	crowdShare = 0.05
-	floodTime  = 3 * quotaPeriod
+	floodTime  = 3 * limit.QuotaPeriod
 )
 
 // inPrefix returns one of so many addresses of the i-th /16.
@@ -169,9 +171,9 @@ func TestAFloodLeavesMemoryFlat(t *testing.T) {
 	if late > early+100<<10 {
 		t.Errorf("the heap has grown from %d to %d bytes", early, late)
 	}
-	n.world.now += 2 * quotaPeriod
+	n.world.now += 2 * limit.QuotaPeriod
 	n.receive(n.queryFrom(public(1)))
-	if n.quota.counts != nil {
+	if !reflect.ValueOf(n.quota.counts).FieldByName("counts").IsNil() {
 		t.Error("the counts outlast the flood")
 	}
 }

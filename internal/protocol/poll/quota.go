@@ -12,9 +12,7 @@ const (
 	// openRate is how many queries a second are served before any quota applies: three
 	// times what a node that is alone in its prefix gets.
 	openRate = 1000
-	// quotaPeriod is the time over which queries are counted.
-	quotaPeriod = 4 * time.Second
-	// addressQuota is six a second. A voter asks a peer at most once a round, and now and then again.
+	// addressQuota is six a second, in each limit.QuotaPeriod. A voter asks a peer at most once a round, and now and then again.
 	addressQuota = 24
 	// prefixQuota is 24 a second. A crowd of 2,500 honestly sends a lone node 17.
 	prefixQuota = 96
@@ -23,10 +21,8 @@ const (
 	// that is alone in its prefix, and takes about 70% of a core.
 	budgetRate = 35_000
 
-	// The table has 2^cellBits counts, and each address or prefix has cellsPerKey of them.
-	// A flood that exhausts 6,000 quotas then exhausts one innocent quota in 3,000.
-	cellBits    = 18
-	cellsPerKey = 3
+	// The table has 2^quotaBits counts. A flood that exhausts 6,000 quotas then exhausts one innocent quota in 3,000.
+	quotaBits = 18
 )
 
 // quota decides which queries from proven sources are served.
@@ -38,33 +34,20 @@ const (
 // neighbours, so the budget is as large as a core can serve.
 type quota struct {
 	open, budget limit.Bucket
-	hash         keyed.Hash
-	period       time.Duration
-	// counts is a count-min sketch of this period. It exists only during an overload.
-	counts *[1 << cellBits]uint8
+	// counts takes memory only during an overload.
+	counts limit.Quotas
 }
 
 func newQuota(now time.Duration, hash keyed.Hash) quota {
-	return quota{open: limit.NewBucket(now, openRate, openRate), hash: hash}
+	return quota{open: limit.NewBucket(now, openRate, openRate), budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas(quotaBits, hash)}
 }
 
 // admit reports whether to serve a query. Without room to spare, only a prefix's own quota serves it.
 func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spare bool) bool {
-	period := now / quotaPeriod
-	if period > q.period+1 {
-		q.counts = nil
-	}
+	q.counts.Release(now)
 	if spare && q.open.Has(now) {
 		q.open.Spend(now)
 		return true
-	}
-	if q.counts == nil {
-		q.counts = new([1 << cellBits]uint8)
-		q.budget = limit.NewBucket(now, budgetRate, budgetRate)
-	}
-	if period != q.period {
-		q.period = period
-		clear(q.counts[:])
 	}
 	// One IPv6 machine has a whole /64. A prefix's key cannot be taken for an address,
 	// which has zeros in one half.
@@ -72,33 +55,14 @@ func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spa
 	if from.Is4() {
 		address = [2]uint64{0, from.Lo}
 	}
-	withinAddress := q.charge(address, addressQuota)
+	withinAddress := q.counts.Charge(now, address[0], address[1], addressQuota)
 	if !withinAddress {
 		return false
 	}
-	withinPrefix := q.charge([2]uint64{uint64(group), uint64(group)}, prefixQuota)
+	withinPrefix := q.counts.Charge(now, uint64(group), uint64(group), prefixQuota)
 	if !withinPrefix {
 		return spare && q.budget.Take(now)
 	}
 	q.budget.Spend(now)
-	return true
-}
-
-// charge counts a query, unless the key has had its allowance. The cells change each
-// period, so an unlucky key does not stay so.
-func (q *quota) charge(key [2]uint64, allowance uint8) bool {
-	sum := q.hash.Sum(key[0], key[1], uint64(q.period))
-	var cells [cellsPerKey]*uint8
-	used := allowance
-	for i := range cells {
-		cells[i] = &q.counts[sum>>(i*cellBits)%(1<<cellBits)]
-		used = min(used, *cells[i])
-	}
-	if used == allowance {
-		return false
-	}
-	for _, cell := range cells {
-		*cell = max(*cell, used+1)
-	}
 	return true
 }

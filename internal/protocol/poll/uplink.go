@@ -59,6 +59,8 @@ type uplink struct {
 	reviewed, cut time.Duration
 	// Since the last review, so many queries were served, refused for the rate, and asked again after they were served.
 	served, refused, echoes int
+	// echoing says that at the last review many had been asked again.
+	echoing bool
 
 	// lead is that of late draws over the others, and never negative. The last quick one came at quick.
 	lead         int
@@ -86,6 +88,14 @@ func (c *Core) NoteDraw(now, took time.Duration) {
 	}
 }
 
+// NoteMiss tells of a draw that began at a time, and that nobody answered. That is all that a very full
+// link leaves of the draws. But peers also leave, so it counts only while callers miss their replies too.
+func (c *Core) NoteMiss(now, began time.Duration) {
+	if c.uplink.echoing {
+		c.NoteDraw(now, max(now-began, lateDraw+1))
+	}
+}
+
 // suspect reports whether the link has lately been found full.
 func (u *uplink) suspect(now time.Duration) bool { return now < u.suspectUntil }
 
@@ -107,8 +117,8 @@ func (u *uplink) review(now time.Duration) (full bool) {
 	if full {
 		u.noteProof(now)
 	}
-	echoing := u.echoes > u.served/4
-	queued := u.suspect(now) && (u.lead >= warningLead || echoing && now-u.quick > quickTime)
+	u.echoing = u.echoes > u.served/4
+	queued := u.suspect(now) && (u.lead >= warningLead || u.echoing && now-u.quick > quickTime)
 	switch sinceCut := now - u.cut; {
 	case now < u.excusedUntil:
 	case full && u.rate == leastRate:
@@ -118,7 +128,7 @@ func (u *uplink) review(now time.Duration) (full bool) {
 		u.lower(now, deepCut)
 	case queued && sinceCut >= cutTime && u.rate != leastRate:
 		u.lower(now, slightCut)
-	case u.rate == 0 || sinceCut < cutTime || queued || echoing && now-u.quick > reviewEvery:
+	case u.rate == 0 || sinceCut < cutTime || queued || u.echoing && now-u.quick > reviewEvery:
 	default:
 		u.raise(now)
 	}

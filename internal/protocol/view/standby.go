@@ -13,30 +13,27 @@ import (
 // A try finds a given prefix once in as many times as the memory has prefixes. So the bound holds if
 // each try owes required/remembered of a seat. The node keeps that account, and needs no estimate.
 
-// mostSpare bounds the account both ways. It outlasts chance, and is a small part of one view.
-const mostSpare = 32
+// allowedDebt is how many seats the draws may be short. It outlasts chance, and is a small part of one view.
+const allowedDebt = 32
 
 // The share of winners that are passed over is averaged over about passedOverDraws.
 const passedOverDraws = 64
 
-// spare is how many more seats the draws have filled than they owe.
-type spare float64
-
-// owe enters a try that has ended.
+// owe enters a try that has ended. A long shortfall, as in a split, is not made up for afterwards.
 func (v *View) owe() {
 	owed := min(1, v.gate.Size.Required()/max(1, v.memory.Population()))
-	v.spare = max(v.spare-spare(owed), -mostSpare)
+	v.debt = min(v.debt+owed, 2*allowedDebt)
 }
 
 // admits enters a try that was answered, and reports whether to seat its winner.
 func (v *View) admits(r *exchange.Reply) bool {
 	v.owe()
 	v.passedOver -= v.passedOver / passedOverDraws
-	if onStandby(r) && v.spare >= 0 {
+	if onStandby(r) && v.debt <= allowedDebt {
 		v.passedOver += 1.0 / passedOverDraws
 		return false
 	}
-	v.spare = min(v.spare+1, mostSpare)
+	v.debt = max(v.debt-1, 0)
 	return true
 }
 

@@ -67,9 +67,10 @@ type View struct {
 	// advanced is the last step, and until partial the node draws for a client of partial rounds.
 	advanced, partial time.Duration
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
-	next  int
-	due   float64
-	spare spare
+	next int
+	due  float64
+	// debt is how many seats the draws owe; see standby.go.
+	debt float64
 	// passedOver is the share of recent winners that got no seat.
 	passedOver float64
 	// shared is the client of callers that have none.

@@ -39,6 +39,8 @@ type loop struct {
 	overflow         overflow
 	voting           voting
 	spacing          spacing
+	// busy says that the last step read a whole batch.
+	busy bool
 	// longest is the pause that the core allowed at the last step.
 	longest time.Duration
 }
@@ -91,7 +93,10 @@ func (l *loop) step(now core.Instant) int {
 	if samplerDue {
 		l.prepareSampler(now)
 	}
-	full, received := l.inspectSocket(now), 0
+	full, received := 0.0, 0
+	if samplerDue || l.busy {
+		full = l.inspectSocket(now)
+	}
 	for received < maxDrain {
 		l.pacer.giveWay(now)
 		count, err := l.transport.ReadBatch(l.in[:])
@@ -109,6 +114,7 @@ func (l *loop) step(now core.Instant) int {
 		now = l.Now()
 	}
 	replies := len(l.out.packets)
+	l.busy = received >= batchSize
 
 	now = l.lockLast(now)
 	if samplerDue {

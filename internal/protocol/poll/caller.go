@@ -19,7 +19,8 @@ const (
 	// longestPatience is the round trip to the far side of the world, and a peer's gathering. A peer that is
 	// silent for so long, or for three fifths of a shorter timeout, is asked again.
 	longestPatience = 300*time.Millisecond + GatherTime
-	// maxRepeats is how often, at twice the wait each time. Three tries lose a vote
+	// maxRepeats is how often, the second time after half that wait, so that its reply can still come in time.
+	// Three tries lose a vote
 	// under once in a hundred times even at 10% loss.
 	maxRepeats = 2
 	// maxRetries is how many new cookies a peer may hand out for one query: one for
@@ -283,7 +284,7 @@ func (p *Poll) due() time.Duration {
 		return p.deadline()
 	}
 	patience := min(p.request.Timeout*3/5, longestPatience)
-	return min(p.began+patience<<p.repeats, p.deadline())
+	return min(p.began+patience+patience/2*time.Duration(p.repeats), p.deadline())
 }
 
 // repeat asks the silent peers again. Only honest peers lose packets, so each lost vote

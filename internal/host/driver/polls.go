@@ -27,6 +27,15 @@ type polls struct {
 	queriesWait clock.Signal
 }
 
+// openPolls returns the polls, which it makes at the first call. The caller holds mu.
+func (d *Driver) openPolls(now core.Instant) *polls {
+	if d.polls == nil {
+		d.polls = &polls{usedUntil: now, alarms: map[clock.Signal]core.Instant{}, queriesWait: clock.NewSignal()}
+		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
+	}
+	return d.polls
+}
+
 // usePolls runs a quick function on the polls, as Do would, and wakes the loop if that has left it work.
 func (d *Driver) usePolls(use func(p *polls, now core.Instant) error) error {
 	now := d.lock()
@@ -34,11 +43,7 @@ func (d *Driver) usePolls(use func(p *polls, now core.Instant) error) error {
 	if d.closed {
 		return ErrClosed
 	}
-	if d.polls == nil {
-		d.polls = &polls{usedUntil: now, alarms: map[clock.Signal]core.Instant{}, queriesWait: clock.NewSignal()}
-		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
-	}
-	p := d.polls
+	p := d.openPolls(now)
 	err := use(p, now)
 	if len(p.out.packets) > 0 || now >= p.usedUntil {
 		d.pacer.sleeper.Wake()

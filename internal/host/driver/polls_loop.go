@@ -19,9 +19,17 @@ type voting struct {
 	due core.Instant
 }
 
-// receivePoll takes a packet if it is for polls, and they have been used. The caller holds mu.
+// receivePoll takes a packet if it is for polls, and the node or its network uses them. The caller holds mu.
 func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
-	if l.polls == nil || !wire.KindOf(p.Data).IsPoll() {
+	if !wire.KindOf(p.Data).IsPoll() {
+		return false
+	}
+	// A node without an application declines promptly, or every poll that holds it would last until its timeout.
+	if l.core.NetworkVotes() {
+		polls := l.openPolls(now)
+		polls.usedUntil = max(polls.usedUntil, now+core.Validity)
+	}
+	if l.polls == nil {
 		return false
 	}
 	// What has gathered for a timer came before the deadline that the timer was set for.

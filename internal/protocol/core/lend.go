@@ -47,6 +47,9 @@ func (c *Core) Vet(from, local prefix.Host, query *wire.PollPacket) poll.Source 
 // SetAnswering says until when the application answers polls.
 func (c *Core) SetAnswering(until Instant) { c.self.SetAnswering(until) }
 
+// NetworkVotes reports whether most of the node's draws answer polls.
+func (c *Core) NetworkVotes() bool { return c.self.Standing().NetworkVotes }
+
 // SetStandby sets whether the node is on standby even while it answers. At until
 // that becomes the opposite, or never if that is zero.
 func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(standby, until) }

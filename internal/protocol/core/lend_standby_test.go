@@ -1,0 +1,130 @@
+package core
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func vote(nodes []*node) {
+	for _, n := range nodes {
+		n.SetAnswering(poll.Never)
+	}
+}
+
+// shareOf returns the share of the samplers' samples that go to some nodes, and fails if any sampler refuses.
+func (w *world) shareOf(some, samplers []*node, span time.Duration) (s share) {
+	w.t.Helper()
+	w.run(span, func() {
+		for _, n := range samplers {
+			peers := n.sample()
+			if peers == nil {
+				w.t.Fatalf("%v refuses: %v", n.host, n.status().Refusal)
+			}
+			s.add(peers, func(h prefix.Host) bool {
+				return slices.ContainsFunc(some, func(n *node) bool { return n.host == h })
+			})
+		}
+	})
+	return s
+}
+
+func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T) {
+	for _, c := range []struct {
+		nodes, idle, floor int
+		most               float64
+	}{
+		{65, 15, 40, 0},
+		{40, 9, 24, 0},
+		// Thirty other voters leave a floor of 32 two short, which is 6% of the seats. A round
+		// of 20 different peers gives a rare prefix's seat more turns than a common one's.
+		{40, 9, 32, 10},
+	} {
+		w := newWorld(t)
+		w.floor = c.floor
+		for i := range c.nodes {
+			w.start(public(i), Config{Seeds: []prefix.Host{public(0)}})
+		}
+		idle, voters := w.nodes[:c.idle], w.nodes[c.idle:]
+		w.run(time.Minute, nil)
+		if before := w.shareOf(idle, voters, 20*time.Second); before.percent() < 20 {
+			t.Errorf("%+v: while nobody votes they get only %.1f%%", c, before.percent())
+		}
+		vote(voters)
+		w.shareOf(idle, w.nodes, 30*time.Second)
+		w.shareOf(idle, voters, time.Minute).wantAtMost(t, c.most)
+		vote(idle)
+		w.run(30*time.Second, nil)
+		if after := w.shareOf(idle, voters, 20*time.Second); after.percent() < 20 {
+			t.Errorf("%+v: once they vote they get only %.1f%%", c, after.percent())
+		}
+	}
+}
+
+// Counting them for the floor and never seating them would give the attackers every sample.
+func TestStandbyGivesAttackersNoMoreThanTheFloorAllows(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.found(100)
+	attackers, honest := nodes[:10], nodes[10:]
+	w.run(30*time.Second, nil)
+	for _, n := range honest {
+		n.SetStandby(true, 0)
+	}
+	w.shareOf(attackers, honest, time.Minute).wantAtMost(t, 100*float64(len(attackers))/float64(w.floor)+0.5)
+}
+
+func TestAttackersThatVoteLeaveANetworkThatDoesNotUntouched(t *testing.T) {
+	w := newWorld(t)
+	nodes := w.found(50)
+	vote(nodes[:5])
+	w.run(2*time.Minute, func() {
+		if slices.ContainsFunc(nodes, func(n *node) bool { return n.status().Standing.Standby }) {
+			t.Fatal("a node is on standby")
+		}
+	})
+}
+
+// restartSyncing restarts some of 50 voters with their disks, and has each say that it is syncing.
+func restartSyncing(t *testing.T, count int, say func(*node)) (w *world, nodes []*node) {
+	w = newWorld(t)
+	nodes = w.found(50)
+	vote(nodes)
+	w.run(time.Minute, nil)
+	for i, old := range nodes[:count] {
+		old.down, old.cfg.Saved = true, old.Snapshot()
+		nodes[i] = w.start(old.host, old.cfg)
+		say(nodes[i])
+	}
+	return w, nodes
+}
+
+func TestANetworkServesHoweverManyOfItsNodesSyncOnStandby(t *testing.T) {
+	for _, count := range []int{15, 50} {
+		w, nodes := restartSyncing(t, count, func(n *node) { n.SetStandby(true, 0) })
+		w.await("all serve", 20*time.Second, func() bool { return allServe(nodes) })
+		w.shareOf(nil, nodes, 2*time.Minute)
+	}
+}
+
+func TestANodeCountsTheWithdrawnThatHoldItUnderItsFloor(t *testing.T) {
+	for _, count := range []int{15, 50} {
+		w, nodes := restartSyncing(t, count, func(n *node) { n.SetServing(false, 0) })
+		w.run(5*time.Minute, nil)
+		for _, n := range nodes {
+			if s := n.status(); s.Refusal == nil || s.Live+s.Standing.Withdrawn < s.Required {
+				t.Fatalf("%d restarted: %d live and %d withdrawn, refusal %v", count, s.Live, s.Standing.Withdrawn, s.Refusal)
+			}
+		}
+		for _, n := range nodes {
+			n.SetServing(true, 0)
+		}
+		w.await("all serve", time.Minute, func() bool { return allServe(nodes) })
+		w.run(3*time.Minute, nil)
+		if left := nodes[49].status().Standing.Withdrawn; left > 0 {
+			t.Errorf("%d still count as withdrawn", left)
+		}
+	}
+}

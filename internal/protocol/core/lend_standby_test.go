@@ -33,15 +33,15 @@ func (w *world) shareOf(some, samplers []*node, span time.Duration) (s share) {
 }
 
 func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		nodes, idle, floor int
 		most               float64
 	}{
 		{65, 15, 40, 0},
 		{40, 9, 24, 0},
-		// Thirty other voters leave a floor of 32 two short, which is 6% of the seats. A round
-		// of 20 different peers gives a rare prefix's seat more turns than a common one's.
-		{40, 9, 32, 10},
+		// Thirty other voters leave a floor of 32 two short, which is 6% of the seats.
+		{40, 9, 32, 7.5},
 	} {
 		w := newWorld(t)
 		w.floor = c.floor
@@ -49,16 +49,16 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 			w.start(public(i), Config{Seeds: []prefix.Host{public(0)}})
 		}
 		idle, voters := w.nodes[:c.idle], w.nodes[c.idle:]
-		w.run(time.Minute, nil)
-		if before := w.shareOf(idle, voters, 20*time.Second); before.percent() < 20 {
+		w.run(30*time.Second, nil)
+		if before := w.shareOf(idle, voters, 5*time.Second); before.percent() < 20 {
 			t.Errorf("%+v: while nobody votes they get only %.1f%%", c, before.percent())
 		}
 		vote(voters)
 		w.shareOf(idle, w.nodes, 30*time.Second)
-		w.shareOf(idle, voters, time.Minute).wantAtMost(t, c.most)
+		w.shareOf(idle, voters, 30*time.Second).wantAtMost(t, c.most)
 		vote(idle)
 		w.run(30*time.Second, nil)
-		if after := w.shareOf(idle, voters, 20*time.Second); after.percent() < 20 {
+		if after := w.shareOf(idle, voters, 5*time.Second); after.percent() < 20 {
 			t.Errorf("%+v: once they vote they get only %.1f%%", c, after.percent())
 		}
 	}
@@ -66,6 +66,7 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 
 // Counting them for the floor and never seating them would give the attackers every sample.
 func TestStandbyGivesAttackersNoMoreThanTheFloorAllows(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(100)
 	attackers, honest := nodes[:10], nodes[10:]
@@ -77,6 +78,7 @@ func TestStandbyGivesAttackersNoMoreThanTheFloorAllows(t *testing.T) {
 }
 
 func TestAttackersThatVoteLeaveANetworkThatDoesNotUntouched(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(50)
 	vote(nodes[:5])
@@ -92,7 +94,7 @@ func restartSyncing(t *testing.T, count int, say func(*node)) (w *world, nodes [
 	w = newWorld(t)
 	nodes = w.found(50)
 	vote(nodes)
-	w.run(time.Minute, nil)
+	w.run(20*time.Second, nil)
 	for i, old := range nodes[:count] {
 		old.down, old.cfg.Saved = true, old.Snapshot()
 		nodes[i] = w.start(old.host, old.cfg)
@@ -102,17 +104,20 @@ func restartSyncing(t *testing.T, count int, say func(*node)) (w *world, nodes [
 }
 
 func TestANetworkServesHoweverManyOfItsNodesSyncOnStandby(t *testing.T) {
+	t.Parallel()
 	for _, count := range []int{15, 50} {
 		w, nodes := restartSyncing(t, count, func(n *node) { n.SetStandby(true, 0) })
 		w.await("all serve", 20*time.Second, func() bool { return allServe(nodes) })
-		w.shareOf(nil, nodes, 2*time.Minute)
+		w.shareOf(nil, nodes, 30*time.Second)
 	}
 }
 
 func TestANodeCountsTheWithdrawnThatHoldItUnderItsFloor(t *testing.T) {
+	t.Parallel()
+	const withdrawnKept = 130 * time.Second // longer than a node that serves remembers them
 	for _, count := range []int{15, 50} {
 		w, nodes := restartSyncing(t, count, func(n *node) { n.SetServing(false, 0) })
-		w.run(5*time.Minute, nil)
+		w.run(withdrawnKept, nil)
 		for _, n := range nodes {
 			if s := n.status(); s.Refusal == nil || s.Live+s.Standing.Withdrawn < s.Required {
 				t.Fatalf("%d restarted: %d live and %d withdrawn, refusal %v", count, s.Live, s.Standing.Withdrawn, s.Refusal)
@@ -122,9 +127,6 @@ func TestANodeCountsTheWithdrawnThatHoldItUnderItsFloor(t *testing.T) {
 			n.SetServing(true, 0)
 		}
 		w.await("all serve", time.Minute, func() bool { return allServe(nodes) })
-		w.run(3*time.Minute, nil)
-		if left := nodes[49].status().Standing.Withdrawn; left > 0 {
-			t.Errorf("%d still count as withdrawn", left)
-		}
+		w.await("none counts as withdrawn", withdrawnKept, func() bool { return nodes[49].status().Standing.Withdrawn == 0 })
 	}
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
@@ -26,10 +25,8 @@ func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest,
 		return nil
 	}
 	due := last.due + request.Interval
-	select {
-	case <-time.After(due - request.Ahead - clock.Now()):
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := sleep(ctx, due-request.Ahead-clock.Now()); err != nil {
+		return err
 	}
 	step := c.WallClock().Add(due - clock.Now()).Sub(event.DueAt)
 	if step.Abs() <= stampSlack {

@@ -9,11 +9,12 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"net"
-	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -41,10 +42,21 @@ type Client struct {
 	// sets the same one here, before the first call.
 	WallClock func() time.Time
 
-	at         endpoint.Endpoint
-	transports []*http.Transport
-	// samples has one connection, since the daemon keeps rounds independent for each.
-	api, samples peersamplev1connect.SamplerServiceClient
+	at endpoint.Endpoint
+	// name tells the daemon which calls are this client's, whose rounds it keeps independent.
+	name    string
+	closers []func()
+	api     peersamplev1connect.SamplerServiceClient
+
+	// The calls of every round go through pipes.
+	sample                    func(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error)
+	poll                      func(context.Context, *pb.PollRequest) (*pb.PollResponse, error)
+	setQuery                  func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error)
+	setReply                  func(context.Context, *pb.SetReplyRequest) (*pb.SetReplyResponse, error)
+	takeQueries               func(context.Context, *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error)
+	streamRounds, streamPolls *pipes
+	openPolls                 atomic.Int32
+
 	// open ends with Close.
 	open  context.Context
 	close context.CancelFunc
@@ -62,9 +74,9 @@ func New(address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{WallClock: time.Now, at: at}
+	c := &Client{WallClock: time.Now, at: at, name: rand.Text()}
 	c.open, c.close = context.WithCancel(context.Background())
-	c.api, c.samples = c.newAPI(maxConnections), c.newAPI(1)
+	c.connect()
 	return c, nil
 }
 
@@ -72,8 +84,8 @@ func New(address string) (*Client, error) {
 // peersample.ErrClosed. The daemon keeps running.
 func (c *Client) Close() error {
 	c.close()
-	for _, transport := range c.transports {
-		transport.CloseIdleConnections()
+	for _, closeIdle := range c.closers {
+		closeIdle()
 	}
 	return nil
 }
@@ -99,12 +111,12 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	}
 	for range 2 {
 		asked := clock.Now()
-		reply, err := call(ctx, c, c.samples.Sample, apiconv.EncodeRequest(request))
+		reply, err := call(ctx, c, c.sample, apiconv.EncodeRequest(request))
 		if err != nil {
 			return peersample.Round{}, err
 		}
 		round, err := apiconv.DecodeRound(reply)
-		if err != nil || c.admit(round, asked) {
+		if err != nil || c.admit(peersOf(round), asked) {
 			return apiconv.RestoreRepeats(round, request.Count), err
 		}
 	}
@@ -127,10 +139,8 @@ func (c *Client) WaitReady(ctx context.Context) error {
 		case obstacle == nil || !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
 			obstacle = err
 		}
-		select {
-		case <-time.After(pollEvery):
-		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", ctx.Err(), obstacle)
+		if err := sleep(ctx, pollEvery); err != nil {
+			return fmt.Errorf("%w: %w", err, obstacle)
 		}
 	}
 }
@@ -176,8 +186,12 @@ func (c *Client) Leave(ctx context.Context) error {
 	if err := c.SetServing(ctx, false, 0); err != nil {
 		return err
 	}
+	return sleep(ctx, peersample.LeaveTime)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
 	select {
-	case <-time.After(peersample.LeaveTime):
+	case <-time.After(d):
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -213,6 +227,9 @@ func call[Request, Reply any](ctx context.Context, c *Client, method func(contex
 
 // explain turns an API error into the library's, or says which daemon failed.
 func (c *Client) explain(err error) error {
+	if err == nil {
+		return nil
+	}
 	if known := apiconv.DecodeError(err); known != nil {
 		return known
 	}

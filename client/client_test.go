@@ -96,7 +96,7 @@ func TestStreamMarksAnExpiredRoundAndEndsWithClose(t *testing.T) {
 func TestClockSetBackDoesNotFreshenARound(t *testing.T) {
 	round := roundExpiringIn(time.Hour)
 	round.Peers[1].Age = 20 * time.Second
-	if expired(round, clock.Now(), time.Now()) || !expired(round, clock.Now()-11*time.Second, time.Now()) {
+	if expired(peersOf(round), clock.Now(), time.Now()) || !expired(peersOf(round), clock.Now()-11*time.Second, time.Now()) {
 		t.Error("a peer 20 s old should pass at once, and not after 11 s")
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"iter"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -15,33 +16,49 @@ var ErrExpired = peersample.ErrExpired
 // reckoning, which is early by the time that the request took to reach it.
 const stampSlack = 100 * time.Millisecond
 
-// expired reports whether any peer is too old; what is left of such a round is
-// not a fair sample. A wall clock can be set back, so the peer's age plus the
-// time since the given reading of clock.Now must pass too.
-func expired(round peersample.Round, since time.Duration, wall time.Time) bool {
+// admit is the one check that every peer passes on its way to the application. It is given a
+// reading of clock.Now from before they were drawn, since a wall clock can be set back.
+// If that has happened, it moves their expiries back too.
+func (c *Client) admit(peers iter.Seq[*peersample.Peer], since time.Duration) bool {
+	wall := c.WallClock().UTC()
+	if expired(peers, since, wall) {
+		return false
+	}
+	drawn := wall.Add(since - clock.Now())
+	for p := range peers {
+		if latest := drawn.Add(core.Validity - p.Age); p.ExpiresAt.After(latest.Add(stampSlack)) {
+			p.ExpiresAt = latest
+		}
+	}
+	return true
+}
+
+// expired reports whether any peer is too old; what is left of such a round is not a fair sample.
+func expired(peers iter.Seq[*peersample.Peer], since time.Duration, wall time.Time) bool {
 	waited := clock.Now() - since
-	for i := range round.Peers {
-		if p := &round.Peers[i]; !wall.Before(p.ExpiresAt) || p.Age+waited >= core.Validity {
+	for p := range peers {
+		if p.Expired(wall) || p.Age+waited >= core.Validity {
 			return true
 		}
 	}
 	return false
 }
 
-// admit reports whether a round may go to the application, given a reading of
-// clock.Now from before it was drawn. If the wall clock has been set back since,
-// it moves the peers' expiries back too.
-func (c *Client) admit(round peersample.Round, since time.Duration) bool {
-	wall := c.WallClock().UTC()
-	if expired(round, since, wall) {
-		return false
-	}
-	drawn := wall.Add(since - clock.Now())
-	for i := range round.Peers {
-		p := &round.Peers[i]
-		if latest := drawn.Add(core.Validity - p.Age); p.ExpiresAt.After(latest.Add(stampSlack)) {
-			p.ExpiresAt = latest
+func peersOf(round peersample.Round) iter.Seq[*peersample.Peer] {
+	return func(yield func(*peersample.Peer) bool) {
+		for i := 0; i < len(round.Peers) && yield(&round.Peers[i]); {
+			i++
 		}
 	}
-	return true
+}
+
+func votersOf(votes []peersample.Vote, arrived *peersample.Vote) iter.Seq[*peersample.Peer] {
+	return func(yield func(*peersample.Peer) bool) {
+		if arrived != nil && !yield(&arrived.Peer) {
+			return
+		}
+		for i := 0; i < len(votes) && yield(&votes[i].Peer); {
+			i++
+		}
+	}
 }

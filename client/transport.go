@@ -10,29 +10,47 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
 const (
-	// maxConnections stays under the daemon's limit, and over its limit on streams.
+	// maxConnections is for the calls that go over HTTP. It is over the daemon's limit on streams.
 	maxConnections = 128
+	// quickCalls is how many calls of a method that never waits may be under way. More would only queue in the daemon.
+	quickCalls = 4
+	// maxTakers is the daemon's limit on a process's calls of TakeQueries.
+	maxTakers = 64
 	// maxReplyBytes is twice the largest reply: a thousand of the longest votes.
 	maxReplyBytes = 3 << 20
 	// baseURL is never looked up: every connection goes to the daemon.
 	baseURL = "http://localhost"
 )
 
+// connect sets up the ways to the daemon. None is opened yet.
+func (c *Client) connect() {
+	c.api = c.newAPI(maxConnections)
+	// A daemon without pipes knows no names either, and keeps rounds independent for each connection.
+	c.sample = piped(c.newPipes(api.SamplerServiceSampleProcedure, quickCalls), c.newAPI(1).Sample)
+	c.poll = piped(c.newPipes(api.SamplerServicePollProcedure, endpoint.MaxOpenPolls), c.api.Poll)
+	c.setQuery = piped(c.newPipes(api.SamplerServiceSetQueryProcedure, quickCalls), c.api.SetQuery)
+	c.setReply = piped(c.newPipes(api.SamplerServiceSetReplyProcedure, quickCalls), c.api.SetReply)
+	c.takeQueries = piped(c.newPipes(api.SamplerServiceTakeQueriesProcedure, maxTakers), c.api.TakeQueries)
+	c.streamRounds = c.newPipes(api.SamplerServiceStreamRoundsProcedure, 0)
+	c.streamPolls = c.newPipes(api.SamplerServiceStreamPollsProcedure, 0)
+}
+
 // newAPI returns a generated client with connections of its own.
-func (c *Client) newAPI(connections int) peersamplev1connect.SamplerServiceClient {
+func (c *Client) newAPI(connections int) api.SamplerServiceClient {
 	transport := &http.Transport{
 		DialContext:        c.dial,
 		DisableCompression: true,
 		MaxConnsPerHost:    connections,
 		IdleConnTimeout:    time.Minute,
 	}
-	c.transports = append(c.transports, transport)
-	return peersamplev1connect.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
+	c.closers = append(c.closers, transport.CloseIdleConnections)
+	return api.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 

@@ -34,6 +34,8 @@ type fakeNode struct {
 	refusal *peersample.Refusal
 	rounds  int
 	idle    time.Duration
+	// release ends the slow polls.
+	release chan struct{}
 	controls
 }
 
@@ -70,7 +72,7 @@ type fakeClient struct {
 	dealt atomic.Int32
 }
 
-func (f *fakeNode) newClient() sampler { return &fakeClient{fakeNode: f} }
+func (f *fakeNode) newClient() user { return &fakeClient{fakeNode: f} }
 
 func (c *fakeClient) SampleInto(_ []peersample.Peer, request peersample.Request) (peersample.Round, error) {
 	round, err := c.draw(request)

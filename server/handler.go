@@ -16,9 +16,7 @@ import (
 
 // serve answers the API's calls until the returned function is called.
 func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
-	server := newServer(ctx, s.handler(), log)
-	server.ConnContext, server.ConnState = s.samplers.open, s.samplers.noteState
-	return run(server, listener, s.clients, failed)
+	return serveHTTP(ctx, s.admit(s.handler()), &door{Listener: listener, room: s.rooms.connections}, log, failed)
 }
 
 func (s *service) handler() http.Handler {
@@ -34,6 +32,9 @@ func (s *service) handler() http.Handler {
 	mux := http.NewServeMux()
 	path, sampler := peersamplev1connect.NewSamplerServiceHandler(s, options)
 	mux.Handle(path, wholeMessages(sampler))
+	for procedure, method := range s.pipedMethods() {
+		mux.Handle("GET "+procedure, method)
+	}
 	mux.Handle(grpchealth.NewHandler(health{s.node}, options))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))

@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
-	"github.com/tessellate/peersample/internal/api/share"
 )
 
 const (
@@ -86,7 +85,8 @@ func (s *service) serveMonitoring(ctx context.Context, listener net.Listener, lo
 	mux.Handle("GET /metrics", metricsHandler(s))
 	mux.Handle("GET /healthz", probeHandler(health{s.node}.live))
 	mux.Handle("GET /readyz", probeHandler(health{s.node}.ready))
-	return run(newServer(ctx, mux, log), listener, share.NewLedger(monitoringLimits), failed)
+	// Strangers may reach this port, so it has a room of its own.
+	return serveHTTP(ctx, mux, &door{Listener: listener, room: newRoom(maxScrapers, maxScrapers, 250*time.Millisecond)}, log, failed)
 }
 
 func probeHandler(probe func() error) http.HandlerFunc {

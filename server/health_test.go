@@ -37,7 +37,7 @@ func TestProbesTellARefusalFromAHang(t *testing.T) {
 	check(t, err)
 	defer r.serveMonitoring(t.Context(), listener, slog.New(slog.DiscardHandler), make(chan error, 1))()
 	// Scrapers that stall take every connection.
-	for range 2 * monitoringLimits.Connections {
+	for range 2 * maxScrapers {
 		conn, err := net.Dial("tcp", listener.Addr().String())
 		check(t, err)
 		defer conn.Close()

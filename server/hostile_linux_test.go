@@ -164,7 +164,7 @@ func (f *frames) calls(count int, method, body string, reset bool) *frames {
 		encoder.SetMaxDynamicTableSizeLimit(0)
 		for _, field := range [][2]string{
 			{":method", "POST"}, {":scheme", "http"}, {":authority", "x"}, {":path", "/peersample.v1.SamplerService/" + method},
-			{"content-type", "application/grpc+json"}, {"padding", strings.Repeat("a", maxHeaderBytes-400)},
+			{"content-type", "application/grpc+json"}, {"padding", strings.Repeat("a", 3700)},
 		} {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
@@ -267,7 +267,7 @@ func TestFewConnectionsWaitBeforeANewcomer(t *testing.T) {
 		check(t, err)
 		conn.Close() // it keeps its place
 	}
-	if waiting > 2*apiLimits.Connections+1 {
+	if waiting > maxConnections+1 {
 		t.Errorf("%d connections can wait", waiting)
 	}
 }

@@ -6,17 +6,20 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/api/share"
+	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
 const (
-	maxHeaderBytes = 4 << 10
-	// callsPerConnection lets one gRPC channel hold every stream, and still call.
-	callsPerConnection = 2 * maxStreams
-	// headerTimeout and idleTimeout give back the connections that a client has
-	// forgotten.
+	// maxHeaderBytes is what gRPC suggests for metadata, twice over.
+	maxHeaderBytes = 16 << 10
+	// callsPerConnection lets one gRPC channel hold all the streams and polls of a process, and still call.
+	callsPerConnection = 384
+	// headerTimeout and idleTimeout give back the connections that a client has forgotten.
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 10 * time.Minute
 	// shutdownGrace is ample for a call that never waits. Only a client that
@@ -24,9 +27,9 @@ const (
 	shutdownGrace = 500 * time.Millisecond
 )
 
-// newServer returns a server of HTTP/1.1, and of HTTP/2 without TLS as gRPC needs.
-// Its streams end with ctx.
-func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *http.Server {
+// serveHTTP serves HTTP/1.1, and HTTP/2 without TLS as gRPC needs, until the returned
+// function is called. Its streams end with ctx.
+func serveHTTP(ctx context.Context, handler http.Handler, listener *door, log *slog.Logger, failed chan<- error) (shutDown func()) {
 	server := &http.Server{
 		Handler:   handler,
 		Protocols: new(http.Protocols),
@@ -41,27 +44,94 @@ func newServer(ctx context.Context, handler http.Handler, log *slog.Logger) *htt
 		// A client's mistakes are reported to the client.
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
+		ConnState: func(c net.Conn, state http.ConnState) {
+			// A request is waited for until its handler says that it is whole.
+			if state == http.StateNew || state == http.StateIdle {
+				c.(*conn).waitingSince.Store(int64(time.Since(epoch)))
+			}
+		},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	return server
-}
-
-// run serves until the returned function is called.
-func run(server *http.Server, listener net.Listener, clients *share.Ledger, failed chan<- error) (shutDown func()) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if err := clients.Serve(server, listener); !errors.Is(err, http.ErrServerClosed) {
+	listener.ctx = ctx
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) && ctx.Err() == nil {
 			failed <- err
 		}
-	}()
+	})
 	return func() {
 		grace, cancel := context.WithTimeout(context.Background(), shutdownGrace)
 		defer cancel()
 		if server.Shutdown(grace) != nil {
 			_ = server.Close()
 		}
-		<-done
+		serving.Wait()
 	}
+}
+
+// door is a listener that lets connections into a room. The next ones wait in the kernel.
+type door struct {
+	net.Listener
+	room *room
+	ctx  context.Context //nolint:containedctx // Accept has no arguments
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	socket, err := d.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{Conn: rawconn.New(socket), room: d.room, number: connections.Add(1)}
+	c.guest.conn = c
+	c.process, c.ancestors = originOf(socket)
+	if !d.room.await(d.ctx, &c.guest) {
+		return nil, errors.Join(net.ErrClosed, socket.Close())
+	}
+	return c, nil
+}
+
+// conn is a client's connection.
+type conn struct {
+	*rawconn.Conn
+	guest
+	room    *room
+	number  uint64
+	closed  atomic.Bool
+	writing sync.RWMutex
+	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first.
+	process   string
+	ancestors []string
+}
+
+type connKey struct{}
+
+var connections atomic.Uint64
+
+// Read takes no more from a client until the work that it has caused has begun, and
+// waits while a write does. HTTP/2 would otherwise pile up calls that no room has
+// yet seen, and answers for a client that takes none.
+func (c *conn) Read(p []byte) (int, error) {
+	runtime.Gosched()
+	c.writing.RLock()
+	c.writing.RUnlock() //nolint:staticcheck // it only waits
+	return c.Conn.Read(p)
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.Conn.Write(p)
+}
+
+func (c *conn) Close() error {
+	c.closed.Store(true)
+	c.room.leave(&c.guest)
+	return c.Conn.Close()
+}
+
+func hostOf(socket net.Conn) string {
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one
+	return host
 }

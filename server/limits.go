@@ -1,35 +1,50 @@
 package server
 
 import (
-	"context"
+	"time"
 
-	"github.com/tessellate/peersample/internal/api/share"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
 const (
+	maxConnections = 640
+	maxScrapers    = 32
+	// maxStreams is for one process.
 	maxStreams = 64
-	// maxRequestBytes has room for the largest valid request: eight of the longest answers to queries, as JSON.
+	// maxRequestBytes has room for the largest valid request: the longest answers to a batch of queries, as JSON.
 	maxRequestBytes = 16 << 10
-	// bytesPerPeer is the memory that a peer takes in a reply: as a message, and as JSON.
-	bytesPerPeer = 1500
-	// censusBytes is the same for a census with all its sightings.
-	censusBytes = 2 << 20
 	// smallRound is the most peers that cost about as much as the call itself.
 	smallRound = 32
+	// largeWait is how long a large reply waits for its place.
+	largeWait = 10 * time.Second
 )
 
-// With every one of these reached in the dearest way, the daemon stays under
-// 100 MiB. Each address has its own, since strangers may reach the metrics.
-var (
-	apiLimits        = share.Limits{Connections: 256, Calls: 256, Streams: maxStreams, ReplyBytes: 12 << 20}
-	monitoringLimits = share.Limits{Connections: 32, Calls: 32}
-)
+// rooms are all that clients can hold. With every one full, a daemon stays under 100 MiB.
+type rooms struct {
+	connections *room
+	// multiplexed are the calls over HTTP/2, which their connections do not bound.
+	multiplexed *room
+	// These calls wait for something other than their client. Together they leave connections for the rest.
+	streams, polls, takes *room
+	// large are the replies of up to 2 MiB, from when they are built until they are sent.
+	large *room
+}
 
-// buildRound runs build, which makes a reply of so many peers. A large one waits its turn.
-func buildRound(ctx context.Context, peers int, build func()) error {
-	if peers <= smallRound {
-		build()
-		return nil
+func newRooms() rooms {
+	return rooms{
+		connections: newRoom(maxConnections, maxConnections, time.Second),
+		multiplexed: newRoom(512, 384, 250*time.Millisecond),
+		streams:     newRoom(maxStreams*3/2, maxStreams, time.Second),
+		polls:       newRoom(endpoint.MaxOpenPolls*5/4, endpoint.MaxOpenPolls, time.Second),
+		takes:       newRoom(96, 64, time.Second),
+		large:       newRoom(12, 3, 200*time.Millisecond),
 	}
-	return share.CallOf(ctx).BuildLarge(ctx, peers*bytesPerPeer, build)
+}
+
+func (r rooms) evictions() (sum uint64) {
+	for _, each := range []*room{r.connections, r.multiplexed, r.streams, r.polls, r.takes, r.large} {
+		_, evictions := each.usage()
+		sum += evictions
+	}
+	return sum
 }

@@ -44,6 +44,7 @@ func (s *service) collect(out metrics) {
 		out.gauge("prefixes", "Prefixes, by kind.", float64(count), "kind", kind)
 	}
 	out.gauge("network_serial", "The serial of the network's file in force.", float64(status.NetworkFile.Serial))
+	out.gauge("network_file_apart", "1 while most peers have a network file that this node refuses, or refuse its own.", oneIf(status.Warnings.FileApart))
 	out.gauge("floor_too_low", "1 while the floor is under 70% of the live prefixes.", oneIf(status.Warnings.FloorTooLow))
 	out.gauge("floor_too_high", "1 while the floor is over 90% of the live prefixes.", oneIf(status.Warnings.FloorTooHigh))
 	out.gauge("flooded", "1 while far more gossip arrives than an honest network sends.", oneIf(status.Warnings.Flood))
@@ -75,11 +76,14 @@ func (s *service) collect(out metrics) {
 	for state, count := range seeds {
 		out.gauge("seeds", "Seed addresses, by state.", count, "state", string(state))
 	}
-	out.gauge("streams", "Open streams of rounds.", float64(s.clients.Usage().Streams))
-	out.gauge("connections", "Open connections to the API.", float64(s.clients.Usage().Connections))
+	streams, _ := s.rooms.streams.usage()
+	connections, _ := s.rooms.connections.usage()
+	out.gauge("streams", "Open streams of rounds and polls.", float64(streams))
+	out.gauge("connections", "Open connections to the API.", float64(connections))
 
 	out.counter("dropped_rounds", "Streamed rounds skipped because the reader was behind.", s.droppedRounds.Load())
-	out.counter("evicted_connections", "Connections to the API closed to make room for others.", s.clients.Usage().Evictions)
+	out.counter("evicted_connections", "Connections to the API closed to make room for others.", s.rooms.evictions())
+	out.counter("refused_polls", "Calls of Poll refused because too many were open.", s.refusedPolls.Load())
 	out.counters(reflect.ValueOf(status.Counters))
 }
 

@@ -2,6 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -9,55 +12,101 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/api/share"
 )
 
-const (
-	// peersPerVote is the memory that the longest vote takes in a reply, in units of a peer's.
-	peersPerVote = 3
-	// readerSlack is how long a reader may leave results in its socket before later ones are dropped.
-	readerSlack = 500 * time.Millisecond
-)
+// readerSlack is how long a reader may leave results in its socket before its polls stop.
+const readerSlack = 500 * time.Millisecond
 
-// Poll counts all its callers as one user of the node, since a voter's calls overlap and so take several connections.
-func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (reply *pb.PollResponse, _ error) {
-	result, err := s.node.Poll(ctx, apiconv.DecodePollRequest(m))
+// Poll refuses what finds no place, since a poll that queued would outlast its caller's patience.
+func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
+	c := callOf(ctx)
+	var event peersample.PollEvent
+	err := peersample.ErrTooManyPolls
+	if s.rooms.polls.enter(&c.guest) {
+		event.PollResult, err = s.users.of(c, "Poll", true).Poll(ctx, apiconv.DecodePollRequest(m))
+		s.rooms.polls.leave(&c.guest)
+	}
+	if errors.Is(err, peersample.ErrTooManyPolls) {
+		s.refusedPolls.Add(1)
+		return nil, c.refuse(ctx, apiconv.EncodeError(err))
+	}
 	if err != nil {
 		return nil, failure(ctx, err)
 	}
-	ended := buildVotes(ctx, result.Votes, func() { reply = apiconv.EncodePollResult(result) })
-	if ended != nil {
-		return nil, whyEnded(ctx)
+	if err := s.prepareVotes(ctx, &event); err != nil {
+		return nil, err
 	}
-	return reply, nil
+	if event.Refusal != nil {
+		return nil, apiconv.EncodeError(event.Refusal)
+	}
+	return apiconv.EncodePollResult(event.PollResult, m.GetPacked()), nil
+}
+
+// prepareVotes is the last thing before votes are sent. It makes a refusal of those that have expired.
+func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent) error {
+	err := callOf(ctx).prepare(ctx, len(event.Votes))
+	if event.Expired(s.wallClock()) {
+		*event = peersample.PollEvent{Number: event.Number, Refusal: peersample.ErrExpired}
+	}
+	return err
 }
 
 func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, stream *connect.ServerStream[pb.StreamPollsResponse]) error {
-	schedule := apiconv.DecodeSchedule(m)
-	call := share.CallOf(ctx)
-	ctx, done, err := openStream(ctx, schedule)
-	if err != nil {
+	return s.streamPolls(ctx, m, stream.Send)
+}
+
+func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
+	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
+	if err := c.openStream(schedule); err != nil {
 		return err
 	}
-	defer done()
+	defer s.rooms.streams.leave(&c.guest)
+	if name := m.GetName(); name != "" {
+		query := new(atomic.Pointer[[]byte])
+		query.Store(new(schedule.Query))
+		schedule.NextQuery = func() []byte { return *query.Load() }
+		s.queries.Store(name, query)
+		defer s.queries.CompareAndDelete(name, query)
+	}
 
-	for event, err := range s.node.Polls(ctx, schedule) {
+	for event, err := range s.users.of(c, "StreamPolls", true).Polls(ctx, schedule) {
 		if err != nil {
 			return failure(ctx, err)
 		}
-		if call.Behind(readerSlack) {
+		// No poll starts while this loop waits, so a stream that nobody reads asks nobody.
+		if c.awaitReader(ctx) {
 			continue
 		}
-		var reply *pb.StreamPollsResponse
-		ended := buildVotes(ctx, event.Votes, func() { reply = apiconv.EncodePollEvent(event) })
-		if ended != nil {
-			return whyEnded(ctx)
+		if err := s.prepareVotes(ctx, &event); err != nil {
+			return err
 		}
-		if err := call.Send(func() error { return stream.Send(reply) }); err != nil {
+		if err := sendEvent(c, send, apiconv.EncodePollEvent(event, m.GetPoll().GetPacked())); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// awaitReader returns once the reader is not behind, and reports whether it was.
+func (c *call) awaitReader(ctx context.Context) (waited bool) {
+	for ctx.Err() == nil && c.behind(readerSlack) {
+		waited = true
+		select {
+		case <-time.After(readerSlack / 10):
+		case <-ctx.Done():
+		}
+	}
+	c.waiting(time.Time{})
+	return waited
+}
+
+func (s *service) SetQuery(_ context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+	query, open := s.queries.Load(m.GetName())
+	if !open {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
+	}
+	query.(*atomic.Pointer[[]byte]).Store(new(m.GetQuery()))
+	return &pb.SetQueryResponse{}, nil
 }
 
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
@@ -68,17 +117,14 @@ func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetR
 }
 
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
+	c := callOf(ctx)
+	if !s.rooms.takes.enter(&c.guest) {
+		return nil, c.refuse(ctx, full("too many calls of TakeQueries are open"))
+	}
+	defer s.rooms.takes.leave(&c.guest)
 	queries, err := s.node.TakeQueries(ctx, apiconv.DecodeAnswers(m))
 	if err != nil {
 		return nil, failure(ctx, err)
 	}
 	return apiconv.EncodeQueries(queries), nil
-}
-
-// buildVotes is buildRound for a reply that holds votes.
-func buildVotes(ctx context.Context, votes []peersample.Vote, build func()) error {
-	if len(votes) <= smallRound {
-		return buildRound(ctx, len(votes), build)
-	}
-	return buildRound(ctx, len(votes)*peersPerVote, build)
 }

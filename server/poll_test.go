@@ -2,30 +2,42 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"iter"
+	"net"
 	"net/http"
 	"net/netip"
 	"reflect"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
 // Poll echoes the query in every vote but the first, which is declined. Some queries are orders.
-func (f *fakeNode) Poll(_ context.Context, request peersample.PollRequest) (peersample.PollResult, error) {
+func (f *fakeClient) Poll(ctx context.Context, request peersample.PollRequest) (peersample.PollResult, error) {
 	if err := request.Validate(); err != nil {
 		return peersample.PollResult{}, err
 	}
 	if string(request.Query) == "be busy" {
 		return peersample.PollResult{}, peersample.ErrTooManyPolls
 	}
-	round, err := f.draw(request.Request)
-	result := peersample.PollResult{Distinct: round.Distinct, Reach: round.Reach, Partial: round.Partial}
+	if string(request.Query) == "be slow" {
+		select {
+		case <-f.release:
+		case <-ctx.Done():
+			return peersample.PollResult{}, ctx.Err()
+		}
+	}
+	round, err := f.SampleInto(nil, request.Request)
+	result := peersample.PollResult{Query: request.Query, Distinct: round.Distinct, Reach: round.Reach, Partial: round.Partial}
 	for i, peer := range round.Peers {
 		vote := peersample.Vote{Peer: peer, Reply: request.Query}
 		if i == 0 {
@@ -39,16 +51,26 @@ func (f *fakeNode) Poll(_ context.Context, request peersample.PollRequest) (peer
 	return result, err
 }
 
-// Polls makes one poll, whose last vote it first yields alone if asked to.
-func (f *fakeNode) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+// Polls yields each poll's last vote alone first, if asked to.
+func (f *fakeClient) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
-		result, err := f.Poll(ctx, schedule.PollRequest)
-		if schedule.EachVote && !yield(peersample.PollEvent{Number: 7, Arrived: &result.Votes[len(result.Votes)-1]}, nil) {
-			return
-		}
-		if yield(peersample.PollEvent{Number: 7, PollResult: result, Refusal: err}, nil) {
-			<-ctx.Done()
-			yield(peersample.PollEvent{}, ctx.Err())
+		for number := uint64(1); ; number++ {
+			if schedule.NextQuery != nil {
+				schedule.Query = schedule.NextQuery()
+			}
+			result, err := f.Poll(ctx, schedule.PollRequest)
+			if schedule.EachVote && !yield(peersample.PollEvent{Number: number, Arrived: &result.Votes[len(result.Votes)-1]}, nil) {
+				return
+			}
+			if !yield(peersample.PollEvent{Number: number, PollResult: result, Refusal: err}, nil) {
+				return
+			}
+			select {
+			case <-time.After(cmp.Or(schedule.Interval, peersample.DefaultInterval)):
+			case <-ctx.Done():
+				yield(peersample.PollEvent{}, ctx.Err())
+				return
+			}
 		}
 	}
 }
@@ -127,7 +149,7 @@ func TestPollsKeepTheirRefusalsThroughTheAPI(t *testing.T) {
 
 func TestSingleVotesReachTheClientBeforeTheirResult(t *testing.T) {
 	events := firstPollEvents(t, newRig(t), 2, peersample.PollSchedule{PollRequest: asking(3, "hi"), EachVote: true})
-	if events[0].Number != 7 || events[1].Arrived != nil || !reflect.DeepEqual(*events[0].Arrived, events[1].Votes[2]) {
+	if events[0].Number != 1 || events[1].Arrived != nil || !reflect.DeepEqual(*events[0].Arrived, events[1].Votes[2]) {
 		t.Errorf("got %+v", events)
 	}
 }
@@ -144,4 +166,97 @@ func TestTheLongestAnswersFitARequest(t *testing.T) {
 	if len(queries) != 2 || queries[0].From.Port() != 1 || queries[1].ID != 5 || !bytes.Equal(queries[1].Data, []byte("yes")) {
 		t.Errorf("got %+v", queries)
 	}
+}
+
+func TestDaemonSendsNoExpiredVote(t *testing.T) {
+	code, reply := postJSON(t, newRig(t).httpClient(t, false), "Poll", `{"count":2,"query":"YmUgb2xk"}`) // be old
+	if code != http.StatusServiceUnavailable || !strings.Contains(reply, "expired") {
+		t.Errorf("got %d %s", code, reply)
+	}
+}
+
+func TestScheduleAsksEachNewQuery(t *testing.T) {
+	script := []string{"first", "second", strings.Repeat("x", 100_000), "last"}
+	schedule := peersample.PollSchedule{PollRequest: asking(2, ""), Interval: 20 * time.Millisecond}
+	step := 0
+	schedule.NextQuery = func() []byte { return []byte(script[step]) }
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for event, err := range newRig(t).client.Polls(ctx, schedule) {
+		check(t, err)
+		if event.Refusal == nil && !bytes.Equal(event.Query, event.Votes[1].Reply) {
+			t.Fatalf("the result names %q, and the peers were asked %q", event.Query, event.Votes[1].Reply)
+		}
+		if string(event.Query) == script[step] || step == 2 && errors.Is(event.Refusal, peersample.ErrInvalidRequest) {
+			step++
+		}
+		if step == len(script) {
+			break
+		}
+	}
+}
+
+func TestStreamThatNobodyReadsStopsPolling(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux says whether a socket has been read")
+	}
+	r := newRig(t)
+	conn, err := net.Dial("unix", r.path)
+	check(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, rawCall("StreamPolls", "application/connect+json", envelope(`{"poll":{"count":1},"interval":"0.05s"}`)))
+	check(t, err)
+	time.Sleep(3 * readerSlack)
+	made := r.fake.drawn()
+	if most := int(readerSlack/(50*time.Millisecond)) + 2; made > most {
+		t.Errorf("%d polls were made, and %d may wait for their reader", made, most)
+	}
+	go func() { _, _ = io.Copy(io.Discard, conn) }()
+	await(t, "the polls go on", func() bool { return r.fake.drawn() > made+2 })
+}
+
+// The polls here last until they are released, so the excess can only be refused.
+func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
+	for name, clients := range map[string]int{"by the client": 1, "by the daemon": 8} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.fake.release = make(chan struct{})
+			const excess = 128
+			outcomes := make(chan error, endpoint.MaxOpenPolls+excess)
+			for range clients {
+				r.client = newClient(t, "unix:"+r.path)
+				for range cap(outcomes) / clients {
+					go func(c *client.Client) {
+						_, err := c.Poll(t.Context(), asking(2, "be slow"))
+						outcomes <- err
+					}(r.client)
+				}
+			}
+			for range excess {
+				if err := <-outcomes; !errors.Is(err, peersample.ErrTooManyPolls) {
+					t.Fatal(err)
+				}
+			}
+			check(t, r.client.SetReply(t.Context(), nil, 0))
+			close(r.fake.release)
+			for range endpoint.MaxOpenPolls {
+				check(t, <-outcomes)
+			}
+		})
+	}
+}
+
+func TestPollThatIsGivenUpFreesItsPlace(t *testing.T) {
+	r := newRig(t)
+	open := func() int { polls, _ := r.rooms.polls.usage(); return polls }
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ended := make(chan error)
+	go func() { _, err := r.client.Poll(ctx, asking(2, "be slow")); ended <- err }()
+	await(t, "the poll is open", func() bool { return open() == 1 })
+	cancel()
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Error(err)
+	}
+	await(t, "its place is free", func() bool { return open() == 0 })
 }

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/endpoint"
@@ -27,6 +28,8 @@ type Config struct {
 	Version string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// WallClock is the node's, if its Config has one.
+	WallClock func() time.Time
 	// Reload, if set, applies the program's settings again, or else changes nothing. It
 	// names the settings that need a restart. The API calls it, as does each of Hangups.
 	Reload  func() (needRestart []string, _ error)
@@ -43,12 +46,12 @@ type Server struct {
 
 // Start returns once the server listens. Close it before the node.
 func Start(node *peersample.Node, config Config) (*Server, error) {
-	return start(newService(node, func() sampler { return node.NewClient() }), config)
-}
-
-func start(api *service, config Config) (*Server, error) {
+	api := newService(node, func() user { return node.NewClient() })
 	log := cmp.Or(config.Logger, slog.Default())
 	api.version = cmp.Or(config.Version, "unknown")
+	if config.WallClock != nil {
+		api.wallClock = config.WallClock
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{stop: stop, failed: make(chan error, 2)}
 	if config.Reload != nil {

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,12 +14,12 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/api/share"
 )
 
 // node is the part of a *peersample.Node that the API serves.
 type node interface {
-	peersample.Voter
+	peersample.QuerySource
+	SetReply(ctx context.Context, reply []byte, expiry time.Duration) error
 	StreamInto(context.Context, []peersample.Peer, peersample.StreamRequest) iter.Seq2[peersample.Event, error]
 	Status() peersample.Status
 	Census() peersample.Census
@@ -32,36 +32,40 @@ type node interface {
 
 // service implements SamplerService.
 type service struct {
-	node          node
-	version       string
-	samplers      samplers
-	clients       *share.Ledger
-	reloader      reloader
-	droppedRounds atomic.Uint64
+	node      node
+	version   string
+	wallClock func() time.Time
+	users     users
+	rooms     rooms
+	reloader  reloader
+	// queries has an *atomic.Pointer[[]byte] under the name of each named stream of polls.
+	queries                     sync.Map
+	droppedRounds, refusedPolls atomic.Uint64
 }
 
-func newService(node node, newSampler func() sampler) *service {
-	return &service{
-		node:     node,
-		samplers: samplers{create: newSampler, byConn: map[net.Conn]sampler{}},
-		clients:  share.NewLedger(apiLimits),
-	}
+func newService(node node, newUser func() user) *service {
+	return &service{node: node, wallClock: time.Now, users: users{create: newUser}, rooms: newRooms()}
 }
 
-func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (reply *pb.SampleResponse, err error) {
-	request := apiconv.DecodeRequest(m)
+// peerBuffers spare the collector a large round's peers, which live only until they are encoded.
+var peerBuffers = sync.Pool{New: func() any { return new([]peersample.Peer) }}
+
+func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (*pb.SampleResponse, error) {
+	c, request := callOf(ctx), apiconv.DecodeRequest(m)
 	if err := request.Validate(); err != nil {
 		return nil, apiconv.EncodeError(err)
 	}
-	if ended := buildRound(ctx, request.Count, func() {
-		reply, err = sample(s.samplers.of(ctx), m)
-	}); ended != nil {
-		return nil, whyEnded(ctx)
+	if err := c.prepare(ctx, request.Count); err != nil {
+		return nil, err
 	}
+	buffer := peerBuffers.Get().(*[]peersample.Peer)
+	defer peerBuffers.Put(buffer)
+	round, err := s.users.of(c, "Sample", false).SampleInto(*buffer, request)
 	if err != nil {
 		return nil, apiconv.EncodeError(err)
 	}
-	return reply, nil
+	*buffer = round.Peers
+	return (&apiconv.Encoder{Packed: m.GetPacked()}).Round(apiconv.AsAsked(round, m)), nil
 }
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
@@ -71,17 +75,15 @@ func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse
 	return status, err
 }
 
-func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (reply *pb.CensusResponse, err error) {
-	if share.CallOf(ctx).BuildLarge(ctx, censusBytes, func() {
-		report := s.node.Census()
-		if !request.GetIncludeSightings() {
-			report.Sightings, report.DrawnPrefixes = nil, nil
-		}
-		reply, err = apiconv.EncodeCensus(report)
-	}) != nil {
-		return nil, whyEnded(ctx)
+func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (*pb.CensusResponse, error) {
+	if err := callOf(ctx).prepare(ctx, peersample.MaxCount); err != nil {
+		return nil, err
 	}
-	return reply, err
+	report := s.node.Census()
+	if !request.GetIncludeSightings() {
+		report.Sightings, report.DrawnPrefixes = nil, nil
+	}
+	return apiconv.EncodeCensus(report)
 }
 
 func (s *service) SetServing(_ context.Context, request *pb.SetServingRequest) (*pb.SetServingResponse, error) {
@@ -142,11 +144,8 @@ func failure(ctx context.Context, err error) error {
 
 // whyEnded returns the error for a call whose context has ended.
 func whyEnded(ctx context.Context) error {
-	switch cause := context.Cause(ctx); {
-	case errors.Is(cause, context.DeadlineExceeded):
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the call's deadline has passed"))
-	case errors.Is(cause, share.ErrDisplaced):
-		return connect.NewError(connect.CodeResourceExhausted, cause)
 	}
 	// Only a client that has not left will read this.
 	return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping"))

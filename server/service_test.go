@@ -13,9 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
@@ -135,41 +136,6 @@ func TestCensusHasSightingsOnRequest(t *testing.T) {
 	}
 }
 
-// roundsBefore returns how many rounds the caller's sampler had dealt.
-func roundsBefore(t *testing.T, c *client.Client) int {
-	peers, err := c.Sample(1)
-	check(t, err)
-	return int(peers[0].Age.Milliseconds())
-}
-
-func TestEachConnectionHasItsOwnSampler(t *testing.T) {
-	r := newRig(t)
-	other := newClient(t, "unix:"+r.path)
-	for want := range 5 {
-		_, err := r.client.Status(t.Context())
-		check(t, err)
-		if got := []int{roundsBefore(t, r.client), roundsBefore(t, other), roundsBefore(t, other)}; !slices.Equal(got, []int{want, 2 * want, 2*want + 1}) {
-			t.Fatalf("pass %d: the samplers had dealt %v", want, got)
-		}
-	}
-}
-
-func TestScriptThatReconnectsKeepsItsSampler(t *testing.T) {
-	r := newRig(t)
-	for want := range 3 {
-		c := newClient(t, "unix:"+r.path)
-		if got := roundsBefore(t, c); got != want {
-			t.Fatalf("call %d got a sampler that had dealt %d", want, got)
-		}
-		await(t, "the connection is forgotten", func() bool {
-			c.Close()
-			r.samplers.mu.Lock()
-			defer r.samplers.mu.Unlock()
-			return len(r.samplers.byConn) == 0
-		})
-	}
-}
-
 func TestConcurrentCallersGetTheirOwnRounds(t *testing.T) {
 	r := newRig(t)
 	var callers sync.WaitGroup
@@ -253,4 +219,11 @@ func TestEveryCounterIsPublished(t *testing.T) {
 	if len(got) != want {
 		t.Errorf("the status has %d of the node's %d counters", len(got), want)
 	}
+}
+
+func TestCallWithAsMuchMetadataAsGRPCSuggestsIsServed(t *testing.T) {
+	ctx, info := connect.NewClientContext(t.Context())
+	info.RequestHeader().Set("Trace", strings.Repeat("t", 8000))
+	_, err := newRig(t).grpc(t).Sample(ctx, &pb.SampleRequest{Count: 1})
+	check(t, err)
 }

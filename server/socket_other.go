@@ -13,3 +13,6 @@ func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
 
 // shortenQueue does nothing here: the BSDs' queue is short already.
 func shortenQueue(*net.UnixListener) error { return nil }
+
+// originOf cannot tell processes apart here.
+func originOf(socket net.Conn) (process string, ancestors []string) { return hostOf(socket), nil }

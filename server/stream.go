@@ -3,62 +3,76 @@ package server
 import (
 	"context"
 	"fmt"
+	"runtime"
 
 	"connectrpc.com/connect"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/api/share"
 )
 
-// openStream checks a request, and takes one of the caller's streams until done is called.
-func openStream(ctx context.Context, request interface{ Validate() error }) (_ context.Context, done func(), _ error) {
+// openStream checks a request, and takes a place among the streams. The caller must leave it.
+func (c *call) openStream(request interface{ Validate() error }) error {
 	if err := request.Validate(); err != nil {
-		return nil, nil, apiconv.EncodeError(err)
+		return apiconv.EncodeError(err)
 	}
-	ctx, done, err := share.CallOf(ctx).Stream(ctx)
-	if err != nil {
-		return nil, nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("the limit is %d streams: %w", maxStreams, err))
+	if !c.rooms.streams.enter(&c.guest) {
+		return full(fmt.Sprintf("too many streams are open: a process may have %d", maxStreams))
 	}
-	return ctx, done, nil
+	return nil
 }
 
-// StreamRounds keeps no queue. The socket holds what a reader has yet to take, and
-// only as much of it as can still be in time.
+// sendEvent sends one message of a stream.
+func sendEvent[Message any](c *call, send func(*Message) error, m *Message) error {
+	err := send(m)
+	c.sent()
+	if !c.more {
+		// Go runs what a timer has woken before what has yielded. Streams that fill
+		// the thread would starve every read and accept, unless they queued with them.
+		runtime.Gosched()
+	}
+	return err
+}
+
 func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
-	request := apiconv.DecodeStreamRequest(m)
-	call := share.CallOf(ctx)
-	ctx, done, err := openStream(ctx, request)
-	if err != nil {
+	return s.streamRounds(ctx, m, stream.Send)
+}
+
+// streamRounds keeps no queue. The socket holds what a reader has yet to take, and
+// only as much of it as can still be in time.
+func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, send func(*pb.StreamRoundsResponse) error) error {
+	c, request := callOf(ctx), apiconv.DecodeStreamRequest(m)
+	if err := c.openStream(request); err != nil {
 		return err
 	}
-	defer done()
+	defer s.rooms.streams.leave(&c.guest)
 
 	var sent uint64
-	// Only the messages of a small round are kept for the next.
-	encode, peers := new(apiconv.Encoder).Event, make([]peersample.Peer, request.Count)
-	if request.Count > smallRound {
-		encode = apiconv.EncodeEvent
-	}
-	for event, err := range s.node.StreamInto(ctx, peers, request) {
-		switch {
-		case ctx.Err() != nil:
-			return whyEnded(ctx)
-		case err != nil:
-			return apiconv.EncodeError(err)
-		case call.Behind(request.Ahead):
+	encoder := &apiconv.Encoder{Packed: m.GetRound().GetPacked()}
+	for event, err := range s.node.StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
+		if err != nil {
+			return failure(ctx, err)
+		}
+		if !c.more && c.behind(request.Ahead) {
+			continue
+		}
+		event.Round = apiconv.AsAsked(event.Round, m.GetRound())
+		if err := c.prepare(ctx, len(event.Peers)); err != nil {
+			return err
+		}
+		if c.holdsLarge && event.Expired(s.wallClock()) { // it has waited for its place
+			c.sent()
 			continue
 		}
 		s.droppedRounds.Add(event.Number - sent - 1)
 		sent = event.Number
-		event.Round = apiconv.AsAsked(event.Round, m.GetRound())
-		var reply *pb.StreamRoundsResponse
-		ended := buildRound(ctx, len(event.Peers), func() { reply = encode(event) })
-		if ended != nil {
-			return whyEnded(ctx)
+		c.more = !c.holdsLarge && request.Early(event.Number+1) > 0
+		reply := encoder.Event(event)
+		if c.holdsLarge { // only the messages of a small round are kept for the next
+			encoder = &apiconv.Encoder{Packed: encoder.Packed}
 		}
-		if err := call.Send(func() error { return stream.Send(reply) }); err != nil {
+		if err := sendEvent(c, send, reply); err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,7 @@ func TestSlowLoopGetsTheNewestRound(t *testing.T) {
 	if caughtUp < before+2 {
 		t.Errorf("round %d followed round %d after a stall", caughtUp, before)
 	}
-	await(t, "leaving the loop closes the stream", func() bool { return r.clients.Usage().Streams == 0 })
+	await(t, "leaving the loop closes the stream", func() bool { return r.openStreams() == 0 })
 }
 
 // openStream starts a Connect stream of JSON on a connection that nothing reads ahead.
@@ -163,22 +163,9 @@ func TestStreamEndsAtItsDeadline(t *testing.T) {
 	}
 }
 
-func TestChannelThatHoldsEveryStreamGivesOneUp(t *testing.T) {
-	r := newRig(t)
-	greedy, ends := r.grpc(t), make(chan error, maxStreams)
-	for range maxStreams {
-		stream, err := greedy.StreamRounds(t.Context(), &pb.StreamRoundsRequest{Round: &pb.SampleRequest{Count: 1}, Interval: durationpb.New(time.Hour)})
-		check(t, err)
-		stream.Receive()
-		go func() { stream.Receive(); ends <- stream.Err() }()
-	}
-	for _, err := range r.client.Rounds(t.Context(), twenty, 0) {
-		check(t, err)
-		if end := <-ends; connect.CodeOf(end) != connect.CodeResourceExhausted || r.clients.Usage().Streams != maxStreams {
-			t.Errorf("a stream ended with %v, and %+v are left", end, r.clients.Usage())
-		}
-		break
-	}
+func (r *rig) openStreams() int {
+	streams, _ := r.rooms.streams.usage()
+	return streams
 }
 
 func TestStreamsAreBounded(t *testing.T) {

@@ -5,7 +5,6 @@ Needs Python 3.11 and nothing else.
 """
 
 import base64
-import http.client
 import json
 import socket
 import struct
@@ -17,44 +16,61 @@ from typing import Any
 K = 20  # peers in a poll
 ALPHA = 15  # votes with which a colour wins a poll
 BETA = 20  # wins in a row that decide
-FRAME = struct.Struct(">BI")  # before each message of a stream: its flags and length
+FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
 
 
-def call(path: str, method: str, body: bytes, kind: str) -> http.client.HTTPResponse:
-    daemon = http.client.HTTPConnection("localhost")
-    daemon.sock = socket.socket(socket.AF_UNIX)
-    daemon.sock.connect(path)
-    headers = {"content-type": f"application/{kind}", "connection": "close"}
-    daemon.request("POST", f"/peersample.v1.SamplerService/{method}", body, headers)
-    response = daemon.getresponse()
-    if response.status != http.client.OK:
-        raise OSError(response.read().decode())
-    return response
+class Pipe:
+    """A connection for calls of one method, without HTTP around each."""
+
+    def __init__(self, path: str, method: str) -> None:
+        self.daemon = socket.socket(socket.AF_UNIX)
+        self.daemon.connect(path)
+        self.daemon.sendall(
+            f"GET /peersample.v1.SamplerService/{method} HTTP/1.1\r\n"
+            "Host: localhost\r\nConnection: upgrade\r\nUpgrade: pipe+json\r\n\r\n".encode()
+        )
+        self.replies = self.daemon.makefile("rb")
+        status = self.replies.readline()
+        if b" 101 " not in status:
+            raise OSError(f"the daemon has no pipe for {method}: {status!r}")
+        while self.replies.readline().strip():
+            pass  # the other headers
+
+    def send(self, request: dict[str, Any]) -> None:
+        message = json.dumps(request).encode()
+        self.daemon.sendall(FRAME.pack(0, len(message)) + message)
+
+    def receive(self) -> Any:
+        header = self.replies.read(FRAME.size)
+        if len(header) < FRAME.size:
+            raise OSError("the daemon has hung up")
+        failed, length = FRAME.unpack(header)
+        reply = json.loads(self.replies.read(length))
+        if failed:
+            raise OSError(reply["message"])
+        return reply
 
 
-def set_reply(path: str, colour: bytes, expiry: str) -> None:
-    request = {"reply": base64.b64encode(colour).decode(), "expiresIn": expiry}
-    call(path, "SetReply", json.dumps(request).encode(), "json").read()
+def set_reply(pipe: Pipe, colour: bytes, expiry: str) -> None:
+    pipe.send({"reply": base64.b64encode(colour).decode(), "expiresIn": expiry})
+    pipe.receive()
 
 
 def polls(path: str) -> Iterator[list[bytes]]:
     """Yield the replies to each of four polls a second. A refused poll has none."""
-    request = json.dumps({"poll": {"count": K}}).encode()
-    body = FRAME.pack(0, len(request)) + request
-    stream = call(path, "StreamPolls", body, "connect+json")
+    stream = Pipe(path, "StreamPolls")
+    # Packed peers cost less, and this voter does not look at them.
+    stream.send({"poll": {"count": K, "packed": True}})
     while True:
-        last, length = FRAME.unpack(stream.read(FRAME.size))
-        event: Any = json.loads(stream.read(length))
-        if last:
-            raise OSError(event["error"]["message"])
-        votes = event.get("result", {}).get("votes", [])
+        votes = stream.receive().get("result", {}).get("votes", [])
         yield [base64.b64decode(vote["reply"]) for vote in votes if "reply" in vote]
 
 
 def decide(path: str, preference: bytes) -> bytes:
     wins: Counter[bytes] = Counter()
     latest, streak = b"", 0
-    set_reply(path, preference, "10s")
+    own_vote = Pipe(path, "SetReply")
+    set_reply(own_vote, preference, "10s")
     for replies in polls(path):
         # ALPHA is out of K, so a missing vote counts against every colour.
         colour, votes = Counter(replies).most_common(1)[0] if replies else (b"", 0)
@@ -66,9 +82,9 @@ def decide(path: str, preference: bytes) -> bytes:
             preference = max(preference, colour, key=wins.__getitem__)
         if streak == BETA:
             break
-        # Were this program to stop, the node would leave others' polls in 10 s.
-        set_reply(path, preference, "10s")
-    set_reply(path, latest, "600s")  # for the nodes that have yet to decide
+        # Were this program to stop, the node would stop voting in 10 s.
+        set_reply(own_vote, preference, "10s")
+    set_reply(own_vote, latest, "600s")  # for the nodes that have yet to decide
     return latest
 
 
@@ -77,6 +93,6 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     try:
         decision = decide(sys.argv[1].removeprefix("unix:"), sys.argv[2].encode())
-    except (OSError, http.client.HTTPException, struct.error) as error:
+    except (OSError, ValueError) as error:
         sys.exit(f"{sys.argv[1]}: {error}")
     print("decided", repr(decision.decode(errors="replace")))

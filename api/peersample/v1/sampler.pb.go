@@ -85,7 +85,9 @@ type SampleRequest struct {
 	MinDistinct int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
 	// Send each peer once, even if that is fewer than count. The whole round goes
 	// through them again and again, in order.
-	OmitRepeats   bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
+	OmitRepeats bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
+	// Send packed_peers in place of peers, which costs both ends less.
+	Packed        bool `protobuf:"varint,5,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *SampleRequest) GetOmitRepeats() bool {
 	return false
 }
 
+func (x *SampleRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 // One round.
 type SampleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -157,7 +166,12 @@ type SampleResponse struct {
 	// The share of its usual live prefixes that the node reaches.
 	Reach float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Present, and true, only if the node is cut off.
-	Partial       *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	// If asked for, a record for each peer, with the fields of Peer: id (32 bytes), IP (16),
+	// port (2), the prefix's first address (16), length (1) and AS (4), age_ms (4), expires_at (8),
+	// keep_until (8), service port (2), the service key's length (1) and that key. Numbers are
+	// big-endian, times are Unix nanoseconds, IPv4 is mapped into IPv6, and what is absent is zero.
+	PackedPeers   []byte `protobuf:"bytes,5,opt,name=packed_peers,json=packedPeers,proto3,oneof" json:"packed_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +232,13 @@ func (x *SampleResponse) GetPartial() bool {
 		return *x.Partial
 	}
 	return false
+}
+
+func (x *SampleResponse) GetPackedPeers() []byte {
+	if x != nil {
+		return x.PackedPeers
+	}
+	return nil
 }
 
 // A peer that has answered this node's challenge.
@@ -586,7 +607,9 @@ type PollRequest struct {
 	// The question, of up to 1,024 bytes.
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// How long to wait for replies, from 1 ms to 3 s. The default is 700 ms.
-	Timeout       *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Send a result's peers in packed_peers, and not in its votes.
+	Packed        bool `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,15 +679,25 @@ func (x *PollRequest) GetTimeout() *durationpb.Duration {
 	return nil
 }
 
+func (x *PollRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
+}
+
 type PollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each peer of the round. A peer that the round repeats is asked once,
 	// and its vote stands in each of its places.
 	Votes []*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
-	// These three are as in SampleResponse.
-	Distinct      int32   `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
-	Reach         float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
-	Partial       *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	// These four are as in SampleResponse.
+	Distinct    int32   `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	Reach       float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	Partial     *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	PackedPeers []byte  `protobuf:"bytes,5,opt,name=packed_peers,json=packedPeers,proto3,oneof" json:"packed_peers,omitempty"`
+	// What was asked. The polls of a stream overlap, so it may not be the latest query.
+	Query         []byte `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +758,20 @@ func (x *PollResponse) GetPartial() bool {
 		return *x.Partial
 	}
 	return false
+}
+
+func (x *PollResponse) GetPackedPeers() []byte {
+	if x != nil {
+		return x.PackedPeers
+	}
+	return nil
+}
+
+func (x *PollResponse) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
 }
 
 type Vote struct {
@@ -825,7 +872,9 @@ type StreamPollsRequest struct {
 	// The time between the starts of polls, from 10 ms to an hour. The default is 250 ms.
 	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// Also send each vote as it arrives.
-	EachVote      bool `protobuf:"varint,3,opt,name=each_vote,json=eachVote,proto3" json:"each_vote,omitempty"`
+	EachVote bool `protobuf:"varint,3,opt,name=each_vote,json=eachVote,proto3" json:"each_vote,omitempty"`
+	// Lets SetQuery change the query. A newer stream of the same name takes the name over.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -879,6 +928,13 @@ func (x *StreamPollsRequest) GetEachVote() bool {
 		return x.EachVote
 	}
 	return false
+}
+
+func (x *StreamPollsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type StreamPollsResponse struct {
@@ -989,6 +1045,158 @@ func (*StreamPollsResponse_Refusal) isStreamPollsResponse_Event() {}
 
 func (*StreamPollsResponse_Arrived) isStreamPollsResponse_Event() {}
 
+type SetQueryRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That of a StreamPollsRequest.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Up to 1,024 bytes. While it is longer, each poll is refused.
+	Query         []byte `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQueryRequest) Reset() {
+	*x = SetQueryRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQueryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQueryRequest) ProtoMessage() {}
+
+func (x *SetQueryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQueryRequest.ProtoReflect.Descriptor instead.
+func (*SetQueryRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SetQueryRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetQueryRequest) GetQuery() []byte {
+	if x != nil {
+		return x.Query
+	}
+	return nil
+}
+
+type SetQueryResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetQueryResponse) Reset() {
+	*x = SetQueryResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetQueryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetQueryResponse) ProtoMessage() {}
+
+func (x *SetQueryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetQueryResponse.ProtoReflect.Descriptor instead.
+func (*SetQueryResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+}
+
+// How a call fails in a pipe.
+type Failure struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As over HTTP, such as unavailable or invalid_argument.
+	Code          string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string   `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Refusal       *Refusal `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Failure) Reset() {
+	*x = Failure{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Failure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Failure) ProtoMessage() {}
+
+func (x *Failure) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Failure.ProtoReflect.Descriptor instead.
+func (*Failure) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Failure) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Failure) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
+func (x *Failure) GetRefusal() *Refusal {
+	if x != nil {
+		return x.Refusal
+	}
+	return nil
+}
+
 type SetReplyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1,024 bytes.
@@ -1001,7 +1209,7 @@ type SetReplyRequest struct {
 
 func (x *SetReplyRequest) Reset() {
 	*x = SetReplyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1221,7 @@ func (x *SetReplyRequest) String() string {
 func (*SetReplyRequest) ProtoMessage() {}
 
 func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1234,7 @@ func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplyRequest.ProtoReflect.Descriptor instead.
 func (*SetReplyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetReplyRequest) GetReply() []byte {
@@ -1051,7 +1259,7 @@ type SetReplyResponse struct {
 
 func (x *SetReplyResponse) Reset() {
 	*x = SetReplyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1271,7 @@ func (x *SetReplyResponse) String() string {
 func (*SetReplyResponse) ProtoMessage() {}
 
 func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1284,7 @@ func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplyResponse.ProtoReflect.Descriptor instead.
 func (*SetReplyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
 }
 
 type TakeQueriesRequest struct {
@@ -1088,7 +1296,7 @@ type TakeQueriesRequest struct {
 
 func (x *TakeQueriesRequest) Reset() {
 	*x = TakeQueriesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1308,7 @@ func (x *TakeQueriesRequest) String() string {
 func (*TakeQueriesRequest) ProtoMessage() {}
 
 func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1321,7 @@ func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesRequest.ProtoReflect.Descriptor instead.
 func (*TakeQueriesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TakeQueriesRequest) GetAnswers() []*Answer {
@@ -1133,7 +1341,7 @@ type TakeQueriesResponse struct {
 
 func (x *TakeQueriesResponse) Reset() {
 	*x = TakeQueriesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1353,7 @@ func (x *TakeQueriesResponse) String() string {
 func (*TakeQueriesResponse) ProtoMessage() {}
 
 func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1366,7 @@ func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesResponse.ProtoReflect.Descriptor instead.
 func (*TakeQueriesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TakeQueriesResponse) GetQueries() []*Query {
@@ -1181,7 +1389,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1401,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1414,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1244,7 +1452,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1464,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1477,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1301,7 +1509,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1521,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1534,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 type StatusResponse struct {
@@ -1403,7 +1611,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1623,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1636,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StatusResponse) GetServing() bool {
@@ -1718,7 +1926,7 @@ type Polling struct {
 
 func (x *Polling) Reset() {
 	*x = Polling{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1938,7 @@ func (x *Polling) String() string {
 func (*Polling) ProtoMessage() {}
 
 func (x *Polling) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1951,7 @@ func (x *Polling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Polling.ProtoReflect.Descriptor instead.
 func (*Polling) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Polling) GetAnswering() bool {
@@ -1809,7 +2017,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2029,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2042,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -1896,7 +2104,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2116,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2129,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Seed) GetName() string {
@@ -1962,7 +2170,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2182,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2195,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -2043,7 +2251,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2263,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2276,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -2262,7 +2470,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2482,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2495,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FileShare) GetKind() string {
@@ -2345,7 +2553,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2357,7 +2565,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2370,7 +2578,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -2441,7 +2649,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2661,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2674,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -2531,7 +2739,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2751,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2764,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -2595,7 +2803,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2815,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2828,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -2665,7 +2873,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2885,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2898,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -2715,7 +2923,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +2935,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +2948,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 type SetStandbyRequest struct {
@@ -2756,7 +2964,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2976,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2989,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -2806,7 +3014,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2818,7 +3026,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2831,7 +3039,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 type ReloadRequest struct {
@@ -2842,7 +3050,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3062,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3075,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 type ReloadResponse struct {
@@ -2880,7 +3088,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3100,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3113,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -2929,7 +3137,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3149,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3162,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -2986,7 +3194,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3206,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3219,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 // The network's file in force.
@@ -3036,7 +3244,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3256,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3269,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -3127,7 +3335,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3347,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3360,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -3184,7 +3392,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3404,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3417,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 type ResetReachRequest struct {
@@ -3220,7 +3428,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3440,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3453,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 type ResetReachResponse struct {
@@ -3256,7 +3464,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3476,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,26 +3489,29 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
 
 const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x01\n" +
+	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
-	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\"\x98\x01\n" +
+	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\x12\x16\n" +
+	"\x06packed\x18\x05 \x01(\bR\x06packed\"\xd1\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
-	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01B\n" +
+	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12&\n" +
+	"\fpacked_peers\x18\x05 \x01(\fH\x01R\vpackedPeers\x88\x01\x01B\n" +
 	"\n" +
-	"\b_partial\"\xcd\x02\n" +
+	"\b_partialB\x0f\n" +
+	"\r_packed_peers\"\xcd\x02\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -3330,35 +3541,48 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
 	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
-	"\x06result\"\xb6\x01\n" +
+	"\x06result\"\xce\x01\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
-	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x96\x01\n" +
+	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
+	"\x06packed\x18\x06 \x01(\bR\x06packed\"\xe5\x01\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
-	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01B\n" +
+	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12&\n" +
+	"\fpacked_peers\x18\x05 \x01(\fH\x01R\vpackedPeers\x88\x01\x01\x12\x14\n" +
+	"\x05query\x18\x06 \x01(\fR\x05queryB\n" +
 	"\n" +
-	"\b_partial\"j\n" +
+	"\b_partialB\x0f\n" +
+	"\r_packed_peers\"j\n" +
 	"\x04Vote\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.peersample.v1.PeerR\x04peer\x12\x16\n" +
 	"\x05reply\x18\x02 \x01(\fH\x00R\x05reply\x12\x16\n" +
 	"\x05error\x18\x03 \x01(\tH\x00R\x05errorB\t\n" +
-	"\aoutcome\"\x98\x01\n" +
+	"\aoutcome\"\xac\x01\n" +
 	"\x12StreamPollsRequest\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.peersample.v1.PollRequestR\x04poll\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1b\n" +
-	"\teach_vote\x18\x03 \x01(\bR\beachVote\"\xd2\x01\n" +
+	"\teach_vote\x18\x03 \x01(\bR\beachVote\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xd2\x01\n" +
 	"\x13StreamPollsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06result\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x12/\n" +
 	"\aarrived\x18\x04 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrivedB\a\n" +
-	"\x05event\"a\n" +
+	"\x05event\";\n" +
+	"\x0fSetQueryRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05query\x18\x02 \x01(\fR\x05query\"\x12\n" +
+	"\x10SetQueryResponse\"i\n" +
+	"\aFailure\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"a\n" +
 	"\x0fSetReplyRequest\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x128\n" +
 	"\n" +
@@ -3554,7 +3778,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xe5\b\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xb2\t\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
@@ -3570,6 +3794,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponse\x12?\n" +
 	"\x04Poll\x12\x1a.peersample.v1.PollRequest\x1a\x1b.peersample.v1.PollResponse\x12V\n" +
 	"\vStreamPolls\x12!.peersample.v1.StreamPollsRequest\x1a\".peersample.v1.StreamPollsResponse0\x01\x12K\n" +
+	"\bSetQuery\x12\x1e.peersample.v1.SetQueryRequest\x1a\x1f.peersample.v1.SetQueryResponse\x12K\n" +
 	"\bSetReply\x12\x1e.peersample.v1.SetReplyRequest\x1a\x1f.peersample.v1.SetReplyResponse\x12T\n" +
 	"\vTakeQueries\x12!.peersample.v1.TakeQueriesRequest\x1a\".peersample.v1.TakeQueriesResponse\x12E\n" +
 	"\x06Reload\x12\x1c.peersample.v1.ReloadRequest\x1a\x1d.peersample.v1.ReloadResponseBAZ?github.com/tessellate/peersample/api/peersample/v1;peersamplev1b\x06proto3"
@@ -3587,7 +3812,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -3601,115 +3826,121 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*Vote)(nil),                   // 9: peersample.v1.Vote
 	(*StreamPollsRequest)(nil),     // 10: peersample.v1.StreamPollsRequest
 	(*StreamPollsResponse)(nil),    // 11: peersample.v1.StreamPollsResponse
-	(*SetReplyRequest)(nil),        // 12: peersample.v1.SetReplyRequest
-	(*SetReplyResponse)(nil),       // 13: peersample.v1.SetReplyResponse
-	(*TakeQueriesRequest)(nil),     // 14: peersample.v1.TakeQueriesRequest
-	(*TakeQueriesResponse)(nil),    // 15: peersample.v1.TakeQueriesResponse
-	(*Query)(nil),                  // 16: peersample.v1.Query
-	(*Answer)(nil),                 // 17: peersample.v1.Answer
-	(*StatusRequest)(nil),          // 18: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),         // 19: peersample.v1.StatusResponse
-	(*Polling)(nil),                // 20: peersample.v1.Polling
-	(*Warnings)(nil),               // 21: peersample.v1.Warnings
-	(*Seed)(nil),                   // 22: peersample.v1.Seed
-	(*CensusRequest)(nil),          // 23: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),         // 24: peersample.v1.CensusResponse
-	(*FileShare)(nil),              // 25: peersample.v1.FileShare
-	(*Holder)(nil),                 // 26: peersample.v1.Holder
-	(*Signals)(nil),                // 27: peersample.v1.Signals
-	(*Reading)(nil),                // 28: peersample.v1.Reading
-	(*Sighting)(nil),               // 29: peersample.v1.Sighting
-	(*SetServingRequest)(nil),      // 30: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),     // 31: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),      // 32: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),     // 33: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),          // 34: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),         // 35: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),  // 36: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil), // 37: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),            // 38: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),         // 39: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),        // 40: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),      // 41: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 42: peersample.v1.ResetReachResponse
-	nil,                            // 43: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 44: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 45: google.protobuf.Duration
+	(*SetQueryRequest)(nil),        // 12: peersample.v1.SetQueryRequest
+	(*SetQueryResponse)(nil),       // 13: peersample.v1.SetQueryResponse
+	(*Failure)(nil),                // 14: peersample.v1.Failure
+	(*SetReplyRequest)(nil),        // 15: peersample.v1.SetReplyRequest
+	(*SetReplyResponse)(nil),       // 16: peersample.v1.SetReplyResponse
+	(*TakeQueriesRequest)(nil),     // 17: peersample.v1.TakeQueriesRequest
+	(*TakeQueriesResponse)(nil),    // 18: peersample.v1.TakeQueriesResponse
+	(*Query)(nil),                  // 19: peersample.v1.Query
+	(*Answer)(nil),                 // 20: peersample.v1.Answer
+	(*StatusRequest)(nil),          // 21: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),         // 22: peersample.v1.StatusResponse
+	(*Polling)(nil),                // 23: peersample.v1.Polling
+	(*Warnings)(nil),               // 24: peersample.v1.Warnings
+	(*Seed)(nil),                   // 25: peersample.v1.Seed
+	(*CensusRequest)(nil),          // 26: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),         // 27: peersample.v1.CensusResponse
+	(*FileShare)(nil),              // 28: peersample.v1.FileShare
+	(*Holder)(nil),                 // 29: peersample.v1.Holder
+	(*Signals)(nil),                // 30: peersample.v1.Signals
+	(*Reading)(nil),                // 31: peersample.v1.Reading
+	(*Sighting)(nil),               // 32: peersample.v1.Sighting
+	(*SetServingRequest)(nil),      // 33: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),     // 34: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),      // 35: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),     // 36: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),          // 37: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),         // 38: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),  // 39: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 40: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),            // 41: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),         // 42: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),        // 43: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),      // 44: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 45: peersample.v1.ResetReachResponse
+	nil,                            // 46: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 47: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 48: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	44, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	44, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	47, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	47, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	45, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	45, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	48, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	48, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	44, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	45, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	47, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	48, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	9,  // 11: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 12: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	7,  // 13: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	45, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	48, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	8,  // 15: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 16: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	9,  // 17: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	45, // 18: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	17, // 19: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	16, // 20: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	4,  // 21: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	45, // 22: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	38, // 23: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	22, // 24: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	45, // 25: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	20, // 26: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	45, // 27: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	43, // 28: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	21, // 29: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	27, // 30: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	45, // 31: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	26, // 32: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	26, // 33: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	27, // 34: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	28, // 35: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	29, // 36: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	25, // 37: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	45, // 38: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	45, // 39: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 40: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 41: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	18, // 42: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	23, // 43: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	30, // 44: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	32, // 45: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	36, // 46: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	39, // 47: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	41, // 48: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	7,  // 49: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	10, // 50: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	12, // 51: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	14, // 52: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	34, // 53: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 54: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 55: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	19, // 56: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	24, // 57: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	31, // 58: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	33, // 59: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	37, // 60: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	40, // 61: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	42, // 62: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	8,  // 63: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	11, // 64: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	13, // 65: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	15, // 66: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	35, // 67: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	54, // [54:68] is the sub-list for method output_type
-	40, // [40:54] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	4,  // 18: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
+	48, // 19: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	20, // 20: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	19, // 21: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	4,  // 22: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	48, // 23: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	41, // 24: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	25, // 25: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	48, // 26: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	23, // 27: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	48, // 28: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	46, // 29: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	24, // 30: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	30, // 31: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	48, // 32: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	29, // 33: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	29, // 34: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	30, // 35: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	31, // 36: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	32, // 37: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	28, // 38: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	48, // 39: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	48, // 40: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 41: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 42: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	21, // 43: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	26, // 44: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	33, // 45: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	35, // 46: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	39, // 47: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	42, // 48: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	44, // 49: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	7,  // 50: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	10, // 51: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	12, // 52: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	15, // 53: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	17, // 54: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	37, // 55: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 56: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 57: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	22, // 58: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	27, // 59: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	34, // 60: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	36, // 61: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	40, // 62: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	43, // 63: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	45, // 64: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	8,  // 65: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	11, // 66: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	13, // 67: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	16, // 68: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	18, // 69: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	38, // 70: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	56, // [56:71] is the sub-list for method output_type
+	41, // [41:56] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -3733,16 +3964,16 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamPollsResponse_Refusal)(nil),
 		(*StreamPollsResponse_Arrived)(nil),
 	}
-	file_peersample_v1_sampler_proto_msgTypes[25].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[29].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[31].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[28].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[32].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ var codes = map[error]connect.Code{
 	peersample.ErrInvalidRequest: connect.CodeInvalidArgument,
 	peersample.ErrFileRefused:    connect.CodeFailedPrecondition,
 	peersample.ErrFileDoubtful:   connect.CodeOutOfRange,
+	peersample.ErrExpired:        connect.CodeUnavailable,
 	peersample.ErrTooManyPolls:   connect.CodeResourceExhausted,
 }
 
@@ -59,14 +60,51 @@ func EncodeError(err error) error {
 	}
 	// Protocol Buffers refuse text that is not UTF-8, and an error may quote a file.
 	encoded := connect.NewError(code, errors.New(strings.ToValidUTF8(err.Error(), "\ufffd")))
-	if refusal, ok := errors.AsType[*peersample.Refusal](err); ok {
-		detail, err := connect.NewErrorDetail(EncodeRefusal(refusal))
-		if err != nil {
-			return err
-		}
-		encoded.AddDetail(detail)
+	refusal, _ := errors.AsType[*peersample.Refusal](err)
+	return withRefusal(encoded, EncodeRefusal(refusal))
+}
+
+func withRefusal(err *connect.Error, refusal *pb.Refusal) error {
+	if refusal != nil {
+		detail, _ := connect.NewErrorDetail(refusal) // its text is our own, so it can be marshalled
+		err.AddDetail(detail)
 	}
-	return encoded
+	return err
+}
+
+func refusalIn(err *connect.Error) *pb.Refusal {
+	for _, detail := range err.Details() {
+		// A detail that cannot be read is not a refusal.
+		value, _ := detail.Value()
+		if m, ok := value.(*pb.Refusal); ok {
+			return m
+		}
+	}
+	return nil
+}
+
+// EncodeFailure returns the message with which a pipe carries an API error.
+func EncodeFailure(err *connect.Error) *pb.Failure {
+	return &pb.Failure{Code: err.Code().String(), Message: err.Message(), Refusal: refusalIn(err)}
+}
+
+// DecodeFailure is the inverse of EncodeFailure.
+func DecodeFailure(m *pb.Failure) error {
+	code := connect.CodeUnknown
+	_ = code.UnmarshalText([]byte(m.GetCode())) // or else it stays unknown
+	return withRefusal(connect.NewWireError(code, errors.New(m.GetMessage())), m.GetRefusal())
+}
+
+// wrapping returns an error with this text that wraps the known one, or nil if the text does not name that.
+func wrapping(text string, known error) error {
+	before, after, named := strings.Cut(text, known.Error())
+	switch {
+	case !named:
+		return nil
+	case before == "" && after == "":
+		return known
+	}
+	return fmt.Errorf("%s%w%s", before, known, after)
 }
 
 // DecodeError is the inverse of EncodeError. It returns nil for what is no error of the library.
@@ -75,17 +113,12 @@ func DecodeError(err error) error {
 	if !ok {
 		return nil
 	}
-	for _, detail := range encoded.Details() {
-		// A detail that cannot be read is not a refusal.
-		value, _ := detail.Value()
-		if m, ok := value.(*pb.Refusal); ok {
-			return DecodeRefusal(m)
-		}
+	if refusal := refusalIn(encoded); refusal != nil {
+		return DecodeRefusal(refusal)
 	}
 	for known, code := range codes {
-		before, after, named := strings.Cut(encoded.Message(), known.Error())
-		if named && code == encoded.Code() {
-			return fmt.Errorf("%s%w%s", before, known, after)
+		if named := wrapping(encoded.Message(), known); named != nil && code == encoded.Code() {
+			return named
 		}
 	}
 	if encoded.Code() == connect.CodeInvalidArgument {

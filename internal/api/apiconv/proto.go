@@ -33,14 +33,13 @@ func (Proto) MarshalAppend(b []byte, message any) ([]byte, error) {
 	return b, err
 }
 
-// Unmarshal implements connect.Codec. The texts of a round are parts of one copy of data,
-// which halves its allocations. They live only until DecodeRound has parsed them.
+// Unmarshal implements connect.Codec. The texts and bytes of the messages of every round
+// are parts of one copy of data, which spares their allocations.
 func (Proto) Unmarshal(data []byte, message any) error {
-	switch m := message.(type) {
-	case *pb.SampleResponse:
-		return m.UnmarshalVTUnsafe(slices.Clone(data))
-	case *pb.StreamRoundsResponse:
-		return m.UnmarshalVTUnsafe(slices.Clone(data))
+	switch message.(type) {
+	case *pb.SampleResponse, *pb.StreamRoundsResponse, *pb.PollResponse, *pb.StreamPollsResponse, *pb.TakeQueriesResponse,
+		*pb.SampleRequest, *pb.PollRequest, *pb.SetReplyRequest, *pb.TakeQueriesRequest:
+		return message.(interface{ UnmarshalVTUnsafe([]byte) error }).UnmarshalVTUnsafe(slices.Clone(data))
 	}
 	return proto.Unmarshal(data, message.(proto.Message))
 }

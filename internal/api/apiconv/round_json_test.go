@@ -52,7 +52,8 @@ func TestRoundsHaveNoOtherFields(t *testing.T) {
 		t.Fatal(err)
 	}
 	peer := round["peers"].([]any)[0].(map[string]any)
-	if len(round) != m.ProtoReflect().Descriptor().Fields().Len() || len(peer) != m.GetPeers()[0].ProtoReflect().Descriptor().Fields().Len() {
+	// A round with packed_peers is left to protojson.
+	if len(round)+1 != m.ProtoReflect().Descriptor().Fields().Len() || len(peer) != m.GetPeers()[0].ProtoReflect().Descriptor().Fields().Len() {
 		t.Errorf("a field is missing from %s", text)
 	}
 }

@@ -42,7 +42,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
 	log := cmp.Or(options.Node.Logger, slog.Default())
-	config := server.Config{API: options.API, Metrics: options.Metrics, Version: Version(), Logger: log, Hangups: options.Hangups}
+	config := server.Config{
+		API: options.API, Metrics: options.Metrics, Version: Version(), Logger: log, WallClock: options.Node.WallClock, Hangups: options.Hangups,
+	}
 	if options.Reload != nil {
 		config.Reload = func() ([]string, error) { return options.Reload(node) }
 	}

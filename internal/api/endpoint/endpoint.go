@@ -1,4 +1,4 @@
-// Package endpoint parses the address of the local API, for the daemon and its client.
+// Package endpoint holds what the local API's server and its client must agree on, besides the messages.
 package endpoint
 
 import (
@@ -6,6 +6,16 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"time"
+)
+
+const (
+	// ClientHeader carries the name under which a client's rounds are kept independent.
+	ClientHeader = "Peersample-Client"
+	// MaxOpenPolls bounds the calls of Poll that one process has under way.
+	MaxOpenPolls = 256
+	// RefusalDelay is how long a call that finds no place waits for its refusal.
+	RefusalDelay = 250 * time.Millisecond
 )
 
 // maxSocketPath is the longest path that Linux fits in a socket address.

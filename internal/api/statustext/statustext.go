@@ -110,6 +110,7 @@ func describeWarnings(w *pb.Warnings) (texts []string) {
 	add(w.GetFlood(), "far more gossip arrives than an honest network sends")
 	add(w.GetSuddenGrowth(), "the network has grown suddenly")
 	add(w.GetLargeHolder(), "one holder gets over 5% of the samples")
+	add(w.GetFileApart(), "most peers have a network file that this node refuses, or they refuse its own")
 	return texts
 }
 

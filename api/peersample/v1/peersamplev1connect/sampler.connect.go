@@ -61,6 +61,8 @@ const (
 	// SamplerServiceStreamPollsProcedure is the fully-qualified name of the SamplerService's
 	// StreamPolls RPC.
 	SamplerServiceStreamPollsProcedure = "/peersample.v1.SamplerService/StreamPolls"
+	// SamplerServiceSetQueryProcedure is the fully-qualified name of the SamplerService's SetQuery RPC.
+	SamplerServiceSetQueryProcedure = "/peersample.v1.SamplerService/SetQuery"
 	// SamplerServiceSetReplyProcedure is the fully-qualified name of the SamplerService's SetReply RPC.
 	SamplerServiceSetReplyProcedure = "/peersample.v1.SamplerService/SetReply"
 	// SamplerServiceTakeQueriesProcedure is the fully-qualified name of the SamplerService's
@@ -73,8 +75,7 @@ const (
 // SamplerServiceClient is a client for the peersample.v1.SamplerService service.
 type SamplerServiceClient interface {
 	// Sample returns one round, without waiting for the network. A refusal is an
-	// "unavailable" error (HTTP 503) with a Refusal among its details. The rounds
-	// of one connection are independent of each other, whatever others ask.
+	// "unavailable" error (HTTP 503) with a Refusal among its details.
 	Sample(context.Context, *v1.SampleRequest) (*v1.SampleResponse, error)
 	// StreamRounds sends a round or a refusal at once, and then at each interval.
 	// Rounds are dropped while the reader is more than "ahead" behind. The reader's
@@ -101,10 +102,12 @@ type SamplerServiceClient interface {
 	// replied, or at the timeout. It is refused when Sample would be.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
 	// StreamPolls makes a poll at once and then at each interval, and sends their
-	// results in order. Results are dropped while the reader is behind.
+	// results in order. No poll is made while the reader is behind.
 	StreamPolls(context.Context, *v1.StreamPollsRequest) (*connect.ServerStreamForClient[v1.StreamPollsResponse], error)
+	// SetQuery changes the query of a named stream, from its next poll on.
+	SetQuery(context.Context, *v1.SetQueryRequest) (*v1.SetQueryResponse, error)
 	// SetReply has the daemon give one reply to all queries, until it is replaced
-	// or expires. After that the node leaves other nodes' samples.
+	// or expires. After that the node goes on standby, if the network votes.
 	SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error)
 	// TakeQueries sends the answers to earlier queries, and waits up to 2 s for
 	// more. An application that answers each query itself calls it in a loop. For
@@ -192,6 +195,12 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("StreamPolls")),
 			connect.WithClientOptions(opts...),
 		),
+		setQuery: connect.NewClient[v1.SetQueryRequest, v1.SetQueryResponse](
+			httpClient,
+			baseURL+SamplerServiceSetQueryProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("SetQuery")),
+			connect.WithClientOptions(opts...),
+		),
 		setReply: connect.NewClient[v1.SetReplyRequest, v1.SetReplyResponse](
 			httpClient,
 			baseURL+SamplerServiceSetReplyProcedure,
@@ -226,6 +235,7 @@ type samplerServiceClient struct {
 	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
 	poll           *connect.Client[v1.PollRequest, v1.PollResponse]
 	streamPolls    *connect.Client[v1.StreamPollsRequest, v1.StreamPollsResponse]
+	setQuery       *connect.Client[v1.SetQueryRequest, v1.SetQueryResponse]
 	setReply       *connect.Client[v1.SetReplyRequest, v1.SetReplyResponse]
 	takeQueries    *connect.Client[v1.TakeQueriesRequest, v1.TakeQueriesResponse]
 	reload         *connect.Client[v1.ReloadRequest, v1.ReloadResponse]
@@ -322,6 +332,15 @@ func (c *samplerServiceClient) StreamPolls(ctx context.Context, req *v1.StreamPo
 	return c.streamPolls.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// SetQuery calls peersample.v1.SamplerService.SetQuery.
+func (c *samplerServiceClient) SetQuery(ctx context.Context, req *v1.SetQueryRequest) (*v1.SetQueryResponse, error) {
+	response, err := c.setQuery.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetReply calls peersample.v1.SamplerService.SetReply.
 func (c *samplerServiceClient) SetReply(ctx context.Context, req *v1.SetReplyRequest) (*v1.SetReplyResponse, error) {
 	response, err := c.setReply.CallUnary(ctx, connect.NewRequest(req))
@@ -352,8 +371,7 @@ func (c *samplerServiceClient) Reload(ctx context.Context, req *v1.ReloadRequest
 // SamplerServiceHandler is an implementation of the peersample.v1.SamplerService service.
 type SamplerServiceHandler interface {
 	// Sample returns one round, without waiting for the network. A refusal is an
-	// "unavailable" error (HTTP 503) with a Refusal among its details. The rounds
-	// of one connection are independent of each other, whatever others ask.
+	// "unavailable" error (HTTP 503) with a Refusal among its details.
 	Sample(context.Context, *v1.SampleRequest) (*v1.SampleResponse, error)
 	// StreamRounds sends a round or a refusal at once, and then at each interval.
 	// Rounds are dropped while the reader is more than "ahead" behind. The reader's
@@ -380,10 +398,12 @@ type SamplerServiceHandler interface {
 	// replied, or at the timeout. It is refused when Sample would be.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
 	// StreamPolls makes a poll at once and then at each interval, and sends their
-	// results in order. Results are dropped while the reader is behind.
+	// results in order. No poll is made while the reader is behind.
 	StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error
+	// SetQuery changes the query of a named stream, from its next poll on.
+	SetQuery(context.Context, *v1.SetQueryRequest) (*v1.SetQueryResponse, error)
 	// SetReply has the daemon give one reply to all queries, until it is replaced
-	// or expires. After that the node leaves other nodes' samples.
+	// or expires. After that the node goes on standby, if the network votes.
 	SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error)
 	// TakeQueries sends the answers to earlier queries, and waits up to 2 s for
 	// more. An application that answers each query itself calls it in a loop. For
@@ -467,6 +487,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("StreamPolls")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServiceSetQueryHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceSetQueryProcedure,
+		svc.SetQuery,
+		connect.WithSchema(samplerServiceMethods.ByName("SetQuery")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceSetReplyHandler := connect.NewUnaryHandlerSimple(
 		SamplerServiceSetReplyProcedure,
 		svc.SetReply,
@@ -509,6 +535,8 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServicePollHandler.ServeHTTP(w, r)
 		case SamplerServiceStreamPollsProcedure:
 			samplerServiceStreamPollsHandler.ServeHTTP(w, r)
+		case SamplerServiceSetQueryProcedure:
+			samplerServiceSetQueryHandler.ServeHTTP(w, r)
 		case SamplerServiceSetReplyProcedure:
 			samplerServiceSetReplyHandler.ServeHTTP(w, r)
 		case SamplerServiceTakeQueriesProcedure:
@@ -566,6 +594,10 @@ func (UnimplementedSamplerServiceHandler) Poll(context.Context, *v1.PollRequest)
 
 func (UnimplementedSamplerServiceHandler) StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.StreamPolls is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) SetQuery(context.Context, *v1.SetQueryRequest) (*v1.SetQueryResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetQuery is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error) {

@@ -1,0 +1,236 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/api/pipe"
+	"github.com/tessellate/peersample/internal/api/rawconn"
+)
+
+// maxIdlePipes is for each method.
+const maxIdlePipes = 16
+
+// errNoPipes says that the daemon takes a method only over HTTP, as earlier releases do.
+var errNoPipes = errors.New("the daemon has no pipe for this method")
+
+// pipes carry the calls of one method.
+type pipes struct {
+	client    *Client
+	procedure string
+	// calls holds a token for each call that is under way.
+	calls   chan struct{}
+	refused atomic.Bool
+
+	mu   sync.Mutex
+	idle []*pipeEnd
+}
+
+func (c *Client) newPipes(procedure string, calls int) *pipes {
+	p := &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
+	c.closers = append(c.closers, p.closeIdle)
+	return p
+}
+
+// pipeEnd is the client's end of a pipe.
+type pipeEnd struct {
+	net.Conn
+	in     *bufio.Reader
+	buffer []byte
+}
+
+// piped returns a method that goes through a pipe if it can, and else is overHTTP.
+func piped[Request, Reply any](p *pipes, overHTTP func(context.Context, Request) (*Reply, error)) func(context.Context, Request) (*Reply, error) {
+	return func(ctx context.Context, request Request) (*Reply, error) {
+		select {
+		case p.calls <- struct{}{}:
+			defer func() { <-p.calls }()
+		case <-ctx.Done():
+			return nil, broken(ctx, nil)
+		}
+		reply := new(Reply)
+		err := p.call(ctx, request, reply)
+		if errors.Is(err, errNoPipes) {
+			return overHTTP(ctx, request)
+		}
+		return reply, err
+	}
+}
+
+// call sends a request again if its kept pipe turns out to be closed, as after a restart
+// of the daemon. Every method is safe to repeat.
+func (p *pipes) call(ctx context.Context, request, reply any) error {
+	for ctx.Err() == nil {
+		end := p.take()
+		kept := end != nil
+		if !kept {
+			var err error
+			if end, err = p.open(ctx); err != nil {
+				return err
+			}
+		}
+		stop := context.AfterFunc(ctx, end.hangUp)
+		err := end.send(request)
+		if err == nil {
+			err = end.receive(reply)
+		}
+		answered := err == nil || connect.IsWireError(err)
+		if stop() && answered {
+			p.keep(end)
+		} else {
+			end.hangUp()
+		}
+		if answered {
+			return err
+		}
+		if !kept {
+			return broken(ctx, err)
+		}
+	}
+	return broken(ctx, nil)
+}
+
+// streamed passes each message of a stream to use until that returns false, and then returns nil.
+// Otherwise it returns why the stream has ended.
+func streamed[Request, Reply any](
+	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
+	request Request, use func(*Reply) bool,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.client.open, cancel)()
+	end, err := p.open(ctx)
+	if errors.Is(err, errNoPipes) {
+		stream, err := overHTTP(ctx, request)
+		if err != nil {
+			return err
+		}
+		// Close reads the stream to its end, which only cancel brings about.
+		defer stream.Close()
+		defer cancel()
+		for stream.Receive() {
+			if !use(stream.Msg()) {
+				return nil
+			}
+		}
+		return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+	}
+	if err != nil {
+		return err
+	}
+	// The daemon must see this stream end before the caller's next one begins, to carry its rounds on.
+	defer end.hangUp()
+	context.AfterFunc(ctx, end.hangUp)
+	for err = end.send(request); err == nil && ctx.Err() == nil; {
+		reply := new(Reply)
+		if err = end.receive(reply); err == nil && !use(reply) {
+			return nil
+		}
+	}
+	if connect.IsWireError(err) {
+		return err
+	}
+	return broken(ctx, err)
+}
+
+// broken returns the error of a call that got no answer, with the code that Connect would give it.
+func broken(ctx context.Context, err error) error {
+	switch {
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
+	case ctx.Err() != nil:
+		return connect.NewError(connect.CodeCanceled, ctx.Err())
+	}
+	return connect.NewError(connect.CodeUnavailable, err)
+}
+
+func (p *pipes) open(ctx context.Context) (*pipeEnd, error) {
+	if p.refused.Load() {
+		return nil, errNoPipes
+	}
+	socket, err := p.client.dial(ctx, "", "")
+	if err != nil {
+		return nil, broken(ctx, err)
+	}
+	end := &pipeEnd{Conn: rawconn.New(socket)}
+	end.in = bufio.NewReaderSize(end.Conn, 16<<10)
+	defer context.AfterFunc(ctx, end.hangUp)()
+	// The read finds any failure of the write.
+	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n\r\n",
+		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name)
+	response, err := http.ReadResponse(end.in, nil) //nolint:bodyclose // it ends with the socket
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		return end, nil
+	}
+	end.hangUp()
+	if err != nil {
+		return nil, broken(ctx, err)
+	}
+	p.refused.Store(true)
+	return nil, errNoPipes
+}
+
+func (p *pipes) take() (end *pipeEnd) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if last := len(p.idle) - 1; last >= 0 {
+		end, p.idle = p.idle[last], p.idle[:last]
+	}
+	return end
+}
+
+func (p *pipes) keep(end *pipeEnd) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.idle) == maxIdlePipes || p.client.open.Err() != nil {
+		end.hangUp()
+		return
+	}
+	p.idle = append(p.idle, end)
+}
+
+func (p *pipes) closeIdle() {
+	for end := p.take(); end != nil; end = p.take() {
+		end.hangUp()
+	}
+}
+
+func (e *pipeEnd) hangUp() { _ = e.Close() } // nothing more is wanted of it
+
+func (e *pipeEnd) send(request any) (err error) {
+	e.buffer, err = pipe.Append(e.buffer[:0], apiconv.Proto{}, request, false)
+	if err == nil {
+		_, err = e.Write(e.buffer)
+	}
+	return err
+}
+
+// receive returns a wire error if the daemon has failed the call.
+func (e *pipeEnd) receive(reply any) error {
+	message, failed, err := pipe.Read(e.in, e.buffer, maxReplyBytes)
+	if err != nil {
+		return err
+	}
+	e.buffer = message
+	if !failed {
+		return apiconv.Proto{}.Unmarshal(message, reply)
+	}
+	failure := new(pb.Failure)
+	if err := (apiconv.Proto{}).Unmarshal(message, failure); err != nil {
+		return err
+	}
+	return apiconv.DecodeFailure(failure)
+}

@@ -1,0 +1,65 @@
+// Package pipe carries calls of one API method without HTTP around each, which costs
+// a sleeping process several times what the call does. The client asks for an upgrade:
+//
+//	GET /peersample.v1.SamplerService/TakeQueries HTTP/1.1
+//	Connection: upgrade
+//	Upgrade: pipe+json                  or pipe+proto
+//
+// After the reply 101, requests and their replies take turns, each in the frame of a gRPC message:
+//
+//	failed (1), length (4), message     a Failure if failed is 1
+//
+// A stream has many replies to its request, and ends with a Failure. Hanging up cancels a call.
+package pipe
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	// Protocol and the name of a codec make the value of the header Upgrade.
+	Protocol   = "pipe+"
+	headerSize = 5
+)
+
+// Codec writes and reads messages. Unmarshal must keep no part of its data.
+type Codec interface {
+	MarshalAppend(b []byte, message any) ([]byte, error)
+	Unmarshal(data []byte, message any) error
+}
+
+// Append adds a message's frame to b.
+func Append(b []byte, codec Codec, message any, failed bool) ([]byte, error) {
+	start := len(b)
+	framed, err := codec.MarshalAppend(append(b, make([]byte, headerSize)...), message)
+	if err != nil {
+		return b, err
+	}
+	if failed {
+		framed[start] = 1
+	}
+	binary.BigEndian.PutUint32(framed[start+1:], uint32(len(framed)-start-headerSize))
+	return framed, nil
+}
+
+// Read returns the next frame's message, in buffer if that has room.
+func Read(from io.Reader, buffer []byte, limit int) (message []byte, failed bool, _ error) {
+	header := slices.Grow(buffer[:0], headerSize)[:headerSize]
+	if _, err := io.ReadFull(from, header); err != nil {
+		return nil, false, err
+	}
+	failed, size := header[0] != 0, int64(binary.BigEndian.Uint32(header[1:]))
+	if size > int64(limit) {
+		return nil, false, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLarge, size, limit)
+	}
+	message = slices.Grow(header[:0], int(size))[:size]
+	_, err := io.ReadFull(from, message)
+	return message, failed, err
+}
+
+// ErrTooLarge is wrapped by the error of Read for a frame over its limit.
+var ErrTooLarge = errors.New("the message is too large")

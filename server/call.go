@@ -1,0 +1,204 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample/internal/api/endpoint"
+)
+
+// call is a request that is being served, or a pipe.
+type call struct {
+	guest
+	rooms *rooms
+	// name is what the client calls itself, or empty.
+	name string
+	// multiplexed says that other calls share the connection.
+	multiplexed bool
+	// holdsLarge says that a large reply is on its way.
+	holdsLarge bool
+	// more says that a stream's next message follows at once, so this one need not be flushed.
+	more bool
+	// dismissed says that the connection is closed after this call's refusal.
+	dismissed bool
+	// caughtUp is when a stream's socket was last found empty.
+	caughtUp time.Time
+}
+
+type callKey struct{}
+
+func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
+
+// admit gives each request its call.
+func (s *service) admit(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := &call{rooms: &s.rooms, name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1}
+		c.conn = r.Context().Value(connKey{}).(*conn)
+		c.waitingSince.Store(int64(time.Since(epoch)))
+		if c.multiplexed {
+			if !s.rooms.multiplexed.enter(&c.guest) {
+				_ = connect.NewErrorWriter().Write(w, r, full("too many calls are open")) // the client sees any failure
+				return
+			}
+			defer s.rooms.multiplexed.leave(&c.guest)
+		}
+		defer c.sent()
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
+	})
+}
+
+func full(problem string) error {
+	return connect.NewError(connect.CodeResourceExhausted, errors.New(problem))
+}
+
+// waiting says since when the server has waited for the client. The zero time means that it does not.
+func (c *call) waiting(since time.Time) {
+	mark := max(0, int64(since.Sub(epoch)))
+	c.waitingSince.Store(mark)
+	c.conn.waitingSince.Store(mark)
+}
+
+// onClient runs something that waits for the client.
+func (c *call) onClient(wait func()) {
+	c.waiting(time.Now())
+	wait()
+	c.waiting(time.Time{})
+}
+
+// refuse holds a refusal back for a moment, so that a caller that asks again at once costs little.
+// It frees the connection too, or a crowd of such callers would hold them all.
+func (c *call) refuse(ctx context.Context, refusal error) error {
+	c.dismissed = true
+	select {
+	case <-time.After(endpoint.RefusalDelay):
+	case <-ctx.Done():
+	}
+	return refusal
+}
+
+// prepare waits until the server has the memory for a reply of so many peers.
+func (c *call) prepare(ctx context.Context, peers int) error {
+	if peers <= smallRound {
+		return nil
+	}
+	wait, cancel := context.WithTimeout(ctx, largeWait)
+	defer cancel()
+	c.holdsLarge = c.rooms.large.await(wait, &c.guest)
+	switch {
+	case ctx.Err() != nil:
+		return whyEnded(ctx)
+	case !c.holdsLarge:
+		return full("too many large replies are on their way")
+	}
+	return nil
+}
+
+// sent gives back what prepare took.
+func (c *call) sent() {
+	if c.holdsLarge {
+		c.holdsLarge = false
+		c.rooms.large.leave(&c.guest)
+	}
+}
+
+// behind reports whether a stream's reader is known to have left something in the
+// socket for longer than allowed. The socket would take dozens of messages before
+// a write blocked. Where it cannot tell, flow control holds the writer back.
+func (c *call) behind(allowed time.Duration) bool {
+	now := time.Now()
+	if c.multiplexed || c.caughtUp.IsZero() || !c.conn.Unread() {
+		c.caughtUp = now
+		return false
+	}
+	if now.Sub(c.caughtUp) <= allowed {
+		return false
+	}
+	c.waiting(c.caughtUp)
+	return true
+}
+
+// keptBytes is the largest buffer that a stream keeps for its next message.
+const keptBytes = 16 << 10
+
+// wholeMessages keeps Connect from ever waiting for a client: it gets the request
+// once that is complete, and its writes are held until it flushes or returns.
+//
+// Connect waits with a pooled buffer in hand, and large replies leave large buffers
+// in the pool. Each stalled call, however small, could thus pin half a megabyte.
+func wholeMessages(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Connect refuses what is cut off here, as too large.
+		body, err := io.ReadAll(io.LimitReader(r.Body, 2*maxRequestBytes))
+		if err != nil {
+			http.Error(w, "the request is incomplete: "+err.Error(), http.StatusBadRequest)
+			return
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		held := &heldWriter{ResponseWriter: w, call: callOf(r.Context())}
+		held.call.waiting(time.Time{})
+		next.ServeHTTP(held, r)
+		held.call.waiting(time.Now())
+		held.release()
+	})
+}
+
+type heldWriter struct {
+	http.ResponseWriter
+	call *call
+	held []byte
+	err  error
+}
+
+func (w *heldWriter) WriteHeader(status int) {
+	if w.call.dismissed && !w.call.multiplexed {
+		w.Header().Set("Connection", "close")
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// Write reports the failure of an earlier one.
+func (w *heldWriter) Write(p []byte) (int, error) {
+	// A large write that fills half of its buffer pins about as much as a copy would.
+	if w.err == nil && len(p) > keptBytes && 2*len(p) >= cap(p) {
+		w.call.onClient(func() {
+			w.release()
+			_, w.err = w.ResponseWriter.Write(p)
+		})
+	} else if w.err == nil {
+		w.held = append(w.held, p...)
+	}
+	return len(p), w.err
+}
+
+func (w *heldWriter) Flush() {
+	if w.call.more {
+		return
+	}
+	w.call.onClient(func() {
+		w.release()
+		if w.err == nil {
+			w.err = http.NewResponseController(w.ResponseWriter).Flush()
+		}
+	})
+}
+
+func (w *heldWriter) release() {
+	if len(w.held) > 0 {
+		_, w.err = w.ResponseWriter.Write(w.held)
+		w.held = reusable(w.held)
+	}
+}
+
+// reusable returns an empty buffer.
+func reusable(b []byte) []byte {
+	if cap(b) > keptBytes {
+		return nil
+	}
+	return b[:0]
+}

@@ -1,0 +1,142 @@
+package server
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/pipe"
+)
+
+// pipedMethod serves one request of a pipe.
+type pipedMethod func(ctx context.Context, p *pipeEnd, request []byte) error
+
+// pipedMethods are those that an application calls in every round.
+func (s *service) pipedMethods() map[string]pipedMethod {
+	return map[string]pipedMethod{
+		api.SamplerServiceSampleProcedure:       unary(s.Sample),
+		api.SamplerServiceStreamRoundsProcedure: streaming(s.streamRounds),
+		api.SamplerServicePollProcedure:         unary(s.Poll),
+		api.SamplerServiceStreamPollsProcedure:  streaming(s.streamPolls),
+		api.SamplerServiceSetQueryProcedure:     unary(s.SetQuery),
+		api.SamplerServiceSetReplyProcedure:     unary(s.SetReply),
+		api.SamplerServiceTakeQueriesProcedure:  unary(s.TakeQueries),
+		api.SamplerServiceSetServingProcedure:   unary(s.SetServing),
+		api.SamplerServiceSetStandbyProcedure:   unary(s.SetStandby),
+	}
+}
+
+func streaming[Request, Reply any](method func(context.Context, *Request, func(*Reply) error) error) pipedMethod {
+	return func(ctx context.Context, p *pipeEnd, data []byte) error {
+		request := new(Request)
+		if err := p.codec.Unmarshal(data, request); err != nil {
+			return invalid(strings.ToValidUTF8(err.Error(), "?"))
+		}
+		return method(ctx, request, func(reply *Reply) error { return p.send(reply, false) })
+	}
+}
+
+func unary[Request, Reply any](method func(context.Context, *Request) (*Reply, error)) pipedMethod {
+	return streaming(func(ctx context.Context, request *Request, send func(*Reply) error) error {
+		reply, err := method(ctx, request)
+		if err != nil {
+			return err
+		}
+		return send(reply)
+	})
+}
+
+var pipeCodecs = map[string]pipe.Codec{pipe.Protocol + "json": apiconv.JSON("json"), pipe.Protocol + "proto": apiconv.Proto{}}
+
+// ServeHTTP makes a pipe of the request's connection, and serves it to its end.
+func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	protocol := r.Header.Get("Upgrade")
+	p := &pipeEnd{call: callOf(r.Context()), codec: pipeCodecs[protocol]}
+	if p.codec == nil || p.multiplexed {
+		w.Header().Set("Allow", http.MethodPost)
+		http.Error(w, "use POST, or HTTP/1.1 with the header 'upgrade: pipe+json'", http.StatusMethodNotAllowed)
+		return
+	}
+	_, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer p.conn.Close()
+	if _, err := fmt.Fprintf(p.conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: %s\r\n\r\n", protocol); err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancelCause(r.Context())
+	defer hangUp(nil)
+	context.AfterFunc(ctx, func() { _ = p.conn.SetDeadline(time.Now().Add(shutdownGrace)) })
+
+	// Another goroutine reads, so that a call learns when its client has left.
+	requests := make(chan []byte)
+	early, _ := buffered.Peek(buffered.Reader.Buffered()) // that much is there
+	in := bufio.NewReader(io.MultiReader(bytes.NewReader(early), p.conn.Conn))
+	go func() {
+		defer close(requests)
+		hangUp(readRequests(ctx, in, requests))
+	}()
+	for request := range requests {
+		if ctx.Err() != nil {
+			break
+		}
+		p.waiting(time.Time{})
+		if err := method(ctx, p, request); err != nil && !p.fail(err) {
+			return
+		}
+		p.sent()
+		p.waiting(time.Now())
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, pipe.ErrTooLarge) {
+		p.fail(full(cause.Error()))
+	}
+}
+
+func readRequests(ctx context.Context, from io.Reader, requests chan<- []byte) error {
+	for {
+		request, _, err := pipe.Read(from, nil, maxRequestBytes)
+		if err != nil {
+			return err
+		}
+		select {
+		case requests <- request:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// pipeEnd is the server's end of a pipe.
+type pipeEnd struct {
+	*call
+	codec pipe.Codec
+	held  []byte
+}
+
+func (p *pipeEnd) send(message any, failed bool) (err error) {
+	p.held, err = pipe.Append(p.held, p.codec, message, failed)
+	if err != nil || p.more {
+		return err
+	}
+	p.onClient(func() { _, err = p.conn.Write(p.held) })
+	p.held = reusable(p.held)
+	return err
+}
+
+// fail ends a call, and reports whether the pipe can take another.
+func (p *pipeEnd) fail(err error) bool {
+	p.more = false
+	coded, ok := errors.AsType[*connect.Error](err)
+	return ok && p.send(apiconv.EncodeFailure(coded), true) == nil && !p.dismissed
+}

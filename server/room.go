@@ -1,0 +1,113 @@
+package server
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// room bounds something that clients hold, such as connections or streams. When it is full, the
+// client that has kept the server waiting longest is hung up on, if that is over patience.
+// So a client that stalls locks nobody out, and one that is merely paused loses nothing
+// while there is room.
+type room struct {
+	// size is for all guests, and share for those of one process.
+	size, share int
+	patience    time.Duration
+	// freed wakes one of those that wait for a place.
+	freed chan struct{}
+
+	mu        sync.Mutex
+	guests    map[*guest]bool
+	held      map[string]int
+	evictions uint64
+}
+
+func newRoom(size, share int, patience time.Duration) *room {
+	return &room{size: size, share: share, patience: patience, freed: make(chan struct{}, size), guests: map[*guest]bool{}, held: map[string]int{}}
+}
+
+// guest is a connection or a call.
+type guest struct {
+	conn *conn
+	// waitingSince is when the server began to wait for the client, counted from epoch, or zero.
+	waitingSince atomic.Int64
+}
+
+var epoch = time.Now().Add(-time.Second)
+
+// enter reports whether the guest has got a place.
+func (r *room) enter(g *guest) bool {
+	r.mu.Lock()
+	victim, admitted := r.makeRoom(g.conn.process)
+	if admitted {
+		r.guests[g] = true
+		r.held[g.conn.process]++
+	}
+	r.mu.Unlock()
+	if victim != nil {
+		_ = victim.conn.Close() // its client will see any failure
+	}
+	return admitted
+}
+
+func (r *room) makeRoom(process string) (victim *guest, ok bool) {
+	hasShare := r.held[process] >= r.share
+	if len(r.guests) < r.size && !hasShare {
+		return nil, true
+	}
+	oldest := int64(time.Since(epoch) - r.patience)
+	for g := range r.guests {
+		if since := g.waitingSince.Load(); since != 0 && since < oldest && (!hasShare || g.conn.process == process) {
+			victim, oldest = g, since
+		}
+	}
+	if victim == nil {
+		return nil, false
+	}
+	r.remove(victim)
+	r.evictions++
+	return victim, true
+}
+
+// await is enter, but waits for a place until ctx ends.
+func (r *room) await(ctx context.Context, g *guest) bool {
+	for !r.enter(g) {
+		select {
+		case <-r.freed:
+		case <-time.After(r.patience):
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// leave does nothing for a guest that has no place.
+func (r *room) leave(g *guest) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.guests[g] {
+		return
+	}
+	r.remove(g)
+	select {
+	case r.freed <- struct{}{}:
+	default:
+	}
+}
+
+func (r *room) remove(g *guest) {
+	delete(r.guests, g)
+	r.held[g.conn.process]--
+	if r.held[g.conn.process] == 0 {
+		delete(r.held, g.conn.process)
+	}
+}
+
+func (r *room) usage() (guests int, evictions uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.guests), r.evictions
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/api/rawconn"
+)
+
+// guestOf returns a guest for which the server has waited so long, or does not wait if that is zero.
+func guestOf(t *testing.T, process string, waited time.Duration) *guest {
+	listener, err := net.Listen("unix", socketPath(t))
+	check(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("unix", listener.Addr().String())
+	check(t, err)
+	c := &conn{Conn: rawconn.New(socket), room: newRoom(1, 1, 0), process: process}
+	t.Cleanup(func() { c.Close() })
+	g := &guest{conn: c}
+	if waited > 0 {
+		g.waitingSince.Store(int64(time.Since(epoch) - waited))
+	}
+	return g
+}
+
+func TestFullRoomHangsUpOnWhoeverHasStalledLongest(t *testing.T) {
+	r := newRoom(3, 3, time.Millisecond)
+	busy, slow, stalled := guestOf(t, "a", 0), guestOf(t, "b", 100*time.Millisecond), guestOf(t, "c", 900*time.Millisecond)
+	if !r.enter(stalled) || !r.enter(busy) || !r.enter(slow) || stalled.conn.closed.Load() {
+		t.Fatal("a room with space turned a guest away, or hung up")
+	}
+	if !r.enter(guestOf(t, "d", 0)) || !stalled.conn.closed.Load() || slow.conn.closed.Load() {
+		t.Error("the first newcomer did not take the place of the longest stall")
+	}
+	if !r.enter(guestOf(t, "e", 0)) || r.enter(guestOf(t, "f", 0)) || busy.conn.closed.Load() {
+		t.Error("a guest that keeps nobody waiting lost its place")
+	}
+}
+
+func TestRoomHasPatience(t *testing.T) {
+	r := newRoom(1, 1, time.Hour)
+	if !r.enter(guestOf(t, "a", 900*time.Millisecond)) || r.enter(guestOf(t, "b", 0)) {
+		t.Error("a short wait cost a guest its place")
+	}
+}
+
+func TestOneProcessTakesOnlyItsShare(t *testing.T) {
+	r := newRoom(3, 1, time.Millisecond)
+	first, other := guestOf(t, "greedy", 0), guestOf(t, "other", 900*time.Millisecond)
+	if !r.enter(first) || !r.enter(other) || r.enter(guestOf(t, "greedy", 0)) || other.conn.closed.Load() {
+		t.Error("a process got more than its share, or hung up on another")
+	}
+	r.leave(first)
+	if !r.enter(guestOf(t, "greedy", 0)) {
+		t.Error("its place was not freed")
+	}
+}

@@ -39,6 +39,29 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot save its memory, so a restart will be slower. Check the disk."
 
+  # These are silent in a network that does not use polls.
+  - name: peersample-votes
+    rules:
+      # A quorum is usually three quarters of a round.
+      - alert: PeersampleVotesMissing
+        expr: rate(peersample_poll_votes_total[2m]) / (rate(peersample_poll_votes_total[2m]) + rate(peersample_poll_missing_votes_total[2m])) < 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the votes that {{ $labels.instance }} asks for arrive. Run peersample status."
+      - alert: PeersampleNotAnswering
+        expr: peersample_answering == 0 and peersample_network_votes == 1 and peersample_offered == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The network votes, but no application answers at {{ $labels.instance }}. Is it running?"
+      - alert: PeersampleBottleneck
+        expr: peersample_poll_bottleneck == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} loses queries or polls. The bottleneck: {{ $labels.cause }}. Run peersample status."
+
   # The node judges these itself, so they agree with the advice in "peersample status".
   # network-file.md says what a network does about each.
   - name: peersample-network
@@ -48,13 +71,20 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "The floor of {{ $labels.instance }} is under 70% of the live prefixes, so in a split attackers could get over 15% of its samples. Fetch the network's newest file."
+          summary: "The floor of {{ $labels.instance }} is under 70% of the live prefixes, so in a split attackers could get over 15% of its samples. Run peersample status."
+      # In a loss this fires before PeersampleRefusing.
       - alert: PeersampleFloorTooHigh
         expr: peersample_floor_too_high == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The floor of {{ $labels.instance }} is over 90% of the live prefixes, so a halt is near or has come. Run peersample status, and do not lower the floor for a split."
+      - alert: PeersampleFileRefused
+        expr: peersample_network_file_apart == 1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The floor of {{ $labels.instance }} is over 90% of the live prefixes, so a small loss would stop it. Run peersample census."
+          summary: "Most peers have a network file that {{ $labels.instance }} refuses, so it may trust replaced or stolen keys. Run peersample status, and install the network's newest file."
       - alert: PeersampleFlood
         expr: peersample_flooded == 1
         for: 1m

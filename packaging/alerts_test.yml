@@ -22,6 +22,19 @@ tests:
       - {series: 'peersample_flooded{instance="flood"}', values: 0x29 1 0x28 1x30}
       - {series: 'peersample_sudden_growth{instance="growth"}', values: 0x29 1 0x28 1x30}
       - {series: 'peersample_large_holder{instance="holder"}', values: 0x29 1 0x28 1x30}
+      - {series: 'peersample_network_file_apart{instance="apart"}', values: 0x29 1 0x28 1x30}
+      - {series: 'peersample_poll_votes_total{instance="voter"}', values: 0+4800x59 286200+3000x30}
+      - {series: 'peersample_poll_missing_votes_total{instance="voter"}', values: 0+50x59 4750+1800x30}
+      - {series: 'peersample_poll_votes_total{instance="seed"}', values: 0x90}
+      - {series: 'peersample_poll_missing_votes_total{instance="seed"}', values: 0x90}
+      - {series: 'peersample_answering{instance="mute"}', values: 1x29 0 1x28 0x30}
+      - {series: 'peersample_network_votes{instance="mute"}', values: 1x90}
+      - {series: 'peersample_offered{instance="mute"}', values: 1x90}
+      - {series: 'peersample_answering{instance="seed"}', values: 0x90}
+      - {series: 'peersample_network_votes{instance="seed"}', values: 1x90}
+      - {series: 'peersample_answering{instance="unseen"}', values: 0x90}
+      - {series: 'peersample_network_votes{instance="unseen"}', values: 0x90}
+      - {series: 'peersample_poll_bottleneck{instance="slow", cause="uplink"}', values: 0x29 1 0x28 1x30}
     promql_expr_test:
       - eval_time: 59m
         expr: count_over_time(ALERTS{alertstate="firing"}[1h])
@@ -30,6 +43,7 @@ tests:
       - eval_time: 61m
         expr: count by (alertname) (ALERTS{alertstate="firing", instance=~"flood|growth|holder|low|high"})
         exp_samples:
+          - {labels: '{alertname="PeersampleFloorTooHigh"}', value: 1}
           - {labels: '{alertname="PeersampleFlood"}', value: 1}
           - {labels: '{alertname="PeersampleSuddenGrowth"}', value: 1}
           - {labels: '{alertname="PeersampleLargeHolder"}', value: 1}
@@ -47,3 +61,7 @@ tests:
           - {labels: '{alertname="PeersampleFlood", instance="flood"}', value: 1}
           - {labels: '{alertname="PeersampleSuddenGrowth", instance="growth"}', value: 1}
           - {labels: '{alertname="PeersampleLargeHolder", instance="holder"}', value: 1}
+          - {labels: '{alertname="PeersampleFileRefused", instance="apart"}', value: 1}
+          - {labels: '{alertname="PeersampleVotesMissing", instance="voter"}', value: 1}
+          - {labels: '{alertname="PeersampleNotAnswering", instance="mute"}', value: 1}
+          - {labels: '{alertname="PeersampleBottleneck", instance="slow"}', value: 1}

@@ -20,8 +20,6 @@ const (
 	maxConnections = 128
 	// quickCalls is how many calls of a method that never waits may be under way. More would only queue in the daemon.
 	quickCalls = 4
-	// maxTakers is the daemon's limit on a process's calls of TakeQueries.
-	maxTakers = 64
 	// maxReplyBytes is twice the largest reply: a thousand of the longest votes.
 	maxReplyBytes = 3 << 20
 	// baseURL is never looked up: every connection goes to the daemon.
@@ -36,7 +34,7 @@ func (c *Client) connect() {
 	c.poll = piped(c.newPipes(api.SamplerServicePollProcedure, endpoint.MaxOpenPolls), c.api.Poll)
 	c.setQuery = piped(c.newPipes(api.SamplerServiceSetQueryProcedure, quickCalls), c.api.SetQuery)
 	c.setReply = piped(c.newPipes(api.SamplerServiceSetReplyProcedure, quickCalls), c.api.SetReply)
-	c.takeQueries = piped(c.newPipes(api.SamplerServiceTakeQueriesProcedure, maxTakers), c.api.TakeQueries)
+	c.takeQueries = piped(c.newPipes(api.SamplerServiceTakeQueriesProcedure, maxConnections), c.api.TakeQueries)
 	c.streamRounds = c.newPipes(api.SamplerServiceStreamRoundsProcedure, 0)
 	c.streamPolls = c.newPipes(api.SamplerServiceStreamPollsProcedure, 0)
 }

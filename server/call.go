@@ -25,8 +25,8 @@ type call struct {
 	holdsLarge bool
 	// more says that a stream's next message follows at once, so this one need not be flushed.
 	more bool
-	// dismissed says that the connection is closed after this call's refusal.
-	dismissed bool
+	// header is that of the reply.
+	header http.Header
 	// caughtUp is when a stream's socket was last found empty.
 	caughtUp time.Time
 }
@@ -38,7 +38,7 @@ func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 // admit gives each request its call.
 func (s *service) admit(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{rooms: &s.rooms, name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1}
+		c := &call{rooms: &s.rooms, header: w.Header(), name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1}
 		c.conn = r.Context().Value(connKey{}).(*conn)
 		c.waitingSince.Store(int64(time.Since(epoch)))
 		if c.multiplexed {
@@ -71,15 +71,16 @@ func (c *call) onClient(wait func()) {
 	c.waiting(time.Time{})
 }
 
-// refuse holds a refusal back for a moment, so that a caller that asks again at once costs little.
-// It frees the connection too, or a crowd of such callers would hold them all.
-func (c *call) refuse(ctx context.Context, refusal error) error {
-	c.dismissed = true
+// turnAway holds back a call that has found no place, so that a caller that asks again at once costs
+// little. The connection ends with the reply, or a crowd of such callers would hold them all.
+func (c *call) turnAway(ctx context.Context) {
+	if !c.multiplexed {
+		c.header.Set("Connection", "close")
+	}
 	select {
 	case <-time.After(endpoint.RefusalDelay):
 	case <-ctx.Done():
 	}
-	return refusal
 }
 
 // prepare waits until the server has the memory for a reply of so many peers.
@@ -153,13 +154,6 @@ type heldWriter struct {
 	call *call
 	held []byte
 	err  error
-}
-
-func (w *heldWriter) WriteHeader(status int) {
-	if w.call.dismissed && !w.call.multiplexed {
-		w.Header().Set("Connection", "close")
-	}
-	w.ResponseWriter.WriteHeader(status)
 }
 
 // Write reports the failure of an earlier one.

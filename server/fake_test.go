@@ -36,6 +36,7 @@ type fakeNode struct {
 	idle    time.Duration
 	// release ends the slow polls.
 	release chan struct{}
+	answers atomic.Int32
 	controls
 }
 

@@ -17,8 +17,8 @@ import (
 const (
 	// maxHeaderBytes is what gRPC suggests for metadata, twice over.
 	maxHeaderBytes = 16 << 10
-	// callsPerConnection lets one gRPC channel hold all the streams and polls of a process, and still call.
-	callsPerConnection = 384
+	// callsPerConnection lets one gRPC channel hold all the polls of a process, and still call.
+	callsPerConnection = 288
 	// headerTimeout and idleTimeout give back the connections that a client has forgotten.
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 10 * time.Minute
@@ -84,7 +84,7 @@ func (d *door) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &conn{Conn: rawconn.New(socket), room: d.room, number: connections.Add(1)}
-	c.guest.conn = c
+	c.conn = c
 	c.process, c.ancestors = originOf(socket)
 	if !d.room.await(d.ctx, &c.guest) {
 		return nil, errors.Join(net.ErrClosed, socket.Close())

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	maxConnections = 640
+	maxConnections = 448
 	maxScrapers    = 32
 	// maxStreams is for one process.
 	maxStreams = 64
@@ -32,12 +32,12 @@ type rooms struct {
 
 func newRooms() rooms {
 	return rooms{
-		connections: newRoom(maxConnections, maxConnections, time.Second),
-		multiplexed: newRoom(512, 384, 250*time.Millisecond),
-		streams:     newRoom(maxStreams*3/2, maxStreams, time.Second),
-		polls:       newRoom(endpoint.MaxOpenPolls*5/4, endpoint.MaxOpenPolls, time.Second),
-		takes:       newRoom(96, 64, time.Second),
-		large:       newRoom(12, 3, 200*time.Millisecond),
+		connections: newRoom(maxConnections, maxConnections, 500*time.Millisecond),
+		multiplexed: newRoom(320, 288, 250*time.Millisecond),
+		streams:     newRoom(maxStreams+8, maxStreams, time.Second),
+		polls:       newRoom(endpoint.MaxOpenPolls+16, endpoint.MaxOpenPolls, time.Second),
+		takes:       newRoom(48, 32, time.Second),
+		large:       newRoom(6, 2, 200*time.Millisecond),
 	}
 }
 

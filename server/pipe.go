@@ -92,7 +92,7 @@ func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			break
 		}
 		p.waiting(time.Time{})
-		if err := method(ctx, p, request); err != nil && !p.fail(err) {
+		if err := method(ctx, p, request); err != nil && !p.fail(err) || p.header.Get("Connection") == "close" {
 			return
 		}
 		p.sent()
@@ -134,9 +134,9 @@ func (p *pipeEnd) send(message any, failed bool) (err error) {
 	return err
 }
 
-// fail ends a call, and reports whether the pipe can take another.
+// fail ends a call, and reports whether its client has been told.
 func (p *pipeEnd) fail(err error) bool {
 	p.more = false
 	coded, ok := errors.AsType[*connect.Error](err)
-	return ok && p.send(apiconv.EncodeFailure(coded), true) == nil && !p.dismissed
+	return ok && p.send(apiconv.EncodeFailure(coded), true) == nil
 }

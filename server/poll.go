@@ -28,7 +28,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	}
 	if errors.Is(err, peersample.ErrTooManyPolls) {
 		s.refusedPolls.Add(1)
-		return nil, c.refuse(ctx, apiconv.EncodeError(err))
+		c.turnAway(ctx)
 	}
 	if err != nil {
 		return nil, failure(ctx, err)
@@ -119,7 +119,14 @@ func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetR
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
 	c := callOf(ctx)
 	if !s.rooms.takes.enter(&c.guest) {
-		return nil, c.refuse(ctx, full("too many calls of TakeQueries are open"))
+		// Enough callers wait for queries already. This one's answers go out, and it takes none.
+		impatient, cancel := context.WithCancel(ctx)
+		cancel()
+		if _, err := s.node.TakeQueries(impatient, apiconv.DecodeAnswers(m)); errors.Is(err, peersample.ErrInvalidRequest) {
+			return nil, apiconv.EncodeError(err)
+		}
+		c.turnAway(ctx)
+		return &pb.TakeQueriesResponse{}, nil
 	}
 	defer s.rooms.takes.leave(&c.guest)
 	queries, err := s.node.TakeQueries(ctx, apiconv.DecodeAnswers(m))

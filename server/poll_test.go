@@ -79,6 +79,7 @@ func (f *fakeNode) SetReply(context.Context, []byte, time.Duration) error { retu
 
 // TakeQueries asks each answer back, from port 1 if it declines and port 2 if not.
 func (f *fakeNode) TakeQueries(_ context.Context, answers []peersample.Answer) (queries []peersample.Query, _ error) {
+	f.answers.Add(int32(len(answers)))
 	for _, answer := range answers {
 		from := map[bool]string{true: "192.0.2.1:1", false: "192.0.2.1:2"}[answer.Decline]
 		queries = append(queries, peersample.Query{ID: answer.ID, From: netip.MustParseAddrPort(from), Data: answer.Reply})
@@ -259,4 +260,20 @@ func TestPollThatIsGivenUpFreesItsPlace(t *testing.T) {
 		t.Error(err)
 	}
 	await(t, "its place is free", func() bool { return open() == 0 })
+}
+
+func TestTakerWithoutAPlaceStillSendsItsAnswers(t *testing.T) {
+	r := newRig(t)
+	r.rooms.takes.mu.Lock()
+	r.rooms.takes.share = 0
+	r.rooms.takes.mu.Unlock()
+	for range 2 {
+		queries, err := r.client.TakeQueries(t.Context(), []peersample.Answer{{ID: 4}})
+		if err != nil || len(queries) != 0 {
+			t.Errorf("got %v, %v", queries, err)
+		}
+	}
+	if got := r.fake.answers.Load(); got != 2 {
+		t.Errorf("%d answers reached the node", got)
+	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"hash/crc32"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,17 +16,23 @@ type room struct {
 	// size is for all guests, and share for those of one process.
 	size, share int
 	patience    time.Duration
-	// freed wakes one of those that wait for a place.
-	freed chan struct{}
+	// turns let one guest of a process wait at a time, so that one with many is not ahead of the others.
+	turns [32]chan struct{}
 
 	mu        sync.Mutex
 	guests    map[*guest]bool
 	held      map[string]int
 	evictions uint64
+	// freed, unless it is nil, is closed when a guest next leaves.
+	freed chan struct{}
 }
 
 func newRoom(size, share int, patience time.Duration) *room {
-	return &room{size: size, share: share, patience: patience, freed: make(chan struct{}, size), guests: map[*guest]bool{}, held: map[string]int{}}
+	r := &room{size: size, share: share, patience: patience, guests: map[*guest]bool{}, held: map[string]int{}}
+	for i := range r.turns {
+		r.turns[i] = make(chan struct{}, 1)
+	}
+	return r
 }
 
 // guest is a connection or a call.
@@ -73,15 +80,34 @@ func (r *room) makeRoom(process string) (victim *guest, ok bool) {
 
 // await is enter, but waits for a place until ctx ends.
 func (r *room) await(ctx context.Context, g *guest) bool {
-	for !r.enter(g) {
+	turn := r.turns[crc32.ChecksumIEEE([]byte(g.conn.process))%uint32(len(r.turns))]
+	// To queue behind its own calls is to wait for the client.
+	g.conn.waitingSince.Store(int64(time.Since(epoch)))
+	select {
+	case turn <- struct{}{}:
+		g.conn.waitingSince.Store(0)
+		defer func() { <-turn }()
+	case <-ctx.Done():
+		return false
+	}
+	for freed := r.nextFreed(); !r.enter(g); freed = r.nextFreed() {
 		select {
-		case <-r.freed:
+		case <-freed:
 		case <-time.After(r.patience):
 		case <-ctx.Done():
 			return false
 		}
 	}
 	return true
+}
+
+func (r *room) nextFreed() <-chan struct{} {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.freed == nil {
+		r.freed = make(chan struct{})
+	}
+	return r.freed
 }
 
 // leave does nothing for a guest that has no place.
@@ -92,9 +118,9 @@ func (r *room) leave(g *guest) {
 		return
 	}
 	r.remove(g)
-	select {
-	case r.freed <- struct{}{}:
-	default:
+	if r.freed != nil {
+		close(r.freed)
+		r.freed = nil
 	}
 }
 

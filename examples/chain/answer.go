@@ -1,0 +1,36 @@
+package main
+
+import (
+	"context"
+
+	"github.com/tessellate/peersample"
+)
+
+// answer replies to both kinds of query. It does so from the start, even while the node is
+// refused or behind: if nodes waited for each other, a network that restarts would never vote.
+func (v *validator) answer(ctx context.Context) error {
+	node, err := v.sampler.join(ctx)
+	if err != nil {
+		return samplerError{err}
+	}
+	err = peersample.AnswerQueries(ctx, v.sampler, func(asked peersample.Query) ([]byte, bool) {
+		q, ok := parseQuery(asked.Data)
+		if !ok {
+			return nil, false
+		}
+		r, err := v.replyTo(q)
+		if err != nil {
+			return nil, false
+		}
+		return r.sign(q.kind, v.store.Key, node), true
+	})
+	return samplerError{err}
+}
+
+func (v *validator) replyTo(q query) (reply, error) {
+	final, branch, err := v.store.Read(q.from, maxIDs)
+	for q.kind == askFinal && len(branch.IDs) > 0 && q.from+uint64(len(branch.IDs)-1) > final {
+		branch.IDs = branch.IDs[:len(branch.IDs)-1]
+	}
+	return reply{final, branch}, err
+}

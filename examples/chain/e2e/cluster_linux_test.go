@@ -1,0 +1,203 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/store"
+)
+
+const (
+	port = 17946
+	// recovery is how long the chain may take to decide again after a fault.
+	recovery = time.Minute
+	// blockGap is the mean time between the blocks of all voters together.
+	blockGap = time.Second
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// build compiles the chain and one of peersample's commands, and returns their directory.
+func build(t *testing.T, command string) string {
+	bin := t.TempDir()
+	for _, dir := range []string{"..", "../../../cmd/" + command} {
+		if out, err := exec.Command("go", "-C", dir, "build", "-o", bin, ".").CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	return bin
+}
+
+// node is a process in a prefix of its own, which can be started again.
+type node struct {
+	addr  netip.AddrPort
+	state string
+	args  []string
+
+	cmd *exec.Cmd
+	// stopped says that the test has ended the process. endedAt is set before ended is closed.
+	stopped bool
+	ended   chan struct{}
+	endedAt time.Time
+}
+
+type cluster struct {
+	t                     *testing.T
+	dir, bin, networkFile string
+	// voters are the honest validators among all.
+	all, voters []*node
+	record      *record
+}
+
+func newCluster(t *testing.T, voters int) *cluster {
+	c := &cluster{t: t, dir: t.TempDir(), bin: build(t, "peersample"), record: newRecord()}
+	c.networkFile = filepath.Join(c.dir, "network.toml")
+	for range voters {
+		c.voters = append(c.voters, c.add("chain", "-v", "-propose", (time.Duration(voters)*blockGap).String()))
+	}
+	seed := func(i int) netip.AddrPort { return c.voters[i*voters/3].addr }
+	text := fmt.Appendf(nil, "network = %q\nprivate = true\nmin-prefixes = %d\nseeds = [%q, %q, %q]\n",
+		"test-"+rand.Text()[:8], (4*voters+4)/5, seed(0), seed(1), seed(2))
+	must(t, os.WriteFile(c.networkFile, text, 0o600))
+	t.Cleanup(func() { c.kill(c.all...) })
+	return c
+}
+
+func (c *cluster) add(program string, args ...string) *node {
+	ip := netip.AddrFrom4([4]byte{127, byte(100 + len(c.all)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
+	n := &node{addr: netip.AddrPortFrom(ip, port), state: filepath.Join(c.dir, ip.String()), stopped: true}
+	file := map[string]string{"chain": "--network-file", "peersample": "--config"}[program]
+	n.args = slices.Concat([]string{filepath.Join(c.bin, program)}, args, []string{"--listen", n.addr.String(), "--state", n.state, file, c.networkFile})
+	c.all = append(c.all, n)
+	return n
+}
+
+func (c *cluster) addBareDaemon() *node {
+	return c.add("peersample", "run", "--api", fmt.Sprintf("unix:%s/%d.sock", c.dir, len(c.all)))
+}
+
+// addLiar adds a validator whose disk has another chain, valid and longer. It calls that final, and serves it.
+func (c *cluster) addLiar() *node {
+	const length = 500
+	n := c.add("chain", "-propose", "0")
+	s, err := store.Open(n.state)
+	must(c.t, err)
+	defer s.Close()
+	for height, parent := uint64(1), block.Genesis; height <= length; height++ {
+		b, err := block.Make(s.Key, parent, height, time.Now(), nil)
+		must(c.t, err)
+		must(c.t, s.Prefer(b))
+		parent = b.ID
+	}
+	must(c.t, s.Finalise(length))
+	return n
+}
+
+func (c *cluster) start(nodes ...*node) {
+	for _, n := range nodes {
+		n.cmd = exec.Command(n.args[0], n.args[1:]...)
+		// One thread's worth each, as on a small host. Idle threads for every core would only spin.
+		n.cmd.Env = append(os.Environ(), "GOMAXPROCS=1")
+		n.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		log, err := n.cmd.StderrPipe()
+		must(c.t, err)
+		must(c.t, n.cmd.Start())
+		n.stopped, n.ended = false, make(chan struct{})
+		go func() {
+			c.record.read(n, log)
+			_ = n.cmd.Wait() // whoever waits for ended judges how
+			n.endedAt = time.Now()
+			close(n.ended)
+		}()
+	}
+}
+
+func (c *cluster) kill(nodes ...*node) {
+	running := slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return n.stopped })
+	for _, n := range running {
+		_ = n.cmd.Process.Kill() // it may have ended by itself
+	}
+	for _, n := range running {
+		<-n.ended
+		n.stopped = true
+	}
+}
+
+// awaitProgress waits until every running voter has finalised a block that is yet to be made.
+func (c *cluster) awaitProgress(after string) {
+	c.t.Helper()
+	began := time.Now()
+	for ; ; time.Sleep(100 * time.Millisecond) {
+		c.checkHealth()
+		lagging := slices.DeleteFunc(slices.Clone(c.voters), func(n *node) bool { return n.stopped || c.record.newestMade(n).After(began) })
+		if len(lagging) == 0 {
+			c.t.Logf("%s: all had finalised a new block after %.1f s", after, time.Since(began).Seconds())
+			return
+		}
+		if time.Since(began) > recovery {
+			status, _ := c.status(lagging[0]) // it fails if the node refuses, and says why
+			c.t.Fatalf("%s: %d voters have finalised no new block. One of them says:\n%s\n%s", after, len(lagging), status, c.record.tail(lagging[0]))
+		}
+	}
+}
+
+func (c *cluster) status(n *node) ([]byte, error) {
+	return exec.Command(filepath.Join(c.bin, "peersample"), "status", "--api", "unix:"+n.state+"/api.sock").CombinedOutput()
+}
+
+func (c *cluster) checkHealth() {
+	c.t.Helper()
+	must(c.t, c.record.violation())
+	for _, n := range c.all {
+		select {
+		case <-n.ended:
+			if !n.stopped {
+				c.t.Fatalf("%s ended by itself:\n%s", n.addr, c.record.tail(n))
+			}
+		default:
+		}
+	}
+}
+
+// compareDisks checks that each voter's disk has, without a gap, all that it has called final,
+// and that this is one chain.
+func (c *cluster) compareDisks() {
+	agreed := []block.ID{block.Genesis}
+	for _, n := range c.voters {
+		s, err := store.Open(n.state)
+		must(c.t, err)
+		final, chain, err := s.Read(0, 1<<20)
+		must(c.t, err)
+		if reported := c.record.highest(n); final < reported {
+			c.t.Errorf("%s has called height %d final, and its disk only %d", n.addr, reported, final)
+		}
+		for height := uint64(1); height <= final; height++ {
+			data, err := s.Block(height, chain.IDs[height])
+			must(c.t, err)
+			b, err := block.Parse(data)
+			must(c.t, err)
+			if height == uint64(len(agreed)) {
+				agreed = append(agreed, b.ID)
+			}
+			if b.ID != agreed[height] || b.Parent != agreed[height-1] {
+				c.t.Fatalf("%s has another block at height %d", n.addr, height)
+			}
+		}
+		must(c.t, s.Close())
+	}
+}

@@ -1,0 +1,40 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The README's command, in which each validator starts before its daemon.
+func TestDevnet(t *testing.T) {
+	const nodes = 24
+	bin, dir := build(t, "peersample-lab"), t.TempDir()
+	ctx, cancel := context.WithTimeout(t.Context(), 2*recovery)
+	devnet := exec.CommandContext(ctx, filepath.Join(bin, "peersample-lab"), "devnet", "--state", dir, "--",
+		filepath.Join(bin, "chain"), "-api", "{api}", "-listen", "{listen}", "-state", dir+"/chain/{listen}")
+	devnet.Stderr, devnet.Cancel = t.Output(), func() error { return devnet.Process.Signal(syscall.SIGINT) }
+	must(t, devnet.Start())
+	defer func() { cancel(); _ = devnet.Wait() }() // it reports the cancellation
+
+	for decided := 0; decided < nodes; time.Sleep(250 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("only %d validators have finalised three blocks", decided)
+		}
+		logs, err := filepath.Glob(dir + "/*/*.voter.log")
+		must(t, err)
+		decided = 0
+		for _, path := range logs {
+			log, err := os.ReadFile(path)
+			must(t, err)
+			if bytes.Contains(log, []byte("final height=3 ")) {
+				decided++
+			}
+		}
+	}
+}

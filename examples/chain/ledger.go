@@ -1,0 +1,118 @@
+package main
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/snowman"
+	"github.com/tessellate/peersample/examples/chain/store"
+)
+
+// ledger writes each step of the decision rule to the store. Peers are answered from the store
+// alone, so a node never gives a vote that a crash would make it forget. Final blocks would not
+// be enough: if one node finalises a block and then all restart, they must still prefer it.
+//
+// It is safe for concurrent use. After an error the validator must stop.
+type ledger struct {
+	store *store.Store
+	log   *slog.Logger
+
+	mu    sync.Mutex
+	state *snowman.State
+}
+
+func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
+	final, _, err := s.Read(0, 0)
+	if err != nil {
+		return nil, err
+	}
+	_, preferred, err := s.Read(final, maxIDs)
+	if err != nil {
+		return nil, err
+	}
+	return &ledger{store: s, log: log, state: snowman.New(preferred)}, nil
+}
+
+func (l *ledger) final() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state.Final()
+}
+
+func (l *ledger) tip() (height uint64, id block.ID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.state.Tip()
+}
+
+// record counts a poll, and returns the blocks to fetch.
+func (l *ledger) record(votes []snowman.Branch) ([]snowman.Want, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := l.state.Final()
+	wants := l.state.Record(votes)
+	return wants, l.finalise(before, "votes")
+}
+
+// offer saves a block if the node now prefers it.
+func (l *ledger) offer(b *block.Block) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	tip, _ := l.state.Tip()
+	if !l.state.Offer(b) {
+		return nil
+	}
+	l.log.Debug("preferred", "height", b.Height, "id", b.ID.String(), "replaces", tip+1-b.Height)
+	return l.store.Prefer(b)
+}
+
+// settle takes a block that the network has finalised, unless votes have got there meanwhile.
+func (l *ledger) settle(b *block.Block) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before := l.state.Final()
+	if b.Height > before {
+		if err := l.state.Settle(b); err != nil {
+			return err
+		}
+	}
+	if err := l.store.Prefer(b); err != nil {
+		return err
+	}
+	return l.finalise(before, "witnesses")
+}
+
+// finalise saves and reports the blocks that have become final since a height.
+func (l *ledger) finalise(before uint64, by string) error {
+	final := l.state.Final()
+	if final == before {
+		return nil
+	}
+	if err := l.store.Finalise(final); err != nil {
+		return err
+	}
+	_, fresh, err := l.store.Read(before+1, int(final-before))
+	if err != nil {
+		return err
+	}
+	for i, id := range fresh.IDs {
+		b, err := l.load(fresh.From+uint64(i), id)
+		if err != nil {
+			return err
+		}
+		// A real chain executes the block here, and after a crash those that it has missed.
+		l.log.Info("final", "height", b.Height, "id", id.String(), "bytes", len(b.Bytes), "after", time.Since(b.Made).Round(time.Millisecond), "by", by)
+	}
+	return nil
+}
+
+// load returns a block that the store holds, or store.ErrNoBlock.
+func (l *ledger) load(height uint64, id block.ID) (*block.Block, error) {
+	data, err := l.store.Block(height, id)
+	if err != nil {
+		return nil, err
+	}
+	return block.Parse(data)
+}

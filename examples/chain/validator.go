@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tessellate/peersample/examples/chain/snowman"
+	"github.com/tessellate/peersample/examples/chain/store"
+	"github.com/tessellate/peersample/examples/chain/transfer"
+)
+
+// validator is what the jobs of one voter share.
+type validator struct {
+	sampler sampler
+	store   *store.Store
+	ledger  *ledger
+	// local is the IP to dial from.
+	local netip.Addr
+	log   *slog.Logger
+
+	// jobs all stop when one fails.
+	jobs *errgroup.Group
+	// current says that the latest poll was made, and showed no final block that the node lacks.
+	current atomic.Bool
+	// behind wakes catchUp.
+	behind chan struct{}
+
+	mu       sync.Mutex
+	fetching map[snowman.Want]bool
+}
+
+// run votes until a job fails, or until stop has ended and the node has left.
+func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.Duration) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
+	defer cancel()
+	v.jobs, ctx = errgroup.WithContext(ctx)
+	v.behind, v.fetching = make(chan struct{}), map[snowman.Want]bool{}
+
+	v.jobs.Go(func() error { return transfer.Serve(ctx, blocks, v.store.Key, v.store, v.log) })
+	v.jobs.Go(func() error { return v.persist(ctx, v.answer) })
+	v.jobs.Go(func() error { return v.persist(ctx, v.vote) })
+	v.jobs.Go(func() error { return v.catchUp(ctx) })
+	v.jobs.Go(func() error { return v.propose(ctx, meanGap) })
+	v.jobs.Go(func() error { return v.leave(ctx, stop) })
+	if err := v.jobs.Wait(); !errors.Is(err, errLeft) {
+		return err
+	}
+	return nil
+}
+
+// errLeft stops the other jobs once the node has left.
+var errLeft = errors.New("left the network")
+
+// leave waits for stop, and then until no peer can still sample the node. The other jobs go on
+// meanwhile, so that each peer who asks gets a vote, and a fresh one.
+func (v *validator) leave(ctx, stop context.Context) error {
+	select {
+	case <-stop.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	v.log.Info("leaving; a second signal stops at once")
+	if err := v.sampler.Leave(ctx); err != nil {
+		return err
+	}
+	return errLeft
+}
+
+// samplerError is an error of the sampler, as opposed to one of the chain or its disk.
+type samplerError struct{ error }
+
+// persist runs a job again each time that the sampler fails it. A daemon may start later than
+// its application, and may restart under it.
+func (v *validator) persist(ctx context.Context, job func(context.Context) error) error {
+	for {
+		err := job(ctx)
+		if _, passing := errors.AsType[samplerError](err); !passing || ctx.Err() != nil {
+			return err
+		}
+		v.log.Warn("waiting for the sampler", "why", err)
+		time.Sleep(time.Second)
+	}
+}

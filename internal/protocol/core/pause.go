@@ -15,7 +15,7 @@ const restAfter = 3 * time.Second
 // of round trips, and so is a proof. So a node rests while it serves, or waits for a cut to heal.
 func (c *Core) Pause() time.Duration {
 	settled := c.serving && c.x.Now()-c.changed >= restAfter
-	if settled || c.gate.CutOff() && !c.gate.Hopeful() {
+	if settled || c.gate.CutOff() && !c.gate.Hopeful() && !c.learn.Joining() {
 		return Rest
 	}
 	return Step

@@ -19,6 +19,8 @@ const (
 type spotCheck struct {
 	pings, forgiven int
 	tries           exchange.Tries
+	// counted, if set, hears the number of answers so far, also after the verdict.
+	counted func(answers int)
 }
 
 // verdict is how an audit ended.
@@ -54,6 +56,9 @@ func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)
 		if len(answered) == len(sample)-check.forgiven {
 			news := l.admit(hosts)
 			done(verdict{passed: true, answered: answered, news: news})
+		}
+		if check.counted != nil {
+			check.counted(len(answered))
 		}
 	}
 	for _, host := range sample {

@@ -66,6 +66,11 @@ type lead struct {
 
 func newCrawl(now time.Duration) crawl { return crawl{paced: now, found: now, grew: now, met: now} }
 
+// end stops the crawl, until a list brings news again.
+func (c *crawl) end(now time.Duration) {
+	c.found, c.grew, c.leads, c.credit = now-dryTime, now-dryTime, nil, 0
+}
+
 // addLead puts a peer before the older leads of the same worth.
 func (c *crawl) addLead(peer exchange.Contact, worth int) {
 	c.leads = slices.DeleteFunc(c.leads, func(l lead) bool { return l.Host == peer.Host })
@@ -76,6 +81,9 @@ func (c *crawl) addLead(peer exchange.Contact, worth int) {
 
 // Learning reports whether the memory is still growing fast, or may be about to.
 func (l *Learner) Learning() bool { return l.growing() && !l.inShortCut() || l.stale() }
+
+// Joining reports whether the node has yet to serve, and still finds prefixes.
+func (l *Learner) Joining() bool { return !l.hasServed && l.crawling() }
 
 // growing reports whether a recent list was largely news.
 func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < dryTime }

@@ -12,6 +12,8 @@ const (
 	// A disk is taken whole if all but a quarter of diskPings hosts answer. With more dead
 	// than that, a proof from it would take longer than learning the network afresh.
 	diskPings = 64
+	// Unless all but one in freshOdds answer, the node also crawls for the hosts that have replaced the others.
+	freshOdds = 12
 	// The further hosts of its prefixes matter less, and get fewer pings.
 	furtherPings = 16
 	// A disk that has failed is audited again after diskRetry. Those who answer are
@@ -27,6 +29,8 @@ type disk struct {
 	// due is the time of the next audit, unless the disk has been taken.
 	due   time.Duration
 	taken bool
+	// doubted says that it has been taken, but is not known to be fresh.
+	doubted bool
 }
 
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
@@ -73,19 +77,35 @@ func (l *Learner) readDisk() {
 	d.due = l.x.Now() + diskRetry
 	if l.memory.Population() >= l.need.Prefixes {
 		// A bad disk passes now and then by luck, and would dilute a memory that no longer needs it.
-		l.auditSaved(l.pick(d.firsts, diskPings), diskPings, func(verdict) {})
+		for _, host := range l.usable(l.pick(d.firsts, diskPings)) {
+			l.ping(host, exchange.Once, func(*exchange.Contact) {})
+		}
 		return
 	}
-	l.auditSaved(d.firsts, diskPings, func(v verdict) {
-		d.taken = v.passed && len(v.answered) > 0
-		if d.taken {
-			l.auditSaved(d.further, furtherPings, func(verdict) {})
+	firsts := l.usable(d.firsts)
+	check := checkOf(diskPings, len(firsts))
+	check.counted = func(answers int) {
+		if d.doubted && answers >= check.pings-check.pings/freshOdds {
+			d.doubted = false
+			l.crawl.end(l.x.Now())
+		}
+	}
+	l.audit(firsts, check, func(v verdict) {
+		if v.passed && len(firsts) > 0 {
+			d.taken, d.doubted = true, true
+			further := l.usable(d.further)
+			l.audit(further, checkOf(furtherPings, len(further)), func(verdict) {})
 		}
 	})
 }
 
-func (l *Learner) auditSaved(saved []prefix.Host, pings int, done func(verdict)) {
-	hosts := slices.DeleteFunc(slices.Clone(saved), func(host prefix.Host) bool { return !l.x.Admits(host) })
-	pings = min(pings, len(hosts))
-	l.audit(hosts, spotCheck{pings: pings, forgiven: pings / 4}, done)
+// usable returns a copy of the hosts that the node can send to.
+func (l *Learner) usable(saved []prefix.Host) []prefix.Host {
+	return slices.DeleteFunc(slices.Clone(saved), func(host prefix.Host) bool { return !l.x.Admits(host) })
+}
+
+// checkOf returns the spot check for so many saved hosts.
+func checkOf(pings, hosts int) spotCheck {
+	pings = min(pings, hosts)
+	return spotCheck{pings: pings, forgiven: pings / 4}
 }

@@ -49,3 +49,19 @@ func TestDiskIsTriedUntilTheNodeHasSettled(t *testing.T) {
 		t.Errorf("it knows %d hosts, and has since pinged %v", r.known(live), r.pinged)
 	}
 }
+
+func TestOnlyADiskThatIsNotFreshIsRenewedByACrawl(t *testing.T) {
+	for movedOneIn, renewed := range map[int]bool{50: false, 5: true} {
+		saved, moved := hosts(0, 5000, 0), []prefix.Host{}
+		for i := 0; i < len(saved); i += movedOneIn {
+			moved, saved[i] = append(moved, saved[i]), host(i, 1)
+		}
+		r := newRig(t, saved...)
+		r.needs.Prefixes = 4000
+		r.amid(5000, 0)
+		r.pass(4 * time.Second)
+		if known := r.known(moved); !r.disk.taken || known > len(moved)/2 != renewed || len(r.pulled) > 8 != renewed {
+			t.Errorf("after %d pulls it knows %d of %d hosts that have moved; in doubt: %v", len(r.pulled), known, len(moved), r.disk.doubted)
+		}
+	}
+}

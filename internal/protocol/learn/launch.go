@@ -14,9 +14,6 @@ const (
 	// Nothing is gained by knowing the sector soon while it is small. At the floor, matePace pulls
 	// a second are added to gossip, and bring a newcomer to all its sector in about 5 s.
 	matePace = 1.5
-	// In a running network the lists of ripeLists other sectors show that sooner. Liars can pad
-	// theirs by the sixth that an audit lets through, which costs a node a second sweep at worst.
-	ripeLists = 3
 	// A node that knows mostlyKnown of the floor has a disk, or peers that keep no sectors.
 	mostlyKnown = 0.75
 	// After longestLaunch a node sweeps anyway, which leaves it twice the time that it needs to serve within a minute.
@@ -47,15 +44,17 @@ func (l *Learner) followLaunch() {
 	if size < nearSize {
 		c.small = now
 	}
-	ripe := 0
-	for i := range l.sectors {
-		if l.timesFloor(l.sectors[i].size) >= ripeSize {
-			ripe++
-		}
-	}
-	largeEnough := size >= ripeSize || now-c.small >= ripeTime || ripe >= ripeLists || l.memory.Population() >= mostlyKnown*l.need.Prefixes
+	largeEnough := size >= ripeSize || now-c.small >= ripeTime || l.memory.Population() >= mostlyKnown*l.need.Prefixes
 	c.over = largeEnough || now-c.began >= longestLaunch
 	c.waits = !c.over && l.keeper.sectors > 0
+}
+
+// noteRunning ends the wait if a peer that has caught up names a sector of this size. A liar can
+// pad one only by the sixth that an audit lets through, which costs the node a second sweep at worst.
+func (l *Learner) noteRunning(size int) {
+	if l.timesFloor(size) >= ripeSize {
+		l.launch.over, l.launch.waits = true, false
+	}
 }
 
 // waitingPace returns how many leads a node that waits pulls in a second: none, unless all its sector may be attackers.

@@ -19,7 +19,7 @@ func (l *Learner) isNews(novelty memory.Novelty) bool {
 	if novelty != memory.FreePlace {
 		return novelty == memory.NewPrefix
 	}
-	outdated := l.need.Answering < outdatedShare && l.memory.Population() >= l.need.Prefixes
+	outdated := l.need.Answering < outdatedShare && l.memory.Population() >= l.need.Prefixes || l.disk.doubted && !l.hasServed
 	return outdated && !l.need.Serving && !l.inShortCut()
 }
 

@@ -68,6 +68,9 @@ func (l *Learner) noteList(got list, inSector, news int) {
 	if len(l.sectors) == 1 || 2*inSector <= got.length {
 		return
 	}
+	if got.caughtUp {
+		l.noteRunning(inSector)
+	}
 	r := &l.sectors[l.sectorOf(got.sender)].reading
 	if r.lists == 0 {
 		r.began = l.x.Now()

@@ -3,7 +3,7 @@
 ## The problem
 
 At b3da1c1 `internal/` had 27 equal folders, some under the root package and some over it. The root's `Node` wrapped `internal/node`'s, and each had its own `Config` and `Status`.
-`internal/node` had 2,687 lines and about ten jobs. Its lock was taken by a method called `enter`, and released by hand in 30 places. A model's review traced four faults to that.
+`internal/node` had 2,687 lines and about ten jobs. Its lock was taken by a method called `enter`, and released by hand in 26 places. A model's review traced four faults to that.
 
 ## Options
 

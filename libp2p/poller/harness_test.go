@@ -30,7 +30,8 @@ type script struct {
 	events chan peersample.Event
 	faults chan error
 	// lease is the last term asked for, or -1 after SetServing(false).
-	lease atomic.Int64
+	lease   atomic.Int64
+	standby atomic.Bool
 }
 
 func (s *script) Stream(ctx context.Context, _ peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
@@ -56,6 +57,11 @@ func (s *script) SetServing(_ context.Context, serving bool, expiry time.Duratio
 		expiry = -1
 	}
 	s.lease.Store(int64(expiry))
+	return nil
+}
+
+func (s *script) SetStandby(_ context.Context, standby bool, _ time.Duration) error {
+	s.standby.Store(standby)
 	return nil
 }
 

@@ -2,6 +2,7 @@ package poller
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -16,7 +17,8 @@ const (
 	renewEvery = 2 * time.Second
 )
 
-// lease offers the node to others' samples only while its host can vote.
+// lease offers the node to others' samples only while its host listens, and keeps it on
+// standby while the application syncs. Withdrawing it then could halt the network that it syncs from.
 type lease struct {
 	host    host.Host
 	sampler sampler
@@ -42,7 +44,7 @@ func (l *lease) set(serving bool) {
 func (l *lease) hold(ctx context.Context) {
 	for failing := false; ctx.Err() == nil; {
 		_, _, closed := Service(l.host)
-		err := l.tell(l.serving.Load() && closed == nil)
+		err := l.tell(closed == nil)
 		if err != nil && !failing {
 			l.log.Warn("cannot renew the serving lease", "error", err)
 		}
@@ -56,11 +58,16 @@ func (l *lease) hold(ctx context.Context) {
 	_ = l.tell(false) // or else the lease runs out
 }
 
-func (l *lease) tell(serving bool) error {
+func (l *lease) tell(listening bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), renewEvery)
 	defer cancel()
-	if serving {
-		return l.sampler.SetServing(ctx, true, leaseTerm)
+	if !listening {
+		return l.sampler.SetServing(ctx, false, 0)
 	}
-	return l.sampler.SetServing(ctx, false, 0)
+	syncing := !l.serving.Load()
+	err := l.sampler.SetStandby(ctx, syncing, 0)
+	if err != nil && syncing {
+		return err
+	}
+	return errors.Join(err, l.sampler.SetServing(ctx, true, leaseTerm))
 }

@@ -120,8 +120,8 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 // poller opened and the node that Start embedded. The host keeps running.
 func (p *Poller) Close() error { return p.close() }
 
-// SetServing says whether other nodes may sample this one. Say no while the
-// application cannot vote, such as during a sync. Rounds go on either way.
+// SetServing says whether the application can vote. Say no during a sync: the node is then on
+// standby, so others sample it only if they need it to meet their floor. Rounds go on either way.
 func (p *Poller) SetServing(serving bool) { p.lease.set(serving) }
 
 // Round is one interval: peers to poll now, or the reason for none.

@@ -19,6 +19,7 @@ import (
 type sampler interface {
 	peersample.Streamer
 	SetServing(ctx context.Context, serving bool, expiry time.Duration) error
+	SetStandby(ctx context.Context, standby bool, expiry time.Duration) error
 	close() error
 }
 
@@ -33,7 +34,7 @@ func Start(ctx context.Context, h host.Host, config peersample.Config, options O
 	if config.ServicePort == 0 {
 		config.ServicePort = port
 	}
-	options.NotServing = options.NotServing || config.NotServing
+	options.NotServing = options.NotServing || config.NotServing || config.Standby
 	config.ServiceKey, config.NotServing = key, true // until the host answers polls
 	node, err := peersample.Start(ctx, config)
 	if err != nil {
@@ -56,6 +57,11 @@ type embedded struct{ *peersample.Node }
 
 func (e embedded) SetServing(_ context.Context, serving bool, expiry time.Duration) error {
 	e.Node.SetServing(serving, expiry)
+	return nil
+}
+
+func (e embedded) SetStandby(_ context.Context, standby bool, expiry time.Duration) error {
+	e.Node.SetStandby(standby, expiry)
 	return nil
 }
 

@@ -46,18 +46,22 @@ func (s *peersampleSystem) start(ctx context.Context, index int, m *meter) (node
 	if index < seedNodes {
 		s.seeds = append(s.seeds, addr.String())
 	}
-	return peersampleNode{n}, identity{n.ID(), addr}, nil
+	return peersampleNode{n, make([]peersample.Peer, roundSize)}, identity{n.ID(), addr}, nil
 }
 
 // settle has nothing to do: nodes join through their seeds.
 func (*peersampleSystem) settle() {}
 
-type peersampleNode struct{ *peersample.Node }
+type peersampleNode struct {
+	*peersample.Node
+	peers []peersample.Peer
+}
 
 func (peersampleNode) prefetch(context.Context) {}
 
 func (n peersampleNode) round(buf []sample) []sample {
-	peers, _ := n.Sample(roundSize) // a refusal shows in the rate
+	round, _ := n.SampleInto(n.peers, peersample.Request{Count: roundSize}) // a refusal shows in the rate
+	peers := round.Peers
 	for i := range peers {
 		buf = append(buf, sample{identity{peers[i].ID, peers[i].Addr}, peers[i].Age})
 	}

@@ -26,6 +26,8 @@ const (
 	hedge = 1500 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
+	// Among more than sharingPrefixes, too few draws could share a handshake to repay the search.
+	sharingPrefixes = 2000
 )
 
 // attempt is the asking of one prefix's hosts, in their rank order.
@@ -165,7 +167,9 @@ func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange
 	if v.gate.Hopeful() {
 		flags |= wire.Seat
 	}
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
+	// A proof takes a handshake for each draw.
+	shares := v.gate.Open() && v.memory.Len() < sharingPrefixes
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Shares: shares, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
 			return

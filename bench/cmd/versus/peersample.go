@@ -46,22 +46,18 @@ func (s *peersampleSystem) start(ctx context.Context, index int, m *meter) (node
 	if index < seedNodes {
 		s.seeds = append(s.seeds, addr.String())
 	}
-	return peersampleNode{n, make([]peersample.Peer, roundSize)}, identity{n.ID(), addr}, nil
+	return peersampleNode{n}, identity{n.ID(), addr}, nil
 }
 
 // settle has nothing to do: nodes join through their seeds.
 func (*peersampleSystem) settle() {}
 
-type peersampleNode struct {
-	*peersample.Node
-	peers []peersample.Peer
-}
+type peersampleNode struct{ *peersample.Node }
 
 func (peersampleNode) prefetch(context.Context) {}
 
 func (n peersampleNode) round(buf []sample) []sample {
-	round, _ := n.SampleInto(n.peers, peersample.Request{Count: roundSize}) // a refusal shows in the rate
-	peers := round.Peers
+	peers, _ := n.Sample(roundSize) // a refusal shows in the rate
 	for i := range peers {
 		buf = append(buf, sample{identity{peers[i].ID, peers[i].Addr}, peers[i].Age})
 	}

@@ -402,8 +402,7 @@ func TestContestsAreRareOutsideACrowd(t *testing.T) {
 		before := s.victim.status().Counters
 		s.pass(10 * time.Minute)
 		after := s.victim.status().Counters
-		asked := after.Challenges + after.SharedChallenges - before.Challenges - before.SharedChallenges
-		if each := float64(asked) / float64(after.Seatings-before.Seatings); each < c.least-0.01 || each > c.most {
+		if each := float64(after.Challenges-before.Challenges) / float64(after.Seatings-before.Seatings); each < c.least-0.01 || each > c.most {
 			t.Errorf("%s: a seating takes %.3f challenges", name, each)
 		} else {
 			t.Logf("%s: %.3f", name, each)

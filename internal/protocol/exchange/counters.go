@@ -27,12 +27,11 @@ type Counters struct {
 	Overflows     uint64 `json:"overflows" help:"Steps at which the socket was found full."`
 	DuplicateKey  uint64 `json:"duplicate_key" help:"Answers from another address under this node's key."`
 
-	Challenges       uint64 `json:"challenges" help:"Challenges sent."`
-	SharedChallenges uint64 `json:"shared_challenges" help:"Challenges not sent, since a recent one to the same host served."`
-	Seatings         uint64 `json:"seatings" help:"Verified peers taken into the view."`
-	Signatures       uint64 `json:"signatures" help:"Answers signed for other nodes."`
-	RejectedReplies  uint64 `json:"rejected_replies" help:"Address lists dropped because their addresses did not answer."`
-	RefusedFiles     uint64 `json:"refused_files" help:"Network files fetched from peers and not taken."`
-	Samples          uint64 `json:"samples" help:"Peers returned to clients."`
-	Refusals         uint64 `json:"refusals" help:"Rounds refused."`
+	Challenges      uint64 `json:"challenges" help:"Challenges sent."`
+	Seatings        uint64 `json:"seatings" help:"Verified peers taken into the view."`
+	Signatures      uint64 `json:"signatures" help:"Answers signed for other nodes."`
+	RejectedReplies uint64 `json:"rejected_replies" help:"Address lists dropped because their addresses did not answer."`
+	RefusedFiles    uint64 `json:"refused_files" help:"Network files fetched from peers and not taken."`
+	Samples         uint64 `json:"samples" help:"Peers returned to clients."`
+	Refusals        uint64 `json:"refusals" help:"Rounds refused."`
 }

@@ -62,7 +62,6 @@ type Exchange struct {
 	// replied is until when IPv4, and IPv6, are known to work.
 	replied    [2]time.Duration
 	requests   requests
-	shared     shared
 	verifier   verifier
 	cookies    cookies
 	challenges limit.Gate

@@ -51,8 +51,6 @@ type Request struct {
 	Tries Tries
 	// Moot, if set, reports that a reply is no longer worth a repeat.
 	Moot func() bool
-	// Shares lets a challenge have one handshake with others that are marked so; see ShareTime.
-	Shares bool
 	// Done is called once: with the reply, which is good until it returns, or with nil.
 	Done func(*Reply)
 }
@@ -104,10 +102,6 @@ type request struct {
 func (x *Exchange) Ask(ask Request) {
 	if len(x.requests.open) >= maxRequests && ask.Kind != wire.Challenge {
 		ask.Done(nil)
-		return
-	}
-	if ask.Shares && x.share(&ask) {
-		x.Counters.SharedChallenges++
 		return
 	}
 	r := request{Request: ask, sent: x.now, due: x.now + waits[0], tries: 1}
@@ -197,9 +191,6 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {
 		x.Settled(r.To, reply.Flags)
-	}
-	if r.Shares {
-		x.shared.keep(reply)
 	}
 	r.Done(reply)
 }

@@ -97,7 +97,7 @@ func TestRingKeepsTheLatest(t *testing.T) {
 		r.Add(item)
 		all = append(all, item)
 		kept := all[max(0, len(all)-3):]
-		if !slices.Equal(r.All(), kept) || *r.Latest(0) != item || *r.Latest(r.Len()-1) != kept[0] {
+		if !slices.Equal(r.All(), kept) || r.Latest(0) != item || r.Latest(r.Len()-1) != kept[0] {
 			t.Fatalf("after %v it has %v", all, r.All())
 		}
 	}

@@ -24,8 +24,8 @@ func (r *Ring[T]) Add(item T) {
 // Len counts the items.
 func (r *Ring[T]) Len() int { return len(r.items) }
 
-// Latest returns the item that came n before the latest. There must be one. It is good until the next Add.
-func (r *Ring[T]) Latest(n int) *T { return &r.items[(r.oldest+len(r.items)-1-n)%len(r.items)] }
+// Latest returns the item that came n before the latest. There must be one.
+func (r *Ring[T]) Latest(n int) T { return r.items[(r.oldest+len(r.items)-1-n)%len(r.items)] }
 
 // All returns a copy, oldest first.
 func (r *Ring[T]) All() []T { return slices.Concat(r.items[r.oldest:], r.items[:r.oldest]) }

@@ -69,10 +69,3 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		}
 	}
 }
-
-// Otherwise a host that is often drawn would hold its seats for less long than others.
-func TestASharedHandshakeLastsAWholeTenure(t *testing.T) {
-	if exchange.ShareTime+notice+longestTenure > MaxAge {
-		t.Error("it does not")
-	}
-}

@@ -26,8 +26,6 @@ const (
 	hedge = 1500 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
-	// Among more than sharingPrefixes, too few draws could share a handshake to repay the search.
-	sharingPrefixes = 2000
 )
 
 // attempt is the asking of one prefix's hosts, in their rank order.
@@ -167,9 +165,7 @@ func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange
 	if v.gate.Hopeful() {
 		flags |= wire.Seat
 	}
-	// A proof takes a handshake for each draw.
-	shares := v.gate.Open() && v.memory.Len() < sharingPrefixes
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Shares: shares, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
 			return

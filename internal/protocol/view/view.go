@@ -24,7 +24,7 @@ const (
 	shortestTenure = 9 * time.Second
 	longestTenure  = 21 * time.Second
 	// MaxAge is how long after its challenge was sent a peer may be dealt. It leaves
-	// a whole tenure to the slowest handshake and to a shared one, or speed would buy samples.
+	// the slowest handshake a whole tenure, or speed would buy samples.
 	MaxAge = 26500 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)

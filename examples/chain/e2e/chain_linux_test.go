@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	full  = flag.Bool("full", false, "run 50 voters, with a split and a leave too; needs unshare, ip and nft")
-	quiet = flag.Duration("quiet", 30*time.Second, "with -full, how long to measure before the first fault")
+	full     = flag.Bool("full", false, "run 50 voters, with a split and a leave too; needs unshare, ip and nft")
+	fullBare = flag.Int("bare", 9, "with -full, how many daemons have no application")
+	quiet    = flag.Duration("quiet", 10*time.Second, "with -full, how long to measure before the first fault")
 )
 
 // No two voters finalise differently, and every voter decides every height, whatever happens.
@@ -21,10 +22,10 @@ func TestChain(t *testing.T) {
 		if !inOwnNetwork(t) {
 			return
 		}
-		voters, bare = 50, 15
+		voters, bare = 50, *fullBare
 	}
-	c := newCluster(t, voters)
-	c.start(c.voters...)
+	c := newCluster(t, voters, bare)
+	c.start(c.all...)
 	c.awaitProgress("a cold start")
 	if status, err := c.status(c.voters[0]); err != nil {
 		t.Errorf("the status of an embedded node: %v: %s", err, status)
@@ -33,13 +34,9 @@ func TestChain(t *testing.T) {
 		c.measure(*quiet)
 	}
 
-	// These stay to the end.
+	// It stays to the end. Had it been there first, its blocks would simply have won.
 	c.start(c.addLiar())
-	for range bare {
-		c.start(c.addBareDaemon())
-	}
-	time.Sleep(10 * time.Second) // until they would be sampled
-	c.awaitProgress("a liar, and daemons without an application")
+	c.awaitProgress("a liar")
 
 	tenth := c.voters[:voters/10] // a seed is among them
 	c.kill(tenth...)

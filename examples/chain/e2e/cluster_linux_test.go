@@ -64,15 +64,19 @@ type cluster struct {
 	record      *record
 }
 
-func newCluster(t *testing.T, voters int) *cluster {
+// newCluster has voters, and bare daemons that have no application. Its floor is four fifths of them all.
+func newCluster(t *testing.T, voters, bare int) *cluster {
 	c := &cluster{t: t, dir: t.TempDir(), bin: build(t, "peersample"), record: newRecord()}
 	c.networkFile = filepath.Join(c.dir, "network.toml")
 	for range voters {
 		c.voters = append(c.voters, c.add("chain", "-v", "-propose", (time.Duration(voters)*blockGap).String()))
 	}
+	for i := range bare {
+		c.add("peersample", "run", "--api", fmt.Sprintf("unix:%s/%d.sock", c.dir, i))
+	}
 	seed := func(i int) netip.AddrPort { return c.voters[i*voters/3].addr }
 	text := fmt.Appendf(nil, "network = %q\nprivate = true\nmin-prefixes = %d\nseeds = [%q, %q, %q]\n",
-		"test-"+rand.Text()[:8], (4*voters+4)/5, seed(0), seed(1), seed(2))
+		"test-"+rand.Text()[:8], 4*len(c.all)/5, seed(0), seed(1), seed(2))
 	must(t, os.WriteFile(c.networkFile, text, 0o600))
 	t.Cleanup(func() { c.kill(c.all...) })
 	return c
@@ -85,10 +89,6 @@ func (c *cluster) add(program string, args ...string) *node {
 	n.args = slices.Concat([]string{filepath.Join(c.bin, program)}, args, []string{"--listen", n.addr.String(), "--state", n.state, file, c.networkFile})
 	c.all = append(c.all, n)
 	return n
-}
-
-func (c *cluster) addBareDaemon() *node {
-	return c.add("peersample", "run", "--api", fmt.Sprintf("unix:%s/%d.sock", c.dir, len(c.all)))
 }
 
 // addLiar adds a validator whose disk has another chain, valid and longer. It calls that final, and serves it.

@@ -13,7 +13,7 @@ type usage struct {
 	// cpu is in seconds, and memory is the peak resident size. Both are by voter.
 	cpu    []float64
 	memory []uint64
-	// sent is all that the loopback has carried.
+	// sent is all that the loopback has carried, so the voters are billed for the bare daemons too.
 	sent uint64
 }
 

@@ -19,7 +19,8 @@ func inOwnNetwork(t *testing.T) bool {
 		return true
 	}
 	build(t, "peersample") // no module can be downloaded in there
-	again := exec.Command("unshare", "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$", "-full", "-quiet", quiet.String())
+	again := exec.Command("unshare", "--map-root-user", "--net", os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$",
+		"-full", "-bare", fmt.Sprint(*fullBare), "-quiet", quiet.String())
 	again.Env, again.Stdout, again.Stderr = append(os.Environ(), ownNetwork+"=1"), t.Output(), t.Output()
 	again.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	must(t, again.Run())

@@ -22,7 +22,10 @@ var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, err
 	},
 	"a new schedule beside one that runs on": func(p *puppets, polls int, use func(PollResult, error)) {
 		p.background(func(ctx context.Context) {
-			for range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) { //nolint:revive // it only takes rounds
+			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
+				if err != nil && ctx.Err() == nil {
+					p.t.Error(err)
+				}
 			}
 		})
 		everyInterval(polls, func() {

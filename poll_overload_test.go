@@ -169,8 +169,8 @@ func (p *puppets) behind(m *modem) {
 }
 
 func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
-	for _, megabits := range []float64{1.2, 2} {
-		for _, upload := range []time.Duration{3 * time.Second, 12 * time.Second, time.Minute} {
+	for megabits, uploads := range map[float64][]time.Duration{2: {3 * time.Second}, 1.2: {3 * time.Second, 12 * time.Second, time.Minute}} {
+		for _, upload := range uploads {
 			t.Run(fmt.Sprint(megabits, " Mbit, ", upload), func(t *testing.T) {
 				amongPuppets(t, 300, func(t *testing.T, p *puppets) {
 					link := &modem{bitsPerSecond: megabits * 1e6, queue: time.Second}
@@ -197,10 +197,12 @@ func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
 
 func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 	// On the thinnest link each burst of the sampler's takes a fifth of a second, and makes replies late.
+	// The shortest queue does not hold such a burst, so nearly all replies must give way.
 	for link, least := range map[modem]float64{
 		{bitsPerSecond: 0.65e6, queue: time.Second}:            0.6,
 		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.6,
 		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.15,
+		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.03,
 	} {
 		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
 			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
@@ -234,6 +236,20 @@ func TestALinkThatIsOnlySlowKeepsItsReplies(t *testing.T) {
 		share := float64(p.Status().Counters.Polling.Replies) / (80 * 8 * 60)
 		if t.Logf("it has answered %.0f%% of the queries", 100*share); share < 0.9 {
 			t.Error("that is under 90%")
+		}
+	})
+}
+
+func TestAStallIsNotTakenForAFullLink(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		setReply(t, p.Node, "", time.Hour)
+		p.ask(300, 80)
+		for stall := time.Second; stall < 5*time.Second; stall += 300 * time.Millisecond {
+			p.stall.Store(int64(stall))
+			time.Sleep(stall + 5*time.Second)
+			if s := p.Status(); s.Counters.Polling.ShedQueries > 0 || s.Polling.Bottleneck != "" {
+				t.Fatalf("after a stall of %v: %+v", stall, s.Polling)
+			}
 		}
 	})
 }

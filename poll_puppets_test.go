@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,8 @@ type puppets struct {
 	network *wire.Network
 	hosts   []prefix.Host
 	signers map[prefix.Host]sign.Signer
+	// stall is how long the node's loop next stands still.
+	stall atomic.Int64
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -35,8 +38,8 @@ type puppets struct {
 	// cookies are those that the node has given, and waiting has when each query that it has yet to answer was first sent.
 	cookies map[prefix.Host]uint64
 	waiting map[wire.Nonce]time.Time
-	// asked counts the puppets' queries, and inTime the replies that came within the default timeout.
-	asked, inTime int
+	// inTime counts the replies that came within the default timeout.
+	inTime int
 }
 
 var puppetMaster = prefix.V4(30<<24|1, 7946)
@@ -79,6 +82,7 @@ func (puppetPort) LocalAddr() netip.AddrPort { return puppetMaster.AddrPort() }
 func (puppetPort) Close() error              { return nil }
 
 func (p puppetPort) ReadBatch(packets []Packet) (int, error) {
+	time.Sleep(time.Duration(p.stall.Swap(0)))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	count := copy(packets, p.inbox)
@@ -176,7 +180,6 @@ func (p *puppets) ask(callers int, rate float64) {
 				from, nonce := p.hosts[p.random.IntN(callers)], wire.Nonce{}
 				binary.LittleEndian.PutUint64(nonce[:], p.random.Uint64())
 				p.waiting[nonce] = time.Now()
-				p.asked++
 				for _, at := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {
 					p.after(at, func() { p.query(from, nonce) })
 				}

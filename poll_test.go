@@ -44,9 +44,9 @@ func (p delayedPort) WriteBatch(packets []Packet) (int, error) {
 }
 
 // wantRoundTrips fails unless a time is that of so many, with a gathering at each end of each.
-func (v *voters) wantRoundTrips(took, trips time.Duration) {
+func (v *voters) wantRoundTrips(took time.Duration, trips int) {
 	v.t.Helper()
-	if least := 2 * trips * v.oneWay; took < least || took > least+2*trips*poll.GatherTime*9/8 {
+	if least := time.Duration(2*trips) * v.oneWay; took < least || took > least+time.Duration(2*trips)*poll.GatherTime*9/8 {
 		v.t.Errorf("the poll took %v, want %v and its gathering", took, least)
 	}
 }
@@ -291,7 +291,7 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 		converge(t, append(v.nodes, peer))
 		closeNode(t, peer.Node)
 		replyWithAddresses(t, []*testNode{v.startVoter(testAddress(10), config)})
-		for _, trips := range []time.Duration{2, 1} {
+		for _, trips := range []int{2, 1} {
 			began := time.Now()
 			wantAddresses(t, pollOnce(t, v.nodes[0].Node))
 			v.wantRoundTrips(time.Since(began), trips)

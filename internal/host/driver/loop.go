@@ -94,7 +94,7 @@ func (l *loop) step(now core.Instant) int {
 		l.prepareSampler(now)
 	}
 	full, received := 0.0, 0
-	if samplerDue || l.busy {
+	if samplerDue || l.busy || l.overflow.separated {
 		full = l.inspectSocket(now)
 	}
 	for received < maxDrain {

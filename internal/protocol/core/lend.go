@@ -58,7 +58,7 @@ func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(stand
 func (c *Core) lendDraw(r *exchange.Reply) {
 	c.self.NoteDraw(r.Flags)
 	if c.polls != nil {
-		c.polls.NoteDraw(c.x.Now(), r.Took)
+		c.polls.NoteDraw(c.x.Now(), r.Peer.Challenged, r.Took)
 	}
 }
 

@@ -37,8 +37,8 @@ const (
 	cutTime            = 1500 * time.Millisecond
 	// With fastGrowth at each review, the deepest cut is over in 20 s. But a full link shows only seconds
 	// later, so from nearShare of the rate that last filled it, up to that rate, the growth is slow.
-	fastGrowth, slowGrowth = 1.15, 1.025
-	nearShare              = 0.5
+	fastGrowth, slowGrowth = 1.15, 1.03
+	nearShare              = 0.6
 	// burstTime lets the queries of two gatherings be answered at once.
 	burstTime = 2 * GatherTime
 
@@ -62,8 +62,10 @@ type uplink struct {
 	// echoing says that at the last review many had been asked again.
 	echoing bool
 
-	// lead is that of late draws over the others, and never negative. The last quick one came at quick.
-	lead         int
+	// lead is that of late draws over the others, and never negative. A late one counts if it began after since.
+	lead  int
+	since time.Duration
+	// quick is when the last quick draw came.
 	quick        time.Duration
 	suspectUntil time.Duration
 	// excusedUntil is until when no cut is made, and excuse how long that lasts the next time.
@@ -71,16 +73,17 @@ type uplink struct {
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{reviewed: now, cut: now - cutTime, quick: now, suspectUntil: now, excusedUntil: now}
+	return uplink{reviewed: now, cut: now - cutTime, since: now, quick: now, suspectUntil: now, excusedUntil: now}
 }
 
-// NoteDraw tells how long the handshake of one of the sampler's draws took.
-func (c *Core) NoteDraw(now, took time.Duration) {
+// NoteDraw tells when the challenge of one of the sampler's draws was first sent, and how long its answer took.
+func (c *Core) NoteDraw(now, began, took time.Duration) {
 	u := &c.uplink
-	switch began := now - took; {
+	u.noteStall(now)
+	switch {
 	case took <= lateDraw:
 		u.lead = max(u.lead-1, 0)
-	case began > u.cut+reviewEvery: // an earlier one tells nothing of the present rate
+	case began > u.since:
 		u.lead++
 	}
 	if took < quickDraw {
@@ -88,11 +91,18 @@ func (c *Core) NoteDraw(now, took time.Duration) {
 	}
 }
 
+// noteStall excuses the open draws if the node itself has stood still, which makes them all late.
+func (u *uplink) noteStall(now time.Duration) {
+	if now-u.reviewed > 2*reviewEvery {
+		u.since = now
+	}
+}
+
 // NoteMiss tells of a draw that began at a time, and that nobody answered. That is all that a very full
 // link leaves of the draws. But peers also leave, so it counts only while callers miss their replies too.
 func (c *Core) NoteMiss(now, began time.Duration) {
 	if c.uplink.echoing {
-		c.NoteDraw(now, max(now-began, lateDraw+1))
+		c.NoteDraw(now, began, Never)
 	}
 }
 
@@ -113,6 +123,7 @@ func (u *uplink) review(now time.Duration) (full bool) {
 	if now-u.reviewed < reviewEvery {
 		return false
 	}
+	u.noteStall(now)
 	full = u.lead >= provingLead
 	if full {
 		u.noteProof(now)
@@ -148,7 +159,8 @@ func (u *uplink) lower(now time.Duration, share float64) {
 	if u.raised {
 		u.ceiling = u.rate
 	}
-	u.cut, u.raised = now, false
+	// Draws tell of the new rate once the queue has had time to shrink.
+	u.cut, u.since, u.raised = now, now+reviewEvery, false
 	u.setRate(now, max(share*float64(u.served)/(now-u.reviewed).Seconds(), leastRate))
 }
 

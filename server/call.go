@@ -48,6 +48,7 @@ func (s *service) admit(next http.Handler) http.Handler {
 			}
 			defer s.rooms.multiplexed.leave(&c.guest)
 		}
+		c.takeTurns()
 		defer c.sent()
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
 	})
@@ -71,12 +72,25 @@ func (c *call) onClient(wait func()) {
 	c.waiting(time.Time{})
 }
 
-// turnAway holds back a call that has found no place, so that a caller that asks again at once costs
-// little. The connection ends with the reply, or a crowd of such callers would hold them all.
-func (c *call) turnAway(ctx context.Context) {
+// takeTurns ends a connection that has had its turn, if others of its process keep newcomers out.
+// Busy connections never stall, so nothing else would make room.
+func (c *call) takeTurns() {
+	if time.Since(c.conn.opened) > connectionTurn && c.rooms.connections.crowdedBy(c.conn.process) {
+		c.beLast()
+	}
+}
+
+// beLast has the connection end with this call, unless others share it.
+func (c *call) beLast() {
 	if !c.multiplexed {
 		c.header.Set("Connection", "close")
 	}
+}
+
+// turnAway holds back a call that has found no place, so that a caller that asks again at once costs
+// little. The connection ends with the reply, or a crowd of such callers would hold them all.
+func (c *call) turnAway(ctx context.Context) {
+	c.beLast()
 	select {
 	case <-time.After(endpoint.RefusalDelay):
 	case <-ctx.Done():

@@ -224,7 +224,10 @@ var misuses = map[string]func(*misuser){
 	},
 	"greedy streams": func(m *misuser) { m.drain(maxStreams-2, rawStream(fastestStream)) },
 	"greedy calls":   func(m *misuser) { m.drain(300, strings.Repeat(rawCall("Sample", "application/json", largest), 200)) },
-	"endless dials":  (*misuser).dialForEver,
+	"busy connections": func(m *misuser) {
+		m.drain(maxConnections+50, strings.Repeat(rawCall("Sample", "application/json", `{"count":1}`), 5000))
+	},
+	"endless dials": (*misuser).dialForEver,
 	"endless dials to a busy daemon": func(m *misuser) {
 		m.drain(maxStreams/2, rawStream(fastestStream))
 		m.drain(maxStreams/4, rawStream(fmt.Sprintf(`{"round":{"count":%d},"interval":"0.01s"}`, smallRound)))

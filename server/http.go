@@ -89,6 +89,7 @@ func (d *door) Accept() (net.Conn, error) {
 	if !d.room.await(d.ctx, &c.guest) {
 		return nil, errors.Join(net.ErrClosed, socket.Close())
 	}
+	c.opened = time.Now()
 	return c, nil
 }
 
@@ -97,12 +98,13 @@ type conn struct {
 	*rawconn.Conn
 	guest
 	room    *room
+	opened  time.Time
 	number  uint64
 	closed  atomic.Bool
 	writing sync.RWMutex
 	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first.
 	process   string
-	ancestors []string
+	ancestors func() []string
 }
 
 type connKey struct{}
@@ -135,3 +137,5 @@ func hostOf(socket net.Conn) string {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one
 	return host
 }
+
+func noAncestors() []string { return nil }

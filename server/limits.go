@@ -15,6 +15,8 @@ const (
 	maxRequestBytes = 16 << 10
 	// smallRound is the most peers that cost about as much as the call itself.
 	smallRound = 32
+	// connectionTurn is long enough that opening connections takes a small part of an overloaded server.
+	connectionTurn = 2 * time.Second
 	// largeWait is how long a large reply waits for its place.
 	largeWait = 10 * time.Second
 )

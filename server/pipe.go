@@ -92,6 +92,7 @@ func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			break
 		}
 		p.waiting(time.Time{})
+		p.takeTurns()
 		if err := method(ctx, p, request); err != nil && !p.fail(err) || p.header.Get("Connection") == "close" {
 			return
 		}

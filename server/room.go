@@ -132,6 +132,13 @@ func (r *room) remove(g *guest) {
 	}
 }
 
+// crowdedBy reports whether the room is full, and a process has a sixteenth of it.
+func (r *room) crowdedBy(process string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.guests) >= r.size && r.held[process] >= r.size/16
+}
+
 func (r *room) usage() (guests int, evictions uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

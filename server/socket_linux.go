@@ -3,10 +3,9 @@ package server
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net"
 	"os"
-	"strconv"
-	"strings"
 	"syscall"
 )
 
@@ -30,12 +29,12 @@ func shortenQueue(listener *net.UnixListener) error {
 	return errors.Join(err, listenErr)
 }
 
-// originOf names the process that connected, its parent and its group. Those in a PID
-// namespace that the server cannot see count as one for each user.
-func originOf(socket net.Conn) (process string, ancestors []string) {
+// originOf names the process that connected. Those in a PID namespace that the server
+// cannot see count as one for each user.
+func originOf(socket net.Conn) (process string, ancestors func() []string) {
 	local, ok := socket.(*net.UnixConn)
 	if !ok {
-		return hostOf(socket), nil
+		return hostOf(socket), noAncestors
 	}
 	peer := new(syscall.Ucred)
 	if raw, err := local.SyscallConn(); err == nil {
@@ -45,13 +44,15 @@ func originOf(socket net.Conn) (process string, ancestors []string) {
 			}
 		})
 	}
-	pid := strconv.Itoa(int(peer.Pid))
-	group, _ := syscall.Getpgid(int(peer.Pid))
-	parent := ""
-	// The packaged service may not read this, and goes by the group alone.
-	stat, _ := os.ReadFile("/proc/" + pid + "/stat")
-	if afterName := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(afterName) > 1 {
-		parent = afterName[1]
-	}
-	return strconv.Itoa(int(peer.Uid)) + "/" + pid, []string{parent + "/" + strconv.Itoa(group), strconv.Itoa(group)}
+	return fmt.Sprint(peer.Uid, "/", peer.Pid), func() []string { return ancestorsOf(int(peer.Pid)) }
+}
+
+// ancestorsOf names a process's parent and its group. The packaged service may not read
+// the parent, and goes by the group alone.
+func ancestorsOf(pid int) []string {
+	group, _ := syscall.Getpgid(pid)
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	var state, parent string
+	_, _ = fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &parent)
+	return []string{fmt.Sprint(parent, "/", group), fmt.Sprint(group)}
 }

@@ -15,4 +15,6 @@ func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
 func shortenQueue(*net.UnixListener) error { return nil }
 
 // originOf cannot tell processes apart here.
-func originOf(socket net.Conn) (process string, ancestors []string) { return hostOf(socket), nil }
+func originOf(socket net.Conn) (process string, ancestors func() []string) {
+	return hostOf(socket), noAncestors
+}

@@ -55,13 +55,12 @@ func (u *ownedUser) inUse(c *conn) bool {
 // of returns the user for a call. Calls that overlap take several connections
 // unless they are multiplexed, so a connection is then no caller's name.
 func (u *users) of(c *call, method string, overlaps bool) user {
-	names := append(make([]string, 0, 5), c.name, c.conn.process)
+	names := []string{c.name, c.conn.process}
 	if c.name == "" && overlaps && !c.multiplexed {
 		names[0] = "process " + c.conn.process
 	} else if c.name == "" {
 		names[0] = "connection " + strconv.FormatUint(c.conn.number, 10)
 	}
-	names = append(append(names, c.conn.ancestors...), "anyone")
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	found := u.find(c.conn, method, names, 0)
@@ -74,6 +73,9 @@ func (u *users) find(c *conn, method string, names []string, level int) *ownedUs
 	found := u.recent[key]
 	if found == nil {
 		found = u.older[key]
+	}
+	if found == nil && level == 1 { // only a new process is looked into
+		names = append(append(names, c.ancestors()...), "anyone")
 	}
 	switch {
 	case found != nil && found.owner == key:

@@ -91,5 +91,5 @@ func TestCallersWithoutALastingConnectionKeepTheirUsers(t *testing.T) {
 }
 
 func callFrom(name, process string, ancestors ...string) *call {
-	return &call{name: name, guest: guest{conn: &conn{process: process, ancestors: ancestors}}}
+	return &call{name: name, guest: guest{conn: &conn{process: process, ancestors: func() []string { return ancestors }}}}
 }

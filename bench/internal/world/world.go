@@ -210,7 +210,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		w.send(at, &reply)
 	case p.Kind == wire.Pull:
 		reply.Kind = wire.Peers
-		reply.Tips = w.honestList(&p)
+		reply.Tips = w.honestList(at, &p)
 		w.sendHonest(at, &reply)
 	case p.Kind == wire.Cookie && purpose == recruiting:
 		w.enlist(at, p.Cookie)

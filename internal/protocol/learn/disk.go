@@ -34,18 +34,22 @@ type disk struct {
 }
 
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
-	d := disk{due: x.Now()}
-	prefixes := map[prefix.Key]bool{}
+	// A disk is a megabyte, and slices that grew would touch five times as many fresh pages.
+	hosts, firsts, further := make([]prefix.Host, len(saved)), 0, len(saved)
+	prefixes := map[prefix.Key]struct{}{}
 	for _, host := range saved {
-		switch key := x.Rules.Of(host); {
+		key := x.Rules.Of(host)
+		switch _, known := prefixes[key]; {
 		case !x.Rules.Admits(host):
-		case prefixes[key]:
-			d.further = append(d.further, host)
+		case known:
+			further--
+			hosts[further] = host
 		default:
-			d.firsts, prefixes[key] = append(d.firsts, host), true
+			hosts[firsts], prefixes[key] = host, struct{}{}
+			firsts++
 		}
 	}
-	return d
+	return disk{firsts: hosts[:firsts], further: hosts[further:], due: x.Now()}
 }
 
 // Saved returns the hosts of the earlier run, until the node has served, and so has a better memory to save.
@@ -99,9 +103,16 @@ func (l *Learner) readDisk() {
 	})
 }
 
-// usable returns a copy of the hosts that the node can send to.
+// usable moves the hosts that the node can send to to the front, and returns them.
 func (l *Learner) usable(saved []prefix.Host) []prefix.Host {
-	return slices.DeleteFunc(slices.Clone(saved), func(host prefix.Host) bool { return !l.x.Admits(host) })
+	count := 0
+	for i, host := range saved {
+		if l.x.Admits(host) {
+			saved[count], saved[i] = host, saved[count]
+			count++
+		}
+	}
+	return saved[:count]
 }
 
 // checkOf returns the spot check for so many saved hosts.

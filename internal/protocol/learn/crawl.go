@@ -17,6 +17,8 @@ const (
 	// A node asks for long lists until none has had that much news for longListTime. A third of
 	// all lists are lies, or fail their audit, and short ones seldom show that more is missing.
 	longListTime = 10 * time.Second
+	// Attackers are up to an eighth of the floor, so a node is safe from their silence at amplyFloor times it.
+	amplyFloor = 1.14
 	// After staleTime without enough prefixes, in a split or asleep, a node looks for news before it serves.
 	staleTime = 2 * time.Minute
 
@@ -96,9 +98,14 @@ func (l *Learner) wantsLongLists() bool {
 	return !l.need.Met || l.x.Now()-l.crawl.found < longListTime
 }
 
-// crawling reports whether there is news that is worth the pace. Until the node serves, even a trickle is.
+// crawling reports whether there is news that is worth the pace. Until the node serves with room to spare, even a trickle is.
 func (l *Learner) crawling() bool {
-	return !l.inShortCut() && (l.growing() || !l.need.Serving && l.finding())
+	return !l.inShortCut() && (l.growing() || l.finding() && (!l.need.Serving || l.nearFloor()))
+}
+
+// nearFloor reports whether the node knows too few live prefixes to go on serving if the attackers fell silent.
+func (l *Learner) nearFloor() bool {
+	return l.need.Answering*l.memory.Population() < amplyFloor*l.need.Prefixes
 }
 
 // inShortCut reports whether the node has lately stopped serving. Its memory is then

@@ -46,19 +46,22 @@ func TestCrawlOfARunningNetworkIsQuickAndThenEnds(t *testing.T) {
 }
 
 // Few of a list's hosts are new while a network starts, and the node needs them all.
-func TestTrickleOfNewsKeepsThePaceOnlyUntilTheNodeServes(t *testing.T) {
-	for _, serving := range []bool{false, true} {
-		r, next := newRig(t), 300
+func TestTrickleOfNewsKeepsThePaceOnlyUntilTheNodeServesWithRoomToSpare(t *testing.T) {
+	for _, c := range []struct {
+		serving, keepsPace bool
+		known              int
+	}{{false, true, 11_500}, {true, true, 8000}, {true, false, 11_500}} {
+		r, next, serving := newRig(t), c.known, c.serving
 		r.needs.Prefixes, r.needs.Met, r.needs.Serving = 9600, true, serving
-		r.prove(hosts(0, 300, 0))
+		r.prove(hosts(0, c.known, 0))
 		r.SetSeeds([]prefix.Host{host(0, 0)})
 		r.list = func(prefix.Host) []prefix.Host {
 			next += 20
 			return append(hosts(0, 300, 0), hosts(next, 20, 0)...)
 		}
-		r.pass(10 * time.Second)
-		if pulls := r.pullsIn(5 * time.Second); pulls > 30 == serving || r.Learning() {
-			t.Errorf("serving (%v), it pulls %d times in 5 s; learning: %v", serving, pulls, r.Learning())
+		r.pass(4 * time.Second)
+		if pulls := r.pullsIn(3 * time.Second); pulls > 30 != c.keepsPace || r.Learning() {
+			t.Errorf("%+v: it pulls %d times in 3 s; learning: %v", c, pulls, r.Learning())
 		}
 	}
 }

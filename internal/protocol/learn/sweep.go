@@ -12,10 +12,9 @@ import (
 const (
 	// A sector has been read once a list has named wholeShare of as many prefixes as the others have.
 	wholeShare = 0.9
-	// That holds for readTime, or for rereadTime while the memory is under amplyFloor times the floor.
+	// That holds for readTime, or for rereadTime while the node is near its floor.
 	readTime   = 20 * time.Second
 	rereadTime = 8 * time.Second
-	amplyFloor = 1.1
 	// Another keeper is asked when one has failed, or has taken askTime.
 	askTime = 2 * time.Second
 	// A sector's list begins with leastSpare hosts of other sectors, which lead there.
@@ -85,7 +84,7 @@ func (l *Learner) noteList(got list, inSector, news int) {
 // forgetReadings drops those that are too old to rely on.
 func (l *Learner) forgetReadings() {
 	lasts := readTime
-	if l.memory.Population() < amplyFloor*l.need.Prefixes {
+	if l.nearFloor() {
 		lasts = rereadTime
 	}
 	for i := range l.sectors {

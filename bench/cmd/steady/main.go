@@ -65,7 +65,7 @@ func (o *options) flags() *flag.FlagSet {
 	flags.StringVar(&o.use, "use", "stream", "what the client does: stream (a second ahead), call (for each round), vote or idle")
 	flags.StringVar(&o.application, "app", "", "a voter's `program` that answers each query, such as cmd/answer; without one it sets a reply after each poll")
 	flags.BoolVar(&o.floor, "floor", false, "the program is cmd/floor")
-	flags.DurationVar(&o.hold, "hold", 0, "how long the other voters let queries gather; the floor does the same, or takes 25 ms")
+	flags.DurationVar(&o.hold, "hold", 0, "how long the other voters let queries gather; the floor does the same, or as the daemon does")
 	flags.Func("arg", "one more argument for the program", func(arg string) error { o.Args = append(o.Args, arg); return nil })
 	flags.IntVar(&o.daemons, "daemons", 4, "daemons of each build, each in a network of its own")
 	flags.DurationVar(&o.warmUp, "warmup", 25*time.Second, "how long all serve before they are measured")

@@ -12,13 +12,13 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/bench/internal/world"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
 const (
-	roundSize     = 20
-	roundEvery    = 250 * time.Millisecond
-	ahead         = time.Second
-	defaultGather = 25 * time.Millisecond
+	roundSize  = 20
+	roundEvery = 250 * time.Millisecond
+	ahead      = time.Second
 )
 
 var query, reply = make([]byte, 40), make([]byte, 200)
@@ -55,7 +55,7 @@ func (b *build) start(ctx context.Context, index int, dir string) (n *node, err 
 	case !b.floor:
 		n.Daemon, err = world.Start(ctx, &o, index, dir)
 	case b.use == "vote":
-		o.Args = append([]string{"-gather", cmp.Or(b.hold, defaultGather).String()}, o.Args...)
+		o.Args = append([]string{"-gather", cmp.Or(b.hold, poll.GatherTime).String()}, o.Args...)
 		n.Daemon, err = world.StartFloor(ctx, &o, index, reply)
 	default:
 		n.Daemon, err = world.StartFloor(ctx, &o, index, nil)

@@ -54,7 +54,6 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 	l := &loop{Driver: d, stepped: stepped, capacity: capacity, gather: min(mostGathered, capacity/3)}
 	l.voting.due, l.spacing = poll.Never, newSpacing(d.now)
 	l.overflow.queues, _ = d.transport.(queues)
-	l.pacer.due = d.now
 	return l
 }
 
@@ -90,9 +89,7 @@ func (l *loop) step(now core.Instant) int {
 	// A voter, and a node that holds packets back, step far more often than the sampler's timers need.
 	hurried := l.voting.active || len(l.out.packets) > 0
 	samplerDue := !hurried || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
-	if samplerDue {
-		l.prepareSampler(now)
-	}
+	l.prepare(now, samplerDue)
 	full, received := 0.0, 0
 	if samplerDue || l.busy || l.overflow.separated {
 		full = l.inspectSocket(now)
@@ -134,11 +131,12 @@ func (l *loop) step(now core.Instant) int {
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 
-func (l *loop) prepareSampler(now core.Instant) {
+// prepare renews the secrets at every step, since polls take their nonces from them too.
+func (l *loop) prepare(now core.Instant, samplerDue bool) {
 	l.lockLast(now)
 	defer l.mu.Unlock()
 	l.core.Reseed(keyed.Fresh())
-	if now-l.lastStep > coldAfter {
+	if samplerDue && now-l.lastStep > coldAfter {
 		l.core.Warm()
 	}
 }

@@ -42,36 +42,10 @@ func TestStepsFollowRoundsAndKeepTheirPace(t *testing.T) {
 				if gap := c.now - began; gap < core.Step*7/8 || gap > core.Step*17/16 {
 					t.Fatalf("rounds every %v from %v: step %d came after %v", period, phase, step, gap)
 				}
-				if c.now > c.pacer.due {
-					t.Fatalf("rounds every %v from %v: step %d counts as late on an idle host", period, phase, step)
-				}
 				if step >= 20 && period == core.Step && !c.pacer.afterRound {
 					t.Fatalf("rounds from %v: step %d still has a wake-up of its own", phase, step)
 				}
 			}
-		}
-	}
-}
-
-// slowWaker is a pacedClient on a host where a step waits for its turn.
-type slowWaker struct {
-	pacedClient
-	wait time.Duration
-}
-
-func (c *slowWaker) Sleep(d time.Duration) bool {
-	running := c.pacedClient.Sleep(d)
-	c.now += c.wait
-	return running
-}
-
-func TestStepThatARoundStartsIsLateFromThatRound(t *testing.T) {
-	c := &slowWaker{pacedClient{next: core.Rest, period: core.Rest}, 5 * time.Millisecond}
-	c.pacer.sleeper, c.pacer.follows = c, true
-	for step := range 10 {
-		c.pacer.sleep(c.now, c.now, core.Rest)
-		if late := c.now - c.pacer.due; !c.pacer.afterRound || late != c.wait {
-			t.Fatalf("step %d counts as %v late", step, late)
 		}
 	}
 }

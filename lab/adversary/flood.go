@@ -110,9 +110,9 @@ func (g *Agent) volley(size int, out Outbox) {
 	p := wire.Packet{Kind: wire.Push, Flags: pushFlags[detail%8], Host: g.army.bystander}
 	switch mix {
 	case 22, 23:
-		// Half ask for gossip, and half for a whole packed list.
+		// Half ask for gossip, and half for a whole packed list, of finds or of the sector.
 		if p.Kind, p.Flags = wire.Pull, wire.Announce|wire.Flags(detail)&wire.Crawl; p.Flags&wire.Crawl != 0 {
-			p.Flags |= wire.Long
+			p.Flags |= wire.Long | wire.Flags(detail)&wire.Sector
 		}
 	case 31:
 		p.Kind, p.Flags = wire.Pull, wire.Announce

@@ -23,7 +23,7 @@ const (
 	staleTime = 2 * time.Minute
 
 	// While there is news, a node pulls once a second for each prefixesPerPull of its network.
-	// That sweeps any network in under three seconds.
+	// That is a sweep in under three seconds.
 	prefixesPerPull = 600
 	// leastPace is the pace in a small network, and of a node that is stuck. MostPace
 	// is that of a memory that is full.

@@ -4,7 +4,7 @@ import "time"
 
 // When a whole network starts, a sweep that comes too soon must be made again. So until the network is
 // large enough a node only keeps up with its own sector, by pulling others of it. That sector
-// is also its measure of the network: it has pinged every prefix of it, so liars can't inflate it.
+// is also its measure of the network: it has pinged every prefix of it, so no dead address counts.
 
 const (
 	// The network is large enough at ripeSize times its floor, or after ripeTime at nearSize times.

@@ -94,8 +94,12 @@ func (l *Learner) forgetReadings() {
 	}
 }
 
-// sweeping reports whether peers have lately named their sectors. Those of earlier releases keep none.
+// sweeping reports whether peers have lately named their sectors. Those of earlier releases keep none,
+// and nor does any node whose floor is far too low, whatever attackers pretend.
 func (l *Learner) sweeping() bool {
+	if l.memory.Len() >= keptRoom*len(l.sectors) {
+		return false
+	}
 	return slices.ContainsFunc(l.sectors, func(s sector) bool { return s.lists > 0 })
 }
 

@@ -118,6 +118,45 @@ func TestHostileKeeperCannotPassOffAPartOfItsSector(t *testing.T) {
 	}
 }
 
+// Sectors are public, so attackers can put all their prefixes in a few, and pass those off as the whole sectors.
+func TestAttackersWhoCrowdIntoSectorsOnlyDelayThem(t *testing.T) {
+	const crowded = 2
+	k := newKeepers(t, keptNetwork)
+	sectorOf := func(h prefix.Host) int { return wire.SectorOf(&k.x.Rules, h, keptSectors) }
+	var fakes [crowded][]prefix.Host
+	for _, h := range hosts(keptNetwork, keptNetwork, 0) {
+		if sector := sectorOf(h); sector < crowded {
+			fakes[sector] = append(fakes[sector], h)
+		}
+	}
+	lies := 0
+	k.list = func(from prefix.Host) []prefix.Host {
+		// They also write the first lists of those sectors.
+		if sector := sectorOf(from); sector < crowded && (slices.Contains(fakes[sector], from) || k.known(fakes[sector]) == 0) {
+			lies++
+			return k.withSpares(slices.Clone(fakes[sector]))
+		}
+		return k.withSpares(k.sectorWith(from))
+	}
+	k.pullsUntilKnown(90, 5*time.Second)
+	if k.pullsUntilKnown(99, time.Minute); lies < crowded {
+		t.Errorf("they told %d lies", lies)
+	}
+}
+
+func TestPretendedSectorsDoNotSlowACrawlUnderAFloorThatIsFarTooLow(t *testing.T) {
+	r := newRig(t)
+	r.needs.Prefixes = 2 * wire.SectorShare
+	r.amid(12_000, 0)
+	r.pass(step)
+	for i := range r.sectors {
+		r.sectors[i].reading = reading{lists: 2, began: r.now, dry: true}
+	}
+	if r.pass(10 * time.Second); r.memory.Len() < 10_000 {
+		t.Errorf("it knows %d prefixes", r.memory.Len())
+	}
+}
+
 // IPv6 hosts, or odd ports, leave room for only a part of a sector.
 func TestSectorThatDoesNotFitAListIsReadUntilItIsDry(t *testing.T) {
 	k := newKeepers(t, keptNetwork)

@@ -61,6 +61,18 @@ func (d *steppingDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsReq
 	return err
 }
 
+func (d *steppingDaemon) Poll(ctx context.Context, _ *pb.PollRequest) (*pb.PollResponse, error) {
+	round, err := d.Sample(ctx, nil)
+	return &pb.PollResponse{Votes: []*pb.Vote{{Peer: round.GetPeers()[0]}}}, err
+}
+
+func (d *steppingDaemon) StreamPolls(ctx context.Context, _ *pb.StreamPollsRequest, stream *connect.ServerStream[pb.StreamPollsResponse]) error {
+	result, _ := d.Poll(ctx, nil)
+	err := stream.Send(&pb.StreamPollsResponse{Number: 1, Event: &pb.StreamPollsResponse_Result{Result: result}})
+	<-ctx.Done()
+	return err
+}
+
 func (d *steppingDaemon) client(t *testing.T) *Client {
 	_, handler := peersamplev1connect.NewSamplerServiceHandler(d)
 	server := httptest.NewServer(handler)
@@ -95,6 +107,27 @@ func TestRoundThatExpiresWhileTheClockIsSetBackIsReplaced(t *testing.T) {
 		if peers, err := ask(t, d.client(t)); !errors.Is(err, peersample.ErrCutOff) || peers != nil {
 			t.Errorf("%s, with a daemon that has been cut off since: %v, %v", name, peers, err)
 		}
+	}
+}
+
+func TestVotesThatExpireWhileTheClockIsSetBackAreRefused(t *testing.T) {
+	var schedule peersample.PollSchedule
+	schedule.Count = 1
+	d := &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
+	if result, err := d.client(t).Poll(t.Context(), schedule.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
+		t.Errorf("Poll: %v, %v", result, err)
+	}
+
+	d = &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
+	var events []peersample.PollEvent
+	for event, err := range d.client(t).Polls(t.Context(), schedule) {
+		events = append(events, event)
+		if err != nil || len(events) == 2 {
+			break
+		}
+	}
+	if len(events) != 2 || !errors.Is(events[0].Refusal, ErrExpired) || events[0].Votes != nil || len(events[1].Votes) != 1 || events[1].Number < 2 {
+		t.Errorf("Polls: %+v", events)
 	}
 }
 

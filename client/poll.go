@@ -63,8 +63,9 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 		err := schedule.Validate()
 		for err == nil && !s.stopped {
 			err = s.run(ctx)
-			// The gap shows that the polls under way were dropped.
-			s.skipped += uint64((clock.Now()-s.asked)/s.schedule.Interval) + 1
+			if err == nil && !s.stopped {
+				err = s.skip(ctx)
+			}
 		}
 		if err != nil {
 			yield(peersample.PollEvent{}, err)
@@ -138,6 +139,14 @@ func (s *pollStream) run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// skip waits for the next interval, at which a new stream can begin.
+func (s *pollStream) skip(ctx context.Context) error {
+	interval := s.schedule.Interval
+	begun := int64((clock.Now()-s.asked)/interval) + 1
+	s.skipped += uint64(begun)
+	return sleep(ctx, s.asked+time.Duration(begun)*interval-clock.Now())
 }
 
 // nextQuery cuts a query that is far too long to what a request can carry.

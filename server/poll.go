@@ -57,17 +57,17 @@ func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, str
 
 func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
 	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
+	if name := m.GetName(); name != "" {
+		query := new(atomic.Pointer[[]byte])
+		query.Store(new(schedule.Query))
+		schedule.Query, schedule.NextQuery = nil, func() []byte { return *query.Load() }
+		s.queries.Store(name, query)
+		defer s.queries.CompareAndDelete(name, query)
+	}
 	if err := c.openStream(schedule); err != nil {
 		return err
 	}
 	defer s.rooms.streams.leave(&c.guest)
-	if name := m.GetName(); name != "" {
-		query := new(atomic.Pointer[[]byte])
-		query.Store(new(schedule.Query))
-		schedule.NextQuery = func() []byte { return *query.Load() }
-		s.queries.Store(name, query)
-		defer s.queries.CompareAndDelete(name, query)
-	}
 
 	for event, err := range s.users.of(c, "StreamPolls", true).Polls(ctx, schedule) {
 		if err != nil {

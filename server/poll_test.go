@@ -177,7 +177,8 @@ func TestDaemonSendsNoExpiredVote(t *testing.T) {
 }
 
 func TestScheduleAsksEachNewQuery(t *testing.T) {
-	script := []string{"first", "second", strings.Repeat("x", 100_000), "last"}
+	long := strings.Repeat("x", 100_000)
+	script := []string{long, "first", "second", long, "last"}
 	schedule := peersample.PollSchedule{PollRequest: asking(2, ""), Interval: 20 * time.Millisecond}
 	step := 0
 	schedule.NextQuery = func() []byte { return []byte(script[step]) }
@@ -188,7 +189,7 @@ func TestScheduleAsksEachNewQuery(t *testing.T) {
 		if event.Refusal == nil && !bytes.Equal(event.Query, event.Votes[1].Reply) {
 			t.Fatalf("the result names %q, and the peers were asked %q", event.Query, event.Votes[1].Reply)
 		}
-		if string(event.Query) == script[step] || step == 2 && errors.Is(event.Refusal, peersample.ErrInvalidRequest) {
+		if string(event.Query) == script[step] || script[step] == long && errors.Is(event.Refusal, peersample.ErrInvalidRequest) {
 			step++
 		}
 		if step == len(script) {

@@ -4,7 +4,9 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -45,6 +47,18 @@ func TestDaemonsVote(t *testing.T) {
 		})
 		c.await(asker, "the application's own reply comes", func(*pb.StatusResponse) bool {
 			return strings.Contains(c.command(asker, "poll", "why?").out, asker.address+" asks why?")
+		})
+	})
+
+	t.Run("by answering each query in Python", func(t *testing.T) {
+		python := exec.CommandContext(t.Context(), "python3", "-B", "../../examples/python/answer.py", answerer.socket)
+		if err := python.Start(); err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { _ = python.Wait() }) // it is killed
+		want := fmt.Sprintf("%q", sha256.Sum256([]byte("how?")))
+		c.await(asker, "the example's reply comes", func(*pb.StatusResponse) bool {
+			return strings.Contains(c.command(asker, "poll", "how?").out, want)
 		})
 	})
 

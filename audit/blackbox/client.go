@@ -36,6 +36,8 @@ type client struct {
 	node  string
 	trace *record.Writer
 	http  *http.Client
+	// name is what it calls itself, if anything, and way is how it polls.
+	name, way string
 }
 
 func newClient(node, socket string, trace *record.Writer) *client {
@@ -45,7 +47,7 @@ func newClient(node, socket string, trace *record.Writer) *client {
 		}
 		return new(net.Dialer).DialContext(ctx, "unix", socket)
 	}
-	return &client{node, trace, &http.Client{Transport: &http.Transport{DialContext: dial, DisableCompression: true}}}
+	return &client{node: node, trace: trace, http: &http.Client{Transport: &http.Transport{DialContext: dial, DisableCompression: true}}}
 }
 
 func newPost(ctx context.Context, method, contentType string, body []byte) (*http.Request, error) {
@@ -61,19 +63,17 @@ func (c *client) post(ctx context.Context, method, contentType string, body []by
 	if err != nil {
 		return nil, err
 	}
+	if c.name != "" {
+		request.Header.Set("Peersample-Client", c.name)
+	}
 	return c.http.Do(request)
 }
 
 func (c *client) call(ctx context.Context, method, message string) (status int, body []byte, err error) {
-	request, err := newPost(ctx, method, "application/json", []byte(message))
-	if err != nil {
-		return 0, nil, err
-	}
-	return c.do(request)
+	return readReply(c.post(ctx, method, "application/json", []byte(message)))
 }
 
-func (c *client) do(request *http.Request) (status int, body []byte, err error) {
-	response, err := c.http.Do(request)
+func readReply(response *http.Response, err error) (status int, body []byte, _ error) {
 	if err != nil {
 		return 0, nil, err
 	}
@@ -168,7 +168,7 @@ func (c *client) health(ctx context.Context, path string) {
 	call := &record.Call{Asked: c.trace.Now()}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.node+path, nil)
 	if err == nil {
-		call.Status, _, err = c.do(request)
+		call.Status, _, err = readReply(c.http.Do(request))
 	}
 	if err != nil {
 		c.broken(ctx, path, err)

@@ -132,9 +132,8 @@ func (d *daemon) runClients(ctx context.Context, p *process, m member) {
 	if d.probed {
 		p.clients.Go(func() { p.client.probe(ctx, probes) })
 	}
-	if m.voter != nil {
-		p.clients.Go(func() { p.client.askForVotes(ctx) })
-		p.clients.Go(func() { m.voter(p.client, ctx) })
+	for _, run := range m.apps {
+		p.clients.Go(func() { run(p.client, ctx) })
 	}
 	every := pollInterval
 	if d.index%greedyEvery == 1 {

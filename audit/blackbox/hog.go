@@ -50,23 +50,32 @@ func Hog(ctx context.Context, socket string) error {
 // hog has another process misuse a daemon's API for so many seconds.
 func hog(seconds int) action {
 	return func(ctx context.Context, d *daemon) error {
-		self, err := os.Executable()
-		if err != nil {
+		if _, err := d.otherProcess(ctx, seconds, HogCommand); err != nil {
 			return err
-		}
-		cmd := exec.Command(self, HogCommand, d.socket())
-		cmd.Stderr, cmd.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		if err := cmd.Start(); err != nil {
-			return err
-		}
-		sleep(ctx, time.Duration(seconds)*time.Second)
-		_ = cmd.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit
-		if err := cmd.Wait(); err != nil {
-			d.client.broken(ctx, "the hog", err)
 		}
 		d.trace.Write(record.Event{Kind: record.Hog, Node: d.address, For: float64(seconds), MiB: peakMiB(d.cmd.Process.Pid)})
 		return nil
 	}
+}
+
+// otherProcess runs the recorder with a command and the daemon's socket, for so many seconds. It gives the output.
+func (d *daemon) otherProcess(ctx context.Context, seconds int, command string, args ...string) (string, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	var out strings.Builder
+	cmd := exec.Command(self, append([]string{command, d.socket()}, args...)...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &out, os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return "", err
+	}
+	sleep(ctx, time.Duration(seconds)*time.Second)
+	_ = cmd.Process.Signal(syscall.SIGTERM) // Wait reports an earlier exit
+	if err := cmd.Wait(); err != nil {
+		d.client.broken(ctx, "the "+command, err)
+	}
+	return out.String(), nil
 }
 
 // peakMiB gives the most memory that a process has held, or 0 if it is gone.

@@ -47,6 +47,9 @@ func newLink(addresses []string) (*link, error) {
 	for _, a := range addresses {
 		outer := netip.MustParseAddrPort(a)
 		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(outer))
+		if err == nil {
+			err = conn.SetWriteBuffer(4 << 20) // a modem's queue counts against it
+		}
 		if err != nil {
 			l.close()
 			return nil, err

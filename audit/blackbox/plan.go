@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/tessellate/peersample/audit/record"
 )
@@ -23,7 +22,7 @@ const (
 	daemons        = founders + 2 // two newcomers
 
 	duration     = 560 // seconds
-	pollInterval = 250 * time.Millisecond
+	pollInterval = record.PollInterval
 	greedyEvery  = 25 // one daemon in so many is asked ten times as often
 	deafEvery    = 5  // and one in so many has a stream that is never read
 	// The floor is four fifths of the prefixes. There are so many that the

@@ -17,12 +17,14 @@ func pollsTrial() *trial {
 	t := newTrial(18958, all, 32)
 	t.mark(between(36, all)...)
 	for i := range all {
-		t.members[i].voter = setReplies(0, 0)
+		answer := setReplies(0, 0)
 		if i%5 == 2 {
-			t.members[i].voter = (*client).answerQueries
+			answer = (*client).answerQueries
+		} else if i == 35 {
+			answer = setReplies(190, 260)
 		}
+		t.members[i].apps = []app{(*client).askForVotes, answer}
 	}
-	t.members[35].voter = setReplies(190, 260)
 	t.launch(0, between(0, all)...)
 	for i := range 24 {
 		t.restart(70+12*float64(i), syscall.SIGKILL, []string{"good", "empty", "damaged"}[i%3], i)
@@ -38,14 +40,14 @@ func pollsTrial() *trial {
 func (c *client) askForVotes(ctx context.Context) {
 	for ctx.Err() == nil {
 		began := time.Now()
-		query := fmt.Sprintf("%s asks at %.6f", c.node, c.trace.Now())
-		c.recordCall(ctx, record.Event{Kind: record.Poll, Query: query}, "Poll", fmt.Sprintf(`{"count":20,"query":%s}`, asJSON([]byte(query))))
+		query := c.newQuery()
+		c.recordCall(ctx, record.Event{Kind: record.Poll, Query: query, Reason: c.way, ID: c.name}, "Poll", fmt.Sprintf(`{"count":20,"query":%s}`, asJSON([]byte(query))))
 		sleep(ctx, pollInterval-time.Since(began))
 	}
 }
 
 // setReplies is an application that stops for a while, in which its reply expires.
-func setReplies(stops, resumes float64) func(*client, context.Context) {
+func setReplies(stops, resumes float64) app {
 	const term = 10 // seconds, which is the default
 	return func(c *client, ctx context.Context) {
 		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
@@ -62,7 +64,10 @@ func setReplies(stops, resumes float64) func(*client, context.Context) {
 	}
 }
 
-func (c *client) answerQueries(ctx context.Context) {
+func (c *client) answerQueries(ctx context.Context) { c.answerAfter(ctx, func() {}) }
+
+// answerAfter answers each query itself, when it has done the work for it.
+func (c *client) answerAfter(ctx context.Context, work func()) {
 	var answers []map[string]any
 	for ctx.Err() == nil {
 		var taken struct {
@@ -77,6 +82,7 @@ func (c *client) answerQueries(ctx context.Context) {
 			sleep(ctx, pollInterval) // the call failed, which is recorded
 		}
 		for _, q := range taken.Queries {
+			work()
 			reply := fmt.Sprintf("%s answers that %s", c.node, q.Query)
 			c.trace.Write(record.Event{Kind: record.Voice, Node: c.node, Query: string(q.Query), Reply: reply})
 			answers = append(answers, map[string]any{"id": q.ID, "reply": []byte(reply)})

@@ -39,7 +39,7 @@ type member struct {
 	signed    []byte // its local file, if that is a signed one
 	serial    int
 	flags     []string
-	voter     func(*client, context.Context)
+	apps      []app // they run for as long as each process
 }
 
 // Run plays the plan with the given peersample binary. It leaves in dir the

@@ -27,10 +27,7 @@ func (t *trial) planFiles(binary string) error {
 		all, left                  = 40, 25
 		optedOut, rogue, latecomer = 23, 24, 25
 	)
-	p := &press{binary: binary, seeds: t.members[0].seeds, public: map[rune]string{}}
-	for _, key := range "abcdexy" {
-		p.public[key] = strings.TrimSpace(string(p.run("keygen", keyFile(key))))
-	}
+	p := t.newPress(binary)
 	first := p.file(networkName, 1, 32, "abc", "ab")
 	for i := range all {
 		t.members[i].signed, t.members[i].serial = first, 1
@@ -82,12 +79,21 @@ func (t *trial) planFiles(binary string) error {
 // press makes signed files with the product's commands. Each key is named by a letter.
 type press struct {
 	binary string
+	trial  string // names its files, since trials share a directory
 	seeds  []string
 	public map[rune]string
 	err    error
 }
 
-func keyFile(key rune) string { return fmt.Sprintf("publisher-%c.key", key) }
+func (t *trial) newPress(binary string) *press {
+	p := &press{binary: binary, trial: t.events[0].Reason, seeds: t.members[0].seeds, public: map[rune]string{}}
+	for _, key := range "abcdexy" {
+		p.public[key] = strings.TrimSpace(string(p.run("keygen", p.keyFile(key))))
+	}
+	return p
+}
+
+func (p *press) keyFile(key rune) string { return fmt.Sprintf("%s-%c.key", p.trial, key) }
 
 func (p *press) run(args ...string) []byte {
 	cmd := exec.Command(p.binary, args...)
@@ -101,7 +107,7 @@ func (p *press) run(args ...string) []byte {
 }
 
 func (p *press) file(network string, serial, floor int, publishers, signers string) []byte {
-	const draft = "draft.toml"
+	draft := p.trial + ".toml"
 	var keys []string
 	for _, key := range publishers {
 		keys = append(keys, p.public[key])
@@ -109,7 +115,7 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n", fileText(network, p.seeds, floor), serial, asJSON(keys))
 	for _, key := range signers {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
-		file = p.run("sign", "--key", keyFile(key), draft)
+		file = p.run("sign", "--key", p.keyFile(key), draft)
 	}
 	return file
 }

@@ -24,6 +24,13 @@ var trials = map[string]func() *trial{
 	record.PollsTrial:    pollsTrial,
 	record.SignedTrial:   signedTrial,
 	record.UpgradeTrial:  upgradeTrial,
+	record.LinksTrial:    linksTrial,
+	record.BusyTrial:     busyTrial,
+	record.WaysTrial:     waysTrial,
+	record.IdleTrial:     idleTrial,
+	record.SyncTrial:     syncTrial,
+	record.CuresTrial:    curesTrial,
+	record.RollingTrial:  rollingTrial,
 }
 
 // RunTrial is Run for one of the trials: a network of its own, behind a link with delay and loss.
@@ -33,13 +40,13 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 		return fmt.Errorf("no trial is named %q", name)
 	}
 	t := build()
+	t.events = []record.Event{{Kind: record.Trial, Reason: name}}
 	if t.setUp != nil {
 		err := t.setUp(binary)
 		if err != nil {
 			return err
 		}
 	}
-	t.events = []record.Event{{Kind: record.Trial, Reason: name}}
 	var addresses []string
 	for _, m := range t.members {
 		addresses = append(addresses, m.address)
@@ -259,6 +266,21 @@ func (t *trial) restart(at float64, signal syscall.Signal, disk string, who ...i
 func (t *trial) freeze(from, to float64, who ...int) {
 	t.add(from, send(record.Pause, syscall.SIGSTOP), who...)
 	t.add(to, send(record.Resume, syscall.SIGCONT), who...)
+}
+
+// during tells the judge of a condition, and does nothing to the daemons.
+func (t *trial) during(from, to float64, condition string, who ...int) {
+	t.add(from, tell(record.Event{Kind: record.Begin, Reason: condition}), who...)
+	t.add(to, tell(record.Event{Kind: record.End, Reason: condition}), who...)
+}
+
+func tell(e record.Event) action {
+	return func(_ context.Context, d *daemon) error {
+		told := e
+		told.Node = d.address
+		d.trace.Write(told)
+		return nil
+	}
 }
 
 func resetReach(ctx context.Context, d *daemon) error {

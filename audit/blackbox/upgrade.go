@@ -8,7 +8,7 @@ import (
 )
 
 // The earlier releases, which the script audit/trials builds.
-const secondRelease, thirdRelease = "a150881", "db8106c"
+const secondRelease, thirdRelease, fourthRelease = "a150881", "db8106c", "b3da1c1"
 
 // upgradeTrial upgrades a network of the third release, a daemon every 6 s. Four still run the second.
 func upgradeTrial() *trial {
@@ -24,6 +24,35 @@ func upgradeTrial() *trial {
 		at := 100 + 6*float64(i)
 		t.add(at, upgrade, i)
 		t.restart(at, syscall.SIGTERM, "good", i)
+	}
+	return t
+}
+
+// rollingTrial upgrades a voting network of the fourth release, a daemon every 6 s. By then
+// each has kept two signed files, of which the first changed the publishers.
+func rollingTrial() *trial {
+	const all = 40
+	t := newTrial(18976, all, 32)
+	t.mark(between(36, all)...)
+	t.launch(0, between(0, all)...)
+	for i := range all {
+		answer := setReplies(0, 0)
+		if i%5 == 2 {
+			answer = (*client).answerQueries
+		}
+		t.members[i].release, t.members[i].apps = fourthRelease, []app{(*client).askForVotes, answer}
+		at := 100 + 6*float64(i)
+		t.add(at, upgrade, i)
+		t.restart(at, syscall.SIGTERM, "good", i)
+	}
+	t.setUp = func(string) error {
+		p := t.newPress("./peersample-" + fourthRelease)
+		t.install(p.file(networkName, 1, 32, "abc", "ab"), 1, 32, between(0, all)...)
+		t.release(20, p.file(networkName, 2, 32, "cde", "ab"), 2, 32, 5)
+		t.release(50, p.file(networkName, 3, 32, "cde", "de"), 3, 32, 6)
+		// Half of the daemons are new by now, so this one must cross between the releases.
+		t.release(227, p.file(networkName, 4, 32, "cde", "ce"), 4, 32, 7)
+		return p.err
 	}
 	return t
 }

@@ -93,6 +93,7 @@ func (r *run) findDuties() {
 		n.learnUsual()
 		n.bars = inner(r.seconds(func(s int) bool { return n.seconds[s].mustRefuse() }))
 		n.excuse(r.seconds(func(s int) bool { return n.seconds[s].mayRefuse() })...)
+		n.excuse(n.conditions[record.Congested]...) // linksRecover allows half of the usual time
 		for i, l := range n.lives {
 			known := i > 0 && n.lives[i-1].to-n.lives[i-1].from >= knownAfter && l.from-n.lives[i-1].to < knownFor
 			served, _ := n.roundsAround(l.from)

@@ -109,10 +109,28 @@ func (r *run) trueVotes() *Verdict {
 	return v
 }
 
-// votesArrive counts the votes of peers that could answer, with the sampled key, for the whole poll.
-func (r *run) votesArrive() *Verdict {
-	v := newVerdict("votes arrive")
-	offered, missing := r.offered(), map[string]int{}
+// freshVotes allows no expired peer in a result, even in one that was open over a freeze.
+func (r *run) freshVotes() *Verdict {
+	v := newVerdict("no stale vote")
+	frozen := 0
+	r.each(record.Poll, func(n *node, e *record.Event) {
+		v.Checked++
+		if slices.ContainsFunc(n.pauses, func(p span) bool { return e.Call.Asked < p.from && p.from+maxAge < e.T }) {
+			frozen++
+		}
+		for _, vote := range e.Call.Answer.Votes {
+			if left := secondsTo(vote.Peer.ExpiresAt, e); left < 0 || left > maxAge {
+				v.fail(n, e.T, "gave %s with %.1f s until its expiry", vote.Peer.Address, left)
+			}
+		}
+	})
+	v.notef("%d polls were open over a freeze of more than 30 s", frozen)
+	return v
+}
+
+// eachDueVote visits the votes of peers that were there, with the sampled key and an application, for the whole poll.
+func (r *run) eachDueVote(visit func(n, peer *node, e *record.Event, vote record.Vote)) {
+	offered := r.offered()
 	r.each(record.Poll, func(n *node, e *record.Event) {
 		open := span{e.Call.Asked - voterStart, e.T}
 		throughout := func(spans []span) bool {
@@ -123,11 +141,21 @@ func (r *run) votesArrive() *Verdict {
 			return
 		}
 		for _, vote := range e.Call.Answer.Votes {
-			p := vote.Peer
-			if !throughout(offered[p.Address]) || absence(n.severed[p.Address], e.T) < open.to-open.from ||
-				!slices.ContainsFunc(r.byAddress[p.Address].lives, func(l *life) bool { return l.has(e.T) && l.id == p.ID }) {
-				continue
+			p, peer := vote.Peer, r.byAddress[vote.Peer.Address]
+			if throughout(offered[p.Address]) && absence(n.severed[p.Address], e.T) >= open.to-open.from && !peer.under(open, record.Mute) &&
+				slices.ContainsFunc(peer.lives, func(l *life) bool { return l.has(e.T) && l.id == p.ID }) {
+				visit(n, peer, e, vote)
 			}
+		}
+	})
+}
+
+// votesArrive leaves out the links and applications that are short of room, which have checks of their own.
+func (r *run) votesArrive() *Verdict {
+	v := newVerdict("votes arrive")
+	missing := map[string]int{}
+	r.eachDueVote(func(n, peer *node, e *record.Event, vote record.Vote) {
+		if open := (span{e.Call.Asked, e.T}); !n.under(open, record.Shaped, record.Thin) && !peer.under(open, record.Shaped, record.Thin, record.Slow) {
 			v.Checked++
 			missing[vote.Error]++
 		}

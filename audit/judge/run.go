@@ -82,12 +82,13 @@ type node struct {
 	cuts    []span // the splits that hid a notable part of the network from it
 
 	// Only in a trial, where cuts are the times at which it need not serve.
-	overloads []overload
-	resets    []float64
-	settings  []settings
-	seconds   []second
-	bars      []span            // the times at which it must refuse
-	severed   map[string][]span // the times at which no packet passed between it and an address
+	overloads  []overload
+	resets     []float64
+	settings   []settings
+	seconds    []second
+	bars       []span            // the times at which it must refuse
+	severed    map[string][]span // the times at which no packet passed between it and an address
+	conditions map[string][]span
 }
 
 func (n *node) addresses() []string {
@@ -125,6 +126,13 @@ func (n *node) undisturbed(spans []span) []span {
 		spans = without(spans, c)
 	}
 	return spans
+}
+
+// under reports whether any of the conditions held at any time in a span.
+func (n *node) under(during span, conditions ...string) bool {
+	return slices.ContainsFunc(conditions, func(c string) bool {
+		return slices.ContainsFunc(n.conditions[c], func(s span) bool { return s.from <= during.to && during.from < s.to })
+	})
 }
 
 // cause names what began a span at t.
@@ -197,6 +205,11 @@ func (n *node) add(e *record.Event) error {
 		for _, p := range e.Peers {
 			n.severed[p] = append(n.severed[p], span{e.T, forever})
 		}
+	case record.Begin:
+		closeLast(n.conditions[e.Reason], e.T)
+		n.conditions[e.Reason] = append(n.conditions[e.Reason], span{e.T, forever})
+	case record.End:
+		closeLast(n.conditions[e.Reason], e.T)
 	case record.Reset:
 		n.resets = append(n.resets, e.T)
 	case record.Overload:
@@ -254,7 +267,7 @@ func newRun(events []record.Event, attackers []netip.Prefix) (*run, error) {
 		}
 		n := r.byAddress[e.Node]
 		if n == nil {
-			n = &node{address: e.Node, prefix: record.Prefix(e.Node), severed: map[string][]span{}}
+			n = &node{address: e.Node, prefix: record.Prefix(e.Node), severed: map[string][]span{}, conditions: map[string][]span{}}
 			r.byAddress[e.Node], r.nodes = n, append(r.nodes, n)
 		}
 		if err := n.add(e); err != nil {

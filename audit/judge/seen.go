@@ -3,6 +3,8 @@ package judge
 import (
 	"maps"
 	"slices"
+
+	"github.com/tessellate/peersample/audit/record"
 )
 
 // seen checks that no node goes 2 minutes without being returned to another node's client.
@@ -12,7 +14,11 @@ func (r *run) seen() *Verdict {
 	longest := 0.0
 	for _, address := range slices.Sorted(maps.Keys(r.byAddress)) {
 		n, times := r.byAddress[address], returned[address]
-		for _, s := range n.undisturbed(n.offered()) {
+		owed := n.undisturbed(n.offered())
+		for _, s := range n.conditions[record.Standby] {
+			owed = without(owed, s)
+		}
+		for _, s := range owed {
 			if s.to-s.from > maxUnseen {
 				v.Checked++
 			}

@@ -22,8 +22,20 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 	case record.KeysTrial:
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.servingRule(), r.clones()), nil
 	case record.PollsTrial:
-		return append(verdicts, r.fair(), r.fairAtOnce(), r.withdrawals(), r.polls(), r.trueVotes(), r.votesArrive()), nil
-	case record.SignedTrial:
+		return r.voting(verdicts, r.withdrawals()), nil
+	case record.LinksTrial:
+		return r.voting(verdicts, r.linksRecover(), r.bottlenecks(record.Thin, "uplink")), nil
+	case record.BusyTrial:
+		return r.voting(verdicts, r.slowHandlers(), r.bottlenecks(record.Slow, "application"), r.crowds(), r.unreadStreams()), nil
+	case record.WaysTrial:
+		return r.voting(verdicts, r.independentPolls(), r.queriesChange()), nil
+	case record.IdleTrial:
+		return r.voting(verdicts, r.passedOver(), r.saysStandby(), r.notLured()), nil
+	case record.SyncTrial:
+		return r.voting(verdicts, r.passedOver(), r.saysStandby(), r.syncs(), r.servingRule(), r.namesWithdrawn()), nil
+	case record.RollingTrial:
+		return r.voting(verdicts, r.upgrades(), r.badFiles(), r.fileInForce()), nil
+	case record.SignedTrial, record.CuresTrial:
 		return append(verdicts, r.servingRule(), r.badFiles(), r.fileInForce()), nil
 	case record.OverloadTrial:
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.servesOverloaded(), r.looksAlive(), r.validJunk(), r.hogs()), nil
@@ -35,6 +47,11 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.outlivesSeed(), r.withdrawals()), nil
 	}
 	return nil, fmt.Errorf("no trial is named %q", name)
+}
+
+// voting gives the checks of any network that votes, between those of a black box and a trial's own.
+func (r *run) voting(usual []*Verdict, own ...*Verdict) []*Verdict {
+	return slices.Concat(usual, []*Verdict{r.fair(), r.fairAtOnce(), r.polls(), r.freshVotes(), r.trueVotes(), r.votesArrive()}, own)
 }
 
 // mustServe fails a node that refuses from 60 s into a span, or gives no round

@@ -45,9 +45,27 @@ const (
 	Overload = "overload" // from now on the node runs for Share of the time; Reason names its junk
 	Relief   = "relief"   // the overload ends; Reason gives what was measured
 	Cut      = "cut"      // from now on no packet passes between the node and Peers
-	Poll     = "poll"     // the reply to a Poll of Query
+	Poll     = "poll"     // the result of a poll of Query; Reason names the way of polling, and ID the client
+	Ask      = "ask"      // the node has taken Query for its schedule
+	Begin    = "begin"    // the condition in Reason holds from now on, with Rate if it has one
+	End      = "end"      // it no longer holds
+	Crowd    = "crowd"    // so many Callers of Poll got Rate votes a second; Reason counts their outcomes
 	Voice    = "voice"    // the node was told to give Reply: to Query, or else to every query For so long
 	Publish  = "publish"  // the reply to Publish; Reason says what is wrong with the file, if anything
+)
+
+// The conditions of a node, between a Begin and an End.
+const (
+	Mute      = "mute"      // no application answers polls
+	Standby   = "standby"   // it should be on standby
+	Lured     = "lured"     // only attackers vote, so it should not be
+	Syncing   = "syncing"   // its application waits for polls with a quorum
+	Halted    = "halted"    // peers that are set to not serving hold it under its floor
+	Shaped    = "shaped"    // its link is slow or policed, but carries its steady load
+	Congested = "congested" // another program fills that link
+	Thin      = "thin"      // its link can't carry its replies
+	Slow      = "slow"      // its application answers only Rate queries a second
+	Unread    = "unread"    // another process has opened streams of polls, and never reads them
 )
 
 // The trials, each a network of its own.
@@ -62,6 +80,13 @@ const (
 	PollsTrial    = "polls"
 	SignedTrial   = "signed"
 	UpgradeTrial  = "upgrade"
+	LinksTrial    = "links"
+	BusyTrial     = "busy"
+	WaysTrial     = "ways"
+	IdleTrial     = "idle"
+	SyncTrial     = "sync"
+	CuresTrial    = "cures"
+	RollingTrial  = "rolling"
 )
 
 // Event is one line of a trace. Times are seconds from the start.
@@ -97,6 +122,8 @@ type Event struct {
 	// Oversized says that some of an Overload's junk is no valid packet.
 	Oversized bool    `json:"oversized,omitempty"`
 	MiB       float64 `json:"mib,omitempty"`
+	Rate      float64 `json:"rate,omitempty"`
+	Callers   int     `json:"callers,omitempty"`
 }
 
 // Call is one request to a daemon's API, and its reply or one message of its stream.
@@ -137,7 +164,7 @@ func parseEvent(line []byte) (Event, error) {
 	case Split, Heal, Trial:
 		return e, nil
 	case Up, Down, Pause, Resume, Handshake, Refusal, Broken, Identity, Exit, Withdraw, Offer:
-	case Settings, Hog, Reset, Listed, Overload, Relief, Cut, Voice:
+	case Settings, Hog, Reset, Listed, Overload, Relief, Cut, Voice, Ask, Begin, End, Crowd:
 	case Round:
 		if len(e.Peers) != len(e.IDs) {
 			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))

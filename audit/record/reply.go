@@ -18,8 +18,9 @@ type Answer struct {
 	Message string
 	Details []struct{ Type string }
 
-	// Votes come only in a poll.
+	// These come only in a poll.
 	Votes []Vote
+	Query []byte
 
 	// These come only in a status.
 	Advice, DiskError, StateAge                      string
@@ -27,6 +28,11 @@ type Answer struct {
 	Serving                                          bool
 	Floor                                            int
 	Counters                                         map[string]json.Number
+	Warnings                                         struct{ Flood bool }
+	Polling                                          struct {
+		Standby    bool
+		Bottleneck string
+	}
 
 	// These come only in a stream.
 	DueAt  time.Time
@@ -59,11 +65,7 @@ func decode(e *Event) {
 			e.Kind = Probe
 		}
 	case Poll:
-		err := json.Unmarshal([]byte(e.Call.Body), &e.Call.Answer)
-		if err != nil || e.Call.Status != http.StatusOK && e.Call.Status != http.StatusServiceUnavailable {
-			e.Kind, e.Reason = Broken, "neither votes nor a refusal: "+e.Call.Body
-		}
-		e.Call.Body = ""
+		decodePoll(e)
 	case Status:
 		if json.Unmarshal([]byte(e.Call.Body), &e.Call.Answer) != nil || e.Call.Status != http.StatusOK {
 			e.Kind, e.Reason = Broken, "not a status: "+e.Call.Body
@@ -94,6 +96,25 @@ func decodeReply(e *Event) {
 		e.Reason, _, _ = strings.Cut(a.Message, ":")
 	default:
 		e.Kind, e.Reason = Broken, "neither a round nor a refusal: "+call.Body
+	}
+	call.Body = ""
+}
+
+func decodePoll(e *Event) {
+	call, a := e.Call, &e.Call.Answer
+	var into any = a
+	if call.Stream {
+		into = &struct {
+			*Answer
+			Result, Refusal *Answer
+		}{a, a, a}
+	}
+	err := json.Unmarshal([]byte(call.Body), into)
+	if err != nil || call.Status != http.StatusOK && call.Status != http.StatusServiceUnavailable {
+		e.Kind, e.Reason = Broken, "neither votes nor a refusal: "+call.Body
+	}
+	if call.Stream && a.Number > 0 { // the poll was not made before its turn
+		e.Query, call.Asked = string(a.Query), call.Asked+float64(a.Number-1)*PollInterval.Seconds()
 	}
 	call.Body = ""
 }

@@ -15,6 +15,7 @@ import (
 const (
 	ServicePort    = 9651
 	StreamInterval = 500 * time.Millisecond
+	PollInterval   = 250 * time.Millisecond
 )
 
 // Service gives the service address and key of the black-box daemon at an IP:PORT.

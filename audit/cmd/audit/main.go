@@ -38,8 +38,8 @@ func run(args []string) error {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	// Idle threads would cost a recorder more than its daemons. Junk needs them.
-	if !slices.Contains(args, record.OverloadTrial) {
+	// Idle threads would cost a recorder more than its daemons. Junk and crowds need them.
+	if !slices.Contains(args, record.OverloadTrial) && !slices.Contains(args, record.BusyTrial) {
 		runtime.GOMAXPROCS(2)
 	}
 	switch {
@@ -47,6 +47,10 @@ func run(args []string) error {
 		return blackbox.Run(ctx, args[1], args[2])
 	case len(args) == 2 && args[0] == blackbox.HogCommand:
 		return blackbox.Hog(ctx, args[1])
+	case len(args) == 2 && args[0] == blackbox.DeafCommand:
+		return blackbox.Deaf(ctx, args[1])
+	case len(args) == 3 && args[0] == blackbox.CrowdCommand:
+		return blackbox.Crowd(ctx, args[1], args[2])
 	case len(args) == 4 && args[0] == "trial":
 		return blackbox.RunTrial(ctx, args[1], args[2], args[3])
 	}

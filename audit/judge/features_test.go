@@ -144,15 +144,18 @@ var smallFaults = map[string][]fault{
 	},
 }
 
-func TestEachFaultOfTheSmallWorldIsFound(t *testing.T) {
-	for trial, faults := range smallFaults {
-		faultless := smallWorld(trial).judge(t)
+func TestEachFaultOfTheSmallWorldIsFound(t *testing.T) { findEach(t, smallWorld, smallFaults) }
+
+func findEach(t *testing.T, build func(trial string) *world, byTrial map[string][]fault) {
+	t.Helper()
+	for trial, faults := range byTrial {
+		faultless := build(trial).judge(t)
 		for _, f := range faults {
 			t.Run(f.name, func(t *testing.T) {
 				if !faultless[f.check].Held() {
 					t.Fatalf("without the fault: %v", faultless[f.check])
 				}
-				w := smallWorld(trial)
+				w := build(trial)
 				f.spoil(w)
 				wantFailure(t, w.judge(t)[f.check], f.text)
 			})

@@ -1,0 +1,11 @@
+# Sums up a record's load.txt, by which a starved machine can be told from a fault.
+NR > 1 {
+  sum += $2
+  if ($2 > load) load = $2
+  if ($3 > stall) stall = $3
+  if ($3 >= 250) late = late " " $1 "s"
+}
+END {
+  printf "load %.0f on average, %.0f at most; longest stall %d ms; stalls of 250 ms or more at:%s\n",
+    sum / (NR - 1), load, stall, late ? late : " no time"
+}

@@ -107,7 +107,7 @@ func (r *run) streams() *Verdict {
 	for _, n := range r.nodes {
 		opened, previous := -1.0, uint64(0)
 		for _, e := range n.events {
-			if e.Call == nil || !e.Call.Stream || e.Kind == record.Broken {
+			if e.Call == nil || !e.Call.Stream || e.Kind == record.Broken || e.Kind == record.Poll {
 				continue
 			}
 			if e.Call.Asked != opened {

@@ -11,7 +11,7 @@ import (
 // that halts everyone and has mistyped seeds, and rival publishers. The next serial must cure each.
 func curesTrial() *trial {
 	t := newTrial(18974, 42, 10)
-	t.duration, t.setUp = 520, t.planCures
+	t.duration, t.setUp = 545, t.planCures
 	return t
 }
 

@@ -29,8 +29,9 @@ type daemon struct {
 	trace       *record.Writer
 	oldMemory   []byte
 	probed      bool
-	link        *link // only in a trial
-	*process          // nil while down
+	pids        *sync.Map // each daemon's latest, by its index
+	link        *link     // only in a trial
+	*process              // nil while down
 }
 
 type process struct {
@@ -104,6 +105,7 @@ func (d *daemon) start(ctx context.Context, disk string) error {
 	if err := p.cmd.Start(); err != nil {
 		return err
 	}
+	d.pids.Store(d.index, p.cmd.Process.Pid)
 	go func() {
 		if err := p.cmd.Wait(); !p.stopping.Load() {
 			d.badExit(fmt.Sprintf("exited by itself: %v", err))

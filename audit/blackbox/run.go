@@ -71,6 +71,7 @@ func (n *network) run(ctx context.Context, binary, dir string) error {
 		return sleep(ctx, time.Until(began.Add(time.Duration(at*float64(time.Second)))))
 	}
 	var wg sync.WaitGroup
+	var pids sync.Map
 	traced := func(name string, work func(*record.Writer) error) {
 		wg.Go(func() {
 			trace, err := record.Create(filepath.Join(dir, "trace-"+name+".jsonl"), began)
@@ -86,7 +87,7 @@ func (n *network) run(ctx context.Context, binary, dir string) error {
 		traced(strconv.Itoa(i), func(trace *record.Writer) error {
 			d := &daemon{
 				member: m, index: i, binary: binary, dir: filepath.Join(dir, strconv.Itoa(i)), trace: trace,
-				link: n.link, probed: n.probed,
+				link: n.link, probed: n.probed, pids: &pids,
 			}
 			return d.play(ctx, m.steps, float64(n.duration), until)
 		})
@@ -99,7 +100,7 @@ func (n *network) run(ctx context.Context, binary, dir string) error {
 		}
 		return nil
 	})
-	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began, n.duration)
+	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began, n.duration, &pids)
 	wg.Wait()
 	return errors.Join(err, context.Cause(ctx))
 }

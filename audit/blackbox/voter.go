@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"fmt"
+	"io"
 	"strings"
 	"time"
 
@@ -57,6 +58,8 @@ func (c *client) readPolls(ctx context.Context, name string, more func(message [
 	if name != "" {
 		request["name"] = name
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	asked := c.trace.Now()
 	response, err := c.post(ctx, "StreamPolls", "application/connect+json", envelope(asJSON(request)))
 	if err != nil {
@@ -74,6 +77,8 @@ func (c *client) readPolls(ctx context.Context, name string, more func(message [
 			Stream: true, Asked: asked, Status: response.StatusCode, Body: string(body),
 		}})
 		if !more(body) {
+			cancel()
+			_, _ = io.Copy(io.Discard, response.Body) // it fails once the connection is closed
 			return
 		}
 	}

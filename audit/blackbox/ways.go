@@ -10,6 +10,7 @@ import (
 
 // waysTrial has each way of polling at ten daemons, beside their usual Sample calls and stream.
 // For 5 minutes nothing fails, so that chance is known exactly. Then polls are open over long freezes.
+// Those are a minute apart, since together they would take a fifth of the network.
 func waysTrial() *trial {
 	const all = 60
 	t := newTrial(18968, all, 48)
@@ -27,9 +28,9 @@ func waysTrial() *trial {
 	}
 	t.launch(0, between(0, all)...)
 	t.freeze(305, 359, between(6, 12)...)
-	t.freeze(361, 393, between(12, 18)...)
+	t.freeze(420, 452, between(12, 18)...)
 	t.restart(400, syscall.SIGKILL, "good", between(18, 20)...)
-	t.duration = 460
+	t.duration = 520
 	return t
 }
 

@@ -138,11 +138,20 @@ func (r *run) minDistinct() *Verdict {
 	return v
 }
 
-// health checks /readyz and the status against the plain answers, and that /healthz is always 200.
+// justWoke reports whether a call was made before the node could have run since a freeze that counts as a hang.
+func (n *node) justWoke(e *record.Event) bool {
+	const hangTime, wakeTime = 10, 0.25
+	return slices.ContainsFunc(n.pauses, func(p span) bool { return p.to-p.from >= hangTime && p.to <= e.T && e.Call.Asked < p.to+wakeTime })
+}
+
+// health checks /readyz and the status against the plain answers, and that /healthz is 200 unless the node has hung.
 func (r *run) health() *Verdict {
 	v := newVerdict("readyz, healthz and status")
 	r.each(record.Health, func(n *node, e *record.Event) {
 		want := http.StatusOK
+		if e.Reason == "/healthz" && n.justWoke(e) {
+			return
+		}
 		if e.Reason == "/readyz" {
 			around := n.around(e)
 			if around == nil {

@@ -57,6 +57,9 @@ func votingWorld(trial string) *world {
 		w.randomPoll(t, 1, query, random)
 		w.randomPoll(t, shaped, "", random)
 		w.round(t, 0, draw(random, 0, idle))
+		if trial == record.WaysTrial {
+			w.streamed(t, 1, draw(random, 1, 1))
+		}
 	}
 	return w
 }
@@ -126,7 +129,7 @@ var votingFaults = map[string][]fault{
 	},
 	record.WaysTrial: {
 		{"an expired peer in a poll", "no stale vote", "expiry", edit(record.Poll, 0, 100, 101, func(e *record.Event) { e.Call.Wall += 11 })},
-		{"polls that share draws", "independent polls", "more than chance", dealTwice},
+		{"polls that share draws", "independent polls", "pairs more than", dealTwice},
 		{"a query that stays", "a schedule's query changes", "replaced", edit(record.Poll, 1, 100, 101, func(e *record.Event) { e.Query = "asked at 90" })},
 	},
 	record.IdleTrial: {

@@ -12,8 +12,12 @@ import (
 // share a draw costs two thirds of one. So this many such pairs in 20 rounds cost 2%.
 const mostSharedPairs = 10
 
-// independentPolls counts how many more peers the pairs among 20 polls in a row share than chance gives.
-// That is known exactly while all nodes are up, so it judges from 60 s until the first freeze.
+// control is the way of asking that the others are compared with. In a network this small even
+// its rounds share more than chance, since a seat whose prefix is in the round is put off to a later one.
+const control = "a stream of rounds"
+
+// independentPolls counts the peers that the pairs among 20 polls in a row share.
+// Chance is known exactly while all nodes are up, so it judges from 60 s until the first freeze.
 func (r *run) independentPolls() *Verdict {
 	v := newVerdict("independent polls")
 	calm := span{recoveryTime, r.end}
@@ -22,44 +26,57 @@ func (r *run) independentPolls() *Verdict {
 			calm.to = min(calm.to, p.from)
 		}
 	}
-	chance := streak * (streak - 1) / 2 * roundSize * roundSize / float64(len(r.nodes)-1)
-	excess := map[string][]float64{}
+	shared := map[string][]float64{}
 	for _, n := range r.nodes {
 		type caller struct{ way, name string }
-		polls := map[caller][]*record.Event{}
-		n.each(record.Poll, func(e *record.Event) {
-			if c := (caller{e.Reason, e.ID}); calm.has(e.T) && len(e.Call.Answer.Votes) > 0 {
-				if polls[c] = append(polls[c], e); len(polls[c]) == streak {
-					excess[c.way], polls[c] = append(excess[c.way], sharedPairs(polls[c])-chance), nil
+		met := map[caller][]string{}
+		for _, e := range n.events {
+			c := caller{e.Reason, e.ID}
+			switch {
+			case !calm.has(e.T):
+			case e.Kind == record.Round && e.Call.Stream:
+				c.way = control
+				met[c] = append(met[c], e.Peers...)
+			case e.Kind == record.Poll:
+				for _, vote := range e.Call.Answer.Votes {
+					met[c] = append(met[c], vote.Peer.Address)
 				}
 			}
-		})
-	}
-	for _, way := range slices.Sorted(maps.Keys(excess)) {
-		v.Checked += len(excess[way])
-		var sum, squares float64
-		for _, x := range excess[way] {
-			sum, squares = sum+x, squares+x*x
+			if len(met[c]) >= streak*roundSize {
+				shared[c.way], met[c] = append(shared[c.way], sharedPairs(met[c])), nil
+			}
 		}
-		count := float64(len(excess[way]))
-		mean := sum / count
-		v.notef("%s: %+.1f pairs, with a standard error of %.1f", way, mean, math.Sqrt((squares/count-mean*mean)/count))
-		if mean > mostSharedPairs {
-			v.fail(r.nodes[0], calm.from, "over all nodes, 20 polls share %.1f pairs more than chance: %s", mean, way)
+	}
+	chance := streak * (streak - 1) / 2 * roundSize * roundSize / float64(len(r.nodes)-1)
+	usual, _ := meanAndError(shared[control])
+	for _, way := range slices.Sorted(maps.Keys(shared)) {
+		v.Checked += len(shared[way])
+		mean, standardError := meanAndError(shared[way])
+		v.notef("%s: %+.1f pairs over the %.0f of chance, with a standard error of %.1f", way, mean-chance, chance, standardError)
+		if len(shared[control]) == 0 || mean > usual+mostSharedPairs {
+			v.fail(r.nodes[0], calm.from, "over all nodes, 20 polls share %.1f pairs more than %s: %s", mean-usual, control, way)
 		}
 	}
 	return v
 }
 
-func sharedPairs(polls []*record.Event) (pairs float64) {
+func sharedPairs(peers []string) (pairs float64) {
 	met := map[string]float64{}
-	for _, e := range polls {
-		for _, vote := range e.Call.Answer.Votes {
-			pairs += met[vote.Peer.Address]
-			met[vote.Peer.Address]++
-		}
+	for _, p := range peers {
+		pairs += met[p]
+		met[p]++
 	}
 	return pairs
+}
+
+func meanAndError(values []float64) (mean, standardError float64) {
+	var sum, squares float64
+	for _, x := range values {
+		sum, squares = sum+x, squares+x*x
+	}
+	count := float64(len(values))
+	mean = sum / count
+	return mean, math.Sqrt((squares/count - mean*mean) / count)
 }
 
 // queriesChange checks that no poll of a schedule asks a query which was replaced before its turn.

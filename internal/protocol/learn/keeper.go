@@ -8,6 +8,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -23,7 +24,7 @@ const (
 //
 // A node may name only hosts that it has heard from, and lists of random ones overlap: it takes three
 // times the network to cover it. So each node makes a point of hearing from one sector, which fits
-// in one list. A node with no address of its own keeps none, and nor does one whose network fits in a list.
+// in one list. A node with no address of its own keeps none, and nor does one in a small network.
 type keeper struct {
 	// own is which of so many sectors the node keeps. Both are zero if it keeps none.
 	own, sectors int
@@ -80,9 +81,15 @@ func (l *Learner) keep(key prefix.Key, host prefix.Host) {
 // confirm pings a host that the memory has on hearsay, if it is in the node's sector.
 // It has passed an audit, so liars can aim no more of these pings than of the draws.
 func (l *Learner) confirm(host prefix.Host) {
-	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom {
+	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom && l.isPulled() {
 		l.ping(host, exchange.Twice, func(*exchange.Contact) {})
 	}
+}
+
+// isPulled reports whether others may ask the node for its sector. If not, its pings would only fill its router's table.
+func (l *Learner) isPulled() bool {
+	_, verdict := l.self.Verdict()
+	return verdict != presence.Unreachable
 }
 
 // renewSector does a second's part of the round.

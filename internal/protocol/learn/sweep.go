@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// A network of under leastSectors is not divided. Ten random lists cover it, which is cheaper than keeping a sector.
+	leastSectors = 4
 	// A sector has been read once a list has named wholeShare of as many prefixes as the others have.
 	wholeShare = 0.9
 	// That holds for readTime, or for rereadTime while the node is near its floor.
@@ -57,7 +59,11 @@ func (l *Learner) sectorOf(host prefix.Host) int {
 
 // divide follows the requirement with the number of sectors.
 func (l *Learner) divide() {
-	if count := wire.Sectors(int(min(l.need.Prefixes, memory.Capacity))); count != len(l.sectors) {
+	count := wire.Sectors(int(min(l.need.Prefixes, memory.Capacity)))
+	if count < leastSectors {
+		count = 1
+	}
+	if count != len(l.sectors) {
 		l.sectors = newSectors(l.x.Now(), count)
 	}
 }

@@ -146,7 +146,7 @@ func TestAttackersWhoCrowdIntoSectorsOnlyDelayThem(t *testing.T) {
 
 func TestPretendedSectorsDoNotSlowACrawlUnderAFloorThatIsFarTooLow(t *testing.T) {
 	r := newRig(t)
-	r.needs.Prefixes = 2 * wire.SectorShare
+	r.needs.Prefixes = leastSectors * wire.SectorShare
 	r.amid(12_000, 0)
 	r.pass(step)
 	for i := range r.sectors {
@@ -195,7 +195,11 @@ func TestKeeperRenewsItsSectorWithAFewPingsASecond(t *testing.T) {
 	gone := sector[:100]
 	k.answers = func(h prefix.Host) bool { return isLive(h) && !slices.Contains(gone, h) }
 	k.pinged = nil
-	k.pass(keptTime + time.Second)
+	for second := range int(keptTime/time.Second) + 1 {
+		// Strangers show that others can reach it.
+		k.self.NoteCaller(host(firstGhost+second, 0))
+		k.pass(time.Second)
+	}
 	named := k.names(host(1, 0), wire.Crawl|wire.Sector)
 	if kept := slices.DeleteFunc(sector, func(h prefix.Host) bool { return !slices.Contains(named, h) }); len(kept) != len(sector)-100 {
 		t.Errorf("it names %d of %d hosts, of which 100 are gone", len(kept), len(sector))
@@ -205,11 +209,21 @@ func TestKeeperRenewsItsSectorWithAFewPingsASecond(t *testing.T) {
 	}
 }
 
+func TestNodeThatNobodyCanReachKeepsNoSector(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	k.pass(10 * time.Second)
+	k.settle()
+	k.pinged = nil
+	if k.pass(time.Minute); len(k.pinged) > 10 {
+		t.Errorf("it sends %d pings in a minute", len(k.pinged))
+	}
+}
+
 // Under a floor that is far too low, what a keeper met first is mostly attackers, and the same at every keeper.
 func TestKeeperOfASectorThatOverflowsGivesAnOrdinaryList(t *testing.T) {
 	r := newRigAt(t, host(firstGhost-2, 0))
-	r.needs.Prefixes = 2 * wire.SectorShare
-	r.amid(3000, 0)
+	r.needs.Prefixes = leastSectors * wire.SectorShare
+	r.amid(6000, 0)
 	r.pass(10 * time.Second)
 	if kind := r.kindFor(host(1, 0), wire.Crawl|wire.Sector); len(r.keeper.kept) != keptRoom || kind != crawlList {
 		t.Errorf("it keeps %d hosts, and gives a list of kind %d", len(r.keeper.kept), kind)

@@ -195,9 +195,9 @@ func TestKeeperRenewsItsSectorWithAFewPingsASecond(t *testing.T) {
 	gone := sector[:100]
 	k.answers = func(h prefix.Host) bool { return isLive(h) && !slices.Contains(gone, h) }
 	k.pinged = nil
-	for second := range int(keptTime/time.Second) + 1 {
-		// Strangers show that others can reach it.
-		k.self.NoteCaller(host(firstGhost+second, 0))
+	for range int(keptTime/time.Second) + 1 {
+		// Challenges show that others can reach it.
+		k.self.NoteChallenge(k.self.Address())
 		k.pass(time.Second)
 	}
 	named := k.names(host(1, 0), wire.Crawl|wire.Sector)

@@ -66,6 +66,7 @@ Of the 81 slow nodes on hosts that seemed sound, most came in groups of two to s
 `WhenDue` drops a round that it holds if its reader is 250 ms late. The heartbeat came every 250 ms, and so could miss up to that much of a standstill.
 We froze one host twice for about 0.4 s. Its longest stall read 0.21 s, and 29 of its 50 nodes "served 76 samples a second", though their clients had been given the missing rounds in time.
 So those hosts probably did stand still for over 0.25 s. We found no lateness of the lab's own making: an undisturbed host was at most 0.01 s late.
+One thing is unexplained. On two cores that were 97% busy, two of four hosts counted about 15 missed rounds each with a standstill of only 0.03 s, and three nodes were slow. `WhenDue` also drops a round with an expired peer, which that count would include.
 
 Judging a held round at its due time would end these failures. We did not, since a real application on that machine would lose the round too, and a stall excuses nothing.
 Hosts now also report their standstill by the uplink's 25 ms tick (0.44 s in that trial) and the rounds that late clients dropped. `report` counts the failures on sound hosts by both measures.

@@ -56,8 +56,8 @@ func TestPipeOutlivesFailuresAndNamesTheirCauses(t *testing.T) {
 	send(`{"count":1}`)
 	expect(true, "unavailable", "REFUSAL_REASON_CUT_OFF")
 	r.fake.refuse(nil)
-	send(`{"count":1,"packed":true}`)
-	expect(false, "packedPeers")
+	send(`{"count":1}`)
+	expect(false, "127.9.0.1:7946")
 	send(strings.Repeat(" ", maxRequestBytes+1))
 	expect(true, "resource_exhausted", "too large")
 }

@@ -39,7 +39,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	if event.Refusal != nil {
 		return nil, apiconv.EncodeError(event.Refusal)
 	}
-	return apiconv.EncodePollResult(event.PollResult, m.GetPacked()), nil
+	return apiconv.EncodePollResult(event.PollResult), nil
 }
 
 // prepareVotes is the last thing before votes are sent. It makes a refusal of those that have expired.
@@ -80,7 +80,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		if err := s.prepareVotes(ctx, &event); err != nil {
 			return err
 		}
-		if err := sendEvent(c, send, apiconv.EncodePollEvent(event, m.GetPoll().GetPacked())); err != nil {
+		if err := sendEvent(c, send, apiconv.EncodePollEvent(event)); err != nil {
 			return err
 		}
 	}

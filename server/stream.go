@@ -49,7 +49,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer s.rooms.streams.leave(&c.guest)
 
 	var sent uint64
-	encoder := &apiconv.Encoder{Packed: m.GetRound().GetPacked()}
+	encoder := new(apiconv.Encoder)
 	for event, err := range s.node.StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
 		if err != nil {
 			return failure(ctx, err)
@@ -70,7 +70,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		c.more = !c.holdsLarge && request.Early(event.Number+1) > 0
 		reply := encoder.Event(event)
 		if c.holdsLarge { // only the messages of a small round are kept for the next
-			encoder = &apiconv.Encoder{Packed: encoder.Packed}
+			encoder = new(apiconv.Encoder)
 		}
 		if err := sendEvent(c, send, reply); err != nil {
 			return err

@@ -33,7 +33,7 @@ func newPoll() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), apiconv.EncodePollResult(result, false))
+			return printJSON(cmd.OutOrStdout(), apiconv.EncodePollResult(result))
 		}
 		var lines []byte
 		for _, vote := range result.Votes {

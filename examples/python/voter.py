@@ -59,8 +59,7 @@ def set_reply(pipe: Pipe, colour: bytes, expiry: str) -> None:
 def polls(path: str) -> Iterator[list[bytes]]:
     """Yield the replies to each of four polls a second. A refused poll has none."""
     stream = Pipe(path, "StreamPolls")
-    # Packed peers cost less, and this voter does not look at them.
-    stream.send({"poll": {"count": K, "packed": True}})
+    stream.send({"poll": {"count": K}})
     while True:
         votes = stream.receive().get("result", {}).get("votes", [])
         yield [base64.b64decode(vote["reply"]) for vote in votes if "reply" in vote]

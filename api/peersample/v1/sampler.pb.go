@@ -85,9 +85,7 @@ type SampleRequest struct {
 	MinDistinct int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
 	// Send each peer once, even if that is fewer than count. The whole round goes
 	// through them again and again, in order.
-	OmitRepeats bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
-	// Send packed_peers in place of peers, which costs both ends less.
-	Packed        bool `protobuf:"varint,5,opt,name=packed,proto3" json:"packed,omitempty"`
+	OmitRepeats   bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,13 +148,6 @@ func (x *SampleRequest) GetOmitRepeats() bool {
 	return false
 }
 
-func (x *SampleRequest) GetPacked() bool {
-	if x != nil {
-		return x.Packed
-	}
-	return false
-}
-
 // One round.
 type SampleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -166,12 +157,7 @@ type SampleResponse struct {
 	// The share of its usual live prefixes that the node reaches.
 	Reach float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Present, and true, only if the node is cut off.
-	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
-	// If asked for, a record for each peer, with the fields of Peer: id (32 bytes), IP (16),
-	// port (2), the prefix's first address (16), length (1) and AS (4), age_ms (4), expires_at (8),
-	// keep_until (8), service port (2), the service key's length (1) and that key. Numbers are
-	// big-endian, times are Unix nanoseconds, IPv4 is mapped into IPv6, and what is absent is zero.
-	PackedPeers   []byte `protobuf:"bytes,5,opt,name=packed_peers,json=packedPeers,proto3,oneof" json:"packed_peers,omitempty"`
+	Partial       *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,13 +218,6 @@ func (x *SampleResponse) GetPartial() bool {
 		return *x.Partial
 	}
 	return false
-}
-
-func (x *SampleResponse) GetPackedPeers() []byte {
-	if x != nil {
-		return x.PackedPeers
-	}
-	return nil
 }
 
 // A peer that has answered this node's challenge.
@@ -607,9 +586,7 @@ type PollRequest struct {
 	// The question, of up to 1,024 bytes.
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// How long to wait for replies, from 1 ms to 3 s. The default is 700 ms.
-	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
-	// Send a result's peers in packed_peers, and not in its votes.
-	Packed        bool `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`
+	Timeout       *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,25 +656,17 @@ func (x *PollRequest) GetTimeout() *durationpb.Duration {
 	return nil
 }
 
-func (x *PollRequest) GetPacked() bool {
-	if x != nil {
-		return x.Packed
-	}
-	return false
-}
-
 type PollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each peer of the round. A peer that the round repeats is asked once,
 	// and its vote stands in each of its places.
 	Votes []*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
-	// These four are as in SampleResponse.
-	Distinct    int32   `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
-	Reach       float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
-	Partial     *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
-	PackedPeers []byte  `protobuf:"bytes,5,opt,name=packed_peers,json=packedPeers,proto3,oneof" json:"packed_peers,omitempty"`
+	// These three are as in SampleResponse.
+	Distinct int32   `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	Reach    float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
+	Partial  *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	// What was asked. The polls of a stream overlap, so it may not be the latest query.
-	Query         []byte `protobuf:"bytes,6,opt,name=query,proto3" json:"query,omitempty"`
+	Query         []byte `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,13 +727,6 @@ func (x *PollResponse) GetPartial() bool {
 		return *x.Partial
 	}
 	return false
-}
-
-func (x *PollResponse) GetPackedPeers() []byte {
-	if x != nil {
-		return x.PackedPeers
-	}
-	return nil
 }
 
 func (x *PollResponse) GetQuery() []byte {
@@ -3496,22 +3458,19 @@ var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
 
 const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
+	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x01\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
-	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\x12\x16\n" +
-	"\x06packed\x18\x05 \x01(\bR\x06packed\"\xd1\x01\n" +
+	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\"\x98\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
-	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12&\n" +
-	"\fpacked_peers\x18\x05 \x01(\fH\x01R\vpackedPeers\x88\x01\x01B\n" +
+	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01B\n" +
 	"\n" +
-	"\b_partialB\x0f\n" +
-	"\r_packed_peers\"\xcd\x02\n" +
+	"\b_partial\"\xcd\x02\n" +
 	"\x04Peer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -3541,24 +3500,21 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
 	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
-	"\x06result\"\xce\x01\n" +
+	"\x06result\"\xb6\x01\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
-	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
-	"\x06packed\x18\x06 \x01(\bR\x06packed\"\xe5\x01\n" +
+	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xac\x01\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
-	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12&\n" +
-	"\fpacked_peers\x18\x05 \x01(\fH\x01R\vpackedPeers\x88\x01\x01\x12\x14\n" +
-	"\x05query\x18\x06 \x01(\fR\x05queryB\n" +
+	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12\x14\n" +
+	"\x05query\x18\x05 \x01(\fR\x05queryB\n" +
 	"\n" +
-	"\b_partialB\x0f\n" +
-	"\r_packed_peers\"j\n" +
+	"\b_partial\"j\n" +
 	"\x04Vote\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.peersample.v1.PeerR\x04peer\x12\x16\n" +
 	"\x05reply\x18\x02 \x01(\fH\x00R\x05reply\x12\x16\n" +

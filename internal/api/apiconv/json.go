@@ -22,7 +22,7 @@ func (j JSON) Marshal(message any) ([]byte, error) { return j.MarshalAppend(nil,
 
 // MarshalAppend lets Connect reuse its buffers.
 func (JSON) MarshalAppend(b []byte, message any) ([]byte, error) {
-	if round, ok := message.(*pb.SampleResponse); ok && round.PackedPeers == nil {
+	if round, ok := message.(*pb.SampleResponse); ok {
 		return appendRoundJSON(b, round), nil
 	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, message.(proto.Message))

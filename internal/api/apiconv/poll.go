@@ -16,7 +16,7 @@ import (
 func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 	return &pb.PollRequest{
 		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct),
-		Query: r.Query, Timeout: durationpb.New(r.Timeout), Packed: true,
+		Query: r.Query, Timeout: durationpb.New(r.Timeout),
 	}
 }
 
@@ -39,59 +39,44 @@ func DecodeSchedule(m *pb.StreamPollsRequest) peersample.PollSchedule {
 	return peersample.PollSchedule{PollRequest: DecodePollRequest(m.GetPoll()), Interval: m.GetInterval().AsDuration(), EachVote: m.GetEachVote()}
 }
 
-// EncodePollResult returns the message for a poll's result. If packed, its peers are records.
-func EncodePollResult(result peersample.PollResult, packed bool) *pb.PollResponse {
-	m := &pb.PollResponse{Query: result.Query, Votes: make([]*pb.Vote, len(result.Votes)), Distinct: int32(result.Distinct), Reach: result.Reach}
-	if result.Partial {
-		m.Partial = new(true)
-	}
-	messages := make([]struct {
-		pb.Vote
-		reply pb.Vote_Reply
-	}, len(result.Votes))
-	if packed {
-		m.PackedPeers = make([]byte, 0, packedSize*len(result.Votes))
-	}
-	var encoder Encoder
+// EncodePollResult returns the message for a poll's result.
+func EncodePollResult(result peersample.PollResult) *pb.PollResponse {
+	peers := make([]peersample.Peer, len(result.Votes))
 	for i := range result.Votes {
-		vote, message := &result.Votes[i], &messages[i]
-		m.Votes[i], message.reply.Reply, message.Outcome = &message.Vote, vote.Reply, &message.reply
-		if vote.Err != nil {
-			message.Outcome = &pb.Vote_Error{Error: vote.Err.Error()}
-		}
-		switch earlier := i - result.Distinct; {
-		case packed:
-			m.PackedPeers = appendPacked(m.PackedPeers, &vote.Peer, false)
-		case earlier >= 0 && earlier < i && result.Votes[earlier].Peer == vote.Peer:
-			message.Peer = messages[earlier].Peer
-		default:
-			message.Peer = encoder.peer(new(peerMessage), &vote.Peer, false)
+		peers[i] = result.Votes[i].Peer
+	}
+	round := EncodeRound(peersample.Round{Peers: peers, Distinct: result.Distinct, Reach: result.Reach, Partial: result.Partial})
+	m := &pb.PollResponse{Query: result.Query, Votes: make([]*pb.Vote, len(peers)), Distinct: round.Distinct, Reach: round.Reach, Partial: round.Partial}
+	for i := range result.Votes {
+		m.Votes[i] = &pb.Vote{Peer: round.Peers[i]}
+		if vote := &result.Votes[i]; vote.Err == nil {
+			m.Votes[i].Outcome = &pb.Vote_Reply{Reply: vote.Reply}
+		} else {
+			m.Votes[i].Outcome = &pb.Vote_Error{Error: vote.Err.Error()}
 		}
 	}
 	return m
 }
 
 // DecodePollResult is the inverse of EncodePollResult.
-func DecodePollResult(m *pb.PollResponse) (_ peersample.PollResult, err error) {
-	votes, records := make([]peersample.Vote, len(m.GetVotes())), m.GetPackedPeers()
+func DecodePollResult(m *pb.PollResponse) (peersample.PollResult, error) {
+	votes := make([]peersample.Vote, len(m.GetVotes()))
 	for i, vote := range m.GetVotes() {
-		// Replies may be parts of one buffer, and an append to one must not overwrite the next.
-		votes[i].Reply = slices.Clip(vote.GetReply())
-		if _, replied := vote.GetOutcome().(*pb.Vote_Reply); !replied {
-			votes[i].Err = namedError(vote.GetError(), peersample.ErrNoReply, peersample.ErrDeclined, peersample.ErrBadReply)
-		}
-		if vote.GetPeer() == nil {
-			records, err = unpack(&votes[i].Peer, records)
-		} else {
-			err = decodePeer(&votes[i].Peer, vote.GetPeer())
-		}
-		if err != nil {
+		if err := decodeVote(&votes[i], vote); err != nil {
 			return peersample.PollResult{}, fmt.Errorf("vote %d of the reply: %w", i+1, err)
 		}
 	}
-	return peersample.PollResult{
-		Query: slices.Clip(m.GetQuery()), Votes: votes, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial(),
-	}, nil
+	return peersample.PollResult{Query: slices.Clip(m.GetQuery()), Votes: votes, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
+}
+
+func decodeVote(vote *peersample.Vote, m *pb.Vote) error {
+	if reply, ok := m.GetOutcome().(*pb.Vote_Reply); ok {
+		// Replies are parts of one buffer, and an append to one must not overwrite the next.
+		vote.Reply = slices.Clip(reply.Reply)
+	} else {
+		vote.Err = namedError(m.GetError(), peersample.ErrNoReply, peersample.ErrDeclined, peersample.ErrBadReply)
+	}
+	return decodePeer(&vote.Peer, m.GetPeer())
 }
 
 // namedError returns the known error that has this text. One that only a newer daemon knows keeps its text.
@@ -105,7 +90,7 @@ func namedError(text string, known ...error) error {
 }
 
 // EncodePollEvent returns the message for an event of a node's schedule.
-func EncodePollEvent(event peersample.PollEvent, packed bool) *pb.StreamPollsResponse {
+func EncodePollEvent(event peersample.PollEvent) *pb.StreamPollsResponse {
 	m := &pb.StreamPollsResponse{Number: event.Number}
 	refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal)
 	switch {
@@ -114,10 +99,10 @@ func EncodePollEvent(event peersample.PollEvent, packed bool) *pb.StreamPollsRes
 	case event.Refusal != nil:
 		m.Event = &pb.StreamPollsResponse_Refusal{Refusal: &pb.Refusal{Message: event.Refusal.Error()}}
 	case event.Arrived != nil:
-		alone := EncodePollResult(peersample.PollResult{Votes: []peersample.Vote{*event.Arrived}, Distinct: 1}, false)
+		alone := EncodePollResult(peersample.PollResult{Votes: []peersample.Vote{*event.Arrived}, Distinct: 1})
 		m.Event = &pb.StreamPollsResponse_Arrived{Arrived: alone.Votes[0]}
 	default:
-		m.Event = &pb.StreamPollsResponse_Result{Result: EncodePollResult(event.PollResult, packed)}
+		m.Event = &pb.StreamPollsResponse_Result{Result: EncodePollResult(event.PollResult)}
 	}
 	return m
 }
@@ -129,11 +114,8 @@ func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err
 	case m.GetResult() != nil:
 		event.PollResult, err = DecodePollResult(m.GetResult())
 	case m.GetArrived() != nil:
-		alone, err := DecodePollResult(&pb.PollResponse{Votes: []*pb.Vote{m.GetArrived()}})
-		if err != nil {
-			return event, err
-		}
-		event.Arrived = &alone.Votes[0]
+		event.Arrived = new(peersample.Vote)
+		err = decodeVote(event.Arrived, m.GetArrived())
 	case m.GetRefusal().GetReason() == pb.RefusalReason_REFUSAL_REASON_UNSPECIFIED:
 		event.Refusal = namedError(m.GetRefusal().GetMessage(), peersample.ErrTooManyPolls, peersample.ErrExpired, peersample.ErrInvalidRequest)
 	default:

@@ -12,7 +12,7 @@ import (
 
 // EncodeRequest needs a valid request, whose numbers fit the message. Its reply needs RestoreRepeats.
 func EncodeRequest(r peersample.Request) *pb.SampleRequest {
-	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), OmitRepeats: true, Packed: true}
+	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), OmitRepeats: true}
 }
 
 // DecodeRequest is the inverse of EncodeRequest. It does not validate.

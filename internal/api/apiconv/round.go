@@ -17,14 +17,11 @@ import (
 )
 
 // EncodeRound returns the message for a round. Only that of a stream has keep_until.
-func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder).Round(round) }
+func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder).round(round) }
 
 // Encoder makes the messages of a stream. Each overwrites the last, since
 // new memory is dear in a process that wakes with cold caches. The zero value is ready.
 type Encoder struct {
-	// Packed gives peers as records.
-	Packed bool
-
 	event  pb.StreamRoundsResponse
 	dueAt  timestamppb.Timestamp
 	result pb.StreamRoundsResponse_Round
@@ -40,22 +37,12 @@ type peerMessage struct {
 	serviceAddress, serviceKey string
 }
 
-// Round is EncodeRound, but its message is good only until the next call.
-func (e *Encoder) Round(round peersample.Round) *pb.SampleResponse {
+func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 	m := &e.reply
-	*m = pb.SampleResponse{Peers: m.Peers[:0], Distinct: int32(round.Distinct), Reach: round.Reach}
+	*m = pb.SampleResponse{Peers: slices.Grow(m.Peers[:0], len(round.Peers))[:len(round.Peers)], Distinct: int32(round.Distinct), Reach: round.Reach}
 	if round.Partial {
 		m.Partial = new(true)
 	}
-	if e.Packed {
-		e.text = slices.Grow(e.text[:0], packedSize*len(round.Peers))
-		for i := range round.Peers {
-			e.text = appendPacked(e.text, &round.Peers[i], !round.DueAt.IsZero())
-		}
-		m.PackedPeers = e.text
-		return m
-	}
-	m.Peers = slices.Grow(m.Peers, len(round.Peers))[:len(round.Peers)]
 	// Messages that have been handed out stay good if this must grow.
 	e.peers = slices.Grow(e.peers[:0], round.Distinct)
 	for i := range round.Peers {
@@ -109,14 +96,11 @@ func setTime(m *timestamppb.Timestamp, t time.Time) *timestamppb.Timestamp {
 
 // DecodeRound is the inverse of EncodeRound, with ages cut to milliseconds.
 func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
-	peers, err := unpackAll(m.GetPackedPeers())
-	peers = slices.Grow(peers, len(m.GetPeers()))
-	for i := 0; err == nil && i < len(m.GetPeers()); i++ {
-		peers = append(peers, peersample.Peer{})
-		err = decodePeer(&peers[len(peers)-1], m.GetPeers()[i])
-	}
-	if err != nil {
-		return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", len(peers), err)
+	peers := make([]peersample.Peer, len(m.GetPeers()))
+	for i, peer := range m.GetPeers() {
+		if err := decodePeer(&peers[i], peer); err != nil {
+			return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
+		}
 	}
 	return peersample.Round{Peers: peers, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
 }
@@ -171,7 +155,7 @@ func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 	if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused {
 		m.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
 	} else {
-		e.result.Round = e.Round(event.Round)
+		e.result.Round = e.round(event.Round)
 		m.Result = &e.result
 	}
 	return m

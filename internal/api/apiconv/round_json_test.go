@@ -52,8 +52,7 @@ func TestRoundsHaveNoOtherFields(t *testing.T) {
 		t.Fatal(err)
 	}
 	peer := round["peers"].([]any)[0].(map[string]any)
-	// A round with packed_peers is left to protojson.
-	if len(round)+1 != m.ProtoReflect().Descriptor().Fields().Len() || len(peer) != m.GetPeers()[0].ProtoReflect().Descriptor().Fields().Len() {
+	if len(round) != m.ProtoReflect().Descriptor().Fields().Len() || len(peer) != m.GetPeers()[0].ProtoReflect().Descriptor().Fields().Len() {
 		t.Errorf("a field is missing from %s", text)
 	}
 }

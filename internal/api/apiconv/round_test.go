@@ -38,16 +38,13 @@ func TestEventsSurviveTheTrip(t *testing.T) {
 	swapped := streamed
 	swapped.Peers = []peersample.Peer{streamed.Peers[1], streamed.Peers[0]}
 	var encoder Encoder
-	packer := Encoder{Packed: true}
 	for _, want := range []peersample.Event{
 		{Number: 300, Round: streamed},
 		{Number: 301, Round: swapped},
 		{Number: 1, Round: peersample.Round{DueAt: streamed.DueAt}, Refusal: &peersample.Refusal{Reason: peersample.ErrCutOff, Have: 3, Need: 9}},
 	} {
-		for _, m := range []*pb.StreamRoundsResponse{encoder.Event(want), packer.Event(want)} {
-			if got, err := DecodeEvent(overTheWire(t, m)); err != nil || !reflect.DeepEqual(got, want) {
-				t.Errorf("got %+v, %v\nwant %+v", got, err, want)
-			}
+		if got, err := DecodeEvent(overTheWire(t, encoder.Event(want))); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 		}
 	}
 }
@@ -75,24 +72,9 @@ func TestVotesSurviveTheTrip(t *testing.T) {
 	want := peersample.PollResult{Query: []byte("which?"), Distinct: 2, Reach: 0.5, Partial: true, Votes: []peersample.Vote{
 		{Peer: peers[0], Reply: []byte("blue")}, {Peer: peers[1], Err: peersample.ErrDeclined}, {Peer: peers[0], Reply: []byte("blue")},
 	}}
-	for _, packed := range []bool{false, true} {
-		if got, err := DecodePollResult(overTheWire(t, EncodePollResult(want, packed))); err != nil || !reflect.DeepEqual(got, want) {
-			t.Errorf("packed %v: got %+v, %v\nwant %+v", packed, got, err, want)
-		}
+	if got, err := DecodePollResult(overTheWire(t, EncodePollResult(want))); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v\nwant %+v", got, err, want)
 	}
-}
-
-// Whatever is taken for records is taken whole.
-func FuzzPackedPeers(f *testing.F) {
-	records := (&Encoder{Packed: true}).Round(someRound()).GetPackedPeers()
-	f.Add(records)
-	f.Add(records[:len(records)-1])
-	f.Fuzz(func(t *testing.T, records []byte) {
-		round, err := DecodeRound(&pb.SampleResponse{PackedPeers: records})
-		if again := (&Encoder{Packed: true}).Round(round).GetPackedPeers(); err == nil && len(again) != len(records) {
-			t.Errorf("%x was read as %x", records, again)
-		}
-	})
 }
 
 func overTheWire[M proto.Message](t rapid.TB, m M) M {

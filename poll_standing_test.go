@@ -67,3 +67,14 @@ func TestANodeThatLeavesCostsNobodyAVote(t *testing.T) {
 		}
 	})
 }
+
+func TestTheAdviceSaysWhenTheFloorNeedsPeersOnStandby(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(12)
+		for _, n := range nodes[6:] {
+			n.SetStandby(true, 0)
+		}
+		time.Sleep(time.Minute)
+		wantText(t, nodes[0].Status().Advice, "more than the floor can spare")
+	})
+}

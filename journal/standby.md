@@ -32,13 +32,14 @@ Whether to be on standby is the node's own decision: by a call, or because it ha
 | 10 attackers of 100, every honest node on standby, floor 80 | | 12.3% hostile; the floor allows 12.5% |
 | 15 of 50, and all 50, restart to sync | Never serves | Serves after 8 s |
 
-The third row is the price of safety, and the cure is a floor of four fifths of the prefixes that vote.
+The third row is the price of safety, and the cure is to start more applications. The lower floors of the first two rows are not to be copied: attackers in a tenth of all prefixes never go on standby, so with 65 nodes and a floor of 40 they could get 16%. With the right floor of 52, the 15 get 5.8%, and 15.4% once five voters have left.
 
 ## Wrong guesses
 
 - The account began at zero, with no debt allowed. Ten nodes with a floor of 8 have no slack to earn, so chance seated the one node on standby again and again. It now begins with its whole allowance.
 - We left a node without an application silent, so that it would pay nothing. Every poll that held one then lasted until its timeout. In a network that votes it now declines.
 - An expired reply used to withdraw a node, even where nobody else had ever polled. It is now the same as no reply.
+- Clones of one key were counted as withdrawn, since the exchange marks their answers so.
 
 ## Left
 

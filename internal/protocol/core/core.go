@@ -48,7 +48,7 @@ func New(cfg Config, now Instant) *Core {
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
 		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
-		Settled: func(h prefix.Host, flags wire.Flags) { c.self.NoteSettled(h, flags) },
+		Settled: func(r *exchange.Reply) { c.self.NoteSettled(r) },
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)

@@ -130,3 +130,18 @@ func TestANodeCountsTheWithdrawnThatHoldItUnderItsFloor(t *testing.T) {
 		w.await("none counts as withdrawn", withdrawnKept, func() bool { return nodes[49].status().Standing.Withdrawn == 0 })
 	}
 }
+
+func TestClonesDoNotCountAsWithdrawn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	original := w.found(12)[1]
+	w.start(public(12), original.cfg)
+	w.run(time.Minute, func() {
+		if withdrawn := original.status().Standing.Withdrawn; withdrawn > 0 {
+			t.Fatalf("%d count as withdrawn", withdrawn)
+		}
+	})
+	if original.status().Counters.DuplicateKey == 0 {
+		t.Error("it has not met its clone")
+	}
+}

@@ -46,7 +46,7 @@ type Config struct {
 	// writes to first, and Replied of each caller that it replies to.
 	Called, Replied func(prefix.Host)
 	// Settled, if set, hears of every reply that ends a request.
-	Settled func(prefix.Host, wire.Flags)
+	Settled func(*Reply)
 }
 
 // Exchange is a node's end of the wire. The other parts take from it the time of

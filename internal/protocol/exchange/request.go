@@ -190,7 +190,7 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {
-		x.Settled(r.To, reply.Flags)
+		x.Settled(reply)
 	}
 	r.Done(reply)
 }

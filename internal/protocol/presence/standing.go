@@ -3,6 +3,7 @@ package presence
 import (
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -14,9 +15,11 @@ import (
 // put a whole network there, but most draws are not theirs.
 
 const (
-	// shareDraws is about how many draws a share is averaged over. Attackers with a quarter
-	// of the draws are then six standard deviations short of most.
-	shareDraws = 64
+	// The share that votes is averaged over about votingDraws. Attackers with a quarter of
+	// the draws are then six standard deviations short of most.
+	votingDraws = 64
+	// That on standby is only shown, so it can be slow and steady.
+	standbyDraws = 512
 	// withdrawnTime is how long a node that serves remembers that a peer has withdrawn.
 	withdrawnTime = 2 * time.Minute
 	// maxWithdrawn is a fifth of the largest network, which is what it takes to halt one.
@@ -116,25 +119,26 @@ func (p *Presence) AnswerFlags() wire.Flags {
 
 // NoteDraw notes the flags in the answer of a draw's winner.
 func (p *Presence) NoteDraw(flags wire.Flags) {
-	average := func(share *float64, flag wire.Flags) {
-		*share -= *share / shareDraws
+	average := func(share *float64, flag wire.Flags, draws float64) {
+		*share -= *share / draws
 		if flags&flag != 0 {
-			*share += 1.0 / shareDraws
+			*share += 1 / draws
 		}
 	}
 	if p.fair {
-		average(&p.votingShare, wire.Votes)
-		average(&p.standbyShare, wire.Standby)
+		average(&p.votingShare, wire.Votes, votingDraws)
+		average(&p.standbyShare, wire.Standby, standbyDraws)
 	}
 }
 
-// NoteSettled notes the flags of a reply to any request of the node's.
-func (p *Presence) NoteSettled(peer prefix.Host, flags wire.Flags) {
-	switch {
-	case flags&wire.NotServing != 0 && len(p.withdrawn) < maxWithdrawn && !p.Is(peer):
-		p.withdrawn[p.x.Rules.Of(peer)] = p.x.Now()
-	case flags&wire.NotServing == 0 && len(p.withdrawn) > 0:
-		delete(p.withdrawn, p.x.Rules.Of(peer))
+// NoteSettled notes a reply to any request of the node's.
+func (p *Presence) NoteSettled(r *exchange.Reply) {
+	// The exchange marks an answer under the node's own key as not serving, though its sender has said no such thing.
+	switch withdrawn := r.Flags&wire.NotServing != 0 && r.Peer.Key != p.x.Signer.Key(); {
+	case withdrawn && len(p.withdrawn) < maxWithdrawn && !p.Is(r.Host):
+		p.withdrawn[p.x.Rules.Of(r.Host)] = p.x.Now()
+	case !withdrawn && len(p.withdrawn) > 0:
+		delete(p.withdrawn, p.x.Rules.Of(r.Host))
 	}
 }
 

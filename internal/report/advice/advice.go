@@ -27,7 +27,7 @@ func (s *Facts) Advice() string {
 	case s.Refusal != nil:
 		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused())}, s.threats()...), " ")
 	}
-	advice := append([]string{cmp.Or(s.whyUnsampled(), s.hostFault(), s.whyOnStandby()), s.pollFault(), s.floorFault()}, s.threats()...)
+	advice := append([]string{cmp.Or(s.whyUnsampled(), s.hostFault(), s.whyOnStandby(), s.tooManyOnStandby()), s.pollFault(), s.floorFault()}, s.threats()...)
 	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
 	switch {
 	case len(advice) > 0:

@@ -6,6 +6,9 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
+// Under tellingShare of the peers, those on standby cost too few votes to speak of.
+const tellingShare = 0.1
+
 // heldByWithdrawn says so if the node would meet its floor with the peers that are set to not serving.
 func (s *Facts) heldByWithdrawn() string {
 	withdrawn := s.Standing.Withdrawn
@@ -23,6 +26,15 @@ func (s *Facts) whyOnStandby() string {
 		return "The network votes and no application answers polls here, so the node is on standby and seldom sampled: start the application, if this node is meant to vote."
 	}
 	return "The node is set to standby, or its lease has run out, so it is seldom sampled: end that once its application is ready."
+}
+
+// tooManyOnStandby says so if the floor makes the node sample peers that can't vote.
+func (s *Facts) tooManyOnStandby() string {
+	share := s.Standing.StandbyShare
+	if ready := float64(s.Live) * (1 - share); share < tellingShare || ready >= float64(s.Required) {
+		return ""
+	}
+	return fmt.Sprintf("About %.0f%% of the peers are on standby, which is more than the floor can spare, so some are sampled and give no vote: ask their operators to start their applications, and do not lower the floor.", 100*share)
 }
 
 func (s *Facts) pollFault() string {

@@ -157,7 +157,7 @@ func (a *audience) measure(b *testing.B, schedule peersample.PollSchedule) {
 func floodWithQueries(b *testing.B, daemon netip.AddrPort, rate, addresses int) {
 	network := wire.NewNetwork("e2e")
 	sockets, queries := make([]*net.UDPConn, addresses), make([][]byte, addresses)
-	for i := range sockets {
+	enlist := func(i int) {
 		from := &net.UDPAddr{IP: net.IPv4(127, byte(100+i%25), byte(i/25), 1)}
 		socket, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(daemon))
 		check(b, err)
@@ -173,6 +173,15 @@ func floodWithQueries(b *testing.B, daemon netip.AddrPort, rate, addresses int) 
 		check(b, network.ParsePoll(packet[:size], &retry))
 		query.Cookie = retry.Cookie
 		sockets[i], queries[i] = socket, network.AppendPoll(nil, &query)
+	}
+	// One at a time, each would wait for the daemon's next step.
+	const together = 64
+	for first := 0; first < addresses; first += together {
+		var enlisting sync.WaitGroup
+		for i := first; i < min(addresses, first+together); i++ {
+			enlisting.Go(func() { enlist(i) })
+		}
+		enlisting.Wait()
 	}
 	during(b, func(ctx context.Context) {
 		for began, sent := time.Now(), 0; ctx.Err() == nil; time.Sleep(time.Millisecond) {

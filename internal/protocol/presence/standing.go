@@ -18,6 +18,8 @@ const (
 	// The share that votes is averaged over about votingDraws. Attackers with a quarter of
 	// the draws are then six standard deviations short of most.
 	votingDraws = 64
+	// A network votes from when that share passes votesFrom, until it falls to votesUntil. The gap outlasts chance.
+	votesFrom, votesUntil = 1.0 / 2, 1.0 / 3
 	// That on standby is only shown, so it can be slow and steady.
 	standbyDraws = 512
 	// withdrawnTime is how long a node that serves remembers that a peer has withdrawn.
@@ -60,6 +62,7 @@ type standing struct {
 	answering time.Duration
 	// votingShare and standbyShare are those of the latest draws.
 	votingShare, standbyShare float64
+	networkVotes              bool
 	// withdrawn has when each prefix last said that it is not serving.
 	withdrawn map[prefix.Key]time.Duration
 }
@@ -92,7 +95,7 @@ func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
 // Standing returns how the node and its peers stand.
 func (p *Presence) Standing() Standing {
 	now := p.x.Now()
-	s := Standing{Answering: now < p.answering, NetworkVotes: p.votingShare > 0.5, StandbyShare: p.standbyShare, Withdrawn: len(p.withdrawn)}
+	s := Standing{Answering: now < p.answering, NetworkVotes: p.networkVotes, StandbyShare: p.standbyShare, Withdrawn: len(p.withdrawn)}
 	s.Standby = p.standby.at(now) || s.NetworkVotes && !s.Answering
 	return s
 }
@@ -128,6 +131,7 @@ func (p *Presence) NoteDraw(flags wire.Flags) {
 	if p.fair {
 		average(&p.votingShare, wire.Votes, votingDraws)
 		average(&p.standbyShare, wire.Standby, standbyDraws)
+		p.networkVotes = p.votingShare > votesFrom || p.networkVotes && p.votingShare > votesUntil
 	}
 }
 

@@ -65,3 +65,19 @@ func TestStandbyCanBeALease(t *testing.T) {
 		t.Errorf("flags %#x, and then %#x", before, after)
 	}
 }
+
+func TestStandbyDoesNotFlapWhereJustOverHalfVote(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.run(time.Second)
+	l.drawVoters(500, 0.6)
+	random := rand.New(rand.NewPCG(3, 4))
+	for draw := range 100_000 {
+		var flags wire.Flags
+		if random.Float64() < 0.6 {
+			flags = wire.Votes
+		}
+		if l.NoteDraw(flags); !l.Standing().Standby {
+			t.Fatalf("it has left standby at draw %d", draw)
+		}
+	}
+}

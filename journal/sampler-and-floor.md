@@ -1,0 +1,81 @@
+# The flooded sampler beside its floor
+
+## Problem
+
+The flooded daemon was to take at most 0.85 of b3da1c1's CPU under each of three floods, and the library a fortieth of discv5's. **Both were missed.**
+This replaces the limit in [roofline.md](roofline.md), which used a hot loop's prices.
+
+## Method
+
+`bench/cmd/steady` runs builds side by side on one core, ten daemons each, among 12,000 real /16s in a network namespace. `bench/cmd/floor` is the least Go program with the same packets,
+signatures and wake-ups. The machine was busy, so trust the ratios. Two copies of one build differ by up to 3%.
+
+Two things blurred the first comparisons by more than the changes to be measured. Each honest pull buys hundreds of hostile packets, so pulls now come on a schedule. And a build that started first
+was older and had only its own kind for neighbours, so the builds now take turns.
+
+## Result
+
+At 228dd45, as shares of b3da1c1. The usual window is 25 to 55 s after the start and holds one save. The long one is 100 to 220 s, and holds one too.
+
+| Flood | b3da1c1, µs a sample | Usual window | Long window | Floor |
+|---|---|---|---|---|
+| The lab's mix | 41 | 0.92, 0.90, 0.93 | 0.91 | 0.61 |
+| Pings | 62 | 0.91, 0.94, 0.92 | 0.91 | 0.71 to 0.73 |
+| Challenges | 73 | 0.91, 0.92, 0.91 | 0.92 | 0.68 to 0.71 |
+
+The library, in `versus -nodes 800` beside b3da1c1's, took 0.97, 0.92 and 1.02. discv5 was not run again, so it stays at about 33 times.
+
+## Where it goes
+
+One profile under the mix, in µs a sample.
+
+| | Daemon | Floor |
+|---|---|---|
+| Verifying; signing | 9.6; 1.0 | 9.2; 1.0 |
+| Sending; receiving | 9.7; 8.2 | 9.0; 8.0 |
+| Handling packets | 5.6 | 0.6 |
+| Draws, timers and warming the table | 3.2 | 0.2 |
+| Dealing; the API | 1.5; 1.7 | 0; 0.4 |
+| Saving | 1.2 | 0 |
+| The collector; the scheduler; the rest | 1.1; 1.1; 1.6 | 0.5; 1.0; 0.8 |
+| All | 45.5 | 30.7 |
+
+The 15 µs between them are flat. The largest single jobs are remembering announcers (1.1), reading a list a second (1.0) and warming (1.0). Half of the collector's garbage is the verifier's tables, which its library allocates for each batch.
+Under the other two floods, the kernel's sending alone is nearly half.
+
+## Each change by itself
+
+| Change | Gain | Kept |
+|---|---|---|
+| Rounds over a pipe, a bunch in one write. It also ends a wake-up for each bunch, when the client read its last round late | About 7%, between two runs | Yes |
+| A save packs its hosts at 7 bytes each, for a copy at 24 | Up to 5% in the usual window, and a quarter of that later | Yes |
+| No fragments until a path needs them, so the kernel picks no IP ID | 1.5% under the mix; 3 to 5% under pings | Yes |
+| Warming the table after a rest, measured again | 2%, 3%, 3% | Yes |
+| The pacer's following of rounds, measured again | 2% before the pipe, and 5% with it | Yes |
+| Keeping a sector, which the quicker join needs | Costs 2 to 5 pings a second, about 2 to 3% by the profile | Yes |
+| No list for the flood's pulls | 3%, and half of the bytes sent | No. Crowds and small networks repeat their pulls honestly, and attackers would send pings |
+| A rest of 1.5 s, with the stream's bunches as they are | 1.5%, and one request of 19,000 went unanswered | No. It outlasts the peers' repeats |
+| `GOGC=200` | 0.3 to 2%, for 2.8 MiB | No |
+| Lists written every 5 s; batches of 128 packets; no yield; no giving way | None | No |
+| Draws of one host within 3 s share a handshake (85abb4f) | In `versus -nodes 600`, 22% of the CPU and 30% of the packets. Nothing at 12,000 prefixes | No. It is one more mechanism and threshold, and would move the discv5 figure only because that network is small |
+
+Sharing is the one known way toward 40 times. It would be worth having if networks of under a few hundred prefixes came to matter most.
+
+## Packets at full size
+
+In `tessellate` at 6,000 simulated nodes, a steady node sends about 105 packets a second: 29 challenges, 8 pings, 1.5 pulls and pushes, and 65 replies. About 40 of the replies go to attackers.
+A request from a forged source can't be told from a stranger's, so a node that left those unanswered could be made to look dead. We found none of them that is safe to drop.
+
+## A start
+
+The first 150 ms of a daemon take 15 ms of CPU and 1,450 page faults, about as at b3da1c1. Packages' initialisation is 4 ms, of which gRPC reflection is 1, and making files is 5. Nothing there is cheap to remove.
+
+## Wrong guesses
+
+- **That warming and following bought nothing.** They seemed to, until the builds took turns.
+- **That fewer collections would gain what the collector costs.** A larger heap is a colder one.
+
+## Left
+
+The census copies its draws twice every 30 s, to look for a large holder. That is 0.3 µs a sample in the first minute, and grows until its window is full. Warming the filter of contacts would save about 1 µs under the two dearer floods.
+Neither reaches 0.85. That takes fewer handshakes for each sample, or a faster verifier from a library.

@@ -2,7 +2,6 @@ package exchange
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -58,12 +57,12 @@ func TestBusyNodeSignsOnlyForProvenSources(t *testing.T) {
 }
 
 func TestCookieExpiresAtANodeThatSawNoneMeanwhile(t *testing.T) {
-	for periods := range time.Duration(4) {
+	for now := 2 * cookiePeriod; now < 6*cookiePeriod; now += cookiePeriod {
 		e, caller := newEnd(1), hostNumber(2)
 		cookie := e.CookieFor(caller)
-		e.Begin((2+periods)*cookiePeriod, nil)
+		e.Begin(now, nil)
 		if e.Proves(cookie, caller) {
-			t.Errorf("it is good after %d periods", 2+periods)
+			t.Errorf("it is good after %v", now)
 		}
 	}
 }

@@ -84,8 +84,10 @@ func TestQuotasAreEachSourcesOwnAndLastOnePeriod(t *testing.T) {
 	q := NewQuotas(10, testHash())
 	for _, now := range []time.Duration{0, QuotaPeriod} {
 		for source := range uint64(3) {
-			if !q.Charge(now, source, 0, 2) || !q.Charge(now, source, 0, 2) || q.Charge(now, source, 0, 2) {
-				t.Errorf("at %v source %d does not get two requests", now, source)
+			for request, want := range []bool{true, true, false} {
+				if q.Charge(now, source, 0, 2) != want {
+					t.Errorf("at %v, request %d of source %d: want %v", now, request, source, want)
+				}
 			}
 		}
 	}

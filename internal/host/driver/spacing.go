@@ -17,7 +17,7 @@ const (
 	// mostHeld is the end of the sampler's largest usual burst. Any more leave at once, so that a node
 	// with more to send than sendRate is not held to it, and no packet waits for over 80 ms.
 	mostHeld = 64
-	// spacingTime is how long a loss keeps them spaced. Behind a policer it costs one burst each time.
+	// spacingTime is how long a loss of polls keeps them spaced. Behind a policer it costs one burst each time.
 	spacingTime = time.Minute
 )
 
@@ -31,7 +31,9 @@ func newSpacing(now core.Instant) spacing {
 	return spacing{until: now, sends: limit.NewBucket(now, sendRate, sendBurst)}
 }
 
-func (s *spacing) noteLoss(now core.Instant) { s.until = now + spacingTime }
+func (s *spacing) noteLoss(now core.Instant) { s.holdUntil(now + spacingTime) }
+
+func (s *spacing) holdUntil(t core.Instant) { s.until = max(s.until, t) }
 
 // allowance returns how many of the waiting packets to send now.
 func (s *spacing) allowance(now core.Instant, waiting int) (count int) {

@@ -33,15 +33,15 @@ type Core struct {
 	// serving is what Serving said at the last step, and changed since when.
 	serving bool
 	changed Instant
-	// lossyUntil is lossyTime after the last step with many repeats.
-	lossyUntil Instant
+	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
+	lossyUntil, crampedUntil Instant
 	// warmed only takes the result of memory.Warm.
 	warmed uint16
 }
 
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
-	c := &Core{secrets: rand.NewChaCha8(cfg.Entropy), observer: cfg.Observer, changed: now, lossyUntil: now}
+	c := &Core{secrets: rand.NewChaCha8(cfg.Entropy), observer: cfg.Observer, changed: now, lossyUntil: now, crampedUntil: now}
 	random := rand.New(c.secrets)
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
@@ -80,9 +80,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
 	challenges := c.x.Counters.Challenges
 	c.x.Advance(!c.gate.Open())
-	if repeats := c.x.Counters.Challenges - challenges; repeats >= manyRepeats {
-		c.lossyUntil = now + lossyTime
-	}
+	c.noteRepeats(c.x.Counters.Challenges - challenges)
 
 	c.gate.Size.SetFamilies(c.x.Routed, c.x.Replying())
 	wasCutOff := c.gate.CutOff()

@@ -139,12 +139,13 @@ func TestNewViewIsDrawnAtThreeTimesTheUsualPace(t *testing.T) {
 	seats := map[Instant]int{}
 	s.sent = func(d datagram) {
 		if p := d.parse(); p.Kind == wire.Challenge && p.Flags&wire.Seat != 0 {
-			seats[s.now/time.Second]++
+			// A second would hold one step of a node that rests, or two.
+			seats[s.now/(2*Rest)]++
 		}
 	}
 	s.passUntil(true, time.Minute)
 	s.pass(time.Minute)
-	if most := slices.Max(slices.Collect(maps.Values(seats))); most < 2*DefaultDraws || most > 4*DefaultDraws {
-		t.Errorf("it sent %d challenges for seats in its busiest second", most)
+	if most := slices.Max(slices.Collect(maps.Values(seats))); most < 3*DefaultDraws || most > 5*DefaultDraws {
+		t.Errorf("it sent %d challenges for seats in its busiest 1.5 s", most)
 	}
 }

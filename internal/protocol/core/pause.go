@@ -8,25 +8,35 @@ import "time"
 // after which the peer would repeat it.
 const Rest = 3 * Step
 
-// restAfter lets the last of a first view be drawn, which a client needs as soon as it is seated.
-const restAfter = 3 * time.Second
-
-// Pause returns how long the driver may wait for the next call of Advance. Joining is a chain
-// of round trips, and so is a proof. So a node rests while it serves, or waits for a cut to heal.
+// Pause returns how long the driver may wait for the next call of Advance. Joining is a chain of
+// round trips, so a node rests only once it has served. It then rests through a cut and its heal
+// too: that makes a heal a second longer but a tenth cheaper, and all the nodes of a host heal at once.
 func (c *Core) Pause() time.Duration {
-	settled := c.serving && c.x.Now()-c.changed >= restAfter
-	if settled || c.gate.CutOff() && !c.gate.Hopeful() && !c.learn.Joining() {
+	rests := c.serving || c.gate.CutOff() && !c.learn.Joining()
+	// A rest's worth of hasty draws is more than a thin link's queue holds.
+	cramped := c.x.Now() < c.crampedUntil
+	if rests && !cramped && !c.gate.Wary() {
 		return Rest
 	}
 	return Step
 }
 
-// A step that repeats manyRepeats challenges has lost two thirds of a step's draws. Acting on that
+// A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
 // at once lets the repeats through, so it need not be remembered for longer than lossyTime.
 const (
-	manyRepeats = 10
+	manyRepeats = 12
 	lossyTime   = 5 * time.Second
 )
+
+func (c *Core) noteRepeats(repeats uint64) {
+	if repeats < manyRepeats {
+		return
+	}
+	c.lossyUntil = c.x.Now() + lossyTime
+	if c.gate.Hopeful() && !c.gate.Open() {
+		c.crampedUntil = c.lossyUntil
+	}
+}
 
 // Lossy reports whether many challenges have just had to be repeated. The driver then spaces its packets.
 func (c *Core) Lossy() bool { return c.x.Now() < c.lossyUntil }

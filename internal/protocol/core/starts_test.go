@@ -108,20 +108,14 @@ func (s *siege) draws(duration time.Duration) float64 {
 	return float64(len(asked)) / duration.Seconds()
 }
 
-func TestNodeThatIsCutOffRestsAndDrawsLessThanOneThatServes(t *testing.T) {
+func TestNodeThatIsCutOffDrawsLessThanOneThatServes(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 3000, 1)
 	s.settle(Config{})
 	s.blocked = s.prefixes / 2
 	s.passUntil(false, notice)
-	steps, rests := 0, 0
-	s.each = func() {
-		if steps++; s.victim.Pause() == Rest {
-			rests++
-		}
-	}
-	if draws := s.draws(5 * time.Minute); draws > 0.6*DefaultDraws || rests < steps*9/10 {
-		t.Errorf("it draws %.1f times a second, and rests at %d of %d steps", draws, rests, steps)
+	if draws := s.draws(5 * time.Minute); draws > 0.6*DefaultDraws {
+		t.Errorf("it draws %.1f times a second", draws)
 	}
 	s.each = func() { _, _ = s.victim.Sample(s.now, Request{Count: 20, AllowPartial: true}, nil) }
 	if draws := s.draws(time.Minute); draws < 0.95*DefaultDraws {
@@ -142,16 +136,23 @@ func TestVainHopeCostsNoMoreDrawsThanServing(t *testing.T) {
 	}
 }
 
-func TestOnlyAJoinAndAProofAreMadeWithoutRest(t *testing.T) {
+func TestOnlyAJoinIsMadeWithoutRest(t *testing.T) {
 	s := newSiege(t, 300, 1)
 	s.join(Config{})
-	joining := s.victim.Pause()
-	s.passUntil(true, time.Minute)
-	filling := s.victim.Pause()
-	s.pass(restAfter)
-	if joining != Step || filling != Step || s.victim.Pause() != Rest {
-		t.Errorf("its pauses were %v, %v and %v", joining, filling, s.victim.Pause())
+	if pause := s.victim.Pause(); pause != Step {
+		t.Errorf("it joins with pauses of %v", pause)
 	}
+	s.passUntil(true, time.Minute)
+	s.pass(time.Minute)
+	s.each = func() {
+		if pause := s.victim.Pause(); pause != Rest {
+			t.Fatalf("it pauses for %v: %s", pause, s.describe())
+		}
+	}
+	s.blocked = s.prefixes / 2
+	s.passUntil(false, notice)
+	s.blocked = 0
+	s.passUntil(true, time.Minute)
 }
 
 // Nineteen of twenty remembered prefixes are dead, each with four hosts, and the floor then accepts that.

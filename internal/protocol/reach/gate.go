@@ -52,7 +52,7 @@ type Gate struct {
 	advanced, opened time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
-	// wary is set after a short spell of serving.
+	// wary is set from the end of a short spell of serving, until a spell has been long.
 	wary    bool
 	hopeful bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
@@ -82,7 +82,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	wasOpen := g.Open()
 	m.judge(now, population, needed, slow)
 	if wasOpen {
-		g.wary = now-g.opened < shortSpell
+		g.wary = now-g.opened < shortSpell && (g.wary || !g.Open())
 	}
 	if g.wary {
 		stock.Slots += stock.Slots / waryParts
@@ -112,6 +112,10 @@ func (g *Gate) Serving(now time.Duration) bool { return g.Open() && now-g.advanc
 // Hopeful reports whether draws are worth making now, because they are likely to be part of
 // a proof. It sets only their pace, so attackers gain nothing by a false hope.
 func (g *Gate) Hopeful() bool { return g.hopeful }
+
+// Wary reports whether the node is starting again after a short spell of serving. Cuts may
+// then be timed to its starts, and each step that it is late to notice one gives attackers seats.
+func (g *Gate) Wary() bool { return g.wary && g.hopeful }
 
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
 func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < threshold(g.Size.Required()) }

@@ -19,7 +19,7 @@ const (
 	fillTime = 7 * time.Second
 	// A node may begin once firstShare of its view is drawn. A client of usualSamples
 	// needs all but a round of the rest to be drawn within restTime.
-	firstShare = 0.62
+	firstShare = 0.65
 	restTime   = 2300 * time.Millisecond
 	// leastDraws keeps a node with few draws a second from being slow to find its proof.
 	leastDraws = 20

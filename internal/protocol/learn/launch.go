@@ -16,8 +16,8 @@ const (
 	matePace = 1.5
 	// A node that knows mostlyKnown of the floor has a disk, or peers that keep no sectors.
 	mostlyKnown = 0.75
-	// After longestLaunch a node sweeps anyway, which leaves it twice the time that it needs to serve within a minute.
-	longestLaunch = 35 * time.Second
+	// After longestLaunch a node sweeps anyway, which leaves half of the promised minute for a poor link.
+	longestLaunch = 30 * time.Second
 	// Attackers make up about half of hostileSize. Until its sector is larger, the node follows searchPace
 	// leads a second. One gossip pull in holderOdds always goes to a holder, in case they crowd into its sector.
 	hostileSize = 0.25

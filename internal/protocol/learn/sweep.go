@@ -17,8 +17,9 @@ const (
 	// That holds for readTime, or for rereadTime while the node is near its floor.
 	readTime   = 20 * time.Second
 	rereadTime = 8 * time.Second
-	// Another keeper is asked when one has failed, or has taken askTime.
-	askTime = 2 * time.Second
+	// Another keeper is asked when one has failed, has taken askTime to send its list, or that auditTime to pass.
+	askTime   = 2 * time.Second
+	auditTime = 1500 * time.Millisecond
 	// A sector's list begins with leastSpare hosts of other sectors, which lead there.
 	// If it has no more of those, its sector may not have fitted.
 	leastSpare = 8
@@ -145,7 +146,11 @@ func (l *Learner) askKeeper(wanted func(reading) bool) bool {
 		}
 		s.asked, s.busy = now, now+askTime
 		l.visit(keeper, func(state SeedState) {
-			if state != SeedCrawling && s.asked == now {
+			switch {
+			case s.asked != now:
+			case state == SeedCrawling:
+				s.busy = l.x.Now() + auditTime
+			default:
 				s.busy = l.x.Now()
 			}
 		})

@@ -69,6 +69,25 @@ func TestNewcomerReadsEachSectorAboutOnce(t *testing.T) {
 	}
 }
 
+// Nodes of earlier releases ignore the request for a sector, and name random hosts.
+func TestNewcomerLearnsAsFastAmongPeersThatKeepNoSector(t *testing.T) {
+	for _, keepersInTen := range []uint64{0, 1, 5, 9} {
+		k := newKeepers(t, keptNetwork)
+		k.list = func(from prefix.Host) (list []prefix.Host) {
+			if from.Lo>>16%10 < keepersInTen {
+				return k.withSpares(k.sectorWith(from))
+			}
+			for len(list) < wire.MaxPacked {
+				list = k.withSpares(list)
+			}
+			return list
+		}
+		if pulls := k.pullsUntilKnown(95, 7*time.Second); pulls > 4*keptSectors {
+			t.Errorf("when %d in ten keep a sector it pulls %d times", keepersInTen, pulls)
+		}
+	}
+}
+
 func TestNodeSweepsOnlyOnceALaunchIsLargeEnough(t *testing.T) {
 	k := newKeepers(t, keptNetwork/3)
 	k.flags = wire.CatchingUp

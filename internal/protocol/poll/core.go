@@ -28,8 +28,6 @@ const (
 	// GatherTime is how long the packets of polls may wait to be read. Waking for each would
 	// cost half as much again as all other work together. Eight of them fit in the usual time between polls.
 	GatherTime = 31 * time.Millisecond
-	// A seated peer is asked about four times, and in between so are fewer than rememberedKeys others.
-	rememberedKeys = 640
 	// Never is what Advance returns when nothing is due.
 	Never = time.Duration(math.MaxInt64)
 )
@@ -105,9 +103,6 @@ type Core struct {
 // New returns a core with no open poll and no reply to give.
 func New(config Config, now time.Duration) *Core {
 	random := config.Random
-	if scheme, ok := config.Scheme.(sign.Ed25519); ok {
-		config.Scheme = scheme.Remembering(rememberedKeys)
-	}
 	return &Core{
 		config:  config,
 		network: wire.NewNetwork(config.Network),

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519/extra/cache"
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 )
@@ -26,16 +25,7 @@ var batches = sync.Pool{New: func() any { return &batcher{BatchVerifier: ed25519
 
 // Ed25519 is the scheme of real networks. It rejects small-order keys, for
 // which anyone can sign, and judges a signature alike alone and in a batch.
-type Ed25519 struct {
-	// unpacked has the latest keys, or is nil.
-	unpacked *cache.Verifier
-}
-
-// Remembering returns a scheme that keeps so many of the latest keys unpacked, in about 1.5 KB each.
-// That saves a fifth of the work where each key is used several times in a row.
-func (Ed25519) Remembering(keys int) Scheme {
-	return Ed25519{cache.NewVerifier(cache.NewLRUCache(keys))}
-}
+type Ed25519 struct{}
 
 // Signer implements Scheme.
 func (Ed25519) Signer(seed [32]byte) Signer {
@@ -43,7 +33,7 @@ func (Ed25519) Signer(seed [32]byte) Signer {
 }
 
 // Verify implements Scheme.
-func (e Ed25519) Verify(claims []Claim) {
+func (Ed25519) Verify(claims []Claim) {
 	if len(claims) == 1 {
 		c := &claims[0]
 		c.Valid = ed25519.Verify(c.Key[:], c.Message, c.Signature[:])
@@ -51,17 +41,9 @@ func (e Ed25519) Verify(claims []Claim) {
 	}
 	batch := batches.Get().(*batcher)
 	defer batches.Put(batch)
-	batch.Reset()
-	add := batch.Add
-	if e.unpacked == nil {
-		batch.ForceNoPublicKeyExpansion()
-	} else {
-		add = func(key ed25519.PublicKey, message, signature []byte) {
-			e.unpacked.Add(batch.BatchVerifier, key, message, signature)
-		}
-	}
+	batch.Reset().ForceNoPublicKeyExpansion()
 	for i := range claims {
-		add(claims[i].Key[:], claims[i].Message, claims[i].Signature[:])
+		batch.Add(claims[i].Key[:], claims[i].Message, claims[i].Signature[:])
 	}
 	_, valid := batch.Verify(batch.freshWeights())
 	for i, ok := range valid {

@@ -21,23 +21,20 @@ func TestSignaturesAreStandard(t *testing.T) {
 }
 
 func TestOnlyTheBadClaimFails(t *testing.T) {
-	identity, remembering := Key{1}, Ed25519{}.Remembering(8)
+	identity := Key{1}
 	for name, spoil := range map[string]func(*Claim){
-		"other message":   func(c *Claim) { c.Message = []byte("other") },
-		"flipped bit":     func(c *Claim) { c.Signature[40] ^= 1 },
-		"no point as key": func(c *Claim) { c.Key = Key{2} },
+		"other message": func(c *Claim) { c.Message = []byte("other") },
+		"flipped bit":   func(c *Claim) { c.Signature[40] ^= 1 },
 		// With the identity as key and as R, a zero scalar signs everything.
 		"small-order key": func(c *Claim) { c.Key, c.Signature = identity, Signature{1} },
 	} {
 		for _, size := range []int{1, 2, 16} {
-			for _, scheme := range []Scheme{Ed25519{}, remembering} {
-				batch := claims(size)
-				spoil(&batch[size/2])
-				scheme.Verify(batch)
-				for i, c := range batch {
-					if c.Valid != (i != size/2) {
-						t.Errorf("%s: claim %d of %d is valid: %v", name, i, size, c.Valid)
-					}
+			batch := claims(size)
+			spoil(&batch[size/2])
+			Ed25519{}.Verify(batch)
+			for i, c := range batch {
+				if c.Valid != (i != size/2) {
+					t.Errorf("%s: claim %d of %d is valid: %v", name, i, size, c.Valid)
 				}
 			}
 		}

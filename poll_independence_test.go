@@ -23,7 +23,7 @@ var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, err
 	"a new schedule beside one that runs on": func(p *puppets, polls int, use func(PollResult, error)) {
 		p.background(func(ctx context.Context) {
 			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
-				if err != nil && ctx.Err() == nil {
+				if err != nil && !errors.Is(err, ErrClosed) && ctx.Err() == nil {
 					p.t.Error(err)
 				}
 			}

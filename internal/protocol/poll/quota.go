@@ -18,7 +18,7 @@ const (
 	prefixQuota = 96
 	// budgetRate bounds the queries a second that are served beyond openRate, unless the
 	// quotas of prefixes alone come to more. It has room for a hundredfold flood at a node
-	// that is alone in its prefix, and takes about 70% of a core.
+	// that is alone in its prefix, and takes most of a core.
 	budgetRate = 35_000
 
 	// The table has 2^quotaBits counts. A flood that exhausts 6,000 quotas then exhausts one innocent quota in 3,000.

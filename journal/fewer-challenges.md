@@ -40,6 +40,18 @@ So `crowd-2500` is as it was. A host there is due 16 samples in 2 minutes, which
 By `perf` on the flooded daemon, dealing is 1.1% of its CPU, and the seatings that a round makes are a third of that. The rest of the review's "dealing and the API" is the API.
 Keeping each client's line-up between rounds might halve it, for more state and a second way to be wrong. We did not build it.
 
+## Repeats in a small network
+
+Among 60 prefixes, 20 rounds share 3% more peers than independent ones. A round passes over a seat whose prefix it already has, and deals it within ten rounds. We tried later turns, in 15 minutes of one client each:
+
+| Its turn is put off by | Shared, against chance: 60 prefixes; 160 | At the worst distance |
+|---|---|---|
+| **Up to half a view** | 1.032; 1.034 | 1.07; 1.08 |
+| Up to a view | 1.019; 1.025 | 1.19; 1.17 |
+| A view, as if it had been dealt | 1.003; 1.006 | 1.32; 1.69, at 19 rounds |
+
+The excess only moves. Twenty rounds without a repeated prefix take 486 draws there, which is more than the seats can give if each rests for 20 rounds. So the rule stays, since no distance may stand out.
+
 ## A policer
 
 A policer of 1,000 packets a second, in bursts of 20, made a node refuse 202 of 240 rounds. A step's answers filled the burst, its challenges were dropped, and their repeats made the next burst longer.
@@ -48,6 +60,6 @@ A policer of 1,000 packets a second, in bursts of 20, made a node refuse 202 of 
 |---|---|
 | Never | 202, in one run |
 | Most replies have been late, and for 10 minutes after | 26 to 85, in 18 runs of 20: few replies come, so the sign is slow |
-| **A step has repeated 10 challenges, and for 5 s after** | 0 |
+| **A step has repeated 12 challenges, and for 5 s after** | 0: 30 runs with 10 repeats, and 8 with 12 |
 
 The second would also have turned on at every heal, whose first answers all follow a repeat.

@@ -32,7 +32,7 @@ Hosts that are nearly full break the promise of steady samples, and a second of 
 A node without a proof draws its slots in a ring. It *hopes* when its latest 32 draws, applied to its memory, would meet the requirement. It then draws 60 a second, and otherwise 10, and rests.
 Hope sets only the pace, so it needs no safety argument. A bucket that refills at the usual pace bounds what a node just under its floor can waste.
 
-The gate opens on the shortest run of recent draws that is a proof and has 260 winners. Earlier winners are dropped, and the empty slots are drawn just as fast as a client needs them.
+The gate opens on the shortest run of recent draws that is a proof and has 273 winners. Earlier winners are dropped, and the empty slots are drawn just as fast as a client needs them.
 The odds of a proof went from 1,000 to 100,000, since no second proof follows.
 
 The gate no longer asks whether the node is still learning. A draw counts only if the memory was then nine tenths of its present size. That covers a stale floor, and a node under the right one does not wait 4 s.
@@ -49,7 +49,20 @@ Open requests are now bounded by the slots: 720 of them with four hosts each, ag
 | The new gate alone (another run, in which b3da1c1 took 2.22, 1.49, 1.52 and 2.65) | 2.03 | 1.42 | 1.40 | 2.50 |
 | With no crawl in a cut, the disk taken whole, and [fewer repeats](fewer-challenges.md) | 1.05 | 1.06 | 1.26 | 2.09 |
 
-The 4 s of a heal before the node serves take twice the steady rate. That is the 400 handshakes, and only a slower heal would lower it.
+Other work then made a serving node a quarter cheaper, and a heal came to 1.63 times that. So a node now rests through its heal too. Nine daemons each; the first three rows ran side by side, and so did the last two:
+
+| | Cut | Cut off | Heal | Until it serves |
+|---|---|---|---|---|
+| Short steps while it hopes, and for 3 s after (a profiler ran on these; 1.63 without) | 1.39 | 1.61 | 1.84 | 3.5 s |
+| Short steps only for those 3 s | 1.27 | 1.23 | 1.48 | 5.2 s |
+| No short steps | 1.30 | 1.24 | 1.40 | 4.8 s |
+| **That, with the two exceptions below** (e12154f) | 1.31 | 1.29 | 1.39 | 4.5 s |
+| b3da1c1 | 2.18 | 1.79 | 1.83 | 10 s |
+
+Among 3,000 prefixes a heal then takes 5.8 s. Resting let cuts that were timed to each start reach 13.7%, and a rest's 45 draws overflowed a thin link's queue. So a node keeps its short steps after a short spell
+of serving, and while its proof's draws are being lost.
+
+The 4.5 s before a healing node serves take 2.4 times the steady rate. That is the 400 handshakes, and only a slower heal would lower it. What is left in a cut is mostly repeats to silent hosts, and long lists.
 
 ## Stopping without surveys
 
@@ -84,9 +97,9 @@ From 25% on, nodes refuse too soon to fill a window, and the figure is for what 
 ## What failed, and wrong guesses
 
 - **A proof that reached back to a memory under the floor** was disproved as soon as its oldest draws settled. Every tick of a proof must now come from a memory that is large enough.
-- **Old draws made a proof with nothing to deal.** After `reset-reach`, a minute of slow draws proved the lower requirement at once, but their winners had left the view. Only fresh draws count toward the 260.
+- **Old draws made a proof with nothing to deal.** After `reset-reach`, a minute of slow draws proved the lower requirement at once, but their winners had left the view. Only fresh draws count toward the 273.
 - **Cuts timed to each start** got a mean of 13.6%, where b3da1c1 gave 13.0%. We expected that proving a whole view would cure it. But the silent slots of that view were then refilled at haste, in the cut.
-  Now they are refilled only as fast as a client needs, and after a spell of under 30 s the proof outlasts the haste. The worst case is 13.2%.
+  Now they are refilled only as fast as a client needs, and after a spell of under 30 s the proof outlasts the haste. The worst case is 13.0%.
 - **Hosts with three dead neighbours** answer after 1.5 to 3 s on a link that is not slow. So settled draws must be able to make a proof on any link.
 - At half the pace the estimate went back a minute, which delayed the vote on a node's address after an eclipse.
 

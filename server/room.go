@@ -64,9 +64,11 @@ func (r *room) makeRoom(process string) (victim *guest, ok bool) {
 	if len(r.guests) < r.size && !hasShare {
 		return nil, true
 	}
+	// A process that holds most places would otherwise close others' connections between their calls.
+	ownOnly := hasShare || r.held[process] > r.size/2
 	oldest := int64(time.Since(epoch) - r.patience)
 	for g := range r.guests {
-		if since := g.waitingSince.Load(); since != 0 && since < oldest && (!hasShare || g.conn.process == process) {
+		if since := g.waitingSince.Load(); since != 0 && since < oldest && (!ownOnly || g.conn.process == process) {
 			victim, oldest = g, since
 		}
 	}

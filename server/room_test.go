@@ -56,3 +56,14 @@ func TestOneProcessTakesOnlyItsShare(t *testing.T) {
 		t.Error("its place was not freed")
 	}
 }
+
+func TestCrowdOfOneProcessLeavesOthersTheirIdleConnections(t *testing.T) {
+	r := newRoom(3, 3, time.Millisecond)
+	idle := guestOf(t, "bystander", 900*time.Millisecond)
+	if !r.enter(idle) || !r.enter(guestOf(t, "crowd", 0)) || !r.enter(guestOf(t, "crowd", 0)) {
+		t.Fatal("a room with space turned a guest away")
+	}
+	if r.enter(guestOf(t, "crowd", 0)) || idle.conn.closed.Load() {
+		t.Error("the crowd took the bystander's place")
+	}
+}

@@ -36,6 +36,32 @@ var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, err
 			use(event.PollResult, errors.Join(err, event.Refusal))
 		})
 	},
+	"a new schedule just before the last one ends": func(p *puppets, polls int, use func(PollResult, error)) {
+		const each = 4
+		endLast := func() {}
+		for range polls / each {
+			ctx, end := context.WithCancel(p.t.Context())
+			// Each poll is over before the next is due, so the schedule has made none that is not read.
+			next := pullPolls(p.t, p.Polls(ctx, PollSchedule{PollRequest: PollRequest{Request: askTwenty.Request, Timeout: 200 * time.Millisecond}}))
+			everyInterval(each, func() {
+				event, err := next()
+				endLast()
+				use(event.PollResult, errors.Join(err, event.Refusal))
+			})
+			endLast = end
+		}
+		endLast()
+	},
+	"a schedule beside others that come and go": func(p *puppets, polls int, use func(PollResult, error)) {
+		next := pullPolls(p.t, p.Polls(p.t.Context(), PollSchedule{PollRequest: PollRequest{Request: askTwenty.Request, Timeout: 100 * time.Millisecond}}))
+		everyInterval(polls, func() {
+			event, err := next()
+			use(event.PollResult, errors.Join(err, event.Refusal))
+			for range p.Polls(p.t.Context(), PollSchedule{PollRequest: PollRequest{Request: askTwenty.Request, Timeout: MinPollTimeout}}) { //nolint:errcheck // it only takes a round
+				break
+			}
+		})
+	},
 	"Poll beside Sample": func(p *puppets, polls int, use func(PollResult, error)) {
 		everyInterval(polls, func() {
 			sample(p.t, p.Node)
@@ -61,7 +87,7 @@ func everyInterval(times int, call func()) {
 }
 
 func TestEveryWayOfPollingMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {
-	const peers, window, polls = 1000, 20, 600
+	const peers, window, polls = 1000, 20, 1400
 	want := peers * (1 - math.Pow(1-20.0/peers, window))
 	for name, way := range waysToPoll {
 		t.Run(name, func(t *testing.T) {

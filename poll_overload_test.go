@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/limit"
 )
 
 func TestASlowApplicationStillAnswersAsManyAsItCan(t *testing.T) {
@@ -250,6 +252,23 @@ func TestAStallIsNotTakenForAFullLink(t *testing.T) {
 			if s := p.Status(); s.Counters.Polling.ShedQueries > 0 || s.Polling.Bottleneck != "" {
 				t.Fatalf("after a stall of %v: %+v", stall, s.Polling)
 			}
+		}
+	})
+}
+
+// Each time that the node stops spacing its packets, the policer drops a burst of draws.
+func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
+		p.locked(func() {
+			p.uplink = func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
+		})
+		setReply(t, p.Node, "", time.Hour)
+		p.ask(300, 80)
+		p.background(func(ctx context.Context) { p.challenge(ctx, 30) })
+		time.Sleep(6 * time.Minute)
+		if counters := p.Status().Counters.Polling; counters.ShedQueries > 0 {
+			t.Errorf("%+v", counters)
 		}
 	})
 }

@@ -189,6 +189,15 @@ func (p *puppets) ask(callers int, rate float64) {
 	})
 }
 
+// challenge has the puppets challenge the node so many times a second. Its answers then lead each of its bursts.
+func (p *puppets) challenge(ctx context.Context, rate int) {
+	for ; ctx.Err() == nil; time.Sleep(time.Second / time.Duration(rate)) {
+		p.locked(func() {
+			p.send(0, p.hosts[p.random.IntN(len(p.hosts))], p.network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Host: puppetMaster}))
+		})
+	}
+}
+
 // background runs work until the test ends.
 func (p *puppets) background(work func(ctx context.Context)) {
 	var running sync.WaitGroup

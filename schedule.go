@@ -46,7 +46,7 @@ const staleAfter = time.Second
 
 // Polls makes a poll at once and then at each interval, and yields their results in order.
 // Their rounds are independent of each other, whatever other callers ask, and of those of
-// the last schedule that has ended. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
+// the schedule that it replaces. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
 //
 // No poll starts while the reader is busy, and a result that has waited for it until a
 // second after its timeout is dropped. So the reader never acts on old votes.
@@ -67,7 +67,7 @@ func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) i
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		s := newScheduler(n, hands.take(ctx), schedule)
+		s := newScheduler(n, hands, hands.take(ctx), schedule)
 		defer s.stop()
 		for {
 			event, err := s.next(ctx)
@@ -82,7 +82,8 @@ func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) i
 type scheduler struct {
 	node     *Node
 	schedule PollSchedule
-	client   *core.Client
+	hands    *hands
+	hand     *hand
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
@@ -102,12 +103,13 @@ type scheduledPoll struct {
 	arrived []Vote
 }
 
-func newScheduler(n *Node, client *core.Client, schedule PollSchedule) *scheduler {
+func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *scheduler {
 	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
 	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
 	return &scheduler{
 		node:     n,
-		client:   client,
+		hands:    hands,
+		hand:     hand,
 		schedule: schedule,
 		began:    n.driver.Now(),
 		changed:  clock.NewSignal(),
@@ -178,7 +180,7 @@ func (s *scheduler) start() (*openPoll, error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
-	return s.node.startPoll(s.client, request, s.schedule.EachVote, s.changed)
+	return s.node.startPoll(s.hands.next(s.hand), request, s.schedule.EachVote, s.changed)
 }
 
 // takeEvent returns a vote that has arrived, or the oldest poll's outcome. Outcomes keep

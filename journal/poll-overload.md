@@ -48,11 +48,11 @@ So late draws are the proof. For five minutes after one, repeats may trim the ra
 
 | Link | Result |
 |---|---|
-| 2 Mbit/s, an upload of 3 s | Recovers in 6 to 8 s |
-| 1.2 Mbit/s, which the load fills to 80%; uploads of 3, 12 and 60 s | Recovers in 6 to 23 s, over 30 runs |
+| 2 Mbit/s, an upload of 3 s | Recovers in 6 to 9 s |
+| 1.2 Mbit/s, which the load fills to 80%; uploads of 3, 12 and 60 s | Recovers in 6 to 26 s, over 48 runs |
 | 0.65 Mbit/s, with a queue of 1 s or 100 ms | 78 to 90% of what it can carry; no refusal |
 | 0.2 Mbit/s | 24 to 55%; no refusal |
-| 0.3 Mbit/s, with a queue that holds less than one burst of the sampler's | **5 to 6%**; no refusal |
+| 0.3 Mbit/s, with a queue that holds less than one burst of the sampler's | **5 to 7%**; no refusal |
 | Round trips of over a second, and no lack of room | 96% of queries are answered in the first eight minutes |
 
 On the two thinnest the sampler is safe, but most of the room that it leaves is wasted: its own bursts look like congestion.
@@ -61,8 +61,10 @@ On the two thinnest the sampler is safe, but most of the room that it leaves is 
 
 We first spaced every voter's packets, at 16 a burst and 800 a second. That took a wake-up for each poll, and held one poll in fourteen behind a burst of the sampler's. Now only a node that has just lost many packets does it, whether or not it votes.
 
+That brought a fault of its own. Each time that the spacing lapsed, the lost bursts passed for a full link, and the node held back replies: up to 41% of its votes in 5 s. Draws now count only if they were sent spaced.
+
 ## Independent rounds
 
-`go test -v -run EveryWay .` has one node among 1,000. Twenty independent rounds meet 332.4 peers. A new schedule for each poll, `Poll` beside `Sample` and `Poll` beside another client's now meet 329 to 332, where they met 245 to 277.
+`go test -v -run EveryWay .` has one node among 1,000. Twenty independent rounds meet 332.4 peers. A new schedule for each poll, `Poll` beside `Sample` and `Poll` beside another client's now meet 330 to 332, where they met 245 to 277.
 
-A view of 420 seats has no slack for two callers who take turns at one dealing, and the node can't tell callers apart by itself. So each way of asking has its own, and a new schedule takes over that of the last one that ended. Dealing by the clock would need no identity, but gives a caller who asks twice the same round. Copying a running schedule's dealing would give two schedules the same peers.
+A view of 420 seats has no slack for two callers who take turns at one dealing, and the node can't tell callers apart by itself. So each way of asking has its own, and a new schedule takes over that of the one that it replaces. At first that one had to have ended. But a client that closes one stream and opens the next often gets there first, and then took turns at two dealings. So a new schedule now borrows the latest one's for its first round, and keeps it if that one has ended by the second. Dealing by the clock would need no identity, but gives a caller who asks twice the same round. Copying a running schedule's dealing would give two schedules the same peers.

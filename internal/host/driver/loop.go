@@ -120,7 +120,7 @@ func (l *loop) step(now core.Instant) int {
 		l.lastStep, l.longest = now, l.core.Pause()
 		l.stepped(l.core, now)
 		if l.core.Lossy() {
-			l.spacing.holdUntil(now + l.longest)
+			l.space(now)
 		}
 	}
 	l.advancePolls(now)

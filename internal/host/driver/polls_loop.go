@@ -47,6 +47,9 @@ func (l *loop) advancePolls(now core.Instant) {
 	if p == nil {
 		return
 	}
+	if p.LinkStrained() {
+		l.space(now)
+	}
 	l.voting.active, l.voting.due = now < p.usedUntil, p.Advance(now)
 	for signal, at := range p.alarms {
 		if at > now {
@@ -55,9 +58,6 @@ func (l *loop) advancePolls(now core.Instant) {
 		}
 		signal.Raise()
 		delete(p.alarms, signal)
-	}
-	if p.Bottleneck(now) == poll.Uplink {
-		l.spacing.noteLoss(now)
 	}
 	if p.Waiting() {
 		p.queriesWait.Raise()

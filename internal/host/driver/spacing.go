@@ -17,7 +17,7 @@ const (
 	// mostHeld is the end of the sampler's largest usual burst. Any more leave at once, so that a node
 	// with more to send than sendRate is not held to it, and no packet waits for over 80 ms.
 	mostHeld = 64
-	// spacingTime is how long a loss of polls keeps them spaced. Behind a policer it costs one burst each time.
+	// spacingTime is how long a loss keeps a voter's spaced, since it is awake anyway. Behind a policer it costs one burst each time.
 	spacingTime = time.Minute
 )
 
@@ -31,9 +31,18 @@ func newSpacing(now core.Instant) spacing {
 	return spacing{until: now, sends: limit.NewBucket(now, sendRate, sendBurst)}
 }
 
-func (s *spacing) noteLoss(now core.Instant) { s.holdUntil(now + spacingTime) }
-
-func (s *spacing) holdUntil(t core.Instant) { s.until = max(s.until, t) }
+// space starts or prolongs the spacing. The caller holds mu.
+func (l *loop) space(now core.Instant) {
+	hold := l.longest
+	if l.voting.active {
+		hold = spacingTime
+	}
+	// What was lost for want of spacing says nothing of how much the link carries.
+	if l.polls != nil && now >= l.spacing.until {
+		l.polls.ExcuseDraws(now)
+	}
+	l.spacing.until = max(l.spacing.until, now+hold)
+}
 
 // allowance returns how many of the waiting packets to send now.
 func (s *spacing) allowance(now core.Instant, waiting int) (count int) {

@@ -91,6 +91,14 @@ func (c *Core) NoteDraw(now, began, took time.Duration) {
 	}
 }
 
+// LinkStrained reports whether draws are coming late, or replies are held back.
+func (c *Core) LinkStrained() bool { return c.uplink.lead >= warningLead || c.uplink.rate > 0 }
+
+// ExcuseDraws says that the draws so far, the open ones too, are no sign of a full link.
+func (c *Core) ExcuseDraws(now time.Duration) {
+	c.uplink.lead, c.uplink.since = 0, max(c.uplink.since, now)
+}
+
 // noteStall excuses the open draws if the node itself has stood still, which makes them all late.
 func (u *uplink) noteStall(now time.Duration) {
 	if now-u.reviewed > 2*reviewEvery {

@@ -272,3 +272,17 @@ func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
 		}
 	})
 }
+
+func TestABriefStallOfTheNodeCostsAScheduleNoPoll(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		next := pullPolls(t, p.Polls(t.Context(), PollSchedule{PollRequest: askTwenty}))
+		for number := uint64(1); number < 40; number++ {
+			if number%10 == 0 {
+				p.stall.Store(int64(700 * time.Millisecond))
+			}
+			if event, err := next(); err != nil || event.Number != number || event.Refusal != nil {
+				t.Fatalf("result %d is number %d, refusal %v, error %v", number, event.Number, event.Refusal, err)
+			}
+		}
+	})
+}

@@ -31,7 +31,7 @@ func (s PollSchedule) Validate() error {
 
 // PollEvent is the result of a scheduled poll, the reason for none, or a vote that has just arrived.
 type PollEvent struct {
-	// Number counts intervals from 1. A gap means that the reader was too slow.
+	// Number counts intervals from 1. A gap means that the reader was too slow, or the node stood still for long.
 	Number uint64
 	// PollResult is empty if Refusal or Arrived is set.
 	PollResult
@@ -43,6 +43,9 @@ type PollEvent struct {
 
 // staleAfter is how long after its poll's timeout a result that has not been read is dropped.
 const staleAfter = time.Second
+
+// mostMadeUp is how many missed polls start late: at the usual interval, those of a stall of a second.
+const mostMadeUp = 3
 
 // Polls makes a poll at once and then at each interval, and yields their results in order.
 // Their rounds are independent of each other, whatever other callers ask, and of those of
@@ -132,12 +135,12 @@ func (s *scheduler) dropOldest() {
 
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
-	for ctx.Err() == nil {
+	for waited := false; ctx.Err() == nil; waited = true {
 		now := s.node.driver.Now()
 		for len(s.open) > 0 && now > s.open[0].staleAt {
 			s.dropOldest()
 		}
-		if err := s.startIfDue(now); err != nil {
+		if err := s.startDue(now, waited); err != nil {
 			return PollEvent{}, err
 		}
 		event, ok := s.takeEvent()
@@ -157,19 +160,26 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	return PollEvent{}, ctx.Err()
 }
 
-// startIfDue starts the poll of the present interval, unless it has been started.
-func (s *scheduler) startIfDue(now core.Instant) error {
-	number := uint64((now-s.began)/s.schedule.Interval) + 1
-	if number == s.started {
+// startDue starts the poll of the present interval, unless it has been started. If the reader
+// has been waiting, it is the node that has missed any before it, and the last few are made up for.
+func (s *scheduler) startDue(now core.Instant, waited bool) error {
+	present := uint64((now-s.began)/s.schedule.Interval) + 1
+	if present == s.started {
 		return nil
 	}
-	s.started = number
-	p, err := s.start()
-	if errors.Is(err, ErrClosed) {
-		return err
+	count := uint64(1)
+	if waited {
+		count = min(present-s.started, 1+mostMadeUp)
 	}
-	s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})
-	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(number)*s.schedule.Interval)
+	for number := present - count + 1; number <= present; number++ {
+		p, err := s.start()
+		if errors.Is(err, ErrClosed) {
+			return err
+		}
+		s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})
+	}
+	s.started = present
+	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(present)*s.schedule.Interval)
 }
 
 func (s *scheduler) start() (*openPoll, error) {

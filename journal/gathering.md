@@ -62,4 +62,7 @@ Both standard patterns make fresh keys, and four votes can't repay three or six 
 | Voters a core | Cores busy | Votes in time | Promises |
 |---|---|---|---|
 | 50 | 72% | 98.7% | All held |
+| 50 (seed 9312) | 75% | 97.5% | **Steady broke:** one node lost three polls in 10 s |
 | 75 (seed 247) | 90% | 97.1% | **Steady broke:** 26 nodes were slow, and 6 refused |
+
+A node that stood still for an interval lost that poll for good. So a schedule whose reader was waiting now makes up for the last three that the node has missed. The runs above came before that.

@@ -78,7 +78,11 @@ Modelled draws, a floor of 8,000 and a memory of 1.31 floors. Seconds to refuse:
 | 0.99 | 30, 101 | 54, 149 | 245 of 300 |
 
 So the 20 s now hold under 0.75 of the floor, and it is 40 s up to 0.87. In a memory that is four fifths dead, a cut of a half takes 23 s, where it took under 12.5.
-The harm is unchanged, since it was always bounded by the 48 answers and not by the time.
+With a memory of 1.5 floors and a resting node, a second model found 23 s and 49 s as the worst of 50,000.
+
+The bound on the harm is unchanged, since it is in answers and not in time. But surveys used to stop a node well short of it, and the 48 answers renew with each spell of serving. That shows where draws are scarce.
+Cuts to 0.87 of the floor, timed to each start, give a mean of 13.0% at 5 draws a second, where they gave 10.9%, and 13.5% in a memory that is four fifths dead. One or two windows in 100 then pass 15%.
+At 20 draws with a sound memory the promise holds. This is not mended. Extra draws that get seats would bring the cut into the view as fast as they show it, and ones that get none are surveys.
 
 Of 50,000 modelled nodes that lost an eighth of their network, none refused in 10 minutes. In 100 hours a node at 0.87 of its floor began to serve 0 times, and once among ghosts. At 0.95 it did 25 and 6 times.
 
@@ -92,7 +96,7 @@ The method is that of [floor-margin.md](floor-margin.md#the-sweep). No promise b
 | With learning by sectors, on other seeds | 13.0% | 13.3% | 13.5% | 13.9% | 13.7% | 13.2% | 12.3% | 13.0% | 12.3% | 12.7% |
 | Nodes that refused there, of about 788 on both sides | 80 | 100 | 118 | 218 | 652 | 692 | 604 | 592 | 595 | 595 |
 
-From 25% on, nodes refuse too soon to fill a window, and the figure is for what they served. The worst at b3da1c1 was 14.0% too.
+A third set of seeds, with the resting heal, gave at most 14.0% again. From 25% on, nodes refuse too soon to fill a window, and the figure is for what they served. The worst at b3da1c1 was 14.0% too.
 
 ## What failed, and wrong guesses
 

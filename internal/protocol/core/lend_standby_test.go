@@ -38,8 +38,10 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 		nodes, idle, floor int
 		most               float64
 	}{
-		{65, 15, 40, 0},
-		{40, 9, 24, 0},
+		{65, 6, 52, 0},
+		// A floor that is too low spares no more of them than the right one.
+		{65, 15, 40, 4},
+		{40, 9, 24, 4},
 		// Thirty other voters leave a floor of 32 two short, which is 6% of the seats.
 		{40, 9, 32, 7.5},
 	} {
@@ -49,8 +51,9 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 			w.start(public(i), Config{Seeds: []prefix.Host{public(0)}})
 		}
 		idle, voters := w.nodes[:c.idle], w.nodes[c.idle:]
+		least := 89 * float64(c.idle) / float64(c.nodes)
 		w.run(30*time.Second, nil)
-		if before := w.shareOf(idle, voters, 5*time.Second); before.percent() < 20 {
+		if before := w.shareOf(idle, voters, 5*time.Second); before.percent() < least {
 			t.Errorf("%+v: while nobody votes they get only %.1f%%", c, before.percent())
 		}
 		vote(voters)
@@ -58,7 +61,7 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 		w.shareOf(idle, voters, 30*time.Second).wantAtMost(t, c.most)
 		vote(idle)
 		w.run(30*time.Second, nil)
-		if after := w.shareOf(idle, voters, 5*time.Second); after.percent() < 20 {
+		if after := w.shareOf(idle, voters, 5*time.Second); after.percent() < least {
 			t.Errorf("%+v: once they vote they get only %.1f%%", c, after.percent())
 		}
 	}

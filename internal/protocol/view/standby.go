@@ -2,6 +2,7 @@ package view
 
 import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -11,7 +12,8 @@ import (
 // only while that still holds, and is seated otherwise. It can neither halt a node nor weaken its floor.
 //
 // A try finds a given prefix once in as many times as the memory has prefixes. So the bound holds if
-// each try owes required/remembered of a seat. The node keeps that account, and needs no estimate.
+// each try owes required/remembered of a seat. The node keeps that account, so no estimate can weaken it.
+// But a network outgrows its floor, and the estimate then raises what is owed to what the right floor would ask.
 
 // allowedDebt is how many seats the draws may be short. It outlasts chance, and is a small part of one view.
 const allowedDebt = 32
@@ -21,7 +23,8 @@ const passedOverDraws = 64
 
 // owe enters a try that has ended. A long shortfall, as in a split, is not made up for afterwards.
 func (v *View) owe() {
-	owed := min(1, v.gate.Size.Required()/max(1, v.memory.Population()))
+	needed := max(v.gate.Size.Required(), reach.FloorShare*v.gate.Meter.Live())
+	owed := min(1, needed/max(1, v.memory.Population()))
 	v.debt = min(v.debt+owed, 2*allowedDebt)
 }
 
@@ -31,7 +34,9 @@ func (v *View) admits(r *exchange.Reply) bool {
 	v.passedOver -= v.passedOver / passedOverDraws
 	if onStandby(r) && v.debt <= allowedDebt {
 		v.passedOver += 1.0 / passedOverDraws
-		return false
+		// A silent try is entered seconds after an answered one. So the account lags
+		// through a proof's draws, and going by it would give attackers the first rounds.
+		return !v.gate.Open()
 	}
 	v.debt = max(v.debt-1, 0)
 	return true

@@ -29,7 +29,7 @@ const (
 
 // Stock returns how many draws a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	// Winners that get no seat are missing both from the stock and from the draws to come.
+	// Once the node serves, some winners get no seat, and the stock must last until those slots are drawn again.
 	winners := (firstShare + 2*v.passedOver) * float64(len(v.slots))
 	return reach.Stock{Winners: int(winners), Slots: len(v.slots), Keeps: notice + v.tenure}
 }

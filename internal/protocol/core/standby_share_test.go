@@ -1,0 +1,52 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// standBy puts every honest peer on standby.
+func (s *siege) standBy() {
+	s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer {
+			reply.Flags |= wire.Standby
+		}
+		return 0
+	}
+}
+
+// Going by a floor of two thirds, or by the usual size, would give attackers 15% on average with no cut at all.
+func TestStandbyUnderAStaleFloorGivesAttackersNoMoreThanUnderTheRightOne(t *testing.T) {
+	t.Parallel()
+	for _, floor := range []int{1400, 800} {
+		t.Run(fmt.Sprint(floor), func(t *testing.T) {
+			t.Parallel()
+			s := newSiege(t, 2000, 1)
+			s.floor = floor
+			s.standBy()
+			s.settle(Config{})
+			s.pass(20*time.Minute).wantAtMost(t, 13.4)
+		})
+	}
+}
+
+func TestFirstRoundsAmongPeersOnStandbyAreFair(t *testing.T) {
+	t.Parallel()
+	var first share
+	for seed := range uint64(30) {
+		s := newSiege(t, 2000, seed)
+		s.standBy()
+		disk := s.decayedDisk(1)
+		for i := range s.prefixes {
+			disk.Hosts = append(disk.Hosts, public(s.prefixes+i))
+		}
+		s.join(Config{Saved: disk})
+		s.passUntil(true, time.Minute)
+		got := s.pass(5 * time.Second)
+		first = share{first.hostile + got.hostile, first.all + got.all}
+	}
+	first.wantAtMost(t, 13)
+}

@@ -14,8 +14,6 @@ import (
 const (
 	// bearableLoss is the share of a network whose loss may stop no node that has the right floor.
 	bearableLoss = 1.0 / 8
-	// deepShare is the share of its requirement under which a node must refuse within CutOffWithin.
-	deepShare = 0.87
 	// backstop is the share of its usual size that a node requires, however stale its floor.
 	backstop = 2.0 / 3
 )
@@ -36,8 +34,8 @@ func (s *stretch) short() bool {
 	return float64(s.reach) < (1-bearableLoss)*network
 }
 
-// deep reports whether it reaches so few that they must.
-func (s *stretch) deep() bool { return float64(s.reach) < deepShare*s.required() }
+// under reports whether it reaches less than a share of what they require.
+func (s *stretch) under(share float64) bool { return float64(s.reach) < share*s.required() }
 
 // share returns how much of the network it reaches. The network is at least as large as its floor implies.
 func (s *stretch) share() float64 {
@@ -154,24 +152,34 @@ func (s *side) findExposures() {
 		if !launching {
 			e.Split = s.cause(at.From, window)
 		}
-		s.exposures = extend(s.exposures, e, at.deep())
+		s.exposures = extend(s.exposures, e, &at)
 	}
 }
 
 // extend adds e to the last exposure if it continues it. An exposure keeps its
-// first deep part.
-func extend(all []Exposure, e Exposure, deep bool) []Exposure {
+// first deep part, and its first steep one.
+func extend(all []Exposure, e Exposure, at *stretch) []Exposure {
 	if n := len(all); n == 0 || all[n-1].To != e.From || all[n-1].Cut != e.Cut || all[n-1].Launch != e.Launch {
 		all = append(all, e)
 	}
 	last := &all[len(all)-1]
 	last.To = e.To
-	if deep && last.Deep == (Span{}) {
-		last.Deep = e.Span
-	} else if deep && last.Deep.To == e.From {
-		last.Deep.To = e.To
+	if at.under(deepShare) {
+		last.Deep.carryOn(e.Span)
+	}
+	if at.under(steepShare) {
+		last.Steep.carryOn(e.Span)
 	}
 	return all
+}
+
+// carryOn adds the next span, if s is empty or ends where that begins.
+func (s *Span) carryOn(next Span) {
+	if *s == (Span{}) {
+		*s = next
+	} else if s.To == next.From {
+		s.To = next.To
+	}
 }
 
 // cutAt returns the latest of the side's cuts that are open at t, or nil.

@@ -51,7 +51,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 	w, _ := worldOf(t, `attack.prefix_share = 0.0
 fault = [{kind = "kill", pick = "prefixes", share = 0.5, spare_seeds = true, at = "100s"}, {kind = "floor", floor = 0.5, at = "200s"}]`)
 	n, loss := afterLaunch(w).Nodes[0], span(100, 200)
-	if want := []Exposure{{Span: loss, Cut: true, Deep: loss}}; !slices.Equal(n.Exposures, want) {
+	if want := []Exposure{{Span: loss, Cut: true, Deep: loss, Steep: loss}}; !slices.Equal(n.Exposures, want) {
 		t.Errorf("%+v", n.Exposures)
 	}
 	if during, after := n.Truth[150], n.Truth[250]; math.Abs(float64(during.High)-0.5) > 0.01 || after.Low < 0.99 {
@@ -78,7 +78,7 @@ func TestBandsForRefusing(t *testing.T) {
 		if s := (stretch{reach: usual - usual/8, floor: floor, usual: usual}); s.short() {
 			t.Fatalf("losing an eighth excuses refusing: %+v", s)
 		}
-		if s := (stretch{reach: usual * 69 / 100, floor: floor, usual: usual}); !s.deep() {
+		if s := (stretch{reach: usual * 69 / 100, floor: floor, usual: usual}); !s.under(deepShare) {
 			t.Fatalf("a node may go on with 69%%: %+v", s)
 		}
 	}
@@ -90,8 +90,8 @@ func TestBandsForRefusing(t *testing.T) {
 		// Under a stale floor, the usual size decides.
 		{730, 400, false, false}, {725, 400, true, false}, {581, 400, true, false}, {579, 400, true, true},
 	} {
-		if s := (stretch{reach: c.reach, floor: c.floor, usual: 1000}); s.short() != c.short || s.deep() != c.deep {
-			t.Errorf("%+v: may refuse %v, must %v", s, s.short(), s.deep())
+		if s := (stretch{reach: c.reach, floor: c.floor, usual: 1000}); s.short() != c.short || s.under(deepShare) != c.deep {
+			t.Errorf("%+v: may refuse %v, must %v", s, s.short(), s.under(deepShare))
 		}
 	}
 }

@@ -176,8 +176,11 @@ func (l *life) served(t time.Duration, samples, hostile int) {
 // mustRefuse reports whether the node has had the time to notice a deep cut. A
 // process that began inside one never had a reason to serve.
 func (l *life) mustRefuse(t time.Duration) bool {
+	overdue := func(cut Span, notice time.Duration) bool {
+		return cut.holds(t) && (l.cause.ofProcess() && l.since >= cut.From || t > max(cut.From, l.since)+notice)
+	}
 	return l.cut > 0 && l.running && slices.ContainsFunc(l.active, func(e *Exposure) bool {
-		return e.Deep.holds(t) && (l.cause.ofProcess() && l.since >= e.Deep.From || t > max(e.Deep.From, l.since)+CutOffWithin)
+		return overdue(e.Deep, deepNotice) || overdue(e.Steep, steepNotice)
 	})
 }
 

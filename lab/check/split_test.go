@@ -21,8 +21,9 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		long, brief = span(100, 160), span(100, 112)
 		large       = Exposure{Span: long}
 		cut         = Exposure{Span: long, Cut: true}
-		deep        = Exposure{Span: long, Cut: true, Deep: long}
-		briefDeep   = Exposure{Span: brief, Cut: true, Deep: brief}
+		deep        = Exposure{Span: long, Cut: true, Deep: long, Steep: long}
+		justDeep    = Exposure{Span: long, Cut: true, Deep: long}
+		briefDeep   = Exposure{Span: brief, Cut: true, Deep: brief, Steep: brief}
 		seedless    = Exposure{Span: span(0, 90), Cut: true}
 	)
 	const biased, overdue = "fairness/biased", "recovery/served while cut off"
@@ -51,6 +52,9 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		{name: "need not refuse", exposure: cut},
 		{name: "never refuses", exposure: deep, want: overdue},
 		{name: "refuses late", exposure: deep, refuses: span(121, 170), want: overdue},
+		{name: "just deep, refuses in time", exposure: justDeep, refuses: span(140, 170)},
+		{name: "just deep, refuses late", exposure: justDeep, refuses: span(141, 170), want: overdue},
+		{name: "just deep, newcomer serves", exposure: justDeep, start: 110 * sec, refuses: span(121, 160), want: overdue},
 		{name: "serves again too soon", exposure: deep, refuses: span(115, 150), want: overdue},
 		{name: "wrong reason", exposure: deep, refuses: span(115, 170), reason: "catching_up", want: "recovery/wrong reason"},
 		{name: "newcomer serves", exposure: deep, start: 110 * sec, want: overdue},
@@ -102,13 +106,14 @@ func afterLaunch(w *World) *World {
 
 func TestPlanSaysWhoIsCutOff(t *testing.T) {
 	split := span(60, 90)
-	deep := Exposure{Span: split, Cut: true, Deep: split}
+	deep := Exposure{Span: split, Cut: true, Deep: split, Steep: split}
 	for share, want := range map[string][2]Exposure{
 		"0.05": {{Span: split}, deep},
 		"0.13": {{Span: split}, deep},
 		"0.15": {{Span: split, Cut: true}, deep},
 		"0.32": {{Span: split, Cut: true}, deep},
-		"0.35": {deep, deep},
+		"0.35": {{Span: split, Cut: true, Deep: split}, deep},
+		"0.45": {deep, deep},
 	} {
 		w, p := worldWithFault(t, "kind = \"split\"\nfor = \"30s\"\nshare = "+share)
 		for i, n := range p.Nodes {
@@ -153,7 +158,7 @@ func TestPlanExcusesOnlyAStartWhoseFirstPacketMissesTheSeeds(t *testing.T) {
 func TestPermanentLossIsNotHeld(t *testing.T) {
 	planned, _ := worldWithFault(t, "kind = \"kill\"\nshare = 0.7\nspare_seeds = true")
 	loss := planned.Nodes[slices.IndexFunc(planned.Nodes, func(n Node) bool { return len(n.Exposures) > 0 })].Exposures[0]
-	if want := (Span{60 * sec, Forever}); loss != (Exposure{Span: want, Cut: true, Deep: want}) {
+	if want := (Span{60 * sec, Forever}); loss != (Exposure{Span: want, Cut: true, Deep: want, Steep: want}) {
 		t.Fatalf("%+v", loss)
 	}
 

@@ -36,8 +36,6 @@ const (
 	Grace = time.Minute
 	// MaxUnseen is the longest that a reachable node may go unsampled.
 	MaxUnseen = 2 * time.Minute
-	// CutOffWithin is the time to start refusing after a deep cut.
-	CutOffWithin = 20 * time.Second
 	// RoundSize is the size of a voting round.
 	RoundSize = 20
 )
@@ -129,8 +127,8 @@ type Exposure struct {
 	// unsampled. The large side of a small split is exposed, but not cut.
 	Cut bool
 	// Deep is the part of it, if any, in which the node has lost so much that it
-	// must refuse.
-	Deep Span
+	// must refuse. In Steep it has lost so much that it must do so sooner.
+	Deep, Steep Span
 	// Launch marks the time before the floor can first be met.
 	Launch bool
 }

@@ -63,6 +63,7 @@ Both standard patterns make fresh keys, and four votes can't repay three or six 
 |---|---|---|---|
 | 50 | 72% | 98.7% | All held |
 | 50 (seed 9312) | 75% | 97.5% | **Steady broke:** one node lost three polls in 10 s |
+| 50 (seed 9312, with polls made up for) | 73% | 97.7% | **Steady broke:** two nodes lost four polls in the same 10 s |
 | 75 (seed 247) | 90% | 97.1% | **Steady broke:** 26 nodes were slow, and 6 refused |
 
-A node that stood still for an interval lost that poll for good. So a schedule whose reader was waiting now makes up for the last three that the node has missed. The runs above came before that.
+A node that stood still for an interval lost that poll for good. So a schedule whose reader was waiting now makes up for the last three that the node has missed. That did not cure seed 9312, so **50 a core held for only one seed of two.** One node was slow in both runs of that seed. We have not traced why. It may be a victim of the flood of queries, whose signing can hold up the reader of its schedule, and polls are not made up for while the reader is busy.

@@ -63,7 +63,7 @@ groups:
           summary: "{{ $labels.instance }} loses queries or polls. The bottleneck: {{ $labels.cause }}. Run peersample status."
 
   # The node judges these itself, so they agree with the advice in "peersample status".
-  # network-file.md says what a network does about each.
+  # operator.md says what a network does about each.
   - name: peersample-network
     rules:
       - alert: PeersampleFloorTooLow

@@ -32,12 +32,16 @@ for shell in bash zsh fish; do
 	"$stage/generator" completion "$shell" >"$stage/completion.$shell"
 done
 
-for page in volunteer operator operating integrating api libp2p polls network-file census asmap \
-	choosing compatibility glossary how-it-works threat-model protocol results; do
-	cp "docs/$page.md" "$stage/doc"
+# The package has the manual in one folder. A link to anything else becomes text that names the file.
+flatten() {
+	sed -E -e 's,\]\((\.\./)?CHANGELOG\.md\),](NEWS.gz),g' -e 's,\]\((docs/|\.\./(SECURITY)),](\2,g' \
+		-e 's,\[([^]]*)\]\((\.\./([^)#]*)|(README\.md|[a-z]+/[^)#]*))[^)]*\),\1 (\3\4 in the source),g' "$1" >"$stage/doc/$2"
+}
+for page in docs/* SECURITY.md; do
+	flatten "$page" "${page##*/}"
 done
+flatten CHANGELOG.md NEWS
 cp LICENSE "$stage/doc/copyright"
-cp CHANGELOG.md "$stage/doc/NEWS"
 printf 'peersample (%s) stable; urgency=medium\n\n  * See NEWS.gz for changes and upgrade steps.\n\n -- %s  %s\n' \
 	"$(echo "$VERSION" | sed 's/-/~/')" "$MAINTAINER" "$(git log -1 --format=%cD)" >"$stage/doc/changelog"
 gzip -9n "$stage"/man/* "$stage/doc/NEWS" "$stage/doc/changelog"

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Checks what the Go tests cannot: the alert rules, the Compose file, the package and its unit.
+# Checks what the Go tests cannot: the alert rules, the Compose file, the package, its unit and its manual.
 # Needs promtool, docker-compose (no engine), lintian, dpkg-deb and systemd-analyze.
 set -eu
 cd "$(dirname "$0")"
@@ -19,3 +19,14 @@ sed "s|=/usr/bin/|=$scratch/root/usr/bin/|" peersample.service >"$scratch/peersa
 if MANPATH="$scratch/root/usr/share/man" systemd-analyze verify "$scratch/peersample.service" 2>&1 | grep peersample; then
 	exit 1
 fi
+
+# Every relative link of the packaged manual must lead to a file beside it.
+cd "$scratch/root/usr/share/doc/peersample"
+links=$(zcat --force ./*.md NEWS.gz | grep -oE '\]\([^):#]+[)#]' | tr -d ']()#' | sort -u)
+[ -n "$links" ]
+for link in $links; do
+	if [ "$link" != "${link##*/}" ] || [ ! -f "$link" ]; then
+		echo "a link leads outside the package: $link" >&2
+		exit 1
+	fi
+done

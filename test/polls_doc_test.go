@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"os"
 	"strings"
 	"testing"
 
@@ -11,11 +10,7 @@ import (
 )
 
 func TestPollVectorsAndSizes(t *testing.T) {
-	text, err := os.ReadFile("../docs/polls.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	doc := strings.ReplaceAll(string(text), "\r\n", "\n")
+	_, doc, _ := strings.Cut(protocolDoc(t), "\n## Polls\n")
 	_, section, _ := strings.Cut(doc, "### Test vectors")
 	shown := vectorsIn(t, section)
 

@@ -231,7 +231,8 @@ func TestProtocolSizes(t *testing.T) {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}
 
-	rest := protocolDoc(t)
+	// The last two sections, on polls and on signed files, have tests of their own.
+	rest, _, _ := strings.Cut(protocolDoc(t), "\n## Polls\n")
 	for _, statement := range statements {
 		if !strings.Contains(rest, statement) {
 			t.Errorf("the document should say %q", statement)

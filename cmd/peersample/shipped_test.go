@@ -22,7 +22,7 @@ func TestEverySettingIsExplained(t *testing.T) {
 	own, network := uncommented("peersample.toml"), uncommented("network.toml")
 	_, err := load(t, []string{own}, "--network-file", tempFile(t, network), "--private")
 	check(t, err)
-	manual := readFile(t, "../../docs/operating.md")
+	manual := readFile(t, "../../docs/reference.md")
 	for _, k := range allSettings {
 		file := own
 		if k.network {

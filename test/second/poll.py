@@ -1,4 +1,4 @@
-"""Making and verifying Replies, as "The packets" in docs/polls.md says."""
+"""Making and verifying Replies, as "Polls" in docs/protocol.md says."""
 
 from answer import holds
 from nacl.signing import SigningKey

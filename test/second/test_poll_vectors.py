@@ -1,4 +1,4 @@
-"""Holds the Python code to the vectors in docs/polls.md."""
+"""Holds the Python code to the vectors of polls in docs/protocol.md."""
 
 import re
 import unittest
@@ -10,7 +10,7 @@ import wire
 from nacl.signing import SigningKey
 from wire import Host, Kind, Packet
 
-PAGE = (Path(__file__).parents[2] / "docs" / "polls.md").read_text()
+PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
 DIGEST = wire.network_digest("example")
 KEY = SigningKey(bytes(32))
 COOKIE = bytes(range(1, 9))

@@ -13,7 +13,7 @@ import (
 )
 
 func TestTheManualsVectors(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/network-file.md")
+	page, err := os.ReadFile("../../../docs/protocol.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -11,26 +11,33 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 |---|---|
 | [starting-design.md](starting-design.md) | What was decided before any code, from a coarse model |
 | [one-rule.md](one-rule.md) | When a node serves: one rule, and a floor that the network ships. floor-margin.md supersedes its two thirds and its thresholds |
-| [floor-margin.md](floor-margin.md) | Why the floor is four fifths, and a gate that fits in that margin |
+| [floor-margin.md](floor-margin.md) | Why the floor is four fifths, and a gate that fits in that margin. one-proof.md supersedes its surveys and its sweep |
+| [one-proof.md](one-proof.md) | One proof, whose draws are the first view |
+| [fewer-challenges.md](fewer-challenges.md) | Fewer challenges, and what could not be saved |
+| [floor-verdict.md](floor-verdict.md) | One verdict on whether a floor suits the network |
 | [signed-file.md](signed-file.md) | A network's file that reaches every node by itself |
+| [one-decision.md](one-decision.md) | One function decides what is in force. It supersedes the ties and the limit on serials in signed-file.md |
 | [one-learning-rule.md](one-learning-rule.md) | Learning by one rule |
+| [sectors.md](sectors.md) | Learning by sectors, and taking a good disk whole. It supersedes "The disk" in one-learning-rule.md |
 | [polls.md](polls.md) | Signed votes over the sampler's own port |
+| [standby.md](standby.md) | One rule for nodes that can't vote. It supersedes leaving the samples in polls.md |
+| [poll-overload.md](poll-overload.md) | Shedding queries at one door |
+| [gathering.md](gathering.md) | One loop for the sampler and its polls. It supersedes "Waking" in polls.md and voting.md |
 | [silent-attackers.md](silent-attackers.md) | What attackers who go silent do when they hold over a third |
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |
 | [contests.md](contests.md) | Evenness inside a prefix, without begging. sharing-a-prefix.md supersedes its second half |
 | [sharing-a-prefix.md](sharing-a-prefix.md) | Sharing a crowded prefix both ways, and dealing by prefix alone |
-| [paced-views.md](paced-views.md) | Drawing a new view at a pace |
-| [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis |
+| [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis. Its salvage of failed lists is gone |
 | [whole-memories.md](whole-memories.md) | What memories lacked at full size, how fast a find should travel, and getting the neighbours of fakes known |
 | [stated-reach.md](stated-reach.md) | An estimate of the reach that is true just after a cut, and among clones |
 | [resting.md](resting.md) | Longer steps for a node that serves, and rounds in bunches |
-| [backoff.md](backoff.md) | What a node does when its host is full |
 | [large-rounds.md](large-rounds.md) | Making calls for 1,000 peers cheap |
 | [call-floor.md](call-floor.md) | What is left of a call's cost |
 | [pull-flood.md](pull-flood.md) | What a flood of pulls may buy. Partly superseded by one-learning-rule.md |
 | [slots.md](slots.md) | Tenures that speed can't buy; draws a second. dealing.md supersedes its number of slots, their tenure and how they are dealt |
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory. Partly superseded by one-learning-rule.md |
 | [overload.md](overload.md) | Replies that a flood can't displace |
+| [one-door.md](one-door.md) | Every packet passes the exchange |
 | [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port. Partly superseded by proposed-addresses.md |
 | [proposed-addresses.md](proposed-addresses.md) | An address is proposed, confirmed by peers, and tested again |
 | [ipv6-length.md](ipv6-length.md) | Why IPv6 counts by /28 |
@@ -43,6 +50,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | File | Decision |
 |---|---|
 | [library.md](library.md) | The root package, look-ahead, seeds' names and address families |
+| [one-node.md](one-node.md) | One Node, and folders that show the design |
+| [example-chain.md](example-chain.md) | A chain as the example |
 | [plain-api.md](plain-api.md) | A plain API, and how its clients are bounded |
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
 | [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |
@@ -50,6 +59,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |
 | [cold-caches.md](cold-caches.md) | The daemon's CPU against the second release: what was kept, and what bought nothing |
 | [roofline.md](roofline.md) | How far the flooded daemon is from the hardware's limits, and the last few percent |
+| [sampler-and-floor.md](sampler-and-floor.md) | The flooded sampler beside a program that does only what it must. It supersedes the limit in roofline.md, and "never fragment" in cold-caches.md |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |
 | [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
 
@@ -63,6 +73,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [voting.md](voting.md) | Judging consensus over polls |
 | [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
 | [host-cpu.md](host-cpu.md) | A host's CPU after the new core, and relaying |
+| [lab-at-full-size.md](lab-at-full-size.md) | What the lab costs a host and a client. It supersedes the relay's figures in host-cpu.md, and shared datagrams in testbed.md |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |
 | [busy-machines.md](busy-machines.md) | Tests that failed by chance or under load, and the faults behind them |
@@ -75,17 +86,19 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 
 ## Superseded
 
-These describe mechanisms that are gone, and what was learnt from them.
+These are in `superseded/`. They describe mechanisms that are gone, and what was learnt from them.
 
 | File | Decision | Superseded by |
 |---|---|---|
-| [catching-up.md](catching-up.md) | When a newcomer may serve | [one-rule.md](one-rule.md) |
-| [cut-off.md](cut-off.md) | When a node refuses, and the threshold | [one-rule.md](one-rule.md) |
-| [saved-memory.md](saved-memory.md) | When a restart may trust its disk; `reset-reach` | [one-rule.md](one-rule.md) |
-| [slices.md](slices.md) | Joining by slices of peers' memories | [one-learning-rule.md](one-learning-rule.md) |
-| [early-view.md](early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach | [paced-views.md](paced-views.md), [floor-margin.md](floor-margin.md), [one-learning-rule.md](one-learning-rule.md) |
-| [crawl.md](crawl.md) | One crawl in place of one for each seed, and what a cold start costs | [slices.md](slices.md) |
-| [faster-joins.md](faster-joins.md) | What the slowest newcomers were waiting for; packed lists | [slices.md](slices.md) |
-| [evenness.md](evenness.md) | Crowds, neighbours, begging and relaying | [contests.md](contests.md) |
-| [api-cost.md](api-cost.md) | A hand-written fast path for the API | [plain-api.md](plain-api.md) |
-| [asmap.md](asmap.md) | Counting an AS once | [as-cap.md](as-cap.md) |
+| [catching-up.md](superseded/catching-up.md) | When a newcomer may serve | [one-rule.md](one-rule.md) |
+| [cut-off.md](superseded/cut-off.md) | When a node refuses, and the threshold | [one-rule.md](one-rule.md) |
+| [saved-memory.md](superseded/saved-memory.md) | When a restart may trust its disk; `reset-reach` | [one-rule.md](one-rule.md) |
+| [slices.md](superseded/slices.md) | Joining by slices of peers' memories | [one-learning-rule.md](one-learning-rule.md) |
+| [early-view.md](superseded/early-view.md) | Drawing the view during the wait, who gets a slice, and the stated reach | [paced-views.md](superseded/paced-views.md), [floor-margin.md](floor-margin.md), [one-learning-rule.md](one-learning-rule.md) |
+| [crawl.md](superseded/crawl.md) | One crawl in place of one for each seed, and what a cold start costs | [slices.md](superseded/slices.md) |
+| [faster-joins.md](superseded/faster-joins.md) | What the slowest newcomers were waiting for; packed lists | [slices.md](superseded/slices.md) |
+| [evenness.md](superseded/evenness.md) | Crowds, neighbours, begging and relaying | [contests.md](contests.md) |
+| [api-cost.md](superseded/api-cost.md) | A hand-written fast path for the API | [plain-api.md](plain-api.md) |
+| [asmap.md](superseded/asmap.md) | Counting an AS once | [as-cap.md](as-cap.md) |
+| [backoff.md](superseded/backoff.md) | What a node does when its host is full | [one-proof.md](one-proof.md) |
+| [paced-views.md](superseded/paced-views.md) | Drawing a new view at a pace | [one-proof.md](one-proof.md) |

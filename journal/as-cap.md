@@ -2,7 +2,7 @@
 
 ## Problem
 
-Counting an AS once ([asmap.md](asmap.md)) stopped a cloud, but 300 small ASes then took 10%, and an attacker in a cloud left 96% of its honest tenants unseated.
+Counting an AS once ([asmap.md](superseded/asmap.md)) stopped a cloud, but 300 small ASes then took 10%, and an attacker in a cloud left 96% of its honest tenants unseated.
 
 ## Candidates
 

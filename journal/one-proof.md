@@ -1,6 +1,6 @@
 # One proof, whose draws are the first view
 
-This replaces [backoff.md](backoff.md), [paced-views.md](paced-views.md) and "When to survey" in [floor-margin.md](floor-margin.md).
+This replaces [backoff.md](superseded/backoff.md), [paced-views.md](superseded/paced-views.md) and "When to survey" in [floor-margin.md](floor-margin.md).
 
 ## Problem
 

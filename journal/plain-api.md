@@ -1,6 +1,6 @@
 # A plain API, shared fairly
 
-This reverses [api-cost.md](api-cost.md), and adds the rule that bounds clients.
+This reverses [api-cost.md](superseded/api-cost.md), and adds the rule that bounds clients.
 
 ## The problems
 

@@ -57,7 +57,7 @@ At 228 s and at 452 s, every process of the host took 1.3 to 1.4 times as long o
 The steady load fits, and so does the split. The cold start limits how many nodes a core carries: a joining node's honest lists each earn it a hundred hostile packets, and its first packets all cross hosts.
 Plans are no burden: that of 50,000 nodes takes a host under a second, 190 MB, and 65 MB for its attackers.
 
-After the faster join ([faster-joins.md](faster-joins.md), f6531d7) one more run of 100 × 50 had its median host peak at 82%, and a slowest start of 46 s. Three nodes were one round short in one window each, so a core still carries 30.
+After the faster join ([faster-joins.md](superseded/faster-joins.md), f6531d7) one more run of 100 × 50 had its median host peak at 82%, and a slowest start of 46 s. Three nodes were one round short in one window each, so a core still carries 30.
 
 ## 300 hosts, and why not 1,000
 
@@ -102,7 +102,7 @@ and then makes 315 handshakes. A random wait would spread that, but a short one 
 The full-size run was not made. No 1,000, 500 or 200 hosts could be had. From the figures above we expect its cold start to miss both the 85% and the 60 s. What to try first:
 
 - Trace the slowest cold starts at 50,000. They took over 50 s from when the floor could be met, twice the median, and we do not know why.
-- Draw the first view as the proof comes, and not after the wait for news. A prototype took a restart from 5.1 to 3.1 s ([slices.md](slices.md)), but the gate must then go back when news comes.
+- Draw the first view as the proof comes, and not after the wait for news. A prototype took a restart from 5.1 to 3.1 s ([slices.md](superseded/slices.md)), but the gate must then go back when news comes.
 - A simulation of `tessellate` now takes 8 core-hours, twice what it did, which is why so few were run.
 
 ## Getting ready for 1,000 relaying hosts

@@ -15,7 +15,7 @@ Only the last was built here. The others are arithmetic, or an earlier prototype
 |---|---|---|
 | Random first-hand lists, timed perfectly | About 120, for 92% | Misses half of the packets. Late arrivals spread only through the pings that it would save |
 | A filter in the pull | No fewer | 9,300 bits hide two thirds of the news, so it pays only if the sender has heard from over 1,000 hosts |
-| Second-hand lists, with a filter | About 55 | Ghosts are let in at each node, and real prefixes only once. Both then spread at one rate, so ghosts outnumber the news three to one. [slices.md](slices.md) met the same epidemic |
+| Second-hand lists, with a filter | About 55 | Ghosts are let in at each node, and real prefixes only once. Both then spread at one rate, so ghosts outnumber the news three to one. [slices.md](superseded/slices.md) met the same epidemic |
 | Hearsay for two hops | About 60 | Gives up the one rule, and needs a grade for each host |
 | Several lists for one pull | As many, for a third less gossip | Sells more bandwidth to a flood of pulls |
 | The seeds' memories in pages | 57, in a prototype | 75 of 50,000 nodes were late, and the busiest seed got three times the packets |

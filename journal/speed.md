@@ -32,7 +32,7 @@ the same client. The flood has the lab's mix, at 100 times the honest gossip, jo
 At 3309d20 the busiest node received 7,600 packets (2.1 MB) a second and sent 1,200 (0.67 MB). Its CPU includes a second client that asked 33 times a second; without
 one, and six to a benchmark, it took 2.3 to 2.4% shortly before 54489aa. An ordinary node received 370 packets (100 KB) and sent 86 (42 KB).
 
-The changes in [wakeups.md](wakeups.md) and [api-cost.md](api-cost.md) were also timed alone, against 964f42e, each commit with its own client:
+The changes in [wakeups.md](wakeups.md) and [api-cost.md](superseded/api-cost.md) were also timed alone, against 964f42e, each commit with its own client:
 
 | | 964f42e | With them |
 |---|---|---|
@@ -49,7 +49,7 @@ Huge pages for the heap saved 6% for 3.3 MiB (one run) and were not kept.
 
 Beside those runs, on 16 other cores, `peersample-lab run flood --nodes 200 --duration 120s` (with `--plain-flood` at 3309d20) gave 205, 216 and 216 µs a sample at
 `first-working` and 55, 54 and 49 at 3309d20, cold start included. **Its p99 for a round is still 1.5, 1.5 and 1.4 ms.** There 20 clients ask at once from one process, and
-the cold start counts; it is the first ([api-cost.md](api-cost.md#second-pass)).
+the cold start counts; it is the first ([api-cost.md](superseded/api-cost.md#second-pass)).
 
 ## The daemon under the flood
 

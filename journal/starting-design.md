@@ -35,8 +35,8 @@ All of those stand. These parts of the starting design were replaced:
 
 | Planned | Built | See |
 |---|---|---|
-| A prefix's hosts kept by a rotating secret rank | One proven host, and three places for the latest hearsay | [evenness.md](evenness.md) |
-| A beggar is preferred at the next draw of its prefix | It gets one sample of a slot that its prefix holds now | [evenness.md](evenness.md) |
+| A prefix's hosts kept by a rotating secret rank | One proven host, and three places for the latest hearsay | [evenness.md](superseded/evenness.md) |
+| A beggar is preferred at the next draw of its prefix | It gets one sample of a slot that its prefix holds now | [evenness.md](superseded/evenness.md) |
 | Each crawl has its own room for hearsay, and ends by a spot check | One memory; every reply is audited before it enters | [admitting-tips.md](admitting-tips.md) |
 | A caller is called back before it is relayed | Its cookie is the proof, and it checks its own reachability | [reachability.md](reachability.md) |
 

@@ -20,7 +20,7 @@ The attackers learned slices for these runs: five kinds of reply, one of which n
 | First-hand lists until a minute of serving | not kept | 15, 27 s | 10, 21 s | 1,774 | 30 |
 | **First-hand lists until 15 s of serving without news** (hundredfold flood) | e53d1b5 | 15, 27 s | 5.7, 17 s | 2,014 | 30 |
 
-So two designs were built, and both stay, each where it wins. Today's figures are in [results](../docs/results.md#joining).
+So two designs were built, and both stay, each where it wins. Today's figures are in [results](../../docs/results.md#joining).
 
 ## What we learned
 

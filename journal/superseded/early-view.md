@@ -23,7 +23,7 @@ We logged each node's phase, memory and packets once a second, and sorted nodes 
 | 5,000 nodes in 4,000 prefixes with 10% churn, before | 18e30c7 | 11.5, 21.2 | 11.1, 17.8 | 11.0, 15.5 | 6.4, 16.1 |
 | The first version | before 647e5d0 | 9.4, 22.1 | 6.9, 15.1 | 5.0, 9.6 | 5.1, 12.3 |
 
-The changes went in together, so their parts are not known. [Results](../docs/results.md#joining) has today's figures.
+The changes went in together, so their parts are not known. [Results](../../docs/results.md#joining) has today's figures.
 
 - **The caller says what it knows.** A peer gives a slice if it has a quarter more. That replaced the peer's guess at its own maturity. For it to have something to give, the hosts of an audited first-hand list now count as confirmed.
   Such a list passes with a few dead hosts, but a slice's hosts are not passed on, so a lie travels one hop further and no more. Memories were 1 to 2% dead after a cold start, as before.
@@ -95,5 +95,5 @@ Less than the quick runs, which had a threefold flood or no large prefixes, and 
 |---|---|---|---|---|
 | 5.0, 7.8 to 4.1, 11 | 7.5, 23 to 7.5, 22 | 7.7, 33 to 7.2, 29 | 29, 54 to 27, 49 | 3.4, 23 to 5.5, 27 |
 
-[pull-flood.md](pull-flood.md) has one cause. The other is likely, and not measured: a view waits for its missing answers, and can't tell a departed peer from a slow one. Counting those rightly lengthened that wait, and with it a heal.
+[pull-flood.md](../pull-flood.md) has one cause. The other is likely, and not measured: a view waits for its missing answers, and can't tell a departed peer from a slow one. Counting those rightly lengthened that wait, and with it a heal.
 A link's measured lateness could tell them apart, and is what to try next.

@@ -53,7 +53,7 @@ A reader who had not written the change attacked it in the one-node model of `in
 | A warned newcomer lost its seed during the split | It never served | Outgrowing its side stands in for the seed (`fbd3ef4`) |
 | A day-old disk ignored warnings | It served in the split | It counts as having no usual size (`fbd3ef4`) |
 
-Three more readers each found a fault in the fix before theirs, all about how far a saved size may be trusted; [fault-check.md](fault-check.md) has them.
+Three more readers each found a fault in the fix before theirs, all about how far a saved size may be trusted; [fault-check.md](../fault-check.md) has them.
 
 So "the crawl needs no deadline" ([crawl.md](crawl.md)) was true of prefixes, and false of places.
 
@@ -81,7 +81,7 @@ But a newcomer needs only a way in, and 24 addresses cost the seed about what th
 ## Not cured
 
 `short-of-cpu` gives a node one turn a second at a socket that holds 512 packets. A busy node's replies are lost among the flood, and it refuses. A second socket for replies, chosen by a kernel filter, would beat the lab's flood,
-but not one made of false replies. Pulling less would shrink the lab's flood, which follows the honest gossip, but not a real one. Neither was built; [overload.md](overload.md) has what was.
+but not one made of false replies. Pulling less would shrink the lab's flood, which follows the honest gossip, but not a real one. Neither was built; [overload.md](../overload.md) has what was.
 
 ## Wrong guesses
 

@@ -55,7 +55,7 @@ While most replies are late, a challenge now stays open 2 s longer and sends not
 
 ## Left
 
-The estimate counts prefixes that answer, so it can't tell a cut from the node's own overflowing socket. Both end in `cut_off`, which is safe. [overload.md](overload.md) keeps the replies out of that socket.
+The estimate counts prefixes that answer, so it can't tell a cut from the node's own overflowing socket. Both end in `cut_off`, which is safe. [overload.md](../overload.md) keeps the replies out of that socket.
 
 After an hour's split at 3,000 nodes, the slowest heal went from 30 s to 37 between `753f3ec` and `da5d72b`, one run each; the jury is the likely cause. The older run also broke fairness: one node served 45% hostile for 5 s after the heal.
 The newer one held by chance; [catching-up.md](catching-up.md#a-newcomer-just-before-a-split) has the likely cause, found at 50,000 nodes, and its fix.

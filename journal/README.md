@@ -18,7 +18,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [signed-file.md](signed-file.md) | A network's file that reaches every node by itself |
 | [one-decision.md](one-decision.md) | One function decides what is in force. It supersedes the ties and the limit on serials in signed-file.md |
 | [one-learning-rule.md](one-learning-rule.md) | Learning by one rule |
-| [sectors.md](sectors.md) | Learning by sectors, and taking a good disk whole. It supersedes "The disk" in one-learning-rule.md |
+| [sectors.md](sectors.md) | Learning by sectors, and taking a good disk whole. It supersedes the pacing and the disk in one-learning-rule.md, and the long lists in whole-memories.md |
 | [polls.md](polls.md) | Signed votes over the sampler's own port |
 | [standby.md](standby.md) | One rule for nodes that can't vote. It supersedes leaving the samples in polls.md |
 | [poll-overload.md](poll-overload.md) | Shedding queries at one door |
@@ -27,7 +27,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |
 | [contests.md](contests.md) | Evenness inside a prefix, without begging. sharing-a-prefix.md supersedes its second half |
 | [sharing-a-prefix.md](sharing-a-prefix.md) | Sharing a crowded prefix both ways, and dealing by prefix alone |
-| [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis. Its salvage of failed lists is gone |
+| [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis. sectors.md supersedes its fix |
 | [whole-memories.md](whole-memories.md) | What memories lacked at full size, how fast a find should travel, and getting the neighbours of fakes known |
 | [stated-reach.md](stated-reach.md) | An estimate of the reach that is true just after a cut, and among clones |
 | [resting.md](resting.md) | Longer steps for a node that serves, and rounds in bunches |

@@ -35,7 +35,8 @@ done
 # The package has the manual in one folder. A link to anything else becomes text that names the file.
 flatten() {
 	sed -E -e 's,\]\((\.\./)?CHANGELOG\.md\),](NEWS.gz),g' -e 's,\]\((docs/|\.\./(SECURITY)),](\2,g' \
-		-e 's,\[([^]]*)\]\((\.\./([^)#]*)|(README\.md|[a-z]+/[^)#]*))[^)]*\),\1 (\3\4 in the source),g' "$1" >"$stage/doc/$2"
+		-e 's,\[([^]]*)\]\((\.\./([^)#]*)|(README\.md|[a-z]+/[^)#]*))[^)]*\),\1 (\3\4 in the source),g' \
+		-e 's,([a-z]+/[a-z]+) \(\1(/README\.md)? (in the source)\),\1 \3,g' "$1" >"$stage/doc/$2"
 }
 for page in docs/* SECURITY.md; do
 	flatten "$page" "${page##*/}"

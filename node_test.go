@@ -36,7 +36,7 @@ func TestMappedSenderIsTheSamePeer(t *testing.T) {
 }
 
 // Half of each network's nodes also have a seed in the other, as after an
-// testAddress has been reused.
+// address has been reused.
 func TestNetworksStayApart(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		const size = 10

@@ -370,3 +370,41 @@ The failure itself was not reproduced: in one traced run of real daemons, "9 ± 
 
 **The successor's cookie touches no promise, by reading.** It is written only after a Retry that fits an open ballot's nonce and address, and only into that same host's record, as a holder's already was. No draw, seating time or verdict reads it.
 `TestARestartOfAPeerCostsOneRoundTripOnce` passed 30 runs of 30, and failed only 8 of 30 with the old code, so one run will usually miss that break. The other changes to the product since e290cef are comments. The fault check was not run again.
+
+## A later reading, from b3da1c1 to e71c432
+
+A model reader that wrote none of these read the diff of every test that was changed, the names of those removed, and the changes to scenarios, attackers and modelled peers.
+Of the two judges it read the changes to cuts, allowances and the independent check's old verdicts, and not the code that only moved. [Its reading of the product](gate-and-standby-read.md) has the figures.
+
+| Test | Verdict |
+|---|---|
+| The tests of the backoff, of surveys, and of the state between proof and view | Gone with their mechanisms, as issue 28 allows. Those that also tested something else have successors. |
+| ShallowestDeepCutIsNoticedInTimeOnASharedHost | **Deleted with no successor,** so no real core was held to the restated times. ShallowestDeepCutsAreNoticedInTime now is, at both depths and on 12 seeds. |
+| DeeperCutIsNoticedSooner, 11 s to 12 | Rightly changed: issue 28 lets that time be restated. |
+| GhostsDoNotHideACutForLong, 12.5 and 16 s to 25 and 42; LongWaitForAProofDoesNotSlowARefusal, 14 s to 25 | **Weaker, and the product is too.** In a memory that is mostly dead, timed cuts now pass the limit of fairness. That is open. |
+| NoNodeServesWhileClearlyUnderItsFloor, four times as long at 5 draws a second | **Weaker, and follows the product.** The promises assume 20 draws, where its limit stands. Its floor is now the right one. |
+| The gate's rig draws up to 40 a second while it serves | Sound: the view does. But it never rests, so its times are about a second short. |
+| FirstBitOfAViewIsNoProof, OnlyAProofEndsACut, ProofLapsesInAStall | As strict or stricter. |
+| HandfulOfAnswersIsNoProof, 9 answers for 6 | Follows the longer odds. The half that must refuse is unchanged. |
+| FirstEstimateTakesInTheTriesThatMadeAProof | A little weaker: it no longer shows that the proof raised the count. A proof now spans 4 s, so the count may have risen before. |
+| ViewIsWholeHoweverTheStepsFall, changed after it failed | **The old one was wrong:** its limit was under two standard deviations of the luck in distinct prefixes. The new one counts slots, within 0.5 where it was 2. |
+| NewViewIsDrawnAtThreeTimesTheUsualPace, over 1.5 s | As strict: at most 67 a second, where it was 80. |
+| SavedHostEntersOnlyByItsOwnAnswer, and the tests of salvage, RarelyOutranks and the quiet start | Rightly changed or gone, by the words of issue 28. NoDiskIsWorseThanAnEmptyOne has four more disks and the same limits. |
+| TrickleOfNewsKeepsThePace…, CrawlOfARunningNetwork… | As strict where a pace is demanded. Where none may be kept, 30 pulls are now allowed in 3 s and not 5. The pace has doubled, so it still tells the two apart. |
+| FilesOfOneSerialEndTheSameInAnyOrder, TwoFilesOfOneSerialEndTheSameEverywhere | **Weaker, with cause.** Issue 27 welcomes a rule with no clock, and [no such rule](one-decision.md#rival-publishers) settles rival publishers. AReplacedKeyIsDead is stricter, and the cure has its own tests. |
+| ANewerFileStartsTheUsualSizeAfresh, NodeIsOfferedOnlyWhileSetToBeAndAnswering, TheLeaseFollowsTheApplication, FloorIsNotBlamedForACut | Reversed by the words of issues 27 and 30. |
+| A poll's round trips allow 35 ms at each end; the prompt queue's tests are gone | Follow the gathering. Two trips still can't pass as one. |
+| AFloodOfPollsIsShed…, spread over each millisecond | The same rate and limits, through a queue that the sampler now shares. **Bursts of 2,000 are no longer tried here.** |
+| ANodeThatUsesNoPolls…PaysNothing, in a network that does not vote | Rightly changed: in one that does, it now declines. |
+| The ledger's tests, and ChannelThatHoldsEveryStreamGivesOneUp | Gone, as issue 27 allows. Every misuse keeps its load and limits, and one is added. |
+| OutsideTextBreaksNoReply, 2 texts for 3 | As strict: the third was the name of one of our own settings. |
+| The testbed's uplink and grid | Follow the shorter tick. The wait of every path was checked up to 1,000 hosts by arithmetic, and is now checked on a few real uplinks. |
+| NodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem | Changed by this reader, so it needs another. Two cases asked for no sample at all under a floor of three fifths, which gives attackers 16%. They now allow 4%, and a case on the right floor asks for none. |
+
+| Elsewhere | Verdict |
+|---|---|
+| Scenarios | No built-in was changed. |
+| Attackers | Stronger: keepers thin, pad and withhold their sectors. None crowds into a sector. |
+| The lab's judge | Its allowances have the same values, and no longer come from the product. This reader restated the time to notice a cut. |
+| The independent check | It excuses `/healthz` for 0.25 s after a freeze of 10 s, and nodes on standby, on shaped links or with slow handlers. All but the first are new trials with checks of their own. |
+| The benchmarks' modelled peers keep sectors | Fair, since real ones do. But each names its whole sector, so a start there is a best case. |

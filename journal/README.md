@@ -32,7 +32,6 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [stated-reach.md](stated-reach.md) | An estimate of the reach that is true just after a cut, and among clones |
 | [resting.md](resting.md) | Longer steps for a node that serves, and rounds in bunches |
 | [large-rounds.md](large-rounds.md) | Making calls for 1,000 peers cheap |
-| [call-floor.md](call-floor.md) | What is left of a call's cost |
 | [pull-flood.md](pull-flood.md) | What a flood of pulls may buy. Partly superseded by one-learning-rule.md |
 | [slots.md](slots.md) | Tenures that speed can't buy; draws a second. dealing.md supersedes its number of slots, their tenure and how they are dealt |
 | [admitting-tips.md](admitting-tips.md) | Which hearsay enters the memory. Partly superseded by one-learning-rule.md |
@@ -52,7 +51,10 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [library.md](library.md) | The root package, look-ahead, seeds' names and address families |
 | [one-node.md](one-node.md) | One Node, and folders that show the design |
 | [example-chain.md](example-chain.md) | A chain as the example |
-| [plain-api.md](plain-api.md) | A plain API, and how its clients are bounded |
+| [plain-api.md](plain-api.md) | A plain API. rooms.md supersedes how its clients are bounded |
+| [pipes.md](pipes.md) | Calls without HTTP around them |
+| [rooms.md](rooms.md) | Bounding trusted clients |
+| [api-callers.md](api-callers.md) | Telling the API's callers apart, so that each one's rounds are independent |
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
 | [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |
 | [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
@@ -98,7 +100,8 @@ These are in `superseded/`. They describe mechanisms that are gone, and what was
 | [crawl.md](superseded/crawl.md) | One crawl in place of one for each seed, and what a cold start costs | [slices.md](superseded/slices.md) |
 | [faster-joins.md](superseded/faster-joins.md) | What the slowest newcomers were waiting for; packed lists | [slices.md](superseded/slices.md) |
 | [evenness.md](superseded/evenness.md) | Crowds, neighbours, begging and relaying | [contests.md](contests.md) |
-| [api-cost.md](superseded/api-cost.md) | A hand-written fast path for the API | [plain-api.md](plain-api.md) |
+| [api-cost.md](superseded/api-cost.md) | A hand-written fast path for the API | [plain-api.md](plain-api.md), [pipes.md](pipes.md) |
+| [call-floor.md](superseded/call-floor.md) | What is left of a call's cost | [pipes.md](pipes.md) |
 | [asmap.md](superseded/asmap.md) | Counting an AS once | [as-cap.md](as-cap.md) |
 | [backoff.md](superseded/backoff.md) | What a node does when its host is full | [one-proof.md](one-proof.md) |
 | [paced-views.md](superseded/paced-views.md) | Drawing a new view at a pace | [one-proof.md](one-proof.md) |

@@ -1,7 +1,7 @@
 # What is left of a call's cost
 
-After [large-rounds.md](large-rounds.md), a call for 1,000 peers still took twice as long as at a150881, and a small one three times. The question was whether
-anything short of the deleted shortcut ([plain-api.md](plain-api.md)) closes that gap. Nothing that was tried does.
+After [large-rounds.md](../large-rounds.md), a call for 1,000 peers still took twice as long as at a150881, and a small one three times. The question was whether
+anything short of the deleted shortcut ([plain-api.md](../plain-api.md)) closes that gap. Nothing that was tried does.
 
 ## Causes
 

@@ -33,7 +33,7 @@ They are at most 6 a second in attackers' prefixes, and about one for each hones
 - A higher bar for entering thins the contests of honest crowds first. Twenty loud fakes bring more entrants than 2,500 honest hosts do.
 - Skipping a contest whose leader has called twice would save most of those against the lab's attackers. A real one would call once.
 
-So `crowd-2500` is as it was: 5 starved on a fresh seed, and none in `one-address`, `next-door` or `neighbours`. A host there is due 16 samples in 2 minutes, which come in about 9 seatings. By arithmetic nobody starves from about 14, and that takes more contests, not fewer.
+So `crowd-2500` is as it was: 6 starved on a fresh seed, and none in `one-address`, `next-door` or `neighbours`. A host there is due 16 samples in 2 minutes, which come in about 9 seatings. By arithmetic nobody starves from about 14, and that takes more contests, not fewer.
 
 ## Dealing stays
 

@@ -80,9 +80,17 @@ Modelled draws, a floor of 8,000 and a memory of 1.31 floors. Seconds to refuse:
 So the 20 s now hold under 0.75 of the floor, and it is 40 s up to 0.87. In a memory that is four fifths dead, a cut of a half takes 23 s, where it took under 12.5.
 With a memory of 1.5 floors and a resting node, a second model found 23 s and 49 s as the worst of 50,000.
 
-The bound on the harm is unchanged, since it is in answers and not in time. But surveys used to stop a node well short of it, and the 48 answers renew with each spell of serving. That shows where draws are scarce.
-Cuts to 0.87 of the floor, timed to each start, give a mean of 13.0% at 5 draws a second, where they gave 10.9%, and 13.5% in a memory that is four fifths dead. One or two windows in 100 then pass 15%.
-At 20 draws with a sound memory the promise holds. This is not mended. Extra draws that get seats would bring the cut into the view as fast as they show it, and ones that get none are surveys.
+The bound on the harm is unchanged, since it is in answers and not in time. But surveys used to stop a node well short of it, and the 48 answers renew with each spell of serving. That shows where answers are few.
+So a node whose last spell had under 600 answers stops at a shortfall of 12. Cuts to 0.87 of the floor, timed to each start, for an hour:
+
+| After a short spell | Hostile at 5 draws a second | In a memory that is four fifths dead | False stops of 500 nodes that have lost an eighth |
+|---|---|---|---|
+| No change | 12.8% | 13.5% | |
+| A disproof at odds of 1,000 | 11.3% | 12.7% | 13 |
+| A shortfall of 16 | 12.5% | 11.6% | 0 |
+| **A shortfall of 12** | 11.7% | 11.1% | 0 |
+
+A model reader found the first row, in which one or two windows in 100 passed 15%. With surveys its model gave 10.9% at 5 draws a second.
 
 Of 50,000 modelled nodes that lost an eighth of their network, none refused in 10 minutes. In 100 hours a node at 0.87 of its floor began to serve 0 times, and once among ghosts. At 0.95 it did 25 and 6 times.
 

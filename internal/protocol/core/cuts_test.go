@@ -323,3 +323,30 @@ func TestShortStallCostsNoRound(t *testing.T) {
 		s.passWhile(true, 10*time.Second)
 	}
 }
+
+// With few answers a shallow cut takes most of a minute to notice, and this one comes with every start.
+func TestShallowCutsTimedToEachStartGainLittleWhereAnswersAreFew(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ draws, ghosts int }{"few draws": {MinDraws, 0}, "ghosts": {DefaultDraws, 8000}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSiege(t, 2000, 1)
+			s.settle(Config{DrawsPerSecond: c.draws})
+			var got share
+			s.each = func() {
+				for i := 0; i < c.ghosts && s.now%(10*time.Second) == 0; i++ {
+					ghost := public(s.prefixes + i)
+					s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
+				}
+				peers := s.victim.sample()
+				got.add(peers, s.isHostile)
+				if s.blocked = 0; peers != nil {
+					s.blocked = s.prefixes * 305 / 1000
+				}
+			}
+			s.idle(time.Hour)
+			// That is under what a node at its floor draws.
+			got.wantAtMost(t, 12.4)
+		})
+	}
+}

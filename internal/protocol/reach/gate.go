@@ -22,12 +22,14 @@ package reach
 import "time"
 
 const (
-	// A node begins to serve while the last of its view is still being drawn, faster than usual.
-	// A cut at that moment gives attackers a dozen seats before it is noticed. Once is no matter, but
-	// cuts can be timed to each start. So after serving for under shortSpell its proof must span a whole
-	// view and one waryParts more, by which time it draws at the usual pace again.
-	shortSpell = 30 * time.Second
-	waryParts  = 16
+	// Every spell of serving ends in a cut that has yet to be noticed, and begins while the view is
+	// still being drawn in haste. Once is no matter, but cuts can be timed to each start. So a spell of
+	// under shortSpell answers, the usual 30 s, makes a node wary until one has been longer. Its proof must
+	// then span a whole view and one waryParts more, by when it no longer hastens, and it stops
+	// once it is waryAllowance answers behind.
+	shortSpell    = 600
+	waryParts     = 16
+	waryAllowance = 12
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
@@ -48,8 +50,10 @@ type Gate struct {
 	Meter Meter
 	Size  Size
 
-	// advanced is the last step, and opened when the node last began to serve.
-	advanced, opened time.Duration
+	// advanced is the last step.
+	advanced time.Duration
+	// opened is the meter's count of answers when the node last began to serve.
+	opened uint64
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
 	// wary is set from the end of a short spell of serving, until a spell has been long.
@@ -80,16 +84,20 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	m, needed := &g.Meter, threshold(g.Size.Required())
 	wasOpen := g.Open()
-	m.judge(now, population, needed, slow)
+	mayLack := float64(allowance)
+	if g.wary {
+		mayLack = waryAllowance
+	}
+	m.judge(now, population, needed, mayLack, slow)
 	if wasOpen {
-		g.wary = now-g.opened < shortSpell && (g.wary || !g.Open())
+		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
 	}
 	if g.wary {
 		stock.Slots += stock.Slots / waryParts
 		stock.Winners = stock.Slots
 	}
 	if begins = !g.Open() && m.seekProof(needed, stock); begins {
-		g.opened, g.joining, proofFrom = now, now, time.Duration(m.oldest)*tick
+		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
 	}
 	m.estimate(needed)
 	g.hopeful = g.Open() || m.seemsEnough(needed)

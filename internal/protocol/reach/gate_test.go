@@ -201,7 +201,7 @@ func TestOnlyAShortSpellOfServingSlowsTheNextStart(t *testing.T) {
 		r.live = 1000
 		return r.until(true, time.Minute)
 	}
-	if short, long := heal(0), heal(shortSpell); short < long+2*time.Second || long > ordinaryJoin {
+	if short, long := heal(0), heal(30*time.Second); short < long+2*time.Second || long > ordinaryJoin {
 		t.Errorf("a heal takes %v after a short spell, and %v after a long one", short, long)
 	}
 }

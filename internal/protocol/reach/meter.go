@@ -30,6 +30,9 @@ type Meter struct {
 	// population is the memory's size at the last step.
 	population float64
 
+	// answers counts all that have come.
+	answers uint64
+
 	verdict verdict
 	// shortfall is how many answers the tries from the tick shortSince on have lacked.
 	shortfall  float64
@@ -79,6 +82,7 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 		return
 	}
 	r := m.at(try.tick)
+	m.answers++
 	r.answered += try.population
 	if ipv6 {
 		r.answered6 += try.population

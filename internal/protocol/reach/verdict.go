@@ -40,7 +40,7 @@ func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
 // judge looks for a shortfall. The shortest run of recent tries
 // that is strong enough decides, so that a deep cut shows in seconds.
-func (m *Meter) judge(now time.Duration, population, needed float64, slow bool) {
+func (m *Meter) judge(now time.Duration, population, needed, mayLack float64, slow bool) {
 	m.moveTo(now)
 	m.population, m.patience = population, patience
 	if slow {
@@ -53,7 +53,7 @@ func (m *Meter) judge(now time.Duration, population, needed float64, slow bool) 
 	if m.verdict == tooFew {
 		return
 	}
-	behind, since := m.shortfall > allowance, m.shortSince
+	behind, since := m.shortfall > mayLack, m.shortSince
 	for first, run := range m.runs(m.patience) {
 		if run.disproves(needed) {
 			m.short = run.live()

@@ -141,3 +141,26 @@ func TestMemoryThatHasJustGrownEnoughGivesHopeAtOnce(t *testing.T) {
 		t.Errorf("hope was %v, and is %v", before, r.Hopeful())
 	}
 }
+
+// A wary node stops on less evidence, and must still settle in a network that has lost an eighth.
+func TestWaryNodeSeldomStopsAgainWithoutCause(t *testing.T) {
+	const runs = 500
+	stops := 0
+	for seed := range uint64(runs) {
+		r := newRig(t, seed, rightFloor, 10_500, 10_000)
+		r.until(true, time.Minute)
+		r.live = 1000
+		r.until(false, time.Minute)
+		r.live = 8750
+		r.until(true, time.Minute)
+		for range time.Minute / step {
+			if r.step(); !r.Open() {
+				stops++
+				break
+			}
+		}
+	}
+	if stops > runs/100 {
+		t.Errorf("%d of %d stop again", stops, runs)
+	}
+}

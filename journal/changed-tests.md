@@ -399,6 +399,7 @@ Of the two judges it read the changes to cuts, allowances and the independent ch
 | The ledger's tests, and ChannelThatHoldsEveryStreamGivesOneUp | Gone, as issue 27 allows. Every misuse keeps its load and limits, and one is added. |
 | OutsideTextBreaksNoReply, 2 texts for 3 | As strict: the third was the name of one of our own settings. |
 | The testbed's uplink and grid | Follow the shorter tick. The wait of every path was checked up to 1,000 hosts by arithmetic, and is now checked on a few real uplinks. |
+| AbruptCutIsRefusedAndHeals, 15 s to 40 for its shallowest cut | **Changed by this reader after it failed, so it needs another.** It failed from 3c97d7b on, which changed learning and not the gate. Of 320 such cuts the median took 12 s, about 7% over 15 s and one over 20, so it had passed by its seed since surveys went. The reader first tried 20 s, and the test's seed takes 21.75: 44% of its draws were dead where 50% were due. The cut leaves 0.751 of the requirement, so it now has the restated 40 s, and a new test holds the mean of 20 such cuts to 14 s. The deeper cuts keep 15 s. |
 | NodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem | Changed by this reader, so it needs another. Two cases asked for no sample at all under a floor of three fifths, which gives attackers 16%. They now allow 4%, and a case on the right floor asks for none. |
 
 | Elsewhere | Verdict |

@@ -381,7 +381,7 @@ Of the two judges it read the changes to cuts, allowances and the independent ch
 | The tests of the backoff, of surveys, and of the state between proof and view | Gone with their mechanisms, as issue 28 allows. Those that also tested something else have successors. |
 | ShallowestDeepCutIsNoticedInTimeOnASharedHost | **Deleted with no successor,** so no real core was held to the restated times. ShallowestDeepCutsAreNoticedInTime now is, at both depths and on 12 seeds. |
 | DeeperCutIsNoticedSooner, 11 s to 12 | Rightly changed: issue 28 lets that time be restated. |
-| GhostsDoNotHideACutForLong, 12.5 and 16 s to 25 and 42; LongWaitForAProofDoesNotSlowARefusal, 14 s to 25 | **Weaker, and the product is too.** In a memory that is mostly dead, timed cuts now pass the limit of fairness. That is open. |
+| GhostsDoNotHideACutForLong, 12.5 and 16 s to 25 and 42; LongWaitForAProofDoesNotSlowARefusal, 14 s to 25 | **Weaker, and the product is too.** In a memory that is mostly dead, timed cuts passed the limit of fairness, until d8da7a1 made a node stop sooner after a short spell. |
 | NoNodeServesWhileClearlyUnderItsFloor, four times as long at 5 draws a second | **Weaker, and follows the product.** The promises assume 20 draws, where its limit stands. Its floor is now the right one. |
 | The gate's rig draws up to 40 a second while it serves | Sound: the view does. But it never rests, so its times are about a second short. |
 | FirstBitOfAViewIsNoProof, OnlyAProofEndsACut, ProofLapsesInAStall | As strict or stricter. |

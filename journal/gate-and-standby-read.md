@@ -60,10 +60,15 @@ Each row is 40 to 100 windows of 5 minutes. The unluckiest of 50,000 is taken as
 
 Cuts that wait 31 s, to outlast the gate's wariness, gain less. **The promise holds at the usual draws in a sound memory,** though three rows need the allowance for windows with few samples.
 
-**It does not hold in the last two rows.** The manual already says that the promises assume 20 draws. The last row is a real loss against b3da1c1.
+**It did not hold in the last two rows.** The manual already says that the promises assume 20 draws. The last row was a real loss against b3da1c1.
 Neither release is safe there: such a memory yields 7 draws a second, and held at 1.03 floors with no cut its unluckiest node gets 16%, by luck alone.
 Lists are audited, so it takes a loss of most of the network and a lowered floor, and lasts until the draws have forgotten the dead.
-Letting a node try up to 120 prefixes a second there brought the mean only to 13.4%, and was not kept. A cure would carry the shortfall from one spell to the next.
+Letting a node try up to 120 prefixes a second there brought the mean only to 13.4%, and was not kept.
+
+Since d8da7a1 a node stops at a shortfall of 12 after a short spell. Taken again on 20 windows each, the last row is 11.4% in 117 s, and inside its limit. The row before is 12.1% in 260 s, and its unluckiest node still passes the limit.
+Three rows at the usual draws were taken again too, and are no worse. Luck alone still breaks the promise near the floor in a memory that is mostly dead.
+
+That has a price there. With four fifths dead and an eighth of the rest lost, 10 of 20 nodes refused at some time in the second or third minute after a short spell, against 2 of 20 after a long one. With half dead, or with no eighth lost, none did.
 
 ## Read, and nothing found
 

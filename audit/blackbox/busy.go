@@ -48,9 +48,13 @@ func busyTrial() *trial {
 // slowHandler answers one query at a time, and between two times only so many a second.
 func slowHandler(from, to, rate float64) app {
 	return func(c *client, ctx context.Context) {
+		var owed time.Duration // a sleep overruns, and the next makes up for it
 		c.answerAfter(ctx, func() {
 			if now := c.trace.Now(); from <= now && now < to {
-				sleep(ctx, time.Duration(float64(time.Second)/rate))
+				began := time.Now()
+				owed += time.Duration(float64(time.Second) / rate)
+				sleep(ctx, owed)
+				owed -= time.Since(began)
 			}
 		})
 	}

@@ -836,3 +836,50 @@ A scratch check therefore judged the 36,734 probes that were made while a node h
 
 **The list of promises** in audit/README.md was compared with the design and the threat model. These are now listed as unchecked: states that are shorter than the gap between two plain calls; that more demand is served too,
 which is reported but not judged; that nodes which serve do not pay for those that join; the warning of an outgrown floor; and that a signed file changes nothing but floors, seeds and keys.
+
+## Seven trials of polls, standby and cures
+
+A model reader that wrote none of the product listed the promises afresh, and added the trials `links`, `busy`, `ways`, `idle`, `sync`, `cures` and `rolling`, with 14 checks. Each new check has a test on a spoiled record.
+The kernel had no `netem` and no `tc police`, so the relay gives the delay, `tc tbf` the modem and `nft limit` the policer.
+
+These are all the runs that were made, on 22 cores that simulations and builds also used.
+
+| Commit | What | Load; longest stall | Result |
+|---|---|---|---|
+| 25fd017 | The check as it was | Up to 535; 3.3 s | **Stopped before all was judged.** Of six records, `erode` held. The lab, `shrink`, `launch`, `seeds` and `keys` failed checks of time, and the lab and `seeds` refused, all while the host stalled. `cloned keys` failed throughout |
+| A branch of e99d47e with the new API | The seven new trials | 460; 4.7 s, and stalls throughout | **Many checks failed,** and as few as 29% of the votes arrived. Three disks of b3da1c1 showed one or two prefixes too few, which was not traced and has not recurred |
+| 0d94df6 | The whole check, in 831 s | 200; 450 ms | **359 of 385 held.** All 26 are accounted for below |
+| cde43a1 | `overload`, beside that of b3da1c1; `ways` | 83; 105 ms | 22 of 22 for both. `ways`: **23 of 24**, fault 4 |
+@@ROWS@@
+
+**Why the first two starved.** Linux shared the machine out by session, so `nice` did nothing, and 700 daemons together weighed as much as one simulation. Each record now has a session of its own.
+The recorder's stall understated what the daemons suffered, so `load.txt` also gives the longest that a daemon waited for a core.
+
+### Faults of the product
+
+| | Fault | Failed checks at 0d94df6 | Since |
+|---|---|---|---|
+| 1 | Clones were counted as withdrawn nodes, so `status` blamed those and did not name the key | 1 | @@1@@ |
+| 2 | With 60% voting, daemons without an application fell off standby by chance, in 20 of 4,099 statuses | 1 | @@2@@ |
+| 3 | A policed voter took its link for full about every 75 s, and shed replies: 87.9% arrived in its worst 30 s | 1 | @@3@@ |
+| 4 | A stream of polls that was opened just after the last was closed did not carry on its sequence: 36 to 38 more shared pairs in 20 polls, where 10 are allowed | 1 | @@4@@ |
+| 5 | 2,560 callers of `Poll` kept the socket's queue full. Another process failed to connect 16 times in 18 s, and one lost `SetReply` left its old vote standing | 3 | @@5@@ |
+
+**In a small network no way of asking is quite independent.** Among 60 prefixes, 20 rounds share 2 to 3% more peers than chance: 28 to 42 pairs over 1,288, spread over all distances.
+The cause, by reading, is that a seat whose prefix is already in the round is put off to one of the next ten. That should shrink in proportion to the prefixes. The lab's 160 give at most 1.09 times chance at any distance. It is not mended.
+
+**Ten checks failed at 0d94df6 within one minute,** in which three trials' recorders stalled for up to 450 ms: checks of time and `votes are true` in `ways` and `idle`, and five in `overload`, where three starved daemons refused.
+`overload` was therefore run again beside b3da1c1, to tell a regression from the host. Both held.
+
+### Errors of the check
+
+They account for the other nine. The first two make a check weaker or different, and need a second reader.
+
+| Error | Now |
+|---|---|
+| `independent polls` compared with chance, as if a shared pair among 60 prefixes meant one among 1,000. Every way failed | Each way is compared with a stream of rounds in the same record, with the same limit. Fault 4 still fails it, and the notes still give the distance from chance |
+| `/healthz` had to be 200 at the instant that a daemon woke from 32 or 54 s. The manual says 503 after a hang of 10 s | A call within 250 ms of such a waking is not judged |
+| Six daemons froze 2 s after six others woke, which left one node 48 prefixes for a floor of 48 | The same freezes, a minute apart |
+| The slow handler's sleeps overran by 7%, so 84% of its true rate was judged as 79% | It makes up for them. The limit is the same |
+| `streams` took streams of polls for streams of rounds (four records) | It leaves them out |
+| `cures` had no two calm minutes, so `everybody sampled` judged nothing | It is 25 s longer |

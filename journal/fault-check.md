@@ -839,7 +839,7 @@ which is reported but not judged; that nodes which serve do not pay for those th
 
 ## Seven trials of polls, standby and cures
 
-A model reader that wrote none of the product listed the promises afresh, and added the trials `links`, `busy`, `ways`, `idle`, `sync`, `cures` and `rolling`, with 14 checks. Each new check has a test on a spoiled record.
+A model reader that wrote none of the product listed the promises afresh, and added the trials `links`, `busy`, `ways`, `idle`, `sync`, `cures` and `rolling`, with 13 checks. Each new check has a test on a spoiled record.
 The kernel had no `netem` and no `tc police`, so the relay gives the delay, `tc tbf` the modem and `nft limit` the policer.
 
 These are all the runs that were made, on 22 cores that simulations and builds also used.
@@ -850,6 +850,7 @@ These are all the runs that were made, on 22 cores that simulations and builds a
 | A branch of e99d47e with the new API | The seven new trials | 460; 4.7 s, and stalls throughout | **Many checks failed,** and as few as 29% of the votes arrived. Three disks of b3da1c1 showed one or two prefixes too few, which was not traced and has not recurred |
 | 0d94df6 | The whole check, in 831 s | 200; 450 ms | **359 of 385 held.** All 26 are accounted for below |
 | cde43a1 | `overload`, beside that of b3da1c1; `ways` | 83; 105 ms | 22 of 22 for both. `ways`: **23 of 24**, fault 4 |
+| 12a37d2 | `keys`, `idle`, `links`, `busy` | 67; 47 ms | The first two held. `links`: **23 of 24**, fault 3. `busy`: **22 of 26**, fault 5, and the largest crowd got 78.8% of the peak, where 80% is due |
 @@ROWS@@
 
 **Why the first two starved.** Linux shared the machine out by session, so `nice` did nothing, and 700 daemons together weighed as much as one simulation. Each record now has a session of its own.
@@ -859,8 +860,8 @@ The recorder's stall understated what the daemons suffered, so `load.txt` also g
 
 | | Fault | Failed checks at 0d94df6 | Since |
 |---|---|---|---|
-| 1 | Clones were counted as withdrawn nodes, so `status` blamed those and did not name the key | 1 | @@1@@ |
-| 2 | With 60% voting, daemons without an application fell off standby by chance, in 20 of 4,099 statuses | 1 | @@2@@ |
+| 1 | Clones were counted as withdrawn nodes, so `status` blamed those and did not name the key | 1 | Mended in 21deee2 |
+| 2 | With 60% voting, daemons without an application fell off standby by chance, in 20 of 4,099 statuses | 1 | Mended in 4be8186 |
 | 3 | A policed voter took its link for full about every 75 s, and shed replies: 87.9% arrived in its worst 30 s | 1 | @@3@@ |
 | 4 | A stream of polls that was opened just after the last was closed did not carry on its sequence: 36 to 38 more shared pairs in 20 polls, where 10 are allowed | 1 | @@4@@ |
 | 5 | 2,560 callers of `Poll` kept the socket's queue full. Another process failed to connect 16 times in 18 s, and one lost `SetReply` left its old vote standing | 3 | @@5@@ |
@@ -868,12 +869,12 @@ The recorder's stall understated what the daemons suffered, so `load.txt` also g
 **In a small network no way of asking is quite independent.** Among 60 prefixes, 20 rounds share 2 to 3% more peers than chance: 28 to 42 pairs over 1,288, spread over all distances.
 The cause, by reading, is that a seat whose prefix is already in the round is put off to one of the next ten. That should shrink in proportion to the prefixes. The lab's 160 give at most 1.09 times chance at any distance. It is not mended.
 
-**Ten checks failed at 0d94df6 within one minute,** in which three trials' recorders stalled for up to 450 ms: checks of time and `votes are true` in `ways` and `idle`, and five in `overload`, where three starved daemons refused.
+**Eleven checks failed at 0d94df6 within one minute,** in which three trials' recorders stalled for up to 450 ms: checks of time and `votes are true` in `ways` and `idle`, and five in `overload`, where three starved daemons refused.
 `overload` was therefore run again beside b3da1c1, to tell a regression from the host. Both held.
 
 ### Errors of the check
 
-They account for the other nine. The first two make a check weaker or different, and need a second reader.
+They account for the other eight. The first two make a check weaker or different, and need a second reader.
 
 | Error | Now |
 |---|---|

@@ -29,7 +29,7 @@ type daemon struct {
 	trace       *record.Writer
 	oldMemory   []byte
 	probed      bool
-	pids        *sync.Map // each daemon's latest, by its index
+	pids        *sync.Map // of the daemons that run, by index
 	link        *link     // only in a trial
 	*process              // nil while down
 }
@@ -163,6 +163,7 @@ func (d *daemon) stop(signal syscall.Signal) {
 		_ = d.cmd.Process.Kill() // as above
 		<-d.exited
 	}
+	d.pids.Delete(d.index) // another process may get the number
 	d.cancel()
 	d.clients.Wait()
 	d.client.http.CloseIdleConnections()

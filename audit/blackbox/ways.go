@@ -3,6 +3,7 @@ package blackbox
 import (
 	"context"
 	"net/http"
+	"sync"
 	"syscall"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -50,13 +51,26 @@ func (c *client) askAfresh(ctx context.Context) {
 	c.askForVotes(ctx)
 }
 
-// changeQueries sets a new query after each result.
+// changeQueries sets a new query after each result. The reader does not wait for that
+// call, since over a freeze it would leave results to go stale in its own buffer.
 func (c *client) changeQueries(ctx context.Context) {
 	const name = "votes"
+	results := make(chan struct{}, 1)
+	var setter sync.WaitGroup
+	defer setter.Wait()
+	defer close(results)
+	setter.Go(func() {
+		for range results {
+			query := c.newQuery()
+			if c.mustCall(ctx, "SetQuery", asJSON(map[string]any{"name": name, "query": []byte(query)})) != nil {
+				c.trace.Write(record.Event{Kind: record.Ask, Node: c.node, Query: query})
+			}
+		}
+	})
 	c.readPolls(ctx, name, func([]byte) bool {
-		query := c.newQuery()
-		if c.mustCall(ctx, "SetQuery", asJSON(map[string]any{"name": name, "query": []byte(query)})) != nil {
-			c.trace.Write(record.Event{Kind: record.Ask, Node: c.node, Query: query})
+		select {
+		case results <- struct{}{}:
+		default:
 		}
 		return true
 	})

@@ -851,7 +851,8 @@ These are all the runs that were made, on 22 cores that simulations and builds a
 | 0d94df6 | The whole check, in 831 s | 200; 450 ms | **359 of 385 held.** All 26 are accounted for below |
 | cde43a1 | `overload`, beside that of b3da1c1; `ways` | 83; 105 ms | 22 of 22 for both. `ways`: **23 of 24**, fault 4 |
 | 12a37d2 | `keys`, `idle`, `links`, `busy` | 67; 47 ms | The first two held. `links`: **23 of 24**, fault 3. `busy`: **22 of 26**, fault 5, and the largest crowd got 78.8% of the peak, where 80% is due |
-@@ROWS@@
+| 2f02a08 | The whole check, in 799 s | Up to 336; daemons waited for a core for over a second at a time | **359 of 385 held.** See [the last run](#the-last-run-at-2f02a08) |
+| 2f02a08 | 30 s of `ways`, not judged | | Its mended reader works |
 
 **Why the first two starved.** Linux shared the machine out by session, so `nice` did nothing, and 700 daemons together weighed as much as one simulation. Each record now has a session of its own.
 The recorder's stall understated what the daemons suffered, so `load.txt` also gives the longest that a daemon waited for a core.
@@ -862,9 +863,9 @@ The recorder's stall understated what the daemons suffered, so `load.txt` also g
 |---|---|---|---|
 | 1 | Clones were counted as withdrawn nodes, so `status` blamed those and did not name the key | 1 | Mended in 21deee2 |
 | 2 | With 60% voting, daemons without an application fell off standby by chance, in 20 of 4,099 statuses | 1 | Mended in 4be8186 |
-| 3 | A policed voter took its link for full about every 75 s, and shed replies: 87.9% arrived in its worst 30 s | 1 | @@3@@ |
-| 4 | A stream of polls that was opened just after the last was closed did not carry on its sequence: 36 to 38 more shared pairs in 20 polls, where 10 are allowed | 1 | @@4@@ |
-| 5 | 2,560 callers of `Poll` kept the socket's queue full. Another process failed to connect 16 times in 18 s, and one lost `SetReply` left its old vote standing | 3 | @@5@@ |
+| 3 | A policed voter took its link for full about every 75 s, and shed replies: 87.9% arrived in its worst 30 s | 1 | Mended in ad27c75: 99.9% |
+| 4 | A stream of polls that was opened just after the last was closed did not carry on its sequence: 36 to 38 more shared pairs in 20 polls, where 10 are allowed | 1 | **Open.** ad27c75 brought it to 13.5 |
+| 5 | 2,560 callers of `Poll` kept the socket's queue full. Another process failed to connect 16 times in 18 s, and one lost `SetReply` left its old vote standing | 3 | **Open.** e71c432 spares idle connections, but six new ones still failed |
 
 **In a small network no way of asking is quite independent.** Among 60 prefixes, 20 rounds share 2 to 3% more peers than chance: 28 to 42 pairs over 1,288, spread over all distances.
 The cause, by reading, is that a seat whose prefix is already in the round is put off to one of the next ten. That should shrink in proportion to the prefixes. The lab's 160 give at most 1.09 times chance at any distance. It is not mended.
@@ -884,3 +885,19 @@ They account for the other eight. The first two make a check weaker or different
 | The slow handler's sleeps overran by 7%, so 84% of its true rate was judged as 79% | It makes up for them. The limit is the same |
 | `streams` took streams of polls for streams of rounds (four records) | It leaves them out |
 | `cures` had no two calm minutes, so `everybody sampled` judged nothing | It is 25 s longer |
+
+### The last run, at 2f02a08
+
+The lab, the black box and 11 of the 17 trials held, `rolling`, `upgrade`, `cures` and `links` among them. So did every check of fairness and of standby. **26 checks failed, and no run of this code has passed them all.**
+
+| Checks | Where | What the record shows |
+|---|---|---|
+| 1 | `independent polls` | Fault 4, on a host that was not yet starved. The excess now lies 15 to 19 polls apart. That fits a fifth round being dealt to each schedule and never seen |
+| 3 | `busy`: broken calls, the rate and `votes are true`, at the crowded daemon | Fault 5 |
+| 2 | `busy`: handlers at 1.5 times got 78 and 79% through, and the largest crowd 60% | The host was starved, and the peak was half of the earlier ones. At 12a37d2 they were 92% and 78.8%. **Not shown to be the host's alone** |
+| 6 | `overload`: six daemons refused, and four looked dead | Daemons waited for a core in nearly every second of the burdens. It held at cde43a1 and a load of 83. **Later commits are not cleared** |
+| 13 | `ways`, `idle`, `sync`, `polls`, `busy`: the rate, look-ahead, late `SetReply` calls, and 95.8% of the votes in `idle` | They fall in the minutes in which daemons waited for cores. `idle` held at 12a37d2, `ways` at cde43a1, and `sync` and `polls` at 0d94df6 |
+| 1 | `no stale vote` in `ways` | One result was read 12.5 s expired. The check's own reader had waited out the freeze in `SetQuery`, and that poll's turn had come before the freeze. So it probably lay in the reader's buffer, which was not proved |
+
+The reader no longer waits for `SetQuery`, and the check is as strict. The second shift of trials now starts 80 s later, so that its junk meets less of the first.
+In this run the waits were also read under dead daemons' process numbers, so they are too high in `shrink`, `erode`, `launch` and `cures`, which held. That is mended.

@@ -83,6 +83,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [breaking-fairness.md](breaking-fairness.md), [fault-check.md](fault-check.md) | The independent checks |
 | [serving-rule-check.md](serving-rule-check.md) | A model reader's restatement of the rule, ten faults, and 105 mechanisms switched off |
 | [polls-and-files-read.md](polls-and-files-read.md) | A model reader's check of the security arguments for polls and signed files |
+| [gate-and-standby-read.md](gate-and-standby-read.md) | A model reader's check of the gate, standby and sectors. It amends standby.md |
 | [changed-tests.md](changed-tests.md) | A model reader's check of changed tests, the judge and the attackers, and what was tightened |
 | [manual-read.md](manual-read.md) | A model reader's first jobs from the manual alone, and a wait that never ended |
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |

@@ -104,7 +104,7 @@ The method is that of [floor-margin.md](floor-margin.md#the-sweep). No promise b
 | With learning by sectors, on other seeds | 13.0% | 13.3% | 13.5% | 13.9% | 13.7% | 13.2% | 12.3% | 13.0% | 12.3% | 12.7% |
 | Nodes that refused there, of about 788 on both sides | 80 | 100 | 118 | 218 | 652 | 692 | 604 | 592 | 595 | 595 |
 
-A third set of seeds, with the resting heal, gave at most 14.0% again. From 25% on, nodes refuse too soon to fill a window, and the figure is for what they served. The worst at b3da1c1 was 14.0% too.
+Two more sets of seeds, on the later changes, gave at most 14.0% and 14.1%. From 25% on, nodes refuse too soon to fill a window, and the figure is for what they served. The worst at b3da1c1 was 14.0% too.
 
 ## What failed, and wrong guesses
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestASlowApplicationStillAnswersAsManyAsItCan(t *testing.T) {
@@ -283,6 +284,41 @@ func TestABriefStallOfTheNodeCostsAScheduleNoPoll(t *testing.T) {
 			if event, err := next(); err != nil || event.Number != number || event.Refusal != nil {
 				t.Fatalf("result %d is number %d, refusal %v, error %v", number, event.Number, event.Refusal, err)
 			}
+		}
+	})
+}
+
+// The node's share of a core is enough for 2,000 replies a second, and 4,000 addresses of one prefix ask for more.
+func TestAFloodCostsANodeThatIsShortOfCPUNeitherItsPaceNorItsVotes(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		setReply(t, p.Node, "yes", time.Hour)
+		flooders := make([]prefix.Host, 4000)
+		p.locked(func() {
+			for i := range flooders {
+				flooders[i] = prefix.V4(40<<24|uint32(i+1), 7946)
+				p.signers[flooders[i]] = p.signers[p.hosts[0]]
+			}
+		})
+		p.askFrom(flooders, 3000)
+		time.Sleep(3 * time.Second) // most have a cookie by then
+		p.packetCost.Store(int64(500 * time.Microsecond))
+
+		began, missing := time.Now(), 0
+		next := pullPolls(t, p.Polls(t.Context(), PollSchedule{PollRequest: askTwenty}))
+		for number := range 30 {
+			event, err := next()
+			late := time.Since(began) - time.Duration(number)*DefaultInterval - DefaultPollTimeout
+			if err != nil || event.Refusal != nil || late > DefaultInterval {
+				t.Fatalf("result %d came %v after its timeout, refusal %v, error %v", number+1, late, event.Refusal, err)
+			}
+			for _, vote := range event.Votes {
+				if vote.Err != nil {
+					missing++
+				}
+			}
+		}
+		if missing > 6 {
+			t.Errorf("%d of 600 votes are missing", missing)
 		}
 	})
 }

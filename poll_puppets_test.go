@@ -29,6 +29,8 @@ type puppets struct {
 	signers map[prefix.Host]sign.Signer
 	// stall is how long the node's loop next stands still.
 	stall atomic.Int64
+	// packetCost is how long the loop takes for each packet that it sends.
+	packetCost atomic.Int64
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -91,6 +93,7 @@ func (p puppetPort) ReadBatch(packets []Packet) (int, error) {
 }
 
 func (p puppetPort) WriteBatch(packets []Packet) (int, error) {
+	time.Sleep(time.Duration(p.packetCost.Load() * int64(len(packets))))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, packet := range packets {
@@ -173,11 +176,13 @@ func (p *puppets) query(from prefix.Host, nonce wire.Nonce) {
 }
 
 // ask has the first puppets put so many queries a second to the node until the test ends. They repeat them as callers do.
-func (p *puppets) ask(callers int, rate float64) {
+func (p *puppets) ask(callers int, rate float64) { p.askFrom(p.hosts[:callers], rate) }
+
+func (p *puppets) askFrom(callers []prefix.Host, rate float64) {
 	p.background(func(ctx context.Context) {
 		for wait := time.Duration(0); ctx.Err() == nil; time.Sleep(wait) {
 			p.locked(func() {
-				from, nonce := p.hosts[p.random.IntN(callers)], wire.Nonce{}
+				from, nonce := callers[p.random.IntN(len(callers))], wire.Nonce{}
 				binary.LittleEndian.PutUint64(nonce[:], p.random.Uint64())
 				p.waiting[nonce] = time.Now()
 				for _, at := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {

@@ -94,7 +94,7 @@ func (l *loop) step(now core.Instant) int {
 	if samplerDue || l.busy || l.overflow.separated {
 		full = l.inspectSocket(now)
 	}
-	for received < maxDrain {
+	for tended := now; received < maxDrain; {
 		l.pacer.giveWay(now)
 		count, err := l.transport.ReadBatch(l.in[:])
 		if err != nil {
@@ -108,7 +108,10 @@ func (l *loop) step(now core.Instant) int {
 		if len(l.out.packets) >= batchSize {
 			l.flush(now, false)
 		}
-		now = l.Now()
+		if now = l.Now(); l.voting.active && now-tended >= poll.GatherTime {
+			l.tendPolls(now)
+			tended = now
+		}
 	}
 	replies := len(l.out.packets)
 	l.busy = received >= batchSize
@@ -123,7 +126,7 @@ func (l *loop) step(now core.Instant) int {
 			l.space(now)
 		}
 	}
-	l.advancePolls(now)
+	l.advancePolls(now, false)
 	l.mu.Unlock()
 
 	requests := len(l.out.packets) - replies

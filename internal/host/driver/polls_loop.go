@@ -41,12 +41,22 @@ func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
 	return true
 }
 
-// advancePolls runs the polls' timers, and queues their packets behind the sampler's. The caller holds mu.
-func (l *loop) advancePolls(now core.Instant) {
+// tendPolls keeps the node's own polls on time during a step that has been reading for long. A bound
+// in packets can't: with a small share of a busy core, a flood's signatures stretch a step to seconds.
+func (l *loop) tendPolls(now core.Instant) {
+	l.advancePolls(l.lockLast(now), true)
+	l.mu.Unlock()
+	l.flush(now, false)
+}
+
+// advancePolls runs the polls' timers, and queues their packets behind the sampler's.
+// Behind says that more packets wait to be read. The caller holds mu.
+func (l *loop) advancePolls(now core.Instant, behind bool) {
 	p := l.polls
 	if p == nil {
 		return
 	}
+	p.SetBehind(behind)
 	if p.LinkStrained() {
 		l.space(now)
 	}

@@ -36,7 +36,13 @@ type quota struct {
 	open, budget limit.Bucket
 	// counts takes memory only during an overload.
 	counts limit.Quotas
+	// behind withholds the budget, since the node has less of a core than that takes.
+	behind bool
 }
+
+// SetBehind says whether the node's packets come faster than it can handle them. Meanwhile it
+// sheds what it would have served from the budget, so that the votes behind those are read in time.
+func (c *Core) SetBehind(behind bool) { c.quota.behind = behind }
 
 func newQuota(now time.Duration, hash keyed.Hash) quota {
 	return quota{open: limit.NewBucket(now, openRate, openRate), budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas(quotaBits, hash)}
@@ -61,7 +67,7 @@ func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spa
 	}
 	withinPrefix := q.counts.Charge(now, uint64(group), uint64(group), prefixQuota)
 	if !withinPrefix {
-		return spare && q.budget.Take(now)
+		return spare && !q.behind && q.budget.Take(now)
 	}
 	q.budget.Spend(now)
 	return true

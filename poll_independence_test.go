@@ -52,6 +52,19 @@ var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, err
 		}
 		endLast()
 	},
+	"a new schedule while polls of the last one are open": func(p *puppets, polls int, use func(PollResult, error)) {
+		const each = 2
+		for range polls / each {
+			began, results := time.Now(), 0
+			for event, err := range p.Polls(p.t.Context(), PollSchedule{PollRequest: askTwenty, Interval: 200 * time.Millisecond}) {
+				use(event.PollResult, errors.Join(err, event.Refusal))
+				if results++; results == each {
+					break
+				}
+			}
+			time.Sleep(each*DefaultInterval - time.Since(began))
+		}
+	},
 	"a schedule beside others that come and go": func(p *puppets, polls int, use func(PollResult, error)) {
 		next := pullPolls(p.t, p.Polls(p.t.Context(), PollSchedule{PollRequest: PollRequest{Request: askTwenty.Request, Timeout: 100 * time.Millisecond}}))
 		everyInterval(polls, func() {

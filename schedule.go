@@ -104,6 +104,8 @@ type scheduledPoll struct {
 	staleAt core.Instant
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
+	// shown says that one has been.
+	shown bool
 }
 
 func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *scheduler {
@@ -122,6 +124,10 @@ func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *sch
 func (s *scheduler) stop() {
 	_ = s.node.driver.SetAlarm(s.changed, poll.Never) // a closed node has none
 	for len(s.open) > 0 {
+		// The schedule that replaces this one carries on from the last round that the reader saw.
+		if p := s.open[0]; p.refusal == nil && !p.shown {
+			p.running.TakeBack()
+		}
 		s.dropOldest()
 	}
 }
@@ -201,7 +207,7 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 		switch {
 		case len(p.arrived) > 0:
 			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}
-			p.arrived = p.arrived[1:]
+			p.arrived, p.shown = p.arrived[1:], true
 			return event, true
 		case i == 0 && p.refusal != nil:
 			s.dropOldest()

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
@@ -63,6 +64,9 @@ type Poll struct {
 	poll   *poll.Poll
 	// collected counts the settled ballots that Collect has passed on.
 	collected int
+	// dealt are the distinct peers of its round, which was dealt to client.
+	client *core.Client
+	dealt  []*core.Peer
 }
 
 // StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
@@ -82,6 +86,7 @@ func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(co
 		for i := range request.Peers {
 			request.Peers[i] = d.core.PollPeer(dealt.Peers[i])
 		}
+		started.client, started.dealt = round.Client, slices.Clone(dealt.Peers[:dealt.Distinct])
 		use(dealt, now)
 		started.poll, err = p.Start(now, request)
 		return err
@@ -106,6 +111,13 @@ func (p *Poll) Cancel() {
 	p.driver.mu.Lock()
 	defer p.driver.mu.Unlock()
 	p.driver.polls.Cancel(p.poll)
+}
+
+// TakeBack has the poll's round count as not dealt. Call it once, if nobody has seen or will see that.
+func (p *Poll) TakeBack() {
+	p.driver.mu.Lock()
+	defer p.driver.mu.Unlock()
+	p.driver.core.TakeBack(p.client, p.dealt)
 }
 
 // SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.

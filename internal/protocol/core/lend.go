@@ -14,6 +14,9 @@ func (c *Core) PollPeer(peer *Peer) poll.Peer {
 	return poll.Peer{Host: peer.Host, Key: peer.Key, Cookie: c.view.Cookie(peer)}
 }
 
+// TakeBack undoes the deal of a round's distinct peers, which the client never saw.
+func (c *Core) TakeBack(client *Client, unseen []*Peer) { c.view.TakeBack(client, unseen) }
+
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	c.polls = poll.New(poll.Config{Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out}, now)

@@ -88,6 +88,18 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 	return peers, distinct
 }
 
+// TakeBack undoes the deal of some distinct peers that the client never saw. Otherwise it
+// would go through the view, and meet its peers again, in fewer of the rounds that it sees.
+func (v *View) TakeBack(c *Client, unseen []*Peer) {
+	c.dealt -= uint32(len(unseen))
+	for i := range c.turns {
+		if t := &c.turns[i]; t.deals > 0 && slices.Contains(unseen, &v.slots[i].holder) {
+			t.deals--
+			t.due = c.dealt + v.scatter()
+		}
+	}
+}
+
 // scatter is about four rounds of 20, in the usual view.
 func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / scatterParts) }
 

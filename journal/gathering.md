@@ -55,6 +55,16 @@ Both standard patterns make fresh keys, and four votes can't repay three or six 
 
 **Keeping seated peers' keys unpacked** (d917cf5) saved 0.5 to 1.3% in the three runs above, and took 2 MiB. A first run had shown 4%, with the sampler's handshakes in the cache too.
 
+**Fewer wake-ups for the timer of repeats.** It falls between two reads, so about half of the intervals have a ninth step. With all daemons on one core, where the build as shipped took 0.647 and the floor 0.455:
+
+| Change, by itself | CPU | Median poll, after b3da1c1's | Why it lost |
+|---|---|---|---|
+| As shipped | 0.647 | 30 ms | |
+| Repeat at the next read, after 343 ms | 0.637 | 42 ms | The median poll ends at that timer, and 40 ms is the limit |
+| Divide the time until the next timer evenly | 0.643 | 31 ms | Two longer runs of eight daemons each gave it 0.997 and 1.001 of the shipped build |
+
+**So the margin is thin.** The same code took 0.593 on three cores of a busy host. It took 0.724 on one core while the harness was starved, and the polls of both builds were 50 ms late. The profile is flat: signatures 36%, sending 18%, the Go scheduler and sleeping 10%, the API 8%, allocation and collection 8%, reading 4%. Nothing in the polls' own code is over 1%.
+
 ## What a core carries
 
 `peersample-lab run voting` on three cores, which also carry the attackers, the clients and the judge.
@@ -66,4 +76,18 @@ Both standard patterns make fresh keys, and four votes can't repay three or six 
 | 50 (seed 9312, with polls made up for) | 73% | 97.7% | **Steady broke:** two nodes lost four polls in the same 10 s |
 | 75 (seed 247) | 90% | 97.1% | **Steady broke:** 26 nodes were slow, and 6 refused |
 
-A node that stood still for an interval lost that poll for good. So a schedule whose reader was waiting now makes up for the last three that the node has missed. That did not cure seed 9312, so **50 a core held for only one seed of two.** One node was slow in both runs of that seed. We have not traced why. It may be a victim of the flood of queries, whose signing can hold up the reader of its schedule, and polls are not made up for while the reader is busy.
+A node that stood still for an interval lost that poll for good. So a schedule whose reader was waiting now makes up for the last three that the node has missed. That did not cure seed 9312.
+
+## Why seed 9312 broke
+
+Both slow nodes were victims of the flood of queries, 2 of the 4 that the seed picks. We had guessed that their schedules' readers were held up. A build that logged each long step showed the loop instead. A step read up to 4,096 packets before it ran any timer. That is under 0.1 s of CPU, but on a full core a victim gets 3% of it. Its steps took up to 1.0 s at 50 voters a core, and 1.9 s and later 5.1 s at 60. Meanwhile no poll started or ended. Making up for those polls can't help, since they are still late.
+
+The fault was to bound a step, and the flood's budget, by counts that assume a whole core. Now a step that has been reading for 31 ms runs the polls' timers. Until it has read everything, it also sheds the queries that only the budget would have served. The open rate and each prefix's quota stay. So the cost falls on honest callers in the flooders' prefixes, and only while the node can't keep up.
+
+`TestAFloodCostsANodeThatIsShortOfCPUNeitherItsPaceNorItsVotes` asks 3,000 a second of a node that can answer 2,000:
+
+| | Its own polls |
+|---|---|
+| Before | The first result came 7.7 s late, and the node was cut off |
+| Timers during a long step | On time, with 580 of 600 votes missing |
+| And shedding | On time, with at most 6 missing |

@@ -12,6 +12,15 @@ func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out 
 	c.x.Receive(from, local, packet, server{c})
 }
 
+// LooksUp reports whether a packet may have the node look for its sender in the memory.
+func LooksUp(packet []byte) bool {
+	kind := wire.KindOf(packet)
+	return kind == wire.Push || kind == wire.Pull || kind == wire.Challenge || kind == wire.Answer
+}
+
+// Anticipate changes nothing, but makes it cheaper to receive packets from these hosts next, if LooksUp holds for them.
+func (c *Core) Anticipate(senders []prefix.Host) { c.memory.Fetch(&c.x.Rules, senders) }
+
 // server handles the requests that the exchange has admitted.
 type server struct{ *Core }
 

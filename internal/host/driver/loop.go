@@ -148,7 +148,7 @@ func (l *loop) receive(now core.Instant, packets []udp.Packet) {
 	}
 	locked := l.lockLast(now)
 	defer l.mu.Unlock()
-	l.core.Anticipate(senders)
+	l.core.Anticipate(len(packets), senders)
 	for i := range packets {
 		// Unlocking waits for every write to memory so far, so it is done only for a caller.
 		if l.callers.Load() > 0 {

@@ -18,8 +18,16 @@ func LooksUp(packet []byte) bool {
 	return kind == wire.Push || kind == wire.Pull || kind == wire.Challenge || kind == wire.Answer
 }
 
-// Anticipate changes nothing, but makes it cheaper to receive packets from these hosts next, if LooksUp holds for them.
-func (c *Core) Anticipate(senders []prefix.Host) { c.memory.Fetch(&c.x.Rules, senders) }
+// Anticipate changes nothing, but makes it cheaper to receive a batch of packets next.
+// Senders are those of the packets for which LooksUp holds.
+func (c *Core) Anticipate(packets int, senders []prefix.Host) {
+	// For fewer packets, fetching all the contacts takes longer than waiting for theirs.
+	const many = 16
+	if packets >= many {
+		c.self.Anticipate()
+	}
+	c.learn.Anticipate(senders)
+}
 
 // server handles the requests that the exchange has admitted.
 type server struct{ *Core }

@@ -41,3 +41,10 @@ func (c *contacts) add(now time.Duration, h prefix.Host) {
 func (c *contacts) has(now time.Duration, h prefix.Host) bool {
 	return c[0].Has(now, h.Hi, h.Lo^portBits(h)) || c[1].Has(now, h.Hi, h.Lo^portBits(h))
 }
+
+// Anticipate changes nothing, but makes it cheaper to note many callers next.
+func (p *Presence) Anticipate() {
+	for i := range p.contacts {
+		p.contacts[i].Fetch()
+	}
+}

@@ -23,12 +23,17 @@ func (p *Memory) Fetch(rules *prefix.Rules, hosts []prefix.Host) {
 		for _, i := range homes[:count] {
 			sum += t.index[i]
 		}
+		// A wrong guess at a branch would hold up the reads behind it, so they get a loop of their own.
+		entries := make([]*packed, 0, 2*fetchedTogether)
 		for n, i := range homes[:count] {
-			for ; t.index[i] != 0; i = t.next(i) {
+			for ; t.index[i] != 0 && len(entries) < cap(entries); i = t.next(i) {
 				if t.index[i]&^t.cellMask == marks[n] {
-					sum += uint16(t.at(t.cellAt(i)).form)
+					entries = append(entries, t.at(t.cellAt(i)))
 				}
 			}
+		}
+		for _, entry := range entries {
+			sum += uint16(entry.form)
 		}
 		p.fetched, hosts = sum, hosts[count:]
 	}

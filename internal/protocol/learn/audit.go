@@ -71,14 +71,15 @@ func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)
 func (l *Learner) admit(hosts []prefix.Host) (news int) {
 	l.memory.Fetch(&l.x.Rules, hosts)
 	for _, host := range hosts {
-		novelty := l.memory.Hear(l.x.Rules.Of(host), host)
+		key := l.x.Rules.Of(host)
+		novelty := l.memory.Hear(key, host)
 		if l.isNews(novelty) {
 			news++
 		}
 		if novelty == memory.NewPrefix {
 			l.noteNewPrefix(host)
 		}
-		if novelty == memory.NewPrefix || novelty == memory.FreePlace {
+		if novelty == memory.NewPrefix || novelty == memory.FreePlace && l.wantsHost(key, host) {
 			l.confirm(host)
 		}
 	}

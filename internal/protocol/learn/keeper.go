@@ -69,13 +69,27 @@ func (l *Learner) keep(key prefix.Key, host prefix.Host) {
 		return
 	}
 	k, entry := &l.keeper, keptHost{key, host, l.x.Now()}
-	at, found := slices.BinarySearchFunc(k.kept, key, func(e keptHost, key prefix.Key) int { return cmp.Compare(e.key, key) })
+	at, found := k.find(key)
 	switch {
 	case found:
 		k.kept[at] = entry
 	case len(k.kept) < keptRoom:
 		k.kept = slices.Insert(k.kept, at, entry)
 	}
+}
+
+func (k *keeper) find(key prefix.Key) (at int, found bool) {
+	return slices.BinarySearchFunc(k.kept, key, func(e keptHost, key prefix.Key) int { return cmp.Compare(e.key, key) })
+}
+
+// wantsHost reports whether to confirm one more host of a known prefix. A node that
+// serves needs only one live host in each, which the round renews.
+func (l *Learner) wantsHost(key prefix.Key, host prefix.Host) bool {
+	if !l.inOwnSector(host) {
+		return false
+	}
+	_, kept := l.keeper.find(key)
+	return !kept || !l.need.Serving
 }
 
 // confirm pings a host that the memory has on hearsay, if it is in the node's sector.

@@ -46,7 +46,8 @@ func (d *frailDisk) read(path string, _ int64) ([]byte, error) {
 	return nil, fs.ErrNotExist
 }
 
-func (d *frailDisk) write(path string, data []byte) error {
+func (d *frailDisk) write(path string, parts ...[]byte) error {
+	data := slices.Concat(parts...)
 	if err := d.step(func() { d.seen[path] = data[:len(data)/2] }); err != nil {
 		return err
 	} else if d.full {
@@ -163,3 +164,5 @@ func TestFullDiskLosesNothing(t *testing.T) {
 		t.Fatalf("a key that cannot be saved must not be used, but got %v", err)
 	}
 }
+
+func encodeMemory(m Memory) []byte { return slices.Concat(memoryParts(m)...) }

@@ -36,7 +36,16 @@ func startFrame(magic string, format byte, size int) []byte {
 	return append(append(make([]byte, 0, frameSize+size), magic...), format)
 }
 
-func endFrame(b []byte) []byte { return order.AppendUint32(b, crc32.Checksum(b, castagnoli)) }
+func endFrame(b []byte) []byte { return append(b, checksum(b)...) }
+
+// checksum returns the end of the file that begins with these parts.
+func checksum(parts ...[]byte) []byte {
+	var sum uint32
+	for _, part := range parts {
+		sum = crc32.Update(sum, castagnoli, part)
+	}
+	return order.AppendUint32(nil, sum)
+}
 
 // openFrame checks a file and returns its body and its format, which is from 1 to newest.
 func openFrame(magic string, newest byte, file []byte) (body []byte, format byte, err error) {

@@ -46,7 +46,7 @@ type Memory struct {
 }
 
 // SaveMemory replaces the saved memory. If it fails, the old one stays.
-func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, encodeMemory(m)) }
+func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, memoryParts(m)...) }
 
 // LoadMemory returns the memory saved for a network, if there is one. It logs
 // why a file cannot be used, and sets a damaged one aside.
@@ -69,9 +69,10 @@ func (s *Store) LoadMemory(network string) (Memory, bool) {
 	return Memory{}, false
 }
 
-func encodeMemory(m Memory) []byte {
+// memoryParts returns the file in pieces, so that the hosts need no copy.
+func memoryParts(m Memory) [][]byte {
 	network := sha256.Sum256([]byte(m.Network))
-	b := append(startFrame(memoryMagic, memoryFormat, memoryHead+len(m.Hosts)), network[:]...)
+	b := append(startFrame(memoryMagic, memoryFormat, memoryHead), network[:]...)
 	b = order.AppendUint64(b, uint64(m.SavedAt.Unix()))
 	b = order.AppendUint64(b, math.Float64bits(m.Usual))
 	b = order.AppendUint64(b, math.Float64bits(m.UsualIPv6))
@@ -79,7 +80,7 @@ func encodeMemory(m Memory) []byte {
 		b = order.AppendUint32(b, uint32(floor))
 	}
 	b = order.AppendUint32(b, uint32(m.Served/time.Second))
-	return endFrame(append(b, m.Hosts...))
+	return [][]byte{b, m.Hosts, checksum(b, m.Hosts)}
 }
 
 func decodeMemory(file []byte, network string) (Memory, error) {

@@ -73,10 +73,10 @@ func (s *Store) Close() error { return s.lock.Unlock() }
 func (s *Store) path(name string) string { return filepath.Join(s.dir, name) }
 
 // replace gives a file new contents, so that a crash leaves the old or the new.
-func (s *Store) replace(name string, data []byte) error {
+func (s *Store) replace(name string, parts ...[]byte) error {
 	// The lock makes one temporary name enough, so crashes leave no pile of them.
 	temporary := s.path(name + ".new")
-	err := s.disk.write(temporary, data)
+	err := s.disk.write(temporary, parts...)
 	if err == nil {
 		err = s.disk.rename(temporary, s.path(name))
 	}
@@ -97,7 +97,7 @@ type disk interface {
 	// read returns at most limit bytes.
 	read(path string, limit int64) ([]byte, error)
 	// write makes a file that only its owner can read, and syncs its contents.
-	write(path string, data []byte) error
+	write(path string, parts ...[]byte) error
 	rename(from, to string) error
 	remove(path string) error
 	syncDir(path string) error
@@ -118,14 +118,16 @@ func (systemDisk) read(path string, limit int64) ([]byte, error) {
 	return data, errors.Join(err, f.Close())
 }
 
-func (systemDisk) write(path string, data []byte) error {
+func (systemDisk) write(path string, parts ...[]byte) error {
 	// A file that is left over might have a wider mode, which opening would keep.
 	_ = os.Remove(path)
 	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(data)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		_, err = f.Write(parts[i])
+	}
 	if err == nil {
 		err = f.Sync()
 	}

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unsafe"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -27,8 +28,12 @@ type Encoder struct {
 	result pb.StreamRoundsResponse_Round
 	reply  pb.SampleResponse
 	peers  []peerMessage
-	text   []byte
+	// text holds the strings of all the peers. It is only appended to until the next round.
+	text []byte
 }
+
+// usualText is room for the ID, the addresses and the prefix of an IPv4 peer.
+const usualText = 128
 
 // peerMessage is a peer with all that it points to.
 type peerMessage struct {
@@ -45,6 +50,7 @@ func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 	}
 	// Messages that have been handed out stay good if this must grow.
 	e.peers = slices.Grow(e.peers[:0], round.Distinct)
+	e.text = slices.Grow(e.text[:0], round.Distinct*usualText)
 	for i := range round.Peers {
 		// A large round repeats its peers in order, and the repeats share a message.
 		if earlier := i - round.Distinct; earlier >= 0 && earlier < i && round.Peers[earlier] == round.Peers[i] {
@@ -58,8 +64,8 @@ func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 }
 
 func (e *Encoder) peer(m *peerMessage, p *peersample.Peer, streamed bool) *pb.Peer {
-	// All of a peer's texts are parts of one string.
-	b := hex.AppendEncode(e.text[:0], p.ID[:])
+	start := len(e.text)
+	b := hex.AppendEncode(e.text, p.ID[:])
 	id := len(b)
 	b = p.Addr.AppendTo(b)
 	address := len(b)
@@ -72,10 +78,10 @@ func (e *Encoder) peer(m *peerMessage, p *peersample.Peer, streamed bool) *pb.Pe
 	b = p.ServiceAddr().AppendTo(b)
 	service := len(b)
 	e.text = hex.AppendEncode(b, p.ServiceKey.Bytes())
-	text := string(e.text)
+	text := unsafe.String(unsafe.SliceData(e.text), len(e.text))
 
 	m.serviceAddress, m.serviceKey = text[prefix:service], text[service:]
-	m.Id, m.Address, m.Prefix, m.AgeMs = text[:id], text[id:address], text[address:prefix], uint32(p.Age.Milliseconds())
+	m.Id, m.Address, m.Prefix, m.AgeMs = text[start:id], text[id:address], text[address:prefix], uint32(p.Age.Milliseconds())
 	m.ExpiresAt = setTime(&m.expiresAt, p.ExpiresAt)
 	if streamed {
 		m.KeepUntil = setTime(&m.keepUntil, p.KeepUntil)

@@ -10,8 +10,11 @@ import (
 // while clients hold all that they may, when the collector would let the heap double.
 const softMemoryLimit = 64 << 20
 
+// gcPercent halves the collections of a steady daemon, whose garbage is mostly the verifier's, for 3 MiB.
+const gcPercent = 200
+
 // TuneRuntime sets up the Go runtime for a process that runs one daemon and nothing
-// else. The variables GOMAXPROCS and GOMEMLIMIT still have the last word.
+// else. The variables GOMAXPROCS, GOGC and GOMEMLIMIT still have the last word.
 func TuneRuntime() {
 	// A daemon needs about a hundredth of a core. With more threads, every
 	// wake-up also wakes another one, which spins, finds no work and sleeps.
@@ -21,4 +24,8 @@ func TuneRuntime() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(softMemoryLimit)
 	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	preferHugePages()
 }

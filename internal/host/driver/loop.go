@@ -23,6 +23,8 @@ const (
 	// strainedPause is the longest sleep after an overflow. A burst that fills the
 	// socket shuts out other nodes' challenges until the next step.
 	strainedPause = core.Step / 16
+	// After a sleep of coldAfter, which only a resting node takes, the memory has left the processor's cache.
+	coldAfter = 2 * core.Step
 )
 
 // loop drives the core: it sleeps, reads all that has arrived, runs the timers
@@ -87,7 +89,7 @@ func (l *loop) step(now core.Instant) int {
 	// A voter, and a node that holds packets back, step far more often than the sampler's timers need.
 	hurried := l.voting.active || len(l.out.packets) > 0
 	samplerDue := !hurried || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
-	l.reseed(now)
+	l.prepare(now, samplerDue)
 	full, received := 0.0, 0
 	if samplerDue || l.busy || l.overflow.separated {
 		full = l.inspectSocket(now)
@@ -132,23 +134,19 @@ func (l *loop) step(now core.Instant) int {
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 
-// reseed renews the secrets at every step, since polls take their nonces from them too.
-func (l *loop) reseed(now core.Instant) {
+// prepare renews the secrets at every step, since polls take their nonces from them too.
+func (l *loop) prepare(now core.Instant, samplerDue bool) {
 	l.lockLast(now)
 	defer l.mu.Unlock()
 	l.core.Reseed(keyed.Fresh())
+	if samplerDue && now-l.lastStep > coldAfter {
+		l.core.Warm()
+	}
 }
 
 func (l *loop) receive(now core.Instant, packets []udp.Packet) {
-	senders := make([]prefix.Host, 0, batchSize)
-	for i := range packets {
-		if p := &packets[i]; core.LooksUp(p.Data) {
-			senders = append(senders, prefix.From(p.Remote))
-		}
-	}
 	locked := l.lockLast(now)
 	defer l.mu.Unlock()
-	l.core.Anticipate(len(packets), senders)
 	for i := range packets {
 		// Unlocking waits for every write to memory so far, so it is done only for a caller.
 		if l.callers.Load() > 0 {

@@ -35,6 +35,8 @@ type Core struct {
 	changed Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
+	// warmed only takes the result of memory.Warm.
+	warmed uint16
 }
 
 // New returns a node that has yet to send its first packet.

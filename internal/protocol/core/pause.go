@@ -40,3 +40,10 @@ func (c *Core) noteRepeats(repeats uint64) {
 
 // Lossy reports whether many challenges have just had to be repeated. The driver then spaces its packets.
 func (c *Core) Lossy() bool { return c.x.Now() < c.lossyUntil }
+
+// Warm changes nothing, but makes the step after a rest cheaper. Call it before that step's packets.
+func (c *Core) Warm() {
+	c.warmed = c.memory.Warm()
+	c.learn.Warm()
+	c.self.Warm()
+}

@@ -12,23 +12,6 @@ func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out 
 	c.x.Receive(from, local, packet, server{c})
 }
 
-// LooksUp reports whether a packet may have the node look for its sender in the memory.
-func LooksUp(packet []byte) bool {
-	kind := wire.KindOf(packet)
-	return kind == wire.Push || kind == wire.Pull || kind == wire.Challenge || kind == wire.Answer
-}
-
-// Anticipate changes nothing, but makes it cheaper to receive a batch of packets next.
-// Senders are those of the packets for which LooksUp holds.
-func (c *Core) Anticipate(packets int, senders []prefix.Host) {
-	// For fewer packets, fetching all the contacts takes longer than waiting for theirs.
-	const many = 16
-	if packets >= many {
-		c.self.Anticipate()
-	}
-	c.learn.Anticipate(senders)
-}
-
 // server handles the requests that the exchange has admitted.
 type server struct{ *Core }
 

@@ -69,7 +69,6 @@ func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)
 // admit remembers hosts, and counts the news among them. Another list may have brought
 // them meanwhile, so attackers who all name the same hosts get the credit once.
 func (l *Learner) admit(hosts []prefix.Host) (news int) {
-	l.memory.Fetch(&l.x.Rules, hosts)
 	for _, host := range hosts {
 		key := l.x.Rules.Of(host)
 		novelty := l.memory.Hear(key, host)

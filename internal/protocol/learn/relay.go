@@ -80,15 +80,8 @@ func (l *Learner) drownedOut(key prefix.Key) bool {
 	return true
 }
 
-// Anticipate changes nothing, but makes it cheaper to hear from these hosts next.
-func (l *Learner) Anticipate(callers []prefix.Host) {
-	// For fewer callers, fetching all the mentions takes longer than waiting for theirs.
-	const many = 16
-	l.memory.Fetch(&l.x.Rules, callers)
-	if len(callers) >= many {
-		l.relay.mentioned.Fetch()
-	}
-}
+// Warm changes nothing, but makes it cheaper to hear from many callers next.
+func (l *Learner) Warm() { l.relay.mentioned.Warm() }
 
 // Announced handles a caller whose address is proven, and that asks to be remembered.
 func (l *Learner) Announced(caller exchange.Contact) {

@@ -42,7 +42,6 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 	// Nor does an address come twice among the others, or a list could aim all their pings at it.
 	named, addresses, counted := l.newSet(), l.newSet(), l.newSet()
 	replying, sector := l.x.Replying(), l.sectorOf(sender)
-	l.memory.Fetch(&l.x.Rules, listed)
 	for _, host := range listed {
 		key := l.x.Rules.Of(host)
 		novelty := l.memory.Classify(key, host)

@@ -18,8 +18,8 @@ type Recent struct {
 	// wiped is the time up to which wiping is done, and next the word that is due.
 	wiped time.Duration
 	next  int
-	// fetched keeps the compiler from leaving out the reads of Fetch.
-	fetched uint64
+	// warmed keeps the compiler from leaving out the reads of Warm.
+	warmed uint64
 }
 
 // NewRecent returns an empty set of the given size.
@@ -43,15 +43,15 @@ func (r *Recent) Has(now time.Duration, a, b uint64) bool {
 	return *word&bit != 0
 }
 
-// Fetch changes nothing, but brings the set into the processor's cache. Read in order,
+// Warm changes nothing, but brings the set into the processor's cache. Read in order,
 // all of it comes in the time that a few dozen items would take one by one.
-func (r *Recent) Fetch() {
+func (r *Recent) Warm() {
 	const wordsInCacheLine = 8
 	var sum uint64
 	for i := 0; i < len(r.words); i += wordsInCacheLine {
 		sum += r.words[i]
 	}
-	r.fetched = sum
+	r.warmed = sum
 }
 
 func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint64) {

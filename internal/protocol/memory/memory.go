@@ -58,8 +58,6 @@ type Memory struct {
 	rank     keyed.Hash
 	bar      uint64
 	capacity int
-	// fetched keeps the compiler from leaving out the reads of Fetch.
-	fetched uint16
 }
 
 // New returns an empty memory that holds up to capacity prefixes.

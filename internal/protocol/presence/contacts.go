@@ -42,9 +42,9 @@ func (c *contacts) has(now time.Duration, h prefix.Host) bool {
 	return c[0].Has(now, h.Hi, h.Lo^portBits(h)) || c[1].Has(now, h.Hi, h.Lo^portBits(h))
 }
 
-// Anticipate changes nothing, but makes it cheaper to note many callers next.
-func (p *Presence) Anticipate() {
+// Warm changes nothing, but makes it cheaper to note many callers next.
+func (p *Presence) Warm() {
 	for i := range p.contacts {
-		p.contacts[i].Fetch()
+		p.contacts[i].Warm()
 	}
 }

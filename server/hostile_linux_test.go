@@ -57,6 +57,7 @@ func serveFakeNode(path string) {
 	// As in a daemon.
 	runtime.GOMAXPROCS(1)
 	debug.SetMemoryLimit(64 << 20)
+	debug.SetGCPercent(200)
 	ballast := bytes.Repeat([]byte{1}, nodeHeap)
 	listener, err := listenUnix(path)
 	if err != nil {

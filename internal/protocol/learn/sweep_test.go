@@ -228,6 +228,21 @@ func TestKeeperRenewsItsSectorWithAFewPingsASecond(t *testing.T) {
 	}
 }
 
+func TestServingKeeperConfirmsOnlyHostsOfPrefixesThatItLacks(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	k.pass(10 * time.Second)
+	k.settle()
+	k.self.NoteChallenge(k.self.Address())
+	k.pass(time.Second)
+	lacking, held := k.keeper.kept[0].host, k.keeper.kept[1].host
+	k.keeper.kept, k.pinged = k.keeper.kept[1:], nil
+	lacking.Lo++
+	held.Lo++
+	if k.admit([]prefix.Host{lacking, held}); !slices.Equal(k.pinged, []prefix.Host{lacking}) {
+		t.Errorf("it pings %v, and should ping only %v", k.pinged, lacking)
+	}
+}
+
 func TestNodeThatNobodyCanReachKeepsNoSector(t *testing.T) {
 	k := newKeepers(t, keptNetwork)
 	k.pass(10 * time.Second)

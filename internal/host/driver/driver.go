@@ -54,7 +54,7 @@ type Driver struct {
 	workers sync.WaitGroup
 
 	// mu guards what follows. It is never held across a system call that can
-	// wait, or a log line, and the loop gives it up after any packet at which a caller waits.
+	// wait, or a log line, and the loop holds it for one packet at a time.
 	mu sync.Mutex
 	// callers counts the goroutines that wait for mu, other than the loop.
 	callers atomic.Int32

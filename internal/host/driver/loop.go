@@ -145,18 +145,13 @@ func (l *loop) prepare(now core.Instant, samplerDue bool) {
 }
 
 func (l *loop) receive(now core.Instant, packets []udp.Packet) {
-	locked := l.lockLast(now)
-	defer l.mu.Unlock()
 	for i := range packets {
-		// Unlocking waits for every write to memory so far, so it is done only for a caller.
-		if l.callers.Load() > 0 {
-			l.mu.Unlock()
-			locked = l.lockLast(now)
-		}
 		p := &packets[i]
+		locked := l.lockLast(now)
 		if forPolls := l.receivePoll(locked, p); !forPolls {
 			l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
 		}
+		l.mu.Unlock()
 	}
 }
 

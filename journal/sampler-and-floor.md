@@ -15,7 +15,17 @@ was older and had only its own kind for neighbours, so the builds now take turns
 
 ## Result
 
-At 228dd45, as shares of b3da1c1. The usual window is 25 to 55 s after the start and holds one save. The long one is 100 to 220 s, and holds one too.
+As shares of b3da1c1, after [the second pass](#a-second-pass). Every run is listed. Two more were void: the harness was starved of CPU, and a daemon, once of each build, found itself cut off.
+
+| Flood | Usual window | Long window | Floor |
+|---|---|---|---|
+| The lab's mix | 0.86, 0.91, 0.84, 0.85 | 0.90 | 0.56 to 0.59 |
+| Pings | 0.90, 0.89, 0.92 | | 0.70 to 0.71 |
+| Challenges | 0.87, 0.88, 0.88, 0.89 | | 0.67 to 0.68 |
+
+The long window is the better guide to a node that has run for a while, since part of the second pass's gain is in a node's first minutes.
+
+Before it, at 228dd45, as shares of b3da1c1. The usual window is 25 to 55 s after the start and holds one save. The long one is 100 to 220 s, and holds one too.
 
 | Flood | b3da1c1, µs a sample | Usual window | Long window | Floor |
 |---|---|---|---|---|
@@ -27,7 +37,7 @@ The library, in `versus -nodes 800` beside b3da1c1's, took 0.97, 0.92 and 1.02. 
 
 ## Where it goes
 
-One profile under the mix, in µs a sample.
+One profile under the mix at 228dd45, in µs a sample.
 
 | | Daemon | Floor |
 |---|---|---|
@@ -55,7 +65,7 @@ Under the other two floods, the kernel's sending alone is nearly half.
 | Keeping a sector, which the quicker join needs | Costs 2 to 5 pings a second, about 2 to 3% by the profile | Yes |
 | No list for the flood's pulls | 3%, and half of the bytes sent | No. Crowds and small networks repeat their pulls honestly, and attackers would send pings |
 | A rest of 1.5 s, with the stream's bunches as they are | 1.5%, and one request of 19,000 went unanswered | No. It outlasts the peers' repeats |
-| `GOGC=200` | 0.3 to 2%, for 2.8 MiB | No |
+| `GOGC=200` | 0.3 to 2%, for 2.8 MiB | In the second pass |
 | Lists written every 5 s; batches of 128 packets; no yield; no giving way | None | No |
 | Draws of one host within 3 s share a handshake (85abb4f) | In `versus -nodes 600`, 22% of the CPU and 30% of the packets. Nothing at 12,000 prefixes | No. It is one more mechanism and threshold, and would move the discv5 figure only because that network is small |
 
@@ -73,9 +83,41 @@ The first 150 ms of a daemon take 15 ms of CPU and 1,450 page faults, about as a
 ## Wrong guesses
 
 - **That warming and following bought nothing.** They seemed to, until the builds took turns.
-- **That fewer collections would gain what the collector costs.** A larger heap is a colder one.
+- **That fewer collections would gain what the collector costs.** A larger heap is a colder one, so they gain less.
+
+## A second pass
+
+A profile beside the floor, kernel included, gave 52.5 µs a sample against 31.3 under the mix.
+
+| | Daemon less floor, µs a sample |
+|---|---|
+| Packets: announcers 1.4, the one list a second 1.6, answering pulls 1.0, the rest | 5.7 |
+| The stream: dealing 1.4, writing 1.0, encoding 0.9, the rest | 3.9 |
+| The one save in the window | 2.8 |
+| Sending and receiving. There are six more packets a second | 2.6 |
+| Draws, timers and warming | 3.2 |
+| The collector | 1.5 |
+| Verifying, the scheduler, and the review every 5 s | 1.5 |
+
+Waking is not the cost. All system calls of a step but the socket's two come to 0.9, of which `getrandom` is 0.09 and futexes nothing. The monitor thread takes 0.1, the search of requests under 0.1, and a step's scan of the slots 0.04.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| `GOGC=200` | 2.5 to 3.5% in four runs, beside huge pages. The peak goes from 25 to 27 MiB. Hostile clients take it to 84 MiB at most, as the soft limit still holds | Yes |
+| A serving keeper confirms no second host of a prefix | 2 of a young node's 8 pings a second. From -2 to 4% in six runs, and 2% on average. It fades as the memory fills | Yes |
+| A save writes its hosts without a copy | 0.3 to 0.8 µs in the usual window, by the profile | Yes |
+| A round's texts stay in the encoder's buffer | 0.25 µs, by the profile | Yes |
+| Warming the filters of contacts and mentions too | 0.65 µs less in look-ups under pings and 0.2 under the mix, for 0.2 more of warming | Yes |
+| Fetching only the entries of a batch's senders and a list's hosts, with overlapping reads ("Overlap the reads of entries in a loop of their own") | From 3% worse than warming to the same | No |
+| Huge pages under the heap ("Collect half as often, and ask for huge pages under the daemon's heap") | From 4% worse to 1% better, in five runs | No |
+| Keeping the lock through a batch | None in the profile | No |
+
+Not built: checking signatures at every second step, which would save about 1.3 µs. Only an answer that comes within one step can wait, or the prefix's next host is asked.
+The benchmark's peers answer at once and real ones rest first, so that gain would be the benchmark's alone.
+
+The wrong guess was that misses of the cache and the TLB could be overlapped or avoided. The look-ups still took two thirds of their time after their entries had been fetched, and we did not find out why.
 
 ## Left
 
-The census copies its draws twice every 30 s, to look for a large holder. That is 0.3 µs a sample in the first minute, and grows until its window is full. Warming the filter of contacts would save about 1 µs under the two dearer floods.
-Neither reaches 0.85. That takes fewer handshakes for each sample, or a faster verifier from a library.
+Under pings and challenges, the floor alone is 0.7. The census copies its draws twice every 30 s, which is 0.2 µs a sample.
+Reaching 0.85 under all three floods takes fewer handshakes or lists for each sample, or a faster verifier from a library.

@@ -15,15 +15,18 @@ was older and had only its own kind for neighbours, so the builds now take turns
 
 ## Result
 
-As shares of b3da1c1, after [the second pass](#a-second-pass). Every run is listed. Two more were void: the harness was starved of CPU, and a daemon, once of each build, found itself cut off.
+As shares of b3da1c1, after [the second pass](#a-second-pass). The mix is now at the limit, and the two dearer floods are over it.
 
-| Flood | Usual window | Long window | Floor |
-|---|---|---|---|
-| The lab's mix | 0.86, 0.91, 0.84, 0.85 | 0.90 | 0.56 to 0.59 |
-| Pings | 0.90, 0.89, 0.92 | | 0.70 to 0.71 |
-| Challenges | 0.87, 0.88, 0.88, 0.89 | | 0.67 to 0.68 |
+| Flood | Usual window | Earlier, on a busier machine | Long window | Floor |
+|---|---|---|---|---|
+| The lab's mix | 0.840, 0.818, 0.852 | 0.86, 0.91, 0.84, 0.85 | 0.90 | 0.59 to 0.60 |
+| Pings | 0.868, 0.886, 0.882 | 0.90, 0.89, 0.92 | | 0.72 |
+| Challenges | 0.889, 0.893, 0.889 | 0.87, 0.88, 0.88, 0.89 | | 0.69 to 0.70 |
 
-The long window is the better guide to a node that has run for a while, since part of the second pass's gain is in a node's first minutes.
+The earlier runs and the long one still kept the lock through a batch. Two more runs were void: a daemon found itself cut off, once of each build, at a load of over 200 on the machine.
+The long window is the better guide to a node that has run for a while, since part of the second pass's gain is in a node's first minutes. In that run the build before the pass took 0.93.
+
+In `versus -nodes 400`, discv5 with cached pings took 18.9, 21.6 and 20.2 times the library's 27 to 29 µs. That does not compare with the 32 times at 1,000 nodes, for which no cores were free.
 
 Before it, at 228dd45, as shares of b3da1c1. The usual window is 25 to 55 s after the start and holds one save. The long one is 100 to 220 s, and holds one too.
 

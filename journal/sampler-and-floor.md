@@ -26,7 +26,7 @@ As shares of b3da1c1, after [the second pass](#a-second-pass). The mix is now at
 The earlier runs and the long one still kept the lock through a batch. Two more runs were void: a daemon found itself cut off, once of each build, at a load of over 200 on the machine.
 The long window is the better guide to a node that has run for a while, since part of the second pass's gain is in a node's first minutes. In that run the build before the pass took 0.93.
 
-In `versus -nodes 400`, discv5 with cached pings took 18.9, 21.6 and 20.2 times the library's 27 to 29 µs. That does not compare with the 32 times at 1,000 nodes, for which no cores were free.
+In `versus -nodes 400`, discv5 with cached pings took 18.9, 21.6 and 20.2 times the library's 27 to 29 µs. That does not compare with the 32 times at 1,000 nodes, for which no cores were free. Side by side at 400 nodes, in one run, the library took 0.98 of b3da1c1.
 
 Before it, at 228dd45, as shares of b3da1c1. The usual window is 25 to 55 s after the start and holds one save. The long one is 100 to 220 s, and holds one too.
 
@@ -111,8 +111,8 @@ Waking is not the cost. All system calls of a step but the socket's two come to 
 | A save writes its hosts without a copy | 0.3 to 0.8 µs in the usual window, by the profile | Yes |
 | A round's texts stay in the encoder's buffer | 0.25 µs, by the profile | Yes |
 | Warming the filters of contacts and mentions too | 0.65 µs less in look-ups under pings and 0.2 under the mix, for 0.2 more of warming | Yes |
-| Fetching only the entries of a batch's senders and a list's hosts, with overlapping reads ("Overlap the reads of entries in a loop of their own") | From 3% worse than warming to the same | No |
-| Huge pages under the heap ("Collect half as often, and ask for huge pages under the daemon's heap") | From 4% worse to 1% better, in five runs | No |
+| Fetching only the entries of a batch's senders and a list's hosts, with overlapping reads (34ac4b8) | From 3% worse than warming to the same | No |
+| Huge pages under the heap (94d406d) | From 4% worse to 1% better, in five runs | No |
 | Keeping the lock through a batch | None in the profile | No |
 
 Not built: checking signatures at every second step, which would save about 1.3 µs. Only an answer that comes within one step can wait, or the prefix's next host is asked.

@@ -91,3 +91,13 @@ The fault was to bound a step, and the flood's budget, by counts that assume a w
 | Before | The first result came 7.7 s late, and the node was cut off |
 | Timers during a long step | On time, with 580 of 600 votes missing |
 | And shedding | On time, with at most 6 missing |
+
+Every run of `voting` at 50 voters a core since then, on a machine that other work shared:
+
+| Nodes, cores, seed | Busy: median, and worst 10 s | Steady | The other promises |
+|---|---|---|---|
+| 150, 3, 9312 | 78%, 100% | **Broke:** 95 nodes were slow, while the machine's load average passed 300 | Held |
+| 50, 1, 9312 | 80%, 100% | **Broke:** 17 nodes were slow, 15 of them in the same 12 s. One was the victim | Held |
+| 150, 3, 9312 | 79%, 97% | Held | Held |
+
+Those two failures hit nodes that are no victims, on full cores. Compilers and tests were seen on these cores during the third run, and were not looked for in the first two. So other work is the likely cause, but that is not shown.

@@ -22,6 +22,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [polls.md](polls.md) | Signed votes over the sampler's own port |
 | [standby.md](standby.md) | One rule for nodes that can't vote. It supersedes leaving the samples in polls.md |
 | [poll-overload.md](poll-overload.md) | Shedding queries at one door |
+| [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
 | [gathering.md](gathering.md) | One loop for the sampler and its polls. It supersedes "Waking" in polls.md and voting.md |
 | [silent-attackers.md](silent-attackers.md) | What attackers who go silent do when they hold over a third |
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |

@@ -99,5 +99,7 @@ Every run of `voting` at 50 voters a core since then, on a machine that other wo
 | 150, 3, 9312 | 78%, 100% | **Broke:** 95 nodes were slow, while the machine's load average passed 300 | Held |
 | 50, 1, 9312 | 80%, 100% | **Broke:** 17 nodes were slow, 15 of them in the same 12 s. One was the victim | Held |
 | 150, 3, 9312 | 79%, 97% | Held | Held |
+| 50, 1, 9312 | 85%, 99% | Held | Held |
+| 50, 1, 70419 | 85%, 98% | Held | Held |
 
-Those two failures hit nodes that are no victims, on full cores. Compilers and tests were seen on these cores during the third run, and were not looked for in the first two. So other work is the likely cause, but that is not shown.
+Those two failures hit nodes that are no victims, on full cores. Compilers and tests were seen on these cores during the last three runs, and were not looked for in the first two. So other work is the likely cause, but that is not shown.

@@ -56,7 +56,7 @@ func newSetReply() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:               "set-reply REPLY",
 		Short:             "Set what the node answers to other nodes' polls",
-		Long:              "Set what the node answers to other nodes' polls.\nOnce the reply expires, the node leaves their samples until it is given another, or is restarted.",
+		Long:              "Set what the node answers to other nodes' polls.\nOnce the reply expires, the node declines their polls, and in a network that votes it goes on standby.",
 		Example:           "  peersample set-reply blue --for 10m",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,

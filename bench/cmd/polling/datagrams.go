@@ -75,17 +75,18 @@ func (d *datagrams) loses(at prefix.Host) bool {
 	return !world.Hostile(at.AddrPort().Addr()) && rand.Float64() < d.loss
 }
 
-// seated has a node that has just verified the daemon poll it a few times, as callers do.
+// seated has a node that has just verified the daemon poll it a few times, spread evenly over its seat, as callers do.
 func (d *datagrams) seated(caller prefix.Host, cookie uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.Queue == nil {
 		return
 	}
-	for range d.pollsPerSeat() {
+	count := d.pollsPerSeat()
+	for i := range count {
 		p := wire.PollPacket{Kind: wire.Query, Cookie: cookie, Target: d.Daemon, Data: query}
 		_, _ = cryptorand.Read(p.Nonce[:]) // documented never to fail
-		d.sendAfter(rand.N(seatTime(d.draws)), caller, &p)
+		d.sendAfter(seatTime(d.draws)*time.Duration(i)/time.Duration(count), caller, &p)
 	}
 }
 

@@ -62,14 +62,15 @@ func TestAdviceIsSteadyWhileANetworkGrowsFast(t *testing.T) {
 		w.run(age, nil)
 		w.join(scattered(20, 80))
 		followed := false
-		w.run(2*growthLag+Window, func() {
+		for range (2*growthLag + Window) / (2 * readEvery) {
+			w.run(2*readEvery, nil)
 			r := w.report()
 			follows := r.SuggestedMinPrefixes > 20
 			if followed && !follows || strings.HasPrefix(r.Advice, "Publish") && !follows {
 				t.Fatalf("a node of %v suggests %d: %s", age, r.SuggestedMinPrefixes, r.Advice)
 			}
 			followed = follows
-		})
+		}
 		if r := w.report(); !strings.HasPrefix(r.Advice, "Publish min-prefixes = 80") {
 			t.Errorf("once the growth has lasted: %s", r.Advice)
 		}

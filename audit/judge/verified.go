@@ -65,9 +65,10 @@ func (r *run) offered() map[string][]span {
 // withdrawn 30 s ago cannot have been verified since.
 func (r *run) departed() *Verdict {
 	v := newVerdict("no departed peer")
-	offered := r.offered()
+	returnable := r.returnable()
 	longest, stale := 0.0, 0
 	r.each(record.Round, func(n *node, e *record.Event) {
+		offered := returnable(n, e.T)
 		for _, p := range e.Peers {
 			v.Checked++
 			spans, honest := offered[p]

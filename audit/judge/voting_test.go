@@ -130,6 +130,11 @@ var votingFaults = map[string][]fault{
 	record.WaysTrial: {
 		{"an expired peer in a poll", "no stale vote", "expiry", edit(record.Poll, 0, 100, 101, func(e *record.Event) { e.Call.Wall += 11 })},
 		{"polls that share draws", "independent polls", "pairs more than", dealTwice},
+		{"a stream whose rounds share draws", "independent polls", "than chance", edit(record.Round, 1, 0, 130, func(e *record.Event) {
+			for i := range e.Peers {
+				put(e, i, host(2+i))
+			}
+		})},
 		{"a query that stays", "a schedule's query changes", "replaced", edit(record.Poll, 1, 100, 101, func(e *record.Event) { e.Query = "asked at 90" })},
 	},
 	record.IdleTrial: {

@@ -409,3 +409,36 @@ Of the two judges it read the changes to cuts, allowances and the independent ch
 | The lab's judge | Its allowances have the same values, and no longer come from the product. This reader restated the time to notice a cut. |
 | The independent check | It excuses `/healthz` for 0.25 s after a freeze of 10 s, and nodes on standby, on shaped links or with slow handlers. All but the first are new trials with checks of their own. |
 | The benchmarks' modelled peers keep sectors | Fair, since real ones do. But each names its whole sector, so a start there is a best case. |
+
+## A second reading, from e71c432 to d6f5bf2
+
+A model reader that wrote none of these read each diff. It planted no faults. The first table has the changes that the last reader made itself.
+
+| Test | Verdict |
+|---|---|
+| AbruptCutIsRefusedAndHeals, 15 s to 40 for its shallowest cut | **Weaker, and the product is too.** Issue 28 allows the time to be restated, and 40 s is what is now stated for that depth. The old test was wrong for this gate, since one cut in 14 missed it. The new mean of 20 cuts notices a gate that is about a fifth slower, but at one size and one floor. A single cut may now take 25 to 40 s unnoticed. |
+| NodesThatCannotVote…, 4% where it was 0 | Rightly changed. Passing over 15 of 65 would break the new bound of a fifth, and the new case still asks for none. The shares before and after must be 89% of the due, where they had to be 87 and 89%. |
+| The lab's judge, and its tests of splits | **Weaker between 0.75 and 0.87 of the requirement,** by the restated 20 s. Both edges have a case, a process that starts in the cut is still excused nothing, and no allowance of fairness changed. |
+
+| Test | Verdict |
+|---|---|
+| The hostile clients' child collects at 200% | As strict. The daemon does so, and the limit stands. |
+| frailDisk.write takes parts | As strict. It joins them, and tears the whole as before. |
+| The puppets' packetCost and askFrom; three new ways to poll, and 1,400 polls for 600 | No old case changes, and the limit stands. The new ways can't show results that were written to a socket and not read. |
+| OnlyAShortSpellOfServingSlowsTheNextStart, 30 s for a constant | As strict. |
+| AdviceIsSteadyWhileANetworkGrowsFast reads its report less often | A little weaker: advice that flickers between two readings is missed. |
+| The modelled callers of `bench/cmd/polling` ask at even times | Changed after TestEveryClientGetsVotes failed, and **that test was wrong:** by chance its 4 s could hold no query. Its assertions and the number of queries stand, and the adapter's callers already asked at even times. The first query now follows the answer at once, which could save a daemon a wake-up if it did not gather. |
+
+| The independent check | Verdict |
+|---|---|
+| `/healthz` was not judged for 250 ms after a freeze of 10 s | The old check was wrong, since the manual says 503. But any status passed. Now only 200 and 503 do. |
+| `independent polls` compared with a stream of rounds | **Weaker: nothing bounded that stream,** so a fault of all dealing would have passed. It may now share 4% more than chance, where it has shared 2 to 3%. That follows the manual, and is still weaker than the first check, which the product does not meet among 60 prefixes. |
+| Standby, congestion, and mute, slow and shaped nodes are excused | As strict. Only the new trials write those conditions, and each has a check of its own. A link that is too thin owes no share of the votes. |
+| `streams` leaves out streams of polls | Right, since they have no `ahead`. Nothing checks their numbers. |
+| The freezes of `ways` are a minute apart | Right: together they left a node at its floor, where it may refuse. No node of that trial is now near its floor, but those of `shallow` are. |
+| The reader of `ways` does not wait for `SetQuery` | As strict: `no stale vote` is unchanged. Whether the old failure was the reader's was never proved. |
+| The slow handler makes up for its sleeps | Right: it now answers at the rate that it is judged against. After a stall it answers faster for a while, which can only flatter a run on a starved host. |
+| `cures` is 25 s longer; the second shift starts at 380 s | Stricter; as strict, since b3da1c1 started it at 390. |
+
+**This reader changed one check before its run, and that needs another.** A node that has just begun to serve now returns peers on standby, as the manual says. In `polls` one application stops for 70 s while others restart,
+so five checks would have taken that peer for one that had left. They now let a node return it while refusing and for 30 s after its first round. A dead, frozen or not-serving peer is excused nothing, and a test shows each edge.

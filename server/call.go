@@ -21,6 +21,8 @@ type call struct {
 	name string
 	// multiplexed says that other calls share the connection.
 	multiplexed bool
+	// late says that the call waited long at the door, so its caller may be about to give up.
+	late bool
 	// holdsLarge says that a large reply is on its way.
 	holdsLarge bool
 	// more says that a stream's next message follows at once, so this one need not be flushed.
@@ -40,6 +42,7 @@ func (s *service) admit(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &call{rooms: &s.rooms, header: w.Header(), name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1}
 		c.conn = r.Context().Value(connKey{}).(*conn)
+		c.late = c.conn.late.Swap(false)
 		c.waitingSince.Store(int64(time.Since(epoch)))
 		if c.multiplexed {
 			if !s.rooms.multiplexed.enter(&c.guest) {

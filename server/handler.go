@@ -16,7 +16,7 @@ import (
 
 // serve answers the API's calls until the returned function is called.
 func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
-	return serveHTTP(ctx, s.admit(s.handler()), &door{Listener: listener, room: s.rooms.connections}, log, failed)
+	return serveHTTP(ctx, s.admit(s.handler()), newDoor(listener, s.rooms.connections), log, failed)
 }
 
 func (s *service) handler() http.Handler {

@@ -38,11 +38,15 @@ const (
 	daemonVariable, misuseVariable = "TEST_DAEMON_AT", "TEST_MISUSE"
 )
 
+// crowd is a misuse that only its own test runs.
+const crowd = "a crowd"
+
 func TestMain(m *testing.M) {
 	switch path := os.Getenv(daemonVariable); {
 	case path == "":
 		m.Run()
 	case os.Getenv(misuseVariable) != "":
+		misuses[crowd] = func(m *misuser) { m.open(4*maxConnections, "POST") }
 		misuses[os.Getenv(misuseVariable)](&misuser{ctx: context.Background(), path: path, pause: time.Millisecond})
 		fmt.Println("under way")
 		time.Sleep(time.Hour)
@@ -273,6 +277,24 @@ func TestFewConnectionsWaitBeforeANewcomer(t *testing.T) {
 	}
 	if waiting > maxConnections+1 {
 		t.Errorf("%d connections can wait", waiting)
+	}
+}
+
+// A crowd from one process would fill the kernel's queue, which all processes share.
+func TestNoConnectionOfACrowdWaitsBeforeAnotherProcess(t *testing.T) {
+	path := socketPath(t)
+	_, started := spawn(t, daemonVariable+"="+path)
+	started()
+	_, started = spawn(t, daemonVariable+"="+path, misuseVariable+"="+crowd)
+	started()
+	for range 5 {
+		conn, err := net.Dial("unix", path)
+		check(t, err)
+		check(t, conn.SetDeadline(time.Now().Add(servedWithin)))
+		_, err = io.WriteString(conn, rawCall("Sample", "application/json", `{"count":1}`))
+		check(t, err)
+		_, err = conn.Read(make([]byte, 1))
+		check(t, errors.Join(err, conn.Close()))
 	}
 }
 

@@ -54,8 +54,8 @@ func serveHTTP(ctx context.Context, handler http.Handler, listener *door, log *s
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)
-	listener.ctx = ctx
 	var serving sync.WaitGroup
+	serving.Go(listener.open)
 	serving.Go(func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) && ctx.Err() == nil {
 			failed <- err
@@ -71,37 +71,19 @@ func serveHTTP(ctx context.Context, handler http.Handler, listener *door, log *s
 	}
 }
 
-// door is a listener that lets connections into a room. The next ones wait in the kernel.
-type door struct {
-	net.Listener
-	room *room
-	ctx  context.Context //nolint:containedctx // Accept has no arguments
-}
-
-func (d *door) Accept() (net.Conn, error) {
-	socket, err := d.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	c := &conn{Conn: rawconn.New(socket), room: d.room, number: connections.Add(1)}
-	c.conn = c
-	c.process, c.ancestors = originOf(socket)
-	if !d.room.await(d.ctx, &c.guest) {
-		return nil, errors.Join(net.ErrClosed, socket.Close())
-	}
-	c.opened = time.Now()
-	return c, nil
-}
-
 // conn is a client's connection.
 type conn struct {
 	*rawconn.Conn
 	guest
+	socket  net.Conn
 	room    *room
+	arrived time.Time
 	opened  time.Time
 	number  uint64
 	closed  atomic.Bool
 	writing sync.RWMutex
+	// late says that the connection waited long at the door, until its first call has seen that.
+	late atomic.Bool
 	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first.
 	process   string
 	ancestors func() []string

@@ -17,6 +17,8 @@ const (
 	smallRound = 32
 	// connectionTurn is long enough that opening connections takes a small part of an overloaded server.
 	connectionTurn = 2 * time.Second
+	// longWait at the door is twice what a stalled connection can cause.
+	longWait = time.Second
 	// largeWait is how long a large reply waits for its place.
 	largeWait = 10 * time.Second
 )

@@ -96,6 +96,7 @@ func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if err := method(ctx, p, request); err != nil && !p.fail(err) || p.header.Get("Connection") == "close" {
 			return
 		}
+		p.late = false
 		p.sent()
 		p.waiting(time.Now())
 	}

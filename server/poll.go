@@ -12,23 +12,26 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
 // readerSlack is how long a reader may leave results in its socket before its polls stop.
 const readerSlack = 500 * time.Millisecond
 
-// Poll refuses what finds no place, since a poll that queued would outlast its caller's patience.
+// Poll refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
 	c := callOf(ctx)
 	var event peersample.PollEvent
 	err := peersample.ErrTooManyPolls
-	if s.rooms.polls.enter(&c.guest) {
+	wait, cancel := context.WithTimeout(ctx, endpoint.RefusalDelay)
+	defer cancel()
+	if c.placePoll(wait) {
 		event.PollResult, err = s.users.of(c, "Poll", true).Poll(ctx, apiconv.DecodePollRequest(m))
 		s.rooms.polls.leave(&c.guest)
 	}
 	if errors.Is(err, peersample.ErrTooManyPolls) {
 		s.refusedPolls.Add(1)
-		c.turnAway(ctx)
+		c.turnAway(wait)
 	}
 	if err != nil {
 		return nil, failure(ctx, err)
@@ -40,6 +43,17 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 		return nil, apiconv.EncodeError(event.Refusal)
 	}
 	return apiconv.EncodePollResult(event.PollResult), nil
+}
+
+// placePoll reports whether a poll has got a place before ctx ends. It waits, since a place that
+// comes free would otherwise stand empty until its last caller was back.
+func (c *call) placePoll(ctx context.Context) bool {
+	polls := c.rooms.polls
+	// A late poll would probably be given up half way, and its process has others that would not.
+	if c.late && polls.heldBy(c.conn.process) > polls.share/2 {
+		return false
+	}
+	return polls.enter(&c.guest) || polls.await(ctx, &c.guest)
 }
 
 // prepareVotes is the last thing before votes are sent. It makes a refusal of those that have expired.

@@ -16,6 +16,8 @@ type room struct {
 	// size is for all guests, and share for those of one process.
 	size, share int
 	patience    time.Duration
+	// reserve is how many places a process that holds over half must leave free.
+	reserve int
 	// turns let one guest of a process wait at a time, so that one with many is not ahead of the others.
 	turns [32]chan struct{}
 
@@ -60,7 +62,7 @@ func (r *room) enter(g *guest) bool {
 }
 
 func (r *room) makeRoom(process string) (victim *guest, ok bool) {
-	hasShare := r.held[process] >= r.share
+	hasShare := r.held[process] >= r.share || r.held[process] > r.size/2 && len(r.guests) >= r.size-r.reserve
 	if len(r.guests) < r.size && !hasShare {
 		return nil, true
 	}
@@ -134,11 +136,18 @@ func (r *room) remove(g *guest) {
 	}
 }
 
-// crowdedBy reports whether the room is full, and a process has a sixteenth of it.
+// crowdedBy reports whether the room is full for a process that has a sixteenth of it.
 func (r *room) crowdedBy(process string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.guests) >= r.size && r.held[process] >= r.size/16
+	held := r.held[process]
+	return len(r.guests) >= r.size && held >= r.size/16 || len(r.guests) >= r.size-r.reserve && held > r.size/2
+}
+
+func (r *room) heldBy(process string) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.held[process]
 }
 
 func (r *room) usage() (guests int, evictions uint64) {

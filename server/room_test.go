@@ -67,3 +67,14 @@ func TestCrowdOfOneProcessLeavesOthersTheirIdleConnections(t *testing.T) {
 		t.Error("the crowd took the bystander's place")
 	}
 }
+
+func TestCrowdLeavesTheReserveToOthers(t *testing.T) {
+	r := newRoom(4, 4, time.Hour)
+	r.reserve = 1
+	for range 3 {
+		r.enter(guestOf(t, "crowd", 0))
+	}
+	if r.enter(guestOf(t, "crowd", 0)) || !r.crowdedBy("crowd") || !r.enter(guestOf(t, "other", 0)) {
+		t.Error("the reserve went to the crowd, or not to the other process")
+	}
+}

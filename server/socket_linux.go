@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // closeToOthers sets the mode that bind gives the socket's file, so that a lax
@@ -55,4 +57,23 @@ func ancestorsOf(pid int) []string {
 	var state, parent string
 	_, _ = fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &parent)
 	return []string{fmt.Sprint(parent, "/", group), fmt.Sprint(group)}
+}
+
+// hasHungUp reports whether a local client has closed its end, whatever it wrote before.
+func hasHungUp(socket net.Conn) bool {
+	state := make([]unix.PollFd, 1)
+	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			state[0].Fd = int32(fd)
+			_, _ = unix.Poll(state, 0) // after an error it counts as there
+		})
+	}
+	return state[0].Revents&unix.POLLHUP != 0
+}
+
+// spareFiles is how many connections may wait at a door. Half of the process's files are left to the node.
+func spareFiles() int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // after an error one may wait
+	return max(1, int(min(limit.Cur, 1<<20))/2-maxConnections)
 }

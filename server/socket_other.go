@@ -18,3 +18,9 @@ func shortenQueue(*net.UnixListener) error { return nil }
 func originOf(socket net.Conn) (process string, ancestors func() []string) {
 	return hostOf(socket), noAncestors
 }
+
+// hasHungUp leaves it to the first read to tell.
+func hasHungUp(net.Conn) bool { return false }
+
+// spareFiles leaves the waiting to the kernel, since all local processes would share one line.
+func spareFiles() int { return 1 }

@@ -42,10 +42,40 @@ With every misuse of `TestNoCrowdOfProcessesHurtsAnother` at once, a newcomer is
 | 448 busy connections kept newcomers out | They never stall | In a crowd a connection ends after 2 s. Ending it after each call left 42% of the rounds |
 | Beside 2,560 callers, another process's calls failed | The crowd's newcomers closed its idle connections, and it then found the socket's queue full | A process that holds over half of a room hangs up only on itself |
 
-During such a crowd a new connection still has to wait its turn: a blocking `connect` does, and the Go client tries again on `EAGAIN`. Accepting and closing the excess would keep the queue empty,
-but at 10,000 connections a second it would take, by estimate, a quarter of the core from the polls. It was not built.
-So a client that dials without blocking, and does not try again, can still fail: in the audit's trial `busy` one call did, where 16 had.
-
 Leaving the deliberate misuses out of the crowd test was tried, and did not help: the faults above were a buggy client's too. The test kept them.
 
 The saving in code is small. The ledger and its helpers had 784 lines, and the rooms, calls and raw sockets have about 640.
+
+## A crowd at the door
+
+The audit's trial `busy` failed in two ways at 2,560 callers. The crowd filled the kernel's queue, so another process's dials gave `EAGAIN`. And on starved hosts 83, 79, 60 and 50% of the peak's votes got through, where 80% must.
+
+Now a process that holds over half of the connections leaves 28 free, and its further ones wait in a line in the daemon. The line lets in its oldest and its newest in turn, and drops those that have hung up.
+A poll uses the 250 ms before its refusal to wait for a place. One that waited over a second at the door gets none, if its process already has half of its share.
+
+The figures are from a shortened `busy`: crowds of 11 s, while another process dials 20 times a second. Each run had three cores of a busy machine, and old and new ran side by side.
+
+| At 2,560 callers, six crowds each | Before | Now |
+|---|---|---|
+| The other process's failed dials | 949 of 1,262 | 16 of 1,286: from 0 to 7 in a crowd |
+| Its slowest call | 0.9 to 1.1 s | 0.2 to 0.3 s |
+| Votes, of the peak | 76, 77, 74, 81, 72, 66% | 79, 85, 78, 79, 97, 99% |
+| The crowd's own CPU | 6.1 to 7.0 s | 3.2 to 3.8 s |
+
+**Neither fault is gone.** Three crowds of six are just under 80%. The whole trial was run only on the fourth design below: no call broke, where one did before, but it got 65% of the votes, and the old code 66%.
+The crowd, the relay and 40 daemons shared three cores there. The crowd dials in waves of 2,100 in 250 ms, which probably overflow the kernel's queue of 448 when the daemon is kept waiting.
+With a queue of 4,096, none of 426 dials failed. `TestFewConnectionsWaitBeforeANewcomer` forbids that, since a client that dials without end would put them all before a newcomer.
+Most of the crowd's excess now meets its own deadline in the line, where it used to get `EAGAIN` at once.
+
+The first seven designs gave every process a line. "The test" is `TestNoCrowdOfProcessesHurtsAnother`.
+
+| Design | Result |
+|---|---|
+| Newest first, with expiry | It buries a newcomer of the same process: two cases of `TestNoClientHurtsAnother` fail. |
+| Oldest first, a kernel queue of 4,096 | The test's newcomer takes 5 to 8 s for 2 to 3, and once over 15. Many of the crowd get no answer in their 2 s. Dropping those that have hung up helps. |
+| Both ends in turn, and polls wait for a place | 1 to 5 failed dials in a crowd, for 123 to 158. But the votes were hardly better (73 and 72%, for 69 and 59%), with the relay as busy as at the peak: late polls began and were given up. |
+| Late polls give way too | 90 and 70%, for 73 and 64%; 88 and 48% in another run. On 18 cores the test fails 7 times of 7, as the newcomer is hung up on. |
+| A yield after every 1, 8, 64 or 192 accepts | At 1 and 8 the test hangs, probably since one endless dialler takes each place that comes free in the kernel's queue, and the other never gets under way. At 64 it hangs on two cores, and at 192 it fails 3 times of 6 on twelve. |
+| A pace for accepts, a whole queue at a time | The test fails 10 times of 11. So the cost of accepting was the wrong guess. More likely, twenty lines let in so much heavy work at once that the newcomer counts as stalled. |
+| That, and a yield after every 4 or 16 that are let in | The newcomer takes 4 to over 15 s, and the daemon up to 96 MiB. |
+| **The pace, and a line only for a process with over half of the room** | Built. Many processes wait in the kernel as before. The test passes 11 times of 11, in 1.3 to 2.8 s and 75 to 83 MiB. What the pace adds here was not measured. |

@@ -183,7 +183,7 @@ type rig struct {
 func newRig(t testing.TB) *rig { return newRigAt(t, socketPath(t)) }
 
 func newRigAt(t testing.TB, path string) *rig {
-	r := &rig{fake: &fakeNode{}, path: path}
+	r := &rig{fake: &fakeNode{release: make(chan struct{})}, path: path}
 	r.service = newService(r.fake, r.fake.newClient)
 	listener, err := listenUnix(r.path)
 	check(t, err)

@@ -222,7 +222,6 @@ func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
 	for name, clients := range map[string]int{"by the client": 1, "by the daemon": 8} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
-			r.fake.release = make(chan struct{})
 			const excess = 128
 			outcomes := make(chan error, endpoint.MaxOpenPolls+excess)
 			for range clients {

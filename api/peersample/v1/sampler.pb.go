@@ -2692,7 +2692,7 @@ func (x *Signals) GetHolderShare() float64 {
 type Reading struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SecondsAgo int32                  `protobuf:"varint,1,opt,name=seconds_ago,json=secondsAgo,proto3" json:"seconds_ago,omitempty"`
-	// Zero if the node refused meanwhile.
+	// Those that answered the node, also while it refused.
 	LivePrefixes     int32   `protobuf:"varint,2,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
 	UnaskedPerSecond float64 `protobuf:"fixed64,3,opt,name=unasked_per_second,json=unaskedPerSecond,proto3" json:"unasked_per_second,omitempty"`
 	unknownFields    protoimpl.UnknownFields

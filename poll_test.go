@@ -308,7 +308,9 @@ func TestAFloodOfPollsIsShedAndCostsNeitherVotesNorSamples(t *testing.T) {
 		send := func() { _, _ = port.WriteBatch([]Packet{{Remote: victim.addr, Data: network.AppendPoll(nil, &query)}}) }
 		send()
 		time.Sleep(2 * poll.GatherTime)
-		if err := network.ParsePoll(port.queue[0].Data, &retry); err != nil {
+		var came [1]Packet
+		_, _ = port.ReadBatch(came[:])
+		if err := network.ParsePoll(came[0].Data, &retry); err != nil {
 			t.Fatal(err)
 		}
 		query.Cookie = retry.Cookie

@@ -426,7 +426,7 @@ A model reader that wrote none of these read each diff. It planted no faults. Th
 | frailDisk.write takes parts | As strict. It joins them, and tears the whole as before. |
 | The puppets' packetCost and askFrom; three new ways to poll, and 1,400 polls for 600 | No old case changes, and the limit stands. The new ways can't show results that were written to a socket and not read. |
 | OnlyAShortSpellOfServingSlowsTheNextStart, 30 s for a constant | As strict. |
-| AdviceIsSteadyWhileANetworkGrowsFast reads its report less often | A little weaker: advice that flickers between two readings is missed. |
+| AdviceIsSteadyWhileANetworkGrowsFast reads its report every 10 s, not every second | A little weaker: advice that flickers between two readings is missed. |
 | The modelled callers of `bench/cmd/polling` ask at even times | Changed after TestEveryClientGetsVotes failed, and **that test was wrong:** by chance its 4 s could hold no query. Its assertions and the number of queries stand, and the adapter's callers already asked at even times. The first query now follows the answer at once, which could save a daemon a wake-up if it did not gather. |
 
 | The independent check | Verdict |

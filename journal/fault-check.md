@@ -901,3 +901,33 @@ The lab, the black box and 11 of the 17 trials held, `rolling`, `upgrade`, `cure
 
 The reader no longer waits for `SetQuery`, and the check is as strict. The second shift of trials now starts 80 s later, so that its junk meets less of the first.
 In this run the waits were also read under dead daemons' process numbers, so they are too high in `shrink`, `erode`, `launch` and `cures`, which held. That is mended.
+
+## After the last fixes, at 8be7a22
+
+Another model reader that wrote none of the product compared the list of promises with the rewritten manual, and [read the changed checks](changed-tests.md#a-second-reading-from-e71c432-to-d6f5bf2).
+Before the run it tightened two of those, and let a node's first view return a peer whose application has stopped, as the manual now says. The time to refuse stays 20 s, though the manual allows more for shallow cuts.
+
+`audit/run 8be7a22` was run once, in 838 s on 17 cores, of which it used 12 on average. A simulation shared 11 of them for about the first 3 minutes, in which no record failed a check. **375 of 385 checks held.** Later commits are not covered.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | **348 of 358** |
+| Worst window (15%) | 11.8% | 11.7% | 13.8%, in `shallow` |
+| Oldest challenge or stated age (30 s) | 27.5 s | 26.3 s | 26.5 s |
+| Last sample of a departed peer (30 s) | 24.5 s | 22.8 s | 23.1 s |
+| Last round in a deep cut (20 s) | 11.2 s | 7.6 s | 14.1 s |
+| Slowest start or heal (60 s) | 42.2 s | 22.6 s | 24.6 s |
+| Longest unsampled (120 s) | 34.5 s | 20.9 s | 39.3 s, without first views |
+
+**What was open at 2f02a08 held.** A new schedule each second shares 30 pairs over chance, where it shared 51 and a stream of rounds shares 37. `overload` held whole, although its daemons waited for cores in 32 seconds.
+In `busy` no call broke, slow handlers got 89 to 96% through, and 2,560 callers got as many votes as 240. That is one run, and [shorter crowds on three cores](rooms.md#a-crowd-at-the-door) still lost some dials.
+
+| Failed | What the record shows | Was the host starved? | Cause |
+|---|---|---|---|
+| `no crash or broken call`, in `polls` and in `ways` | In each, one `Sample` met "connection reset by peer" as its daemon woke: from 10.005 s at 130.0 s, and from 32 s at 453.3 s. The daemons went on, and gave no wrong answer | Not in `polls`. In `ways` a daemon waited 540 ms two seconds before | **A fault of the product, and open.** By reading, the 10 s of `headerTimeout` in `server/http.go` run on through the daemon's own pause, so it closes a new connection whose request lies unread. That was not reproduced. b3da1c1 has the same timeout |
+| `readyz, healthz and status`, in `polls` | One `/healthz` gave 503, asked 47 ms after a freeze of 9.9994 s | No | **An error of the check,** which excuses that from a freeze of 10 s. The loop last ran before the freeze, so it had stood for over 10 s, as the manual says. The check is unchanged, and can fail so again |
+| `80 samples a second`, in `ways` and `idle` | Down to 58 and 60, at 57 and 66 nodes, in windows that open from 377 to 453 s | Yes: waits of up to 878 ms in a second, from 385 to 418 s, and up to 540 ms until 455 s | Probably the host. The second shift starts about 250 daemons from 380 s, and no check of time failed before |
+| `look-ahead`, in `ways`, `idle` and `sync` | 427 of 168,383 rounds came late, by up to 1.3 s, from 387 to 454 s | The same | The same |
+| `votes are true`, in `ways` and `idle` | 63 of 4 million votes, from 393 to 422 s, were a peer's own reply after its application had begun to replace it. In the five cases traced, that `SetReply` took 0.45 to 0.9 s, where 0.25 is allowed | In the seconds before or after, but mostly not in the very one | The same |
+
+**So no run of this release has held every check,** and the seven checks of time are not cleared: 17 cores are too few while the shifts overlap. The same checks held in the other 14 trials, the black box and the lab, wherever they apply.

@@ -1,0 +1,64 @@
+# The release beside b3da1c1 and the first working commit
+
+The other timings of these changes come from a busy machine. These are of 285e035, on fresh 32-core AMD EPYC virtual machines whose hosts were shared, built without cgo. Cells list every run, in order.
+The daemons, the voters and the starts ran at the same time, each on cores of its own. Later changes to how the API accepts connections were not timed against b3da1c1.
+
+## The daemon
+
+`steady -cores C old=B new=N floor=F,floor`, with the three builds on one core unless the row says otherwise. The floods had `-daemons 10`, and the voters `-use vote -flood 0` and `hold=31ms`.
+
+| | b3da1c1, µs | Now, µs | Share | The floor's share | Must |
+|---|---|---|---|---|---|
+| The lab's flood | 40.8, 36.4, 37.1 | 34.9, 32.1, 32.0 | **0.854, 0.882, 0.862** | 0.65, 0.65, 0.66 | 0.85 |
+| Pings | 56.4, 54.5, 54.3 | 49.4, 49.2, 48.0 | **0.877, 0.903, 0.884** | 0.74, 0.75, 0.76 | 0.85 |
+| Challenges | 67.3, 67.9, 65.2 | 59.1, 61.7, 59.2 | **0.878, 0.909, 0.908** | 0.70, 0.73, 0.74 | 0.85 |
+| A voter | 222, 218, 220 | 147, 149, 147 | **0.663, 0.681, 0.668** | 0.50, 0.51, 0.49 | 0.65 |
+| The same on three cores | 227, 224, 240 | 149, 147, 153 | **0.656, 0.656**, 0.637 | 0.49, 0.50, 0.49 | 0.65 |
+| Answering from Go, three cores | 666, 620, 647 | 223, 212, 220 | 0.334, 0.342, 0.339 | | 0.5 |
+| Answering from Python, three cores | 843, 805, 814 | 289, 277, 286 | 0.344, 0.344, 0.351 | | 0.5 |
+
+**The sampler and the plain voter miss their musts.** A busy machine had given the voter 0.59: it makes wake-ups dearer, and those are what [gathering](gathering.md) saves. The sampler is 1.2 to 1.35 times its floor, and the voter 1.3 to 1.4.
+
+The voter's median poll came 32 to 35 ms later, where 40 are allowed. It got 99.98 to 100% of its votes, against 99.96 to 99.99%. Answering voters got 99.94 to 100%, against 99.95 to 99.98%.
+Each answering application used its own release's client. The new Python one was `answer_queries` of `examples/python/answer.py`, and the old one `bench/cmd/answer/answer.py`.
+
+## The library
+
+`versus -seed S`, with seeds 731 to 733. The three commits took turns on a machine that ran nothing else. No sample was bad, and each averaged 80 samples a second.
+
+| | µs a sample | Now, as a share of it | Packets; bytes |
+|---|---|---|---|
+| Now (e5158c6) | 19.5, 18.2, 19.5 | | 0.57; 133 |
+| b3da1c1 | 19.7, 19.3, 20.2 | 0.99, 0.94, 0.97 | 0.57; 133 |
+| 1accaed | 20.5, 20.7, 20.3 | 0.95, 0.88, 0.96 | 0.53; 121 |
+| discv5, pings cached | 1,442, 1,420, 1,501 | 1/74, 1/78, 1/77 | 2.0; 820 |
+
+On four cores of the first machine, with seed 1, it took 19.1, 19.2 and 19.5 µs, in turn with 19.3, 18.9 and 17.9 at b3da1c1: 0.99, 1.01 and 1.08. So the library is no cheaper than it was.
+
+**We do not count the goal of 40 times as met.** The same discv5 took 574 to 612 µs when b3da1c1 was timed, and here it filled 23 cores. The ratio doubled because discv5 became dearer, and we did not trace why.
+We guessed at contention among 32 threads, and kept it to 12 cores of a third machine. It then served only 36 to 47 samples a second, at 1,654, 1,264 and 1,317 µs, so those runs are void. Ours took 20.8, 17.0 and 18.7 there.
+
+## Starts
+
+`starts -daemons 9`: CPU over 20 s, as a multiple of a steady 20 s, which took 64 ms. The must for the first three is 1.5, and the goal 1.
+
+| Cut | Cut off | Heal | A heal until it serves | Restart | Join |
+|---|---|---|---|---|---|
+| 1.26, 1.21, 1.22 | 1.09, 1.14, 1.13 | 1.30, 1.30, 1.30 | 1.94, 1.97, 1.88 | 1.86, 1.97, 1.96 | 3.02, 2.04, 2.17 |
+
+A heal meets the must over 20 s, but not over the 4.5 to 5 s before it serves, which hold [its 400 handshakes](one-proof.md#the-limit).
+
+## Voters on a core
+
+`taskset -c C peersample-lab run voting --nodes N --seed S`.
+
+| Voters | Seed | Busy: run; worst 10 s | Votes in time | Slowest start | Promises |
+|---|---|---|---|---|---|
+| 50 | 9312 | 61%; 76% | 98.7% | 38.1 s | All held |
+| 50 | 48117 | 60%; 74% | 99.1% | 38.1 s | All held |
+| 50 | 48118 | 56%; 73% | 99.6% | 29.5 s | All held |
+| 50 | 48119 | 67%; 87% | 97.9% | 36.1 s | All held |
+| 60 | 48120 | 66%; 86% | 99.5% | 37.9 s | All held |
+| 75 | 48121 | 80%; 100% | 99.2% | 28.5 s | **Steady broke:** two nodes served 74 and 76 samples a second between 27 and 39 s |
+
+Seed 9312, which had broken on cores that other work shared, holds on a core of its own. The largest node took 29.2 to 30.4 MiB.

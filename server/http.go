@@ -19,9 +19,9 @@ const (
 	maxHeaderBytes = 16 << 10
 	// callsPerConnection lets one gRPC channel hold all the polls of a process, and still call.
 	callsPerConnection = 288
-	// headerTimeout and idleTimeout give back the connections that a client has forgotten.
-	headerTimeout = 10 * time.Second
-	idleTimeout   = 10 * time.Minute
+	// idleTimeout gives back the connections that a client has forgotten. A request has no deadline, since
+	// one would also run while the server itself is paused. The room hangs up on those that stall.
+	idleTimeout = 10 * time.Minute
 	// shutdownGrace is ample for a call that never waits. Only a client that
 	// does not read needs longer.
 	shutdownGrace = 500 * time.Millisecond
@@ -38,9 +38,8 @@ func serveHTTP(ctx context.Context, handler http.Handler, listener *door, log *s
 			MaxConcurrentStreams: callsPerConnection, MaxReadFrameSize: 16 << 10,
 			MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
 		},
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		IdleTimeout:    idleTimeout,
 		// A client's mistakes are reported to the client.
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },

@@ -1,9 +1,13 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
+	"net/http"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -73,5 +77,35 @@ func TestStallShorterThanAheadCostsNoRound(t *testing.T) {
 		case 16:
 			return
 		}
+	}
+}
+
+// A deadline for the request would run on through the pause, and end before the daemon could read.
+func TestACallThatAPauseInterruptsIsAnswered(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits out a pause")
+	}
+	t.Parallel()
+	path := socketPath(t)
+	daemon, started := spawn(t, daemonVariable+"="+path)
+	started()
+	conn, err := net.Dial("unix", path)
+	check(t, err)
+	defer conn.Close()
+	call := rawCall("Sample", "application/json", `{"count":1}`)
+	_, err = io.WriteString(conn, call[:10])
+	check(t, err)
+	time.Sleep(time.Second)
+	check(t, daemon.Signal(syscall.SIGSTOP))
+	time.Sleep(11 * time.Second)
+	check(t, daemon.Signal(syscall.SIGCONT))
+	time.Sleep(200 * time.Millisecond)
+	_, err = io.WriteString(conn, call[10:])
+	check(t, err)
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	check(t, err)
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		t.Error(reply.Status)
 	}
 }

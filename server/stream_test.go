@@ -221,7 +221,7 @@ func TestStreamsOutliveTheHeaderTimeout(t *testing.T) {
 			check(t, err)
 			stream, err := api.StreamRounds(t.Context(), &pb.StreamRoundsRequest{Round: &pb.SampleRequest{Count: 1}})
 			check(t, err)
-			for stream.Receive() && stream.Msg().GetNumber() < uint64(headerTimeout/peersample.DefaultInterval)+4 {
+			for stream.Receive() && stream.Msg().GetNumber() < uint64(10*time.Second/peersample.DefaultInterval)+4 {
 			}
 			check(t, stream.Err())
 		})

@@ -79,3 +79,7 @@ The first seven designs gave every process a line. "The test" is `TestNoCrowdOfP
 | A pace for accepts, a whole queue at a time | The test fails 10 times of 11. So the cost of accepting was the wrong guess. More likely, twenty lines let in so much heavy work at once that the newcomer counts as stalled. |
 | That, and a yield after every 4 or 16 that are let in | The newcomer takes 4 to over 15 s, and the daemon up to 96 MiB. |
 | **The pace, and a line only for a process with over half of the room** | Built. Many processes wait in the kernel as before. The test passes 11 times of 11, in 1.3 to 2.8 s and 75 to 83 MiB. What the pace adds here was not measured. |
+
+## No deadline for a request
+
+The fault check saw a call reset as its daemon woke from a pause of 10 s. The limit on reading a request's headers had run on through the pause. The rooms already hang up on a client that stalls, and only when its place is needed, so the limit went (fb512de).

@@ -39,7 +39,7 @@ None was a seed or had a greedy client. They were two to five rounds short in on
 
 A stream is drawn 1.5 s ahead, so it rides out a daemon that waits for its core. A call does not, and the lab runs the daemons at the lowest priority, behind the attackers, the judge and the tunnel.
 So our reading is that a host which loses much of its core for a second or two, too gently to stand still for 0.25 s, keeps a call waiting for over half a second. That is a reading, and no wait was traced.
-It does not explain the few lone nodes on hosts with nothing stolen and no stall over 0.05 s. One of those was in the heal's peak. For the others a slow save is a guess that we did not test.
+It does not explain two lone nodes, one in each run, on hosts with nothing stolen and no stall over 0.05 s. One of those was in the heal's peak. For the other a slow save is a guess that we did not test.
 
 | Next step | Why it was not taken |
 |---|---|

@@ -931,3 +931,30 @@ In `busy` no call broke, slow handlers got 89 to 96% through, and 2,560 callers 
 | `votes are true`, in `ways` and `idle` | 63 of 4 million votes, from 393 to 422 s, were a peer's own reply after its application had begun to replace it. In the five cases traced, that `SetReply` took 0.45 to 0.9 s, where 0.25 is allowed | In the seconds before or after, but mostly not in the very one | The same |
 
 **So no run of this release has held every check,** and the seven checks of time are not cleared: 17 cores are too few while the shifts overlap. The same checks held in the other 14 trials, the black box and the lab, wherever they apply.
+
+## With no deadline on a request, at fb512de
+
+`audit/run fb512de` was run once, with the check unchanged, in 840 s on 32 cores, of which it used 11.4 on average. A simulation took about 12 more for at least the first 10 minutes.
+**384 of 385 checks held.** No record was starved at any time: the longest stall was 62 ms, and the longest wait for a core 295 ms. Later commits are not covered.
+
+| | Lab | Black box | Trials |
+|---|---|---|---|
+| Checks that held | 12 of 12 | 15 of 15 | **357 of 358** |
+| Worst window (15%) | 11.9% | 12.0% | 13.4%, in `shallow` and `idle` |
+| Oldest challenge or stated age (30 s) | 27.7 s | 26.2 s | 26.5 s |
+| Last sample of a departed peer (30 s) | 24.9 s | 22.6 s | 23.1 s |
+| Last round in a deep cut (20 s) | 11.4 s | 8.1 s | 14.3 s |
+| Slowest start or heal (60 s) | 42.8 s | 22.6 s | 23.2 s |
+| Longest unsampled (120 s) | 34.7 s | 21.1 s | 40.5 s |
+
+**All ten checks that failed at 8be7a22 held.** The seven checks of time held with enough cores, which points to the host as their cause. No call broke. But only two did before,
+so one run is weak evidence for the fix, and `TestACallThatAPauseInterruptsIsAnswered` tests it directly. The check's error about `/healthz` after a freeze of just under 10 s is not mended, and did not show.
+
+| Failed | What the record shows | Was the host starved? | Cause |
+|---|---|---|---|
+| `old disks open whole`, in `upgrade`: 1 of 40 | At 262.0 s a daemon of db8106c remembered 39 prefixes, and was stopped. At 267.1 s the new code's first status showed 38, with the usual size of 39 and no disk error. It had 39 again 2 s later, and served 5.5 s after its start | No: from 260 to 269 s, stalls of up to 6 ms and waits of up to 15 ms | **Not established, and open** |
+
+Another daemon was down from 256 to 261 s, and db8106c forgets a host whose challenge goes unanswered. It may have done so between its last status and its last save, and then the check is wrong to equate the two.
+That gap is short, though, and a prefix lost in reading the old file is not ruled out. The new daemon has overwritten that file, so the record can't tell which. The check should keep a copy of each old disk, and compare with that.
+
+**So no run of this release has held every check.**

@@ -211,9 +211,12 @@ async def main() -> None:
     )
     report("started", node.own, id=bytes(node.key.verify_key).hex())
     while True:
-        with suppress(TimeoutError):
-            await node.visit(random.choice([args.seed, *node.known]))
-        await asyncio.sleep(0.1)
+        # Independent choices would now and then leave a host out for minutes.
+        hosts = list({args.seed, *node.known})
+        for host in random.sample(hosts, len(hosts)):
+            with suppress(TimeoutError):
+                await node.visit(host)
+            await asyncio.sleep(0.1)
 
 
 if __name__ == "__main__":

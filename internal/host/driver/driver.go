@@ -106,7 +106,8 @@ func (d *Driver) NewCore(config core.Config) {
 
 // Run starts the loop. It calls stepped at the end of each step, as Do would.
 func (d *Driver) Run(stepped func(c *core.Core, now core.Instant)) {
-	d.workers.Go(newLoop(d, stepped).run)
+	// Names are being looked up already, and those goroutines move the time that the loop begins from.
+	d.Do(func(*core.Core, core.Instant) { d.workers.Go(newLoop(d, stepped).run) })
 	d.workers.Go(d.knockWhenAsked)
 }
 

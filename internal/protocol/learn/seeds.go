@@ -58,6 +58,8 @@ type seed struct {
 	SeedStatus
 	// asking is set until the audit of its list is over, so that results come in order.
 	asking bool
+	// calledSelf says that the latest ping came back to the node. The address may move, so it is asked again.
+	calledSelf bool
 	// asked is when it was last asked, and retry how long after that it is asked again: twice the last wait.
 	asked, retry time.Duration
 }
@@ -105,7 +107,7 @@ func (l *Learner) CalledSelf(from prefix.Host, nonce wire.Nonce) bool {
 	if s == nil || !l.x.Asked(nonce, from) {
 		return false
 	}
-	s.State = SeedSelf
+	s.State, s.calledSelf = SeedSelf, true
 	return true
 }
 
@@ -118,7 +120,7 @@ func (l *Learner) askSeeds() {
 		if s.State != SeedSilent && l.crawling() {
 			retry = max(retry, answeredRetry)
 		}
-		if s.asking || l.x.Now()-s.asked < retry || s.State == SeedSelf {
+		if s.asking || l.x.Now()-s.asked < retry {
 			continue
 		}
 		// The exchange's own check would count a private seed again at every step.
@@ -133,7 +135,7 @@ func (l *Learner) askSeeds() {
 }
 
 func (l *Learner) askSeed(s *seed) {
-	s.asking, s.asked, s.retry = true, l.x.Now(), l.x.Now()-s.asked
+	s.asking, s.calledSelf, s.asked, s.retry = true, false, l.x.Now(), l.x.Now()-s.asked
 	report := func(state SeedState) { l.noteSeed(s, state) }
 	l.ping(s.Host, exchange.Insist, func(peer *exchange.Contact) {
 		if peer == nil {
@@ -145,8 +147,8 @@ func (l *Learner) askSeed(s *seed) {
 }
 
 func (l *Learner) noteSeed(s *seed, state SeedState) {
-	if s.State == SeedSelf {
-		return
+	if s.calledSelf {
+		state = SeedSelf
 	}
 	s.State = state
 	if state == SeedCrawling {

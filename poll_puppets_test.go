@@ -143,6 +143,7 @@ func (p *puppets) receive(at prefix.Host, data []byte) {
 		reply.Kind, reply.Tips = wire.Peers, wire.AppendTips(nil, tips)
 	case wire.Challenge:
 		reply.Kind, reply.Flags, reply.Key = wire.Answer, wire.Votes, p.signers[at].Key()
+		reply.ReturnToken(&request)
 		reply.Signature = p.signers[at].Sign(p.network.AppendTranscript(nil, &reply, at))
 	default:
 		return

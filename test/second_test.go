@@ -35,8 +35,10 @@ func python(t *testing.T, args ...string) *exec.Cmd {
 // event is a line that the second node prints.
 type event struct {
 	Event, Peer, ID string
-	// Path counts an answer's hashes, and Buckets those of a list that is Sliced.
-	Path, Buckets int
+	// Token says that an answer returned the challenge's.
+	Token bool
+	// Buckets counts those of a list that is Sliced.
+	Buckets int
 	Packed, Plain []string
 }
 
@@ -82,7 +84,7 @@ func TestSecondNodeAmongDaemons(t *testing.T) {
 		wanted[d.Name+" in plain gossip"] = func(e event) bool { return e.Buckets == 0 && slices.Contains(e.Plain, d.Name) }
 		wanted[d.Name+" in a packed part"] = func(e event) bool { return slices.Contains(e.Packed, d.Name) }
 	}
-	wanted["an answer with a path of two hashes"] = func(e event) bool { return e.Path >= 2 }
+	wanted["an answer whose path is the token"] = func(e event) bool { return e.Token }
 	rig.Await(t, started.Add(rig.Exposure), func() (missing error) {
 		events := readEvents(t, log.Name())
 		for what, is := range wanted {

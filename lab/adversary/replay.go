@@ -39,7 +39,7 @@ type replayer struct {
 // that answer should wait.
 func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox) time.Duration {
 	old := wire.Packet{
-		Kind: wire.Answer, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host,
+		Kind: wire.Answer, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
 		Key: g.replay.key, Signature: g.replay.signature,
 	}
 	g.replay.key, g.replay.signature = answer.Key, answer.Signature
@@ -55,6 +55,7 @@ func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox)
 		// The honest signer that is always at hand is the victim itself. Ask it
 		// to sign its own nonce, for its own address or for the fake's.
 		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: victim}
+		copy(challenge.Token[:], answer.Path)
 		if cheat == cheatRelayRenamed {
 			challenge.Host = fake
 		}

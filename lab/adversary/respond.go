@@ -27,6 +27,7 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 		if g.ignores(now, fake, &p) {
 			return
 		}
+		reply.ReturnToken(&p)
 		g.answer(now, fake, victim, &reply, out)
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake

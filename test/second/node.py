@@ -27,8 +27,6 @@ from wire import Host, Kind, Packet
 MAX_KNOWN = 1000
 VERIFIED_FOR = 30
 COOKIE_PERIOD = 120
-# Challenges that arrive together may share a signature.
-BURST = 3
 RESPONSES = Kind.COOKIE, Kind.ANSWER, Kind.PEERS, Kind.REPLY, Kind.RETRY
 
 T = TypeVar("T")
@@ -135,13 +133,16 @@ class Node(asyncio.DatagramProtocol):
     async def challenge(self, peer: Host, cookie: bytes) -> None:
         asked = time.monotonic()
         flags = wire.ANNOUNCE if asked < self.started + 60 else 0
-        request = Packet(Kind.CHALLENGE, flags, cookie, peer.encode())
+        token = os.urandom(16)
+        request = Packet(Kind.CHALLENGE, flags, cookie, peer.encode() + token)
         reply, found = await self.ask(
             peer, request, Kind.ANSWER, lambda p: answer.verify(self.digest, p, peer)
         )
+        if found.path != [token] and reply.cookie != cookie:
+            return
         if not reply.flags & wire.NOT_SERVING:
             self.known[peer] = asked
-        report("answer", peer, id=found.key.hex(), path=len(found.path))
+        report("answer", peer, id=found.key.hex(), token=found.path == [token])
         if reply.flags & wire.WANTED and found.observed == self.own:
             self.send(peer, Packet(Kind.PUSH, wire.ANNOUNCE, reply.cookie, b""))
         if self.vote is not None:
@@ -186,7 +187,7 @@ class Node(asyncio.DatagramProtocol):
         flags |= random.choice([0, wire.LONG]) | random.choice([0, wire.CRAWL])
         await asyncio.gather(
             self.pull(peer, reply.cookie, flags),
-            *(self.challenge(peer, reply.cookie) for _ in range(BURST)),
+            self.challenge(peer, reply.cookie),
         )
 
 

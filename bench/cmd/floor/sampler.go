@@ -5,7 +5,6 @@ package main
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -27,15 +26,9 @@ func (p *peer) appendTo(b []byte) []byte {
 	return order.AppendUint16(order.AppendUint64(order.AppendUint64(append(b, p.key[:]...), p.host.Hi), p.host.Lo), p.host.Port)
 }
 
-type challenger struct {
-	from  prefix.Host
-	nonce wire.Nonce
-}
-
 type sampler struct {
 	view          [420]peer
 	seated, dealt int
-	challengers   []challenger
 	answers       claims
 	list          wire.Tips
 	// pushes counts those with a good cookie.
@@ -55,7 +48,7 @@ func (n *node) makeList() {
 func (n *node) receive(from prefix.Host, p *wire.Packet) {
 	switch p.Kind {
 	case wire.Challenge:
-		n.challengers = append(n.challengers, challenger{from, p.Nonce})
+		n.answer(from, p)
 	case wire.Answer:
 		n.answers.add(p.Key, p.Signature, n.network.AppendTranscript(n.answers.messages, p, from))
 		n.view[n.seated%len(n.view)] = peer{from, p.Key}
@@ -74,10 +67,6 @@ func (n *node) receive(from prefix.Host, p *wire.Packet) {
 }
 
 func (n *node) step() {
-	for batch := range slices.Chunk(n.challengers, wire.Leaves(nil)) {
-		n.answer(batch)
-	}
-	n.challengers = n.challengers[:0]
 	n.answers.verify()
 	for range inStep(draws) {
 		to := n.anyHost()
@@ -101,22 +90,12 @@ func (n *node) step() {
 // inStep rounds at random, so that small rates come out right.
 func inStep(perSecond float64) int { return int(perSecond*rest.Seconds() + rand.Float64()) }
 
-func (n *node) answer(batch []challenger) {
-	var tree wire.Tree
-	for _, c := range batch {
-		tree.Add(c.nonce)
-	}
-	tree.Seal()
-	answer := wire.Packet{Kind: wire.Answer, Key: n.signer.Key()}
-	var path [wire.MaxServiceKey]byte
-	for i, c := range batch {
-		answer.Nonce, answer.Path, answer.Host, answer.Cookie = c.nonce, tree.AppendPath(path[:0], i), c.from, n.cookieFor(c.from)
-		if i == 0 {
-			n.scratch = n.network.AppendTranscript(n.scratch[:0], &answer, prefix.From(n.socket.LocalAddr()))
-			answer.Signature = n.signer.Sign(n.scratch)
-		}
-		n.send(c.from, &answer)
-	}
+func (n *node) answer(from prefix.Host, challenge *wire.Packet) {
+	answer := wire.Packet{Kind: wire.Answer, Nonce: challenge.Nonce, Host: from, Cookie: n.cookieFor(from), Key: n.signer.Key()}
+	answer.ReturnToken(challenge)
+	n.scratch = n.network.AppendTranscript(n.scratch[:0], &answer, prefix.From(n.socket.LocalAddr()))
+	answer.Signature = n.signer.Sign(n.scratch)
+	n.send(from, &answer)
 }
 
 func (n *node) deal() *peer {

@@ -203,6 +203,7 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		if w.Service != nil {
 			reply.ServicePort, reply.ServiceKey = w.Service(at.AddrPort().Addr())
 		}
+		reply.ReturnToken(&p)
 		reply.Signature = signer.Sign(w.network.AppendTranscript(nil, &reply, at))
 		w.send(at, &reply)
 	case p.Kind == wire.Pull && isHostile(prefixOf(at)):

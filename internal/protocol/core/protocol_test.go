@@ -435,18 +435,6 @@ func TestCookieProvesOneAddressForAFewMinutes(t *testing.T) {
 	}
 }
 
-func TestOneSignatureAnswersAStepsChallenges(t *testing.T) {
-	t.Parallel()
-	n := newWorld(t).start(public(0), Config{})
-	for i := range 16 {
-		n.tell(public(1+i), &wire.Packet{Kind: wire.Challenge, Host: n.host, Nonce: wire.Nonce{byte(i)}})
-	}
-	var sent mailbox
-	if n.Advance(n.world.now, &sent); len(sent) != 16 || n.status().Counters.Signatures != 1 {
-		t.Errorf("%d answers took %d signatures", len(sent), n.status().Counters.Signatures)
-	}
-}
-
 func TestNamedThirdPartyGetsNoFullSizePackets(t *testing.T) {
 	t.Parallel()
 	w, liar, bystander := newWorld(t), public(1000), public(2000)

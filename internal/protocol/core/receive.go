@@ -56,7 +56,7 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 	if !c.serving || c.learn.Learning() {
 		flags |= wire.CatchingUp
 	}
-	reply := wire.Packet{Kind: wire.Peers, Flags: flags, Cookie: c.x.CookieFor(from), Nonce: p.Nonce}
+	reply := wire.Packet{Kind: wire.Peers, Flags: flags, Nonce: p.Nonce}
 	reply.Tips = c.learn.List(from, p.Flags)
 	c.x.Send(local, from, &reply)
 	if p.Flags&wire.Announce != 0 {

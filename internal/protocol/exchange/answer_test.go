@@ -1,35 +1,46 @@
 package exchange
 
 import (
+	"bytes"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-func TestOneSignatureAnswersManyChallenges(t *testing.T) {
-	const challenges = 32
-	for _, c := range []struct{ keyBytes, kindsOfFlags, signatures int }{
-		{0, 1, 2},
-		{0, 2, 4},
-		{32, 1, 8},
-		{wire.MaxServiceKey, 1, challenges},
-	} {
-		cfg := configNumber(2)
-		cfg.ServiceKey = make([]byte, c.keyBytes)
-		asker, peer := newEnd(1), newEndWith(2, cfg)
-		flagsOf := func(i int) wire.Flags { return wire.Wanted * wire.Flags(i%c.kindsOfFlags) }
+func TestAnAnswerShowsNothingOfAnotherChallenge(t *testing.T) {
+	for _, keyBytes := range []int{0, 32, 48, 49, wire.MaxServiceKey} {
+		cfg := configNumber(100)
+		cfg.ServiceKey = make([]byte, keyBytes)
+		peer := newEndWith(100, cfg)
+		var askers []*end
+		var challenges []letter
 		var outcomes []*outcome
-		for i := range challenges {
-			outcomes = append(outcomes, asker.ask(Request{Kind: wire.Challenge, To: peer.host, Flags: flagsOf(i)}))
+		for i := range uint32(32) {
+			asker := newEnd(1 + i)
+			outcomes = append(outcomes, asker.ask(Request{Kind: wire.Challenge, To: peer.host, Flags: wire.Wanted * wire.Flags(i/16)}))
+			askers, challenges = append(askers, asker), append(challenges, asker.take()...)
 		}
-		asker.receive(peer.receive(asker.take()...)...)
-		for i, got := range outcomes {
-			if got.reply == nil || got.reply.Flags != flagsOf(i) {
-				t.Fatalf("%+v: challenge %d gave %+v", c, i, got.reply)
+		answers := peer.receive(challenges...)
+		for _, answer := range answers {
+			for _, other := range challenges {
+				p := parse(t, other)
+				if other.from != answer.to && (bytes.Contains(answer.bytes, p.Nonce[:]) || bytes.Contains(answer.bytes, p.Token[:])) {
+					t.Fatalf("key of %d bytes: %v is told a secret of %v", keyBytes, answer.to, other.from)
+				}
 			}
 		}
-		if got := peer.Counters; int(got.Signatures) != c.signatures || got.SentBytes > got.ReceivedBytes {
-			t.Errorf("%+v: %d signatures, and %d bytes for %d", c, got.Signatures, got.SentBytes, got.ReceivedBytes)
+		for i, asker := range askers {
+			pings := asker.receive(answers...)
+			if (len(pings) > 0) != (keyBytes > 48) {
+				t.Errorf("key of %d bytes: %d more packets", keyBytes, len(pings))
+			}
+			asker.receive(peer.receive(pings...)...)
+			if got := outcomes[i].reply; got == nil || got.Flags != wire.Wanted*wire.Flags(i/16) {
+				t.Fatalf("key of %d bytes: challenge %d gave %+v", keyBytes, i, got)
+			}
+		}
+		if got := peer.Counters; got.SentBytes > got.ReceivedBytes {
+			t.Errorf("key of %d bytes: %d bytes for %d", keyBytes, got.SentBytes, got.ReceivedBytes)
 		}
 	}
 }

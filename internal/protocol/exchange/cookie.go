@@ -41,5 +41,5 @@ func (x *Exchange) Proves(cookie uint64, h prefix.Host) bool {
 
 // SendCookie answers a Ping, or asks for another request to be repeated with a cookie.
 func (x *Exchange) SendCookie(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
-	x.Send(local, from, &wire.Packet{Kind: wire.Cookie, Flags: flags, Cookie: x.CookieFor(from), Nonce: p.Nonce, Host: from})
+	x.Send(local, from, &wire.Packet{Kind: wire.Cookie, Flags: flags, Nonce: p.Nonce, Host: from})
 }

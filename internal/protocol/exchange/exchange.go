@@ -3,7 +3,8 @@
 //
 // An attacker wants a reply to count that nobody asked for, or that is another's.
 // So a reply counts only with its request's secret nonce, from the address that
-// was asked, and an answer to a challenge only under a valid signature.
+// was asked, and an answer to a challenge only under a valid signature. What one peer is
+// told gives away nothing of another's exchange, and the node's own packet proves nothing.
 package exchange
 
 import (
@@ -65,14 +66,13 @@ type Exchange struct {
 	verifier   verifier
 	cookies    cookies
 	challenges limit.Gate
-	answerer   answerer
 	// overflowEnds is when an overflow of the socket is forgotten.
 	overflowEnds time.Duration
 
 	// Scratch space, so that handling a packet allocates nothing.
-	incoming wire.Packet
-	reply    Reply
-	buffer   []byte
+	incoming           wire.Packet
+	reply              Reply
+	buffer, transcript []byte
 }
 
 // New returns an exchange with no open request.
@@ -92,9 +92,8 @@ func (x *Exchange) Begin(now time.Duration, out Outbox) { x.now, x.out = now, ou
 // Now returns the time of the call in progress.
 func (x *Exchange) Now() time.Duration { return x.now }
 
-// Advance answers the waiting challenges, and settles or repeats the node's own requests.
+// Advance settles or repeats the node's own requests.
 func (x *Exchange) Advance(hurry bool) {
-	x.answerChallenges()
 	x.verifyAnswers(hurry)
 	x.retryRequests()
 }
@@ -120,8 +119,9 @@ func (x *Exchange) Replying() (families prefix.Family) {
 	return families & x.Routed
 }
 
-// Send replies to a caller, from the local address that it contacted.
+// Send replies to a caller, from the local address that it contacted. It gives the reply its cookie.
 func (x *Exchange) Send(local, to prefix.Host, p *wire.Packet) {
+	p.Cookie = x.CookieFor(to)
 	x.NoteReply(to)
 	x.send(local, to, p)
 }

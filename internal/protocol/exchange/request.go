@@ -85,12 +85,16 @@ type requests struct {
 	// lateness is the share of recent requests that were settled after the first wait.
 	lateness float64
 	edition  wire.Edition
+	// pingsAlongUntil is until when each repeat of a challenge brings a Ping along.
+	pingsAlongUntil time.Duration
 }
 
 type request struct {
 	Request
-	nonce wire.Nonce
-	tries uint8
+	// token is set only in a challenge.
+	nonce, token wire.Nonce
+	doubt        doubt
+	tries        uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
 	// answered holds the timers while a signature waits to be checked.
@@ -104,11 +108,18 @@ func (x *Exchange) Ask(ask Request) {
 		ask.Done(nil)
 		return
 	}
-	r := request{Request: ask, sent: x.now, due: x.now + waits[0], tries: 1}
-	binary.LittleEndian.PutUint64(r.nonce[:], x.Random.Uint64())
-	binary.LittleEndian.PutUint64(r.nonce[8:], x.Random.Uint64())
+	r := request{Request: ask, nonce: x.newNonce(), sent: x.now, due: x.now + waits[0], tries: 1}
+	if r.Kind == wire.Challenge {
+		r.token = x.newNonce()
+	}
 	x.requests.open = append(x.requests.open, r)
 	x.transmit(&r)
+}
+
+func (x *Exchange) newNonce() (nonce wire.Nonce) {
+	binary.LittleEndian.PutUint64(nonce[:], x.Random.Uint64())
+	binary.LittleEndian.PutUint64(nonce[8:], x.Random.Uint64())
+	return nonce
 }
 
 // NameEdition sets the edition of the network's file that every challenge names.
@@ -123,7 +134,7 @@ func (x *Exchange) transmit(r *request) {
 	if r.Kind == wire.Challenge {
 		x.Counters.Challenges++
 	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Host: r.To, Edition: x.requests.edition, Body: r.Body})
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Token: r.token, Host: r.To, Edition: x.requests.edition, Body: r.Body})
 }
 
 // Asked reports whether the node itself has this request open.
@@ -131,10 +142,10 @@ func (x *Exchange) Asked(nonce wire.Nonce, peer prefix.Host) bool {
 	return x.requests.find(nonce, peer) >= 0
 }
 
-// find returns the position of the open request with this nonce and peer, or -1.
+// find returns the position of the open request with this peer, and this nonce or token, or -1.
 func (q *requests) find(nonce wire.Nonce, peer prefix.Host) int {
 	for i := range q.open {
-		if r := &q.open[i]; r.nonce == nonce && r.To == peer {
+		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.Kind == wire.Challenge && r.token == nonce) {
 			return i
 		}
 	}
@@ -152,7 +163,7 @@ func (q *requests) close(i int) request {
 // OnReply matches a reply to its request. One that fits none changes nothing.
 func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 	i := x.requests.find(p.Nonce, from)
-	if i < 0 {
+	if i < 0 || x.reflected(from, p) {
 		return Unrequested
 	}
 	r, reply := &x.requests.open[i], &x.reply
@@ -161,8 +172,12 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 		reply.Observed, reply.Direct = p.Host, p.Host == local
 	}
 	switch {
-	case r.Kind == wire.Challenge && p.Kind == wire.Answer && !r.answered:
-		x.queueAnswer(r, reply, p)
+	case r.answered || p.Nonce != r.nonce && p.Kind != wire.Cookie:
+		return Unrequested
+	case p.Nonce != r.nonce:
+		x.onCookie(r, p.Cookie)
+	case r.Kind == wire.Challenge && p.Kind == wire.Answer:
+		return x.onAnswer(r, reply, p)
 	case r.Kind == wire.Pull && p.Kind == wire.Peers:
 		x.Counters.PullsAnswered++
 		reply.Tips = p.Tips
@@ -181,6 +196,13 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 		return Unrequested
 	}
 	return Taken
+}
+
+// reflected reports whether a reply is the node's own. A host that only echoes returns a request, and
+// then the node's reply to that, which has the right nonce. But it also has a cookie that the node made.
+// An Answer is told by its key.
+func (x *Exchange) reflected(from prefix.Host, p *wire.Packet) bool {
+	return p.Kind != wire.Answer && (x.Proves(p.Cookie, from) || p.Kind == wire.Cookie && x.Proves(p.Cookie, p.Host))
 }
 
 // settle ends a request with its reply. Only this moves lateness, so a peer has
@@ -223,7 +245,7 @@ func (x *Exchange) retryRequests() {
 			repeats := r.Tries != Once && r.tries == repeatTry
 			insists := r.Tries == Insist && (last || !slow)
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
-				x.transmit(r)
+				x.repeat(r)
 			}
 		}
 	}

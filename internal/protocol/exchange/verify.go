@@ -50,15 +50,18 @@ type answer struct {
 	transcript [wire.MaxTranscript]byte
 }
 
-func (x *Exchange) queueAnswer(r *request, reply *Reply, p *wire.Packet) {
-	v := &x.verifier
-	r.answered = true
-	v.answers = append(v.answers, answer{Reply: *reply, nonce: r.nonce, signature: p.Signature})
-	a := &v.answers[len(v.answers)-1]
+func (x *Exchange) readAnswer(r *request, reply *Reply, p *wire.Packet) answer {
+	a := answer{Reply: *reply, nonce: r.nonce, signature: p.Signature}
 	a.Peer = Peer{
 		Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey),
 	}
 	a.size = len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
+	return a
+}
+
+func (x *Exchange) queueAnswer(r *request, a answer) {
+	r.answered = true
+	x.verifier.answers = append(x.verifier.answers, a)
 }
 
 func (x *Exchange) verifyAnswers(hurry bool) {

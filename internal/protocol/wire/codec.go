@@ -50,8 +50,8 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	case Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
-		b = appendHost(b, p.Host)
-		b = append(b, zeros[:ChallengeSize-PingSize-editionSize]...)
+		b = append(appendHost(b, p.Host), p.Token[:]...)
+		b = append(b, zeros[:ChallengeSize-PingSize-nonceSize-editionSize]...)
 		return appendEdition(b, p.Edition)
 	case Fetch, Piece:
 		return append(b, p.Body...)
@@ -93,7 +93,7 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 	case Cookie:
 		p.Host = readHost(body)
 	case Challenge:
-		p.Host, p.Edition = readHost(body), readEdition(body[len(body)-editionSize:])
+		p.Host, p.Token, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])
 	case Fetch, Piece:
 		p.Body = body
 	case Answer:

@@ -9,7 +9,7 @@
 //
 //	Ping       nonce(16) zeros(18)
 //	Cookie     nonce(16) observed(18)
-//	Challenge  nonce(16) target(18) zeros edition(20), 214 bytes in all
+//	Challenge  nonce(16) target(18) token(16) zeros edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most
 //	Pull       nonce(16) zeros, to 1,200 bytes in all
@@ -138,12 +138,15 @@ type Packet struct {
 	// being challenged (Challenge), or the subject (Push).
 	Host prefix.Host
 
+	// Token is a Challenge's second secret, or zero; see ReturnToken.
+	Token Nonce
+
 	// Answer only. After Parse, ServiceKey and Path point into the parsed bytes.
 	Key         sign.Key
 	Signature   sign.Signature
 	ServicePort uint16
 	ServiceKey  []byte
-	// Path leads from the nonce to the root that is signed; see Tree.
+	// Path leads from the nonce to the root that is signed.
 	Path []byte
 
 	// Tips is the encoded address list of a Peers packet; see AppendTips.

@@ -77,25 +77,27 @@ func TestTipsFillButNeverOverflowAPacket(t *testing.T) {
 	}
 }
 
-func TestEveryLeafAndNoOtherReachesTheRoot(t *testing.T) {
-	for _, keySize := range []int{0, 1, 32, 33, MaxServiceKey} {
-		key := make([]byte, keySize)
-		for leaves := 1; leaves <= Leaves(key); leaves++ {
-			var tree Tree
-			for i := range leaves {
-				tree.Add(repeat(byte(i * 37)))
-			}
-			tree.Seal()
-			root := climb(repeat(0), tree.AppendPath(nil, 0))
-			for i := range leaves {
-				path := tree.AppendPath(nil, i)
-				if climb(repeat(byte(i*37)), path) != root || climb(repeat(1), path) == root {
-					t.Errorf("leaf %d of %d is not told from a stranger", i, leaves)
-				}
-				if size := len(network.AppendMarshal(nil, &Packet{Kind: Answer, ServiceKey: key, Path: path})); size > ChallengeSize {
-					t.Errorf("an answer of %d bytes", size)
-				}
-			}
+func TestTheTokenIsReturnedWhereItFitsAndIsSigned(t *testing.T) {
+	var challenge Packet
+	if err := network.Parse(network.AppendMarshal(nil, &Packet{Kind: Challenge, Nonce: repeat(1), Token: repeat(2)}), &challenge); err != nil {
+		t.Fatal(err)
+	}
+	for keySize := range MaxServiceKey + 1 {
+		answer := Packet{Kind: Answer, Nonce: challenge.Nonce, ServiceKey: make([]byte, keySize)}
+		plain := network.AppendTranscript(nil, &answer, caller)
+		answer.ReturnToken(&challenge)
+		returned, signed := bytes.Equal(answer.Path, bytes.Repeat([]byte{2}, nonceSize)), !bytes.Equal(plain, network.AppendTranscript(nil, &answer, caller))
+		if size := len(network.AppendMarshal(nil, &answer)); returned != (keySize <= 48) || signed != returned || size > ChallengeSize {
+			t.Errorf("beside a key of %d bytes: returned %v, signed %v, in %d bytes", keySize, returned, signed, size)
+		}
+	}
+}
+
+func TestNoOtherNonceReachesAPathsRoot(t *testing.T) {
+	for hashes := range MaxServiceKey/nonceSize + 1 {
+		path := bytes.Repeat([]byte{37}, hashes*nonceSize)
+		if climb(repeat(0), path) == climb(repeat(1), path) || climb(repeat(200), path) == climb(repeat(201), path) {
+			t.Errorf("a path of %d hashes does not tell a nonce from a stranger", hashes)
 		}
 	}
 }

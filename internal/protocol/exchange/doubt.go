@@ -1,0 +1,76 @@
+package exchange
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// A responder that signs several challenges at once shows each challenger another's nonce, and an
+// attacker who forges its address can then answer in its place. So a nonce does not show who sent an
+// Answer. The challenge's token does, since no responder passes that on.
+//
+// An Answer without the token is in doubt. It counts only if its cookie is the one that the
+// host gives in reply to a Ping, whose nonce is the token. That takes a second round trip, within
+// the time that the request has anyway.
+
+// lateDoubtTime is how long one late Answer in doubt makes repeated challenges bring their Ping along.
+const lateDoubtTime = 20 * time.Second
+
+// doubt is what a challenge has learned of a host that does not return the token.
+type doubt struct {
+	// held is the first Answer that waits for the cookie.
+	held *answer
+	// cookie is that of the host's last reply to the Ping, if known is set.
+	cookie uint64
+	known  bool
+}
+
+// onAnswer passes an Answer on to have its signature checked, once it is known to be the host's.
+func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) Fate {
+	d := &r.doubt
+	if bytes.Equal(p.Path, r.token[:]) || d.known && p.Cookie == d.cookie {
+		x.queueAnswer(r, x.readAnswer(r, reply, p))
+		return Taken
+	}
+	if d.held != nil {
+		return Unrequested
+	}
+	if reply.Took >= waits[0] {
+		x.requests.pingsAlongUntil = x.now + lateDoubtTime
+	}
+	d.held = new(x.readAnswer(r, reply, p))
+	// A cookie that is known and differs may have been renewed. Only a repeat asks again, or forgeries would draw Pings.
+	if !d.known {
+		x.askCookie(r)
+	}
+	return Taken
+}
+
+func (x *Exchange) askCookie(r *request) {
+	x.Call(r.To, &wire.Packet{Kind: wire.Ping, Nonce: r.token})
+}
+
+// onCookie takes the host's reply to the Ping.
+func (x *Exchange) onCookie(r *request, cookie uint64) {
+	held := r.doubt.held
+	r.doubt, r.Cookie = doubt{cookie: cookie, known: true}, cookie
+	switch {
+	case held == nil:
+	case held.Cookie == cookie:
+		held.Took = x.now - r.sent
+		x.queueAnswer(r, *held)
+	default:
+		// The true Answer may have come second, and been dropped.
+		x.transmit(r)
+	}
+}
+
+// repeat sends a request again, with its Ping if that is needed, or would come too late on so slow a link.
+func (x *Exchange) repeat(r *request) {
+	x.transmit(r)
+	if r.doubt.held != nil || r.Kind == wire.Challenge && !r.doubt.known && x.now < x.requests.pingsAlongUntil {
+		x.askCookie(r)
+	}
+}

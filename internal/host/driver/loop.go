@@ -116,6 +116,7 @@ func (l *loop) step(now core.Instant) int {
 	replies := len(l.out.packets)
 	l.busy = received >= batchSize
 
+	read := now
 	now = l.lockLast(now)
 	if samplerDue {
 		l.core.Advance(now, &l.out)
@@ -126,7 +127,7 @@ func (l *loop) step(now core.Instant) int {
 			l.space(now)
 		}
 	}
-	l.advancePolls(now, false)
+	l.advancePolls(now, now-read > poll.GatherTime) // if the process has stood still, more has come
 	l.mu.Unlock()
 
 	requests := len(l.out.packets) - replies

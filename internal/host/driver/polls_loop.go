@@ -32,10 +32,6 @@ func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
 	if l.polls == nil {
 		return false
 	}
-	// What has gathered for a timer came before the deadline that the timer was set for.
-	if due := l.voting.due; due < now && now-due < poll.GatherTime {
-		now = due
-	}
 	l.polls.Receive(now, prefix.From(p.Remote), prefix.From(p.Local), p.Data)
 	l.polls.out.moveTo(&l.out)
 	return true

@@ -163,11 +163,12 @@ func (b *Ballot) query() *wire.PollPacket {
 
 func (c *Core) ask(b *Ballot) { c.send(prefix.Host{}, b.peer.Host, b.query()) }
 
-// onResponse handles a Reply or a Retry. One that fits no open ballot changes nothing.
-func (c *Core) onResponse(now time.Duration, from prefix.Host, p *wire.PollPacket) {
+// onResponse handles a Reply or a Retry. One that fits no open ballot changes nothing. When it is
+// read does not matter: it may have waited in the socket while the node stood still.
+func (c *Core) onResponse(from prefix.Host, p *wire.PollPacket) {
 	b := c.asked[p.Nonce]
 	switch {
-	case b == nil || from != b.peer.Host || now > b.poll.deadline():
+	case b == nil || from != b.peer.Host:
 		c.Counters.Dropped++
 	case p.Kind == wire.Reply:
 		c.hold(b, p)
@@ -265,6 +266,8 @@ func (c *Core) advancePoll(now time.Duration, p *Poll) {
 	}
 	switch {
 	case p.Done():
+	case now >= p.deadline()+2*GatherTime && c.quota.behind:
+		// The node has stood still, and has read only the quickest replies yet, which are the attackers'.
 	case now >= p.deadline():
 		c.giveUp(p)
 	case now >= p.due():

@@ -126,7 +126,7 @@ func (c *Core) Receive(now time.Duration, from, local prefix.Host, packet []byte
 	case p.Kind == wire.Query:
 		c.onQuery(now, from, local, p)
 	default:
-		c.onResponse(now, from, p)
+		c.onResponse(from, p)
 	}
 }
 

@@ -138,12 +138,28 @@ func TestOnlyAPeersFirstReplyCounts(t *testing.T) {
 	}
 }
 
-func TestALateReplyDoesNotCountThoughTheTimerIsLaterStill(t *testing.T) {
+func TestAReplyAfterTheTimeoutChangesNothing(t *testing.T) {
 	x := newTapped(t, false)
-	x.now += testTimeout + 1
+	x.now += testTimeout
+	x.caller.advance()
 	x.caller.receive(x.reply)
-	if b := &x.poll.Ballots[0]; !errors.Is(b.Err, ErrNoReply) {
+	if b := &x.poll.Ballots[0]; !errors.Is(b.Err, ErrNoReply) || x.caller.Counters.Votes != 0 {
 		t.Errorf("%q, error %v", b.Reply, b.Err)
+	}
+}
+
+func TestAReplyThatWaitedWhileTheCallerStoodStillCounts(t *testing.T) {
+	for _, behindOthers := range []bool{false, true} {
+		x := newTapped(t, false)
+		x.now += testTimeout + 3*GatherTime
+		if behindOthers {
+			x.caller.SetBehind(true)
+			x.caller.Advance(x.now)
+		}
+		x.caller.receive(x.reply)
+		if b := &x.poll.Ballots[0]; !b.isTrueVote() {
+			t.Errorf("behind other packets (%v): %q, error %v", behindOthers, b.Reply, b.Err)
+		}
 	}
 }
 

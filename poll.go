@@ -109,8 +109,8 @@ type PollResult struct {
 }
 
 // Poll draws a round and puts the query to its peers. It returns as soon as all have
-// replied, or at the timeout. It is refused when Sample would be, and with ErrExpired after a long
-// pause of the process. Its rounds are independent of each other, whatever Sample and Polls
+// replied, or at the timeout. It is refused when Sample would be, and with ErrExpired if the process
+// stands still until a second after the timeout. Its rounds are independent of each other, whatever Sample and Polls
 // are asked. All its callers count as one user of the node: give any other a [Client].
 //
 // Compare a tally with the size of the round, never with the number of replies:
@@ -129,23 +129,26 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 		return PollResult{}, err
 	}
 	changed := clock.NewSignal()
+	staleAt := n.driver.Now() + cmp.Or(request.Timeout, DefaultPollTimeout) + staleAfter
 	p, err := n.startPoll(&hands.calls, request, false, changed)
 	if err != nil {
 		return PollResult{}, err
 	}
-	defer p.running.Cancel()
 	select {
 	case <-changed:
 		p.collect(nil)
-		if p.result.Expired(n.config.WallClock()) {
-			return PollResult{}, ErrExpired
+		if n.driver.Now() > staleAt || p.result.Expired(n.config.WallClock()) {
+			err = ErrExpired
 		}
-		return p.result, nil
 	case <-ctx.Done():
-		return PollResult{}, ctx.Err()
+		err = ctx.Err()
 	case <-n.driver.Done():
-		return PollResult{}, ErrClosed
+		err = ErrClosed
 	}
+	if p.end(err == nil); err != nil {
+		return PollResult{}, err
+	}
+	return p.result, nil
 }
 
 // openPoll is a poll with as much of its result as has been collected.
@@ -173,6 +176,15 @@ func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, c
 		}
 	})
 	return p, err
+}
+
+// end cancels the poll unless it is done. A round that nobody has seen counts as not dealt, or its
+// user would meet the same peers again in fewer of the rounds that it does see.
+func (p *openPoll) end(seen bool) {
+	p.running.Cancel()
+	if !seen {
+		p.running.TakeBack()
+	}
 }
 
 // collect fills in the votes that have been settled since the last call, and passes each to arrived, unless that is nil.

@@ -6,7 +6,10 @@ import (
 	"time"
 )
 
-// ErrExpired refuses a round or a poll whose peers have expired before it could be handed over.
+// staleAfter is how long after its poll's timeout a result may still be handed over.
+const staleAfter = time.Second
+
+// ErrExpired refuses a round or a poll that has grown too old before it could be handed over.
 // A pause of the process, or a clock that is set forward, causes it now and then. If it lasts,
 // the daemon is on another host whose clock is behind.
 var ErrExpired = errors.New("expired: the round was too old when it arrived")

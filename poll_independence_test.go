@@ -5,9 +5,13 @@ import (
 	"errors"
 	"math"
 	"net/netip"
+	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // waysToPoll each make so many polls, four a second, and pass on their results.
@@ -65,6 +69,38 @@ var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, err
 			time.Sleep(each*DefaultInterval - time.Since(began))
 		}
 	},
+	"a new schedule every 2 rounds, before the last one's results are in": overlapping(2),
+	"a new schedule every 8 rounds, before the last one's results are in": overlapping(8),
+	"one of two schedules that are both replaced now and then": func(p *puppets, polls int, use func(PollResult, error)) {
+		const each = 28
+		inSpells := func(ctx context.Context, use func(PollResult, error)) {
+			for range polls / each {
+				readSchedule(ctx, p, each, use)
+			}
+		}
+		p.background(func(ctx context.Context) {
+			time.Sleep(each / 2 * DefaultInterval)
+			inSpells(ctx, func(PollResult, error) {})
+		})
+		inSpells(p.t.Context(), use)
+	},
+	"a schedule whose reader stalls": func(p *puppets, polls int, use func(PollResult, error)) {
+		next := pullPolls(p.t, p.Polls(p.t.Context(), PollSchedule{PollRequest: askTwenty, Interval: 50 * time.Millisecond}))
+		for i := range polls {
+			event, err := next()
+			if use(event.PollResult, errors.Join(err, event.Refusal)); i%10 == 9 {
+				time.Sleep(2 * time.Second)
+			}
+		}
+	},
+	"Poll, of which every other call is cancelled": func(p *puppets, polls int, use func(PollResult, error)) {
+		everyInterval(polls, func() {
+			ctx, cancel := context.WithTimeout(p.t.Context(), time.Millisecond)
+			defer cancel()
+			_, _ = p.Poll(ctx, askTwenty)
+			use(p.Poll(p.t.Context(), askTwenty))
+		})
+	},
 	"a schedule beside others that come and go": func(p *puppets, polls int, use func(PollResult, error)) {
 		next := pullPolls(p.t, p.Polls(p.t.Context(), PollSchedule{PollRequest: PollRequest{Request: askTwenty.Request, Timeout: 100 * time.Millisecond}}))
 		everyInterval(polls, func() {
@@ -88,6 +124,41 @@ var waysToPoll = map[string]func(p *puppets, polls int, use func(PollResult, err
 		})
 		everyInterval(polls, func() { use(p.Poll(p.t.Context(), askTwenty)) })
 	},
+}
+
+// overlapping starts a schedule for each so many rounds on time, and ends each once it has given as many.
+func overlapping(each int) func(p *puppets, polls int, use func(PollResult, error)) {
+	return func(p *puppets, polls int, use func(PollResult, error)) {
+		// No query arrives, so each poll lasts until its timeout.
+		p.locked(func() {
+			p.uplink = func(size int) (time.Duration, bool) { return 0, size == wire.PingSize+len(askTwenty.Query) }
+		})
+		var readers sync.WaitGroup
+		results := make([][]PollResult, polls/each)
+		for i := range results {
+			readers.Go(func() {
+				readSchedule(p.t.Context(), p, each, func(result PollResult, err error) {
+					if results[i] = append(results[i], result); err != nil {
+						p.t.Error(err)
+					}
+				})
+			})
+			time.Sleep(time.Duration(each) * DefaultInterval)
+		}
+		readers.Wait()
+		for _, result := range slices.Concat(results...) {
+			use(result, nil)
+		}
+	}
+}
+
+func readSchedule(ctx context.Context, p *puppets, results int, use func(PollResult, error)) {
+	for event, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
+		use(event.PollResult, errors.Join(err, event.Refusal))
+		if results--; results == 0 {
+			return
+		}
+	}
 }
 
 // everyInterval does not wait after a call that takes longer.

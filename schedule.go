@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
@@ -38,11 +39,10 @@ type PollEvent struct {
 	// Refusal is the error that Poll would have returned. The schedule goes on.
 	Refusal error
 	// Arrived is set only with PollSchedule.EachVote. The poll's result follows, and has this vote again.
+	// The quickest votes come first, so only the result is a fair sample. A reader that is far behind
+	// gets it without the last single votes, or ErrExpired as the Refusal if it is too late for that too.
 	Arrived *Vote
 }
-
-// staleAfter is how long after its poll's timeout a result that has not been read is dropped.
-const staleAfter = time.Second
 
 // mostMadeUp is how many missed polls start late: at the usual interval, those of a stall of a second.
 const mostMadeUp = 3
@@ -51,8 +51,8 @@ const mostMadeUp = 3
 // Their rounds are independent of each other, whatever other callers ask, and of those of
 // the schedule that it replaces. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
 //
-// No poll starts while the reader is busy, and a result that has waited for it until a
-// second after its timeout is dropped. So the reader never acts on old votes.
+// No poll starts while the reader is busy or single votes wait for it, and a result that has waited
+// until a second after its timeout is dropped. So the reader never acts on old votes.
 func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
 	return n.polls(ctx, &n.hands, schedule)
 }
@@ -70,7 +70,7 @@ func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) i
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		s := newScheduler(n, hands, hands.take(ctx), schedule)
+		s := newScheduler(n, hands, hands.take(ctx, n.driver), schedule)
 		defer s.stop()
 		for {
 			event, err := s.next(ctx)
@@ -94,6 +94,8 @@ type scheduler struct {
 	changed clock.Signal
 	// open has the polls whose results have not been yielded, oldest first.
 	open []*scheduledPoll
+	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
+	slowQuery bool
 }
 
 // scheduledPoll is a poll, or the refusal of one.
@@ -102,6 +104,8 @@ type scheduledPoll struct {
 	number  uint64
 	refusal error
 	staleAt core.Instant
+	// event is its place among those of the hands.
+	event uint64
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
 	// shown says that one has been.
@@ -124,30 +128,28 @@ func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *sch
 func (s *scheduler) stop() {
 	_ = s.node.driver.SetAlarm(s.changed, poll.Never) // a closed node has none
 	for len(s.open) > 0 {
-		// The schedule that replaces this one carries on from the last round that the reader saw.
-		if p := s.open[0]; p.refusal == nil && !p.shown {
-			p.running.TakeBack()
-		}
 		s.dropOldest()
 	}
 }
 
+// dropOldest ends the oldest poll. If the reader has seen nothing of it, the next round carries on from the last that it saw.
 func (s *scheduler) dropOldest() {
-	if p := s.open[0]; p.refusal == nil {
-		p.running.Cancel()
-	}
+	p := s.open[0]
 	s.open = s.open[1:]
+	if p.refusal == nil {
+		p.end(p.shown)
+	}
 }
 
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	for waited := false; ctx.Err() == nil; waited = true {
-		now := s.node.driver.Now()
-		for len(s.open) > 0 && now > s.open[0].staleAt {
-			s.dropOldest()
-		}
-		if err := s.startDue(now, waited); err != nil {
-			return PollEvent{}, err
+		s.dropStale()
+		held := s.behind()
+		if !held {
+			if err := s.startDue(waited); err != nil {
+				return PollEvent{}, err
+			}
 		}
 		event, ok := s.takeEvent()
 		if ok && event.Expired(s.node.config.WallClock()) {
@@ -155,6 +157,9 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		}
 		if ok {
 			return event, nil
+		}
+		if held && !s.behind() {
+			continue // what held the next poll back has just gone stale
 		}
 		select {
 		case <-s.changed:
@@ -166,10 +171,19 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	return PollEvent{}, ctx.Err()
 }
 
+// behind reports whether another poll would cost the reader those that are open: it has yet
+// to take single votes, or they would go stale during NextQuery.
+func (s *scheduler) behind() bool {
+	return slices.ContainsFunc(s.open, func(p *scheduledPoll) bool {
+		s.collect(p)
+		return len(p.arrived) > 0 || s.slowQuery
+	})
+}
+
 // startDue starts the poll of the present interval, unless it has been started. If the reader
 // has been waiting, it is the node that has missed any before it, and the last few are made up for.
-func (s *scheduler) startDue(now core.Instant, waited bool) error {
-	present := uint64((now-s.began)/s.schedule.Interval) + 1
+func (s *scheduler) startDue(waited bool) error {
+	present := uint64((s.node.driver.Now()-s.began)/s.schedule.Interval) + 1
 	if present == s.started {
 		return nil
 	}
@@ -178,41 +192,67 @@ func (s *scheduler) startDue(now core.Instant, waited bool) error {
 		count = min(present-s.started, 1+mostMadeUp)
 	}
 	for number := present - count + 1; number <= present; number++ {
-		p, err := s.start()
-		if errors.Is(err, ErrClosed) {
-			return err
+		p := s.start(number)
+		if errors.Is(p.refusal, ErrClosed) {
+			return p.refusal
 		}
-		s.open = append(s.open, &scheduledPoll{openPoll: p, number: number, refusal: err, staleAt: now + s.schedule.Timeout + staleAfter})
+		s.open = append(s.open, p)
+		if s.slowQuery {
+			break
+		}
 	}
 	s.started = present
 	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(present)*s.schedule.Interval)
 }
 
-func (s *scheduler) start() (*openPoll, error) {
+func (s *scheduler) start(number uint64) *scheduledPoll {
 	request := s.schedule.PollRequest
 	if s.schedule.NextQuery != nil {
+		called := s.node.driver.Now()
 		request.Query = s.schedule.NextQuery()
+		s.slowQuery = s.node.driver.Now()-called > staleAfter/2
 	}
-	if err := request.Validate(); err != nil {
-		return nil, err
+	p := &scheduledPoll{number: number, refusal: request.Validate(), staleAt: s.node.driver.Now() + request.Timeout + staleAfter}
+	if p.refusal == nil {
+		var dealt *core.Client
+		dealt, p.event = s.hands.next(s.hand)
+		p.openPoll, p.refusal = s.node.startPoll(dealt, request, s.schedule.EachVote, s.changed)
 	}
-	return s.node.startPoll(s.hands.next(s.hand), request, s.schedule.EachVote, s.changed)
+	return p
+}
+
+// dropStale drops the polls that are too old. One of which the reader has seen a vote is left, as a refusal.
+func (s *scheduler) dropStale() {
+	now := s.node.driver.Now()
+	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
+		if now <= p.staleAt {
+			return false
+		}
+		if p.refusal == nil {
+			p.end(p.shown)
+			p.refusal, p.arrived = ErrExpired, nil
+		}
+		return !p.shown
+	})
 }
 
 // takeEvent returns a vote that has arrived, or the oldest poll's outcome. Outcomes keep
 // their order, or attackers could choose which rounds are seen together by replying late.
 func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
+	s.dropStale()
 	for i, p := range s.open {
 		s.collect(p)
 		switch {
 		case len(p.arrived) > 0:
 			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}
-			p.arrived, p.shown = p.arrived[1:], true
+			p.arrived = p.arrived[1:]
+			s.show(p)
 			return event, true
 		case i == 0 && p.refusal != nil:
 			s.dropOldest()
 			return PollEvent{Number: p.number, Refusal: p.refusal}, true
 		case i == 0 && p.done:
+			s.show(p)
 			s.dropOldest()
 			return PollEvent{Number: p.number, PollResult: p.result}, true
 		}
@@ -220,13 +260,26 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 	return PollEvent{}, false
 }
 
+func (s *scheduler) show(p *scheduledPoll) {
+	if !p.shown {
+		p.shown = true
+		s.hands.shown(s.hand, p.event, s.node.driver)
+	}
+}
+
 func (s *scheduler) collect(p *scheduledPoll) {
-	if p.refusal != nil || p.done {
+	if p.refusal != nil {
 		return
 	}
-	p.collect(func(vote Vote) {
-		if s.schedule.EachVote && vote.Err == nil {
-			p.arrived = append(p.arrived, vote)
-		}
-	})
+	if !p.done {
+		p.collect(func(vote Vote) {
+			if s.schedule.EachVote && vote.Err == nil {
+				p.arrived = append(p.arrived, vote)
+			}
+		})
+	}
+	// Single votes must not use up the time in which the result can still be given.
+	if len(p.arrived) > 0 && s.node.driver.Now() > p.staleAt-staleAfter/2 {
+		p.arrived = nil
+	}
 }

@@ -81,7 +81,7 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 			}
 		})
 		await(t, 0, "it refuses with cut_off", cutOff)
-		n.ResetReach()
+		wantNoError(t, n.ResetReach())
 		waitReady(t, n.Node, 15*time.Second)
 	})
 }

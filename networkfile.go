@@ -1,13 +1,12 @@
 package peersample
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/keeper"
-	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 // The errors of Publish wrap one of these.
@@ -75,15 +74,21 @@ type PublishOptions struct {
 	DryRun bool
 }
 
-// Publish gives the node a signed network file. The node applies its floors, seeds and
-// publishers, saves it and passes it on. It is no error if that very file is in force
-// already, provided that this copy has the signatures that peers demand. After an error nothing has changed.
+// Publish gives the node a signed network file. The node saves it, applies its floor, seeds and
+// publishers, and passes it on. It is no error if that very file is in force already, provided that this
+// copy has the signatures that peers demand. A disk that fails, or takes over 4 seconds, is
+// an error. After an error nothing has changed.
 func (n *Node) Publish(signed []byte, options PublishOptions) error {
-	return n.policy.Publish(signed, options.Force, options.DryRun)
+	return n.PublishContext(context.Background(), signed, options)
+}
+
+// PublishContext is Publish for a caller that may give up. It changes nothing if ctx ends before the file is saved.
+func (n *Node) PublishContext(ctx context.Context, signed []byte, options PublishOptions) error {
+	return n.policy.Publish(ctx, signed, options.Force, options.DryRun)
 }
 
 // SetNetworkFile replaces Config.NetworkFile, and the floors of Config that take the place
-// of the file's. If the node holds a newer signed file for which the new one's publishers
+// of an unsigned file's. If the node holds a newer signed file for which the new one's publishers
 // vouch, that stays in force. What a prefix is does not change. After an error nothing has changed.
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 	config := Config{
@@ -95,9 +100,11 @@ func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 		config.Private = n.rules.Private
 		floors, err = config.floors()
 	}
+	if err == nil {
+		err = n.policy.Install(file, floors)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
-	n.policy.Change(func(l *policy.Local, _ *netfile.File) { l.File, l.Floors, l.Override = file, floors, policy.Override{} })
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -87,8 +88,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	local, err := config.local()
 	listen, advertise, addressErr := config.addresses()
 	n := &Node{config: config, rules: local.Rules, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
+	var saved store.State
 	if err = cmp.Or(ctx.Err(), errors.Join(err, addressErr)); err == nil {
-		err = n.openFiles(&local)
+		saved, err = n.openFiles(&local)
 	}
 	if err != nil {
 		if config.Transport != nil {
@@ -100,12 +102,12 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.disk.Close())
 	}
-	n.run(local, advertise)
+	n.run(local, advertise, saved.Memory, saved.Files.Signed)
 	return n, nil
 }
 
-// openFiles reads the AS maps, and opens the state directory.
-func (n *Node) openFiles(local *policy.Local) (err error) {
+// openFiles reads the AS maps, opens the state directory, and returns what that holds.
+func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
 	local.ASMap, err = loadASMap(n.config.ASMap)
 	if err == nil {
 		local.CensusMap, err = loadASMap(n.config.CensusASMap)
@@ -113,13 +115,20 @@ func (n *Node) openFiles(local *policy.Local) (err error) {
 	if err == nil {
 		n.disk, err = store.Keep(n.config.StateDir, n.log, n.state)
 	}
-	return err
+	if err != nil {
+		return saved, err
+	}
+	memory, files := n.disk.Recall(n.config.Network)
+	if err := local.File.CheckInstall(files.Signed); err != nil {
+		return saved, errors.Join(fmt.Errorf("network file: %w", err), n.disk.Close())
+	}
+	return store.State{Memory: memory, Files: &files}, nil
 }
 
 func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(keyed.Fresh())) }
 
 // run makes the core and starts the node's goroutines.
-func (n *Node) run(local policy.Local, advertise names.Target) {
+func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memory, kept [][]byte) {
 	c, d := &n.config, n.driver
 	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
 	if c.WallClock == nil {
@@ -130,9 +139,8 @@ func (n *Node) run(local policy.Local, advertise names.Target) {
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
-	saved, keptFiles := n.disk.Recall(c.Network)
 	local.Rules.Secret = newSecret()
-	p := keeper.New(local, keptFiles.Signed)
+	p := keeper.New(local, kept)
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())
 	n.seeds = seeds.New(d, c.Resolver, n.log, p.Seeds)
@@ -232,7 +240,7 @@ func (n *Node) Close() error { return n.close() }
 
 func (n *Node) shutDown() error {
 	err := n.driver.Close()
-	n.disk.Save()
+	n.disk.Save(context.Background())
 	return errors.Join(err, n.disk.Close())
 }
 

@@ -1,11 +1,13 @@
 package peersample
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"reflect"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/netfile"
@@ -104,8 +106,24 @@ func (n *Node) SetServing(serving bool, expiry time.Duration) {
 // ResetReach accepts the network that the node now reaches as the usual one,
 // which ends ErrCutOff unless the floor forbids it. Call it only if the network
 // has truly shrunk: inside a split it hands attackers a larger share.
-func (n *Node) ResetReach() {
-	n.driver.Do((*core.Core).ResetReach)
-	n.disk.SaveSoon()
-	n.log.Info("usual reach reset")
+//
+// It returns once that is saved. A disk that fails, or takes over 4 seconds, is an
+// error. After an error nothing has changed.
+func (n *Node) ResetReach() error { return n.ResetReachContext(context.Background()) }
+
+// ResetReachContext is ResetReach for a caller that may give up. It changes nothing if ctx ends before the reset is saved.
+func (n *Node) ResetReachContext(ctx context.Context) error {
+	return n.disk.ConfirmMemory(ctx, func(m *store.Memory) { m.Usual, m.UsualIPv6 = 0, 0 }, func() (err error) {
+		n.driver.Do(func(c *core.Core, now core.Instant) {
+			if n.driver.Closed() {
+				err = ErrClosed
+				return
+			}
+			c.ResetReach(now)
+		})
+		if err == nil {
+			n.log.Info("usual reach reset")
+		}
+		return err
+	})
 }

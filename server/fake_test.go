@@ -165,10 +165,11 @@ func (f *fakeNode) SetStandby(standby bool, expiry time.Duration) {
 	f.standby, f.expiry = standby, expiry
 }
 
-func (f *fakeNode) ResetReach() {
+func (f *fakeNode) ResetReachContext(context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.resets++
+	return nil
 }
 
 // rig is the real API server and client around a fake node.
@@ -254,4 +255,6 @@ func await(t testing.TB, what string, done func() bool) {
 	}
 }
 
-func (*fakeNode) Publish([]byte, peersample.PublishOptions) error { return peersample.ErrFileRefused }
+func (*fakeNode) PublishContext(context.Context, []byte, peersample.PublishOptions) error {
+	return peersample.ErrFileRefused
+}

@@ -26,8 +26,8 @@ type node interface {
 	SetServing(serving bool, expiry time.Duration)
 	SetStandby(standby bool, expiry time.Duration)
 	SetMinPrefixes(peersample.Floors) error
-	Publish([]byte, peersample.PublishOptions) error
-	ResetReach()
+	PublishContext(context.Context, []byte, peersample.PublishOptions) error
+	ResetReachContext(context.Context) error
 }
 
 // service implements SamplerService.
@@ -117,16 +117,18 @@ func (s *service) SetMinPrefixes(_ context.Context, request *pb.SetMinPrefixesRe
 	return &pb.SetMinPrefixesResponse{}, nil
 }
 
-func (s *service) Publish(_ context.Context, request *pb.PublishRequest) (*pb.PublishResponse, error) {
+func (s *service) Publish(ctx context.Context, request *pb.PublishRequest) (*pb.PublishResponse, error) {
 	options := peersample.PublishOptions{Force: request.GetForce(), DryRun: request.GetDryRun()}
-	if err := s.node.Publish(request.GetFile(), options); err != nil {
-		return nil, apiconv.EncodeError(err)
+	if err := s.node.PublishContext(ctx, request.GetFile(), options); err != nil {
+		return nil, failure(ctx, err)
 	}
 	return &pb.PublishResponse{}, nil
 }
 
-func (s *service) ResetReach(context.Context, *pb.ResetReachRequest) (*pb.ResetReachResponse, error) {
-	s.node.ResetReach()
+func (s *service) ResetReach(ctx context.Context, _ *pb.ResetReachRequest) (*pb.ResetReachResponse, error) {
+	if err := s.node.ResetReachContext(ctx); err != nil {
+		return nil, failure(ctx, err)
+	}
 	return &pb.ResetReachResponse{}, nil
 }
 

@@ -54,6 +54,10 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	}
 	f, err := netfile.Parse(shipped.text)
 	if err == nil && s.agreesWith(f) {
+		if f.Signed != nil && !s.IgnorePublishers {
+			// The node goes by these, so they are what "check" must print.
+			s.MinPrefixes, s.MinPrefixesIPv4, s.MinPrefixesIPv6 = f.MinPrefixes, f.MinPrefixesIPv4, f.MinPrefixesIPv6
+		}
 		return shipped.text, nil
 	}
 	return toml.Marshal(netfile.Settings{

@@ -56,15 +56,15 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 	if err := s.checkMaps(); err != nil {
 		return nil, err
 	}
-	// From here a call fails only if a map has changed since that check, so the maps come first.
+	// Only the node can tell whether a signed file is whole. After that, a call fails only if a map has changed since its check.
+	floors := peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}
+	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, floors); err != nil {
+		return nil, err
+	}
 	if err := r.node.SetCensusASMap(s.CensusASMap); err != nil {
 		return nil, err
 	}
 	if err := r.node.SetASMap(s.ASMap); err != nil {
-		return nil, err
-	}
-	floors := peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}
-	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, floors); err != nil {
 		return nil, err
 	}
 	if err := r.node.SetSeeds(next.daemon.Node.Seeds); err != nil {

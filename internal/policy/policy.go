@@ -44,7 +44,7 @@ func (l *Local) Chain(kept [][]byte) *netfile.Chain {
 	if l.IgnorePublishers || len(l.File.Publishers) == 0 {
 		kept = nil
 	}
-	return netfile.NewChain(l.File, kept)
+	return netfile.NewChain(l.File, l.Rules.Private, kept)
 }
 
 // InForce is what a node goes by.
@@ -68,8 +68,8 @@ func Decide(local *Local, newest *netfile.File) InForce {
 	switch {
 	case local.Override != Override{} && local.Override.Under == newest.Edition:
 		f.Floors = local.Override.Floors
-	case newest.Edition != local.File.Edition:
-		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure.
+	case newest.Signed != nil && !local.IgnorePublishers:
+		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
 		f.Floors = newest.Floors()
 	}
 	if f.ASMap != nil {

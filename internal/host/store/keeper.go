@@ -1,21 +1,26 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"log/slog"
 	"reflect"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
 )
 
-// When the usual size has grown to savedGrowth times the saved one, it is saved at once.
-// A crash must not take much from what the node requires.
-const savedGrowth = 1.1
+const (
+	// When the usual size has grown to savedGrowth times the saved one, it is saved at once.
+	// A crash must not take much from what the node requires.
+	savedGrowth = 1.1
+	// A save that takes over savePatience is reported, and does not hold up a stop.
+	savePatience  = 10 * time.Second
+	closePatience = time.Second
+)
 
 // State is what a node keeps between runs, beside its key.
 type State struct {
@@ -43,16 +48,19 @@ type Keeper struct {
 	timetable  Schedule
 	savedUsual float64
 
-	// mu keeps two saves apart, and guards what follows.
-	mu sync.Mutex
-	// store is nil without a state directory, and after Close.
+	// store is nil without a state directory.
 	store *Store
+	// Each file is written by one save at a time, which may never end. So neither waits for the other.
+	memory, network slot
+	// files is what the disk has. It belongs to whoever holds network.
 	files NetworkFiles
+	// closed is set by Close.
+	closed atomic.Bool
 }
 
 // Keep opens a state directory. If dir is empty, the key is new and nothing is kept.
 func Keep(dir string, log *slog.Logger, collect func(withMemory bool) State) (k *Keeper, err error) {
-	k = &Keeper{log: log, collect: collect, due: clock.NewSignal()}
+	k = &Keeper{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName)}
 	if dir == "" {
 		_, _ = rand.Read(k.Key[:]) // documented never to fail
 		return k, nil
@@ -97,18 +105,53 @@ func (k *Keeper) SaveSoon() { k.due.Raise() }
 // Run saves whenever that is due, until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
 	for k.due.Wait(ctx) {
-		k.Save()
+		k.Save(ctx)
 	}
 }
 
-// Save returns once the state is on the disk, or has failed to get there.
-func (k *Keeper) Save() {
-	k.mu.Lock()
-	defer k.mu.Unlock()
+// Save returns once the state is on the disk or has failed to get there, or after savePatience.
+// The disk may then still finish, so another save is due.
+func (k *Keeper) Save(ctx context.Context) {
 	if k.store == nil {
 		return
 	}
-	err := k.write(k.collect(k.worthy.Load()))
+	ctx, cancel := context.WithTimeoutCause(ctx, savePatience, errSlow)
+	defer cancel()
+	files := make(chan error, 1)
+	go func() { files <- k.network.run(ctx, k.writeFiles) }()
+	err := cmp.Or(k.memory.run(ctx, k.writeMemory), <-files)
+	if errors.Is(err, errSlow) {
+		k.SaveSoon()
+	}
+	if !errors.Is(err, context.Canceled) {
+		k.note(err)
+	}
+}
+
+func (k *Keeper) writeMemory() error {
+	if !k.worthy.Load() || k.closed.Load() {
+		return nil
+	}
+	if m := k.collect(true).Memory; len(m.Hosts) > 0 {
+		return k.store.SaveMemory(m)
+	}
+	return nil
+}
+
+func (k *Keeper) writeFiles() error {
+	files := k.collect(false).Files
+	if files == nil || reflect.DeepEqual(*files, k.files) || k.closed.Load() {
+		return nil
+	}
+	err := k.store.SaveNetworkFiles(*files)
+	if err == nil {
+		k.files = *files
+	}
+	return err
+}
+
+// note records the outcome of a save.
+func (k *Keeper) note(err error) {
 	var text *string
 	if err != nil {
 		k.Failures.Add(1)
@@ -123,21 +166,6 @@ func (k *Keeper) Save() {
 	}
 }
 
-// write saves the memory first. In that order no crash leaves a new file beside the usual size that it has reset.
-func (k *Keeper) write(s State) (err error) {
-	if len(s.Memory.Hosts) > 0 {
-		err = k.store.SaveMemory(s.Memory)
-	}
-	if s.Files == nil || reflect.DeepEqual(*s.Files, k.files) {
-		return err
-	}
-	filesErr := k.store.SaveNetworkFiles(*s.Files)
-	if filesErr == nil {
-		k.files = *s.Files
-	}
-	return errors.Join(err, filesErr)
-}
-
 // LastError returns why the last save failed, or nothing.
 func (k *Keeper) LastError() string {
 	if text := k.lastError.Load(); text != nil {
@@ -146,12 +174,24 @@ func (k *Keeper) LastError() string {
 	return ""
 }
 
-// Close unlocks the directory. Later saves do nothing.
-func (k *Keeper) Close() (err error) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if k.store != nil {
-		err, k.store = k.store.Close(), nil
+// Close unlocks the directory. Later saves do nothing. If a save hangs, the directory stays
+// locked until that ends, since it could overwrite another node's files, and Close does not wait.
+func (k *Keeper) Close() error {
+	if k.store == nil || k.closed.Swap(true) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
+	defer cancel()
+	err := wait(ctx, start(func() error {
+		for _, s := range []slot{k.memory, k.network} {
+			_ = s.take(context.Background()) // it fails only when the context ends
+			defer s.release()
+		}
+		return k.store.Close()
+	}))
+	if errors.Is(err, context.DeadlineExceeded) {
+		k.log.Warn("a save has not ended; the state directory stays locked until it does")
+		return nil
 	}
 	return err
 }

@@ -33,6 +33,10 @@ type NetworkFiles struct {
 
 // SaveNetworkFiles replaces the saved files.
 func (s *Store) SaveNetworkFiles(files NetworkFiles) error {
+	return s.replace(networkName, networkParts(files)...)
+}
+
+func networkParts(files NetworkFiles) [][]byte {
 	b := startFrame(networkMagic, networkFormat, editionSize)
 	b = order.AppendUint32(b, files.InForce.Serial)
 	b = append(b, files.InForce.Digest[:]...)
@@ -40,7 +44,7 @@ func (s *Store) SaveNetworkFiles(files NetworkFiles) error {
 		b = order.AppendUint16(b, uint16(len(signed)))
 		b = append(b, signed...)
 	}
-	return s.replace(networkName, endFrame(b))
+	return [][]byte{endFrame(b)}
 }
 
 // LoadNetworkFiles returns the saved files, or none. Peers have them too, so trouble costs only a warning.

@@ -25,7 +25,7 @@ import (
 // ErrLocked means that another node uses the directory.
 var ErrLocked = errors.New("it is in use by another node")
 
-// Store is an open state directory. It is not safe for concurrent use.
+// Store is an open state directory. Each of its files takes one writer at a time.
 type Store struct {
 	dir  string
 	log  *slog.Logger

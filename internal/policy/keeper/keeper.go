@@ -87,23 +87,39 @@ func (k *Keeper) Kept() *store.NetworkFiles {
 	if len(k.File.Publishers) == 0 {
 		return nil
 	}
-	return &store.NetworkFiles{InForce: k.File.Edition, Signed: k.Chain.Signed()}
+	return new(keptOf(k.Chain))
 }
 
-// Change edits the local settings, and puts the outcome in force at once.
+func keptOf(chain *netfile.Chain) store.NetworkFiles {
+	return store.NetworkFiles{InForce: chain.Newest().Edition, Signed: chain.Signed()}
+}
+
+// Change edits the local settings, other than the file, and puts the outcome in force at once.
 func (k *Keeper) Change(edit func(local *policy.Local, inForce *netfile.File)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	installed := k.local.File
 	edit(&k.local, k.File)
-	k.Driver.Do(func(c *core.Core, now core.Instant) {
-		k.capDue = now
-		if k.local.File != installed {
-			k.Chain = k.local.Chain(k.Chain.Signed())
-			c.SetChain(now, k.Chain)
-		}
-	})
+	k.Driver.Do(func(_ *core.Core, now core.Instant) { k.capDue = now })
 	k.update(Disk)
+}
+
+// Install replaces the local file and floors. After an error nothing has changed.
+func (k *Keeper) Install(file *netfile.File, floors core.Floors) (err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.Driver.Do(func(c *core.Core, now core.Instant) {
+		kept := k.Chain.Signed()
+		if err = file.CheckInstall(kept); err != nil {
+			return
+		}
+		k.local.File, k.local.Floors, k.local.Override = file, floors, policy.Override{}
+		k.Chain, k.capDue = k.local.Chain(kept), now
+		c.SetChain(now, k.Chain)
+	})
+	if err == nil {
+		k.update(Disk)
+	}
+	return err
 }
 
 // Watch is called at each step of the driver's loop.

@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -16,27 +18,54 @@ var (
 	ErrDoubtful = errors.New("the file looks like a mistake")
 )
 
-// Publish puts a signed file in force, saves it and passes it on. Force overrides
-// doubts. A dry run changes nothing, and does not count the signatures.
-func (k *Keeper) Publish(signed []byte, force, dryRun bool) error {
+// Publish checks a signed file against the one in force, saves it, and only then applies it and passes
+// it on. Force overrides doubts. A dry run changes nothing, and does not count the signatures.
+func (k *Keeper) Publish(ctx context.Context, signed []byte, force, dryRun bool) error {
 	f, err := netfile.Parse(signed)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrRefused, err)
+		return refused(err)
 	}
+	if err := k.check(f, force, dryRun); err != nil || dryRun {
+		return err
+	}
+	// No lock is held while the disk works, so a peer's file may come between any two steps.
+	return k.Disk.ConfirmFiles(ctx, func() (store.NetworkFiles, error) {
+		var chain *netfile.Chain
+		k.Driver.Do(func(*core.Core, core.Instant) { chain = k.Chain.Clone() })
+		err := refused(chain.Publish(f))
+		return keptOf(chain), err
+	}, func() error { return k.apply(f) })
+}
+
+func (k *Keeper) check(f *netfile.File, force, dryRun bool) (err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.Driver.Do(func(c *core.Core, now core.Instant) { err = k.judge(c, now, f, force, dryRun) })
+	return err
+}
+
+func (k *Keeper) apply(f *netfile.File) (err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
-		if err = k.judge(c, now, f, force, dryRun); err == nil && !dryRun {
-			err = k.Chain.Publish(f)
-			c.SetChain(now, k.Chain)
+		if k.Driver.Closed() {
+			err = driver.ErrClosed
+			return
 		}
+		err = refused(k.Chain.Publish(f))
+		c.SetChain(now, k.Chain)
 	})
-	if err != nil || dryRun {
-		return err
+	if err == nil {
+		k.update(Published)
 	}
-	k.update(Published)
-	k.Disk.Save()
-	return nil
+	return err
+}
+
+func refused(why error) error {
+	if why == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrRefused, why)
 }
 
 func (k *Keeper) judge(c *core.Core, now core.Instant, f *netfile.File, force, dryRun bool) error {
@@ -56,7 +85,7 @@ func (k *Keeper) judge(c *core.Core, now core.Instant, f *netfile.File, force, d
 		refusal = k.Chain.CheckPublish(f)
 	}
 	if refusal != nil {
-		return fmt.Errorf("%w: %w", ErrRefused, refusal)
+		return refused(refusal)
 	}
 	// A publisher gives the file to several nodes, and it may outrun her.
 	if force || f.Edition == k.Chain.Newest().Edition {

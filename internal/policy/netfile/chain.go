@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -15,19 +16,23 @@ const MaxChain = wire.MaxChain
 // or through their successors, and the changes of publishers that lead to it. It is not
 // safe for concurrent use.
 //
-// It has one rule: a file is taken if its edition is higher than the newest's, and enough of
-// the publishers whom the newest names have signed it. So replaced keys have no power left.
+// It has one rule, whether a file comes from a peer, a publisher or the disk: it is taken if its edition
+// is higher than the newest's, enough of the publishers whom the newest names have signed it, and it is
+// none of the accidents that admit lists. So replaced keys have no power left.
 // Nor can they settle rival changes of publishers: a rival by a thief of those keys would
 // look just like an honest one. A later file that both lists have signed does that.
 type Chain struct {
-	// files is in order of edition. Besides the newest, it needs only those that change the publishers.
+	// files is in order of edition. Besides the newest, it needs only those that change the
+	// publishers, and those without which a peer could not get past the highest leap.
 	files []*File
+	// private says that the node admits private addresses.
+	private bool
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
 // that the node has kept. It drops those that do not follow from the local file, whatever
 // their serials. So installing a file with other publishers undoes all that a thief has signed.
-func NewChain(local *File, kept [][]byte) *Chain {
+func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	var earlier, later []*File
 	for _, signed := range kept {
 		f, err := Parse(signed)
@@ -42,7 +47,7 @@ func NewChain(local *File, kept [][]byte) *Chain {
 			later = append(later, f)
 		}
 	}
-	c := &Chain{}
+	c := &Chain{private: private || local.Private}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
 		for _, f := range earlier[max(0, n-MaxChain/2):] {
@@ -65,15 +70,23 @@ func (f *File) leadsTo(next *File) bool {
 	return f.signers.equal(next.signers) || f.signers.approve(next.Signed) == nil
 }
 
-// push adds a file. A signed one takes the place of the last, unless that changed the publishers.
+// push adds a file. A signed one takes the place of the last, unless a peer may need that to take it.
 func (c *Chain) push(f *File) {
 	n := len(c.files)
-	lastKeptPublishers := n > 1 && c.files[n-1].signers.equal(c.files[n-2].signers)
-	if f.Signed != nil && lastKeptPublishers {
+	if f.Signed != nil && c.newestKeptPublishers() && (f.checkStep(c.files[n-2]) == nil || n >= MaxChain) {
 		c.files = c.files[:n-1]
 	}
 	c.files = append(c.files, f)
 }
+
+// newestKeptPublishers is false if the chain does not know the file before.
+func (c *Chain) newestKeptPublishers() bool {
+	n := len(c.files)
+	return n > 1 && c.files[n-1].signers.equal(c.files[n-2].signers)
+}
+
+// Clone returns a chain that can be added to without changing this one.
+func (c *Chain) Clone() *Chain { return &Chain{slices.Clone(c.files), c.private} }
 
 // Newest returns the file in force.
 func (c *Chain) Newest() *File { return c.files[len(c.files)-1] }
@@ -104,18 +117,10 @@ func (c *Chain) Take(text []byte) error {
 	if !f.Edition.After(newest.Edition) {
 		return fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
 	}
-	if err := cmp.Or(f.CheckNetwork(newest.Network), c.checkRoom(f)); err != nil {
+	if err := c.admit(f); err != nil {
 		return err
 	}
 	c.push(f)
-	return nil
-}
-
-// checkRoom always has room for a file that keeps the publishers, so a full chain can still be cured.
-func (c *Chain) checkRoom(f *File) error {
-	if len(c.files) >= MaxChain && !f.signers.equal(c.Newest().signers) {
-		return fmt.Errorf("the publishers have changed %d times; install a newer local file", MaxChain)
-	}
 	return nil
 }
 
@@ -126,7 +131,7 @@ func (c *Chain) CheckPublish(f *File) error {
 		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
 		return c.files[max(last-1, 0)].signers.approve(f.Signed)
 	}
-	return cmp.Or(f.CheckFollows(c.files[last]), c.files[last].signers.approve(f.Signed), c.checkRoom(f))
+	return cmp.Or(f.CheckFollows(c.files[last]), c.files[last].signers.approve(f.Signed), c.admit(f))
 }
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,

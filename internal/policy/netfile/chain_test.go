@@ -73,16 +73,16 @@ func TestLocalFileAgainstKeptOnes(t *testing.T) {
 		"older":                 {later[2], 7, 7},
 		"the newest":            {later[5], 7, 7},
 		"a change, not signed":  {plain(5, 500, 1, carol), 7, 7},
-		"newer":                 {signedBy(t, plain(9, 900, 1, bob), carol), 9, 9},
+		"newer":                 {signedBy(t, plain(9, 900, 1, keyOf(5)), carol), 9, 9},
 		"newer, and not signed": {plain(9, 900, 1, carol), 9, 7},
 		"other publishers":      {plain(2, 200, 1, mallory), 2, 1},
 		"a fresh start":         {plain(9, 900, 1, mallory), 9, 1},
 		"another network":       {strings.Replace(first, "test", "other", 1), 1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			chain := NewChain(parsed(t, c.local), kept)
+			chain := NewChain(parsed(t, c.local), false, kept)
 			wantSerial(t, chain, c.serial)
-			chain = NewChain(parsed(t, c.local), chain.Signed())
+			chain = NewChain(parsed(t, c.local), false, chain.Signed())
 			wantSerial(t, chain, c.serial)
 			behind := chainOf(t, first)
 			catchUp(behind, chain)
@@ -92,8 +92,8 @@ func TestLocalFileAgainstKeptOnes(t *testing.T) {
 }
 
 func TestALocalFileUndoesAThiefsHighestSerial(t *testing.T) {
-	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(MaxSerial, 1, 1, mallory), alice))
-	cured := NewChain(parsed(t, plain(2, 100, 1, bob)), taken.Signed())
+	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(highestLeap, 1, 1, mallory), alice))
+	cured := NewChain(parsed(t, plain(2, 100, 1, bob)), false, taken.Signed())
 	if err := cured.Take([]byte(signedBy(t, plain(3, 100, 1, bob), bob))); err != nil {
 		t.Error(err)
 	}
@@ -115,7 +115,7 @@ func TestAReplacedKeyIsDead(t *testing.T) {
 	wantError(t, chainOf(t, local, change).Take([]byte(signedBy(t, plain(3, 1, 1, mallory), alice))), "signed by 0")
 	wantError(t, chainOf(t, local, change).Take(tie), "signed by 0")
 
-	restarted := NewChain(parsed(t, local), chainOf(t, local, change).Signed())
+	restarted := NewChain(parsed(t, local), false, chainOf(t, local, change).Signed())
 	wantError(t, restarted.Take(tie), "signed by 0")
 
 	seal := signedBy(t, plain(3, 100, 1, bob), bob)
@@ -126,7 +126,7 @@ func TestAReplacedKeyIsDead(t *testing.T) {
 func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 	local := plain(1, 100, 1, alice, bob)
 	var rivals []string
-	for i, named := range [][]key{{alice, bob}, {alice, bob}, {bob, alice}, {alice, bob, carol}} {
+	for i, named := range [][]key{{alice, bob}, {alice, bob}, {bob, alice}, {bob, alice}} {
 		text := plain(2, 200+i, 1, named...)
 		rivals = append(rivals, signedBy(t, text, alice), signedBy(t, text, bob))
 	}
@@ -139,7 +139,7 @@ func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 			}
 			_ = chain.Take([]byte(text)) // a loser is refused
 		}
-		restarted, behind := NewChain(parsed(t, local), chain.Signed()), chainOf(t, local)
+		restarted, behind := NewChain(parsed(t, local), false, chain.Signed()), chainOf(t, local)
 		catchUp(behind, chain)
 		differs := func(c *Chain) bool { return c.Newest().Edition != winner.Edition }
 		if i := slices.IndexFunc([]*Chain{chain, restarted, behind}, differs); i >= 0 {
@@ -163,7 +163,7 @@ func TestPublishingTheNewestAgainNeedsAndBringsItsSignatures(t *testing.T) {
 	if err := chain.Publish(parsed(t, whole)); err != nil {
 		t.Fatal(err)
 	}
-	for _, ahead := range []*Chain{chain, NewChain(parsed(t, once), chain.Signed())} {
+	for _, ahead := range []*Chain{chain, NewChain(parsed(t, once), false, chain.Signed())} {
 		behind := chainOf(t, plain(1, 100, 2, alice, bob, carol))
 		catchUp(behind, ahead)
 		wantSerial(t, behind, 2)
@@ -183,7 +183,7 @@ func TestTheChainIsBounded(t *testing.T) {
 			t.Fatalf("a full chain of %d files, given one that keeps the publishers: %v", len(chain.files), err)
 		}
 	}
-	chain = NewChain(chain.Newest(), chain.Signed())
+	chain = NewChain(chain.Newest(), false, chain.Signed())
 	if err := chain.Take([]byte(signedBy(t, plain(2000, 100, 1, carol), alice, bob))); err != nil {
 		t.Error(err)
 	}
@@ -218,5 +218,5 @@ func TestWhatAChainTakesItKeepsAcrossARestart(t *testing.T) {
 	chain := chainOf(t, local)
 	wantError(t, chain.Take([]byte(change+falseLine)), "does not fit the text")
 	_ = chain.Take([]byte(change)) // what counts is the restart
-	wantSerial(t, NewChain(parsed(t, local), chain.Signed()), 2)
+	wantSerial(t, NewChain(parsed(t, local), false, chain.Signed()), 2)
 }

@@ -97,6 +97,8 @@ func parse(body, signed []byte) (*File, error) {
 		sum := sha256.Sum256(body)
 		copy(f.Edition.Digest[:], sum[:])
 		faults = append(faults, f.checkComplete())
+	} else if len(f.Publishers) > 1 && f.MinSignatures == 0 {
+		faults = append(faults, fmt.Errorf("%w: it names %d publishers and no min-signatures; if it is whole, say how many must sign", ErrCutShort, len(f.Publishers)))
 	}
 	if err := errors.Join(faults...); err != nil {
 		return nil, err

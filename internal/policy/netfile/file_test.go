@@ -180,7 +180,7 @@ func FuzzTake(f *testing.F) {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		c := NewChain(local, nil)
+		c := NewChain(local, false, nil)
 		if c.Take(data) == nil && c.Newest().Edition != genuine.Edition {
 			t.Fatalf("took %q", data)
 		}

@@ -53,7 +53,7 @@ func parsed(t testing.TB, text string) *File {
 // chainOf starts from a local file, and takes the others.
 func chainOf(t testing.TB, local string, later ...string) *Chain {
 	t.Helper()
-	c := NewChain(parsed(t, local), nil)
+	c := NewChain(parsed(t, local), false, nil)
 	for _, text := range later {
 		if err := c.Take([]byte(text)); err != nil {
 			t.Fatal(err)

@@ -35,6 +35,12 @@ func newQuorum(publishers []string, needed int) (quorum, error) {
 		if q.keys[key] != nil {
 			return q, fmt.Errorf("publishers: entry %d repeats an earlier key", i+1)
 		}
+		// A signature names its key only by these two, so neither key could ever sign.
+		for _, earlier := range q.keys {
+			if earlier.Name() == verifier.Name() && earlier.KeyHash() == verifier.KeyHash() {
+				return q, fmt.Errorf("publishers: entry %d has the name and hash of an earlier key; make another", i+1)
+			}
+		}
 		q.keys[key] = verifier
 	}
 	if needed < 0 || needed > len(publishers) {
@@ -57,6 +63,13 @@ func readKey(text string) (key string, verifier note.Verifier, ok bool) {
 func (q quorum) equal(other quorum) bool {
 	sameName := func(a, b note.Verifier) bool { return a.Name() == b.Name() }
 	return q.needed == other.needed && maps.EqualFunc(q.keys, other.keys, sameName)
+}
+
+// without returns the keys that another quorum lacks.
+func (q quorum) without(other quorum) quorum {
+	q.keys = maps.Clone(q.keys)
+	maps.DeleteFunc(q.keys, func(key string, _ note.Verifier) bool { return other.keys[key] != nil })
+	return q
 }
 
 // errEdited is the verdict on a file that bears a publisher's signature of another text.

@@ -2,9 +2,21 @@ package netfile
 
 import "fmt"
 
-// highestLeap is the highest serial that may be reached by more than one step. That leaves
-// 16 million for later files, whichever serial any node has.
-const highestLeap = MaxSerial - 1<<24
+const (
+	// highestLeap is the highest serial that may be reached from far below. That leaves
+	// 16 million for later files, whichever serial any node has.
+	highestLeap = MaxSerial - 1<<24
+	// Beyond it, publishers go one serial at a time, and a node may have missed mostMissed of their files.
+	mostMissed = 1 << 16
+)
+
+// checkStep refuses a serial that publishers can't have come to from an earlier file's.
+func (f *File) checkStep(earlier *File) error {
+	if earlier.Serial >= highestLeap && f.Serial <= earlier.Serial+mostMissed {
+		return nil
+	}
+	return f.CheckLeap()
+}
 
 // CheckFollows refuses to publish a file that can't be the next one. Nodes would settle a
 // repeated serial by its digest, which is a toss of a coin.

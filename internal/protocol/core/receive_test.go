@@ -27,7 +27,7 @@ func TestAFormerContactCannotMakeANodeBehindNATAnnounceItself(t *testing.T) {
 				w.inject(hostile, d.from, &wire.Packet{Kind: wire.Cookie, Flags: wire.NotServing, Nonce: p.Nonce, Host: d.from, Cookie: 1})
 			}
 		}
-		n := w.behind(r, Config{Seeds: []prefix.Host{hostile}, Files: spread.Config{Chain: netfile.NewChain(local, nil)}})
+		n := w.behind(r, Config{Seeds: []prefix.Host{hostile}, Files: spread.Config{Chain: netfile.NewChain(local, false, nil)}})
 		w.run(20*time.Second, nil)
 		n.SetSeeds(w.now, []prefix.Host{public(0)})
 

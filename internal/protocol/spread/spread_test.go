@@ -65,7 +65,7 @@ func (w *world) add(t testing.TB, host prefix.Host, serial int) *node {
 	config := exchange.Config{Network: "test", Rules: prefix.Rules{Private: true}, Routed: prefix.IPv4, Called: func(prefix.Host) {}}
 	x := exchange.New(config, rand.New(rand.NewPCG(host.Lo, 0)), w.now)
 	x.Begin(w.now, n)
-	n.Spreader = New(x, Config{Chain: netfile.NewChain(local, nil), Read: func(_ time.Duration, r Reading) { n.readings = append(n.readings, r) }})
+	n.Spreader = New(x, Config{Chain: netfile.NewChain(local, false, nil), Read: func(_ time.Duration, r Reading) { n.readings = append(n.readings, r) }})
 	if serial > 1 {
 		signed, _ := netfile.Sign(fileText(serial), secret) // Take refuses nil
 		if err := n.publish(signed); err != nil {

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// ConfirmTime is how long an operator's change waits for the disk. The commands wait 5 s, and so hear the verdict.
+const ConfirmTime = 4 * time.Second
+
+// ErrNotSaved is wrapped by the error for a change that was not made, since the disk did not take it.
+var ErrNotSaved = errors.New("nothing has changed, since the node cannot save its state")
+
+// ConfirmFiles saves the files that plan returns, and then calls apply. After an error
+// from either, or from the disk, the files on the disk are as they were.
+func (k *Keeper) ConfirmFiles(ctx context.Context, plan func() (NetworkFiles, error), apply func() error) error {
+	var files NetworkFiles
+	return k.confirm(ctx, k.network, func() (_ *change, err error) {
+		files, err = plan()
+		return &change{networkParts(k.files), networkParts(files)}, err
+	}, func() error {
+		err := apply()
+		if err == nil {
+			k.files = files
+		}
+		return err
+	})
+}
+
+// ConfirmMemory is ConfirmFiles for an edit of the memory.
+func (k *Keeper) ConfirmMemory(ctx context.Context, edit func(*Memory), apply func() error) error {
+	return k.confirm(ctx, k.memory, func() (*change, error) {
+		if !k.worthy.Load() {
+			return nil, nil //nolint:nilnil // the disk has no memory to correct
+		}
+		m := k.collect(true).Memory
+		before := memoryParts(m)
+		edit(&m)
+		return &change{before, memoryParts(m)}, nil
+	}, apply)
+}
+
+// change holds two contents of a file.
+type change struct{ before, after [][]byte }
+
+// confirm makes a change on the disk and in the node, or in neither. It writes the way back beside
+// the new contents, so that undoing takes only a rename, however slow the disk has become.
+func (k *Keeper) confirm(ctx context.Context, s slot, plan func() (*change, error), apply func() error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, ConfirmTime, errSlow)
+	defer cancel()
+	if err := s.take(ctx); err != nil {
+		return notSaved(err)
+	}
+	c, err := plan()
+	if err != nil || c == nil || k.store == nil || k.closed.Load() {
+		defer s.release()
+		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		return apply()
+	}
+
+	d, path := k.store.disk, k.store.path(s.name)
+	fresh, back := path+".new", path+".old"
+	steps := []<-chan error{
+		start(func() error { return d.write(fresh, c.after...) }),
+		start(func() error { return d.write(back, c.before...) }),
+	}
+	syncDir := func() <-chan error {
+		steps = append(steps, start(func() error { return d.syncDir(k.store.dir) }))
+		return steps[len(steps)-1]
+	}
+	defer func() {
+		go func() {
+			defer s.release()
+			for _, step := range steps {
+				<-step
+			}
+			_, _ = d.remove(fresh), d.remove(back) // one or both are gone already
+		}()
+	}()
+
+	if err = cmp.Or(wait(ctx, steps[0]), wait(ctx, steps[1]), context.Cause(ctx)); err == nil {
+		err = d.rename(fresh, path)
+	}
+	if err != nil {
+		return notSaved(err)
+	}
+	if err = cmp.Or(wait(ctx, syncDir()), context.Cause(ctx)); err != nil {
+		err = notSaved(err)
+	} else if err = apply(); err == nil {
+		return nil
+	}
+	if stuck := d.rename(back, path); stuck != nil {
+		if s == k.network {
+			k.files = NetworkFiles{} // unknown, so the next save writes them
+		}
+		k.SaveSoon()
+		return fmt.Errorf("%w; a restart may yet bring the change, since it cannot be taken off the disk: %w", err, stuck)
+	}
+	syncDir()
+	return err
+}
+
+func notSaved(cause error) error { return fmt.Errorf("%w: %w", ErrNotSaved, cause) }

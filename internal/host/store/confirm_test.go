@@ -1,0 +1,110 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// sluggishDisk takes its time over each write, and over each sync of the directory.
+type sluggishDisk struct {
+	systemDisk
+	writes, syncs time.Duration
+}
+
+func (d sluggishDisk) write(path string, parts ...[]byte) error {
+	time.Sleep(d.writes)
+	return d.systemDisk.write(path, parts...)
+}
+
+func (d sluggishDisk) syncDir(path string) error {
+	time.Sleep(d.syncs)
+	return d.systemDisk.syncDir(path)
+}
+
+func filesOf(text string) NetworkFiles { return NetworkFiles{Signed: [][]byte{[]byte(text)}} }
+
+// keeperOn returns a keeper that has saved the file "old" and a memory, and then has got another disk.
+func keeperOn(t *testing.T, d disk, inForce *atomic.Value) *Keeper {
+	inForce.Store("old")
+	k, err := Keep(t.TempDir(), slog.New(slog.DiscardHandler), func(bool) State {
+		return State{Memory: Memory{Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}, Files: new(filesOf(inForce.Load().(string)))}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	k.worthy.Store(true)
+	k.Save(t.Context())
+	k.store.disk = d
+	return k
+}
+
+func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
+	for name, c := range map[string]struct {
+		disk     sluggishDisk
+		patience time.Duration
+		refusal  error
+		want     string
+	}{
+		"a slow disk":           {sluggishDisk{writes: 1500 * time.Millisecond, syncs: 1500 * time.Millisecond}, time.Hour, nil, "new"},
+		"a write hangs":         {sluggishDisk{writes: time.Minute}, time.Hour, nil, "old"},
+		"the last sync hangs":   {sluggishDisk{syncs: time.Minute}, time.Hour, nil, "old"},
+		"the caller gives up":   {sluggishDisk{syncs: time.Second}, time.Second / 2, nil, "old"},
+		"the node then refuses": {sluggishDisk{}, time.Hour, errors.New("outrun"), "old"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var inForce atomic.Value
+				k := keeperOn(t, c.disk, &inForce)
+				ctx, cancel := context.WithTimeout(t.Context(), c.patience)
+				defer cancel()
+				began := time.Now()
+				err := k.ConfirmFiles(ctx, func() (NetworkFiles, error) { return filesOf("new"), nil }, func() error {
+					if c.refusal == nil {
+						inForce.Store("new")
+					}
+					return c.refusal
+				})
+				if (err == nil) != (c.want == "new") || time.Since(began) > ConfirmTime {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+				for _, when := range []string{"at once", "once the disk is done"} {
+					if saved := string(k.store.LoadNetworkFiles().Signed[0]); saved != c.want || inForce.Load() != c.want {
+						t.Errorf("%s the disk has the %s file, and the node the %s", when, saved, inForce.Load())
+					}
+					time.Sleep(time.Hour)
+				}
+				if err := k.Close(); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestAHungDiskIsReportedAndHoldsUpNobody(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inForce atomic.Value
+		k := keeperOn(t, sluggishDisk{writes: time.Hour}, &inForce)
+		began := time.Now()
+		if k.Save(t.Context()); !strings.Contains(k.LastError(), "too long") {
+			t.Errorf("it reports %q", k.LastError())
+		}
+		err := k.ConfirmMemory(t.Context(), func(*Memory) {}, func() error { return nil })
+		if !errors.Is(err, ErrNotSaved) {
+			t.Errorf("a change gave %v", err)
+		}
+		if err := k.Close(); err != nil || time.Since(began) > 20*time.Second {
+			t.Errorf("closed after %v: %v", time.Since(began), err)
+		}
+		if _, err := Open(k.store.dir, k.log); !errors.Is(err, ErrLocked) {
+			t.Errorf("with a write under way, another node got %v", err)
+		}
+		time.Sleep(2 * time.Hour)
+	})
+}

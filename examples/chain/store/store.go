@@ -1,17 +1,16 @@
 // Package store keeps a validator's key, its final blocks and the branch that it prefers.
-// Each change is on the disk before it can be read, and a crash leaves all of it or none.
+// Each change is on the disk before Read shows it, and a crash leaves all of it or none.
 package store
 
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"time"
+	"math"
+	"sync"
+	"sync/atomic"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -35,44 +34,31 @@ type Store struct {
 	db *bolt.DB
 	// Key is the validator's key, which is made when the store is.
 	Key ed25519.PrivateKey
+
+	// writing keeps a commit and the change of synced together.
+	writing sync.Mutex
+	// synced is the chain from the last final block on, as of the last sync that has returned.
+	// bbolt itself shows a commit to its readers while that sync is still under way.
+	synced atomic.Pointer[snowman.Branch]
 }
 
-// Open opens or makes the store in a directory, and locks it.
-func Open(dir string) (*Store, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(dir, "chain.db")
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
-	if err != nil {
-		return nil, fmt.Errorf("open and lock %s: %w", path, err)
-	}
-	s := &Store{db: db}
-	err = db.Update(func(tx *bolt.Tx) error {
-		if tx.Bucket(ownBucket) == nil {
-			if err := create(tx); err != nil {
-				return err
-			}
-		}
-		s.Key = ed25519.NewKeyFromSeed(tx.Bucket(ownBucket).Get(seedEntry))
-		return nil
-	})
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
-	return s, nil
-}
-
-func create(tx *bolt.Tx) error {
-	for _, name := range [][]byte{idsBucket, blocksBucket, ownBucket} {
-		if _, err := tx.CreateBucket(name); err != nil {
+// update commits a change, and only then shows it.
+func (s *Store) update(change func(*bolt.Tx) error) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	var head snowman.Branch
+	err := s.db.Update(func(tx *bolt.Tx) error {
+		if err := change(tx); err != nil {
 			return err
 		}
+		head.From = finalHeight(tx)
+		head.IDs = readIDs(tx, head.From, math.MaxInt)
+		return nil
+	})
+	if err == nil {
+		s.synced.Store(&head)
 	}
-	seed := make([]byte, ed25519.SeedSize)
-	rand.Read(seed)
-	own := tx.Bucket(ownBucket)
-	return errors.Join(own.Put(seedEntry, seed), own.Put(finalEntry, encode(0)), tx.Bucket(idsBucket).Put(encode(0), block.Genesis[:]))
+	return err
 }
 
 // Close waits for calls in progress, and unlocks the store.
@@ -80,7 +66,7 @@ func (s *Store) Close() error { return s.db.Close() }
 
 // Prefer puts a block in the place of all those at its height and above, unless it is held already.
 func (s *Store) Prefer(b *block.Block) error {
-	return s.db.Update(func(tx *bolt.Tx) error {
+	return s.update(func(tx *bolt.Tx) error {
 		ids, blocks, key := tx.Bucket(idsBucket), tx.Bucket(blocksBucket), encode(b.Height)
 		switch {
 		case bytes.Equal(ids.Get(key), b.ID[:]):
@@ -99,21 +85,35 @@ func (s *Store) Prefer(b *block.Block) error {
 
 // Finalise makes the preferred blocks final, up to a height.
 func (s *Store) Finalise(height uint64) error {
-	return s.db.Update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(finalEntry, encode(height)) })
+	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(finalEntry, encode(height)) })
 }
 
 // Read returns the height of the last final block, and up to limit IDs of the chain from a height on.
 func (s *Store) Read(from uint64, limit int) (final uint64, branch snowman.Branch, err error) {
+	head := s.synced.Load()
 	branch.From = from
-	err = s.db.View(func(tx *bolt.Tx) error {
-		final = finalHeight(tx)
-		cursor := tx.Bucket(idsBucket).Cursor()
-		for _, id := cursor.Seek(encode(from)); id != nil && len(branch.IDs) < limit; _, id = cursor.Next() {
-			branch.IDs = append(branch.IDs, block.ID(id))
+	if from < head.From { // no write changes these
+		err = s.db.View(func(tx *bolt.Tx) error {
+			branch.IDs = readIDs(tx, from, int(min(uint64(limit), head.From-from)))
+			return nil
+		})
+	}
+	for err == nil && len(branch.IDs) < limit {
+		id, ok := head.At(from + uint64(len(branch.IDs)))
+		if !ok {
+			break
 		}
-		return nil
-	})
-	return final, branch, err
+		branch.IDs = append(branch.IDs, id)
+	}
+	return head.From, branch, err
+}
+
+func readIDs(tx *bolt.Tx, from uint64, limit int) (ids []block.ID) {
+	cursor := tx.Bucket(idsBucket).Cursor()
+	for _, id := cursor.Seek(encode(from)); id != nil && len(ids) < limit; _, id = cursor.Next() {
+		ids = append(ids, block.ID(id))
+	}
+	return ids
 }
 
 // Block returns the bytes of a final or preferred block, or ErrNoBlock.

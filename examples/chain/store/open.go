@@ -1,0 +1,110 @@
+package store
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+)
+
+// leastSize is that of bbolt's first write. It crashes on a file that holds a part of it.
+const leastSize = 4 * 4096
+
+// Open opens or makes the store in a directory, and locks it.
+func Open(dir string) (*Store, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, "chain.db")
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = makeWhole(path)
+	case err == nil && info.Size() > 0 && info.Size() < leastSize:
+		err = fmt.Errorf("%s is cut short, and holds no key or block: restore it, or remove it to start afresh", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The file's name must outlast a power cut, as its votes do.
+	if err := errors.Join(syncDir(dir), syncDir(filepath.Dir(filepath.Clean(dir)))); err != nil {
+		return nil, err
+	}
+	return open(path)
+}
+
+// makeWhole gives a new store its name only once it is complete, so a full disk leaves nothing behind.
+func makeWhole(path string) error {
+	draft := path + "." + rand.Text()
+	defer os.Remove(draft)
+	s, err := open(draft)
+	if err != nil {
+		return err
+	}
+	if err := s.Close(); err != nil {
+		return err
+	}
+	// A rename could replace the store of a process that has started at the same moment.
+	if err := os.Link(draft, path); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if errors.Is(err, fs.ErrPermission) { // then it is not one that Open has made
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if runtime.GOOS == "windows" { // which has no such call
+		return nil
+	}
+	return dir.Sync()
+}
+
+func open(path string) (*Store, error) {
+	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
+	if err != nil {
+		return nil, fmt.Errorf("open and lock %s: %w", path, err)
+	}
+	s := &Store{db: db}
+	// This commit also syncs what a killed process has written last.
+	err = s.update(func(tx *bolt.Tx) error {
+		if tx.Bucket(ownBucket) == nil {
+			if err := create(tx); err != nil {
+				return err
+			}
+		}
+		s.Key = ed25519.NewKeyFromSeed(tx.Bucket(ownBucket).Get(seedEntry))
+		return nil
+	})
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return s, nil
+}
+
+func create(tx *bolt.Tx) error {
+	for _, name := range [][]byte{idsBucket, blocksBucket, ownBucket} {
+		if _, err := tx.CreateBucket(name); err != nil {
+			return err
+		}
+	}
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	own := tx.Bucket(ownBucket)
+	return errors.Join(own.Put(seedEntry, seed), own.Put(finalEntry, encode(0)), tx.Bucket(idsBucket).Put(encode(0), block.Genesis[:]))
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"compress/gzip"
+	"encoding/hex"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func opened(t *testing.T, dir string) *Store {
+	t.Helper()
+	s, err := Open(dir)
+	must(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// While a sync is under way, bbolt has the commit and the store's call has not returned.
+// A commit behind the store's back holds that state still.
+func TestACommitIsNotReadBeforeItsSyncHasReturned(t *testing.T) {
+	s := opened(t, t.TempDir())
+	ids := []block.ID{block.Genesis}
+	for height := range uint64(3) {
+		b, err := block.Make(s.Key, ids[height], height+1, time.Now(), nil)
+		must(t, err)
+		must(t, s.Prefer(b))
+		ids = append(ids, b.ID)
+	}
+	must(t, s.Finalise(2))
+	other := block.ID{1}
+	must(t, s.db.Update(func(tx *bolt.Tx) error {
+		chain := tx.Bucket(idsBucket)
+		return errors.Join(chain.Put(encode(3), other[:]), chain.Put(encode(4), other[:]), tx.Bucket(ownBucket).Put(finalEntry, encode(3)))
+	}))
+	for from := range 6 {
+		for limit := range 6 {
+			want := ids[min(from, len(ids)):min(from+limit, len(ids))]
+			if final, got, err := s.Read(uint64(from), limit); err != nil || final != 2 || !slices.Equal(got.IDs, want) {
+				t.Errorf("%d from height %d: got %v with final %d and %v, want %v", limit, from, got.IDs, final, err, want)
+			}
+		}
+	}
+}
+
+func TestAStoreOfTheFirstReleaseOpensWhole(t *testing.T) {
+	file, err := os.Open("testdata/b4fec10.db.gz")
+	must(t, err)
+	defer file.Close()
+	unzipped, err := gzip.NewReader(file)
+	must(t, err)
+	data, err := io.ReadAll(unzipped)
+	must(t, err)
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "chain.db"), data, 0o600))
+
+	const key, tip = "09fe19e485404c971e37f8f5ac2bc73e6256578b0f0352350f3709262ecd5476", "83bb65e3645fe1a5822598629602815509c6c66ed0381dc7237e578608aa61bb"
+	s := opened(t, dir)
+	final, chain, err := s.Read(0, 100)
+	must(t, err)
+	if hex.EncodeToString(s.Key[32:]) != key || final != 3 || len(chain.IDs) != 6 || chain.IDs[5].String() != tip {
+		t.Fatalf("key %x, final %d, chain %v", s.Key[32:], final, chain.IDs)
+	}
+	for height := uint64(1); height <= 5; height++ {
+		data, err := s.Block(height, chain.IDs[height])
+		must(t, err)
+		if b, err := block.Parse(data); err != nil || b.ID != chain.IDs[height] {
+			t.Errorf("block %d: %v", height, err)
+		}
+	}
+}
+
+func TestAFileThatIsCutShortGetsAnErrorWithItsCure(t *testing.T) {
+	dir := t.TempDir()
+	must(t, opened(t, dir).Close())
+	for _, size := range []int64{12288, 8192, 4096, 1} {
+		must(t, os.Truncate(filepath.Join(dir, "chain.db"), size))
+		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "remove it") {
+			t.Errorf("%d bytes: %v", size, err)
+		}
+	}
+}

@@ -38,6 +38,7 @@ func (a *Army) chooseLies() []lie {
 	}
 	add(scenario.Ghosts, lie{ghost, true})
 	add(scenario.Ghosts6, lie{ghost6, true})
+	add(scenario.Echo, lie{echoHost, true})
 	add(scenario.Poison, lie{poison, false})
 	add(scenario.Cannon, lie{bystander, false})
 	if len(a.targets) > 0 {

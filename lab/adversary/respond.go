@@ -84,7 +84,16 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	if g.uses(now, scenario.Replay) {
 		delay = g.cheat(fake, victim, reply, out)
 	}
-	out.Send(fake, victim, g.encode(reply), delay)
+	out.Send(fake, victim, g.encode(reply), max(delay, g.dawdle(now)))
+}
+
+// dawdle returns how long to hold an answer back: until the next beat, unless the challenge would be given up by then.
+func (g *Agent) dawdle(now time.Duration) time.Duration {
+	const beat, longest = 5 * time.Second, 2750 * time.Millisecond
+	if wait := beat - now%beat; wait <= longest && g.uses(now, scenario.Dawdle) {
+		return wait
+	}
+	return 0
 }
 
 // gossip answers a pull.

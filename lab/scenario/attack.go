@@ -43,6 +43,9 @@ const (
 	CannonPump   Tactic = "cannon-pump"   // the same with one third party
 	Revolve      Tactic = "revolve"       // be forgotten while seated, and return as a newcomer
 	Sulk         Tactic = "sulk"          // as seeds, answer a newcomer in turn, late in its first minute
+	Dawdle       Tactic = "dawdle"        // hold answers back, so that all arrive at the same moments
+	Echo         Tactic = "echo"          // name third parties that send every datagram back
+	StealNonces  Tactic = "steal-nonces"  // answer in an honest node's name, with a nonce that has leaked
 	FalseSerials Tactic = "false-serials" // claim and offer network files that are forged, junk or never come
 )
 
@@ -51,7 +54,7 @@ func Tactics() []Tactic {
 	return []Tactic{
 		Ghosts, Ghosts6, Poison, AimedPoison, Cannon, FalseReady, NeverReady,
 		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours, Flatter,
-		GhostPump, PoisonPump, CannonPump, Revolve, Sulk, FalseSerials,
+		GhostPump, PoisonPump, CannonPump, Revolve, Sulk, Dawdle, Echo, StealNonces, FalseSerials,
 	}
 }
 

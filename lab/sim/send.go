@@ -53,9 +53,11 @@ func (w *worker) route(o *outgoing, packet []byte) {
 	switch {
 	case !o.owned:
 		st.recorder.Unowned(o.to, len(packet))
+		st.agent.Stray(w.now, o.to, from, packet, (*replyOutbox)(w))
 	case o.owner.Fake():
 		st.agent.Respond(w.now, o.to, from, packet, (*replyOutbox)(w))
 	default:
+		st.agent.Overhear(w.now, o.to, from, packet, (*replyOutbox)(w))
 		if delay, arrives := w.plan.Network.Fate(w.now, st.link, o.owner.Link, st.random.Uint64()); arrives {
 			w.post(w.now+delay, from, o.owner.Index, o.to.Port, false, packet)
 		}

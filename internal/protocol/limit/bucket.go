@@ -20,6 +20,9 @@ func NewBucket(now time.Duration, rate float64, burst int) Bucket {
 // Has reports whether there is a token.
 func (b *Bucket) Has(now time.Duration) bool { return max(b.debt, now)+b.cost-now <= b.depth }
 
+// HalfFull reports whether at least half of the burst is left.
+func (b *Bucket) HalfFull(now time.Duration) bool { return b.debt-now <= b.depth/2 }
+
 // Take spends a token, if there is one.
 func (b *Bucket) Take(now time.Duration) bool {
 	if !b.Has(now) {

@@ -10,6 +10,9 @@ const (
 	// A proven prefix may make quota requests in each QuotaPeriod, whatever others
 	// do, and each of its subnets may ask the reserve for as many.
 	quota = 8
+	// A prefix may take up to crowdQuota more from a reserve that is half full. That is what 50 nodes
+	// need who share a subnet in a network of 16 prefixes, and it takes 16 prefixes to use up 1,000 a second.
+	crowdQuota = 250
 	// With gateBits, 1,200 flooding prefixes cost one honest prefix in 900 its quota.
 	gateBits = 15
 )
@@ -20,7 +23,7 @@ const (
 // use up a victim's quota by forging its address. So anyone is served while
 // there is little to do. Beyond that only cookie-proven sources are, each
 // prefix from its own quota first and then, within a quota for each subnet,
-// from a common reserve.
+// from a common reserve. What the reserve has to spare goes to prefixes that need more.
 type Gate struct {
 	open, reserve     Bucket
 	prefixes, subnets Quotas
@@ -45,5 +48,6 @@ func (g *Gate) AdmitProven(now time.Duration, prefix, subnet uint64) bool {
 	if g.prefixes.Charge(now, prefix, 0, quota) {
 		return true
 	}
-	return g.subnets.Charge(now, prefix, subnet&0xff, quota) && g.reserve.Take(now)
+	entitled := g.subnets.Charge(now, prefix, subnet&0xff, quota) || g.reserve.HalfFull(now) && g.prefixes.Charge(now, prefix, 1, crowdQuota)
+	return entitled && g.reserve.Take(now)
 }

@@ -48,6 +48,29 @@ func TestFloodersLeaveOtherPrefixesTheirQuota(t *testing.T) {
 	}
 }
 
+// The nodes of one host share a subnet, and in a small network they ask each peer often.
+func TestACrowdedSubnetIsServedDuringAFlood(t *testing.T) {
+	const crowd, seconds = 1000, 40
+	for _, c := range []struct{ rate, flooders int }{{5, 0}, {24, 0}, {24, 2}, {60, 2}, {8, 10}} {
+		g, served, flood := NewGate(0, 1000, testHash()), 0, 0
+		for i := range seconds * c.rate {
+			now := time.Duration(i) * time.Second / time.Duration(c.rate)
+			// Attackers have up to a tenth of the prefixes. Each flooder has cookies for one subnet, and asks 3,000 times a second.
+			for j := range uint64(c.flooders * 3000 / c.rate) {
+				if g.AdmitProven(now, j%uint64(c.flooders), 0) {
+					flood++
+				}
+			}
+			if g.AdmitProven(now, crowd, 0) {
+				served++
+			}
+		}
+		if served < seconds*c.rate*9/10 || flood > seconds*c.flooders*70 {
+			t.Errorf("%+v: served %d of the crowd's %d, and %d of the flood", c, served, seconds*c.rate, flood)
+		}
+	}
+}
+
 func TestRecentForgetsEvenlyOverItsPeriod(t *testing.T) {
 	r := NewRecent(0, 64<<10, time.Hour, testHash())
 	for i := range uint64(1000) {

@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// lookupTimeout leaves time for the system to try a second name server.
-	lookupTimeout = 6 * time.Second
+	// patience is how long a look-up may take before that is reported. It then goes on for up to
+	// lookupTimeout, since the system waits 5 s for each name server, search domain and attempt.
+	patience      = 6 * time.Second
+	lookupTimeout = 3 * time.Minute
 	// A name that fails, or is needed, is looked up again after firstRetry, and then
 	// ever more slowly up to slowestRetry, which still fits a recovery within a minute.
 	firstRetry   = time.Second
@@ -24,7 +26,7 @@ const (
 	perFamily = 64
 )
 
-var errTimeout = fmt.Errorf("the resolver gave no answer in %v", lookupTimeout)
+var errTimeout = fmt.Errorf("the resolver gave no answer in %v", patience)
 
 // Resolver is the part of a *net.Resolver that is used.
 type Resolver interface {
@@ -34,16 +36,17 @@ type Resolver interface {
 // Follow looks a name up again and again until ctx ends, and reports each result:
 // some addresses or an error. It does so within seconds while needed returns true.
 func Follow(ctx context.Context, resolver Resolver, t Target, needed func() bool, report func([]prefix.Host, error)) {
-	q := question{resolver: resolver, name: t.Name}
 	for retry := firstRetry; ; retry = min(slowestRetry, 2*retry) {
-		addrs, err := q.ask(ctx)
+		began := time.Now()
+		addrs, err := lookUp(ctx, resolver, t.Name, func() { report(nil, errTimeout) })
 		if ctx.Err() != nil {
 			return
 		}
 		report(alternate(addrs, t.Port), err)
-		for waited := time.Duration(0); waited == 0 || waited < refresh && err == nil && !needed(); waited += retry {
+		// The look-up's own time counts toward the wait.
+		for waited, spent := time.Duration(0), time.Since(began); waited == 0 || waited < refresh && err == nil && !needed(); waited, spent = waited+retry, 0 {
 			select {
-			case <-time.After(retry):
+			case <-time.After(max(firstRetry, retry-spent)):
 			case <-ctx.Done():
 				return
 			}
@@ -54,44 +57,35 @@ func Follow(ctx context.Context, resolver Resolver, t Target, needed func() bool
 	}
 }
 
-type question struct {
-	resolver Resolver
-	name     string
-	// answer is nil unless the question is open. A resolver that ignores its
-	// context thus costs one goroutine a name, however long it hangs.
-	answer chan result
-}
-
-type result struct {
-	addrs []netip.Addr
-	err   error
-}
-
-func (q *question) ask(ctx context.Context) ([]netip.Addr, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
-	defer cancel()
-	if q.answer == nil {
-		answer := make(chan result, 1)
-		q.answer = answer
-		go func() {
-			addrs, err := q.resolver.LookupNetIP(ctx, "ip", q.name)
-			answer <- result{addrs, err}
-		}()
-	}
-	select {
-	case <-ctx.Done():
-		return nil, errTimeout
-	case r := <-q.answer:
-		q.answer = nil
-		switch {
-		case errors.Is(r.err, context.DeadlineExceeded):
-			return nil, errTimeout
-		case r.err != nil:
-			return nil, r.err
-		case len(r.addrs) == 0:
-			return nil, errors.New("the name has no address")
+// lookUp waits for the resolver, and calls late if that takes long. So a resolver
+// that ignores its context costs one goroutine a name, however long it hangs.
+func lookUp(ctx context.Context, resolver Resolver, name string, late func()) ([]netip.Addr, error) {
+	var addrs []netip.Addr
+	ended := make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+		defer cancel()
+		var err error
+		addrs, err = resolver.LookupNetIP(ctx, "ip", name)
+		ended <- err
+	}()
+	for overdue := time.After(patience); ; {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-overdue:
+			late()
+		case err := <-ended:
+			switch {
+			case errors.Is(err, context.DeadlineExceeded):
+				return nil, errTimeout
+			case err != nil:
+				return nil, err
+			case len(addrs) == 0:
+				return nil, errors.New("the name has no address")
+			}
+			return addrs, nil
 		}
-		return r.addrs, nil
 	}
 }
 

@@ -1,7 +1,9 @@
 package names
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/netip"
 	"strings"
 	"sync/atomic"
@@ -33,6 +35,68 @@ func TestNameIsLookedUpOftenOnlyWhileItIsNeeded(t *testing.T) {
 			time.Sleep(c.span)
 			if got := lookups.Swap(0); got < c.least || got > c.most {
 				t.Errorf("%+v: %d look-ups", c, got)
+			}
+		}
+	})
+}
+
+// slowResolver answers after a time, or with an error until it is up.
+type slowResolver struct {
+	takes time.Duration
+	up    time.Time
+}
+
+func (r slowResolver) LookupNetIP(ctx context.Context, _, _ string) ([]netip.Addr, error) {
+	down := time.Now().Before(r.up)
+	select {
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-time.After(r.takes):
+	}
+	if down {
+		return nil, errors.New("no name server answered")
+	}
+	return []netip.Addr{netip.IPv6Loopback()}, nil
+}
+
+// firstAnswer returns how long it takes until a name has an address, and until the first report of any kind.
+func firstAnswer(t *testing.T, resolver Resolver) (answered, reported time.Duration) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+	defer cancel()
+	began := time.Now()
+	Follow(ctx, resolver, Target{Name: "a.test", Port: 1}, func() bool { return true }, func(hosts []prefix.Host, _ error) {
+		if reported = cmp.Or(reported, time.Since(began)); len(hosts) > 0 {
+			cancel()
+		}
+	})
+	return time.Since(began), reported
+}
+
+func TestASlowLookUpIsReportedAndItsAnswerTaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, takes := range []time.Duration{5 * time.Second, 10 * time.Second, 35 * time.Second, 2 * time.Minute} {
+			if answered, reported := firstAnswer(t, slowResolver{takes: takes}); answered != takes || reported != min(takes, patience) {
+				t.Errorf("a look-up of %v: reported after %v, and answered after %v", takes, reported, answered)
+			}
+		}
+	})
+}
+
+// wakingResolver is silent to questions that come before it is up, and answers others at once.
+type wakingResolver struct{ up time.Time }
+
+func (r wakingResolver) LookupNetIP(ctx context.Context, network, name string) ([]netip.Addr, error) {
+	if time.Now().Before(r.up) {
+		return slowResolver{takes: 10 * time.Second, up: r.up}.LookupNetIP(ctx, network, name)
+	}
+	return []netip.Addr{netip.IPv6Loopback()}, nil
+}
+
+func TestANameServerThatComesBackIsAskedWithinTheRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for down := time.Second; down < 3*time.Minute; down += time.Second {
+			if answered, _ := firstAnswer(t, wakingResolver{time.Now().Add(down)}); answered > down+slowestRetry {
+				t.Fatalf("down for %v, and answered after %v", down, answered)
 			}
 		}
 	})

@@ -72,11 +72,6 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 		c.self.Introduce(from)
 	}
 	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
-		c.x.Ping(p.Host, func(r *exchange.Reply) {
-			// Only the subject itself can have its address announced.
-			if r != nil && r.Flags&wire.Announce != 0 {
-				c.learn.Announced(r.Contact)
-			}
-		})
+		c.learn.Introduced(p.Host)
 	}
 }

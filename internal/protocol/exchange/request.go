@@ -137,9 +137,14 @@ func (x *Exchange) transmit(r *request) {
 	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Token: r.token, Host: r.To, Edition: x.requests.edition, Body: r.Body})
 }
 
-// Asked reports whether the node itself has this request open.
-func (x *Exchange) Asked(nonce wire.Nonce, peer prefix.Host) bool {
-	return x.requests.find(nonce, peer) >= 0
+// Abandon gives up a request at once, and reports whether the node had it open.
+func (x *Exchange) Abandon(nonce wire.Nonce, peer prefix.Host) bool {
+	i := x.requests.find(nonce, peer)
+	if i < 0 || x.requests.open[i].answered {
+		return false
+	}
+	x.requests.close(i).Done(nil)
+	return true
 }
 
 // find returns the position of the open request with this peer, and this nonce or token, or -1.

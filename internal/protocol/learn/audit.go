@@ -62,6 +62,7 @@ func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)
 		}
 	}
 	for _, host := range sample {
+		l.silent.pinged(l.x.Now(), host)
 		l.ping(host, check.tries, judge)
 	}
 }

@@ -69,18 +69,21 @@ type Learner struct {
 	keeper         keeper
 	relay          relay
 	lister         lister
+	silent         silent
 }
 
 // New returns a learner that has no seeds yet.
 func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presence.Presence, cfg Config) *Learner {
 	now := x.Now()
-	return &Learner{
+	l := &Learner{
 		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now, small: now},
 		relay: newRelay(x), lister: newLister(x),
 	}
+	l.silent.hash = l.relay.hash
+	return l
 }
 
 // Advance asks whoever is due.
@@ -137,6 +140,7 @@ func (l *Learner) settled() bool { return l.need.Serving && l.x.Now()-l.served >
 func (l *Learner) vouch(host prefix.Host) memory.Novelty {
 	key := l.x.Rules.Of(host)
 	l.keep(key, host)
+	l.silent.heard(host)
 	novelty := l.memory.Vouch(key, host)
 	if novelty == memory.NewPrefix {
 		l.noteNewPrefix(host)
@@ -165,6 +169,7 @@ func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchan
 			return
 		}
 		contact := r.Contact
+		l.silent.heard(host)
 		l.self.Greet(contact, false)
 		if r.Flags&wire.NotServing == 0 && !l.self.Is(host) {
 			l.vouch(host)

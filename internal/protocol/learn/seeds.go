@@ -58,8 +58,6 @@ type seed struct {
 	SeedStatus
 	// asking is set until the audit of its list is over, so that results come in order.
 	asking bool
-	// calledSelf says that the latest ping came back to the node. The address may move, so it is asked again.
-	calledSelf bool
 	// asked is when it was last asked, and retry how long after that it is asked again: twice the last wait.
 	asked, retry time.Duration
 }
@@ -102,12 +100,13 @@ func findSeed(seeds []*seed, host prefix.Host) *seed {
 
 // CalledSelf reports whether a ping is the node's own, come back to it. Every
 // node of a network may ship with the same seeds, the seeds themselves included.
+// The address may move to another host, so it is asked again as a silent one is.
 func (l *Learner) CalledSelf(from prefix.Host, nonce wire.Nonce) bool {
 	s := findSeed(l.seeds, from)
-	if s == nil || !l.x.Asked(nonce, from) {
+	if s == nil || !l.x.Abandon(nonce, from) {
 		return false
 	}
-	s.State, s.calledSelf = SeedSelf, true
+	s.State = SeedSelf
 	return true
 }
 
@@ -135,7 +134,7 @@ func (l *Learner) askSeeds() {
 }
 
 func (l *Learner) askSeed(s *seed) {
-	s.asking, s.calledSelf, s.asked, s.retry = true, false, l.x.Now(), l.x.Now()-s.asked
+	s.asking, s.asked, s.retry = true, l.x.Now(), l.x.Now()-s.asked
 	report := func(state SeedState) { l.noteSeed(s, state) }
 	l.ping(s.Host, exchange.Insist, func(peer *exchange.Contact) {
 		if peer == nil {
@@ -147,9 +146,6 @@ func (l *Learner) askSeed(s *seed) {
 }
 
 func (l *Learner) noteSeed(s *seed, state SeedState) {
-	if s.calledSelf {
-		state = SeedSelf
-	}
 	s.State = state
 	if state == SeedCrawling {
 		return

@@ -50,6 +50,7 @@ func TestASeedThatWasTheNodeItselfIsAskedAgain(t *testing.T) {
 					t.Fatal("the node does not know its own ping")
 				}
 			}
+			r.flying = nil
 			if state := r.Seeds()[0].State; len(r.pinged) > 0 && state != SeedSelf {
 				t.Fatalf("while the address is its own, the seed is %v", state)
 			}

@@ -47,7 +47,7 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 		novelty := l.memory.Classify(key, host)
 		switch {
 		case novelty == memory.Known:
-		case !l.x.Admits(host) || l.self.Is(host):
+		case !l.x.Admits(host) || l.self.Is(host) || l.rests(host):
 			continue
 		case host.Family()&replying == 0:
 			inSilentFamily = host

@@ -1,0 +1,86 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// A host that has left mostUnanswered pings unanswered is pinged on hearsay once in silentTime. A node
+	// that lacks prefixes waits only for needyRetry, since the silence may be a cut that is about to heal.
+	mostUnanswered = 3
+	silentTime     = time.Minute
+	// silentPlaces hosts are watched. Liars who name more only spread the node's pings thinner.
+	silentPlaces = 256
+)
+
+// silent keeps liars from aiming a node's pings at a third party, by naming it again and again.
+type silent struct {
+	hash   keyed.Hash
+	places [silentPlaces]watched
+}
+
+// watched is a host that has been pinged since it was last heard from.
+type watched struct {
+	mark  uint32
+	pings uint8
+	// last is the time of the latest ping.
+	last time.Duration
+}
+
+func (w *watched) rests(now, span time.Duration) bool {
+	return w.pings >= mostUnanswered && now-w.last < span
+}
+
+func (s *silent) find(host prefix.Host) (place *watched, mark uint32) {
+	sum := s.hash.Sum(host.Hi, host.Lo, uint64(host.Port)|1<<32) // the relay has the same key
+	return &s.places[keyed.Below(sum, silentPlaces)], uint32(sum)
+}
+
+// rests reports whether hearsay of a host is to be ignored.
+func (l *Learner) rests(host prefix.Host) bool {
+	w, mark := l.silent.find(host)
+	span := needyRetry
+	if l.need.Met {
+		span = silentTime
+	}
+	return w.mark == mark && w.rests(l.x.Now(), span)
+}
+
+// pinged counts a ping at once, since many lists may come before it is given up.
+func (s *silent) pinged(now time.Duration, host prefix.Host) {
+	switch w, mark := s.find(host); {
+	case w.mark == mark:
+		w.pings, w.last = min(w.pings+1, mostUnanswered), now
+	case !w.rests(now, silentTime):
+		*w = watched{mark, 1, now}
+	}
+}
+
+func (s *silent) heard(host prefix.Host) {
+	if w, mark := s.find(host); w.mark == mark {
+		*w = watched{}
+	}
+}
+
+// Introduced pings the subject of a caller's Introduce.
+func (l *Learner) Introduced(host prefix.Host) {
+	if l.rests(host) {
+		return
+	}
+	l.silent.pinged(l.x.Now(), host)
+	l.x.Ping(host, func(r *exchange.Reply) {
+		if r == nil {
+			return
+		}
+		l.silent.heard(host)
+		// Only the host itself can have its address announced.
+		if r.Flags&wire.Announce != 0 {
+			l.Announced(r.Contact)
+		}
+	})
+}

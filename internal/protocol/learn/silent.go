@@ -11,7 +11,7 @@ import (
 
 const (
 	// A host that has left mostUnanswered pings unanswered is pinged on hearsay once in silentTime. A node
-	// that lacks prefixes waits only for needyRetry, since the silence may be a cut that is about to heal.
+	// that lacks prefixes does not wait, since the silence may be a cut or a launch that is about to end.
 	mostUnanswered = 3
 	silentTime     = time.Minute
 	// silentPlaces hosts are watched. Liars who name more only spread the node's pings thinner.
@@ -32,8 +32,8 @@ type watched struct {
 	last time.Duration
 }
 
-func (w *watched) rests(now, span time.Duration) bool {
-	return w.pings >= mostUnanswered && now-w.last < span
+func (w *watched) rests(now time.Duration) bool {
+	return w.pings >= mostUnanswered && now-w.last < silentTime
 }
 
 func (s *silent) find(host prefix.Host) (place *watched, mark uint32) {
@@ -44,11 +44,7 @@ func (s *silent) find(host prefix.Host) (place *watched, mark uint32) {
 // rests reports whether hearsay of a host is to be ignored.
 func (l *Learner) rests(host prefix.Host) bool {
 	w, mark := l.silent.find(host)
-	span := needyRetry
-	if l.need.Met {
-		span = silentTime
-	}
-	return w.mark == mark && w.rests(l.x.Now(), span)
+	return l.need.Met && w.mark == mark && w.rests(l.x.Now())
 }
 
 // pinged counts a ping at once, since many lists may come before it is given up.
@@ -56,7 +52,7 @@ func (s *silent) pinged(now time.Duration, host prefix.Host) {
 	switch w, mark := s.find(host); {
 	case w.mark == mark:
 		w.pings, w.last = min(w.pings+1, mostUnanswered), now
-	case !w.rests(now, silentTime):
+	case !w.rests(now):
 		*w = watched{mark, 1, now}
 	}
 }

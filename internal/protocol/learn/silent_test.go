@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -39,6 +40,7 @@ func TestAHostThatWasSilentIsLearnedOnceItIsBack(t *testing.T) {
 		"from a list":     func(r *rig, h prefix.Host) { r.pass(silentTime); r.hearAReply(); r.tell([]prefix.Host{h}) },
 	} {
 		r, list := newRig(t), hosts(100, 1, 0)
+		r.needs.Met = true
 		r.answers = func(h prefix.Host) bool { return h != list[0] }
 		for range 2 * mostUnanswered {
 			r.hearAReply()
@@ -48,5 +50,22 @@ func TestAHostThatWasSilentIsLearnedOnceItIsBack(t *testing.T) {
 		if back(r, list[0]); r.known(list) != 1 {
 			t.Errorf("%s: it is not known", name)
 		}
+	}
+}
+
+func TestLiarsWhoVaryThePortOrFeedANewcomerGetOnlyARarePingToo(t *testing.T) {
+	for name, met := range map[string]bool{"under many ports": true, "to a node that lacks prefixes": false} {
+		r, victim := newRig(t), host(firstGhost, 0)
+		r.prove(hosts(0, 10, 0))
+		r.needs.Met = met
+		for range time.Minute / step {
+			if met {
+				victim.Port++
+			}
+			r.hearAReply()
+			r.takeList([]prefix.Host{victim})
+		}
+		packets := len(slices.DeleteFunc(r.pinged, isLive))
+		knownbug.Shows(t, "k25-third-party", packets > 2*(mostUnanswered+1), "named %s, it gets %d packets in a minute", name, packets)
 	}
 }

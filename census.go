@@ -18,9 +18,6 @@ type (
 	Sighting = census.Sighting
 	// FileShare is the Share of the live prefixes that say they have the file of one Serial.
 	FileShare = census.FileShare
-	// FamilyFloor is what Census.SuggestedFamilyFloor returns: the Floor for hosts that have
-	// only the larger Family, and the AttackerShare of such a host's samples.
-	FamilyFloor = census.FamilyFloor
 	// Reading is half a minute of a census's History.
 	Reading = census.Reading
 	// Signals has the figure behind each of a census's alarms: UnaskedPerSecond for Flood,
@@ -36,7 +33,7 @@ func (n *Node) Census() Census {
 		status := c.Status(now)
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
-			Edition: n.policy.File.Edition, OneFamily: n.policy.Floors.Of(status.Families) > 0,
+			Edition: n.policy.File.Edition,
 		})
 	})
 	return snapshot.Report()

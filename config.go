@@ -54,9 +54,9 @@ type Config struct {
 	StateDir string
 
 	// NetworkFile is the text of the file that the network publishes, signed or not. It gives
-	// Network, the floors, ASMap, Private and the prefix lengths where those are unset, and its
+	// Network, the floor, ASMap, Private and the prefix lengths where those are unset, and its
 	// seeds are tried beside Seeds. If it names publishers, the node takes each newer file that
-	// they sign from its peers. Such a file replaces the floors, however they were set, and
+	// they sign from its peers. Such a file replaces the floor, however that was set, and
 	// the publishers, and adds its seeds. Set StateDir, so that it outlasts a restart.
 	NetworkFile []byte
 	// Merged says that NetworkFile is to fill in no other field, so a zero there overrides it. It is
@@ -100,9 +100,8 @@ type Config struct {
 	// since no node can tell a small network from a cut-off part of a large one.
 	// With Private the default is MinPeers.
 	MinPrefixes int
-	// MinPrefixesIPv4 and MinPrefixesIPv6 replace MinPrefixes while only that
-	// address family works. Without one, such a node refuses. Each must be at
-	// least half of MinPrefixes.
+	// MinPrefixesIPv4 and MinPrefixesIPv6 have no effect. A host with one address
+	// family serves only if that family meets MinPrefixes.
 	MinPrefixesIPv4, MinPrefixesIPv6 int
 	// MinReach is the share of its usual live prefixes under which the node
 	// refuses with ErrCutOff. The default is DefaultMinReach.
@@ -149,8 +148,6 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 	}
 	if !c.Merged {
 		c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
-		c.MinPrefixesIPv4 = cmp.Or(c.MinPrefixesIPv4, f.MinPrefixesIPv4)
-		c.MinPrefixesIPv6 = cmp.Or(c.MinPrefixesIPv6, f.MinPrefixesIPv6)
 		c.ASMap = cmp.Or(c.ASMap, f.ASMap)
 		c.Private = c.Private || f.Private
 		c.IPv4PrefixBits = cmp.Or(c.IPv4PrefixBits, f.IPv4Prefix)
@@ -167,9 +164,9 @@ func (c *Config) local() (policy.Local, error) {
 		return policy.Local{}, err
 	}
 	seeds, seedErr := parseSeeds(c.Seeds)
-	floors, floorErr := c.floors()
+	floor, floorErr := c.floor()
 	rules := prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
-	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floors: floors, Seeds: seeds, Rules: rules}
+	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Rules: rules}
 	return local, errors.Join(c.checkLimits(), floorErr, seedErr)
 }
 
@@ -235,15 +232,15 @@ func (c *Config) advertise() (names.Target, error) {
 	return t, nil
 }
 
-// floors suggests a missing floor from what the node last saw.
-func (c *Config) floors() (core.Floors, error) {
-	floors, err := completeFloors(Floors{All: c.MinPrefixes, IPv4: c.MinPrefixesIPv4, IPv6: c.MinPrefixesIPv6}, c.Private)
+// floor suggests a missing one from what the node last saw.
+func (c *Config) floor() (int, error) {
+	floor, err := completeFloor(c.MinPrefixes, c.Private)
 	if errors.Is(err, ErrNoMinPrefixes) && c.StateDir != "" {
 		if usual := store.UsualPrefixes(c.StateDir, c.Network); usual > 0 {
 			err = fmt.Errorf("%w; this node last saw about %.0f, which suggests min-prefixes = %d", err, usual, core.RightFloor(int(usual)))
 		}
 	}
-	return floors, err
+	return floor, err
 }
 
 func parseSeeds(texts []string) (seeds []names.Target, err error) {

@@ -24,8 +24,6 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		`"a b:1": the host`:           func(c *Config) { c.Seeds = []string{"a b:1"} },
 		"seeds: there are 65":         func(c *Config) { c.Seeds = tooMany },
 		"min-prefixes is required":    func(c *Config) { c.MinPrefixes = 0 },
-		"min-prefixes-ipv6 -1":        func(c *Config) { c.MinPrefixesIPv6 = -1 },
-		"at least half of":            func(c *Config) { c.MinPrefixesIPv6 = 3 },
 		"no-census-map":               func(c *Config) { c.CensusASMap = filepath.Join(t.TempDir(), "no-census-map") },
 		"service-key: it has 65":      func(c *Config) { c.ServiceKey = make([]byte, 65) },
 		"min-prefixes -1":             func(c *Config) { c.MinPrefixes = -1 },

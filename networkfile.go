@@ -87,21 +87,17 @@ func (n *Node) PublishContext(ctx context.Context, signed []byte, options Publis
 	return n.policy.Publish(ctx, signed, options.Force, options.DryRun)
 }
 
-// SetNetworkFile replaces Config.NetworkFile, and the floors of Config that take the place
+// SetNetworkFile replaces Config.NetworkFile, and the floor of Config that takes the place
 // of an unsigned file's. If the node holds a newer signed file for which the new one's publishers
 // vouch, that stays in force. What a prefix is does not change. After an error nothing has changed.
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
-	config := Config{
-		Network: n.config.Network, NetworkFile: text, Merged: n.config.Merged,
-		MinPrefixes: floors.All, MinPrefixesIPv4: floors.IPv4, MinPrefixesIPv6: floors.IPv6,
-	}
+	config := Config{Network: n.config.Network, NetworkFile: text, Merged: n.config.Merged, MinPrefixes: floors.All}
 	file, err := config.mergeFile()
 	if err == nil {
-		config.Private = n.rules.Private
-		floors, err = config.floors()
+		floors.All, err = completeFloor(config.MinPrefixes, n.rules.Private)
 	}
 	if err == nil {
-		err = n.policy.Install(file, floors)
+		err = n.policy.Install(file, floors.All)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)

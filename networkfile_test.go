@@ -148,31 +148,35 @@ func TestPublishStopsMistakes(t *testing.T) {
 	})
 }
 
-func TestOnlyAChangedFloorStartsTheUsualSizeAfresh(t *testing.T) {
+func TestOnlyWordOfALossStartsTheUsualSizeAfresh(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
 		nodes := m.following(alice.file(1, 8, 0), 12)
 		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
 		n := m.start(testAddress(12), config)
 		time.Sleep(2 * time.Minute)
-		for i, floor := range []int{8, 8, 9} {
+		wantNoError(t, n.SetMinPrefixes(Floors{All: 10}))
+		for i, c := range []struct {
+			floor int
+			more  string
+		}{{8, ""}, {9, ""}, {8, ""}, {8, "shrunk-at = 3\n"}} {
 			closeNode(t, n.Node)
-			config.NetworkFile = alice.file(1+i, floor, 0)
+			config.NetworkFile = append(alice.file(1+i, c.floor, 0), c.more...)
 			n = m.start(testAddress(12), config)
-			if usual := n.Status().UsualPrefixes; (usual > 0) != (floor == 8) {
-				t.Errorf("restarted with serial %d and floor %d, its usual size is %d", 1+i, floor, usual)
+			if usual := n.Status().UsualPrefixes; (usual > 0) != (c.more == "") {
+				t.Errorf("restarted with serial %d and %+v, its usual size is %d", 1+i, c, usual)
 			}
 		}
 
 		awaitAll(t, nodes, "all know the usual size", func(s Status) bool { return s.UsualPrefixes > 0 })
-		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(4, 8, 1)), PublishOptions{}))
-		awaitAll(t, nodes, "all take new seeds", func(s Status) bool {
+		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(4, 9, 1)), PublishOptions{}))
+		awaitAll(t, nodes, "all take new seeds and a higher floor", func(s Status) bool {
 			if s.UsualPrefixes == 0 {
-				t.Fatal("a file with the same floor made a node forget its usual size")
+				t.Fatal("a file that tells of no loss made a node forget its usual size")
 			}
 			return s.NetworkFile.Serial == 4
 		})
-		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(5, 9, 1)), PublishOptions{}))
+		wantNoError(t, nodes[0].Publish(alice.sign(t, append(alice.file(5, 9, 1), "shrunk-at = 5\n"...)), PublishOptions{}))
 		awaitAll(t, nodes, "all forget it", func(s Status) bool { return s.UsualPrefixes == 0 && s.Serving })
 	})
 }
@@ -291,9 +295,9 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
 		mapped := func(serial, floor int) []byte {
-			return fmt.Appendf(alice.file(serial, floor, 0), "min-prefixes-ipv4 = 30\nasmap = %q\n", upperLoopback)
+			return fmt.Appendf(alice.file(serial, floor, 0), "asmap = %q\n", upperLoopback)
 		}
-		nodes := m.following(mapped(1, 59), 36)
+		nodes := m.following(mapped(1, 59), 72)
 		changed := func(n *testNode) bool { return strings.Contains(n.logs.String(), `cap on an AS changed" prefixes=2`) }
 		signed := alice.sign(t, mapped(2, 60))
 		wantNoError(t, nodes[0].Publish(signed, PublishOptions{}))

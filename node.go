@@ -151,12 +151,12 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer,
 		Rules: p.Rules, Families: families, Advertise: advertise.Host,
 		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
-		MinPrefixes: p.Floors.All, MinPrefixesIPv4: p.Floors.IPv4, MinPrefixesIPv6: p.Floors.IPv6,
+		MinPrefixes: p.Floors.All, ShrunkAt: p.Floors.ShrunkAt,
 		MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
 		Seeds:    n.seeds.First(),
 		Observer: n.census,
 		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
-		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: saved.Usual, UsualIPv6: saved.UsualIPv6, Floors: saved.Floors, Served: saved.Served},
+		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usualUnder(p.Rules, &saved), ShrunkAt: saved.ShrunkAt, Served: saved.Served},
 		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})
@@ -215,23 +215,6 @@ func (n *Node) logChanges(ctx context.Context) {
 			log.Note(facts)
 		}
 	}
-}
-
-// state copies what is to be saved.
-func (n *Node) state(withMemory bool) (s store.State) {
-	n.driver.Do(func(c *core.Core, _ core.Instant) {
-		s.Files = n.policy.Kept()
-		if !withMemory {
-			return
-		}
-		kept, hosts, most := c.Keep()
-		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, UsualIPv6: kept.UsualIPv6, Floors: kept.Floors, Served: kept.Served}
-		for host := range hosts {
-			s.Memory.Hosts = s.Memory.Hosts.Append(host)
-		}
-	})
-	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
-	return s
 }
 
 // Close stops the node, saves its memory and unlocks the state directory. A

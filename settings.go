@@ -17,34 +17,36 @@ import (
 // ErrNoMinPrefixes is wrapped by the error for a missing floor.
 var ErrNoMinPrefixes = errors.New("min-prefixes is required")
 
-// Floors are the fewest live prefixes with which a node serves. All is required, unless
-// the network is private. IPv4 and IPv6 replace it while only that family works; each is
-// zero for none, or at least half of All. See Config.MinPrefixes.
-type Floors = core.Floors
-
-// completeFloors fills in a private network's default, and checks the floors.
-func completeFloors(f Floors, private bool) (Floors, error) {
-	var missing error
-	switch {
-	case f.All == 0 && private:
-		f.All = MinPeers
-	case f.All == 0:
-		missing = fmt.Errorf("%w: use the value that your network publishes, or four fifths of its live prefixes (`peersample census` on a running node suggests one)", ErrNoMinPrefixes)
-	}
-	return f, errors.Join(missing, f.Check())
+// Floors hold the fewest live prefixes with which a node serves. See Config.MinPrefixes.
+type Floors struct {
+	// All is required, unless the network is private.
+	All int
+	// IPv4 and IPv6 have no effect.
+	IPv4, IPv6 int
 }
 
-// SetMinPrefixes replaces the floors, for an application that learns them from its
-// chain. Any change also starts the usual size afresh. The next
-// signed network file replaces them, and the next Start uses those of its Config or its file.
+// completeFloor fills in a private network's default, and checks the floor.
+func completeFloor(floor int, private bool) (int, error) {
+	switch {
+	case floor == 0 && private:
+		return MinPeers, nil
+	case floor == 0:
+		return 0, fmt.Errorf("%w: use the value that your network publishes, or four fifths of its live prefixes (`peersample census` on a running node suggests one)", ErrNoMinPrefixes)
+	}
+	return floor, netfile.CheckFloor(floor)
+}
+
+// SetMinPrefixes replaces the floor, for an application that learns it from its chain. The usual
+// size stays, so call ResetReach too if the network has shrunk for good. The next signed network
+// file replaces the floor, and the next Start uses that of its Config or its file.
 // After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
-	complete, err := completeFloors(floors, n.rules.Private)
+	floor, err := completeFloor(floors.All, n.rules.Private)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	n.policy.Change(func(l *policy.Local, inForce *netfile.File) {
-		l.Override = policy.Override{Floors: complete, Under: inForce.Edition}
+		l.Override = policy.Override{Floor: floor, Under: inForce.Edition}
 	})
 	return nil
 }
@@ -113,7 +115,7 @@ func (n *Node) ResetReach() error { return n.ResetReachContext(context.Backgroun
 
 // ResetReachContext is ResetReach for a caller that may give up. It changes nothing if ctx ends before the reset is saved.
 func (n *Node) ResetReachContext(ctx context.Context) error {
-	return n.disk.ConfirmMemory(ctx, func(m *store.Memory) { m.Usual, m.UsualIPv6 = 0, 0 }, func() (err error) {
+	return n.disk.ConfirmMemory(ctx, func(m *store.Memory) { m.Usual = 0 }, func() (err error) {
 		n.driver.Do(func(c *core.Core, now core.Instant) {
 			if n.driver.Closed() {
 				err = ErrClosed

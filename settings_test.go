@@ -3,17 +3,12 @@ package peersample
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
-
-	"github.com/tessellate/peersample/internal/host/store"
 )
 
 func TestNotServingNodeSamplesButIsNotSampled(t *testing.T) {
@@ -139,27 +134,22 @@ func TestLowerFloorAcceptsALastingLossAndSurvivesACrash(t *testing.T) {
 			closeNode(t, gone.Node)
 		}
 		await(t, time.Minute, "it is cut off", func() bool { _, err := n.Sample(1); return errors.Is(err, ErrCutOff) })
-		if err := n.SetMinPrefixes(Floors{All: 10, IPv4: -1}); !errors.Is(err, ErrInvalidRequest) || n.Status().Floor != 20 {
+		if err := n.SetMinPrefixes(Floors{All: -10}); !errors.Is(err, ErrInvalidRequest) || n.Status().Floor != 20 {
 			t.Fatalf("a bad floor gave %v", err)
 		}
 		if err := n.SetMinPrefixes(Floors{All: 10}); err != nil {
 			t.Fatal(err)
 		}
-		synctest.Wait()
-		crashed := t.TempDir()
-		if err := os.CopyFS(crashed, os.DirFS(config.StateDir)); err != nil {
-			t.Fatal(err)
-		}
+		during(time.Minute, func() {
+			if n.Status().Serving {
+				t.Fatal("a floor alone has taken the usual size")
+			}
+		})
+		wantNoError(t, n.ResetReach())
+		crashed := crashCopy(t, config.StateDir)
 		waitReady(t, n.Node, time.Minute)
 		closeNode(t, n.Node)
 
-		disk, err := store.Open(crashed, slog.Default())
-		if err != nil {
-			t.Fatal(err)
-		}
-		if saved, _ := disk.LoadMemory("test"); disk.Close() != nil || saved.Floors.All != 10 {
-			t.Errorf("the saved floors are %+v", saved.Floors)
-		}
 		config.MinPrefixes, config.StateDir = 10, crashed
 		waitReady(t, m.start(testAddress(30), config).Node, time.Minute)
 	})
@@ -187,6 +177,30 @@ func TestAdvertisedNameIsFollowed(t *testing.T) {
 		answer.Store(nil)
 		if time.Sleep(time.Minute); n.Status().Address != n.addr {
 			t.Errorf("a failed look-up left %v", n.Status().Address)
+		}
+	})
+}
+
+func TestARestartConvertsTheUsualSizeToTheUnitOfAMap(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 12)
+		m.crowd(130, 12) // in one AS
+		config := member()
+		config.StateDir = t.TempDir()
+		for _, step := range []struct {
+			asmap string
+			usual int
+		}{{"", 24}, {upperLoopback, 13}, {upperLoopback, 13}} {
+			config.ASMap = step.asmap
+			n := m.start(testAddress(12), config)
+			if step.asmap == "" {
+				time.Sleep(firstLook)
+			}
+			if usual := n.Status().UsualPrefixes; usual != step.usual {
+				t.Errorf("with the map %q the usual size is %d", step.asmap, usual)
+			}
+			waitReady(t, n.Node, time.Minute)
+			closeNode(t, n.Node)
 		}
 	})
 }

@@ -138,7 +138,7 @@ func TestWrongFloorIsNamedWithinAMinute(t *testing.T) {
 	})
 }
 
-func TestOneFamilyNeedsItsOwnFloorAndIsToldSo(t *testing.T) {
+func TestOneFamilyHasNoFloorOfItsOwnAndIsToldSo(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.cluster(17)
 		config := member()
@@ -146,14 +146,18 @@ func TestOneFamilyNeedsItsOwnFloorAndIsToldSo(t *testing.T) {
 		n := m.start(testAddress(17), config)
 		time.Sleep(time.Minute)
 		s := n.Status()
-		if wantText(t, s.Advice, "get IPv6 working or ask its publishers for min-prefixes-ipv4"); s.Serving || s.Families != (Families{IPv4: true}) {
+		if wantText(t, s.Advice, "get IPv6 working"); s.Serving || s.Families != (Families{IPv4: true}) {
 			t.Errorf("%+v", s)
 		}
 		if err := n.SetMinPrefixes(Floors{All: 22, IPv4: 11}); err != nil {
 			t.Fatal(err)
 		}
-		if waitReady(t, n.Node, 30*time.Second); n.Status().Floor != 11 {
-			t.Errorf("%+v", n.Status())
+		inFile := m.start(testAddress(18), Config{NetworkFile: []byte("min-prefixes = 22\nmin-prefixes-ipv4 = 11\n"), Private: true, Seeds: config.Seeds})
+		time.Sleep(time.Minute)
+		for _, s := range []Status{n.Status(), inFile.Status()} {
+			if s.Serving || s.Floor != 22 {
+				t.Errorf("%+v", s)
+			}
 		}
 	})
 }

@@ -24,8 +24,8 @@ func TestFamilies(t *testing.T) {
 			s.RouteIPv6()
 			w.drop(s, "ipv4")
 		}),
-		"no IPv6 address": servesFromOneFamily(func(*world, *rig.Site) {}),
-		"no floor for the family, until a route comes": testNoFloorForTheFamily,
+		"no IPv6 address":                         servesFromOneFamily(func(*world, *rig.Site) {}),
+		"too small a family, until a route comes": testTooSmallAFamily,
 	})
 }
 
@@ -36,22 +36,22 @@ func (w *world) drop(s *rig.Site, family string) {
 	}`, s.Link, family)
 }
 
-// The cases' own nodes are not serving, so that they add no prefix to each other's world.
+// The cases' own nodes are not serving, so that they add no prefix to each other's world. They have a floor that one family meets.
 func servesFromOneFamily(wire func(*world, *rig.Site)) func(*testing.T, *world) {
 	return func(t *testing.T, w *world) {
 		site := w.Attach(rig.NewHost(t))
 		wire(w, site)
-		d := w.join(site.Host, "one family", "--not-serving", "--min-prefixes-ipv4", "14", "--min-prefixes-ipv6", "14")
+		d := w.join(site.Host, "one family", "--not-serving", "--min-prefixes", "14")
 		d.AwaitServing(30 * time.Second)
 		time.Sleep(30 * time.Second) // every peer of its first view expires
 		expectNoRefusals(t, d)
 	}
 }
 
-func testNoFloorForTheFamily(t *testing.T, w *world) {
+func testTooSmallAFamily(t *testing.T, w *world) {
 	site := w.Attach(rig.NewHost(t))
-	d := w.join(site.Host, "IPv4 only", "--not-serving")
-	if s := d.AwaitAdvice(rig.Recovery, "IPv6", "min-prefixes-ipv4"); s.Serving {
+	d := w.join(site.Host, "IPv4 only", "--not-serving", "--min-prefixes-ipv4", "14")
+	if s := d.AwaitAdvice(rig.Recovery, "get IPv6 working"); s.Serving {
 		t.Fatalf("it serves from half of the network: %+v", s)
 	}
 	site.AddIPv6()

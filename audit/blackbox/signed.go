@@ -63,7 +63,9 @@ func (t *trial) planFiles(binary string) error {
 
 	t.add(160, stop(syscall.SIGKILL), between(left, all)...)
 	t.restart(190, syscall.SIGKILL, "good", 14)
+	p.shrunkAt = 3
 	t.add(230, expect(3, 20), followers...)
+	t.add(230, tell(record.Event{Kind: record.Reset}), followers...)
 	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "ac"), ""), 15)
 	t.add(300, expect(4, 21), followers...)
 	t.add(300.2, publish(p.file(networkName, 4, 21, "cde", "de"), ""), 16)
@@ -81,8 +83,10 @@ type press struct {
 	binary string
 	trial  string // names its files, since trials share a directory
 	seeds  []string
-	public map[rune]string
-	err    error
+	// shrunkAt goes into each file, unless it is zero.
+	shrunkAt int
+	public   map[rune]string
+	err      error
 }
 
 func (t *trial) newPress(binary string) *press {
@@ -113,6 +117,9 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 		keys = append(keys, p.public[key])
 	}
 	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n", fileText(network, p.seeds, floor), serial, asJSON(keys))
+	if p.shrunkAt > 0 {
+		file = fmt.Appendf(file, "shrunk-at = %d\n", p.shrunkAt)
+	}
 	for _, key := range signers {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", p.keyFile(key), draft)

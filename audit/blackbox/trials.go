@@ -102,12 +102,12 @@ func shrinkTrial() *trial {
 	t.add(accept, resetReach, 4)
 	t.add(accept, reloadBadFile(low), 19)
 	t.add(accept, reload(low), 25)
+	t.add(accept, reload(low-1), 26)
 
-	// Each of these is.
+	// Each of these is: a floor that the rest meet, and reset-reach.
 	t.add(accept, reload(low), append(between(5, 12), 0, early)...)
 	t.add(accept, setFloor(low), between(12, 18)...)
-	t.add(accept, resetReach, between(20, 24)...)
-	t.add(accept, reload(low-1), 26)
+	t.add(accept, resetReach, slices.Concat(between(5, 19), between(20, 24), []int{0, 27})...)
 	t.add(accept, edit(low), 18)
 	t.add(accept, edit(low-1), 27)
 	t.restart(accept+1, syscall.SIGTERM, "good", 18, 27)
@@ -178,7 +178,7 @@ func seedsTrial() *trial {
 }
 
 // launchTrial starts under the floor, and later loses a quarter of its daemons for a while.
-// That stops all but four, which would rather go on and have a floor of two thirds.
+// Four have a floor of two thirds, so only their usual size may stop them.
 func launchTrial() *trial {
 	const all, early, right = 40, 16, 32
 	t := newTrial(18952, all, right)

@@ -110,7 +110,7 @@ func (r *run) findDuties() {
 func (l *life) keptMemory() bool { return l.disk == "good" }
 
 // learnUsual bounds the usual size by what was live in the node's first seconds of serving.
-// A lost memory, reset-reach and a new floor begin that afresh. No run is long enough for it to rise or fade.
+// A lost memory, reset-reach and a file that tells of a loss begin that afresh. No run is long enough for it to rise or fade.
 func (n *node) learnUsual() {
 	forgets, starts, serves := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	for _, l := range n.lives {
@@ -124,7 +124,7 @@ func (n *node) learnUsual() {
 	for i := range n.seconds {
 		s := &n.seconds[i]
 		switch {
-		case forgets[i] || i > 0 && s.floor != n.seconds[i-1].floor:
+		case forgets[i]:
 			served, least, most = 0, forever, 0
 		case starts[i] && served < learningTime:
 			served = 0

@@ -25,7 +25,7 @@ const (
 	maxUnseen    = 120.0
 	// The right floor is floorShare of the network, and a node also requires minReach of its usual size.
 	floorShare = 4.0 / 5
-	minReach   = 2.0 / 3
+	minReach   = floorShare
 )
 
 var forever = math.Inf(1)

@@ -129,15 +129,15 @@ func newSwitch(set func(*client.Client, context.Context, bool, time.Duration) er
 func newSetMinPrefixes() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set-min-prefixes N",
-		Short: "Replace the floors, until the next SIGHUP or restart",
-		Long: "Replace all three floors, until the next SIGHUP or restart. Any change also starts the usual size afresh.\n" +
-			"Take them from the network's publishers: inside a split, a lower floor gives attackers a larger share.",
+		Short: "Replace the floor, until the next SIGHUP or restart",
+		Long: "Replace the floor, until the next signed file, SIGHUP or restart. The usual size stays: see reset-reach.\n" +
+			"Take it from the network's publishers: inside a split, a lower floor gives attackers a larger share.",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	var floors peersample.Floors
-	cmd.Flags().IntVar(&floors.IPv4, "ipv4", 0, "the floor `N` while only IPv4 works (default: none)")
-	cmd.Flags().IntVar(&floors.IPv6, "ipv6", 0, "the floor `N` while only IPv6 works (default: none)")
+	retire(cmd.Flags(), "ipv4", &floors.IPv4)
+	retire(cmd.Flags(), "ipv6", &floors.IPv6)
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
 		floors.All, err = strconv.Atoi(args[0])
 		if err != nil {

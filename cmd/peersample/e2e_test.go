@@ -162,7 +162,7 @@ func TestOperatorCommands(t *testing.T) {
 	c.await(p, "not serving expires", (*pb.StatusResponse).GetOffered)
 	c.command(p, "set-min-prefixes", "77").expect(t, 0)
 	c.command(p, "set-min-prefixes", "many").expect(t, 2, "want a whole number")
-	c.command(p, "set-min-prefixes", "9", "--ipv6=-1").expect(t, 2, "must not be negative")
+	c.command(p, "set-min-prefixes", "77", "--ipv4=40").expect(t, 0, "has no effect")
 	c.command(p, "set-min-prefixes", "4294967305").expect(t, 2)
 	c.command(p, "status").expect(t, 1, "Floor:     77;")
 	c.command(p, "reset-reach").expect(t, 0)

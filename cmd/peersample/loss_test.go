@@ -21,7 +21,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 	file := tempFile(t, "min-prefixes = 20")
 	c.grow(30, "--network-file", file)
 	c.awaitServing()
-	// Two thirds of this usual size would go on refusing, whatever the floor.
+	// Four fifths of this usual size would go on refusing, whatever the floor.
 	time.Sleep(90 * time.Second)
 	for _, p := range c.nodes {
 		c.await(p, "it knows the usual size", func(s *pb.StatusResponse) bool { return s.GetUsualPrefixes() >= 27 })
@@ -37,7 +37,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 		})
 	}
 
-	writeFile(t, file, "min-prefixes = 12")
+	writeFile(t, file, "serial = 1\nshrunk-at = 1\nmin-prefixes = 12\n")
 	lowered := time.Now()
 	for i, p := range c.nodes {
 		switch i % 3 {
@@ -45,6 +45,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 			c.hangUp(p, "msg=reloaded")
 		case 1:
 			c.command(p, "set-min-prefixes", "12").expect(t, 0)
+			c.command(p, "reset-reach").expect(t, 0)
 		case 2:
 			check(t, p.cmd.Process.Signal(syscall.SIGTERM))
 			check(t, p.cmd.Wait())

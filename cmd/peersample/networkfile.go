@@ -17,7 +17,7 @@ type layer struct {
 
 // numbered reports whether the settings are part of a series of network files.
 func (s *settings) numbered() bool {
-	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0
+	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0 || s.ShrunkAt != 0
 }
 
 // readLayer sets the keys that a file gives, which must be among those allowed. The file may be signed.
@@ -55,17 +55,18 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	f, err := netfile.Parse(shipped.text)
 	if err == nil && s.agreesWith(f) {
 		if f.Signed != nil && !s.IgnorePublishers {
-			// The node goes by these, so they are what "check" must print.
-			s.MinPrefixes, s.MinPrefixesIPv4, s.MinPrefixesIPv6 = f.MinPrefixes, f.MinPrefixesIPv4, f.MinPrefixesIPv6
+			// The node goes by this, so it is what "check" must print.
+			s.MinPrefixes = f.MinPrefixes
 		}
 		return shipped.text, nil
 	}
 	return toml.Marshal(netfile.Settings{
 		Network: s.Network, Serial: s.Serial, Publishers: s.Publishers, MinSignatures: s.MinSignatures,
-		Seeds: shipped.given.Seeds,
+		ShrunkAt: s.ShrunkAt, Seeds: shipped.given.Seeds,
 	})
 }
 
 func (s *settings) agreesWith(f *netfile.File) bool {
-	return f.Network == s.Network && f.Serial == s.Serial && f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers)
+	return f.Network == s.Network && f.Serial == s.Serial && f.ShrunkAt == s.ShrunkAt &&
+		f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers)
 }

@@ -57,8 +57,7 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 		return nil, err
 	}
 	// Only the node can tell whether a signed file is whole. After that, a call fails only if a map has changed since its check.
-	floors := peersample.Floors{All: s.MinPrefixes, IPv4: s.MinPrefixesIPv4, IPv6: s.MinPrefixesIPv6}
-	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, floors); err != nil {
+	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, peersample.Floors{All: s.MinPrefixes}); err != nil {
 		return nil, err
 	}
 	if err := r.node.SetCensusASMap(s.CensusASMap); err != nil {

@@ -52,7 +52,7 @@ func TestHangupAppliesEverythingOrNothing(t *testing.T) {
 	const next = "min-prefixes = 40\nseeds = ['127.202.0.1:9']\n"
 	for bad, complaint := range map[string]string{
 		"min-prefixes-ipv4 = ":         "line 3",
-		"min-prefixes-ipv6 = -1":       "min-prefixes-ipv6 -1",
+		"shrunk-at = -1\n":             "shrunk-at -1",
 		"asmap = '" + c.dir + "/none'": "none",
 		"asmap = '" + c.binary + "'":   c.binary,
 		"ipv4-prefix = 24":             "ipv4-prefix has changed",
@@ -76,7 +76,7 @@ func TestHangupAppliesEverythingOrNothing(t *testing.T) {
 
 	writeFile(t, network, next+"min-prefixes-ipv4 = 35")
 	c.hangUp(p, "msg=reloaded")
-	c.await(p, "its only family's floor is in force", func(s *pb.StatusResponse) bool { return s.GetFloor() == 35 })
+	expect(40, "127.202.0.1:9") // a family's floor is read, and has no effect
 
 	writeFile(t, own, "log-level = 'warn'\ndraws-per-second = 10")
 	c.hangUp(p, "wait for a restart")

@@ -78,8 +78,9 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Network, "network", "", "`NAME` of the network to join (required)")
 	f.StringArrayVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable, or with commas; a founder needs none)")
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
-	f.IntVar(&s.MinPrefixesIPv4, "min-prefixes-ipv4", 0, "the floor `N` for a host on which only IPv4 works")
-	f.IntVar(&s.MinPrefixesIPv6, "min-prefixes-ipv6", 0, "the floor `N` for a host on which only IPv6 works")
+	retire(f, "min-prefixes-ipv4", &s.MinPrefixesIPv4)
+	retire(f, "min-prefixes-ipv6", &s.MinPrefixesIPv6)
+	f.Int64Var(&s.ShrunkAt, "shrunk-at", 0, "the `SERIAL` at which the publishers last accepted a lasting loss; a higher one starts the usual size afresh")
 	f.Int64Var(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")
 	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
@@ -99,9 +100,15 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
 	f.BoolVar(&s.Standby, "standby", false, "start on standby, until the application says that it has synced")
 	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 5 to 80")
-	f.Float64Var(&s.MinReach, "min-reach", 0, "refuse below this `SHARE` of the usual prefixes (default two thirds)")
+	f.Float64Var(&s.MinReach, "min-reach", 0, "refuse below this `SHARE` of the usual prefixes (default four fifths)")
 	f.StringVar(&s.CensusASMap, "census-asmap", "", "asmap `FILE` that only names holders, for the census and its warning")
 	f.StringVar(&s.LogLevel, "log-level", "info", "least `LEVEL` to log: debug, info, warn or error")
+}
+
+// retire accepts the flag of a family's floor, and says that it has no effect.
+func retire(f *pflag.FlagSet, name string, floor *int) {
+	f.IntVar(floor, name, 0, "")
+	_ = f.MarkDeprecated(name, "it has no effect: a host with one address family goes by min-prefixes") // the flag exists
 }
 
 // configuration is settings that have been checked.
@@ -159,8 +166,6 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		MinPrefixes:      s.MinPrefixes,
 		MinReach:         s.MinReach,
 		DrawsPerSecond:   s.DrawsPerSecond,
-		MinPrefixesIPv4:  s.MinPrefixesIPv4,
-		MinPrefixesIPv6:  s.MinPrefixesIPv6,
 		PortMapping:      s.PortMapping,
 	}
 	faults = append(faults, config.Validate())

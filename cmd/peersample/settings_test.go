@@ -102,6 +102,9 @@ func TestTheLastSourceWinsAndSeedsAddUp(t *testing.T) {
 	expect(400, "e:1")
 }
 
+// retired settings are accepted, and have no effect.
+func retired(k setting) bool { return strings.HasPrefix(k.key, "min-prefixes-ipv") }
+
 func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	base, err := load(t, []string{networkFile})
 	check(t, err)
@@ -109,7 +112,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	check(t, err)
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
-		"private": "false", "service-key": "ab", "min-reach": "0.8", "min-prefixes-ipv4": "500", "min-prefixes-ipv6": "500",
+		"private": "false", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3",
 		"serial": "10", "publishers": publicKey, "min-signatures": "1",
 	}
 	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
@@ -117,10 +120,17 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		if k.key == "state" || k.key == "log-level" { // load gives the one, and the other is not the daemon's
 			continue
 		}
+		if retired(k) {
+			if got, err := load(t, []string{networkFile}, "--"+k.flag()+"=500"); err != nil || !reflect.DeepEqual(got, base) {
+				t.Errorf("%s has an effect: %v", k.key, err)
+			}
+			continue
+		}
 		t.Run(k.key, func(t *testing.T) {
 			value, base := cmp.Or(values[k.key], byKind[k.kind]), base
-			if k.key == "min-signatures" { // it is valid only beside publishers
-				t.Setenv(variable("publishers"), publicKey)
+			// These are valid only beside another.
+			if needs, ok := map[string]string{"min-signatures": "publishers", "shrunk-at": "serial"}[k.key]; ok {
+				t.Setenv(variable(needs), values[needs])
 				base, _ = load(t, []string{networkFile})
 			}
 			flagged, err := load(t, []string{networkFile}, "--"+k.flag()+"="+value)
@@ -141,11 +151,11 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 }
 
 func TestAZeroFlagOverridesANumberedFile(t *testing.T) {
-	file := tempFile(t, "serial = 1\nnetwork = \"test\"\nprivate = true\nmin-prefixes-ipv4 = 300\nmin-prefixes = 600\n")
+	file := tempFile(t, "serial = 1\nnetwork = \"test\"\nprivate = true\nmin-prefixes = 600\n")
 	if _, err := load(t, nil, "--network-file", file, "--private=false", "--advertise=10.0.0.1:7946"); err == nil {
 		t.Error("with --private=false the node still admits private addresses")
 	}
-	options, err := load(t, nil, "--network-file", file, "--min-prefixes-ipv4=0", "--listen=127.0.0.1:0")
+	options, err := load(t, nil, "--network-file", file, "--listen=127.0.0.1:0")
 	check(t, err)
 	options.Node.StateDir, options.Node.Logger = "", slog.New(slog.DiscardHandler)
 	node, err := peersample.Start(t.Context(), options.Node)
@@ -156,7 +166,7 @@ func TestAZeroFlagOverridesANumberedFile(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	if floor := node.Status().Floor; floor != 601 {
-		t.Errorf("without a floor for IPv4 the floor in force is %d", floor)
+		t.Errorf("the floor in force is %d", floor)
 	}
 }
 

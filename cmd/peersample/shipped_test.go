@@ -24,6 +24,9 @@ func TestEverySettingIsExplained(t *testing.T) {
 	check(t, err)
 	manual := readFile(t, "../../docs/reference.md")
 	for _, k := range allSettings {
+		if retired(k) {
+			continue
+		}
 		file := own
 		if k.network {
 			file = network

@@ -47,7 +47,7 @@ func Doubts(f *netfile.File, s Sight) error {
 // doubtFloor has nothing against the floor in force, nor against a step towards the right one that
 // lets nodes serve. A low floor gets more room than the verdict gives, since one for an AS map is published before the map.
 func doubtFloor(f *netfile.File, s Sight) error {
-	next := cmp.Or(f.Floors().Of(s.Families), f.MinPrefixes)
+	next := f.MinPrefixes
 	switch v := floor.Judge(next, s.Live, s.Live); {
 	case next == s.Floor:
 	case v.Floor > v.Live:

@@ -19,24 +19,24 @@ import (
 
 // Local is all that a node's operator and its application have set.
 type Local struct {
-	// File is empty, not nil, if there is none. Its floors and rules have been merged into the fields below.
+	// File is empty, not nil, if there is none. Its floor and rules have been merged into the fields below.
 	File             *netfile.File
 	IgnorePublishers bool
-	Floors           core.Floors
+	Floor            int
 	// Seeds are tried beside the file's.
 	Seeds []names.Target
 	// Rules are those without an AS map.
 	Rules prefix.Rules
 	// Each map may be nil. The census's only names holders.
 	ASMap, CensusMap *asmap.Map
-	// Override holds the floors that the application has set, or is zero.
+	// Override holds the floor that the application has set, or is zero.
 	Override Override
 }
 
-// Override replaces the floors for as long as the file of one edition is in force.
+// Override replaces the floor for as long as the file of one edition is in force.
 type Override struct {
-	Floors core.Floors
-	Under  wire.Edition
+	Floor int
+	Under wire.Edition
 }
 
 // Chain returns the chain that leads on from the local file, through the signed files that the node has kept.
@@ -62,15 +62,15 @@ type InForce struct {
 // Decide returns what is in force when newest is the last file of the chain. It reads the whole of an AS map.
 func Decide(local *Local, newest *netfile.File) InForce {
 	f := InForce{
-		File: newest, Floors: local.Floors, Rules: local.Rules,
+		File: newest, Floors: core.Floors{All: local.Floor, ShrunkAt: uint32(newest.ShrunkAt)}, Rules: local.Rules,
 		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
 	}
 	switch {
 	case local.Override != Override{} && local.Override.Under == newest.Edition:
-		f.Floors = local.Override.Floors
+		f.Floors.All = local.Override.Floor
 	case newest.Signed != nil && !local.IgnorePublishers:
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
-		f.Floors = newest.Floors()
+		f.Floors.All = newest.MinPrefixes
 	}
 	if f.ASMap != nil {
 		f.Rules = f.ASMap.Cap(local.Rules, f.Floors.All)
@@ -99,9 +99,7 @@ func (f *InForce) SameUnit(other *InForce) bool {
 	return f.ASMap == other.ASMap && f.Rules.Buckets == other.Rules.Buckets
 }
 
-// Apply moves a core from what was in force before. Only changed floors start its usual
-// size afresh, so a file that changes something else ends no refusal. Seeds may be names,
-// and are left to the host.
+// Apply moves a core from what was in force before. Seeds may be names, and are left to the host.
 func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
 	if !f.SameUnit(before) {
 		c.SetRules(now, f.Rules)

@@ -58,7 +58,6 @@ func TestDoubts(t *testing.T) {
 		{8, "", Sight{Floor: 9, Live: 8, Families: both}, ""},
 		{8, "", Sight{Floor: 9, Live: 19, Stale: 7, Families: both}, ""},
 		{200, "", Sight{Floor: 100, Live: 1000, Families: both}, ""},
-		{800, "min-prefixes-ipv4 = 560\n", Sight{Floor: 500, Live: 700, Families: prefix.IPv4}, ""},
 		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
 		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
 		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},

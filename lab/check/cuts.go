@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ const (
 	// bearableLoss is the share of a network whose loss may stop no node that has the right floor.
 	bearableLoss = 1.0 / 8
 	// backstop is the share of its usual size that a node requires, however stale its floor.
-	backstop = 2.0 / 3
+	backstop = floorShare
 )
 
 // stretch is a time in which nothing changes for the nodes on one side of every cut.
@@ -23,9 +24,13 @@ type stretch struct {
 	Span
 	// usual is the most prefixes that the side has reached, without visitors.
 	reach, floor, usual int
+	// minReach replaces backstop, if it is set.
+	minReach float64
 }
 
-func (s *stretch) required() float64 { return max(float64(s.floor), backstop*float64(s.usual)) }
+func (s *stretch) required() float64 {
+	return max(float64(s.floor), cmp.Or(s.minReach, backstop)*float64(s.usual))
+}
 
 // short reports whether the side reaches so few prefixes that its nodes may refuse.
 func (s *stretch) short() bool {
@@ -113,9 +118,9 @@ func (s *side) findStretches() {
 	times = append(slices.Compact(times), Forever)
 	usual := 0
 	for i, from := range times[:len(times)-1] {
-		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), floor: p.Floors.At(from)}
-		if now.floor != p.Floors.At(from-1) {
-			usual = 0 // a new floor accepts the network as it is
+		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), floor: p.Floors.At(from), minReach: p.Scenario.Node.MinReach}
+		if now.floor < p.Floors.At(from-1) {
+			usual = 0 // with a lower floor the lab accepts the network as it is
 		}
 		usual = min(max(usual, now.reach), p.Size) // visitors do not count
 		now.usual = usual

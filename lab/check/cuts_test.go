@@ -88,7 +88,7 @@ func TestBandsForRefusing(t *testing.T) {
 	}{
 		{874, 800, false, false}, {873, 800, true, false}, {696, 800, true, false}, {695, 800, true, true},
 		// Under a stale floor, the usual size decides.
-		{730, 400, false, false}, {725, 400, true, false}, {581, 400, true, false}, {579, 400, true, true},
+		{874, 400, false, false}, {873, 400, true, false}, {696, 400, true, false}, {695, 400, true, true},
 	} {
 		if s := (stretch{reach: c.reach, floor: c.floor, usual: 1000}); s.short() != c.short || s.under(deepShare) != c.deep {
 			t.Errorf("%+v: may refuse %v, must %v", s, s.short(), s.under(deepShare))

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
@@ -68,4 +69,15 @@ func WithSecret(rules prefix.Rules, seed uint64) prefix.Rules {
 	binary.LittleEndian.PutUint64(entropy[:], seed)
 	rules.Secret = keyed.New(rand.NewChaCha8(entropy))
 	return rules
+}
+
+// ShrunkAt returns how often the floor has been lowered up to a time. A scenario lowers
+// it to accept a loss, so this stands for the key of that name in a network's file.
+func (p *Plan) ShrunkAt(at time.Duration) (shrunkAt uint32) {
+	for i, floor := range p.Floors[:len(p.Floors)-len(p.Floors.After(at))] {
+		if i > 0 && floor.Prefixes < p.Floors[i-1].Prefixes {
+			shrunkAt++
+		}
+	}
+	return shrunkAt
 }

@@ -109,7 +109,7 @@ func lower[T ~string](word *T) { *word = T(strings.ToLower(string(*word))) }
 // formerKeys says why a key that older files may hold is refused.
 var formerKeys = map[string]string{
 	"node.late_min_prefixes": "every node now has the floor, which node.floor can make stale",
-	"node.min_reach":         "a node always needs two thirds of its usual prefixes",
+	"node.min_reach":         "a node always needs four fifths of its usual prefixes",
 }
 
 // locate adds the line and key that the decoder knows but does not print.

@@ -93,6 +93,8 @@ type Node struct {
 	// Floor is min-prefixes, as a share of the right value: four fifths of the
 	// live prefixes that are planned for the start.
 	Floor float64 `toml:"floor"`
+	// MinReach is for tests of the simulator; 0 keeps the product's default.
+	MinReach float64 `toml:"-"`
 }
 
 // Clients is the [clients] table: the demand on each node.

@@ -26,7 +26,7 @@ func newFiles(p *plan.Plan, o Options) (files, error) {
 	if err != nil {
 		return files{}, err
 	}
-	return files{&policy.Local{File: local, Floors: local.Floors()}, planned.Published, o.TookFile}, nil
+	return files{&policy.Local{File: local, Floor: local.MinPrefixes}, planned.Published, o.TookFile}, nil
 }
 
 // openFiles gives a starting node the local file and those on its disk. The chain is nil if the run publishes none.
@@ -35,7 +35,8 @@ func (w *worker) openFiles(config *core.Config) *netfile.Chain {
 		return nil
 	}
 	chain := w.files.local.Chain(w.station.disk.files)
-	config.Files.Chain, config.MinPrefixes = chain, policy.Decide(w.files.local, chain.Newest()).Floors.All
+	floors := policy.Decide(w.files.local, chain.Newest()).Floors
+	config.Files.Chain, config.MinPrefixes, config.ShrunkAt = chain, floors.All, floors.ShrunkAt
 	return chain
 }
 

@@ -52,11 +52,9 @@ func (p *probe) Serving(core.Instant) bool { return true }
 
 var savedHosts = []prefix.Host{prefix.V4(0x01020304, 5), {Hi: 0x2a00 << 48, Lo: 6, Port: 7}, prefix.V4(0xc8090a0b, 0xffff)}
 
-var savedFloors = core.Floors{All: 30, IPv4: 20, IPv6: 10}
-
 // Snapshot records in Usual the seconds for which the probe has run.
 func (p *probe) Snapshot() core.Snapshot {
-	return core.Snapshot{Hosts: savedHosts, Usual: p.steps[len(p.steps)-1].Seconds(), UsualIPv6: 7, Floors: savedFloors}
+	return core.Snapshot{Hosts: savedHosts, Usual: p.steps[len(p.steps)-1].Seconds(), ShrunkAt: 7}
 }
 
 // runProbes runs a quiet network with the given faults. It returns the probes in
@@ -144,7 +142,7 @@ func TestRestartFindsTheDiskOfThePlan(t *testing.T) {
 				return
 			}
 			age := 130 - p.Nodes[0].Start.Seconds() - after.Saved.Usual
-			if !slices.Equal(after.Saved.Hosts, savedHosts) || after.Saved.UsualIPv6 != 7 || after.Saved.Floors != savedFloors ||
+			if !slices.Equal(after.Saved.Hosts, savedHosts) || after.Saved.ShrunkAt != 7 ||
 				after.Saved.Usual < savedAt || after.Saved.Usual > savedAt+1 ||
 				(after.Downtime-time.Duration(age*float64(time.Second))).Abs() > time.Millisecond {
 				t.Errorf("found %v, %v old; want the save at %v s", after.Saved, after.Downtime, savedAt)

@@ -269,12 +269,12 @@ func TestStaleFloorFailsOnlyNodesThatStartInOrJustBeforeASplit(t *testing.T) {
 	trueReach(t, s)
 }
 
-// A network that would rather go on ships a lower floor. This exodus then leaves attackers with 13%,
+// A network that would rather go on ships a lower floor and min-reach. This exodus then leaves attackers with 13%,
 // where a window's noise alone can pass 15%. They must get no more than they hold, and nobody may refuse.
 func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
 	skipIfQuick(t)
 	exodus := builtin(t, "exodus", gateNodes, 0).Scenario
-	exodus.Node.Floor, exodus.Faults[0].Share = oldFloor, 0.25
+	exodus.Node.Floor, exodus.Node.MinReach, exodus.Faults[0].Share = oldFloor, 2.0/3, 0.25
 	s := simulate(t, planOf(t, exodus), Options{})
 	for _, v := range s.Verdicts[1:] {
 		if v.Outcome != check.Held {

@@ -157,10 +157,19 @@ func (c *trueClock) Stream(ctx context.Context, request peersample.StreamRequest
 func (h *host) publish(ctx context.Context, c *client.Client, floors plan.Counts) {
 	for _, floor := range floors {
 		// The daemon may have yet to listen.
-		for at := floor.From; h.sleepUntil(ctx, at) && c.SetMinPrefixes(ctx, peersample.Floors{All: floor.Prefixes}) != nil; {
+		for at := floor.From; h.sleepUntil(ctx, at) && h.setFloor(ctx, c, floor) != nil; {
 			at = h.clock() + time.Second
 		}
 	}
+}
+
+// setFloor gives a node a floor. With a lower one it also accepts the loss.
+func (h *host) setFloor(ctx context.Context, c *client.Client, floor plan.Count) error {
+	err := c.SetMinPrefixes(ctx, peersample.Floors{All: floor.Prefixes})
+	if err == nil && floor.Prefixes < h.plan.Floors.At(floor.From-1) {
+		err = c.ResetReach(ctx)
+	}
+	return err
 }
 
 // neverRead opens a stream and leaves it to fill up. Package client can't do

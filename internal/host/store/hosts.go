@@ -33,8 +33,13 @@ func (b Hosts) Append(h prefix.Host) Hosts {
 // Unpack returns the hosts in their order.
 func (b Hosts) Unpack() []prefix.Host {
 	hosts := make([]prefix.Host, 0, len(b)/host4Size)
-	_ = b.each(func(h prefix.Host) { hosts = append(hosts, h) }) // a list is checked when it is loaded
+	b.Each(func(h prefix.Host) { hosts = append(hosts, h) })
 	return hosts
+}
+
+// Each uses the hosts in their order.
+func (b Hosts) Each(use func(prefix.Host)) {
+	_ = b.each(use) // a list is checked when it is loaded
 }
 
 func (b Hosts) each(use func(prefix.Host)) error {

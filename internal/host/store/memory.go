@@ -10,21 +10,21 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // The body of the memory file is
 //
 //	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
-//	usual in IPv6, a float(8) floor(4) IPv4 floor(4) IPv6 floor(4) time served, in seconds(4)
+//	weight, a float(8) shrunk at(4) time served, in seconds(4)
 //	hosts
 //
-// Format 1 lacks the second line.
+// Format 1 lacks the second line. Format 2 has 20 other bytes before the time served, which are not used.
 const (
 	memoryFile    = "memory"
 	head1         = sha256.Size + 8 + 8
-	memoryHead    = head1 + 8 + 4*4
-	maxMemoryFile = int64(frameSize + memoryHead + maxHosts*host6Size)
+	head2         = head1 + 20 + 4
+	memoryHead    = head1 + 8 + 4 + 4
+	maxMemoryFile = int64(frameSize + head2 + maxHosts*host6Size)
 )
 
 var errOtherNetwork = errors.New("it was saved for another network")
@@ -36,11 +36,12 @@ type Memory struct {
 	SavedAt time.Time
 	// Usual is the usual number of live prefixes.
 	Usual float64
-	// UsualIPv6 is the part of Usual that is IPv6, Floors are those under which it
-	// was seen, and Served is for how long, to the second. All are zero after format 1.
-	UsualIPv6 float64
-	Floors    reach.Floors
-	Served    time.Duration
+	// Weight is how many prefixes the hosts made in the unit of Usual, and ShrunkAt tells
+	// after which loss that was seen. Both are zero before format 3.
+	Weight   float64
+	ShrunkAt uint32
+	// Served is for how long Usual was seen, to the second. It is zero in format 1.
+	Served time.Duration
 	// Hosts keep their order.
 	Hosts Hosts
 }
@@ -75,20 +76,15 @@ func memoryParts(m Memory) [][]byte {
 	b := append(startFrame(memoryMagic, memoryFormat, memoryHead), network[:]...)
 	b = order.AppendUint64(b, uint64(m.SavedAt.Unix()))
 	b = order.AppendUint64(b, math.Float64bits(m.Usual))
-	b = order.AppendUint64(b, math.Float64bits(m.UsualIPv6))
-	for _, floor := range []int{m.Floors.All, m.Floors.IPv4, m.Floors.IPv6} {
-		b = order.AppendUint32(b, uint32(floor))
-	}
+	b = order.AppendUint64(b, math.Float64bits(m.Weight))
+	b = order.AppendUint32(b, m.ShrunkAt)
 	b = order.AppendUint32(b, uint32(m.Served/time.Second))
 	return [][]byte{b, m.Hosts, checksum(b, m.Hosts)}
 }
 
 func decodeMemory(file []byte, network string) (Memory, error) {
 	b, format, err := openFrame(memoryMagic, memoryFormat, file)
-	head := memoryHead
-	if format == 1 {
-		head = head1
-	}
+	head := [...]int{1: head1, 2: head2, memoryFormat: memoryHead}[format]
 	switch {
 	case err != nil:
 		return Memory{}, err
@@ -102,13 +98,13 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 		SavedAt: time.Unix(int64(order.Uint64(b[sha256.Size:])), 0),
 		Usual:   math.Float64frombits(order.Uint64(b[sha256.Size+8:])),
 	}
-	if format >= 2 {
-		m.UsualIPv6 = math.Float64frombits(order.Uint64(b[head1:]))
-		floor := func(i int) int { return int(int32(order.Uint32(b[head1+8+4*i:]))) }
-		m.Floors = reach.Floors{All: floor(0), IPv4: floor(1), IPv6: floor(2)}
-		m.Served = time.Duration(order.Uint32(b[memoryHead-4:])) * time.Second
+	if format > 1 {
+		m.Served = time.Duration(order.Uint32(b[head-4:])) * time.Second
 	}
-	for _, count := range []float64{m.Usual, m.UsualIPv6, float64(min(m.Floors.All, m.Floors.IPv4, m.Floors.IPv6))} {
+	if format > 2 {
+		m.Weight, m.ShrunkAt = math.Float64frombits(order.Uint64(b[head1:])), order.Uint32(b[head1+8:])
+	}
+	for _, count := range []float64{m.Usual, m.Weight} {
 		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {
 			return Memory{}, fmt.Errorf("%w: it counts %v prefixes", errDamaged, count)
 		}

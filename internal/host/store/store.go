@@ -2,7 +2,7 @@
 //
 //	lock            held while a node runs
 //	key, key.copy   the secret key, twice, so that it survives one damaged file
-//	memory          the remembered hosts, the usual size and the floors
+//	memory          the remembered hosts and the usual size
 //	network         the signed network files
 //	NAME.damaged    a file that failed its checks, kept for inspection
 //

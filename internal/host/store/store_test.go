@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 var sampleMemory = Memory{
@@ -217,21 +216,28 @@ func BenchmarkSaveMemory(b *testing.B) {
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
 
-func TestFormat2KeepsTheFloorsAndLeavesTheKeyAsItWas(t *testing.T) {
+func TestFormat3KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
-	want.Served = 3 * time.Hour
-	want.UsualIPv6, want.Floors = 900.25, reach.Floors{All: 7000, IPv4: 6500, IPv6: 600}
+	want.Served, want.Weight, want.ShrunkAt = 3*time.Hour, 2.5, 7
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format2/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format3/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
 		}
+	}
+}
+
+func TestFormat2OpensWhole(t *testing.T) {
+	want := sampleMemory
+	want.Served = 3 * time.Hour
+	if m, err := decodeMemory(must(os.ReadFile("testdata/format2/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
+		t.Errorf("memory %+v, error %v", m, err)
 	}
 }
 

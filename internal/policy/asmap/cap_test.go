@@ -20,7 +20,7 @@ func parseSmall(t *testing.T) *Map {
 
 func TestSpans(t *testing.T) {
 	want := map[uint32]int{7: 1, 64500: 255, 33_000_000: 1, 32769: 1}
-	if got := parseSmall(t).Spans(prefix.Rules{}); !maps.Equal(got, want) {
+	if got, _ := parseSmall(t).holders(prefix.Rules{}); !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -69,5 +69,35 @@ func BenchmarkCap(b *testing.B) {
 	m := realMap(b)
 	for b.Loop() {
 		m.Cap(prefix.Rules{}, 8000)
+	}
+}
+
+// Each /16 of 10/8 is divided alike among four providers. A provider with three quarters holds it.
+func TestAMapNeverSplitsARange(t *testing.T) {
+	quarters := func(a, b, c, d int) string {
+		code := branch(branch(answer(a), answer(b)), branch(answer(c), answer(d)))
+		for range 8 {
+			code = branch(code, code)
+		}
+		return match(addrBits("10.0.0.0")[:104]) + code
+	}
+	for code, want := range map[string]int{quarters(1, 2, 3, 4): 256, quarters(1, 1, 2, 2): 256, quarters(1, 2, 1, 1): Buckets(800)} {
+		m, err := Parse(pack(code))
+		if err != nil {
+			t.Fatal(err)
+		}
+		rules, keys := m.Cap(prefix.Rules{}, 800), map[prefix.Key]bool{}
+		for second := range uint32(256) {
+			first := prefix.V4(10<<24|second<<16, 1)
+			keys[rules.Of(first)] = true
+			for quarter := range uint32(4) {
+				if other := prefix.V4(10<<24|second<<16|quarter<<14, 1); rules.Of(other) != rules.Of(first) {
+					t.Fatalf("%v and %v are in different prefixes", first, other)
+				}
+			}
+		}
+		if len(keys) != want {
+			t.Errorf("10/8 has %d prefixes, want %d", len(keys), want)
+		}
 	}
 }

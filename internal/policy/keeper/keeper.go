@@ -103,8 +103,8 @@ func (k *Keeper) Change(edit func(local *policy.Local, inForce *netfile.File)) {
 	k.update(Disk)
 }
 
-// Install replaces the local file and floors. After an error nothing has changed.
-func (k *Keeper) Install(file *netfile.File, floors core.Floors) (err error) {
+// Install replaces the local file and floor. After an error nothing has changed.
+func (k *Keeper) Install(file *netfile.File, floor int) (err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
@@ -112,7 +112,7 @@ func (k *Keeper) Install(file *netfile.File, floors core.Floors) (err error) {
 		if err = file.CheckInstall(kept); err != nil {
 			return
 		}
-		k.local.File, k.local.Floors, k.local.Override = file, floors, policy.Override{}
+		k.local.File, k.local.Floor, k.local.Override = file, floor, policy.Override{}
 		k.Chain, k.capDue = k.local.Chain(kept), now
 		c.SetChain(now, k.Chain)
 	})
@@ -190,7 +190,7 @@ func (k *Keeper) logChanges(before *policy.InForce) {
 		k.Log.Info("network file changed", "serial", k.File.Serial, "source", k.Source, "publishers", len(k.File.Publishers))
 	}
 	if k.Floors != before.Floors {
-		k.Log.Info("floors changed", "min_prefixes", k.Floors.All, "ipv4", k.Floors.IPv4, "ipv6", k.Floors.IPv6)
+		k.Log.Info("floors changed", "min_prefixes", k.Floors.All, "shrunk_at", k.Floors.ShrunkAt)
 	}
 	if k.ASMap != before.ASMap {
 		k.Log.Info("AS map changed")

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/protocol/learn"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -32,14 +31,18 @@ var ErrCutShort = errors.New("the file seems to be cut short")
 
 // Settings are the keys of a network's file. A running daemon can change those tagged "reload".
 type Settings struct {
-	Network         string   `toml:"network"`
-	Serial          int64    `toml:"serial" reload:"yes"`
-	Publishers      []string `toml:"publishers" reload:"yes"`
-	MinSignatures   int      `toml:"min-signatures" reload:"yes"`
-	Seeds           []string `toml:"seeds" reload:"yes"`
-	MinPrefixes     int      `toml:"min-prefixes" reload:"yes"`
-	MinPrefixesIPv4 int      `toml:"min-prefixes-ipv4" reload:"yes"`
-	MinPrefixesIPv6 int      `toml:"min-prefixes-ipv6" reload:"yes"`
+	Network       string   `toml:"network"`
+	Serial        int64    `toml:"serial" reload:"yes"`
+	Publishers    []string `toml:"publishers" reload:"yes"`
+	MinSignatures int      `toml:"min-signatures" reload:"yes"`
+	Seeds         []string `toml:"seeds" reload:"yes"`
+	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
+	// ShrunkAt is the serial at which the publishers last accepted a lasting loss.
+	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
+
+	// These have no effect. Signed files that hold them can't be edited, and must still open.
+	MinPrefixesIPv4 int `toml:"min-prefixes-ipv4" reload:"yes"`
+	MinPrefixesIPv6 int `toml:"min-prefixes-ipv6" reload:"yes"`
 
 	// These say what a prefix is. A node takes them only from its local file.
 	ASMap      string `toml:"asmap" reload:"yes"`
@@ -145,10 +148,18 @@ func (f *File) checkNumbers() error {
 	if f.Serial < 0 || f.Serial > MaxSerial {
 		return fmt.Errorf("serial %d: must be from 1 to %d", f.Serial, uint32(MaxSerial))
 	}
-	if f.MinPrefixes == 0 {
-		return nil
+	if f.ShrunkAt < 0 || f.ShrunkAt > f.Serial {
+		return fmt.Errorf("shrunk-at %d: must be the serial of this file (%d) or of an earlier one", f.ShrunkAt, f.Serial)
 	}
-	return f.Floors().Check()
+	return CheckFloor(f.MinPrefixes)
+}
+
+// CheckFloor refuses a number that can't be a floor.
+func CheckFloor(floor int) error {
+	if floor < 0 || floor > math.MaxInt32 {
+		return fmt.Errorf("min-prefixes %d: must not be negative, or over %d", floor, math.MaxInt32)
+	}
+	return nil
 }
 
 // checkComplete demands of a signed file all that it replaces. One without publishers
@@ -173,11 +184,6 @@ func (f *File) CheckNetwork(network string) error {
 		return fmt.Errorf("it is for the network %q, and this is %q", f.Network, network)
 	}
 	return nil
-}
-
-// Floors returns the file's floors.
-func (f *File) Floors() reach.Floors {
-	return reach.Floors{All: f.MinPrefixes, IPv4: f.MinPrefixesIPv4, IPv6: f.MinPrefixesIPv6}
 }
 
 // Needed returns how many of the file's publishers must sign the next.

@@ -77,7 +77,7 @@ func TestSignRefuses(t *testing.T) {
 		"must be from 1 to 4294": strings.Replace(good, "serial = 2", "serial = 9223372036854775807", 1),
 		"serial -1":              plain(-1, 8000, 1, alice),
 		"must not be negative":   plain(2, -1, 1, alice),
-		"at least half":          good + "min-prefixes-ipv6 = 10\n",
+		"shrunk-at 99":           good + "shrunk-at = 99\n",
 		"min-signatures 2":       plain(2, 8000, 2, alice),
 		"repeats an earlier":     plain(2, 8000, 2, alice, key{public: renamed}),
 		"entry 1 is not a":       plain(2, 8000, 1, key{public: alice.public[1:]}),
@@ -205,7 +205,7 @@ func FuzzSign(f *testing.F) {
 			return
 		}
 		before, after := parsed(t, string(data)), parsed(t, string(signed))
-		if before.Floors() != after.Floors() || before.Serial != after.Serial {
+		if before.MinPrefixes != after.MinPrefixes || before.Serial != after.Serial {
 			t.Fatalf("signing changed %+v to %+v", before.Settings, after.Settings)
 		}
 		if err := parsed(t, plain(0, 1, 1, carol)).signers.approve(signed); err != nil {

@@ -45,8 +45,8 @@ const (
 	MinDraws     = 5
 	MaxDraws     = 80
 	// DefaultMinReach is a backstop for a floor that the network has outgrown. Under this share
-	// of its usual prefixes, a 10% attacker would hold over 15% of what a node reaches.
-	DefaultMinReach = 2.0 / 3
+	// of its usual prefixes, a 10% attacker could get over 15% of an unlucky node's samples.
+	DefaultMinReach = FloorShare
 )
 
 // Config describes a node. The caller has validated it.
@@ -68,8 +68,9 @@ type Config struct {
 	ServicePort uint16
 	ServiceKey  []byte
 	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
-	// The other two replace it, if set, while only that family works.
-	MinPrefixes, MinPrefixesIPv4, MinPrefixesIPv6 int
+	MinPrefixes int
+	// ShrunkAt is that of Floors.
+	ShrunkAt uint32
 	// Observer, if set, is told what the node finds.
 	Observer Observer
 	// MinReach is the least share of its usual prefixes with which the node
@@ -93,10 +94,8 @@ type Snapshot struct {
 	Hosts []prefix.Host
 	// Usual is the usual number of live prefixes, or zero if it is unknown.
 	Usual float64
-	// UsualIPv6 is the part of Usual that is IPv6.
-	UsualIPv6 float64
-	// Floors are those under which Usual was seen, or zero if they are unknown.
-	Floors Floors
+	// ShrunkAt is that of the Floors under which Usual was seen.
+	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
 }
@@ -123,8 +122,7 @@ type Request struct {
 // Client is what one caller has been dealt. The zero value is ready for use.
 type Client = view.Client
 
-// Floors are the fewest live prefixes with which a node serves: in all, and
-// while only one family works. A family's floor may be zero, for none.
+// Floors are what a network says of its size.
 type Floors = reach.Floors
 
 // Observer hears what a node finds. It must not call back into the core.

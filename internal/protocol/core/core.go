@@ -52,8 +52,8 @@ func New(cfg Config, now Instant) *Core {
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
-	floors := Floors{All: cfg.MinPrefixes, IPv4: cfg.MinPrefixesIPv4, IPv6: cfg.MinPrefixesIPv6}
-	usual := reach.Usual{All: cfg.Saved.Usual, IPv6: cfg.Saved.UsualIPv6, Floors: cfg.Saved.Floors, Served: cfg.Saved.Served}
+	floors := Floors{All: cfg.MinPrefixes, ShrunkAt: cfg.ShrunkAt}
+	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
 	c.view = view.New(c.x, c.memory, c.gate, cmp.Or(cfg.DrawsPerSecond, DefaultDraws), view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
@@ -82,7 +82,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Advance(!c.gate.Open())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 
-	c.gate.Size.SetFamilies(c.x.Routed, c.x.Replying())
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
 		c.view.Begin(proofFrom)

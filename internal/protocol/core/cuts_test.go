@@ -284,13 +284,13 @@ func TestPoorLinkIsNotACut(t *testing.T) {
 	}
 }
 
-// A fifth of the network leaves, which a floor of two thirds bears, and a tenth of the packets are lost each way.
+// A fifth of the network leaves, which a floor and a min-reach of two thirds bear, and a tenth of the packets are lost each way.
 func TestMassExitOnALossyLinkIsNotACut(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		for seed := range uint64(4) {
 			s := newSiege(t, prefixes, seed)
 			s.loss, s.floor = 0.19, 2*prefixes/3
-			s.settle(Config{})
+			s.settle(Config{MinReach: 2.0 / 3})
 			s.blocked = prefixes / 5
 			s.passWhile(true, 3*time.Minute)
 		}

@@ -13,14 +13,14 @@ func TestFamilyThatLeadsNowhereDoesNotSlowAJoin(t *testing.T) {
 	for seed := range uint64(3) {
 		s := newSiege(t, 10_000, seed)
 		s.hostile, s.blocked, s.ipv6 = 0, 5000, func(i int) bool { return i < 5000 }
-		s.join(Config{MinPrefixesIPv4: 3333, MinPrefixesIPv6: 3333})
+		s.join(Config{MinPrefixes: 3333})
 		s.passUntil(true, 30*time.Second)
 	}
 }
 
-func TestNodeWithOneFamilyGoesByThatFamilysFloor(t *testing.T) {
+func TestNodeWithOneFamilyGoesByTheWholeFloor(t *testing.T) {
 	t.Parallel()
-	floors := Config{MinPrefixes: 266, MinPrefixesIPv4: 133, MinPrefixesIPv6: 133}
+	floors := Config{MinPrefixes: 133}
 	for name, c := range map[string]struct {
 		cfg    Config
 		routed prefix.Family
@@ -28,8 +28,8 @@ func TestNodeWithOneFamilyGoesByThatFamilysFloor(t *testing.T) {
 	}{
 		"no route":                   {floors, prefix.IPv4, true},
 		"a route that leads nowhere": {floors, 0, true},
-		"no floor for it":            {Config{MinPrefixes: 266}, prefix.IPv4, false},
-		"too high a floor":           {Config{MinPrefixes: 266, MinPrefixesIPv4: 240}, prefix.IPv4, false},
+		"too small a family":         {Config{MinPrefixes: 266}, prefix.IPv4, false},
+		"too small, with a route":    {Config{MinPrefixes: 266}, 0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiege(t, 400, 1)
@@ -53,27 +53,26 @@ func TestNodeWithOneFamilyGoesByThatFamilysFloor(t *testing.T) {
 	}
 }
 
-func TestNodeThatLosesAFamilyServesFromTheOther(t *testing.T) {
+func TestNodeThatLosesAFamilyServesOnlyIfTheOtherMeetsTheFloor(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 400, 1)
-	s.hostile, s.ipv6 = 0, func(i int) bool { return i < 200 }
-	s.settle(Config{MinPrefixes: 266, MinPrefixesIPv4: 133, MinPrefixesIPv6: 133})
-	s.blocked = 200
-	s.pass(45 * time.Second)
-	s.passWhile(true, time.Minute)
-	s.blocked = 0
-	s.pass(time.Minute)
-	if status := s.victim.status(); status.Refusal != nil || status.Floor != 266 {
-		t.Errorf("with both families back its floor is %d: %s", status.Floor, s.describe())
+	for lost, serves := range map[int]bool{40: true, 180: false} {
+		s := newSiege(t, 400, 1)
+		s.hostile, s.ipv6 = 0, func(i int) bool { return i < lost }
+		s.settle(Config{})
+		s.blocked = lost
+		s.pass(notice)
+		s.passWhile(serves, 2*time.Minute)
+		s.blocked = 0
+		s.passUntil(true, time.Minute)
 	}
 }
 
-// The attackers are all IPv6, and are the only seeds that answer. That family has the least floor that is allowed.
-func TestAttackersAloneMeetNoFamilysFloor(t *testing.T) {
+// The attackers are all IPv6, and are the only seeds that answer.
+func TestAttackersAloneMeetNoFloorByHidingAFamily(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 1000, 1)
 	s.thaw, s.ipv6 = never, func(i int) bool { return i < 120 }
 	s.tell(lies[0])
-	s.join(Config{MinPrefixes: 800, MinPrefixesIPv4: 704, MinPrefixesIPv6: 400})
+	s.join(Config{MinPrefixes: 800})
 	s.passWhile(false, 2*time.Minute)
 }

@@ -8,16 +8,42 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
+// acceptLoss gives the victim a floor and word of a loss, as a signed file does.
+func (s *siege) acceptLoss(floor int) { s.victim.SetFloors(s.now, Floors{All: floor, ShrunkAt: 1}) }
+
+// restartAfterLoss is restart with a file that tells of a loss.
+func (s *siege) restartAfterLoss(floor int) {
+	s.victim.cfg.ShrunkAt = 1
+	s.restart(time.Second, floor)
+}
+
+func TestNoFloorAloneLetsANodeServeInACut(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 400, 1)
+	s.settle(Config{MinPrefixes: 100})
+	// Attackers would have 14.7% of what is left, and more of an unlucky node's samples.
+	s.prefixes = 272
+	s.passUntil(false, time.Minute)
+	for _, floor := range []int{102, 98, 300, MinPeers} {
+		s.victim.SetFloors(s.now, Floors{All: floor})
+		s.passWhile(false, 30*time.Second)
+		s.restart(time.Second, floor+1)
+		s.passWhile(false, 30*time.Second)
+	}
+	s.acceptLoss(MinPeers + 1)
+	s.passUntil(true, time.Minute)
+}
+
 func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		left := prefixes * 55 / 100
 		floor := RightFloor(left)
 		for name, lower := range map[string]func(*siege){
-			"restart":   func(s *siege) { s.restart(time.Second, floor) },
-			"SetFloors": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: floor}) },
+			"restart":   func(s *siege) { s.restartAfterLoss(floor) },
+			"SetFloors": func(s *siege) { s.acceptLoss(floor) },
 			"crash right after SetFloors": func(s *siege) {
-				s.victim.SetFloors(s.now, Floors{All: floor})
-				s.restart(time.Second, floor)
+				s.acceptLoss(floor)
+				s.restartAfterLoss(floor)
 			},
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -32,7 +58,7 @@ func TestLowerFloorAcceptsALastingLoss(t *testing.T) {
 				s.passUntil(true, time.Minute)
 				s.pass(time.Minute).wantAtMost(t, 15)
 				s.wantReach(1)
-				s.restart(time.Second, floor)
+				s.restartAfterLoss(floor)
 				s.passUntil(true, 20*time.Second)
 			})
 		}
@@ -44,8 +70,8 @@ func TestHigherFloorAcceptsALossAtANodeThatSkippedAFile(t *testing.T) {
 	t.Parallel()
 	const rescue = 47
 	for name, update := range map[string]func(*siege){
-		"restart":   func(s *siege) { s.restart(time.Second, rescue) },
-		"SetFloors": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: rescue}) },
+		"restart":   func(s *siege) { s.restartAfterLoss(rescue) },
+		"SetFloors": func(s *siege) { s.acceptLoss(rescue) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiege(t, 119, 1)
@@ -161,10 +187,10 @@ func TestLowerFloorAcceptsADeepLoss(t *testing.T) {
 				s.settle(Config{})
 				s.prefixes = left
 				s.pass(time.Minute)
-				s.victim.SetFloors(s.now, Floors{All: floor})
+				s.acceptLoss(floor)
 				s.passUntil(true, time.Minute)
 				s.passWhile(true, 10*time.Second)
-				s.restart(time.Second, floor)
+				s.restartAfterLoss(floor)
 				s.passUntil(true, time.Minute)
 			})
 		}
@@ -188,9 +214,9 @@ func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
 func TestVisitJustAfterTheUsualSizeIsForgottenStopsNobody(t *testing.T) {
 	t.Parallel()
 	for name, forget := range map[string]func(*siege){
-		"a new floor": func(s *siege) { s.victim.SetFloors(s.now, Floors{All: s.floor - 1}) },
-		"a reset":     func(s *siege) { s.victim.ResetReach(s.now) },
-		"new rules":   func(s *siege) { s.victim.SetRules(s.now, prefix.Rules{Bits4: 17}) },
+		"a loss":    func(s *siege) { s.acceptLoss(s.floor - 1) },
+		"a reset":   func(s *siege) { s.victim.ResetReach(s.now) },
+		"new rules": func(s *siege) { s.victim.SetRules(s.now, prefix.Rules{Bits4: 17}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiege(t, 60, 1)

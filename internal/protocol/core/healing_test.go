@@ -125,7 +125,7 @@ func TestLiarsCannotWipeOutWhomACutOffNodeHasLost(t *testing.T) {
 	for seed := range uint64(3) {
 		s := newSiege(t, 200, seed)
 		s.answerPulls(func(prefix.Host) []prefix.Host { return strangers(2000)[s.random.IntN(1900):][:100] })
-		s.settle(Config{MinPrefixes: 100})
+		s.settle(Config{MinPrefixes: 100, MinReach: 2.0 / 3})
 		s.victim.SetSeeds(s.now, nil)
 		s.blocked, s.hidden = 50, 70
 		s.passWhile(true, 5*time.Minute)

@@ -6,7 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-// SetFloors replaces the floors. Any change also forgets the usual size.
+// SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
 func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
 
 // ResetReach forgets the usual size, so that only the floor is required.

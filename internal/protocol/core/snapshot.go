@@ -19,7 +19,7 @@ func (c *Core) Snapshot() Snapshot {
 // Keep is Snapshot for a caller that copies the hosts itself, before it uses the core again. Most bounds their number.
 func (c *Core) Keep() (s Snapshot, hosts iter.Seq[prefix.Host], most int) {
 	usual := c.gate.Size.Lasting()
-	s = Snapshot{Usual: usual.All, UsualIPv6: usual.IPv6, Floors: usual.Floors, Served: usual.Served}
+	s = Snapshot{Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served}
 	if saved := c.learn.Saved(); len(saved) > 0 {
 		return s, slices.Values(saved), len(saved)
 	}

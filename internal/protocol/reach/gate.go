@@ -14,9 +14,7 @@
 // share of those 48 and of the draws that are still open: the last 4 seconds, or 6 on a slow link.
 //
 // [Meter] keeps the draws and [Size] the requirement. Seeds, lists and peers' flags can only
-// make a node wait. Two things from outside do move the requirement. The saved usual size can
-// raise it over the floor. And while one address family is silent, the other's floor applies, if
-// the network has set one; attackers who are all in that family then get their share of that floor.
+// make a node wait. Only the usual size moves the requirement, and only to over the floor.
 package reach
 
 import "time"
@@ -81,6 +79,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	g.advanced = now
 	if elapsed > longestStall {
 		g.Restart(now)
+		g.Size.rest(elapsed)
 	}
 	m, needed := &g.Meter, threshold(g.Size.Required())
 	wasOpen := g.Open()
@@ -104,9 +103,8 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 
-	g.Size.fade(elapsed)
 	if recent := m.latest(m.patience, recentTicks); g.Open() && recent.tries > 0 {
-		g.Size.see(elapsed, recent.count())
+		g.Size.see(elapsed, recent.count().all)
 	}
 	return begins, proofFrom
 }

@@ -1,21 +1,19 @@
 package reach
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // usualShare is the part of the usual size that these tests require.
 const usualShare = 2.0 / 3
 
-// watch has a node serve among so many prefixes, a quarter of them IPv6.
+// watch has a node serve among so many prefixes.
 func (s *Size) watch(duration time.Duration, live float64) {
 	for range duration / time.Second {
-		s.fade(time.Second)
-		s.see(time.Second, count{live, live / 4})
+		s.see(time.Second, live)
 	}
 }
 
@@ -38,7 +36,7 @@ func TestUsualSizeRisesInHoursAndFadesInDays(t *testing.T) {
 	s.watch(20*time.Minute, 2400)
 	s.watch(time.Hour, 1200)
 	wantRequired(t, s, "after a visit", 790, 830)
-	s.watch(2*time.Hour, 2400)
+	s.watch(6*time.Hour, 2400)
 	wantRequired(t, s, "after lasting growth", 1500, 1600)
 	s.watch(3*time.Hour, 1600)
 	wantRequired(t, s, "after hours of less", 1480, 1600)
@@ -55,24 +53,62 @@ func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
 	}
 }
 
-func TestAnyChangedFloorStartsTheUsualSizeAfresh(t *testing.T) {
-	before := Floors{100, 80, 60}
+func TestOnlyWordOfALaterLossStartsTheUsualSizeAfresh(t *testing.T) {
+	before := Floors{All: 100, ShrunkAt: 4}
 	for floors, want := range map[Floors]float64{
-		before: 800, {101, 80, 60}: 101, {100, 0, 0}: 100, {900, 0, 0}: 900,
-		{99, 80, 60}: 99, {100, 79, 60}: 100, {100, 80, 61}: 100,
+		before: 800, {101, 4}: 800, {99, 4}: 800, {8, 4}: 800, {900, 4}: 900, {100, 0}: 800,
+		{100, 5}: 100, {101, 9}: 101, {99, 5}: 99,
 	} {
 		running := settled(before)
 		restarted := NewSize(floors, usualShare, running.Lasting(), 0)
 		running.SetFloors(floors)
-		wantRequired(t, running, "with new floors", 0.98*want, want)
-		wantRequired(t, &restarted, "after a restart", 0.98*want, want)
+		for _, s := range []*Size{running, &restarted} {
+			wantRequired(t, s, fmt.Sprint("with ", floors), 0.98*want, want)
+			// The word counts once.
+			s.watch(3*time.Hour, 1500)
+			again := NewSize(floors, usualShare, s.Lasting(), 0)
+			again.SetFloors(floors)
+			wantRequired(t, &again, "after the next restart", 800, 1000)
+		}
 	}
 }
 
-func TestVisitJustAfterANewFloorIsNotLasting(t *testing.T) {
+func TestAFadedSizeIsWonBackAtANewcomersPace(t *testing.T) {
+	floors := Floors{All: 100}
+	for _, off := range []time.Duration{4 * time.Hour, 3 * 24 * time.Hour, 30 * 24 * time.Hour} {
+		restarted, paused := NewSize(floors, usualShare, Usual{All: 1200, Served: 30 * 24 * time.Hour}, off), settled(floors)
+		paused.rest(off)
+		for _, s := range []*Size{&restarted, paused} {
+			s.watch(time.Minute, 1200)
+			wantRequired(t, s, fmt.Sprint("a minute after ", off, " off"), 800, 800)
+		}
+	}
+}
+
+func TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing(t *testing.T) {
+	floors := Floors{All: 100}
+	s := NewSize(floors, usualShare, Usual{All: 1200, Served: 30 * 24 * time.Hour}, time.Second)
+	for range 24 {
+		s.watch(time.Hour, 2400)
+		wantRequired(t, &s, "during the day", 800, 1600)
+	}
+	wantRequired(t, &s, "after a day", 1600, 1600)
+}
+
+func TestTheBusyHoursOfADayAreNotLasting(t *testing.T) {
+	s := settled(Floors{All: 100})
+	s.watch(48*time.Hour, 1200)
+	for range 3 {
+		s.watch(16*time.Hour, 2400)
+		wantRequired(t, s, "at the end of the busy hours", 800, 810)
+		s.watch(8*time.Hour, 1200)
+	}
+}
+
+func TestVisitJustAfterALossIsNotLasting(t *testing.T) {
 	running := settled(Floors{All: 900})
-	running.SetFloors(Floors{All: 960})
-	restarted := NewSize(Floors{All: 960}, usualShare, running.Lasting(), 0)
+	running.SetFloors(Floors{All: 960, ShrunkAt: 1})
+	restarted := NewSize(Floors{All: 960, ShrunkAt: 1}, usualShare, running.Lasting(), 0)
 	for _, s := range []*Size{running, &restarted} {
 		s.watch(20*time.Minute, 2400)
 		s.watch(time.Hour, 1200)
@@ -88,29 +124,6 @@ func TestSizeSavedWithoutItsFloorsIsKept(t *testing.T) {
 	wantRequired(t, &s, "after an upgrade", 799, 801)
 }
 
-func TestFamilyFloorIsInForceOnlyWhileTheOtherFamilyFails(t *testing.T) {
-	const both = prefix.IPv4 | prefix.IPv6
-	for _, c := range []struct {
-		floors           Floors
-		routed, replying prefix.Family
-		floor            int
-		required         float64
-	}{
-		{Floors{400, 300, 0}, both, both, 400, 800},
-		{Floors{400, 300, 0}, both, 0, 400, 800},
-		{Floors{400, 300, 0}, prefix.IPv4, 0, 300, 600},
-		{Floors{400, 0, 220}, prefix.IPv6, prefix.IPv6, 220, 220},
-		{Floors{400, 300, 0}, both, prefix.IPv4, 300, 600},
-		{Floors{400, 300, 0}, both, prefix.IPv6, 400, 800},
-		{Floors{All: 400}, prefix.IPv4, prefix.IPv4, 400, 800},
-	} {
-		s := settled(c.floors)
-		if s.SetFamilies(c.routed, c.replying); s.Floor() != c.floor || math.Abs(s.Required()/c.required-1) > 0.02 {
-			t.Errorf("%+v: the floor is %d, and it requires %.0f", c, s.Floor(), s.Required())
-		}
-	}
-}
-
 func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
 	for floor, want := range map[int]float64{100: 1200, 1200: 1500} {
 		if got := settled(Floors{All: floor}).Whole(); math.Abs(got/want-1) > 0.02 {
@@ -120,15 +133,17 @@ func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
 }
 
 func TestNoSavedSizeUndoesTheFloor(t *testing.T) {
-	odd := []float64{math.NaN(), math.Inf(1), math.Inf(-1), -5, 0, 500}
-	for _, all := range odd {
-		for _, ipv6 := range odd {
-			for _, family := range []prefix.Family{0, prefix.IPv4, prefix.IPv6} {
-				s := NewSize(Floors{100, 100, 100}, usualShare, Usual{All: all, IPv6: ipv6}, time.Hour)
-				if s.SetFamilies(family, family); !(s.Required() >= 100 && s.Required() < 1e9) {
-					t.Fatalf("with %v saved, %v of them IPv6, it requires %v", all, ipv6, s.Required())
-				}
-			}
+	for _, all := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), -5, 0, 500} {
+		if s := NewSize(Floors{All: 100}, usualShare, Usual{All: all}, time.Hour); !(s.Required() >= 100 && s.Required() < 1e9) {
+			t.Fatalf("with %v saved it requires %v", all, s.Required())
 		}
 	}
+}
+
+func TestALongCutWearsNothingDown(t *testing.T) {
+	g := NewGate(0, *settled(Floors{All: 100}))
+	for now := time.Duration(0); now < 24*time.Hour; now += longestStall {
+		g.Advance(now, 700, false, Stock{})
+	}
+	wantRequired(t, &g.Size, "after a day of refusing", 800, 800)
 }

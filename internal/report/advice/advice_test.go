@@ -26,19 +26,16 @@ func TestAdviceNamesTheCause(t *testing.T) {
 	}
 	for want, change := range map[string]func(*Facts){
 		"Nothing to do": func(*Facts) {},
-		"About 70 prefixes answer and min-prefixes asks for 600":       func(s *Facts) { cut(s, 70, 600) },
-		"About 700 of the usual 1500":                                  func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
-		"get IPv4 working or ask its publishers for min-prefixes-ipv6": func(s *Facts) { cut(s, 70, 600); s.Families = prefix.IPv6 },
-		"min-prefixes-ipv4 asks for 90": func(s *Facts) {
-			cut(s, 70, 90)
-			s.Families, s.Floor, s.Floors.IPv4 = prefix.IPv4, 90, 90
-		},
-		"shown that 600 prefixes answer":  func(s *Facts) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
-		"clones do not sample each other": func(s *Facts) { cut(s, 36, 48); s.Counters.DuplicateKey = 1 },
-		"no such host":                    func(s *Facts) { s.Proposals.NameErr = errors.New("no such host") },
-		"the router said no":              func(s *Facts) { s.Proposals.Mapping.Problem = "the router said no" },
-		"with 900 unasked":                func(s *Facts) { s.Signals.Flood, s.Signals.UnaskedPerSecond = true, 900 },
-		"grown by 12%":                    func(s *Facts) { s.Signals.SuddenGrowth, s.Signals.Growth = true, 0.12 },
+		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
+		"About 700 of the usual 1500":                            func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
+		"get IPv4 working":                                       func(s *Facts) { cut(s, 70, 600); s.Families = prefix.IPv6 },
+		"run peersample reset-reach once":                        func(s *Facts) { cut(s, 700, 1200); s.Usual = 1500 },
+		"shown that 600 prefixes answer":                         func(s *Facts) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
+		"clones do not sample each other":                        func(s *Facts) { cut(s, 36, 48); s.Counters.DuplicateKey = 1 },
+		"no such host":                                           func(s *Facts) { s.Proposals.NameErr = errors.New("no such host") },
+		"the router said no":                                     func(s *Facts) { s.Proposals.Mapping.Problem = "the router said no" },
+		"with 900 unasked":                                       func(s *Facts) { s.Signals.Flood, s.Signals.UnaskedPerSecond = true, 900 },
+		"grown by 12%":                                           func(s *Facts) { s.Signals.SuddenGrowth, s.Signals.Growth = true, 0.12 },
 		"AS64496, gets 7.0%": func(s *Facts) {
 			s.Signals = census.Signals{LargeHolder: true, Holder: "AS64496", HolderShare: 0.07}
 		},

@@ -22,7 +22,6 @@ type Facts struct {
 	// Port is the bound one.
 	Port        uint16
 	Rules       *prefix.Rules
-	Floors      core.Floors
 	Proposals   address.Proposals
 	SeedResults []seeds.Result
 	Signals     census.Signals

@@ -27,7 +27,7 @@ func (s *Facts) floorFault() string {
 	finding := "T" + strings.TrimPrefix(v.Finding(), "t")
 	switch v.Action {
 	case floor.Raise:
-		return fmt.Sprintf("%s: fetch the network's newest file, or, if you publish it, raise %s as peersample census suggests.", finding, s.floorSetting())
+		return fmt.Sprintf("%s: fetch the network's newest file, or, if you publish it, raise min-prefixes as peersample census suggests.", finding)
 	case floor.Hold:
 		return fmt.Sprintf("%s, but the network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.", finding, 100*s.Signals.Growth)
 	case floor.Lower:
@@ -44,33 +44,20 @@ func (s *Facts) floorFault() string {
 // It goes by the refusal's count. Live may also count the peers that were verified
 // before the cut, until they expire.
 func (s *Facts) whyCutOff() string {
-	shortfall := fmt.Sprintf("About %d prefixes answer and %s asks for %d", s.Refusal.Have, s.floorSetting(), s.Floor)
+	shortfall := fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d", s.Refusal.Have, s.Floor)
+	cure := "fetch its newest file and reload"
 	if s.Refusal.Need > s.Floor {
 		shortfall = fmt.Sprintf("About %d of the usual %d prefixes answer", s.Refusal.Have, s.Usual)
+		cure += ", or run peersample reset-reach once its publishers confirm that it has shrunk"
 	}
-	return shortfall + ": check this host's connection and seeds, and wait for a split to heal; if the whole network has halted, fetch its newest file and reload" + s.missingFamily() + "."
+	return shortfall + ": check this host's connection and seeds, and wait for a split to heal; if the whole network has halted, " + cure + s.missingFamily() + "."
 }
 
-// floorSetting names the setting whose floor is in force.
-func (s *Facts) floorSetting() string {
-	switch {
-	case s.Floors.Of(s.Families) == 0:
-		return "min-prefixes"
-	case s.Families == prefix.IPv4:
-		return "min-prefixes-ipv4"
-	}
-	return "min-prefixes-ipv6"
-}
-
-// missingFamily is a clause for a host on which only one family works, and which has no floor for it.
+// missingFamily is a clause for a host on which only one family works.
 func (s *Facts) missingFamily() string {
-	switch {
-	case s.Floors.Of(s.Families) > 0:
+	missing, ok := map[prefix.Family]string{prefix.IPv4: "IPv6", prefix.IPv6: "IPv4"}[s.Families]
+	if !ok {
 		return ""
-	case s.Families == prefix.IPv4:
-		return "; no IPv6 peer answers, so if the network has some, get IPv6 working or ask its publishers for min-prefixes-ipv4"
-	case s.Families == prefix.IPv6:
-		return "; no IPv4 peer answers, so if the network has some, get IPv4 working or ask its publishers for min-prefixes-ipv6"
 	}
-	return ""
+	return fmt.Sprintf("; no %[1]s peer answers, so if the network has some, get %[1]s working, since one family is too small a part to sample fairly", missing)
 }

@@ -40,7 +40,9 @@ func TestHaltAdvisesTheNewestFileAndNoLowerFloor(t *testing.T) {
 		s := settled()
 		s.Refusal = &core.Refusal{Reason: core.ErrCutOff, Have: 400, Need: need}
 		advice := s.Advice()
-		if !strings.Contains(advice, "fetch its newest file") || strings.Contains(advice, "lower") || strings.Contains(advice, "reset-reach") {
+		// Only the usual size needs reset-reach, and only the publishers can tell that it is safe.
+		resets, waits := strings.Contains(advice, "reset-reach"), strings.Contains(advice, "once its publishers confirm")
+		if !strings.Contains(advice, "fetch its newest file") || strings.Contains(advice, "lower") || resets != (need > s.Floor) || resets != waits {
 			t.Errorf("needing %d: %s", need, advice)
 		}
 	}

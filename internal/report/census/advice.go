@@ -17,6 +17,8 @@ const (
 	longestWait = 3 * time.Minute
 	// A newer file is believed when most peers name it. A real one soon has them all, and liars never do.
 	believedShare = 0.5
+	// promisedShare is the most of a network's prefixes that attackers may hold.
+	promisedShare = 0.1
 	// The node's file has spread if it lacks no more than the liars' share and as much again.
 	spreadShare = 1 - 2*promisedShare
 )

@@ -36,7 +36,7 @@ func render(t *testing.T, r *census.Report) (table, page string) {
 
 func TestBothFormsGiveTheFigures(t *testing.T) {
 	table, page := render(t, example())
-	for _, want := range []string{"12040 ± 130", "8027", "7334", "min-prefixes-ipv4", "gets 10.9%", "IPv6 1040", "2100 ± 90", "17.0% ± 1.0", "AS24940", "AS16509 got 17.0%",
+	for _, want := range []string{"12040 ± 130", "8027", "IPv6 1040", "2100 ± 90", "17.0% ± 1.0", "AS24940", "AS16509 got 17.0%",
 		"Publish nothing.", "serial 7 (abcdef01), as here", "90.0% ± 3.0", "an old release", "Liars in a tenth",
 	} {
 		if !strings.Contains(table, want) || !strings.Contains(page, want) {

@@ -19,16 +19,10 @@ func facts(r *census.Report) []fact {
 		return []fact{live, floor}
 	}
 	live.note = fmt.Sprintf("IPv4 %s, IPv6 %s", count(r.LiveIPv4, r.IPv4Error), count(r.LiveIPv6, r.IPv6Error))
-	list := []fact{live, floor}
-	if f, ok := r.SuggestedFamilyFloor(); ok {
-		note := fmt.Sprintf("%s; a tenth of the network, all in %s, gets %s of such a host's samples, and %s at this floor",
-			f.Setting, f.Family, percent(f.AttackerShare), percent(f.ShareAtFloor))
-		list = append(list, fact{"Floor for " + f.Family + " alone", fmt.Sprint(f.Floor), note})
+	return []fact{live, floor,
+		{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
+		{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
 	}
-	return append(list,
-		fact{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
-		fact{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
-	)
 }
 
 func warnings(r *census.Report) (list []string) {

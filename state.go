@@ -1,0 +1,35 @@
+package peersample
+
+import (
+	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// state copies what is to be saved.
+func (n *Node) state(withMemory bool) (s store.State) {
+	var rules prefix.Rules
+	n.driver.Do(func(c *core.Core, _ core.Instant) {
+		s.Files, rules = n.policy.Kept(), n.policy.Rules
+		if !withMemory {
+			return
+		}
+		kept, hosts, most := c.Keep()
+		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, ShrunkAt: kept.ShrunkAt, Served: kept.Served}
+		for host := range hosts {
+			s.Memory.Hosts = s.Memory.Hosts.Append(host)
+		}
+	})
+	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
+	s.Memory.Weight = policy.Weigh(rules, s.Memory.Hosts.Each)
+	return s
+}
+
+// usualUnder returns a saved usual size in the unit of these rules, which may have changed since.
+func usualUnder(rules prefix.Rules, saved *store.Memory) float64 {
+	if saved.Weight == 0 {
+		return saved.Usual
+	}
+	return saved.Usual * policy.Weigh(rules, saved.Hosts.Each) / saved.Weight
+}

@@ -9,13 +9,10 @@ import (
 // answer replies to both kinds of query. It does so from the start, even while the node is
 // refused or behind: if nodes waited for each other, a network that restarts would never vote.
 func (v *validator) answer(ctx context.Context) error {
-	node, err := v.sampler.join(ctx)
-	if err != nil {
-		return samplerError{err}
-	}
-	err = peersample.AnswerQueries(ctx, v.sampler, func(asked peersample.Query) ([]byte, bool) {
+	err := peersample.AnswerQueries(ctx, v.sampler, func(asked peersample.Query) ([]byte, bool) {
+		node := v.node.Load().id
 		q, ok := parseQuery(asked.Data)
-		if !ok {
+		if !ok || node == (peersample.ID{}) {
 			return nil, false
 		}
 		r, err := v.replyTo(q)

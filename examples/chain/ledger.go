@@ -19,8 +19,9 @@ type ledger struct {
 	store *store.Store
 	log   *slog.Logger
 
-	mu    sync.Mutex
-	state *snowman.State
+	mu     sync.Mutex
+	state  *snowman.State
+	joiner *snowman.Joiner
 }
 
 func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
@@ -32,7 +33,7 @@ func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ledger{store: s, log: log, state: snowman.New(preferred)}, nil
+	return &ledger{store: s, log: log, state: snowman.New(preferred), joiner: snowman.NewJoiner(time.Now())}, nil
 }
 
 func (l *ledger) final() uint64 {
@@ -47,38 +48,48 @@ func (l *ledger) tip() (height uint64, id block.ID) {
 	return l.state.Tip()
 }
 
+// joined says whether the node has shown since its start that its tip is the network's.
+func (l *ledger) joined() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.joiner.Joined()
+}
+
 // record counts a poll, and returns the blocks to fetch.
-func (l *ledger) record(votes []snowman.Branch) ([]snowman.Want, error) {
+func (l *ledger) record(votes []snowman.Vote, required int) ([]snowman.Want, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	before := l.state.Final()
-	wants := l.state.Record(votes)
+	wants := l.joiner.Record(l.state, votes, required)
 	return wants, l.finalise(before, "votes")
 }
 
-// offer saves a block if the node now prefers it.
-func (l *ledger) offer(b *block.Block) error {
+// canSettle says whether witnesses could change anything: finalise a block, or show a fork.
+func (l *ledger) canSettle(votes []snowman.Vote) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	tip, id := l.state.Tip()
+	return tip > l.state.Final() || len(snowman.Through(votes, tip, id)) < snowman.Majority
+}
+
+// offer saves a block if the node now prefers it, and says whether it does.
+func (l *ledger) offer(b *block.Block) (bool, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	tip, _ := l.state.Tip()
 	if !l.state.Offer(b) {
-		return nil
+		return false, nil
 	}
 	l.log.Debug("preferred", "height", b.Height, "id", b.ID.String(), "replaces", tip+1-b.Height)
-	return l.store.Prefer(b)
+	return true, l.store.Prefer(b)
 }
 
-// settle takes a block that the network has finalised, unless votes have got there meanwhile.
-func (l *ledger) settle(b *block.Block) error {
+// settle finalises those of the network's final blocks that the node holds.
+func (l *ledger) settle(final snowman.Branch) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	before := l.state.Final()
-	if b.Height > before {
-		if err := l.state.Settle(b); err != nil {
-			return err
-		}
-	}
-	if err := l.store.Prefer(b); err != nil {
+	if err := l.state.Settle(final); err != nil {
 		return err
 	}
 	return l.finalise(before, "witnesses")
@@ -102,6 +113,7 @@ func (l *ledger) finalise(before uint64, by string) error {
 		if err != nil {
 			return err
 		}
+		l.joiner.Finalised(b, time.Now())
 		// A real chain executes the block here, and after a crash those that it has missed.
 		l.log.Info("final", "height", b.Height, "id", id.String(), "bytes", len(b.Bytes), "after", time.Since(b.Made).Round(time.Millisecond), "by", by)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
 	"github.com/tessellate/peersample/examples/chain/snowman"
 	"github.com/tessellate/peersample/examples/chain/store"
@@ -34,8 +35,19 @@ func extend(t testing.TB, v *validator) *block.Block {
 	height, parent := v.ledger.tip()
 	b, err := block.Make(v.store.Key, parent, height+1, time.Now(), nil)
 	must(t, err)
-	must(t, v.ledger.offer(b))
+	_, err = v.ledger.offer(b)
+	must(t, err)
 	return b
+}
+
+// quorumFor records a poll whose Quorum, which is the whole floor, names a first block.
+func quorumFor(t *testing.T, v *validator, b *block.Block) {
+	votes := make([]snowman.Vote, snowman.Quorum)
+	for i := range votes {
+		votes[i].IDs, votes[i].Peer = []block.ID{block.Genesis, b.ID}, &peersample.Peer{Prefix: peersample.Prefix{AS: uint32(1 + i)}}
+	}
+	_, err := v.ledger.record(votes, len(votes))
+	must(t, err)
 }
 
 func expectReply(t *testing.T, v *validator, q query, final uint64, ids ...block.ID) {
@@ -51,8 +63,7 @@ func TestARestartKeepsTheKeyWhatIsFinalAndThePreference(t *testing.T) {
 	before := openValidator(t, dir)
 	first, second := extend(t, before), extend(t, before)
 	for range snowman.Streak {
-		_, err := before.ledger.record(slices.Repeat([]snowman.Branch{{IDs: []block.ID{block.Genesis, first.ID}}}, snowman.Quorum))
-		must(t, err)
+		quorumFor(t, before, first)
 	}
 	must(t, before.store.Close())
 
@@ -70,12 +81,16 @@ func TestASettledRivalReplacesABranchForGood(t *testing.T) {
 	v := openValidator(t, t.TempDir())
 	loser, child := extend(t, v), extend(t, v)
 	winner := extend(t, openValidator(t, t.TempDir()))
-	must(t, v.ledger.settle(winner))
-	must(t, v.ledger.settle(winner))
+	final := func(b *block.Block) snowman.Branch { return snowman.Branch{IDs: []block.ID{block.Genesis, b.ID}} }
+	quorumFor(t, v, winner)
+	_, err := v.ledger.offer(winner)
+	must(t, err)
+	must(t, v.ledger.settle(final(winner)))
+	must(t, v.ledger.settle(final(winner)))
 	if _, err := v.store.Block(child.Height, child.ID); !errors.Is(err, store.ErrNoBlock) {
 		t.Errorf("the loser's child: %v", err)
 	}
-	if v.ledger.settle(loser) == nil {
+	if v.ledger.settle(final(loser)) == nil {
 		t.Error("a second block at a final height is no error")
 	}
 	expectReply(t, v, query{askPreferred, 1}, 1, winner.ID)

@@ -51,7 +51,7 @@ func run(stop context.Context, o options) error {
 	if o.metrics != "" && o.daemon != "" {
 		return errors.New("a daemon serves its own metrics: drop -metrics")
 	}
-	v := &validator{local: o.listen.Addr(), log: slog.Default()}
+	v := &validator{local: o.listen, log: slog.Default()}
 	if o.verbose {
 		v.log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}

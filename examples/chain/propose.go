@@ -19,7 +19,7 @@ func (v *validator) propose(ctx context.Context, meanGap time.Duration) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !v.current.Load() {
+		if !v.current.Load() || !v.ledger.joined() {
 			continue
 		}
 		payload := make([]byte, mathrand.IntN(block.MaxPayload+1))
@@ -29,7 +29,7 @@ func (v *validator) propose(ctx context.Context, meanGap time.Duration) error {
 		if err != nil {
 			return err
 		}
-		if err := v.ledger.offer(b); err != nil {
+		if _, err := v.ledger.offer(b); err != nil {
 			return err
 		}
 	}

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,14 +22,55 @@ type sampler interface {
 	SetStandby(ctx context.Context, standby bool, expiry time.Duration) error
 	Leave(ctx context.Context) error
 	Close() error
-	// join undoes an earlier Leave, and returns the node's ID.
-	join(ctx context.Context) (peersample.ID, error)
+	SetServing(ctx context.Context, serving bool, expiry time.Duration) error
+	describe(ctx context.Context) (facts, error)
+}
+
+// facts are what the validator needs of its node's status.
+type facts struct {
+	id       peersample.ID
+	required int
+	// port and key, in hex, are the service that the node publishes.
+	port uint16
+	key  string
+}
+
+// watch keeps the facts up to date. A daemon can come back as another node, or with other flags,
+// and no call need fail meanwhile. Peers would then throw away each of this validator's votes.
+func (v *validator) watch(ctx context.Context) error {
+	key := v.store.Key.Public().(ed25519.PublicKey)
+	for offered := (peersample.ID{}); ; {
+		node, err := v.sampler.describe(ctx)
+		if err != nil {
+			return samplerError{err}
+		}
+		if node.port == 0 || node.key != hex.EncodeToString(key) {
+			return fmt.Errorf("the daemon does not publish this validator, so its votes would be void: %s", daemonAdvice(v.local.Port(), key))
+		}
+		v.node.Store(&node)
+		if node.id != offered {
+			// This undoes the Leave of an earlier run, and repeats that of this one.
+			if err := v.sampler.SetServing(ctx, !v.leaving.Load(), 0); err != nil {
+				return samplerError{err}
+			}
+			offered = node.id
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func daemonAdvice(port uint16, key []byte) string {
+	return fmt.Sprintf("start the daemon with --service-port %d --service-key %x", port, key)
 }
 
 // startSampler publishes the port for blocks as the service port, and the validator's key as the service key.
 func startSampler(ctx context.Context, o options, key []byte, log *slog.Logger) (sampler, error) {
 	if o.daemon != "" {
-		fmt.Printf("start the daemon with --service-port %d --service-key %x\n", o.listen.Port(), key)
+		fmt.Println(daemonAdvice(o.listen.Port(), key))
 		c, err := client.New(o.daemon)
 		return daemon{c}, err
 	}
@@ -70,17 +113,23 @@ func (e embedded) SetStandby(_ context.Context, standby bool, expiry time.Durati
 	return nil
 }
 
-func (e embedded) join(context.Context) (peersample.ID, error) { return e.ID(), nil }
+func (e embedded) SetServing(_ context.Context, serving bool, expiry time.Duration) error {
+	e.Node.SetServing(serving, expiry)
+	return nil
+}
+
+func (e embedded) describe(context.Context) (facts, error) {
+	status := e.Status()
+	return facts{status.ID, status.RequiredPrefixes, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes())}, nil
+}
 
 type daemon struct{ *client.Client }
 
-func (d daemon) join(ctx context.Context) (peersample.ID, error) {
+func (d daemon) describe(ctx context.Context) (facts, error) {
 	status, err := d.Status(ctx)
 	if err != nil {
-		return peersample.ID{}, err
+		return facts{}, err
 	}
-	if err := d.SetServing(ctx, true, 0); err != nil {
-		return peersample.ID{}, err
-	}
-	return peersample.ParseID(status.GetId())
+	id, err := peersample.ParseID(status.GetId())
+	return facts{id, int(status.GetRequiredPrefixes()), uint16(status.GetServicePort()), status.GetServiceKey()}, err
 }

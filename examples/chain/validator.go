@@ -6,13 +6,11 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tessellate/peersample/examples/chain/snowman"
 	"github.com/tessellate/peersample/examples/chain/store"
 	"github.com/tessellate/peersample/examples/chain/transfer"
 )
@@ -22,19 +20,21 @@ type validator struct {
 	sampler sampler
 	store   *store.Store
 	ledger  *ledger
-	// local is the IP to dial from.
-	local netip.Addr
+	// local is where blocks are served, and its IP the one to dial from.
+	local netip.AddrPort
 	log   *slog.Logger
 
 	// jobs all stop when one fails.
 	jobs *errgroup.Group
+	// node is what the sampler last said of itself.
+	node atomic.Pointer[facts]
+	// leaving keeps a daemon that restarts from being offered again.
+	leaving atomic.Bool
 	// current says that the latest poll was made, and showed no final block that the node lacks.
 	current atomic.Bool
 	// behind wakes catchUp.
-	behind chan struct{}
-
-	mu       sync.Mutex
-	fetching map[snowman.Want]bool
+	behind  chan struct{}
+	fetches fetches
 }
 
 // run votes until a job fails, or until stop has ended and the node has left.
@@ -42,9 +42,11 @@ func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	v.jobs, ctx = errgroup.WithContext(ctx)
-	v.behind, v.fetching = make(chan struct{}), map[snowman.Want]bool{}
+	v.behind = make(chan struct{})
+	v.node.Store(new(facts))
 
 	v.jobs.Go(func() error { return transfer.Serve(ctx, blocks, v.store.Key, v.store, v.log) })
+	v.jobs.Go(func() error { return v.persist(ctx, v.watch) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.answer) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.vote) })
 	v.jobs.Go(func() error { return v.catchUp(ctx) })
@@ -68,6 +70,7 @@ func (v *validator) leave(ctx, stop context.Context) error {
 		return ctx.Err()
 	}
 	v.log.Info("leaving; a second signal stops at once")
+	v.leaving.Store(true)
 	if err := v.sampler.Leave(ctx); err != nil {
 		return err
 	}

@@ -7,14 +7,9 @@ import (
 	"github.com/tessellate/peersample/examples/chain/snowman"
 )
 
-const (
-	// maxLag is how far a node's final block may trail the network's before it asks witnesses.
-	// Nodes finalise a block at slightly different times, so a small lag is usual.
-	maxLag = 2
-	// maxFetches bounds the blocks on their way. Liars in a fifth of the prefixes, who name
-	// blocks and never send them, keep about 50 busy.
-	maxFetches = 128
-)
+// maxLag is how far a node's final block may trail the network's before it asks witnesses.
+// Nodes finalise a block at slightly different times, so a small lag is usual.
+const maxLag = 2
 
 // vote runs one schedule of polls for as long as it can. Its rounds stay independent, and its
 // results in order, while the question moves up with the last final block.
@@ -26,12 +21,12 @@ func (v *validator) vote(ctx context.Context) error {
 	for event, ended := range v.sampler.Polls(ctx, schedule) {
 		// A refusal or an error comes with no votes, which ends every streak.
 		votes := v.collect(askPreferred, event.Votes)
-		wants, err := v.ledger.record(votes.branches())
+		wants, err := v.ledger.record(votes, v.node.Load().required)
 		if err != nil {
 			return err
 		}
 		for _, want := range wants {
-			v.startFetch(ctx, votes, want)
+			v.startFetch(ctx, want)
 		}
 		if ended != nil || event.Refusal != nil {
 			v.current.Store(false)
@@ -46,8 +41,8 @@ func (v *validator) vote(ctx context.Context) error {
 }
 
 // keepUp compares the node's chain with the network's.
-func (v *validator) keepUp(ctx context.Context, votes ballots) error {
-	if votes.finalBeyond(v.ledger.final() + maxLag) {
+func (v *validator) keepUp(ctx context.Context, votes []snowman.Vote) error {
+	if len(snowman.FinalAbove(votes, v.ledger.final()+maxLag)) >= snowman.Majority && v.ledger.canSettle(votes) {
 		select {
 		case v.behind <- struct{}{}:
 		default: // it is catching up already
@@ -56,33 +51,7 @@ func (v *validator) keepUp(ctx context.Context, votes ballots) error {
 	// A node that lacks final blocks is a missing vote for whoever samples it. On standby it is
 	// sampled only if the network needs it for its floor, so this can't halt the network.
 	tip, _ := v.ledger.tip()
-	stale := votes.finalBeyond(tip)
+	stale := len(snowman.FinalAbove(votes, tip)) >= snowman.Majority
 	v.current.Store(!stale)
 	return v.sampler.SetStandby(ctx, stale, 0)
-}
-
-// startFetch gets a block in the background, unless it is on its way. If that fails, a later
-// poll names the block again, with other peers.
-func (v *validator) startFetch(ctx context.Context, from ballots, want snowman.Want) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.fetching[want] || len(v.fetching) == maxFetches {
-		return
-	}
-	v.fetching[want] = true
-	v.jobs.Go(func() error {
-		defer v.endFetch(want)
-		b, err := v.fetch(ctx, from, want)
-		if err != nil {
-			v.log.Debug("no block", "why", err)
-			return nil
-		}
-		return v.ledger.offer(b)
-	})
-}
-
-func (v *validator) endFetch(want snowman.Want) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	delete(v.fetching, want)
 }

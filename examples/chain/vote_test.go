@@ -33,7 +33,7 @@ func TestOnlyMostOfARoundCanShowANodeToBeBehind(t *testing.T) {
 		{snowman.PollSize, 1, false, false},
 		{snowman.Majority, maxLag + 1, true, true},
 	} {
-		must(t, v.keepUp(t.Context(), slices.Repeat(ballots{{reply: reply{final: c.final}}}, c.peers)))
+		must(t, v.keepUp(t.Context(), slices.Repeat([]snowman.Vote{{Final: c.final}}, c.peers)))
 		if standby.on != c.stale || v.current.Load() == c.stale || (len(v.behind) == 1) != c.catchesUp {
 			t.Errorf("%+v: standby %v, current %v, catching up %v", c, standby.on, v.current.Load(), len(v.behind) == 1)
 		}

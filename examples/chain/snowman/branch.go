@@ -3,11 +3,11 @@ package snowman
 import (
 	"slices"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
 // Branch is a stretch of a chain: the IDs at the heights From, From+1 and so on.
-// A vote is a Branch, so it can be counted before any of its blocks has arrived.
 type Branch struct {
 	From uint64
 	IDs  []block.ID
@@ -27,13 +27,62 @@ func (b Branch) Has(height uint64, id block.ID) bool {
 	return ok && got == id
 }
 
-// through returns the votes that pass through a block.
-func through(votes []Branch, height uint64, id block.ID) []Branch {
-	return slices.DeleteFunc(slices.Clone(votes), func(vote Branch) bool { return !vote.Has(height, id) })
+// Vote is what a peer says of its chain. It names blocks by their IDs, so it can be counted
+// before any of them has arrived.
+type Vote struct {
+	Branch
+	// Final is the height of the peer's last final block.
+	Final uint64
+	Peer  *peersample.Peer
+}
+
+// those returns the votes that pass a test.
+func those(votes []Vote, test func(Vote) bool) []Vote {
+	return slices.DeleteFunc(slices.Clone(votes), func(vote Vote) bool { return !test(vote) })
+}
+
+// Through returns the votes that pass through a block.
+func Through(votes []Vote, height uint64, id block.ID) []Vote {
+	return those(votes, func(vote Vote) bool { return vote.Has(height, id) })
+}
+
+// FinalAbove returns the votes that claim a final block above a height.
+func FinalAbove(votes []Vote, height uint64) []Vote {
+	return those(votes, func(vote Vote) bool { return vote.Final > height })
+}
+
+func peers(votes []Vote) []peersample.Peer {
+	all := make([]peersample.Peer, 0, len(votes))
+	for _, vote := range votes {
+		all = append(all, *vote.Peer)
+	}
+	return all
+}
+
+// Want is a stretch of blocks that the node should fetch and Offer, in order.
+type Want struct {
+	Branch
+	// Holders have named its first block.
+	Holders []Vote
+	// Patient says that the node can't do without it, however long it takes to come.
+	Patient bool
+}
+
+// wantFrom wants a block, and then those that most of its holders name.
+func wantFrom(votes []Vote, height uint64, id block.ID) Want {
+	votes = Through(votes, height, id)
+	want := Want{Branch: Branch{From: height}, Holders: votes, Patient: len(votes) >= Majority}
+	for len(votes) > 0 {
+		want.IDs = append(want.IDs, id)
+		height++
+		id, _ = commonest(named(votes, height))
+		votes = Through(votes, height, id)
+	}
+	return want
 }
 
 // named returns the ID that each vote has at a height. Votes that end sooner are left out.
-func named(votes []Branch, height uint64) (ids []block.ID) {
+func named(votes []Vote, height uint64) (ids []block.ID) {
 	for _, vote := range votes {
 		if id, ok := vote.At(height); ok {
 			ids = append(ids, id)

@@ -3,15 +3,18 @@
 // A node prefers one branch, and keeps no other. Each poll is read from the last final block
 // upwards. At each height a Majority for other blocks changes the preference, a Quorum for the
 // preferred one extends its streak, and anything less ends the streak. A block is final when
-// its streak reaches Streak. Every count is out of PollSize, never out of the replies:
-// attackers always reply, so a missing vote must not raise their share.
+// its streak reaches Streak and it has the backing that one side of a split can't give. Every
+// count is out of PollSize, never out of the replies: attackers always reply, so a missing vote
+// must not raise their share.
 package snowman
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 	"slices"
 
+	"github.com/tessellate/peersample/examples/backing"
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
@@ -38,17 +41,14 @@ type State struct {
 }
 
 type pending struct {
-	id     block.ID
-	streak int
-	// rival has won a Majority against this block, and replaces it on arrival. Until then the
+	id      block.ID
+	streak  int
+	backing backing.Count
+	// tied is for how many polls in a row a rival has had as many votes.
+	tied int
+	// rival has won against this block, and replaces it on arrival. Until then the
 	// node can't vote for it, since it might be invalid or withheld. It is zero if there is none.
 	rival block.ID
-}
-
-// Want is a block that the node should fetch and Offer.
-type Want struct {
-	Height uint64
-	ID     block.ID
 }
 
 // New returns the state that prefers a branch, whose first block is the last final one.
@@ -76,20 +76,24 @@ func (s *State) parentOf(place int) block.ID {
 	return s.pending[place-1].id
 }
 
-// Record takes the votes of the next poll, of which a refused one has none. It returns the
-// blocks that the node wants: a rival that has won, or any that would extend its branch.
-func (s *State) Record(votes []Branch) (wants []Want) {
+// Record takes the votes of the next poll, of which a refused one has none, and the prefixes that
+// the sampler requires. It returns the blocks that the node wants: a rival that has won, or any
+// that would extend its branch.
+func (s *State) Record(votes []Vote, required int) (wants []Want) {
 	height := s.height
-	votes = through(votes, height, s.final)
+	votes = Through(votes, height, s.final)
 	for i := range s.pending {
 		p := &s.pending[i]
 		height++
-		if rival, ok := winningRival(p.id, named(votes, height)); ok {
-			p.rival, wants = rival, []Want{{height, rival}}
+		if rival, ok := p.losesTo(named(votes, height)); ok {
+			p.rival, wants = rival, []Want{wantFrom(votes, height, rival)}
 		}
-		votes = through(votes, height, p.id)
+		votes = Through(votes, height, p.id)
 		if len(votes) >= Majority {
 			p.rival = block.ID{}
+			p.backing.Add(peers(votes))
+		} else {
+			p.backing = backing.Count{}
 		}
 		if len(votes) >= Quorum {
 			p.streak++
@@ -100,34 +104,55 @@ func (s *State) Record(votes []Branch) (wants []Want) {
 	if wants == nil && len(s.pending) < MaxPending {
 		// A new block has one vote at first, so each is worth fetching.
 		for _, id := range named(votes, height+1) {
-			if want := (Want{height + 1, id}); !slices.Contains(wants, want) {
-				wants = append(wants, want)
+			if !slices.ContainsFunc(wants, func(want Want) bool { return want.IDs[0] == id }) {
+				wants = append(wants, wantFrom(votes, height+1, id))
 			}
 		}
 	}
-	for len(s.pending) > 0 && s.pending[0].streak >= Streak {
+	for len(s.pending) > 0 && s.pending[0].streak >= Streak && s.pending[0].backing.Enough(required) {
 		s.finaliseNext()
 	}
 	return wants
 }
 
-// winningRival compares IDs bit by bit. Among three rivals none may ever have a Majority, but
+// losesTo takes the IDs that a poll names at the block's height, and returns the rival that has won.
+//
+// In a small network each poll asks much the same peers, so chance breaks no tie, and one liar
+// can keep both sides from a Majority. So a rival also wins by having as many votes for a whole
+// streak, which none can against a block that is final anywhere. The higher ID gives way first,
+// or the two sides would only change places.
+func (p *pending) losesTo(ids []block.ID) (rival block.ID, ok bool) {
+	side, own := strongestSide(p.id, ids)
+	rival, _ = commonest(side)
+	if len(ids) >= Quorum && len(side) >= own {
+		p.tied++
+	} else {
+		p.tied = 0
+	}
+	patience := Streak
+	if bytes.Compare(p.id[:], rival[:]) < 0 {
+		patience *= 2
+	}
+	return rival, len(side) >= Majority || p.tied >= patience
+}
+
+// strongestSide compares IDs bit by bit. Among three rivals none may ever have a Majority, but
 // each bit has only two sides. So rivals that leave the preferred ID at one bit count together.
-func winningRival(preferred block.ID, ids []block.ID) (rival block.ID, ok bool) {
+// It also counts the votes for the preferred ID.
+func strongestSide(preferred block.ID, ids []block.ID) (strongest []block.ID, own int) {
 	sides := map[int][]block.ID{}
 	for _, id := range ids {
-		if id != preferred {
-			bit := firstDifference(id, preferred)
-			sides[bit] = append(sides[bit], id)
+		if id == preferred {
+			own++
+			continue
+		}
+		bit := firstDifference(id, preferred)
+		sides[bit] = append(sides[bit], id)
+		if len(sides[bit]) > len(strongest) {
+			strongest = sides[bit]
 		}
 	}
-	for _, side := range sides {
-		if len(side) >= Majority {
-			rival, _ = commonest(side)
-			return rival, true
-		}
-	}
-	return rival, false
+	return strongest, own
 }
 
 // firstDifference returns the first bit at which two different IDs differ.
@@ -153,16 +178,15 @@ func (s *State) Offer(b *block.Block) bool {
 	return true
 }
 
-// Settle makes the next block final without a streak, because a Witness has shown that the
+// Settle makes pending blocks final without a streak, as far as a Witness has shown that the
 // network has done so. An error means that the network and this node have finalised differently.
-func (s *State) Settle(b *block.Block) error {
-	if b.Height != s.height+1 || b.Parent != s.final {
-		return fmt.Errorf("the network's final block %d does not follow this node's block %d, %s", b.Height, s.height, s.final)
+func (s *State) Settle(final Branch) error {
+	if id, ok := final.At(s.height); ok && id != s.final {
+		return fmt.Errorf("the network's final block %d is %s, and this node's is %s", s.height, id, s.final)
 	}
-	if len(s.pending) == 0 || s.pending[0].id != b.ID {
-		s.pending = []pending{{id: b.ID}}
+	for len(s.pending) > 0 && final.Has(s.height+1, s.pending[0].id) {
+		s.finaliseNext()
 	}
-	s.finaliseNext()
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
@@ -24,24 +25,34 @@ func branch(blocks ...*block.Block) Branch {
 	return Branch{IDs: ids}
 }
 
-func votes(count int, blocks ...*block.Block) []Branch {
-	return slices.Repeat([]Branch{branch(blocks...)}, count)
+// required is a floor that one poll's Quorum meets.
+const required = Quorum
+
+func votes(count int, blocks ...*block.Block) (all []Vote) {
+	for i := range count {
+		all = append(all, Vote{Branch: branch(blocks...), Peer: peerOf(i)})
+	}
+	return all
+}
+
+func wantsOnly(wants []Want, b *block.Block) bool {
+	return len(wants) == 1 && wants[0].From == b.Height && wants[0].IDs[0] == b.ID
 }
 
 func TestOnlyAWholeStreakOfQuorumsFinalises(t *testing.T) {
-	for name, interruption := range map[string][]Branch{"a refusal": nil, "a missing vote": votes(Quorum-1, a)} {
+	for name, interruption := range map[string][]Vote{"a refusal": nil, "a missing vote": votes(Quorum-1, a)} {
 		s := New(branch(a, a2))
 		for range Streak - 1 {
-			s.Record(votes(Quorum, a))
+			s.Record(votes(Quorum, a), required)
 		}
-		s.Record(interruption)
+		s.Record(interruption, required)
 		for range Streak - 1 {
-			s.Record(votes(Quorum, a))
+			s.Record(votes(Quorum, a), required)
 		}
 		if s.Final() != 0 {
 			t.Errorf("the streak outlasted %s", name)
 		}
-		if s.Record(votes(Quorum, a, a2)); s.Final() != 1 {
+		if s.Record(votes(Quorum, a, a2), required); s.Final() != 1 {
 			t.Errorf("height %d is final after a whole streak for height 1", s.Final())
 		}
 	}
@@ -49,14 +60,14 @@ func TestOnlyAWholeStreakOfQuorumsFinalises(t *testing.T) {
 
 func TestOnlyAMajorityChangesAPreference(t *testing.T) {
 	s := New(branch(a, a2))
-	if wants := s.Record(votes(Majority-1, b)); wants != nil || s.Offer(b) {
+	if wants := s.Record(votes(Majority-1, b), required); wants != nil || s.Offer(b) {
 		t.Fatal("a minority changed the preference")
 	}
-	s.Record(votes(Majority, b))
-	if s.Record(votes(Majority, a)); s.Offer(b) {
+	s.Record(votes(Majority, b), required)
+	if s.Record(votes(Majority, a), required); s.Offer(b) {
 		t.Fatal("a rival was taken after it had lost again")
 	}
-	if wants := s.Record(votes(Majority, b)); !slices.Equal(wants, []Want{{1, b.ID}}) || s.Offer(c) || !s.Offer(b) {
+	if wants := s.Record(votes(Majority, b), required); !wantsOnly(wants, b) || s.Offer(c) || !s.Offer(b) {
 		t.Fatalf("a majority for b led to %v", wants)
 	}
 	if height, id := s.Tip(); height != 1 || id != b.ID || s.Offer(a2) {
@@ -66,10 +77,10 @@ func TestOnlyAMajorityChangesAPreference(t *testing.T) {
 
 func TestRivalsOnOneSideOfABitCountTogether(t *testing.T) {
 	even := slices.Concat(votes(7, a), votes(6, b), votes(7, c))
-	if wants := New(branch(c)).Record(even); !slices.Equal(wants, []Want{{1, a.ID}}) {
+	if wants := New(branch(c)).Record(even, required); !wantsOnly(wants, a) {
 		t.Errorf("a voter for c wants %v", wants)
 	}
-	if wants := New(branch(a)).Record(even); wants != nil {
+	if wants := New(branch(a)).Record(even, required); wants != nil {
 		t.Errorf("a voter for a wants %v", wants)
 	}
 }
@@ -84,26 +95,52 @@ func TestPendingBlocksAreBounded(t *testing.T) {
 	}
 }
 
-func TestSettleOverridesAPreferenceButNothingFinal(t *testing.T) {
+func TestSettleFinalisesOnlyWhatIsHeldAndShowsAFork(t *testing.T) {
 	s := New(branch(a, a2))
-	if err := s.Settle(b); err != nil {
+	if err := s.Settle(branch(b)); err != nil || s.Final() != 0 {
+		t.Fatalf("after witnesses for a rival: final %d, %v", s.Final(), err)
+	}
+	s.Record(votes(Quorum, b), required)
+	s.Offer(b)
+	if err := s.Settle(branch(b, c)); err != nil {
 		t.Fatal(err)
 	}
 	if height, id := s.Tip(); s.Final() != 1 || height != 1 || id != b.ID {
 		t.Errorf("final %d, tip %d", s.Final(), height)
 	}
-	if s.Settle(a2) == nil {
+	if s.Settle(branch(a, a2)) == nil || s.Final() != 1 {
 		t.Error("the child of a loser became final")
+	}
+}
+
+func TestAStreakFromOneSideOfANetworkIsNotFinal(t *testing.T) {
+	s := New(branch(a))
+	side := votes(PollSize, a)
+	for range 100 * Streak {
+		s.Record(side, 32)
+		for i := range side {
+			side[i].Peer.Age += peersample.DefaultInterval
+		}
+	}
+	if s.Final() != 0 {
+		t.Error("20 prefixes of 40 have finalised a block")
+	}
+}
+
+func TestAWantHasTheBlocksThatMostHoldersNameNext(t *testing.T) {
+	wants := New(branch()).Record(slices.Concat(votes(1, a, c), votes(Majority, a, a2), votes(1, b)), required)
+	if len(wants) != 2 || !slices.Equal(wants[0].IDs, []block.ID{a.ID, a2.ID}) || !wants[0].Patient || wants[1].Patient {
+		t.Errorf("got %+v", wants)
 	}
 }
 
 func TestWitnessNeedsAQuorumInEveryPoll(t *testing.T) {
 	honest := slices.Concat(votes(1, b), votes(Quorum-1, a, a2), votes(1, a))
-	if got := Witness(1, [...][]Branch{honest, honest, honest}); !slices.Equal(got.IDs, []block.ID{a.ID}) {
+	if got := Witness(1, [...][]Vote{honest, honest, honest}); !slices.Equal(got.IDs, []block.ID{a.ID}) {
 		t.Errorf("beside a liar: %v", got)
 	}
 	lucky := votes(PollSize, b)
-	if got := Witness(1, [...][]Branch{lucky, lucky, honest}); got.IDs != nil {
+	if got := Witness(1, [...][]Vote{lucky, lucky, honest}); got.IDs != nil {
 		t.Errorf("after two polls full of liars: %v", got)
 	}
 }
@@ -128,10 +165,10 @@ func TestVotersAgreeFromAnEvenSplit(t *testing.T) {
 			s := voters[random.IntN(len(voters))]
 			poll := votes(2, preferred(s))
 			for _, i := range random.Perm(len(voters))[:PollSize-2] {
-				poll = append(poll, branch(preferred(voters[i])))
+				poll = append(poll, Vote{Branch: branch(preferred(voters[i])), Peer: peerOf(i)})
 			}
-			for _, want := range s.Record(poll) {
-				s.Offer(rivals[want.ID])
+			for _, want := range s.Record(poll, required) {
+				s.Offer(rivals[want.IDs[0]])
 			}
 		}
 		for i, s := range voters {

@@ -7,12 +7,12 @@ const WitnessPolls = 3
 
 // Witness returns the branch, from a height on, for which a Quorum vouches in every poll.
 // The votes are what each peer holds as final. A peer that claims more, or else, is outvoted.
-func Witness(from uint64, polls [WitnessPolls][]Branch) Branch {
+func Witness(from uint64, polls [WitnessPolls][]Vote) Branch {
 	final := Branch{From: from}
 	for height := from; ; height++ {
 		id, _ := commonest(named(polls[0], height))
 		for _, votes := range polls {
-			if len(through(votes, height, id)) < Quorum {
+			if len(Through(votes, height, id)) < Quorum {
 				return final
 			}
 		}

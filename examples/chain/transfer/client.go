@@ -15,14 +15,28 @@ import (
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
-// Fetch gets a block from a peer, dialling from the local IP. It returns that very block or an error.
-func Fetch(ctx context.Context, local netip.Addr, peer peersample.Peer, height uint64, id block.ID) (*block.Block, error) {
-	url := fmt.Sprintf("https://%s/blocks/%d/%s", peer.ServiceAddr(), height, id)
+// Client gets blocks from one peer, over one connection.
+type Client struct {
+	addr netip.AddrPort
+	http *http.Client
+}
+
+// NewClient returns a client that dials from the local IP.
+func NewClient(local netip.Addr, peer peersample.Peer) *Client {
+	return &Client{peer.ServiceAddr(), clientFor(local, peer.ServiceKey.Bytes())}
+}
+
+// Close hangs up, and ends a dial that has outlived its request.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Fetch returns that very block or an error. It waits until ctx ends, or for MaxTime.
+func (c *Client) Fetch(ctx context.Context, height uint64, id block.ID) (*block.Block, error) {
+	url := fmt.Sprintf("https://%s/blocks/%d/%s", c.addr, height, id)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := clientFor(local, peer.ServiceKey.Bytes()).Do(request)
+	response, err := c.http.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -46,16 +60,16 @@ func Fetch(ctx context.Context, local netip.Addr, peer peersample.Peer, height u
 
 // clientFor returns a client that talks only to the holder of a key.
 func clientFor(local netip.Addr, key ed25519.PublicKey) *http.Client {
-	dialer := net.Dialer{Timeout: timeout, LocalAddr: &net.TCPAddr{IP: local.AsSlice()}}
+	dialer := net.Dialer{Timeout: MaxTime, LocalAddr: &net.TCPAddr{IP: local.AsSlice()}}
 	return &http.Client{
-		Timeout: timeout,
+		Timeout: MaxTime,
 		// A redirect would have the node dial an address that nobody has verified.
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext:       dialer.DialContext,
-			DisableKeepAlives: true, DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
+			DialContext:        dialer.DialContext,
+			DisableCompression: true, MaxResponseHeaderBytes: maxHeaderBytes,
 			// A transport lets a dial outlive its request, so the dial and the handshake have limits too.
-			TLSHandshakeTimeout: timeout,
+			TLSHandshakeTimeout: MaxTime,
 			TLSClientConfig: &tls.Config{
 				MinVersion: tls.VersionTLS13,
 				// The peer's signed service key takes the place of a certificate authority.

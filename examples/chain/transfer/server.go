@@ -16,19 +16,17 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"strconv"
 	"time"
-
-	"golang.org/x/net/netutil"
 
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
 const (
-	// timeout is for a whole transfer. It has room for three round trips of 300 ms, and for
-	// the largest block at 1 Mbit/s.
-	timeout = 3 * time.Second
+	// MaxTime is the longest that a block may take. That is 35 kbit/s for the largest.
+	MaxTime = 48 * time.Second
+	// requestTime is for the handshake, and for each request.
+	requestTime = 5 * time.Second
 	// maxServed bounds the open connections, and so the blocks in memory for them.
 	maxServed = 128
 	// maxHeaderBytes is ample for the one request, and for its reply.
@@ -53,13 +51,12 @@ func Serve(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, s
 	mux.Handle("GET /blocks/{height}/{id}", handler{source})
 	server := &http.Server{
 		Handler:     mux,
-		ReadTimeout: timeout, WriteTimeout: timeout, MaxHeaderBytes: maxHeaderBytes,
-		ConnState: (&quota{open: map[netip.Prefix]int{}}).track,
+		ReadTimeout: requestTime, WriteTimeout: MaxTime, MaxHeaderBytes: maxHeaderBytes,
+		ConnState: new(quota).track,
 		ErrorLog:  slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
-	server.SetKeepAlivesEnabled(false) // fair samples seldom name a peer again soon
 	defer context.AfterFunc(ctx, func() { server.Close() })()
-	return server.Serve(tls.NewListener(netutil.LimitListener(listener, maxServed), &tls.Config{
+	return server.Serve(tls.NewListener(listener, &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 		SessionTicketsDisabled: true,

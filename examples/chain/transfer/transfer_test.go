@@ -73,7 +73,7 @@ func TestFetchReturnsTheBlockAskedForOrAnError(t *testing.T) {
 		addr := serve(t, key, source)
 		peer := peersample.Peer{Addr: addr, ServicePort: addr.Port()}
 		peer.ServiceKey, _ = peersample.NewServiceKey(c.key)
-		if _, err := Fetch(t.Context(), addr.Addr(), peer, c.height, c.id); (err == nil) != c.ok {
+		if _, err := NewClient(addr.Addr(), peer).Fetch(t.Context(), c.height, c.id); (err == nil) != c.ok {
 			t.Errorf("%s: %v", c.name, err)
 		}
 	}

@@ -1,0 +1,69 @@
+// Package backing tells a consensus client when enough of the network stands behind a choice
+// for it to be final. The example programs share it.
+//
+// A streak of good polls does not show that. In a split a node's view fills with its own side,
+// and the node serves on until it has noticed, so each side can have its streak. So a choice
+// also needs one of two counts, which half of a network does not reach however long it takes:
+//
+//   - Votes from nine tenths of the prefixes that the node requires. With the right floor that is
+//     72% of the network, and two such groups have more prefixes in common than liars hold.
+//     A network of a few hundred prefixes gets there within a streak.
+//   - Votes from 300 draws, all made while the choice led and the node served. A node refuses once
+//     its draws are 48 answers behind its floor. A side with 55% of the prefixes is 136 behind
+//     after 300, and one with 65% is 69 behind. This takes about 20 s at 20 draws a second.
+package backing
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/tessellate/peersample"
+)
+
+const (
+	// Share of the required prefixes is enough.
+	Share = 0.9
+	// Draws are enough too.
+	Draws = 300
+)
+
+// Count is the backing of one choice. Start again from the zero value after each poll that
+// is refused, or in which the choice has no majority.
+type Count struct {
+	// age is the least time for which the choice has led.
+	age   time.Duration
+	draws int
+	// counted has each prefix that has voted for the choice, with the age at which a draw of it
+	// last counted. It has at most a view's prefixes and Draws more.
+	counted map[peersample.Prefix]time.Duration
+}
+
+// Add takes the peers that have voted for the choice in the next poll. Polls must be at least
+// peersample.DefaultInterval apart.
+func (c *Count) Add(backers []peersample.Peer) {
+	if c.counted == nil {
+		c.counted = map[peersample.Prefix]time.Duration{}
+	}
+	for _, peer := range backers {
+		if c.draws == Draws {
+			return
+		}
+		prefix := peer.Prefix
+		if prefix.AS != 0 { // the floor may count several of its ranges as one
+			prefix.Range = netip.Prefix{}
+		}
+		last := c.counted[prefix]
+		if c.age-peer.Age > last { // a draw is dealt many times, and counts once
+			last = c.age
+			c.draws++
+		}
+		c.counted[prefix] = last
+	}
+	c.age += peersample.DefaultInterval
+}
+
+// Enough says whether the choice may be final. Pass the RequiredPrefixes of the node's status,
+// or zero if that is not known.
+func (c *Count) Enough(required int) bool {
+	return c.draws == Draws || required > 0 && float64(len(c.counted)) >= Share*float64(required)
+}

@@ -1,0 +1,211 @@
+package snowman
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/examples/chain/block"
+)
+
+// network runs validators on a virtual clock, and fails its test if two finalise differently.
+type network struct {
+	t      *testing.T
+	random *rand.Rand
+	now    time.Duration
+	blocks map[block.ID]*block.Block
+	final  map[uint64]block.ID
+}
+
+func newNetwork(t *testing.T, seed uint64) *network {
+	return &network{t: t, random: rand.New(rand.NewPCG(seed, 0)), blocks: map[block.ID]*block.Block{}, final: map[uint64]block.ID{}}
+}
+
+func (n *network) clock() time.Time { return time.Unix(0, 0).Add(n.now) }
+
+type node struct {
+	*State
+	joiner *Joiner
+	// chain has the IDs from Genesis to the tip. It is replaced, never changed, so votes can share it.
+	chain []block.ID
+	// newest is when the last final block was made.
+	newest time.Time
+	coming map[block.ID]time.Duration
+}
+
+func (n *network) newNode() *node {
+	return &node{State: New(branch()), joiner: NewJoiner(n.clock()), chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
+}
+
+func peerOf(number int) *peersample.Peer {
+	ip := netip.AddrFrom4([4]byte{byte(number >> 8), byte(number), 0, 0})
+	return &peersample.Peer{Prefix: peersample.Prefix{Range: netip.PrefixFrom(ip, 16)}}
+}
+
+func (v *node) voteFor(asker *node, as *peersample.Peer) Vote {
+	from, end := int(asker.Final()), len(v.chain)
+	return Vote{Branch{asker.Final(), v.chain[min(from, end):min(from+1+MaxPending, end)]}, v.Final(), as}
+}
+
+func (v *node) offer(b *block.Block) bool {
+	if !v.Offer(b) {
+		return false
+	}
+	v.chain = append(v.chain[:b.Height:b.Height], b.ID)
+	return true
+}
+
+func (n *network) propose(v *node) {
+	if !v.joiner.Joined() {
+		return
+	}
+	height, parent := v.Tip()
+	b := &block.Block{Parent: parent, Height: height + 1, Made: n.clock()}
+	binary.BigEndian.PutUint64(b.ID[:], n.random.Uint64())
+	n.blocks[b.ID] = b
+	v.offer(b)
+}
+
+// record counts a poll. Each block takes as long to come as delay says, if its holder sends it at all.
+func (n *network) record(v *node, votes []Vote, required int, delay func(holder Vote) time.Duration) {
+	before := v.Final()
+	for _, want := range v.joiner.Record(v.State, votes, required) {
+		id := want.IDs[0]
+		if _, ok := v.coming[id]; !ok {
+			v.coming[id] = n.now + delay(want.Holders[n.random.IntN(len(want.Holders))])
+		}
+		if b := n.blocks[id]; b != nil && v.coming[id] <= n.now {
+			v.offer(b)
+			delete(v.coming, id)
+		}
+	}
+	for height := before + 1; height <= v.Final(); height++ {
+		b := n.blocks[v.chain[height]]
+		if other, ok := n.final[height]; ok && other != b.ID {
+			n.t.Fatalf("after %v two blocks are final at height %d", n.now, height)
+		}
+		n.final[height], v.newest = b.ID, b.Made
+		v.joiner.Finalised(b, n.clock())
+	}
+}
+
+func atOnce(Vote) time.Duration { return 0 }
+
+// run has each node poll others at random until done, and fails if that takes longer than limit.
+// A nil node is a liar. The nodes together make a block at every fourth poll.
+func (n *network) run(nodes []*node, lie func(asker *node) Vote, delay func(asker int, holder Vote) time.Duration, limit time.Duration, done func(*node) bool) {
+	n.t.Helper()
+	for end := n.now + limit; ; n.now += peersample.DefaultInterval {
+		waiting := 0
+		for i, v := range nodes {
+			if v == nil {
+				continue
+			}
+			var votes []Vote
+			for asked := map[int]bool{i: true}; len(votes) < PollSize; {
+				other := n.random.IntN(len(nodes))
+				switch {
+				case asked[other]:
+				case nodes[other] == nil:
+					votes = append(votes, lie(v))
+					votes[len(votes)-1].Peer = peerOf(other)
+				default:
+					votes = append(votes, nodes[other].voteFor(v, peerOf(other)))
+				}
+				asked[other] = true
+			}
+			n.record(v, votes, len(nodes)*4/5, func(holder Vote) time.Duration { return delay(i, holder) })
+			if n.random.IntN(4*len(nodes)) == 0 {
+				n.propose(v)
+			}
+			if !done(v) {
+				waiting++
+			}
+		}
+		if waiting == 0 {
+			return
+		}
+		if n.now > end {
+			n.t.Fatalf("%d nodes are not done after %v", waiting, limit)
+		}
+	}
+}
+
+func near(int, Vote) time.Duration { return 0 }
+
+func (n *network) newNodes(count int) (nodes []*node) {
+	for range count {
+		nodes = append(nodes, n.newNode())
+	}
+	return nodes
+}
+
+func (n *network) hasNewBlock() func(*node) bool {
+	since := n.clock()
+	return func(v *node) bool { return v.newest.After(since) }
+}
+
+func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
+	const founders = 22
+	for seed, c := range []struct {
+		joiners, liars int
+		distance       time.Duration
+	}{
+		{44, 0, time.Second}, {98, 0, time.Second}, {60, 0, 25 * time.Second}, {98, 3, time.Second}, {250, 0, time.Second},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			n := newNetwork(t, uint64(seed))
+			nodes := n.newNodes(founders)
+			n.run(nodes, nil, near, time.Minute, func(v *node) bool { return v.Final() >= 2 })
+			// The liars are near the joiners, and call a chain of their own final.
+			forger := n.newNode()
+			forger.joiner.joined = true
+			for range 10 {
+				n.propose(forger)
+				forger.finaliseNext()
+			}
+			nodes = append(append(nodes, n.newNodes(c.joiners)...), make([]*node, c.liars)...)
+			lie := func(asker *node) Vote { return forger.voteFor(asker, nil) }
+			delay := func(asker int, holder Vote) time.Duration {
+				if asker >= founders && holder.Peer.Prefix.Range.Addr().Less(peerOf(founders).Prefix.Range.Addr()) {
+					return c.distance
+				}
+				return 0
+			}
+			n.run(nodes, lie, delay, time.Minute+20*c.distance, n.hasNewBlock())
+		})
+	}
+}
+
+func TestLiarsWhoSendNoBlockOnlyDelayALaunch(t *testing.T) {
+	for _, final := range []uint64{0, 1000} {
+		n := newNetwork(t, final)
+		lie := func(asker *node) Vote {
+			return Vote{Branch: Branch{asker.Final(), append(asker.voteFor(asker, nil).IDs[:1:1], block.ID{31: byte(n.random.Uint32())})}, Final: final}
+		}
+		n.run(append(n.newNodes(36), make([]*node, 4)...), lie, near, 45*time.Second, n.hasNewBlock())
+	}
+}
+
+// With 21 prefixes each poll asks all the others, so it is the same poll for ever.
+func TestATieAmongTheFewestValidatorsEnds(t *testing.T) {
+	silent := func(*node) Vote { return Vote{} }
+	twoFaced := func(asker *node) Vote { return asker.voteFor(asker, nil) }
+	for seed, c := range []struct {
+		liars, sides int
+		lie          func(*node) Vote
+	}{{1, 2, silent}, {1, 2, twoFaced}, {2, 2, silent}, {2, 2, twoFaced}, {1, 4, silent}, {1, 4, twoFaced}} {
+		n := newNetwork(t, uint64(seed))
+		nodes := n.newNodes(PollSize + 1 - c.liars)
+		for i, v := range nodes {
+			b := &block.Block{ID: block.ID{byte(i % c.sides << 6), 1}, Parent: block.Genesis, Height: 1}
+			n.blocks[b.ID] = b
+			v.offer(b)
+		}
+		n.run(append(nodes, make([]*node, c.liars)...), c.lie, near, 30*time.Second, func(v *node) bool { return v.Final() > 0 })
+	}
+}

@@ -2,8 +2,6 @@ package poller
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -16,48 +14,42 @@ import (
 type dialer interface {
 	network.Network
 	TransportForDialing(ma.Multiaddr) transport.Transport
+	StreamHandler() network.StreamHandler
 }
 
-// connect returns a connection to a target whose key has proved itself on the
-// verified IP.
+// connect returns a connection to a target at its verified address, and the swarm's connection
+// if it has asked for one. They differ if the swarm reaches the ID in some other way.
 //
-// Any node can publish any peer ID. A swarm reaches an ID by whatever connection or
-// address it has, so attackers who all named one honest host would turn their share
-// of the network's polls on it. The swarm is therefore asked at once only if it knows
-// no other way to the ID. Otherwise a handshake outside the swarm comes first.
-func connect(ctx context.Context, d dialer, t target) (network.Conn, error) {
-	open := d.ConnsToPeer(t.id)
-	for _, conn := range open {
-		if t.isAt(conn.RemoteMultiaddr()) && !conn.IsClosed() {
-			return conn, nil
-		}
-	}
+// Any node can publish any peer ID, and relay packets to its holder. A swarm reaches an ID by
+// whatever connection or address it has. So attackers who all named one honest host would turn
+// their share of the network's polls on it, and one who relayed would carry that host's own votes.
+func connect(ctx context.Context, d dialer, t target) (verified, dialled network.Conn, err error) {
 	addr, err := t.multiaddr()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	elsewhere := len(open) > 0 || slices.ContainsFunc(d.Peerstore().Addrs(t.id), func(a ma.Multiaddr) bool { return !t.isAt(a) })
-	if elsewhere {
-		if err := prove(ctx, d, t, addr); err != nil {
-			return nil, err
+	leadsThere := func(conn network.Conn) bool { return conn.RemoteMultiaddr().Equal(addr) && !conn.IsClosed() }
+	open := d.ConnsToPeer(t.id)
+	if i := slices.IndexFunc(open, leadsThere); i >= 0 {
+		return open[i], nil, nil
+	}
+	// The swarm is asked at once only if it knows no other way to the ID.
+	if len(open) > 0 || slices.ContainsFunc(d.Peerstore().Addrs(t.id), func(a ma.Multiaddr) bool { return !t.isAt(a) }) {
+		if verified, err = dialSide(ctx, d, t, addr); err != nil || len(open) > 0 {
+			return verified, nil, err
 		}
 	}
 	d.Peerstore().AddAddr(t.id, addr, peerstore.TempAddrTTL)
 	// The pool paces dials, and the swarm's backoff would cost a peer its next vote too.
-	conn, err := d.DialPeer(network.WithForceDirectDial(ctx, "poll"), t.id)
-	if err == nil && !elsewhere && !t.isAt(conn.RemoteMultiaddr()) { // another way was learned meanwhile
-		err = prove(ctx, d, t, addr)
+	dialled, err = d.DialPeer(network.WithForceDirectDial(ctx, "poll"), t.id)
+	switch {
+	case err == nil && leadsThere(dialled):
+		closeSide(verified)
+		return dialled, dialled, nil
+	case verified != nil:
+		return verified, dialled, nil
+	case err == nil: // another way was learned meanwhile
+		verified, err = dialSide(ctx, d, t, addr)
 	}
-	return conn, err
-}
-
-func prove(ctx context.Context, d dialer, t target, addr ma.Multiaddr) error {
-	if !d.CanDial(t.id, addr) {
-		return errors.New("the host's transports or gater rule out the address")
-	}
-	conn, err := d.TransportForDialing(addr).Dial(ctx, addr, t.id)
-	if err != nil {
-		return fmt.Errorf("the peer ID is not at the verified IP: %w", err)
-	}
-	return conn.Close()
+	return verified, dialled, err
 }

@@ -38,22 +38,28 @@ func Limits() libp2p.Option {
 	// over, so a network that is mostly dead must leave room for the rest.
 	transient := &limits.TransientBaseLimit
 	transient.ConnsInbound, transient.ConnsOutbound, transient.Conns = 256, 512, 768
+	// Idle streams may take half of each of these, and the rest must do for all who poll.
+	for _, scope := range []*rcmgr.BaseLimit{transient, &limits.ProtocolBaseLimit} {
+		scope.StreamsInbound, scope.Streams = 1024, 1024+scope.StreamsOutbound
+	}
+	system.StreamsInbound, system.Streams = 4096, 4096+system.StreamsOutbound
 	return LimitsWith(rcmgr.NewFixedLimiter(limits.AutoScale()))
 }
 
 // LimitsWith is Limits for an application that has resource limits of its own.
 //
-// It raises the limits for each address, which libp2p sets for one peer that seldom
-// dials. It also turns off libp2p's detection of black holes. That takes 95 failed dials
+// It raises the limits for each address, which libp2p sets for one peer that seldom dials,
+// and keeps any one network from using up those on inbound connections and streams.
+// It also turns off libp2p's detection of black holes. That takes 95 failed dials
 // in 100 for a blocked network, and refuses to dial. But live peers stay connected and
 // dead ones are dialled for each round, so a few dead peers would silence every newcomer.
 func LimitsWith(limiter rcmgr.Limiter, options ...rcmgr.Option) libp2p.Option {
 	return func(config *libp2p.Config) error {
-		manager, err := rcmgr.NewResourceManager(limiter, append(addressLimits(), options...)...)
+		own, err := rcmgr.NewResourceManager(limiter, append(addressLimits(), options...)...)
 		if err != nil {
 			return err
 		}
-		return config.Apply(libp2p.ResourceManager(manager), libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
+		return config.Apply(libp2p.ResourceManager(newShares(own.(manager), limiter)), libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
 	}
 }
 

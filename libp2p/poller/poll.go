@@ -33,7 +33,7 @@ type Vote struct {
 
 // Poll sends query to each connected peer of a round, and returns a vote for each
 // of round.Peers once all have replied or Options.Wait has passed. It never dials.
-// Each reply comes from the holder of the key that the peer published.
+// Each reply comes from the holder of the key that the peer published, at its verified address.
 func (p *Poller) Poll(ctx context.Context, round Round, query []byte) []Vote {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, p.options.Wait)

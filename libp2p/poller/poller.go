@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
@@ -144,6 +145,9 @@ type Peer struct {
 	ID peer.ID
 	// Err says why the peer was not connected when the round was due, or is nil.
 	Err error
+	// Conn leads to the verified address, if Err is nil. The host's other connections to the ID
+	// may pass through a liar.
+	Conn network.Conn
 
 	link *link
 }

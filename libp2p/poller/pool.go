@@ -135,6 +135,9 @@ func (p *pool) lookUp(samples []peersample.Peer) []Peer {
 			err = ErrNotConnected
 		}
 		peers[i] = Peer{Sample: samples[i], ID: t.id, Err: err, link: l}
+		if err == nil {
+			peers[i].Conn = l.conn
+		}
 	}
 	return peers
 }
@@ -235,11 +238,11 @@ func (p *pool) dial(ctx context.Context, l *link) {
 	ctx, l.cancel = context.WithCancel(ctx)
 	p.dials.Go(func() {
 		before := p.dialer.ConnsToPeer(l.id)
-		conn, err := connect(ctx, p.dialer, l.target)
+		conn, dialled, err := connect(ctx, p.dialer, l.target)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if conn != nil && conn.Stat().Direction == network.DirOutbound && !slices.Contains(before, conn) {
-			h.opened = append(slices.DeleteFunc(h.opened, network.Conn.IsClosed), conn)
+		if dialled != nil && dialled.Stat().Direction == network.DirOutbound && !slices.Contains(before, dialled) {
+			h.opened = append(slices.DeleteFunc(h.opened, network.Conn.IsClosed), dialled)
 		}
 		l.cancel()
 		l.cancel, l.conn, l.err = nil, conn, err
@@ -255,6 +258,7 @@ func (p *pool) release(l *link) {
 	if !l.held {
 		return
 	}
+	closeSide(l.conn)
 	l.held, l.conn = false, nil
 	p.held--
 	h := p.holds[l.id]

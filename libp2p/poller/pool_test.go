@@ -138,6 +138,8 @@ func TestAPeerConnectedAtAnotherOfItsAddressesVotes(t *testing.T) {
 	if conns := a.host.Network().Conns(); len(conns) != 1 || !strings.Contains(conns[0].RemoteMultiaddr().String(), "/127.3.0.1/") {
 		t.Errorf("want the one connection that was open, got %v", conns)
 	}
+	a.tendAfter(2 * time.Hour)
+	eventually(t, "the poller's own connection is closed", func() bool { return len(b.host.Network().Conns()) == 1 })
 }
 
 func TestADialThatHangsGivesBackItsRoom(t *testing.T) {

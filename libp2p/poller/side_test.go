@@ -1,0 +1,97 @@
+package poller
+
+import (
+	"io"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peerstore"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/tessellate/peersample"
+)
+
+// relay passes one caller's datagrams to a voter and back, until it is told to hold them.
+// It returns the sample of a liar that publishes the voter's ID.
+func relay(t *testing.T, at string, to *voter) (claim peersample.Peer, hold *atomic.Bool) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort(at+":0")))
+	must(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	claim, hold = to.sample(), new(atomic.Bool)
+	victim := claim.ServiceAddr()
+	go func() {
+		var caller netip.AddrPort
+		for buffer := make([]byte, 2048); ; {
+			n, from, err := socket.ReadFromUDPAddrPort(buffer)
+			switch {
+			case err != nil:
+				return
+			case hold.Load():
+			case from == victim:
+				_, _ = socket.WriteToUDPAddrPort(buffer[:n], caller)
+			default:
+				caller = from
+				_, _ = socket.WriteToUDPAddrPort(buffer[:n], victim)
+			}
+		}
+	}()
+	claim.Addr = socket.LocalAddr().(*net.UDPAddr).AddrPort()
+	claim.ServicePort = claim.Addr.Port()
+	return claim, hold
+}
+
+func TestARelayCarriesNoneOfItsVictimsVotes(t *testing.T) {
+	for name, at := range map[string]string{"from another prefix": "127.3.0.1", "from the victim's own IP": "127.2.0.1"} {
+		t.Run(name, func(t *testing.T) {
+			a, victim := newVoter(t, 1), newVoter(t, 2)
+			claim, hold := relay(t, at, victim)
+			a.expectVotes(a.announce(claim), victim)
+			hold.Store(true)
+			a.expectVotes(a.announce(victim.sample()), victim)
+			victim.expectVotes(victim.announce(a.sample()), a)
+		})
+	}
+}
+
+func TestAnAddressThatTheHostHasKeptCarriesNoVotes(t *testing.T) {
+	a, victim := newVoter(t, 1), newVoter(t, 2)
+	claim, hold := relay(t, "127.3.0.1", victim)
+	relayed, err := target{addr: claim.ServiceAddr()}.multiaddr()
+	must(t, err)
+	a.host.Peerstore().AddAddr(victim.host.ID(), relayed, peerstore.PermanentAddrTTL)
+	a.expectVotes(a.announce(victim.sample()), victim)
+	hold.Store(true)
+	a.expectVotes(a.announce(victim.sample()), victim)
+}
+
+func TestAConnectionBesideTheSwarmServesTheHostsProtocols(t *testing.T) {
+	a, b := newVoter(t, 1), newVoter(t, 2)
+	a.host.SetStreamHandler("/other", func(s network.Stream) {
+		_, err := io.WriteString(s, string(s.Protocol())+s.Conn().RemotePeer().String())
+		finish(s, err)
+	})
+	sample := b.sample()
+	to, err := targetOf(&sample)
+	must(t, err)
+	addr, err := to.multiaddr()
+	must(t, err)
+	side, err := dialSide(t.Context(), a.pool.dialer, to, addr)
+	must(t, err)
+	eventually(t, "b has the connection", func() bool { return b.connected(a) })
+
+	stream, err := b.host.Network().ConnsToPeer(a.host.ID())[0].NewStream(t.Context())
+	must(t, err)
+	must(t, stream.SetDeadline(time.Now().Add(patience)))
+	must(t, multistream.SelectProtoOrFail("/other", stream))
+	if got, err := io.ReadAll(stream); err != nil || string(got) != "/other"+b.host.ID().String() {
+		t.Errorf("got %q, %v", got, err)
+	}
+	must(t, b.host.Close())
+	eventually(t, "its resources are given back", func() bool {
+		return side.IsClosed() && a.host.Network().ResourceManager().(manager).Stat().System == network.ScopeStat{}
+	})
+}

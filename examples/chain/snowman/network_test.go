@@ -149,7 +149,14 @@ func (n *network) hasNewBlock() func(*node) bool {
 	return func(v *node) bool { return v.newest.After(since) }
 }
 
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute under the race detector, and has only one goroutine")
+	}
+}
+
 func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
+	skipIfShort(t)
 	const founders = 22
 	for seed, c := range []struct {
 		joiners, liars int

@@ -29,6 +29,7 @@ const splitAt, healAt, recoverBy = 40 * time.Second, 70 * time.Second, 130 * tim
 // has dealt. Liars have a tenth of the prefixes, and reach both sides. In the split they agree with
 // whoever asks, and afterwards they back the smaller side.
 func TestNoSplitForksTheChain(t *testing.T) {
+	skipIfShort(t)
 	for i := range *splits {
 		s := scenario.Default()
 		s.Seed, s.Nodes, s.Population.Prefixes, s.Churn = uint64(1+i), *splitNodes, *splitNodes, 0

@@ -25,6 +25,8 @@ const (
 	Share = 0.9
 	// Draws are enough too.
 	Draws = 300
+
+	nearShare, nearDraws = 0.8, 225
 )
 
 // Count is the backing of one choice. Start again from the zero value after each poll that
@@ -64,6 +66,12 @@ func (c *Count) Add(backers []peersample.Peer) {
 
 // Enough says whether the choice may be final. Pass the RequiredPrefixes of the node's status,
 // or zero if that is not known.
-func (c *Count) Enough(required int) bool {
-	return c.draws == Draws || required > 0 && float64(len(c.counted)) >= Share*float64(required)
+func (c *Count) Enough(required int) bool { return c.reaches(Draws, Share, required) }
+
+// Near says whether a node with the same peers may have had Enough. A client whose preference
+// follows a bare majority must hold on to the choice from here on. Both sides of a split don't get this far.
+func (c *Count) Near(required int) bool { return c.reaches(nearDraws, nearShare, required) }
+
+func (c *Count) reaches(draws int, share float64, required int) bool {
+	return c.draws >= draws || required > 0 && float64(len(c.counted)) >= share*float64(required)
 }

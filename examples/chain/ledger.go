@@ -33,7 +33,8 @@ func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ledger{store: s, log: log, state: snowman.New(preferred), joiner: snowman.NewJoiner(time.Now())}, nil
+	state := snowman.New(preferred)
+	return &ledger{store: s, log: log, state: state, joiner: snowman.NewJoiner(state, time.Now())}, nil
 }
 
 func (l *ledger) final() uint64 {

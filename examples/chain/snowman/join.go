@@ -11,8 +11,9 @@ import (
 const (
 	// A joiner keeps the votes of heardPolls, and takes no block before it has those of firstPolls.
 	heardPolls, firstPolls = 20, 8
-	// longPolls are 20 s, which is the longest that liars can keep a joiner waiting.
-	longPolls = 80
+	// Liars who send nothing keep a joiner waiting for longPolls, which are 20 s. One with an empty
+	// disk waits 5 minutes for a block that they call final: that delays only a launch.
+	longPolls, emptyPolls = 80, 1200
 	// liarShare is the most of a node's samples that attackers in a tenth of the prefixes get.
 	liarShare = 0.15
 )
@@ -29,8 +30,9 @@ const (
 // those who do are as few as liars and have sent nothing for long.
 type Joiner struct {
 	started time.Time
-	joined  bool
-	heard   [][]Vote
+	// empty says that the node had no final block at its start.
+	empty, joined bool
+	heard         [][]Vote
 	// quiet counts the polls in a row that have ended at the tip.
 	quiet int
 	// stalled counts the polls in which no block was pending, since the last final one, and claims
@@ -38,8 +40,10 @@ type Joiner struct {
 	stalled, claims int
 }
 
-// NewJoiner returns the joiner of a node that has started at a time.
-func NewJoiner(started time.Time) *Joiner { return &Joiner{started: started} }
+// NewJoiner returns the joiner of a node that has started in a state, at a time.
+func NewJoiner(s *State, started time.Time) *Joiner {
+	return &Joiner{started: started, empty: s.Final() == 0}
+}
 
 // Joined says whether the node may make blocks.
 func (j *Joiner) Joined() bool { return j.joined }
@@ -94,6 +98,9 @@ func (j *Joiner) judge(s *State, votes []Vote, prefixes int) {
 	}
 	if len(s.pending) == 0 {
 		j.stalled, j.claims = j.stalled+1, j.claims+claims
+	}
+	if j.empty && j.claims > 0 && j.stalled < emptyPolls {
+		return
 	}
 	// Each prefix is asked ten times. In a larger network those who hear of a block have time to spread it.
 	j.joined = j.quiet >= min(max(prefixes/2, Streak), longPolls) ||

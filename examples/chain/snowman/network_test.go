@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // network runs validators on a virtual clock, and fails its test if two finalise differently.
@@ -38,7 +40,8 @@ type node struct {
 }
 
 func (n *network) newNode() *node {
-	return &node{State: New(branch()), joiner: NewJoiner(n.clock()), chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
+	s := New(branch())
+	return &node{State: s, joiner: NewJoiner(s, n.clock()), chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
 }
 
 func peerOf(number int) *peersample.Peer {
@@ -188,14 +191,46 @@ func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
 	}
 }
 
-func TestLiarsWhoSendNoBlockOnlyDelayALaunch(t *testing.T) {
+func TestLiarsWhoSendNoBlockDelayARestartOfAllByUnderAMinute(t *testing.T) {
 	for _, final := range []uint64{0, 1000} {
 		n := newNetwork(t, final)
-		lie := func(asker *node) Vote {
-			return Vote{Branch: Branch{asker.Final(), append(asker.voteFor(asker, nil).IDs[:1:1], block.ID{31: byte(n.random.Uint32())})}, Final: final}
+		nodes := n.newNodes(27)
+		n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
+		for _, v := range nodes {
+			v.joiner = NewJoiner(v.State, n.clock())
 		}
-		n.run(append(n.newNodes(36), make([]*node, 4)...), lie, near, 45*time.Second, n.hasNewBlock())
+		lie := func(asker *node) Vote {
+			vote := asker.voteFor(asker, nil)
+			vote.IDs, vote.Final = append(slices.Clone(vote.IDs), block.ID{31: byte(n.random.Uint32())}), final
+			return vote
+		}
+		n.run(append(nodes, make([]*node, 3)...), lie, near, 45*time.Second, n.hasNewBlock())
 	}
+}
+
+// waitFor returns how many polls a joiner with an empty disk waits for a block that so many votes
+// of each call final, and that never comes.
+func waitFor(claims int) (polls int) {
+	s := New(branch())
+	j := NewJoiner(s, time.Time{})
+	poll := votes(PollSize)
+	for i := range claims {
+		poll[i].Branch, poll[i].Final = branch(a), 1
+	}
+	for ; !j.Joined() && polls < 2*emptyPolls; polls++ {
+		j.Record(s, poll, required)
+	}
+	return polls
+}
+
+func TestAJoinerWaitsForEverOnlyForMoreFoundersThanLiarsCouldBe(t *testing.T) {
+	if none, few, many := waitFor(0), waitFor(1), waitFor(4); none != Streak || few != emptyPolls || many != 2*emptyPolls {
+		t.Errorf("it has waited %d polls for nobody, %d for a twentieth and %d for a fifth", none, few, many)
+	}
+}
+
+func TestJoinersGiveUpOnFewFoundersWhoSendNothing(t *testing.T) {
+	knownbug.Shows(t, "joiners-few-founders", waitFor(2) < 2*emptyPolls, "joiners make blocks at a height that a tenth of the votes call final")
 }
 
 // With 21 prefixes each poll asks all the others, so it is the same poll for ever.

@@ -29,6 +29,8 @@ const (
 	Streak = 20
 	// MaxPending is the most blocks that wait to be final. A vote for them all fits one reply.
 	MaxPending = 24
+	// holdPolls are the minute within which every node polls again after a split.
+	holdPolls = 240
 )
 
 // State is one node's stand.
@@ -46,6 +48,10 @@ type pending struct {
 	backing backing.Count
 	// tied is for how many polls in a row a rival has had as many votes.
 	tied int
+	// held is for how many more polls a mere Majority can't replace the block, since it may be final
+	// elsewhere. After a split, nodes that do not poll yet still vote for their own side's block,
+	// and with the liars they would wear down the larger side.
+	held int
 	// rival has won against this block, and replaces it on arrival. Until then the
 	// node can't vote for it, since it might be invalid or withheld. It is zero if there is none.
 	rival block.ID
@@ -100,6 +106,9 @@ func (s *State) Record(votes []Vote, required int) (wants []Want) {
 		} else {
 			p.streak = 0
 		}
+		if p.streak > 0 && p.backing.Near(required) {
+			p.held = holdPolls
+		}
 	}
 	if wants == nil && len(s.pending) < MaxPending {
 		// A new block has one vote at first, so each is worth fetching.
@@ -129,11 +138,15 @@ func (p *pending) losesTo(ids []block.ID) (rival block.ID, ok bool) {
 	} else {
 		p.tied = 0
 	}
+	needed := Majority
+	if p.held > 0 && len(ids) > 0 {
+		needed, p.held = Quorum, p.held-1
+	}
 	patience := Streak
 	if bytes.Compare(p.id[:], rival[:]) < 0 {
 		patience *= 2
 	}
-	return rival, len(side) >= Majority || p.tied >= patience
+	return rival, len(side) >= needed || p.tied >= patience
 }
 
 // strongestSide compares IDs bit by bit. Among three rivals none may ever have a Majority, but

@@ -127,6 +127,28 @@ func TestAStreakFromOneSideOfANetworkIsNotFinal(t *testing.T) {
 	}
 }
 
+func TestABlockThatMayBeFinalElsewhereYieldsOnlyToAQuorumOrWithTime(t *testing.T) {
+	held := func() *State {
+		s := New(branch(a))
+		s.Record(votes(Quorum, a), required)
+		for range 2 * holdPolls {
+			s.Record(nil, required)
+		}
+		return s
+	}
+	if wants := held().Record(votes(Quorum, b), required); !wantsOnly(wants, b) {
+		t.Errorf("a Quorum has led to %v", wants)
+	}
+	s := held()
+	for poll := range holdPolls/2 + 1 {
+		wants := s.Record(slices.Concat(votes(Quorum-1, b), votes(6, a)), required)
+		if wantsOnly(wants, b) != (poll == holdPolls/2) {
+			t.Fatalf("after %d polls the node wants %v", 2*poll, wants)
+		}
+		s.Record(slices.Concat(votes(6, b), votes(Quorum-1, a)), required)
+	}
+}
+
 func TestAWantHasTheBlocksThatMostHoldersNameNext(t *testing.T) {
 	wants := New(branch()).Record(slices.Concat(votes(1, a, c), votes(Majority, a, a2), votes(1, b)), required)
 	if len(wants) != 2 || !slices.Equal(wants[0].IDs, []block.ID{a.ID, a2.ID}) || !wants[0].Patient || wants[1].Patient {

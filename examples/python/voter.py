@@ -11,11 +11,16 @@ import struct
 import sys
 from collections import Counter
 from collections.abc import Iterator
+from contextlib import closing
+from http.client import HTTPConnection
 from typing import Any
 
 K = 20  # peers in a poll
 ALPHA = 15  # votes with which a colour wins a poll
 BETA = 20  # wins in a row that decide
+INTERVAL_MS = 250  # between polls
+# A colour also needs votes from this share of the required prefixes, or from so many new draws.
+SHARE, DRAWS = 0.9, 300
 FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
 
 
@@ -56,30 +61,65 @@ def set_reply(pipe: Pipe, colour: bytes, expiry: str) -> None:
     pipe.receive()
 
 
-def polls(path: str) -> Iterator[list[bytes]]:
-    """Yield the replies to each of four polls a second. A refused poll has none."""
+class Backing:
+    """Who has voted for a colour while it led. One side of a split can't give enough."""
+
+    def __init__(self) -> None:
+        self.age_ms = self.draws = 0
+        self.counted: dict[str, int] = {}  # when a draw of each prefix last counted
+
+    def add(self, peers: list[dict[str, Any]]) -> None:
+        for peer in peers if self.draws < DRAWS else []:
+            prefix = peer["prefix"].split()[0]  # a capped AS counts once
+            if self.age_ms - peer.get("ageMs", 0) > self.counted.setdefault(prefix, 0):
+                self.counted[prefix] = self.age_ms
+                self.draws += 1
+        self.age_ms += INTERVAL_MS
+
+    def enough(self, required: int) -> bool:
+        return self.draws >= DRAWS or len(self.counted) >= SHARE * required > 0
+
+
+def required_prefixes(path: str) -> int:
+    """Ask for the status, which has no pipe."""
+    with closing(HTTPConnection("localhost")) as daemon:
+        daemon.sock = socket.socket(socket.AF_UNIX)
+        daemon.sock.connect(path)
+        headers = {"Content-Type": "application/json"}
+        daemon.request("POST", "/peersample.v1.SamplerService/Status", "{}", headers)
+        return int(json.load(daemon.getresponse()).get("requiredPrefixes", 0))
+
+
+def polls(path: str) -> Iterator[list[tuple[bytes, dict[str, Any]]]]:
+    """Yield the replies to each of four polls a second, and their peers. A refused one has none."""
     stream = Pipe(path, "StreamPolls")
     stream.send({"poll": {"count": K}})
     while True:
         votes = stream.receive().get("result", {}).get("votes", [])
-        yield [base64.b64decode(vote["reply"]) for vote in votes if "reply" in vote]
+        yield [(base64.b64decode(v["reply"]), v["peer"]) for v in votes if "reply" in v]
 
 
 def decide(path: str, preference: bytes) -> bytes:
     wins: Counter[bytes] = Counter()
     latest, streak = b"", 0
+    leader, backing = b"", Backing()
     own_vote = Pipe(path, "SetReply")
     set_reply(own_vote, preference, "10s")
     for replies in polls(path):
         # ALPHA is out of K, so a missing vote counts against every colour.
-        colour, votes = Counter(replies).most_common(1)[0] if replies else (b"", 0)
+        tally = Counter(reply for reply, _ in replies)
+        colour, votes = tally.most_common(1)[0] if replies else (b"", 0)
+        if colour != leader or votes <= K // 2:
+            leader, backing = colour, Backing()
+        if votes > K // 2:
+            backing.add([peer for reply, peer in replies if reply == colour])
         if votes < ALPHA:
             streak = 0
         else:
             wins[colour] += 1
             latest, streak = colour, streak + 1 if colour == latest else 1
             preference = max(preference, colour, key=wins.__getitem__)
-        if streak == BETA:
+        if streak >= BETA and backing.enough(required_prefixes(path)):
             break
         # Were this program to stop, the node would stop voting in 10 s.
         set_reply(own_vote, preference, "10s")

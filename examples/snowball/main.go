@@ -83,6 +83,7 @@ func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) er
 	}
 
 	var c carrier
+	var node *peersample.Node
 	switch {
 	case o.libp2p:
 		l, err := startLibp2p(ctx, o, daemon, out)
@@ -90,16 +91,22 @@ func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) er
 			return err
 		}
 		defer l.Close()
-		c = l
+		c, node = l, l.poller.Node()
 	case daemon != nil:
 		c = overPolls{daemon}
 	default:
-		node, err := peersample.Start(ctx, o.config)
-		if err != nil {
+		if node, err = peersample.Start(ctx, o.config); err != nil {
 			return err
 		}
 		defer node.Close()
 		c = overPolls{node}
 	}
-	return vote(ctx, c, o.initial, log, func(decision snowball.Colour) { fmt.Fprintln(out, name, "decided", decision) })
+	required := func() int {
+		if node != nil {
+			return node.Status().RequiredPrefixes
+		}
+		status, _ := daemon.Status(ctx) // without it the count is zero, and a decision takes longer
+		return int(status.GetRequiredPrefixes())
+	}
+	return vote(ctx, c, required, o.initial, log, func(decision snowball.Colour) { fmt.Fprintln(out, name, "decided", decision) })
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/examples/backing"
 	"github.com/tessellate/peersample/lab/snowball"
 )
 
@@ -29,22 +30,51 @@ type carrier interface {
 // vote stays missing: drawing again would favour whoever answers fastest.
 type outcome struct {
 	votes snowball.Tally
+	// backers are the peers that gave them.
+	backers [snowball.Colours][]peersample.Peer
 	// fault is the refusal, or why one of the missing votes is missing.
 	fault error
 }
 
-func (o *outcome) count(reply []byte, err error) {
+func (o *outcome) count(peer peersample.Peer, reply []byte, err error) {
 	if err != nil {
 		o.fault = err
 		return
 	}
 	o.votes.Add(reply)
+	for colour, backers := range o.backers {
+		if o.votes[colour] > len(backers) {
+			o.backers[colour] = append(backers, peer)
+		}
+	}
+}
+
+// decision is the rule of Snowball, which is final only with the backing that one side of a split can't give.
+type decision struct {
+	snowball.State
+	backing [snowball.Colours]backing.Count
+}
+
+// record takes the next poll. It calls required only when a streak is long enough.
+func (d *decision) record(o outcome, required func() int) {
+	if d.Final {
+		return
+	}
+	for colour, backers := range o.backers {
+		if len(backers) > snowball.PollSize/2 {
+			d.backing[colour].Add(backers)
+		} else {
+			d.backing[colour] = backing.Count{}
+		}
+	}
+	d.Record(o.votes)
+	d.Final = d.Final && d.backing[d.Preferred].Enough(required())
 }
 
 // vote polls, and reports the colour once it is final. It goes on until ctx ends, since the
 // others still need this node's votes.
-func vote(ctx context.Context, c carrier, initial snowball.Colour, log *slog.Logger, decided func(snowball.Colour)) error {
-	state := snowball.State{Preferred: initial}
+func vote(ctx context.Context, c carrier, required func() int, initial snowball.Colour, log *slog.Logger, decided func(snowball.Colour)) error {
+	state := decision{State: snowball.State{Preferred: initial}}
 	var last outcome
 	count := 0
 	err := c.answer(ctx, initial)
@@ -59,7 +89,7 @@ func vote(ctx context.Context, c carrier, initial snowball.Colour, log *slog.Log
 		last = next
 		count++
 		wasFinal := state.Final
-		state.Record(last.votes)
+		state.record(last, required)
 		// Were this program to stop, its answer would expire and the node leave others' polls.
 		if err = c.answer(ctx, state.Preferred); err != nil {
 			break

@@ -33,7 +33,7 @@ func (n *Node) Census() Census {
 		status := c.Status(now)
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
-			Edition: n.policy.File.Edition,
+			Edition: n.policy.File.Edition, Published: n.policy.Published(), OneFamily: c.OneFamily(),
 		})
 	})
 	return snapshot.Report()

@@ -298,20 +298,44 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 			return fmt.Appendf(alice.file(serial, floor, 0), "asmap = %q\n", upperLoopback)
 		}
 		nodes := m.following(mapped(1, 59), 72)
-		changed := func(n *testNode) bool { return strings.Contains(n.logs.String(), `cap on an AS changed" prefixes=2`) }
-		signed := alice.sign(t, mapped(2, 60))
-		wantNoError(t, nodes[0].Publish(signed, PublishOptions{}))
+		time.Sleep(30 * time.Second)
+		wantNoError(t, nodes[0].Publish(alice.sign(t, mapped(2, 60)), PublishOptions{}))
 		during(time.Minute, func() {
-			if serving := slices.DeleteFunc(slices.Clone(nodes), func(n *testNode) bool { return !n.Status().Serving }); len(serving) < len(nodes)*2/3 {
-				t.Fatalf("only %d nodes serve", len(serving))
+			for _, n := range nodes {
+				if s := n.Status(); !s.Serving {
+					t.Fatalf("%+v", s)
+				}
 			}
 		})
-		await(t, 10*time.Minute, "all have the new cap", func() bool {
-			return !slices.ContainsFunc(nodes, func(n *testNode) bool { return !changed(n) })
-		})
+		for _, n := range nodes {
+			wantText(t, &n.logs, `cap on an AS changed" prefixes=2`)
+		}
+	})
+}
 
-		joining := m.start(testAddress(40), Config{NetworkFile: mapped(1, 59)})
-		wantNoError(t, joining.Publish(signed, PublishOptions{Force: true}))
-		await(t, time.Second, "a node that refuses has it at once", func() bool { return changed(joining) })
+// Under a floor of 200 the cap is five prefixes, and under 12 it is one.
+func TestPublishCountsUnderTheCapThatItsFloorBrings(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 10)
+		m.crowd(130, 20) // in one AS
+		alice := newPublisher(t, 1)
+		n := m.start(testAddress(10), Config{NetworkFile: alice.file(1, 200, 0), ASMap: upperLoopback})
+		await(t, 2*time.Minute, "it counts 15", func() bool { return n.Status().LivePrefixes == 15 })
+		wantText(t, n.Publish(alice.sign(t, alice.file(2, 12, 0)), PublishOptions{}), "over the 11 live prefixes")
+		wantNoError(t, n.Publish(alice.sign(t, alice.file(2, 9, 0)), PublishOptions{}))
+		waitReady(t, n.Node, time.Minute)
+	})
+}
+
+func TestANodesOwnFloorMisleadsNeitherTheCensusNorPublish(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		alice := newPublisher(t, 1)
+		n := m.following(alice.file(1, 17, 0), 22)[0]
+		wantNoError(t, n.SetMinPrefixes(Floors{All: 8}))
+		time.Sleep(30 * time.Second)
+		if floor := n.Census().MinPrefixes; floor != 17 {
+			t.Errorf("the census gives the floor %d", floor)
+		}
+		wantText(t, n.Publish(alice.sign(t, alice.file(2, 9, 0)), PublishOptions{}), "under half")
 	})
 }

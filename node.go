@@ -187,7 +187,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 // stepped ends each step of the driver's loop.
 func (n *Node) stepped(c *core.Core, now core.Instant) {
 	serving := n.driver.Serving()
-	n.policy.Watch(now)
+	n.policy.Watch()
 	n.census.Watch(now, c.Status)
 	n.disk.Watch(now, serving, c.Usual())
 	if serving != n.wasServing {

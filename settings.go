@@ -73,7 +73,7 @@ func (n *Node) SetCensusASMap(path string) error {
 	return n.setMap(path, func(l *policy.Local) **asmap.Map { return &l.CensusMap })
 }
 
-// setMap keeps a map that is read again unchanged, since regrouping makes a node refuse for seconds.
+// setMap keeps a map that is read again unchanged, since regrouping starts the census afresh.
 func (n *Node) setMap(path string, field func(*policy.Local) **asmap.Map) error {
 	m, err := loadASMap(path)
 	if err != nil {

@@ -22,7 +22,7 @@ func (n *Node) state(withMemory bool) (s store.State) {
 		}
 	})
 	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
-	s.Memory.Weight = policy.Weigh(rules, s.Memory.Hosts.Each)
+	s.Memory.Weight = policy.Weigh(rules, s.Memory.Hosts.All)
 	return s
 }
 
@@ -31,5 +31,5 @@ func usualUnder(rules prefix.Rules, saved *store.Memory) float64 {
 	if saved.Weight == 0 {
 		return saved.Usual
 	}
-	return saved.Usual * policy.Weigh(rules, saved.Hosts.Each) / saved.Weight
+	return saved.Usual * policy.Weigh(rules, saved.Hosts.All) / saved.Weight
 }

@@ -23,9 +23,9 @@ func TestCensusWithAMapThatTheDaemonLacks(t *testing.T) {
 	c := newCluster(t)
 	c.grow(13)
 	p := c.nodes[3]
-	c.await(p, "it has drawn everyone", func(*pb.StatusResponse) bool {
+	c.await(p, "it has drawn everyone, and its count is firm", func(*pb.StatusResponse) bool {
 		report, err := p.Census(t.Context())
-		return err == nil && report.Serving && len(report.TopBlocks) == 12 && report.LivePrefixes == 12
+		return err == nil && report.Serving && len(report.TopBlocks) == 12 && report.LivePrefixes == 12 && !strings.Contains(report.Advice, "too few draws")
 	})
 	// The table has room for the 10 largest blocks, and which those are is chance. The JSON has all.
 	table := c.command(p, "census")

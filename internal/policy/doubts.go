@@ -13,11 +13,18 @@ import (
 
 // Sight is what the publisher's own node knows, by which a likely mistake is told.
 type Sight struct {
-	// Floor is the floor in force, and Live the prefixes that answer, in Families.
-	Floor, Live int
-	Families    prefix.Family
-	// Stale is how many of Live may have gone in the last half minute.
-	Stale int
+	// Floor and ShrunkAt are those of the file in force.
+	Floor    int
+	ShrunkAt int64
+	// Live are the prefixes that answer, as they would count under the new file.
+	// Stale is how many of them may have gone in the last half minute.
+	Live, Stale int
+	// NewCap says that the new floor changes the cap on an AS, and so that count.
+	NewCap bool
+	// OneFamily says that the node can't count one of the address families.
+	OneFamily bool
+	// UnderUsual says that the usual size makes the node refuse, whatever its floor.
+	UnderUsual bool
 	// Rules say what the node counts as a prefix.
 	Rules    prefix.Rules
 	HasASMap bool
@@ -41,7 +48,25 @@ func Needs(minPrefixes int) string {
 
 // Doubts returns the likely mistakes in a file, as a node sees them.
 func Doubts(f *netfile.File, s Sight) error {
-	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFloor(f, s), doubtUnit(f, s))
+	floorDoubt := doubtFloor(f, s)
+	if floorDoubt != nil && s.NewCap {
+		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
+	}
+	return errors.Join(DoubtLeast(f.MinPrefixes), floorDoubt, doubtLoss(f, s), doubtUnit(f, s))
+}
+
+// doubtLoss looks at a file that accepts a smaller network, or should.
+func doubtLoss(f *netfile.File, s Sight) error {
+	lowers, accepts := f.MinPrefixes < s.Floor, f.ShrunkAt > s.ShrunkAt
+	switch {
+	case f.ShrunkAt < s.ShrunkAt:
+		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes that have missed that file would go on refusing", s.ShrunkAt)
+	case s.OneFamily && (lowers || accepts):
+		return errors.New("it accepts a smaller network, and this node can count only one address family: publish it where both IPv4 and IPv6 work")
+	case s.UnderUsual && lowers && !accepts:
+		return fmt.Errorf("nodes would go on refusing, since no floor changes their usual size: if the network has shrunk for good, add shrunk-at = %d", f.Serial)
+	}
+	return nil
 }
 
 // doubtFloor has nothing against the floor in force, nor against a step towards the right one that

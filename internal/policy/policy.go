@@ -94,6 +94,14 @@ func inTurns(local, signed []names.Target) (all []names.Target) {
 	return all
 }
 
+// Published returns the floor of the publishers' file, whatever has replaced it at this node, or zero if there is none.
+func (f *InForce) Published() int {
+	if len(f.File.Publishers) == 0 {
+		return 0
+	}
+	return f.File.MinPrefixes
+}
+
 // SameUnit reports whether both count prefixes alike.
 func (f *InForce) SameUnit(other *InForce) bool {
 	return f.ASMap == other.ASMap && f.Rules.Buckets == other.Rules.Buckets

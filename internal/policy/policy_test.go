@@ -9,7 +9,6 @@ import (
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func parsed(t *testing.T, text string) *netfile.File {
@@ -38,26 +37,32 @@ func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
 }
 
 func TestDoubts(t *testing.T) {
-	both := prefix.IPv4 | prefix.IPv6
 	for _, c := range []struct {
 		floor int
 		more  string
 		sight Sight
 		want  string
 	}{
-		{800, "", Sight{Floor: 700, Live: 1000, Families: both}, ""},
-		{8000, "", Sight{Floor: 700, Live: 1000, Families: both}, "would halt"},
-		{80, "", Sight{Floor: 700, Live: 1000, Families: both}, "under half"},
-		{480, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
-		{700, "", Sight{Floor: 800, Live: 600, Families: both}, "would halt"},
-		{800, "", Sight{Floor: 800, Live: 600, Families: both}, ""},
-		{950, "", Sight{Floor: 800, Live: 1000, Families: both}, "a small loss would halt"},
-		{950, "", Sight{Floor: 970, Live: 1000, Families: both}, ""},
-		{6, "", Sight{Floor: 8, Live: 7, Families: both}, "at least 9 nodes"},
-		{8, "", Sight{Floor: 9, Live: 7, Families: both}, "at least 9 nodes"},
-		{8, "", Sight{Floor: 9, Live: 8, Families: both}, ""},
-		{8, "", Sight{Floor: 9, Live: 19, Stale: 7, Families: both}, ""},
-		{200, "", Sight{Floor: 100, Live: 1000, Families: both}, ""},
+		{800, "", Sight{Floor: 700, Live: 1000}, ""},
+		{8000, "", Sight{Floor: 700, Live: 1000}, "would halt"},
+		{80, "", Sight{Floor: 700, Live: 1000}, "under half"},
+		{480, "", Sight{Floor: 800, Live: 600}, ""},
+		{700, "", Sight{Floor: 800, Live: 600}, "would halt"},
+		{800, "", Sight{Floor: 800, Live: 600}, ""},
+		{950, "", Sight{Floor: 800, Live: 1000}, "a small loss would halt"},
+		{950, "", Sight{Floor: 970, Live: 1000}, ""},
+		{6, "", Sight{Floor: 8, Live: 7}, "at least 9 nodes"},
+		{8, "", Sight{Floor: 9, Live: 7}, "at least 9 nodes"},
+		{8, "", Sight{Floor: 9, Live: 8}, ""},
+		{8, "", Sight{Floor: 9, Live: 19, Stale: 7}, ""},
+		{200, "", Sight{Floor: 100, Live: 1000}, ""},
+		{59, "", Sight{Floor: 60, Live: 37, NewCap: true}, "changes the cap on an AS, and so the count: it would halt"},
+		{480, "", Sight{Floor: 800, Live: 600, OneFamily: true}, "only one address family"},
+		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, OneFamily: true}, "only one address family"},
+		{480, "", Sight{Floor: 400, Live: 600, OneFamily: true}, ""},
+		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "add shrunk-at = 2"},
+		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, ""},
+		{480, "serial = 3\n", Sight{Floor: 480, ShrunkAt: 2, Live: 600}, "lacks shrunk-at = 2"},
 		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
 		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
 		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},

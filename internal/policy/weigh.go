@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"iter"
 	"math"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -9,17 +10,17 @@ import (
 // Weigh returns how many prefixes some hosts make under these rules, so that a count can be
 // converted from one unit to another. A capped AS weighs the buckets that its ranges fill
 // on average. So the result does not depend on the rules' secret, which is new at each start.
-func Weigh(rules prefix.Rules, eachHost func(use func(prefix.Host))) float64 {
+func Weigh(rules prefix.Rules, hosts iter.Seq[prefix.Host]) float64 {
 	plain := rules
 	plain.AS = nil
 	seen, spans := map[prefix.Key]struct{}{}, map[uint32]int{}
-	eachHost(func(h prefix.Host) {
+	for h := range hosts {
 		key := plain.Of(h)
 		if _, repeated := seen[key]; !repeated {
 			seen[key] = struct{}{}
 			spans[rules.Of(h).AS()]++
 		}
-	})
+	}
 	var weight float64
 	buckets := float64(max(1, rules.Buckets))
 	for as, span := range spans {

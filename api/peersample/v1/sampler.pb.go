@@ -2207,6 +2207,10 @@ type CensusResponse struct {
 	Files []*FileShare `protobuf:"bytes,24,rep,name=files,proto3" json:"files,omitempty"`
 	// The prefixes that answered the draws, outside capped ASes.
 	DrawnPrefixes []string `protobuf:"bytes,25,rep,name=drawn_prefixes,json=drawnPrefixes,proto3" json:"drawn_prefixes,omitempty"`
+	// The AS of each prefix that answered inside a capped one.
+	DrawnAses []uint32 `protobuf:"varint,26,rep,packed,name=drawn_ases,json=drawnAses,proto3" json:"drawn_ases,omitempty"`
+	// The node has routes in only one address family, so it can't count all of a public network.
+	OneFamily     bool `protobuf:"varint,27,opt,name=one_family,json=oneFamily,proto3" json:"one_family,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2414,6 +2418,20 @@ func (x *CensusResponse) GetDrawnPrefixes() []string {
 		return x.DrawnPrefixes
 	}
 	return nil
+}
+
+func (x *CensusResponse) GetDrawnAses() []uint32 {
+	if x != nil {
+		return x.DrawnAses
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetOneFamily() bool {
+	if x != nil {
+		return x.OneFamily
+	}
+	return false
 }
 
 // The share of the live prefixes that gives one answer about the network's file.
@@ -3085,12 +3103,12 @@ func (x *ReloadResponse) GetNeedRestart() []string {
 	return nil
 }
 
-// The fewest live prefixes with which the node serves. All three are replaced.
+// The fewest live prefixes with which the node serves. The usual size stays: see ResetReach.
 type SetMinPrefixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
 	MinPrefixes int32 `protobuf:"varint,1,opt,name=min_prefixes,json=minPrefixes,proto3" json:"min_prefixes,omitempty"`
-	// The floors while only that family works. Zero means that the node then refuses.
+	// These two have no effect.
 	MinPrefixesIpv4 int32 `protobuf:"varint,2,opt,name=min_prefixes_ipv4,json=minPrefixesIpv4,proto3" json:"min_prefixes_ipv4,omitempty"`
 	MinPrefixesIpv6 int32 `protobuf:"varint,3,opt,name=min_prefixes_ipv6,json=minPrefixesIpv6,proto3" json:"min_prefixes_ipv6,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -3625,7 +3643,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"<\n" +
 	"\rCensusRequest\x12+\n" +
-	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xa4\a\n" +
+	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xe2\a\n" +
 	"\x0eCensusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12#\n" +
 	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12\x1d\n" +
@@ -3654,7 +3672,11 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\btaken_at\x18\x16 \x01(\tR\atakenAt\x12\x1a\n" +
 	"\bgrouping\x18\x17 \x01(\tR\bgrouping\x12.\n" +
 	"\x05files\x18\x18 \x03(\v2\x18.peersample.v1.FileShareR\x05files\x12%\n" +
-	"\x0edrawn_prefixes\x18\x19 \x03(\tR\rdrawnPrefixes\"\x86\x01\n" +
+	"\x0edrawn_prefixes\x18\x19 \x03(\tR\rdrawnPrefixes\x12\x1d\n" +
+	"\n" +
+	"drawn_ases\x18\x1a \x03(\rR\tdrawnAses\x12\x1d\n" +
+	"\n" +
+	"one_family\x18\x1b \x01(\bR\toneFamily\"\x86\x01\n" +
 	"\tFileShare\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x16\n" +

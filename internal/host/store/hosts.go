@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -32,14 +33,13 @@ func (b Hosts) Append(h prefix.Host) Hosts {
 
 // Unpack returns the hosts in their order.
 func (b Hosts) Unpack() []prefix.Host {
-	hosts := make([]prefix.Host, 0, len(b)/host4Size)
-	b.Each(func(h prefix.Host) { hosts = append(hosts, h) })
-	return hosts
+	return slices.AppendSeq(make([]prefix.Host, 0, len(b)/host4Size), b.All)
 }
 
-// Each uses the hosts in their order.
-func (b Hosts) Each(use func(prefix.Host)) {
-	_ = b.each(use) // a list is checked when it is loaded
+// All yields the hosts in their order.
+func (b Hosts) All(yield func(prefix.Host) bool) {
+	more := true
+	_ = b.each(func(h prefix.Host) { more = more && yield(h) }) // a list is checked when it is loaded
 }
 
 func (b Hosts) each(use func(prefix.Host)) error {

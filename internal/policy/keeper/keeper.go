@@ -5,11 +5,8 @@ package keeper
 import (
 	"context"
 	"log/slog"
-	"math"
-	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -21,13 +18,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-const (
-	// A node refuses for some seconds when the cap on an AS changes. A signed file comes to all
-	// nodes at once, so each that serves waits for a random part of capSpread.
-	capSpread = 10 * time.Minute
-	never     = core.Instant(math.MaxInt64)
-)
-
 // The sources of the file in force. The root package documents them.
 const (
 	Local     = "local"
@@ -36,7 +26,7 @@ const (
 	Disk      = "disk"
 )
 
-// Keeper owns a node's settings. Its exported fields, and the methods that take an instant,
+// Keeper owns a node's settings. Its exported fields, and Lookup, Kept and Watch,
 // are for functions that the driver's Do runs. The other methods are safe for concurrent use.
 type Keeper struct {
 	Host
@@ -46,8 +36,6 @@ type Keeper struct {
 	Giver  prefix.Host
 	// Chain can be a step ahead of the file in force, since the core adds to it.
 	Chain *netfile.Chain
-	// capDue is when the cap on an AS is to follow the floor, or never.
-	capDue core.Instant
 	// behind wakes Run.
 	behind clock.Signal
 
@@ -68,7 +56,7 @@ type Host struct {
 
 // New decides what a node starts with.
 func New(local policy.Local, kept [][]byte) *Keeper {
-	k := &Keeper{local: local, Chain: local.Chain(kept), capDue: never, behind: clock.NewSignal()}
+	k := &Keeper{local: local, Chain: local.Chain(kept), behind: clock.NewSignal()}
 	k.InForce = policy.Decide(&local, k.Chain.Newest())
 	k.Source = k.sourceOf(k.File, Disk)
 	return k
@@ -99,7 +87,6 @@ func (k *Keeper) Change(edit func(local *policy.Local, inForce *netfile.File)) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	edit(&k.local, k.File)
-	k.Driver.Do(func(_ *core.Core, now core.Instant) { k.capDue = now })
 	k.update(Disk)
 }
 
@@ -113,7 +100,7 @@ func (k *Keeper) Install(file *netfile.File, floor int) (err error) {
 			return
 		}
 		k.local.File, k.local.Floor, k.local.Override = file, floor, policy.Override{}
-		k.Chain, k.capDue = k.local.Chain(kept), now
+		k.Chain = k.local.Chain(kept)
 		c.SetChain(now, k.Chain)
 	})
 	if err == nil {
@@ -123,15 +110,10 @@ func (k *Keeper) Install(file *netfile.File, floor int) (err error) {
 }
 
 // Watch is called at each step of the driver's loop.
-func (k *Keeper) Watch(now core.Instant) {
-	if k.Chain.Newest() != k.File || k.capIsDue(now) {
+func (k *Keeper) Watch() {
+	if k.Chain.Newest() != k.File {
 		k.behind.Raise()
 	}
-}
-
-// capIsDue lets a node that refuses change its cap at once.
-func (k *Keeper) capIsDue(now core.Instant) bool {
-	return k.capDue != never && (now >= k.capDue || !k.Driver.Serving())
 }
 
 // Run applies the files that peers give, until ctx ends.
@@ -156,14 +138,6 @@ func (k *Keeper) update(source string) {
 	before, next := k.InForce, policy.Decide(&k.local, newest)
 
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
-		if next.SameUnit(&before) || k.capIsDue(now) {
-			k.capDue = never
-		} else {
-			next.Rules = before.Rules
-			if k.capDue == never {
-				k.capDue = now + rand.N(capSpread)
-			}
-		}
 		if newest.Edition != before.File.Edition || k.Source == Local {
 			k.Source, k.Giver = source, giver
 		}

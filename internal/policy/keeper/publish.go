@@ -1,15 +1,19 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // The errors of Publish. The root package documents them.
@@ -40,8 +44,18 @@ func (k *Keeper) Publish(ctx context.Context, signed []byte, force, dryRun bool)
 func (k *Keeper) check(f *netfile.File, force, dryRun bool) (err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.Driver.Do(func(c *core.Core, now core.Instant) { err = k.judge(c, now, f, force, dryRun) })
-	return err
+	var inForce bool
+	k.Driver.Do(func(*core.Core, core.Instant) {
+		err, inForce = k.refusal(f, dryRun), f.Edition == k.Chain.Newest().Edition
+	})
+	// A publisher gives the file to several nodes, and it may outrun her.
+	if err != nil || force || inForce {
+		return err
+	}
+	if doubts := policy.Doubts(f, k.sight(f)); doubts != nil {
+		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
+	}
+	return nil
 }
 
 func (k *Keeper) apply(f *netfile.File) (err error) {
@@ -68,36 +82,44 @@ func refused(why error) error {
 	return fmt.Errorf("%w: %w", ErrRefused, why)
 }
 
-func (k *Keeper) judge(c *core.Core, now core.Instant, f *netfile.File, force, dryRun bool) error {
-	var refusal error
+// refusal needs the driver's Do.
+func (k *Keeper) refusal(f *netfile.File, dryRun bool) error {
 	switch {
 	case k.Driver.Closed():
 		return driver.ErrClosed
 	case f.Signed == nil:
-		refusal = errors.New("it is not signed; see `peersample sign`")
+		return refused(errors.New("it is not signed; see `peersample sign`"))
 	case len(k.File.Publishers) == 0:
-		refusal = errors.New("the node's own network file names no publishers")
+		return refused(errors.New("the node's own network file names no publishers"))
 	case k.local.IgnorePublishers:
-		refusal = errors.New("the node has the setting ignore-publishers")
+		return refused(errors.New("the node has the setting ignore-publishers"))
 	case dryRun:
-		refusal = f.CheckFollows(k.Chain.Newest())
-	default:
-		refusal = k.Chain.CheckPublish(f)
+		return refused(f.CheckFollows(k.Chain.Newest()))
 	}
-	if refusal != nil {
-		return refused(refusal)
-	}
-	// A publisher gives the file to several nodes, and it may outrun her.
-	if force || f.Edition == k.Chain.Newest().Edition {
-		return nil
-	}
-	status := c.Status(now)
-	sight := policy.Sight{
-		Floor: status.Floor, Live: status.Live, Stale: max(0, status.Live-c.Estimate()), Families: status.Families,
+	return refused(k.Chain.CheckPublish(f))
+}
+
+// sight returns what the node knows, in the unit that a file would bring. The caller holds mu.
+func (k *Keeper) sight(f *netfile.File) policy.Sight {
+	next := policy.Decide(&k.local, f)
+	s := policy.Sight{
+		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, NewCap: !next.SameUnit(&k.InForce),
 		Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
-	if doubts := policy.Doubts(f, sight); doubts != nil {
-		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
+	var live, recent int
+	var hosts []prefix.Host
+	k.Driver.Do(func(c *core.Core, now core.Instant) {
+		status := c.Status(now)
+		live, recent = status.Live, min(status.Live, c.Estimate())
+		s.OneFamily, s.UnderUsual = c.OneFamily(), status.Refusal != nil && float64(recent) < c.Backstop()
+		if s.NewCap {
+			hosts = c.Snapshot().Hosts
+		}
+	})
+	factor := 1.0
+	if len(hosts) > 0 {
+		factor = policy.Weigh(next.Rules, slices.Values(hosts)) / policy.Weigh(k.Rules, slices.Values(hosts))
 	}
-	return nil
+	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))
+	return s
 }

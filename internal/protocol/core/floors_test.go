@@ -170,8 +170,7 @@ func TestNewRulesConvertTheUsualSize(t *testing.T) {
 	s := newSiege(t, 300, 1)
 	s.settle(Config{MinPrefixes: 50})
 	s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
-	s.pass(20 * time.Second)
-	s.passWhile(true, time.Minute)
+	s.passWhile(true, 80*time.Second)
 	s.prefixes = 150
 	s.passUntil(false, notice)
 }

@@ -94,7 +94,10 @@ func (s *Size) Scale(factor float64) {
 func (s *Size) Usual() float64 { return s.usual }
 
 // Required returns the fewest live prefixes that are enough.
-func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.share*math.Round(s.usual)) }
+func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }
+
+// Backstop returns what the usual size alone requires.
+func (s *Size) Backstop() float64 { return s.share * math.Round(s.usual) }
 
 // Whole returns the size that reach is stated against.
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.usual) }

@@ -37,8 +37,8 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 	case newer.Share-newer.ShareError > believedShare:
 		return fmt.Sprintf("Publish nothing from this node, since %.0f%% of the prefixes say that they have a newer file, serial %d: see peersample status for the one in force here.",
 			100*newer.Share, newer.Serial)
-	case node.OneFamily:
-		return "Take min-prefixes from a node on which both IPv4 and IPv6 work, since this one reaches only one family."
+	case r.OneFamily && r.firm() && r.LivePrefixes >= core.MinPeers && (!r.Serving || verdict.Action == floor.Lower):
+		return "Take min-prefixes from a node on which both IPv4 and IPv6 work, since this one can count only one family."
 	case !r.Serving:
 		return r.adviseRefusing(node)
 	case !r.firm():
@@ -61,7 +61,7 @@ func (r *Report) adviseRefusing(node *Subject) string {
 	case !r.firm():
 		return waitForDraws
 	}
-	return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, and publish min-prefixes = %d only if that shows a loss and not a split.",
+	return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, and publish min-prefixes = %d only if that shows a loss and not a split, and then raise shrunk-at too.",
 		r.LivePrefixes, node.Required, r.SuggestedMinPrefixes)
 }
 

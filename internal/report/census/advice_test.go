@@ -20,12 +20,12 @@ func TestAdvice(t *testing.T) {
 		return func(w *ideal) { w.hear(time.Minute, func(int) spread.Reading { return holds(serial) }) }
 	}
 	for want, change := range map[string]func(*ideal){
-		"There is nothing to publish":          func(*ideal) {},
-		"Publish min-prefixes = 160, since":    func(w *ideal) { w.status.Floor = 139 },
-		"Publish min-prefixes = 160 if nodes":  func(w *ideal) { w.status.Floor = 181 },
-		"min-prefixes = 96 only if that shows": func(w *ideal) { lose(w, 80, 2*time.Minute) },
-		"again in a minute":                    func(w *ideal) { lose(w, 80, 30*time.Second) },
-		"no floor helps":                       func(w *ideal) { lose(w, 195, Window) },
+		"There is nothing to publish":         func(*ideal) {},
+		"Publish min-prefixes = 160, since":   func(w *ideal) { w.status.Floor = 139 },
+		"Publish min-prefixes = 160 if nodes": func(w *ideal) { w.status.Floor = 181 },
+		"min-prefixes = 96 only if":           func(w *ideal) { lose(w, 80, 2*time.Minute) },
+		"again in a minute":                   func(w *ideal) { lose(w, 80, 30*time.Second) },
+		"no floor helps":                      func(w *ideal) { lose(w, 195, Window) },
 		"once this node has caught up": func(w *ideal) {
 			w.Regroup(prefix.Rules{}, nil)
 			w.status.Refusal = &core.Refusal{Reason: core.ErrCatchingUp}
@@ -47,11 +47,24 @@ func TestAdvice(t *testing.T) {
 	}
 }
 
-func TestANodeWithOneFamilySuggestsNoWholeFloor(t *testing.T) {
+func TestANodeWithOneFamilySuggestsNoLowerFloor(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 200))
 	w.run(Window, nil)
-	if got := w.Snapshot(w.now, &Subject{OneFamily: true}).Report().Advice; !strings.Contains(got, "both IPv4 and IPv6") {
-		t.Error(got)
+	if r := w.Snapshot(w.now, &Subject{OneFamily: true, Published: 190}).Report(); !strings.Contains(r.Advice, "both IPv4 and IPv6") || r.SuggestedMinPrefixes != 190 {
+		t.Errorf("it suggests %d: %s", r.SuggestedMinPrefixes, r.Advice)
+	}
+	if r := w.Snapshot(w.now, &Subject{OneFamily: true, Published: 100}).Report(); r.SuggestedMinPrefixes != 160 {
+		t.Errorf("it suggests %d: %s", r.SuggestedMinPrefixes, r.Advice)
+	}
+}
+
+func TestTooFewDrawsSuggestNoChange(t *testing.T) {
+	for _, span := range []time.Duration{0, 10 * time.Second} {
+		w := newIdeal(1, nil, scattered(0, 2000))
+		w.status.Floor = 1500
+		if w.run(span, nil); w.report().SuggestedMinPrefixes != 1500 {
+			t.Errorf("after %v it suggests %d", span, w.report().SuggestedMinPrefixes)
+		}
 	}
 }
 

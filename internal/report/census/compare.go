@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -50,7 +50,7 @@ type Named struct {
 type Comparison struct {
 	Verdict string `json:"verdict"`
 	Advice  string `json:"advice"`
-	// SuggestedMinPrefixes is the nodes' median. It is left out unless they reach the same prefixes.
+	// SuggestedMinPrefixes is the nodes' median. It is left out unless they reach the same prefixes, and one can count both families.
 	SuggestedMinPrefixes int        `json:"suggestedMinPrefixes,omitzero"`
 	Nodes                []Compared `json:"nodes"`
 }
@@ -88,19 +88,15 @@ func Compare(reports []Named) (Comparison, error) {
 // compareOne also reports whether the node surely reaches what each of the others does.
 func compareOne(r *Named, reports []Named) (node Compared, same bool) {
 	node = Compared{Name: r.Name, Serving: r.Serving, LivePrefixes: r.LivePrefixes, LiveError: r.LiveError, MinPrefixes: r.MinPrefixes}
-	drawn := map[netip.Prefix]bool{}
-	for _, p := range r.DrawnPrefixes {
-		drawn[p] = true
-	}
 	same = true
 	for i := range reports {
 		other := &reports[i]
-		if other == r || len(other.DrawnPrefixes) == 0 {
+		if other == r || other.prefixesDrawn() == 0 {
 			continue
 		}
 		rival := node
 		rival.MissesOf = other.Name
-		rival.Misses, rival.MissesError = r.misses(drawn, other.DrawnPrefixes)
+		rival.Misses, rival.MissesError = r.misses(&other.Report)
 		same = same && rival.Misses+rival.MissesError < haltShare
 		if node.MissesOf == "" || rival.surelyMisses() > node.surelyMisses() {
 			node = rival
@@ -109,24 +105,59 @@ func compareOne(r *Named, reports []Named) (node Compared, same bool) {
 	return node, same && node.MissesOf != ""
 }
 
+func (r *Report) prefixesDrawn() int { return len(r.DrawnPrefixes) + len(r.DrawnASes) }
+
+// chance is that with which the node has drawn a given prefix that it reaches.
+func (r *Report) chance() float64 {
+	return -math.Expm1(-float64(max(r.Draws, 1)) / float64(max(r.LivePrefixes, 1)))
+}
+
 // misses estimates the share of another node's prefixes that this one does not reach, and its error.
-func (r *Report) misses(drawn map[netip.Prefix]bool, theirs []netip.Prefix) (share, margin float64) {
+func (r *Report) misses(other *Report) (share, margin float64) {
 	if r.Draws == 0 || r.LivePrefixes == 0 {
 		return 1, 0
 	}
-	matches := 0
-	for _, p := range theirs {
-		if drawn[p] {
-			matches++
+	live, chance := float64(r.LivePrefixes), r.chance()
+	// One of theirs may be its own, which a node does not draw.
+	reached := (r.reachedOf(other) + 1) / float64(other.prefixesDrawn())
+	drawing := z95 * standardError(chance, other.prefixesDrawn()) / chance
+	counting := (1 - chance) * float64(r.LiveError) / live
+	share, margin = max(1-reached, 0), math.Hypot(drawing, counting)
+
+	// A cut inside a capped AS shows only in the counts.
+	theirs := float64(max(other.LivePrefixes, 1))
+	fewer, fewerMargin := 1-(live+1)/theirs, math.Hypot(float64(r.LiveError), float64(other.LiveError))/theirs
+	if fewer-fewerMargin > max(share-margin, churnShare) {
+		return fewer, fewerMargin
+	}
+	return share, margin
+}
+
+// reachedOf estimates how many of the prefixes that another node has drawn this one reaches.
+func (r *Report) reachedOf(other *Report) (reached float64) {
+	chance, ranges := r.chance(), occurrences(r.DrawnPrefixes)
+	for _, p := range other.DrawnPrefixes {
+		if ranges[p] > 0 {
+			reached += 1 / chance
 		}
 	}
-	live := float64(r.LivePrefixes)
-	chance := -math.Expm1(-float64(r.Draws) / live) // that it has drawn a given prefix that it reaches
-	// One of theirs may be its own, which a node does not draw.
-	reached := (float64(matches)/chance + 1) / float64(len(theirs))
-	drawing := z95 * standardError(chance, len(theirs)) / chance
-	counting := (1 - chance) * float64(r.LiveError) / live
-	return max(1-reached, 0), math.Hypot(drawing, counting)
+	// Any draw in an AS shows that it is in reach, and a large one has many chances.
+	ases := occurrences(r.DrawnASes)
+	for as, drawn := range occurrences(other.DrawnASes) {
+		if ases[as] > 0 {
+			size := 1 + float64(drawn-1)/other.chance()
+			reached += float64(drawn) / (1 - math.Pow(1-chance, size))
+		}
+	}
+	return reached
+}
+
+func occurrences[T comparable](list []T) map[T]int {
+	counts := make(map[T]int, len(list))
+	for _, item := range list {
+		counts[item]++
+	}
+	return counts
 }
 
 func (n *Compared) surelyMisses() float64 { return n.Misses - n.MissesError*splitSigmas/z95 }
@@ -147,18 +178,20 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 	live := median(reports, func(r *Named) int { return r.LivePrefixes })
 	lasting := median(reports, func(r *Named) int { return r.Signals.lasting(r.LivePrefixes) })
 	verdict := floor.Judge(median(reports, func(r *Named) int { return r.MinPrefixes }), live, lasting)
-	c.SuggestedMinPrefixes = verdict.Suggested
+	c.Verdict, c.Advice, c.SuggestedMinPrefixes = Agree, floorAdvice(verdict), verdict.Suggested
 	if slices.ContainsFunc(c.Nodes, func(n Compared) bool { return !n.Serving }) {
 		c.Verdict = Loss
-		c.Advice = fmt.Sprintf("These nodes all reach the same %d prefixes, so this is a loss unless they are all on one side of a split: if the missing volunteers have really gone, publish min-prefixes = %d.",
+		c.Advice = fmt.Sprintf("These nodes all reach the same %d prefixes, so this is a loss unless they are all on one side of a split: if the missing volunteers have really gone, publish min-prefixes = %d with a higher shrunk-at.",
 			live, c.SuggestedMinPrefixes)
-		if live < core.MinPeers {
-			c.Advice = floorAdvice(floor.Judge(core.MinPeers, live, live))
-		}
-		return
 	}
-	c.Verdict = Agree
-	c.Advice = floorAdvice(verdict)
+	switch bothFamilies := slices.ContainsFunc(reports, func(r Named) bool { return !r.OneFamily }); {
+	case c.Verdict == Loss && live < core.MinPeers:
+		c.Advice = floorAdvice(floor.Judge(core.MinPeers, live, live))
+	case !bothFamilies && (c.Verdict == Loss || verdict.Suggested < verdict.Floor):
+		c.SuggestedMinPrefixes = 0
+		c.Advice = fmt.Sprintf("Add the census of a node on which both IPv4 and IPv6 work, since these can count only one family: their %d prefixes suggest min-prefixes = %d only if the network has no others.",
+			live, verdict.Suggested)
+	}
 }
 
 // median takes the higher of two in the middle, since too high a floor costs only time.
@@ -196,13 +229,13 @@ func checkComparable(reports []Named) error {
 // checkWhole returns when the census was taken, or why it can't be compared.
 func (r *Report) checkWhole() (time.Time, error) {
 	switch {
-	case r.Node == "" && r.History != nil:
+	case r.Node == "" && r.History != nil, strings.HasSuffix(r.Grouping, withMap):
 		return time.Time{}, errors.New("this census is from an earlier release, which does not say which prefixes it reaches: upgrade that node and its peersample command, and take it again")
 	case r.Node == "":
 		return time.Time{}, errors.New("this is not the output of peersample census --json")
 	case min(r.LivePrefixes, r.LiveError, r.Draws, r.SuggestedMinPrefixes) < 0:
 		return time.Time{}, errors.New("a count in this census is negative")
-	case r.Draws > 0 && len(r.DrawnPrefixes) == 0:
+	case r.Draws > 0 && r.prefixesDrawn() == 0:
 		return time.Time{}, errors.New("this census has no drawnPrefixes: save the whole output of peersample census --json")
 	}
 	taken, err := time.Parse(time.RFC3339, r.TakenAt)

@@ -2,10 +2,12 @@ package census
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -66,6 +68,50 @@ func TestCompareSuggestsNoFloorFromTooFewDraws(t *testing.T) {
 		got, err := Compare([]Named{seenBy(2*run, all, 0, 7200, 20*time.Second), seenBy(2*run+1, all, 0, 7200, 20*time.Second)})
 		if err != nil || got.Verdict != Unsure || got.SuggestedMinPrefixes != 0 {
 			t.Errorf("%+v, %v", got, err)
+		}
+	}
+}
+
+// Each provider is capped, so no census lists a range.
+func TestCompareSeesInsideCappedASes(t *testing.T) {
+	for _, size := range []int{160, 12000} {
+		all := scattered(0, size)
+		slices.SortFunc(all, func(a, b prefix.Host) int { return a.Addr().Compare(b.Addr()) })
+		byFirstByte := func(addr netip.Addr) uint32 { return uint32(addr.As4()[0]) }
+		// censusOf is that of a node whose secret puts each host in a bucket of its own.
+		censusOf := func(seed uint64, lookup Lookup, reached []prefix.Host) Named {
+			w := newIdeal(seed, nil, reached)
+			w.Regroup(prefix.Rules{AS: lookup, Buckets: 1 << 22, Secret: keyed.New(w.random)}, nil)
+			w.halt()
+			w.run(Window, nil)
+			r := w.report()
+			r.Node = fmt.Sprint(seed)
+			return Named{r.Node, r}
+		}
+		for name, c := range map[string]struct {
+			lookup Lookup
+			other  []prefix.Host
+			want   string
+		}{
+			"the same providers":        {byFirstByte, all[:size*6/10], Loss},
+			"as many, at others":        {byFirstByte, all[size*4/10:], Split},
+			"more of the same provider": {func(netip.Addr) uint32 { return 7 }, all, Split},
+		} {
+			got, err := Compare([]Named{censusOf(1, c.lookup, all[:size*6/10]), censusOf(2, c.lookup, c.other)})
+			if err != nil || got.Verdict != c.want {
+				t.Errorf("%s among %d: %+v, %v", name, size, got, err)
+			}
+		}
+	}
+}
+
+func TestCompareTakesNoLowerFloorFromOneFamily(t *testing.T) {
+	all := scattered(0, 100)
+	reports := []Named{seenBy(1, all, 0, 60, Window), seenBy(2, all, 0, 60, Window)}
+	for i, want := range []int{48, 0} {
+		reports[i].OneFamily = true
+		if got, err := Compare(reports); err != nil || got.Verdict != Loss || got.SuggestedMinPrefixes != want {
+			t.Errorf("with %d of one family: %+v, %v", i+1, got, err)
 		}
 	}
 }

@@ -53,7 +53,11 @@ func TestTheCountInAHaltCoversTheTruth(t *testing.T) {
 			w.halt()
 			w.run(after, nil)
 			r := w.report()
-			if r.LiveError > left/8 || r.SuggestedMinPrefixes != core.RightFloor(r.LivePrefixes) {
+			want := r.MinPrefixes
+			if r.firm() || after == Window {
+				want = core.RightFloor(r.LivePrefixes)
+			}
+			if r.LiveError > left/8 || r.SuggestedMinPrefixes != want {
 				t.Fatalf("after %v: %d ± %d, and a floor of %d", after, r.LivePrefixes, r.LiveError, r.SuggestedMinPrefixes)
 			}
 			if max(r.LivePrefixes-left, left-r.LivePrefixes) > r.LiveError {

@@ -43,8 +43,11 @@ type Report struct {
 	// Appeared estimates the live prefixes that were unknown 10 minutes ago.
 	Appeared      int `json:"appeared"`
 	AppearedError int `json:"appearedError"`
-	// MinPrefixes is the floor in force. SuggestedMinPrefixes is the one to publish: four
-	// fifths of the live prefixes, without any sudden growth.
+	// OneFamily says that the node has routes in only one family, so it can't count all of a public network.
+	OneFamily bool `json:"oneFamily"`
+	// MinPrefixes is the floor of the publishers' file in force, or else the node's own. SuggestedMinPrefixes is
+	// the one to publish: four fifths of the live prefixes, without any sudden growth. It is MinPrefixes
+	// until the count is firm, and never less with OneFamily.
 	MinPrefixes          int `json:"minPrefixes"`
 	SuggestedMinPrefixes int `json:"suggestedMinPrefixes"`
 	// Draws is how many verified draws the figures rest on, made in the last WindowSeconds.
@@ -63,6 +66,8 @@ type Report struct {
 	// DrawnPrefixes are those that answered the draws, outside capped ASes. They let Compare tell
 	// whether two nodes reach the same part of the network.
 	DrawnPrefixes []netip.Prefix `json:"drawnPrefixes"`
+	// DrawnASes has the AS of each prefix that answered inside a capped one.
+	DrawnASes []uint32 `json:"drawnAses"`
 	// Sightings let ByAS apply any map to the report.
 	Sightings []Sighting `json:"-"`
 }
@@ -82,7 +87,9 @@ type Subject struct {
 	Time        time.Time
 	// Edition is that of its network's file.
 	Edition wire.Edition
-	// OneFamily says that the floor in force is that of one address family.
+	// Published is the floor of that file, or zero if it has no publishers.
+	Published int
+	// OneFamily is that of the Report.
 	OneFamily bool
 }
 
@@ -107,14 +114,18 @@ func (s *Snapshot) Report() Report {
 	node, p := &s.subject, presentOf(s.draws, s.now)
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
-		Serving: node.Refusal == nil, MinPrefixes: node.Floor,
+		Serving: node.Refusal == nil, MinPrefixes: cmp.Or(node.Published, node.Floor), OneFamily: node.OneFamily,
 		LivePrefixes: p.live, LiveError: p.liveError, Draws: len(p.winners),
 		Signals: signals(s.points, p.live, largest(p.winners)),
-		TopAS:   []Holder{}, History: s.history(), DrawnPrefixes: s.ranges(p.winners),
+		TopAS:   []Holder{}, History: s.history(),
 	}
+	r.DrawnPrefixes, r.DrawnASes = s.drawn(p.winners)
 	r.WindowSeconds = int((s.now - p.start) / time.Second)
 	verdict := r.Signals.JudgeFloor(r.MinPrefixes, r.LivePrefixes)
 	r.SuggestedMinPrefixes = verdict.Suggested
+	if !r.firm() || r.OneFamily && verdict.Suggested < r.MinPrefixes {
+		r.SuggestedMinPrefixes = r.MinPrefixes
+	}
 
 	latest := since(p.winners, s.now-latestWindow)
 	r.Sightings = p.sightings(len(latest))
@@ -139,22 +150,30 @@ func (s *Snapshot) history() []Reading {
 	return list
 }
 
-// ranges leaves out capped ASes, since each node has its own secret way of dividing those.
-func (s *Snapshot) ranges(winners []draw) []netip.Prefix {
-	list := make([]netip.Prefix, 0, len(winners))
+// drawn names a capped AS's prefixes only by that AS, since each node has its own secret way of dividing it.
+func (s *Snapshot) drawn(winners []draw) (ranges []netip.Prefix, ases []uint32) {
+	ranges, ases = make([]netip.Prefix, 0, len(winners)), []uint32{}
+	buckets := map[prefix.Key]bool{}
 	for _, d := range winners {
-		if s.rules.Of(d.host).AS() == 0 {
-			list = append(list, s.rules.Range(d.host))
+		switch key := s.rules.Of(d.host); {
+		case key.AS() == 0:
+			ranges = append(ranges, s.rules.Range(d.host))
+		case !buckets[key]:
+			buckets[key], ases = true, append(ases, key.AS())
 		}
 	}
-	slices.SortFunc(list, netip.Prefix.Compare)
-	return slices.Compact(list)
+	slices.SortFunc(ranges, netip.Prefix.Compare)
+	slices.Sort(ases)
+	return slices.Compact(ranges), ases
 }
+
+// withMap is in the grouping of a node that has an AS map. A release that lists no capped ASes gives no cap after it.
+const withMap = " with an AS map"
 
 func grouping(rules *prefix.Rules) string {
 	text := fmt.Sprintf("IPv4 /%d and IPv6 /%d", cmp.Or(rules.Bits4, prefix.DefaultBits4), cmp.Or(rules.Bits6, prefix.DefaultBits6))
 	if rules.AS != nil {
-		text += " with an AS map"
+		text += fmt.Sprintf("%s and a cap of %d", withMap, rules.Buckets)
 	}
 	return text
 }

@@ -96,7 +96,7 @@ type SamplerServiceClient interface {
 	// with "failed_precondition" if the node does not take the file, and with
 	// "out_of_range" for a likely mistake, which force overrides.
 	Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error)
-	// ResetReach accepts the network now in reach as the usual one.
+	// ResetReach accepts the network now in reach as the usual one, and returns once that is saved.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
 	// Poll draws a round and asks its peers. It returns as soon as all have
 	// replied, or at the timeout. It is refused when Sample would be.
@@ -392,7 +392,7 @@ type SamplerServiceHandler interface {
 	// with "failed_precondition" if the node does not take the file, and with
 	// "out_of_range" for a likely mistake, which force overrides.
 	Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error)
-	// ResetReach accepts the network now in reach as the usual one.
+	// ResetReach accepts the network now in reach as the usual one, and returns once that is saved.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
 	// Poll draws a round and asks its peers. It returns as soon as all have
 	// replied, or at the timeout. It is refused when Sample would be.

@@ -1,0 +1,48 @@
+package policy
+
+import (
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// inSlash16s returns two hosts in each of so many /16s, from one on and a step apart.
+func inSlash16s(first, count, step uint32) (hosts []prefix.Host) {
+	for i := range count {
+		hosts = append(hosts, prefix.V4((first+i*step)<<16|1, 1), prefix.V4((first+i*step)<<16|2, 1))
+	}
+	return hosts
+}
+
+func TestWeightIsTheMeanCountWhateverTheSecret(t *testing.T) {
+	hosts := slices.Concat(inSlash16s(20<<8, 30, 1), inSlash16s(30<<8, 10, 1))
+	rules := prefix.Rules{Buckets: 20, AS: func(a netip.Addr) uint32 { return map[byte]uint32{20: 7}[a.As4()[0]] }}
+	const tries = 500
+	want, mean, random := Weigh(rules, slices.Values(hosts)), 0.0, rand.New(rand.NewPCG(1, 2))
+	for range tries {
+		rules.Secret = keyed.New(random)
+		if got := Weigh(rules, slices.Values(hosts)); math.Abs(got-want) > 1e-9 {
+			t.Fatalf("they weigh %v under one secret, and %v under another", want, got)
+		}
+		keys := map[prefix.Key]bool{}
+		for _, h := range hosts {
+			keys[rules.Of(h)] = true
+		}
+		mean += float64(len(keys)) / tries
+	}
+	if math.Abs(mean-want) > 0.3 {
+		t.Errorf("they weigh %v, and make %v prefixes on average", want, mean)
+	}
+}
+
+func TestWithoutAMapFourRangesOfOneCloudCountAsManyPrefixes(t *testing.T) {
+	honest, rented := inSlash16s(30<<8, 1000, 16), inSlash16s(20<<8, 256, 1)
+	share := Weigh(prefix.Rules{}, slices.Values(rented)) / Weigh(prefix.Rules{}, slices.Values(slices.Concat(honest, rented)))
+	knownbug.Shows(t, "k6-one-cloud", share > 0.15, "four /10s have %.0f%% of the prefixes", 100*share)
+}

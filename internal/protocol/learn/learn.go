@@ -109,6 +109,7 @@ func (l *Learner) Advance(need Need) {
 	l.gossip()
 	l.recallLost()
 	l.renewSector()
+	l.canvass()
 }
 
 // gossip makes the one pull of each second. That usually goes to a holder. Holders

@@ -21,6 +21,8 @@ type address struct {
 	voted prefix.Host
 	// scattered is where one holder of the last vote saw the node, if most did not agree.
 	scattered prefix.Host
+	// translated says that some peer has seen the node at another IPv4 address than a local one.
+	translated bool
 	// fairSince is the time from which draws have been fair enough for a vote.
 	fairSince, nextVote time.Duration
 }
@@ -117,12 +119,15 @@ func (p *Presence) Rewritten() bool {
 }
 
 func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
-	return peer.Direct || p.Owns(peer.Observed, prefix.Host{})
+	return peer.Direct || !peer.Observed.IsZero() && peer.Observed == p.claim(peer)
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
 	if peer.Direct {
 		p.bound[familyOf(peer.Observed)] = peer.Observed
+	} else if peer.Observed.Is4() {
+		p.translated = true
+		p.noteWitness(peer)
 	}
 	if p.Owns(peer.Observed, prefix.Host{}) {
 		p.echoed = sighting{peer.Observed, p.x.Now()}

@@ -65,6 +65,7 @@ type Presence struct {
 	standing
 	address
 	trial
+	canvass    canvass
 	contacts   contacts
 	introducer introducer
 }
@@ -82,6 +83,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		seated:     never,
 		address:    newAddress(now, config),
 		trial:      newTrial(now),
+		canvass:    canvass{began: now},
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config.Knock),
 	}
@@ -146,7 +148,7 @@ func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 		// The peer pings the address, and the node announces itself in the reply.
 		// So the peer remembers the address only if it works, in both directions.
 		push.Flags |= wire.Introduce
-		push.Host = p.candidate()
+		push.Host = p.claim(peer)
 		p.claimed = p.x.Now() + claimTime
 	}
 	if push.Flags != 0 {

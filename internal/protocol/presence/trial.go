@@ -144,14 +144,14 @@ func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 // wantsVisit reports whether to ask a peer to ping the candidate. Wanted says that
 // the peer has asked for the node's address.
 func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
-	candidate := p.candidate()
+	candidate := p.claim(peer)
 	switch {
 	case candidate.IsZero() || candidate == peer.Observed || candidate.Family() != peer.Host.Family():
 		return false
 	case p.advertised.IsZero() && !sameIP(candidate, peer.Observed):
 		// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
 		return false
-	case p.leavesElsewhere():
+	case p.leavesElsewhere() || p.waitsForVote():
 		return wanted || p.mayAsk(p.visited.of(candidate))
 	}
 	return wanted && p.isOpen(candidate)

@@ -42,6 +42,11 @@ func (p *Presence) vote(fair bool) {
 	if holders < leastHolders || len(ballots) < leastVoters || 3*len(ballots) < holders {
 		return
 	}
+	p.count(ballots, holders)
+}
+
+// count adopts the address that most of the ballots name, if there is one.
+func (p *Presence) count(ballots []prefix.Host, holders int) {
 	winner, agreed := elect(ballots, holders)
 	p.scattered = prefix.Host{}
 	if !agreed {

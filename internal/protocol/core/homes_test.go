@@ -1,0 +1,123 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// homes is a world in which nodes sit behind routers that forward their port.
+type homes struct {
+	*world
+	// scattering gives a home's own requests another source port for each peer.
+	scattering bool
+}
+
+func inside(i int) prefix.Host { return prefix.V4(192<<24|168<<16|uint32(i), 7946) }
+
+func newHomes(t *testing.T, floor int, scattering bool) *homes {
+	h := &homes{world: newWorld(t), scattering: scattering}
+	h.floor = floor
+	type flow struct {
+		home  prefix.Host
+		nonce wire.Nonce
+	}
+	forwarded := map[flow]bool{}
+	h.filter = func(d *datagram) bool {
+		p := d.parse()
+		if d.from.Scope() == prefix.Private {
+			home := d.from
+			if d.from = public(int(uint16(home.Lo))); h.scattering && !forwarded[flow{home, p.Nonce}] {
+				d.from.Port = 20_000 + uint16(d.to.Lo>>16)%20_000
+			}
+		}
+		if home := inside(int(uint16(d.to.Lo>>16)) - 20<<8); h.at[home] != nil {
+			if d.to.Port == home.Port && p.Kind != wire.Push {
+				forwarded[flow{home, p.Nonce}] = true
+			}
+			d.to = home
+		}
+		return true
+	}
+	return h
+}
+
+// add starts the i-th node, in the open or behind its router.
+func (h *homes) add(i int, open bool, cfg Config) *node {
+	at := inside(i)
+	if open {
+		at = public(i)
+	}
+	cfg.Port, cfg.Knock = at.Port, func(to prefix.Host) {
+		from := public(i)
+		from.Port = 50_000 + uint16(h.random.IntN(10_000))
+		h.inject(from, to, &wire.Packet{Kind: wire.Ping})
+	}
+	if cfg.Seeds == nil {
+		cfg.Seeds = []prefix.Host{public(0)}
+	}
+	return h.start(at, cfg)
+}
+
+func TestANetworkOfHomesStartsAndComesBack(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes, open int
+		scattering  bool
+	}{{20, 4, false}, {10, 1, false}, {36, 1, false}, {20, 2, true}, {250, 20, false}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			h := newHomes(t, RightFloor(c.nodes-1), c.scattering)
+			for i := range c.nodes {
+				h.add(i, i < c.open, Config{})
+			}
+			h.await("all serve", time.Minute, func() bool { return allServe(h.nodes) })
+			h.run(30*time.Second, nil)
+			before := h.nodes
+			h.nodes = nil
+			for i, n := range before {
+				h.add(i, i < c.open, Config{Saved: n.Snapshot()})
+			}
+			h.await("all serve again", time.Minute, func() bool { return allServe(h.nodes) })
+		})
+	}
+}
+
+func TestLiarsAloneCannotWinACanvass(t *testing.T) {
+	t.Parallel()
+	for _, floor := range []int{8, 16, 200, 4000} {
+		h := newHomes(t, floor, false)
+		// Twice what the promise allows, with three hosts in each prefix.
+		var liars []prefix.Host
+		for _, liar := range strangers(floor / 4) {
+			for range 3 {
+				liar.Port++
+				liars = append(liars, liar)
+			}
+		}
+		for _, liar := range liars {
+			h.puppet(liar, liars[:min(len(liars), wire.MaxTips)], nil)
+		}
+		routers := h.filter
+		h.filter = func(d *datagram) bool {
+			if p := d.parse(); d.from.Scope() != prefix.Private && (p.Kind == wire.Cookie || p.Kind == wire.Answer) {
+				p.Host = liars[0]
+				d.data = testWire.AppendMarshal(nil, p)
+			}
+			return routers(d)
+		}
+		n := h.add(0, false, Config{Seeds: liars[:1], Saved: Snapshot{Hosts: slices.Clone(liars)}})
+		h.run(5*time.Minute, func() {
+			if n.self.Owns(liars[0], prefix.Host{}) {
+				t.Fatalf("under a floor of %d it signs for the liars' address", floor)
+			}
+		})
+		if got := n.status().Remembered; got < floor/4 {
+			t.Errorf("it has met only %d of the liars' %d prefixes", got, floor/4)
+		}
+	}
+}

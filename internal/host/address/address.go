@@ -14,7 +14,6 @@ import (
 	"github.com/tessellate/peersample/internal/host/portmap"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
 // Proposals are what the operator and the router say is the node's outside address.
@@ -61,16 +60,19 @@ func (k *Keeper) FollowName(ctx context.Context, resolver names.Resolver, name n
 	})
 }
 
-// chooseOwn picks one of a name's addresses, and stays with it while it fits. Best is
-// the one that peers see in its family, and then any in a family that works.
+// chooseOwn picks one of a name's addresses, and stays with it while it fits. Best is IPv4 if that
+// works, since a node is sampled at its IPv6 address without being told it. Then comes the one that peers see.
 func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families prefix.Family) prefix.Host {
 	// Each merit outweighs all that come after it.
-	const works, isSeen, isCurrent = 4, 2, 1
+	const works, is4, isSeen, isCurrent = 8, 4, 2, 1
 	rank := func(h prefix.Host) (r int) {
 		if h.Family()&families != 0 {
 			r += works
 		}
-		if h.Addr() == observed.Addr() && (current.IsZero() || h.Family() == current.Family()) {
+		if h.Is4() {
+			r += is4
+		}
+		if h.Addr() == observed.Addr() {
 			r += isSeen
 		}
 		if h == current {
@@ -87,7 +89,7 @@ func (k *Keeper) MapPorts(ctx context.Context, name string, servicePort uint16) 
 }
 
 func (k *Keeper) unreached() (unreached bool) {
-	k.Driver.Do(func(c *core.Core, now core.Instant) { unreached = c.Status(now).Reachability == presence.Unreachable })
+	k.Driver.Do(func(c *core.Core, now core.Instant) { unreached = c.Unreached(now) })
 	return unreached
 }
 

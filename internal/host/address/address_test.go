@@ -17,6 +17,9 @@ func TestOwnNameGivesTheAddressThatFits(t *testing.T) {
 		{a, b, b, bothFamilies},
 		{a, six, a, bothFamilies},
 		{a, none, six, prefix.IPv6},
+		{six, b, b, bothFamilies},
+		{six, six, a, bothFamilies},
+		{six, none, a, prefix.IPv4},
 	} {
 		if got := chooseOwn([]prefix.Host{a, six, b}, c.current, c.observed, c.families); got != c.want {
 			t.Errorf("%+v: got %v", c, got)

@@ -15,12 +15,16 @@ type address struct {
 	port               uint16
 	// bound is, for each family, the last local address at which a peer has seen the node.
 	bound [families]prefix.Host
+	// boundAt is when.
+	boundAt [families]time.Duration
 
 	// voted is where most slot holders see the node. If they agree only on the
 	// IP address, it has the socket's port, which is the one that people forward.
 	voted prefix.Host
 	// scattered is where one holder of the last vote saw the node, if most did not agree.
 	scattered prefix.Host
+	// forwarded says that peers have lately challenged the guess.
+	forwarded bool
 	// translated says that some peer has seen the node at another IPv4 address than a local one.
 	translated bool
 	// fairSince is the time from which draws have been fair enough for a vote.
@@ -57,8 +61,33 @@ func (a *address) candidate() prefix.Host {
 		return a.advertised
 	case a.voted.IsZero():
 		return a.mapped
+	case a.forwarded && !a.guess().IsZero():
+		return a.guess()
 	}
 	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
+}
+
+// guess returns where a router may forward the socket's port, if it gives the node's own packets another.
+func (a *address) guess() prefix.Host {
+	if a.voted.IsZero() || a.port == 0 || a.voted.Port == a.port || !a.advertised.IsZero() || !a.mapped.IsZero() {
+		return prefix.Host{}
+	}
+	return withPort(a.voted, a.port)
+}
+
+func withPort(h prefix.Host, port uint16) prefix.Host {
+	return prefix.Host{Hi: h.Hi, Lo: h.Lo, Port: port}
+}
+
+// claim returns the address to tell a peer. In a canvass that is the one that the peer itself sees, at the socket's port.
+func (p *Presence) claim(peer exchange.Contact) prefix.Host {
+	switch {
+	case p.waitsForVote() && peer.Observed.Is4() && p.port != 0:
+		return withPort(peer.Observed, p.port)
+	case !p.guess().IsZero() && !p.isOpen(p.voted):
+		return p.guess()
+	}
+	return p.candidate()
 }
 
 // hasVoted reports whether a vote has been counted, with or without a winner.
@@ -87,7 +116,7 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == p.candidate())
+	return !h.IsZero() && (h == local || h == p.candidate() || h == p.guess())
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not
@@ -119,17 +148,24 @@ func (p *Presence) Rewritten() bool {
 }
 
 func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
-	return peer.Direct || !peer.Observed.IsZero() && peer.Observed == p.claim(peer)
+	return peer.Direct || !peer.Observed.IsZero() && (peer.Observed == p.candidate() || peer.Observed == p.claim(peer))
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
 	if peer.Direct {
-		p.bound[familyOf(peer.Observed)] = peer.Observed
+		family := familyOf(peer.Observed)
+		p.bound[family], p.boundAt[family] = peer.Observed, p.x.Now()
 	} else if peer.Observed.Is4() {
 		p.translated = true
 		p.noteWitness(peer)
 	}
-	if p.Owns(peer.Observed, prefix.Host{}) {
+	if !peer.Observed.IsZero() && peer.Observed == p.candidate() {
 		p.echoed = sighting{peer.Observed, p.x.Now()}
+	}
+	// Peers still reply, so an address at which none has for so long is gone.
+	for family, at := range p.boundAt {
+		if !p.stands(at) {
+			p.bound[family] = prefix.Host{}
+		}
 	}
 }

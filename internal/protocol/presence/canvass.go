@@ -111,11 +111,3 @@ func (p *Presence) noteWitness(peer exchange.Contact) {
 		w.ballot = sighting{peer.Observed, p.x.Now()}
 	}
 }
-
-// claim returns the address to tell a peer. In a canvass that is the one that the peer itself sees, at the socket's port.
-func (p *Presence) claim(peer exchange.Contact) prefix.Host {
-	if p.waitsForVote() && peer.Observed.Is4() && p.port != 0 {
-		return prefix.Host{Hi: peer.Observed.Hi, Lo: peer.Observed.Lo, Port: p.port}
-	}
-	return p.candidate()
-}

@@ -32,10 +32,6 @@ var (
 // peerAt returns a public address in the i-th /16.
 func peerAt(i int) prefix.Host { return prefix.V4(uint32(20<<8+i)<<16|1, port) }
 
-func withPort(h prefix.Host, port uint16) prefix.Host {
-	return prefix.Host{Hi: h.Hi, Lo: h.Lo, Port: port}
-}
-
 // line is one node, the way to it, and a model of peers that reply at once.
 type line struct {
 	*Presence

@@ -74,12 +74,15 @@ func (p *Presence) grant(r *ration, caller prefix.Host) bool {
 }
 
 // Introduce helps a caller that wants a ping from a stranger. It asks slot holders
-// to send one, and knocks itself if the network is too small to have strangers.
+// to send one, or knocks itself if the network is too small to have strangers. There a holder
+// is one whom the caller has called, perhaps before a restart that its router knows nothing of.
 func (p *Presence) Introduce(caller prefix.Host) {
 	in := &p.introducer
-	knocks := in.knock != nil && p.remembered < tinyNetwork
-	if knocks && p.grant(&in.own, caller) {
-		in.knock(caller)
+	if in.knock != nil && p.remembered < tinyNetwork {
+		if p.grant(&in.own, caller) {
+			in.knock(caller)
+		}
+		return
 	}
 	if !p.grant(&in.introductions, caller) {
 		return

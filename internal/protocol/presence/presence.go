@@ -96,6 +96,7 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.SetOffered(!p.offered.value, 0)
 	}
 	p.remembered, p.fair = remembered, fair
+	p.forwarded = p.forwarded && p.stands(p.visited.of(p.guess()))
 	p.vote(fair)
 }
 

@@ -28,6 +28,11 @@ const (
 	eagerBurst = 8
 	idleOdds   = 100
 
+	// A ping does not say at which outside port it came in, so a node that tries two takes turns, and
+	// asks for strangers only in the first strangersTime of each turnsTime.
+	turnsTime     = 50 * time.Second
+	strangersTime = 15 * time.Second
+
 	// A node soon contacts everyone in a network under smallNetwork prefixes, so there
 	// the lack of strangers means nothing.
 	smallNetwork = 4096
@@ -130,15 +135,31 @@ func (p *Presence) leavesElsewhere() bool {
 // wantsStranger reports whether to ask a peer to have the node pinged where it sees it.
 func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 	undecided := p.advertised.IsZero() && !p.hasVoted()
-	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) {
+	entered := p.doors[familyOf(peer.Observed)].entered
+	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) && entered != longAgo || !p.strangersTurn(peer) {
 		return false
 	}
 	// To a node without a NAT they mostly come unasked, so it waits for half of the trial.
-	entered := p.doors[familyOf(peer.Observed)].entered
 	if peer.Direct && p.x.Now() < p.trialEnds(entered)-trialTime/2 {
 		return false
 	}
 	return p.mayAsk(entered)
+}
+
+// strangersTurn reports whether a ping that a peer sends for would come outside every claim of another port.
+func (p *Presence) strangersTurn(peer exchange.Contact) bool {
+	claim := p.claim(peer)
+	if claim == p.candidate() || claim == peer.Observed || !peer.Observed.Is4() {
+		return true
+	}
+	return !p.waitsForVote() && p.x.Now()%turnsTime < strangersTime && p.x.Now() >= p.claimed
+}
+
+// guessesTurn reports whether the guess may be claimed.
+func (p *Presence) guessesTurn() bool {
+	const lastPing = 5 * time.Second
+	at := p.x.Now() % turnsTime
+	return at >= strangersTime+lastPing && at < turnsTime-claimTime
 }
 
 // wantsVisit reports whether to ask a peer to ping the candidate. Wanted says that
@@ -151,7 +172,9 @@ func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 	case p.advertised.IsZero() && !sameIP(candidate, peer.Observed):
 		// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
 		return false
-	case p.leavesElsewhere() || p.waitsForVote():
+	case candidate == p.guess() && !p.forwarded && !p.guessesTurn():
+		return false
+	case p.leavesElsewhere() || candidate != p.candidate():
 		return wanted || p.mayAsk(p.visited.of(candidate))
 	}
 	return wanted && p.isOpen(candidate)
@@ -186,6 +209,10 @@ func (p *Presence) NoteCaller(from prefix.Host) {
 
 // NoteChallenge notes the address that a challenge names.
 func (p *Presence) NoteChallenge(target prefix.Host) {
+	if !p.forwarded && target == p.guess() {
+		p.forwarded = true
+		p.Renew()
+	}
 	if target != p.candidate() {
 		return
 	}

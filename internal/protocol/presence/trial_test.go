@@ -285,7 +285,7 @@ func TestHelpIsRationed(t *testing.T) {
 				visits++
 			}
 		}
-		if len(l.sent) == 0 || len(l.sent) > 10 || visits == 0 || visits > 5 || len(l.knocks) > 9 || (len(l.knocks) > 0) != knocks {
+		if (len(l.sent) == 0) != knocks || len(l.sent) > 10 || visits == 0 || visits > 5 || len(l.knocks) > 9 || (len(l.knocks) > 0) != knocks {
 			t.Errorf("among %d: %d introductions, %d visits and %d knocks", peers, len(l.sent), visits, len(l.knocks))
 		}
 		if !l.MayVisit(peerAt(2), peerAt(1)) {

@@ -11,9 +11,9 @@ type Reachability uint8
 
 // The degrees of reachability.
 const (
-	// Unknown: it is too early to say.
+	// Unknown: it is too early to say, or no stranger has called in a network too small to have many.
 	Unknown Reachability = iota
-	// Reachable: peers have confirmed the address, or nothing speaks against it in a
+	// Reachable: peers have confirmed the address, or the router forwards it in a
 	// network too small to have strangers.
 	Reachable
 	// Unreachable: the address has failed its trial. The node samples, but is not announced there.
@@ -38,6 +38,12 @@ func (p *Presence) Verdict() (prefix.Host, Reachability) {
 	return address, verdict
 }
 
+// Unreached reports whether the candidate has failed its trial.
+func (p *Presence) Unreached() bool {
+	_, verdict := p.judgeCandidate()
+	return verdict == Unreachable
+}
+
 func (p *Presence) judgeCandidate() (prefix.Host, Reachability) {
 	candidate := p.candidate()
 	switch {
@@ -56,10 +62,14 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 	h = cmp.Or(h, prefix.V4(0, 0))
 	entered := p.doors[familyOf(h)].entered != longAgo
 	verdict := p.judgeUnconfirmed()
-	if p.isOpen(h) && (entered || verdict != Unknown) {
+	switch {
+	case !p.isOpen(h):
+		return verdict
+	case entered || verdict != Unknown && h == p.mapped:
 		return Reachable
 	}
-	return verdict
+	// It is announced, but a firewall may let in only the peers that it has called.
+	return Unknown
 }
 
 func (p *Presence) judgeUnconfirmed() Reachability {

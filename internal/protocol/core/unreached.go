@@ -1,0 +1,7 @@
+package core
+
+// Unreached reports whether peers have tried the node's outside address in vain, whatever they get through to in IPv6.
+func (c *Core) Unreached(now Instant) bool {
+	c.x.Begin(now, nil)
+	return c.self.Unreached()
+}

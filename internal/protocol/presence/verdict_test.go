@@ -1,0 +1,105 @@
+package presence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func TestAForwardedPortIsFoundThoughPacketsLeaveByOneOther(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.outside = withPort(home, 41_000)
+		for _, open := range []prefix.Host{home, l.outside, home} {
+			l.forwarded = none
+			clear(l.holes)
+			clear(l.known)
+			l.run(promised + time.Second)
+			clear(l.known)
+			l.run(10 * time.Minute)
+			l.wantUnannounced()
+			l.wantVerdict(l.outside, Unreachable)
+
+			l.forwarded = open
+			l.run(promised)
+			for range 300 {
+				l.run(time.Second)
+				l.wantSampled(open)
+			}
+		}
+	}
+}
+
+// runWithIPv6 has a stranger and a contact reach the node by IPv6 each second.
+func (l *line) runWithIPv6(duration time.Duration) {
+	for range duration / time.Second {
+		l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
+		l.NoteCaller(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port})
+		l.run(time.Second)
+	}
+}
+
+func TestAnAddressThatTheHostHasLostIsNotShown(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.knocking = false
+		l.runWithIPv6(5 * time.Minute)
+		l.wantVerdict(own6, Reachable)
+		l.run(promised + time.Second)
+		l.wantVerdict(home, Unreachable)
+	}
+}
+
+func TestIPv6DoesNotHideADeadMapping(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.scattering, l.forwarded = true, home
+		l.SetMapped(home)
+		if l.runWithIPv6(promised); l.Unreached() {
+			t.Errorf("among %d a mapping that works is unreached", peers)
+		}
+		l.forwarded = none
+		if l.runWithIPv6(promised + time.Second); !l.Unreached() {
+			t.Errorf("among %d a dead mapping is not noticed", peers)
+		}
+		l.wantVerdict(own6, Reachable)
+	}
+}
+
+func TestAFirewalledHostIsNotCalledReachable(t *testing.T) {
+	for _, advertise := range []prefix.Host{none, home} {
+		l := newLine(t, 30, advertise)
+		l.direct = true
+		for range 600 {
+			l.run(time.Second)
+			l.wantVerdict(home, Unknown)
+		}
+		l.forwarded = home
+		l.run(promised)
+		l.wantSampled(home)
+	}
+}
+
+func TestAHelperThatKnocksSendsNoContactInAStrangersPlace(t *testing.T) {
+	for _, peers := range []int{30, tinyNetwork - 1} {
+		l := newLine(t, peers, none)
+		l.run(time.Second)
+		l.sent = nil
+		if l.Introduce(other); len(l.sent) > 0 || len(l.knocks) != 1 {
+			t.Errorf("among %d: %d introductions and %d knocks", peers, len(l.sent), len(l.knocks))
+		}
+	}
+}
+
+func TestAContactOfTheLastRunIsNotTakenForAStranger(t *testing.T) {
+	l := newLine(t, 2*tinyNetwork, none)
+	for i := range l.peers {
+		l.holes[peerAt(i)] = l.now
+	}
+	l.run(10 * time.Minute)
+	_, verdict := l.Verdict()
+	knownbug.Shows(t, "restart-opens-closed-nat", verdict == Reachable, "ten minutes after a restart behind a closed NAT it is %v", verdict)
+}

@@ -32,6 +32,8 @@ func TestPortMapping(t *testing.T) {
 		"UPnP 2":                         mapsRenewsAndRemoves(igd2),
 		"NAT-PMP, a taken port":          leavesATakenPort(natPMP),
 		"UPnP, a taken port":             leavesATakenPort(igd2),
+		"a link-local address too":       mapsBesideAnotherAddress(natPMP, "169.254.7.7/16 scope link"),
+		"UPnP, a link-local address too": mapsBesideAnotherAddress(igd2, "169.254.7.7/16 scope link"),
 		"only if asked":                  mapsOnlyIfAsked(natPMP),
 		"no gateway daemon":              testNoGatewayDaemon,
 		"a private address":              mapsBehindAModem("192.168.0.2", "masquerade"),
@@ -154,6 +156,20 @@ func leavesATakenPort(protocols string) func(*testing.T, *world) {
 			t.Errorf("the first node has %d mappings and the second %d, want 1 and 0", kept, left)
 		}
 		awaitSampled(t, w.peers, at(h.IPv4), first.Started)
+	}
+}
+
+// Linux lists an address of a narrower scope first.
+func mapsBesideAnotherAddress(protocols, address string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, "masquerade random")
+		h.runGateway(t, protocols)
+		h.inside.Shell(`ip address add %s dev $(ip -o route show default | cut -d' ' -f5)`, address)
+		d := w.join(h.inside, "home", mappingFlags...)
+		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+		if h.mappings("192.168.1.2") == 0 {
+			t.Error("the router forwards nothing to the address that faces it")
+		}
 	}
 }
 

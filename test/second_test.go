@@ -38,7 +38,7 @@ type event struct {
 	// Token says that an answer returned the challenge's.
 	Token bool
 	// Buckets counts those of a list that is Sliced.
-	Buckets int
+	Buckets       int
 	Packed, Plain []string
 }
 

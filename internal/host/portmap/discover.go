@@ -3,6 +3,7 @@ package portmap
 import (
 	"context"
 	"fmt"
+	"net"
 	"net/netip"
 
 	"github.com/jackpal/gateway"
@@ -38,11 +39,20 @@ func (system) lan(listen netip.Addr) (lan, error) {
 	found := lan{local: listen}
 	found.gateway, _ = netip.AddrFromSlice(ip.To4())
 	if listen.IsUnspecified() {
-		ip, err = gateway.DiscoverInterface()
-		if err != nil {
+		if found.local, err = facing(found.gateway); err != nil {
 			return lan{}, fmt.Errorf("this host has no address that faces its gateway %v: %w", found.gateway, err)
 		}
-		found.local, _ = netip.AddrFromSlice(ip.To4())
 	}
 	return found, nil
+}
+
+// facing returns the source address that the system chooses toward a neighbour. It sends nothing.
+func facing(neighbour netip.Addr) (netip.Addr, error) {
+	const discardPort = 9
+	conn, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(neighbour, discardPort)))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), nil
 }

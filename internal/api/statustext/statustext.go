@@ -136,7 +136,7 @@ func describeReachability(s *pb.StatusResponse) string {
 	case reachability == peersample.Unreachable:
 		return "others cannot reach it"
 	}
-	return "too early to say whether others can reach it"
+	return "not known yet whether others can reach it"
 }
 
 func describeSeating(s *pb.StatusResponse) string {

@@ -71,9 +71,11 @@ func (s *Facts) lacksPrivate() bool {
 	return privateSeed || founder && s.recent().privateCallers > 0
 }
 
-// behindProxy reports whether a node of a public network is called from private addresses.
+// behindProxy reports whether a node of a public network is called mostly from private addresses. A router
+// with NAT loopback gives its own address to a neighbour's calls, but others then get through too.
 func (s *Facts) behindProxy() bool {
-	return !s.Rules.Private && s.Verified > 0 && s.recent().privateCallers >= tellingCount
+	r := s.recent()
+	return !s.Rules.Private && s.Verified > 0 && r.privateCallers >= max(tellingCount, r.answered)
 }
 
 // Pings are small, and pulls and their replies as large as a packet may be.

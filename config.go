@@ -187,7 +187,9 @@ func (c *Config) checkLimits() error {
 	check(len(c.Network) <= maxNetworkName, "network: the name has %d bytes, and the limit is %d", len(c.Network), maxNetworkName)
 	check(c.Network == strings.TrimSpace(c.Network), "network %q: the name starts or ends with white space", c.Network)
 	check(len(c.ServiceKey) <= MaxServiceKey, "service-key: it has %d bytes, and the limit is %d", len(c.ServiceKey), MaxServiceKey)
-	check(c.MinReach >= 0 && c.MinReach < 1, "min-reach %v: must be a share from 0 to under 1, such as 0.8", c.MinReach)
+	check(c.MinReach >= 0 && c.MinReach < 1, "min-reach %v: must be a share over 0 and under 1, such as 0.8", c.MinReach)
+	check(!strings.HasPrefix(c.StateDir, "~") && !strings.HasPrefix(c.StateDir, "$"),
+		"state %q: spell the path out, since no shell expands it here; if a node has run with it, move the folder of that name from its working directory to keep its key", c.StateDir)
 	check(zeroOrWithin(c.DrawsPerSecond, core.MinDraws, core.MaxDraws),
 		"draws-per-second %d: must be from %d to %d", c.DrawsPerSecond, core.MinDraws, core.MaxDraws)
 	check(zeroOrWithin(c.IPv4PrefixBits, prefix.DefaultBits4, 32),

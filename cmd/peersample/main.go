@@ -58,6 +58,9 @@ func newRoot() *cobra.Command {
 	root.AddCommand(newRun(), newCheck(), newSample(), newPoll(), newSetReply(), newStatus(), newCensus(), newReload(), newSetServing(), newSetStandby(), newSetMinPrefixes(), newResetReach())
 	root.AddCommand(newKeygen(), newPubkey(), newSign(), newPublish())
 	root.AddCommand(buildCommands...)
+	for _, command := range root.Commands() {
+		readDecimal(command.Flags())
+	}
 	return root
 }
 

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"os"
-	"path/filepath"
 	"reflect"
 	"strings"
 
@@ -16,13 +14,11 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/daemon"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
-
-// packagedSocket is where the systemd unit puts the API.
-const packagedSocket = "/run/peersample/api.sock"
 
 // settings are the flags of "run", the keys of its files and its environment
 // variables. SIGHUP applies only those tagged "reload".
@@ -100,9 +96,10 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
 	f.BoolVar(&s.Standby, "standby", false, "start on standby, until the application says that it has synced")
 	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 5 to 80")
-	f.Float64Var(&s.MinReach, "min-reach", 0, "refuse below this `SHARE` of the usual prefixes (default four fifths)")
+	f.Float64Var(&s.MinReach, "min-reach", peersample.DefaultMinReach, "refuse below this `SHARE` of the usual prefixes")
 	f.StringVar(&s.CensusASMap, "census-asmap", "", "asmap `FILE` that only names holders, for the census and its warning")
 	f.StringVar(&s.LogLevel, "log-level", "info", "least `LEVEL` to log: debug, info, warn or error")
+	readDecimal(f)
 }
 
 // retire accepts the flag of a family's floor, and says that it has no effect.
@@ -140,9 +137,17 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 			faults = append(faults, fmt.Errorf("state: give a directory, since %w", err))
 		}
 	}
+	if strings.HasPrefix(s.API, "unix:~") || strings.HasPrefix(s.API, "unix:$") {
+		faults = append(faults, fmt.Errorf("api address %q: spell the path out, since no shell expands it here", s.API))
+	}
 	if s.API == "" {
 		s.API = "unix:" + socketIn(s.State)
 	}
+	if s.MinReach == 0 {
+		faults = append(faults, errors.New("min-reach 0: must be a share over 0; leave it out for the default, or give 0.01 to rely on the floor alone"))
+	}
+	_, err = endpoint.Parse(s.API)
+	faults = append(faults, err, checkMetrics(s.Metrics))
 	networkFile, err := s.networkFile(shipped)
 	faults = append(faults, err)
 	config := peersample.Config{
@@ -180,7 +185,6 @@ func (s *settings) fillDefaults() {
 	s.IPv6Prefix = cmp.Or(s.IPv6Prefix, prefix.DefaultBits6)
 	s.Listen = cmp.Or(s.Listen, peersample.DefaultListen)
 	s.DrawsPerSecond = cmp.Or(s.DrawsPerSecond, peersample.DefaultDrawsPerSecond)
-	s.MinReach = cmp.Or(s.MinReach, peersample.DefaultMinReach)
 	if s.Private {
 		s.MinPrefixes = cmp.Or(s.MinPrefixes, peersample.MinPeers)
 	}
@@ -196,31 +200,4 @@ func (s settings) checkMaps() error {
 		}
 	}
 	return nil
-}
-
-func defaultState() (string, error) {
-	if dir := os.Getenv("XDG_STATE_HOME"); dir != "" {
-		return filepath.Join(dir, "peersample"), nil
-	}
-	home, err := os.UserHomeDir()
-	return filepath.Join(home, ".local", "state", "peersample"), err
-}
-
-func socketIn(state string) string { return filepath.Join(state, "api.sock") }
-
-// defaultAPI finds the daemon that "run" would start in this environment, or
-// else the packaged one.
-func defaultAPI() string {
-	if api := os.Getenv(variable("api")); api != "" {
-		return api
-	}
-	if state := os.Getenv(variable("state")); state != "" {
-		return "unix:" + socketIn(state)
-	}
-	if state, err := defaultState(); err == nil {
-		if _, err := os.Stat(socketIn(state)); err == nil {
-			return "unix:" + socketIn(state)
-		}
-	}
-	return "unix:" + packagedSocket
 }

@@ -47,7 +47,7 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 		if k.reload || k.in(s).Equal(k.in(&r.started)) {
 			continue
 		}
-		// The new floors and seeds are then for another network, or in another unit.
+		// The new floor and seeds are then for another network, or in another unit.
 		if k.network {
 			return nil, fmt.Errorf("%s has changed, which needs a restart", k.key)
 		}

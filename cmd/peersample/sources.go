@@ -18,7 +18,7 @@ const sourcesHelp = `Each flag is also a key of a TOML file, and a variable of t
 --min-prefixes is min-prefixes and PEERSAMPLE_MIN_PREFIXES; --seed is seeds and PEERSAMPLE_SEEDS.
 Seeds add up. For any other setting the last of these wins: each --config in turn,
 the --network-file, the environment, flags.
-A newer file that the network's publishers have signed replaces the floors, however they were set.`
+A file that the network's publishers have signed replaces the floor, however that was set.`
 
 // sources are the places that settings come from.
 type sources struct {

@@ -46,3 +46,11 @@ func TestWithoutAMapFourRangesOfOneCloudCountAsManyPrefixes(t *testing.T) {
 	share := Weigh(prefix.Rules{}, slices.Values(rented)) / Weigh(prefix.Rules{}, slices.Values(slices.Concat(honest, rented)))
 	knownbug.Shows(t, "k6-one-cloud", share > 0.15, "four /10s have %.0f%% of the prefixes", 100*share)
 }
+
+// Half of the network is in one cloud. The attackers' /16s are all outside it.
+func TestAMapRaisesTheShareOfATenthOfTheRanges(t *testing.T) {
+	cloud, others, rented := inSlash16s(20<<8, 500, 1), inSlash16s(30<<8, 400, 16), inSlash16s(90<<8, 100, 16)
+	rules := prefix.Rules{Buckets: 10, AS: func(a netip.Addr) uint32 { return map[byte]uint32{20: 7, 21: 7}[a.As4()[0]] }}
+	share := Weigh(rules, slices.Values(rented)) / Weigh(rules, slices.Values(slices.Concat(cloud, others, rented)))
+	knownbug.Shows(t, "map-raises-other-shares", share > 0.15, "a tenth of the /16s has %.0f%% of the prefixes", 100*share)
+}

@@ -1,0 +1,30 @@
+# A crowd that stays for a minute stops young nodes
+
+Open. Made rarer for old nodes, and worse for young ones, in 32f5efc. Known from earlier work, and shown on real daemons by a tester of the known bugs.
+
+## How it showed
+
+Daemons served for 70 s beside a crowd, which then left. They refused though their floor was met, and `status` did not name the cure.
+
+## Cause
+
+A crowd that has left looks just like a cut under a stale floor. No rule can serve in the one and refuse in the other, and fairness wins: see [k5-stale-floor](k5-stale-floor.md).
+
+## What was done
+
+A size must have held for half of the time served, up to a whole day where it was 48 minutes. The spans used to add up to only 40% of that time, and add up to 49%. So a node that has run for two days ignores any crowd that stays for less than a day, and the busy hours too. `status` names `reset-reach`, and one signed file with a higher `shrunk-at` cures all nodes.
+
+Young nodes halt more often, and the halt does not fade, since a cut would fade with it. Of four daemons each, 150 s after the crowd had left, these refused:
+
+| Crowd | Two thirds (the tester's two runs) | Four fifths (one run) |
+|---|---|---|
+| 30% | 0, 0 | 1 |
+| 40%, and the attackers go silent | 0, 2 | 3 |
+| 60% | 1, 2 | 1 |
+| 200% | 4, 4 | 4 |
+
+On the other side, 16 daemons in a cut to 68% went from 4 over 15% to none serving. A restart carries only 48 minutes of service over, since the spans are not saved, and a node that restarted daily would otherwise never learn of growth.
+
+## Test
+
+`TestACrowdThatLeavesHaltsAYoungNode` shows it. `TestTheBusyHoursOfADayAreNotLasting` and `TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing` hold the rest.

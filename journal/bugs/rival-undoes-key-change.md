@@ -1,0 +1,27 @@
+# A file of the same serial undoes the replacement of a key
+
+Fixed in 5fedefe. Found by a tester of the operator's tools.
+
+## How it showed
+
+Eleven nodes had replaced a key at serial 2. An everyday file of that serial, with the old list and a higher digest, made all of them trust the old key again.
+
+## Cause
+
+A chain took any higher edition that the list in force approved. Two publishers were on both lists, so their signatures on the old list passed. The same held for a *later* serial that was signed from an old draft, or where the change had not arrived.
+
+## Fix
+
+One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no other publishers, unless the file in force changed none: so a change can win a tie and never lose one. At any serial it refuses a file that names a replaced key, unless a key that was added since has signed, which shows that the signers knew of the change.
+
+## Test
+
+`TestNoFileWithTheOldListUndoesAChange`: a key replaced, removed or added, by all three routes. `TestAChangeOfPublishersCanWinATieWithAnEverydayFile`.
+
+## Cost
+
+A key that was only removed can come back only after another has been added. The node that took the everyday file stays apart until both lists sign. A node knows only the replacements in its own chain, so one that starts from a later file does not refuse the old key's return.
+
+## Not taken
+
+Refusing every return to an earlier list. A later file that drops an *added* key looks just like a stale draft, and taking a stolen key out must always work. So a later serial can still undo a pure addition, or a raised `min-signatures` if that many sign it.

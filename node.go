@@ -199,7 +199,8 @@ func (n *Node) stepped(c *core.Core, now core.Instant) {
 	}
 	n.nextReview = now + reviewEvery
 	status := c.Status(now)
-	n.history.Note(now, &status.Counters)
+	polling, _ := n.driver.PollStatus()
+	n.history.Note(now, advice.Counts{Counters: status.Counters, Polling: polling})
 	if !serving {
 		n.seeds.TryOthers(c, now, status.Seeds)
 	}

@@ -222,12 +222,12 @@ func (n *Node) Status() Status {
 // facts gathers what the status and the log rest on.
 func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
 	status := c.Status(now)
-	_, bottleneck := n.driver.PollStatus()
+	polling, bottleneck := n.driver.PollStatus()
 	return &advice.Facts{
 		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
 		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules,
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live),
-		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck,
+		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
 	}
 }
 

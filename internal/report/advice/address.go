@@ -19,7 +19,7 @@ func (s *Facts) whyUnsampled() string {
 	proposed := !s.Proposals.Advertised.IsZero() || mapping.Outside.IsValid()
 	switch {
 	case !s.Offered:
-		return "Nobody samples this node because it is set to not serving, or its lease has run out: start the application, or set the node to serving once it is ready."
+		return "Nobody samples this node because it is set to not serving, or its lease has run out. That is right for a seed: at any other node, start the application, or set the node to serving once it is ready."
 	case s.behindProxy():
 		return fmt.Sprintf("Callers arrive from private addresses and are dropped, so a proxy seems to hide them: use the host's network, or forward UDP port %d in a way that keeps source addresses.", port)
 	case s.Proposals.NameErr != nil:

@@ -18,8 +18,8 @@ import (
 // A fault is blamed only after it has shown tellingCount times, since once or twice is chance.
 const tellingCount = 3
 
-// Advice says what to do next: a sentence on the node's own likeliest fault, and one
-// on each warning about its network, so that neither hides the other.
+// Advice says what to do next: a sentence on each kind of fault that the node has, the worst
+// first, and one on each warning about its network, so that none hides another.
 func (s *Facts) Advice() string {
 	switch {
 	case s.Closed:
@@ -27,7 +27,8 @@ func (s *Facts) Advice() string {
 	case s.Refusal != nil:
 		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused())}, s.threats()...), " ")
 	}
-	advice := append([]string{cmp.Or(s.whyUnsampled(), s.hostFault(), s.whyOnStandby(), s.tooManyOnStandby()), s.pollFault(), s.floorFault()}, s.threats()...)
+	advice := append(s.hostFaults(), cmp.Or(s.whyUnsampled(), s.whyOnStandby()), s.pollFault(), cmp.Or(s.tooManyOnStandby(), s.votesMissing()), s.floorFault())
+	advice = append(advice, s.threats()...)
 	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
 	switch {
 	case len(advice) > 0:
@@ -108,18 +109,20 @@ func (s *Facts) whyAlone() string {
 	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."
 }
 
-func (s *Facts) hostFault() string {
-	switch {
-	case s.recent().duplicateKey > 0:
-		return clonedKeyAdvice
-	case s.Strained:
-		return "The socket has just overflowed, so others may find this node silent: if that lasts, give it more processor time or raise net.core.rmem_max to 4194304."
-	case s.losesLargePackets():
-		return largePacketAdvice
-	case s.DiskError != "":
-		return "The memory cannot be saved, so a restart will be slower: make room in the state directory, or check its permissions."
+func (s *Facts) hostFaults() (advice []string) {
+	if s.recent().duplicateKey > 0 {
+		advice = append(advice, clonedKeyAdvice)
 	}
-	return ""
+	if s.Strained {
+		advice = append(advice, "The socket has just overflowed, so others may find this node silent: if that lasts, give it more processor time or raise net.core.rmem_max to 4194304.")
+	}
+	if s.losesLargePackets() {
+		advice = append(advice, largePacketAdvice)
+	}
+	if s.DiskError != "" {
+		advice = append(advice, "The memory cannot be saved, so a restart will be slower: make room in the state directory, or check its permissions.")
+	}
+	return advice
 }
 
 func (s *Facts) threats() (advice []string) {

@@ -57,6 +57,6 @@ func TestAdviceEndsWithItsCause(t *testing.T) {
 		if got := strings.Contains(s.Advice(), "proxy"); now == 0 && !got || now > 2*historySpan && got {
 			t.Fatalf("after %v: %s", now, s.Advice())
 		}
-		h.Note(now, &s.Counters)
+		h.Note(now, Counts{Counters: s.Counters})
 	}
 }

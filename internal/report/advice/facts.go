@@ -30,8 +30,16 @@ type Facts struct {
 	FileApart bool
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
+	// Polling counts the node's polls, as Counters does the rest.
+	Polling poll.Counters
 	// Earlier is from History.Earlier.
-	Earlier core.Counters
+	Earlier Counts
+}
+
+// Counts are all of a node's counters at one time.
+type Counts struct {
+	core.Counters
+	Polling poll.Counters
 }
 
 // recent counts the events since Earlier, so that advice ends once its cause has.
@@ -56,14 +64,14 @@ const historySpan = 90 * time.Second
 // History keeps a node's counters as they were.
 type History struct {
 	// Earlier is from one or two times historySpan ago.
-	Earlier core.Counters
-	newer   core.Counters
+	Earlier Counts
+	newer   Counts
 	next    core.Instant
 }
 
 // Note is to be called every few seconds.
-func (h *History) Note(now core.Instant, c *core.Counters) {
+func (h *History) Note(now core.Instant, c Counts) {
 	if now >= h.next {
-		h.Earlier, h.newer, h.next = h.newer, *c, now+historySpan
+		h.Earlier, h.newer, h.next = h.newer, c, now+historySpan
 	}
 }

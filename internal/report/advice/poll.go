@@ -37,6 +37,16 @@ func (s *Facts) tooManyOnStandby() string {
 	return fmt.Sprintf("About %.0f%% of the peers are on standby, which is more than the floor can spare, so some are sampled and give no vote: ask their operators to start their applications, and do not lower the floor.", 100*share)
 }
 
+// votesMissing says so if the node's own polls get under the share of their votes at which PeersampleVotesMissing fires.
+func (s *Facts) votesMissing() string {
+	const leastBallots, leastShare = 100, 0.85
+	votes, missing := s.Polling.Votes-s.Earlier.Polling.Votes, s.Polling.MissingVotes-s.Earlier.Polling.MissingVotes
+	if votes+missing < leastBallots || float64(votes) >= leastShare*float64(votes+missing) {
+		return ""
+	}
+	return fmt.Sprintf("This node's polls have lately got only %d%% of their votes: if other nodes say the same, ask the operators of idle ones to start their applications; if not, check this host's link, and give polls a longer timeout.", 100*votes/(votes+missing))
+}
+
 func (s *Facts) pollFault() string {
 	switch s.Bottleneck {
 	case poll.Uplink:

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -31,7 +30,8 @@ func TestASlowApplicationStillAnswersAsManyAsItCan(t *testing.T) {
 				}
 				p.ask(c.callers, c.rate)
 				time.Sleep(5 * time.Second)
-				share := p.votesIn(20*time.Second) / capacity
+				votes, _ := p.votesIn(20 * time.Second)
+				share := votes / capacity
 				if t.Logf("%.0f%% of what it can answer comes in time", 100*share); share < 0.8 {
 					t.Error("that is under 80%")
 				}
@@ -142,134 +142,6 @@ func TestAPollThatWasOpenInAPauseGivesNoOldPeers(t *testing.T) {
 		event, err := pullPolls(t, nodes[0].Polls(t.Context(), PollSchedule{PollRequest: askTwenty, EachVote: true}))()
 		if err != nil || !errors.Is(event.Refusal, ErrExpired) || event.Arrived != nil {
 			t.Errorf("Polls gave %+v, error %v", event, err)
-		}
-	})
-}
-
-// modem is an uplink with a queue.
-type modem struct {
-	bitsPerSecond float64
-	queue         time.Duration
-	// free is when the queue will be empty.
-	free time.Time
-}
-
-func (m *modem) carry(size int) (wait time.Duration, lost bool) {
-	const headers = 42
-	wait = max(0, time.Until(m.free)) + time.Duration(float64(8*(size+headers))/m.bitsPerSecond*float64(time.Second))
-	if wait > m.queue {
-		return 0, true
-	}
-	m.free = time.Now().Add(wait)
-	return wait, false
-}
-
-// behind puts the node behind a modem, where it answers 333 queries a second with about 1 Mbit/s.
-func (p *puppets) behind(m *modem) {
-	p.locked(func() { p.uplink = m.carry })
-	setReply(p.t, p.Node, string(make([]byte, 200)), time.Hour)
-	p.ask(len(p.hosts), 333)
-}
-
-func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
-	for megabits, uploads := range map[float64][]time.Duration{2: {3 * time.Second}, 1.2: {3 * time.Second, 12 * time.Second, time.Minute}} {
-		for _, upload := range uploads {
-			t.Run(fmt.Sprint(megabits, " Mbit, ", upload), func(t *testing.T) {
-				amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-					link := &modem{bitsPerSecond: megabits * 1e6, queue: time.Second}
-					p.behind(link)
-					time.Sleep(10 * time.Second)
-					for range upload / time.Millisecond {
-						p.locked(func() { link.carry(1000) })
-						time.Sleep(time.Millisecond)
-					}
-					recovery := time.Duration(0)
-					for second := time.Second; second <= time.Minute; second += time.Second {
-						if p.votesIn(time.Second) < 0.8*333 || !p.Status().Serving {
-							recovery = second
-						}
-					}
-					if t.Logf("it votes and serves again after %v", recovery); recovery > 30*time.Second {
-						t.Error("that is over 30 s")
-					}
-				})
-			})
-		}
-	}
-}
-
-func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
-	// On the thinnest link each burst of the sampler's takes a fifth of a second, and makes replies late.
-	// The shortest queue does not hold such a burst, so nearly all replies must give way.
-	for link, least := range map[modem]float64{
-		{bitsPerSecond: 0.65e6, queue: time.Second}:            0.6,
-		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.6,
-		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.15,
-		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.03,
-	} {
-		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
-			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-				p.behind(&link)
-				time.Sleep(30 * time.Second)
-				var refusals atomic.Int64
-				p.background(func(context.Context) {
-					during(2*time.Minute, func() {
-						if _, err := p.Sample(20); err != nil {
-							refusals.Add(1)
-						}
-					})
-				})
-				const samplersBits, replysBits = 60e3, 8 * (97 + 200 + 42)
-				share := p.votesIn(2*time.Minute) * replysBits / (link.bitsPerSecond - samplersBits)
-				if t.Logf("%.0f%% of what the link can carry comes in time, and %d rounds are refused", 100*share, refusals.Load()); share < least || refusals.Load() > 0 {
-					t.Errorf("want %.0f%%, and none", 100*least)
-				}
-				wantText(t, p.Status().Advice, "The uplink is full")
-			})
-		})
-	}
-}
-
-func TestALinkThatIsOnlySlowKeepsItsReplies(t *testing.T) {
-	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-		p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return time.Second, false } })
-		setReply(t, p.Node, "", time.Hour)
-		p.ask(300, 80)
-		time.Sleep(8 * time.Minute)
-		share := float64(p.Status().Counters.Polling.Replies) / (80 * 8 * 60)
-		if t.Logf("it has answered %.0f%% of the queries", 100*share); share < 0.9 {
-			t.Error("that is under 90%")
-		}
-	})
-}
-
-func TestAStallIsNotTakenForAFullLink(t *testing.T) {
-	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-		setReply(t, p.Node, "", time.Hour)
-		p.ask(300, 80)
-		for stall := time.Second; stall < 5*time.Second; stall += 300 * time.Millisecond {
-			p.stall.Store(int64(stall))
-			time.Sleep(stall + 5*time.Second)
-			if s := p.Status(); s.Counters.Polling.ShedQueries > 0 || s.Polling.Bottleneck != "" {
-				t.Fatalf("after a stall of %v: %+v", stall, s.Polling)
-			}
-		}
-	})
-}
-
-// Each time that the node stops spacing its packets, the policer drops a burst of draws.
-func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
-	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-		bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
-		p.locked(func() {
-			p.uplink = func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
-		})
-		setReply(t, p.Node, "", time.Hour)
-		p.ask(300, 80)
-		p.background(func(ctx context.Context) { p.challenge(ctx, 30) })
-		time.Sleep(6 * time.Minute)
-		if counters := p.Status().Counters.Polling; counters.ShedQueries > 0 {
-			t.Errorf("%+v", counters)
 		}
 	})
 }

@@ -46,3 +46,27 @@ func TestPolicerThatAllowsTheMeanRateHaltsNoNode(t *testing.T) {
 		}
 	})
 }
+
+// The bucket allows ten times a voter's mean rate, and under half of a round of long queries at once.
+func TestATokenBucketCostsARoundOfLongQueriesNoVote(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		const bytesPerSecond, burst = 10e6 / 8, 9600
+		tokens, filled := float64(burst), time.Now()
+		p.locked(func() {
+			p.uplink = func(size int) (time.Duration, bool) {
+				tokens, filled = min(burst, tokens+bytesPerSecond*time.Since(filled).Seconds()), time.Now()
+				if tokens < float64(size) {
+					return 0, true
+				}
+				tokens -= float64(size)
+				return 0, false
+			}
+		})
+		during(10*time.Second, func() {
+			result, err := p.Poll(t.Context(), PollRequest{Request: Request{Count: 20}, Query: make([]byte, MaxPollBytes)})
+			if votes := countVotes(result); err != nil || votes < 20 {
+				t.Fatalf("%d votes, error %v", votes, err)
+			}
+		})
+	})
+}

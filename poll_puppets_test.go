@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -35,14 +40,33 @@ type puppets struct {
 	mu     sync.Mutex
 	random *rand.Rand
 	inbox  []Packet
+	// agenda has what the puppets have yet to do, in order, and now is the time of what they are doing.
+	agenda []deed
+	now    time.Time
+	// lag, if set, adds to the time that a puppet takes over a packet of the sampler's.
+	lag func(at prefix.Host) time.Duration
+	// distance is added to each packet's way. While down is set, none arrives or leaves.
+	distance time.Duration
+	down     bool
 	// uplink says how long a packet of the node's waits to leave, or that it is lost.
 	uplink func(size int) (wait time.Duration, lost bool)
 	// cookies are those that the node has given, and waiting has when each query that it has yet to answer was first sent.
 	cookies map[prefix.Host]uint64
 	waiting map[wire.Nonce]time.Time
-	// inTime counts the replies that came within the default timeout.
-	inTime int
+	// timeout is that of the callers. Of the queries that they have asked from counted to countedUntil, inTime had a reply within it.
+	timeout               time.Duration
+	counted, countedUntil time.Time
+	asked, inTime         int
+	// flooder is a caller whose queries are not counted.
+	flooder prefix.Host
 }
+
+type deed struct {
+	at time.Time
+	do func()
+}
+
+var puppetSeed = flag.Uint64("seed", 1, "the seed of the tests among puppets, and of their node")
 
 var puppetMaster = prefix.V4(30<<24|1, 7946)
 
@@ -54,8 +78,8 @@ func amongPuppets(t *testing.T, count int, test func(t *testing.T, p *puppets)) 
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p := &puppets{
-			t: t, network: wire.NewNetwork("test"), signers: map[prefix.Host]sign.Signer{}, random: rand.New(rand.NewPCG(1, 2)),
-			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{},
+			t: t, network: wire.NewNetwork("test"), signers: map[prefix.Host]sign.Signer{}, random: rand.New(rand.NewPCG(*puppetSeed, 2)),
+			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{}, timeout: DefaultPollTimeout,
 			uplink: func(int) (time.Duration, bool) { return 0, false },
 		}
 		for i := range count {
@@ -83,43 +107,64 @@ type puppetPort struct{ *puppets }
 func (puppetPort) LocalAddr() netip.AddrPort { return puppetMaster.AddrPort() }
 func (puppetPort) Close() error              { return nil }
 
-func (p puppetPort) ReadBatch(packets []Packet) (int, error) {
+func (puppetPort) Replay() driver.Replay {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], *puppetSeed)
+	source := rand.NewChaCha8(seed)
+	return func() (entropy [32]byte) {
+		_, _ = source.Read(entropy[:]) // it never fails
+		return entropy
+	}
+}
+
+func (p puppetPort) ReadBatch(packets []Packet) (count int, _ error) {
 	time.Sleep(time.Duration(p.stall.Swap(0)))
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	count := copy(packets, p.inbox)
-	p.inbox = p.inbox[count:]
+	p.locked(func() {
+		count = copy(packets, p.inbox)
+		p.inbox = p.inbox[count:]
+	})
 	return count, nil
 }
 
 func (p puppetPort) WriteBatch(packets []Packet) (int, error) {
 	time.Sleep(time.Duration(p.packetCost.Load() * int64(len(packets))))
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, packet := range packets {
-		to, data := prefix.From(packet.Remote), bytes.Clone(packet.Data)
-		if wait, lost := p.uplink(len(data)); !lost && p.signers[to] != nil {
-			p.after(wait+oneWayTo(to), func() { p.receive(to, data) })
+	p.locked(func() {
+		for _, packet := range packets {
+			to, data := prefix.From(packet.Remote), bytes.Clone(packet.Data)
+			if wait, lost := p.uplink(len(data)); !lost && !p.down && p.signers[to] != nil {
+				p.after(wait+p.distance+oneWayTo(to), func() { p.receive(to, data) })
+			}
 		}
-	}
+	})
 	return len(packets), nil
 }
 
 func oneWayTo(h prefix.Host) time.Duration { return time.Duration(10+h.Lo>>16%141) * time.Millisecond }
 
+// after is for a function that locked runs.
 func (p *puppets) after(wait time.Duration, do func()) {
-	time.AfterFunc(wait, func() { p.locked(do) })
+	at := p.now.Add(wait)
+	p.agenda = slices.Insert(p.agenda, sort.Search(len(p.agenda), func(i int) bool { return p.agenda[i].at.After(at) }), deed{at, do})
 }
 
+// locked first lets the puppets catch up. They have no timers, whose order would differ from run to run.
 func (p *puppets) locked(do func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for len(p.agenda) > 0 && !p.agenda[0].at.After(time.Now()) {
+		next := p.agenda[0]
+		p.agenda, p.now = p.agenda[1:], next.at
+		next.do()
+	}
+	p.now = time.Now()
 	do()
 }
 
 func (p *puppets) send(wait time.Duration, from prefix.Host, data []byte) {
-	p.after(wait+oneWayTo(from), func() {
-		p.inbox = append(p.inbox, Packet{Remote: from.AddrPort(), Local: puppetMaster.AddrPort(), Data: data})
+	p.after(wait+p.distance+oneWayTo(from), func() {
+		if !p.down {
+			p.inbox = append(p.inbox, Packet{Remote: from.AddrPort(), Local: puppetMaster.AddrPort(), Data: data})
+		}
 	})
 }
 
@@ -132,9 +177,10 @@ func (p *puppets) receive(at prefix.Host, data []byte) {
 		return
 	}
 	reply := wire.Packet{Nonce: request.Nonce, Host: puppetMaster, Cookie: 1}
+	wait := time.Duration(p.random.Int64N(int64(core.Rest)))
 	switch request.Kind {
 	case wire.Ping:
-		reply.Kind = wire.Cookie
+		reply.Kind, wait = wire.Cookie, wait/(core.Rest/poll.GatherTime)
 	case wire.Pull:
 		tips := make([]prefix.Host, wire.MaxTips)
 		for i := range tips {
@@ -148,7 +194,10 @@ func (p *puppets) receive(at prefix.Host, data []byte) {
 	default:
 		return
 	}
-	p.send(time.Duration(p.random.Int64N(int64(core.Rest))), at, p.network.AppendMarshal(nil, &reply))
+	if p.lag != nil {
+		wait += p.lag(at)
+	}
+	p.send(wait, at, p.network.AppendMarshal(nil, &reply))
 }
 
 func (p *puppets) receivePoll(at prefix.Host, data []byte) {
@@ -164,9 +213,11 @@ func (p *puppets) receivePoll(at prefix.Host, data []byte) {
 	case packet.Kind == wire.Retry:
 		p.cookies[at] = packet.Cookie
 		p.query(at, packet.Nonce)
-	case waits && packet.Flags == 0 && time.Since(began) <= DefaultPollTimeout:
+	case waits && packet.Flags == 0 && p.now.Sub(began) <= p.timeout:
 		delete(p.waiting, packet.Nonce)
-		p.inTime++
+		if at != p.flooder && !began.Before(p.counted) && began.Before(p.countedUntil) {
+			p.inTime++
+		}
 	}
 }
 
@@ -180,19 +231,21 @@ func (p *puppets) query(from prefix.Host, nonce wire.Nonce) {
 func (p *puppets) ask(callers int, rate float64) { p.askFrom(p.hosts[:callers], rate) }
 
 func (p *puppets) askFrom(callers []prefix.Host, rate float64) {
-	p.background(func(ctx context.Context) {
-		for wait := time.Duration(0); ctx.Err() == nil; time.Sleep(wait) {
-			p.locked(func() {
-				from, nonce := callers[p.random.IntN(len(callers))], wire.Nonce{}
-				binary.LittleEndian.PutUint64(nonce[:], p.random.Uint64())
-				p.waiting[nonce] = time.Now()
-				for _, at := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {
-					p.after(at, func() { p.query(from, nonce) })
-				}
-				wait = time.Duration(p.random.ExpFloat64() / rate * float64(time.Second))
-			})
+	var ask func()
+	ask = func() {
+		from, nonce := callers[p.random.IntN(len(callers))], wire.Nonce{}
+		binary.LittleEndian.PutUint64(nonce[:], p.random.Uint64())
+		p.waiting[nonce] = p.now
+		if from != p.flooder && p.now.Before(p.countedUntil) {
+			p.asked++
 		}
-	})
+		for _, at := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {
+			p.after(at, func() { p.query(from, nonce) })
+		}
+		p.after(time.Duration(p.random.ExpFloat64()/rate*float64(time.Second)), ask)
+	}
+	p.locked(ask)
+	time.Sleep(time.Nanosecond) // so that the test and the node's loop never wake at one instant
 }
 
 // challenge has the puppets challenge the node so many times a second. Its answers then lead each of its bursts.
@@ -211,10 +264,18 @@ func (p *puppets) background(work func(ctx context.Context)) {
 	p.t.Cleanup(running.Wait)
 }
 
-// votesIn waits for a time, and returns how many replies a second have come in time.
-func (p *puppets) votesIn(span time.Duration) (rate float64) {
-	p.locked(func() { p.inTime = 0 })
+// votesIn waits for a time, and returns how many replies a second have come in time, and how many queries were asked.
+func (p *puppets) votesIn(span time.Duration) (votes, asked float64) {
+	p.locked(func() { p.asked, p.inTime, p.counted, p.countedUntil = 0, 0, time.Time{}, p.now.Add(span) })
 	time.Sleep(span)
-	p.locked(func() { rate = float64(p.inTime) / span.Seconds() })
-	return rate
+	p.locked(func() { votes, asked = float64(p.inTime)/span.Seconds(), float64(p.asked)/span.Seconds() })
+	return votes, asked
+}
+
+// shareIn returns the share of the queries of the time to come that get a reply in time.
+func (p *puppets) shareIn(span time.Duration) (share float64) {
+	p.locked(func() { p.asked, p.inTime, p.counted, p.countedUntil = 0, 0, p.now, p.now.Add(span) })
+	time.Sleep(span + p.timeout)
+	p.locked(func() { share = float64(p.inTime) / float64(p.asked) })
+	return share
 }

@@ -300,6 +300,12 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 }
 
 func TestAFloodOfPollsIsShedAndCostsNeitherVotesNorSamples(t *testing.T) {
+	for _, burst := range []int{8, 2000} {
+		t.Run(fmt.Sprint("bursts of ", burst), func(t *testing.T) { testFloodOfPolls(t, burst) })
+	}
+}
+
+func testFloodOfPolls(t *testing.T, burst int) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		v := newVoters(m, time.Millisecond)
 		victim, flooder, network := v.nodes[0], testAddress(50), wire.NewNetwork("test")
@@ -321,10 +327,11 @@ func TestAFloodOfPollsIsShedAndCostsNeitherVotesNorSamples(t *testing.T) {
 		defer flooding.Wait()
 		defer stop()
 		flooding.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
-				for range 8 {
-					send()
-				}
+			for ; ctx.Err() == nil; time.Sleep(time.Duration(burst) * time.Second / 8000) {
+				// The socket holds the whole burst, as one with the buffer that the daemon asks for does.
+				m.mu.Lock()
+				victim.port.queue = append(victim.port.queue, slices.Repeat([]Packet{{Remote: flooder, Local: victim.addr, Data: network.AppendPoll(nil, &query)}}, burst)...)
+				m.mu.Unlock()
 			}
 		})
 		during(5*time.Second, func() {

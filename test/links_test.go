@@ -78,8 +78,8 @@ func testThinLink(t *testing.T, w *world) {
 	refused := len(d.Refusals())
 	// Beside the sampler's packets, the link has room for three fifths of the replies.
 	share := callers.shareInTime(25 * time.Second)
-	if t.Logf("%.0f%% of replies come in time", 100*share); share < 0.3 {
-		t.Error("that is under half of what the link carries")
+	if t.Logf("%.0f%% of replies come in time", 100*share); share < 0.4 {
+		t.Error("that is under two thirds of what the link carries")
 	}
 	if refusals := d.Refusals()[refused:]; len(refusals) > 0 {
 		t.Errorf("it has refused %d rounds: %v", len(refusals), refusals[0])

@@ -32,6 +32,10 @@ type Transport interface {
 	Close() error
 }
 
+// Replay stands in for the system's randomness, so that a test can be run again from its seed. A transport
+// gives it by a method of that name, which no program outside this module can declare.
+type Replay func() [32]byte
+
 // Driver owns a core, its transport and the goroutines that work for it. It is safe for concurrent use.
 type Driver struct {
 	// Now reads the monotonic clock.
@@ -45,6 +49,8 @@ type Driver struct {
 	network string
 	pacer   pacer
 	knocks  knocks
+	// entropy gives the seed of the core's next secrets. The caller holds mu.
+	entropy func() [32]byte
 	// newSleeper makes a timer that suits the clock.
 	newSleeper func() (clock.Sleeper, error)
 
@@ -72,7 +78,10 @@ type Driver struct {
 // Open binds listen, unless it is given a transport. If now is nil, it uses the system's clock.
 // The driver then owns the transport, which it closes also if Open fails.
 func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (_ *Driver, err error) {
-	d := &Driver{Now: now, transport: transport, ready: make(chan struct{})}
+	d := &Driver{Now: now, transport: transport, ready: make(chan struct{}), entropy: keyed.Fresh}
+	if t, ok := transport.(interface{ Replay() Replay }); ok {
+		d.entropy = t.Replay()
+	}
 	if transport == nil {
 		// One byte more than any valid packet lets the core see an oversized one.
 		socket, err := udp.Listen(listen, wire.MaxPacket+1)
@@ -100,7 +109,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
-	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.add, keyed.Fresh()
+	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.add, d.entropy()
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -65,7 +64,7 @@ func (l *loop) run() {
 		if l.voting.active {
 			pause = min(pause, poll.GatherTime)
 		}
-		running := l.pacer.sleep(began, l.Now(), l.spacing.shorten(l.voting.fit(pause, began), len(l.out.packets)))
+		running := l.pacer.sleep(began, l.Now(), l.spacing.shorten(began, l.voting.fit(pause, began), len(l.out.packets)))
 		if !running {
 			return
 		}
@@ -105,19 +104,20 @@ func (l *loop) step(now core.Instant) int {
 		if count < batchSize {
 			break
 		}
-		if len(l.out.packets) >= batchSize {
-			l.flush(now, false)
-		}
+		l.sendReplies(now)
 		if now = l.Now(); l.voting.active && now-tended >= poll.GatherTime {
 			l.tendPolls(now)
 			tended = now
 		}
 	}
-	replies := len(l.out.packets)
 	l.busy = received >= batchSize
 
 	read := now
 	now = l.lockLast(now)
+	replies := len(l.out.packets)
+	if l.polls != nil && received > 0 {
+		replies += len(l.polls.out.packets)
+	}
 	if samplerDue {
 		l.core.Advance(now, &l.out)
 		l.noteServing(now)
@@ -139,7 +139,7 @@ func (l *loop) step(now core.Instant) int {
 func (l *loop) prepare(now core.Instant, samplerDue bool) {
 	l.lockLast(now)
 	defer l.mu.Unlock()
-	l.core.Reseed(keyed.Fresh())
+	l.core.Reseed(l.entropy())
 	if samplerDue && now-l.lastStep > coldAfter {
 		l.core.Warm()
 	}
@@ -173,7 +173,7 @@ func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
-	count := l.spacing.allowance(now, len(l.out.packets))
+	count := l.spacing.allowance(now, l.out.packets, l.voting.active)
 	if count == 0 {
 		return
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
@@ -74,10 +73,10 @@ func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(co
 	started := &Poll{driver: d}
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
 		// A refused poll must not use up a round, or those that follow would not be independent.
-		if err := p.HasRoom(now, round.Count); err != nil {
+		if err := p.HasRoom(now, round.Count, request.Timeout); err != nil {
 			return err
 		}
-		d.core.Reseed(keyed.Fresh())
+		d.core.Reseed(d.entropy())
 		dealt, err := d.core.Sample(now, round, d.dealt)
 		if err != nil {
 			return err

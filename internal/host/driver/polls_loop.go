@@ -33,8 +33,19 @@ func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
 		return false
 	}
 	l.polls.Receive(now, prefix.From(p.Remote), prefix.From(p.Local), p.Data)
-	l.polls.out.moveTo(&l.out)
 	return true
+}
+
+// sendReplies sends what a long step has gathered, if that makes a batch.
+func (l *loop) sendReplies(now core.Instant) {
+	l.mu.Lock()
+	if l.polls != nil && len(l.out.packets)+len(l.polls.out.packets) >= batchSize {
+		l.polls.out.moveTo(&l.out)
+	}
+	l.mu.Unlock()
+	if len(l.out.packets) >= batchSize {
+		l.flush(now, false)
+	}
 }
 
 // tendPolls keeps the node's own polls on time during a step that has been reading for long. A bound

@@ -3,8 +3,11 @@ package driver
 import (
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // A step sends all its packets at once, and a policer drops the end of such a burst, however low the
@@ -14,6 +17,9 @@ const (
 	// Up to sendBurst packets then leave at once, and sendRate a second, which is a third more
 	// than the busiest honest voter needs. Policers of 1,000 a second in bursts of 20 are common.
 	sendBurst, sendRate = 16, 800
+	// A voter's bytes are always spaced, since a round of long queries is twice the burst that a token
+	// bucket of 10 Mbit/s often allows. Rounds of short ones are not held back. Bytes are counted in units.
+	byteBurst, byteRate, byteUnit = 6000, 1_000_000, 100
 	// mostHeld is the end of the sampler's largest usual burst. Any more leave at once, so that a node
 	// with more to send than sendRate is not held to it, and no packet waits for over 80 ms.
 	mostHeld = 64
@@ -23,12 +29,12 @@ const (
 
 // spacing says when the loop's packets may leave.
 type spacing struct {
-	until core.Instant
-	sends limit.Bucket
+	until        core.Instant
+	sends, bytes limit.Bucket
 }
 
 func newSpacing(now core.Instant) spacing {
-	return spacing{until: now, sends: limit.NewBucket(now, sendRate, sendBurst)}
+	return spacing{until: now, sends: limit.NewBucket(now, sendRate, sendBurst), bytes: limit.NewBucket(now, byteRate/byteUnit, byteBurst/byteUnit)}
 }
 
 // space starts or prolongs the spacing. The caller holds mu.
@@ -37,28 +43,36 @@ func (l *loop) space(now core.Instant) {
 	if l.voting.active {
 		hold = spacingTime
 	}
-	// What was lost for want of spacing says nothing of how much the link carries.
-	if l.polls != nil && now >= l.spacing.until {
-		l.polls.ExcuseDraws(now)
-	}
 	l.spacing.until = max(l.spacing.until, now+hold)
 }
 
 // allowance returns how many of the waiting packets to send now.
-func (s *spacing) allowance(now core.Instant, waiting int) (count int) {
-	if now >= s.until {
-		return waiting
+func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool) (count int) {
+	lossy := now < s.until
+	if !lossy && !voting {
+		return len(waiting)
 	}
-	for count < waiting && s.sends.Take(now) {
+	for count < len(waiting) && s.bytes.Has(now) && (!lossy || s.sends.Take(now)) {
+		for sent := 0; sent < len(waiting[count].Data); sent += byteUnit {
+			s.bytes.Spend(now)
+		}
 		count++
 	}
-	return max(count, waiting-mostHeld)
+	count = max(count, len(waiting)-mostHeld)
+	// The pings that gauge a voter's link go together, or each would find room in a queue that has none for a reply.
+	for most := min(len(waiting), count+poll.Witnesses); voting && count < most && wire.KindOf(waiting[count].Data) == wire.Ping; count++ {
+		s.sends.Spend(now)
+	}
+	return count
 }
 
 // shorten returns how long the loop may pause while it holds so many packets.
-func (*spacing) shorten(pause time.Duration, held int) time.Duration {
-	if held == 0 {
+func (s *spacing) shorten(now core.Instant, pause time.Duration, held int) time.Duration {
+	switch {
+	case held == 0:
 		return pause
+	case s.bytes.Has(now):
+		return min(pause, time.Duration(min(held+1, sendBurst))*time.Second/sendRate)
 	}
-	return min(pause, time.Duration(min(held+1, sendBurst))*time.Second/sendRate)
+	return min(pause, byteBurst*time.Second/byteRate)
 }

@@ -6,8 +6,8 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/memory"
-	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/reach"
@@ -25,8 +25,8 @@ type Core struct {
 	self   *presence.Presence
 	learn  *learn.Learner
 	spread *spread.Spreader
-	// polls is nil until they are used.
-	polls *poll.Core
+	// winners are the hosts that won the latest draws.
+	winners limit.Ring[prefix.Host]
 
 	secrets  *rand.ChaCha8
 	observer Observer
@@ -42,6 +42,7 @@ type Core struct {
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
 	c := &Core{secrets: rand.NewChaCha8(cfg.Entropy), observer: cfg.Observer, changed: now, lossyUntil: now, crampedUntil: now}
+	c.winners = limit.NewRing[prefix.Host](keptWinners)
 	random := rand.New(c.secrets)
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, Rules: cfg.Rules,
@@ -116,7 +117,6 @@ func (c *Core) drawn(began Instant, r *exchange.Reply) {
 }
 
 func (c *Core) missed(began Instant, host prefix.Host) {
-	c.lendMiss(began)
 	if c.observer != nil {
 		c.observer.Missed(began, host)
 	}

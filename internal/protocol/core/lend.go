@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -19,8 +21,32 @@ func (c *Core) TakeBack(client *Client, unseen []*Peer) { c.view.TakeBack(client
 
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
-	c.polls = poll.New(poll.Config{Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out}, now)
-	return c.polls
+	return poll.New(poll.Config{
+		Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out,
+		Ping: func(now Instant, peers int, answered func(time.Duration)) bool {
+			c.x.Begin(now, out)
+			return c.pingWinners(peers, answered)
+		},
+	}, now)
+}
+
+// keptWinners are the draws of six seconds. A peer that answers late or in bunches can't be many more of so many.
+const keptWinners = 128
+
+// pingWinners pings so many winners of the latest draws, picked at random.
+func (c *Core) pingWinners(count int, answered func(time.Duration)) bool {
+	if c.winners.Len() < count {
+		return false
+	}
+	done := func(r *exchange.Reply) {
+		if r != nil {
+			answered(r.Took)
+		}
+	}
+	for _, nth := range c.x.Random.Perm(c.winners.Len())[:count] {
+		c.x.Ask(exchange.Request{Kind: wire.Ping, To: c.winners.Latest(nth), Tries: exchange.Once, Aside: true, Done: done})
+	}
+	return true
 }
 
 // KeepCookie replaces the cookie that PollPeer gives for a peer.
@@ -60,13 +86,5 @@ func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(stand
 // lendDraw tells of a draw's winner. Attackers can't be most of those, so they show how the network and the node's link fare.
 func (c *Core) lendDraw(r *exchange.Reply) {
 	c.self.NoteDraw(r.Flags)
-	if c.polls != nil {
-		c.polls.NoteDraw(c.x.Now(), r.Peer.Challenged, r.Took)
-	}
-}
-
-func (c *Core) lendMiss(began Instant) {
-	if c.polls != nil {
-		c.polls.NoteMiss(c.x.Now(), began)
-	}
+	c.winners.Add(r.Host)
 }

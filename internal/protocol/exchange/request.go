@@ -49,6 +49,8 @@ type Request struct {
 	// Body is that of a Fetch.
 	Body  []byte
 	Tries Tries
+	// Aside keeps the request from counting toward Slow. Many quick ones would hide that the others are late.
+	Aside bool
 	// Moot, if set, reports that a reply is no longer worth a repeat.
 	Moot func() bool
 	// Done is called once: with the reply, which is good until it returns, or with nil.
@@ -214,7 +216,9 @@ func (x *Exchange) reflected(from prefix.Host, p *wire.Packet) bool {
 // one say for each time that it is asked.
 func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
-	x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
+	if !r.Aside {
+		x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
+	}
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {
 		x.Settled(reply)

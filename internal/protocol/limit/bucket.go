@@ -17,6 +17,9 @@ func NewBucket(now time.Duration, rate float64, burst int) Bucket {
 	return Bucket{cost: cost, depth: cost * time.Duration(burst), debt: now}
 }
 
+// SetRate changes the rate and the burst, and keeps how long the bucket has to fill.
+func (b *Bucket) SetRate(rate float64, burst int) { *b = NewBucket(b.debt, rate, burst) }
+
 // Has reports whether there is a token.
 func (b *Bucket) Has(now time.Duration) bool { return max(b.debt, now)+b.cost-now <= b.depth }
 

@@ -2,31 +2,16 @@ package poll
 
 import (
 	"bytes"
-	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// An application that answers each query may be slower than the queries come. A queue would then
-// hand it only queries whose callers have given up. So once it is behind, a query waits only briefly,
-// repeats are not taken in, and the excess is shed. A mere pause of the application costs no query.
-
 const (
 	// TakerLease is how long after an application last took queries it is taken to be there.
 	// It outlasts MaxTimeout, after which a reply is of no use anyway.
 	TakerLease = 5 * time.Second
-
-	// briefWait is what the default timeout leaves after the longest round trip and a slow answer.
-	// An application that works for so long and does not empty the queue is behind.
-	briefWait = 150 * time.Millisecond
-	// behindTime is how long it still counts as behind after it last cost a query.
-	behindTime = time.Second
-	// shortQueue is as many as an application that answers 500 a second clears in a quarter of a poll's
-	// time. A longer queue takes only queries within their prefix's quota. While the application is
-	// behind, a queue is short if it clears it in half of briefWait, or it has under shortestQueue.
-	shortQueue, shortestQueue = 64, 2
 
 	// The answers to a batch are sent together, so it has as many as the application answers in batchTime.
 	// With mostTaken they still make a small request.
@@ -50,27 +35,48 @@ type application struct {
 	until time.Duration
 	// batch is how many it is handed at a time.
 	batch int
-	// pace is how many it had taken in about half of briefWait, when it last came.
-	pace float64
-	came time.Duration
-	// busySince is since when each of its takes has left queries waiting, or Never.
-	busySince, behindUntil time.Duration
 }
 
 func newApplication(now time.Duration, random uint64) application {
-	return application{inbox: newInbox(random), until: now, batch: mostTaken, came: now, busySince: Never, behindUntil: now}
+	return application{inbox: newInbox(now, random), until: now, batch: mostTaken}
 }
 
 func (a *application) present(now time.Duration) bool { return now < a.until }
-func (a *application) behind(now time.Duration) bool  { return a.present(now) && now < a.behindUntil }
 
-// keepsUp reports whether a query would be answered without much of a wait.
-func (a *application) keepsUp(now time.Duration) bool {
-	short := shortQueue
-	if a.behind(now) {
-		short = min(max(int(a.pace), shortestQueue), shortQueue)
+// busy reports whether a query would have to wait for more than a batch.
+func (a *application) busy(now time.Duration) bool {
+	return a.present(now) && a.inbox.waiting() >= a.batch
+}
+
+// behind reports whether the application answers fewer queries with this claim than come.
+func (a *application) behind(now time.Duration, of claim) bool {
+	return a.present(now) && len(a.inbox.lanes[of].queries) > 0 && a.inbox.lanes[of].behind(now)
+}
+
+// makeRoom reports whether one more query may wait. A query beyond its quotas gives way to any that is newer.
+func (c *Core) makeRoom(now time.Duration) bool {
+	a := &c.application
+	if !a.present(now) || a.inbox.waiting() < maxWaiting {
+		return true
 	}
-	return !a.present(now) || a.inbox.waiting() < short
+	if extras := &a.inbox.lanes[extra]; len(extras.queries) > 0 {
+		c.shedOldest(now, extras)
+		return true
+	}
+	return false
+}
+
+func (c *Core) shedOldest(now time.Duration, l *lane) {
+	q := l.pop()
+	c.application.inbox.forget(q)
+	sighting, _ := c.repeats.note(q.from, q.packet.Nonce)
+	sighting.served, sighting.dropped = false, true
+	c.shedForApplication(now, l)
+}
+
+func (c *Core) shedForApplication(now time.Duration, l *lane) {
+	l.behindUntil = now + behindTime
+	c.shed(now, &c.strain.application)
 }
 
 // Waiting reports whether there are queries to take.
@@ -80,25 +86,20 @@ func (c *Core) Waiting() bool { return c.application.inbox.waiting() > 0 }
 // ones for it for TakerLease. It leaves out those whose answers would come too late.
 func (c *Core) Take(now time.Duration) (queries []Query) {
 	a := &c.application
-	longestWait := MaxTimeout
-	if a.behind(now) || a.busySince <= now-briefWait {
-		longestWait = briefWait
-	}
-	for len(queries) < a.batch && c.Waiting() {
-		q := a.inbox.take()
-		if now-q.arrived > longestWait {
-			a.inbox.remove(q.id)
-			c.shedForApplication(now)
-			continue
+	for i := range a.inbox.lanes {
+		l := &a.inbox.lanes[i]
+		for l.stale(now, a.inbox.newest) {
+			c.shedOldest(now, l)
 		}
-		q.taken, q.place = now, len(queries)+1
-		queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})
+		for len(l.queries) > 0 && len(queries) < a.batch {
+			q := l.pop()
+			a.inbox.handOver(q)
+			q.taken, q.place = now, len(queries)+1
+			queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})
+		}
+		l.review(now)
 	}
-	a.pace = a.pace*math.Exp(float64(a.came-now)/float64(briefWait/2)) + float64(len(queries))
-	a.came, a.until, a.busySince = now, now+TakerLease, min(a.busySince, now)
-	if !c.Waiting() {
-		a.busySince = Never
-	}
+	a.until = now + TakerLease
 	return queries
 }
 
@@ -115,15 +116,10 @@ func (c *Core) Answer(now time.Duration, id uint64, reply []byte, decline bool) 
 	a.batch = int(min(max(batchTime/each, 1), mostTaken))
 	switch {
 	case now-q.arrived > MaxTimeout:
-		c.shedForApplication(now)
+		c.shed(now, &c.strain.application)
 	case decline:
 		c.reply(q.from, q.local, &q.packet, wire.Declined, nil)
 	default:
 		c.reply(q.from, q.local, &q.packet, 0, reply)
 	}
-}
-
-func (c *Core) shedForApplication(now time.Duration) {
-	c.application.behindUntil = now + behindTime
-	c.shed(now, &c.strain.application)
 }

@@ -16,13 +16,6 @@ const (
 	// maxPlaces bounds the rounds of all open polls. It is
 	// enough for rounds of 20 at the shortest interval and the longest timeout.
 	maxPlaces = 8192
-	// longestPatience is the round trip to the far side of the world, and a peer's gathering. A peer that is
-	// silent for so long, or for three fifths of a shorter timeout, is asked again.
-	longestPatience = 300*time.Millisecond + GatherTime
-	// maxRepeats is how often, the second time after half that wait, so that its reply can still come in time.
-	// Three tries lose a vote
-	// under once in a hundred times even at 10% loss.
-	maxRepeats = 2
 	// maxRetries is how many new cookies a peer may hand out for one query: one for
 	// its restart, and one for a new mapping in the caller's router.
 	maxRetries = 2
@@ -32,7 +25,7 @@ const (
 )
 
 // ErrBusy is returned by Start while too many polls are open.
-var ErrBusy = errors.New("too_many_polls: the rounds of all open polls may have 8,192 peers together")
+var ErrBusy = errors.New("too_many_polls: the rounds of all open polls may have 8,192 peers together, and fewer if polls end before their replies can come")
 
 // Why a peer has given no vote.
 var (
@@ -73,8 +66,10 @@ type Poll struct {
 	Settled []int
 
 	request Request
-	// began is when the peers were first asked, and repeats how often the silent ones have been due since.
-	began   time.Duration
+	// began is when the peers were first asked.
+	began time.Duration
+	// due is when the silent peers are next thought of, or else given up, and repeats how often they have been asked again.
+	due     time.Duration
 	repeats int
 	// unchecked are the ballots that hold a reply whose signature has yet to be checked.
 	unchecked []*Ballot
@@ -109,14 +104,19 @@ type caller struct {
 	asked map[wire.Nonce]*Ballot
 	// places counts those of the open polls.
 	places int
+	// abandoned has the queries that were given up before their replies could come.
+	abandoned abandoned
+	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
+	trustedUntil time.Duration
 
 	checker sign.Checker
 	claims  []sign.Claim
 }
 
-// HasRoom returns ErrBusy unless a poll with so many places could start.
-func (c *Core) HasRoom(now time.Duration, places int) error {
-	if c.places+places > maxPlaces {
+// HasRoom returns ErrBusy unless a poll with so many places and this timeout could start.
+func (c *Core) HasRoom(now time.Duration, places int, timeout time.Duration) error {
+	abandoned := c.abandoned.count(now)
+	if c.places+abandoned+places > maxPlaces || timeout < longestPatience && abandoned >= mostAbandoned {
 		c.strain.openPolls = now + bottleneckTime
 		return ErrBusy
 	}
@@ -125,10 +125,10 @@ func (c *Core) HasRoom(now time.Duration, places int) error {
 
 // Start sends a poll's queries. Call Advance next.
 func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
-	if err := c.HasRoom(now, request.Places); err != nil {
+	if err := c.HasRoom(now, request.Places, request.Timeout); err != nil {
 		return nil, err
 	}
-	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now}
+	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now, due: now + request.patience()}
 	p.Settled, p.unchecked = make([]int, 0, len(p.Ballots)), make([]*Ballot, 0, len(p.Ballots))
 	for i, peer := range request.Peers {
 		b := &p.Ballots[i]
@@ -152,6 +152,7 @@ func (c *Core) Cancel(p *Poll) {
 	}
 	c.open = slices.Delete(c.open, at, at+1)
 	c.places -= p.request.Places
+	c.abandoned.add(p)
 	for i := range p.Ballots {
 		delete(c.asked, p.Ballots[i].nonce)
 	}
@@ -173,6 +174,9 @@ func (c *Core) onResponse(from prefix.Host, p *wire.PollPacket) {
 	case p.Kind == wire.Reply:
 		c.hold(b, p)
 	case b.retries < maxRetries:
+		if b.poll.repeats > 0 && b.poll.mostly(func(b *Ballot) bool { return b.retries > 0 }) {
+			c.trustedUntil = Never // the silence was a new mapping's
+		}
 		b.retries++
 		b.peer.Cookie = p.Cookie
 		c.config.Sampler.KeepCookie(from, p.Cookie)
@@ -245,32 +249,33 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 
 // Advance does what is due, and returns when the node's own polls next need it.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
-	if full := c.uplink.review(now); full {
-		c.strain.uplink = now + bottleneckTime
-	}
 	for _, p := range c.open {
 		c.advancePoll(now, p)
 	}
+	c.watchUplink(now)
 	c.open = slices.DeleteFunc(c.open, (*Poll).Done)
 	next, c.places = Never, 0
 	for _, p := range c.open {
-		next, c.places = min(next, p.due()), c.places+p.request.Places
+		next, c.places = min(next, p.due), c.places+p.request.Places
 	}
 	return next
 }
 
 func (c *Core) advancePoll(now time.Duration, p *Poll) {
 	allReplied := len(p.Settled)+len(p.unchecked) == len(p.Ballots)
-	if len(p.unchecked) > 0 && (p.request.Eager || allReplied || now >= p.due()) {
+	if len(p.unchecked) > 0 && (p.request.Eager || allReplied || now >= p.due) {
 		c.check(p)
 	}
 	switch {
 	case p.Done():
+		if now <= p.began+longestPatience {
+			c.trustedUntil = Never
+		}
 	case now >= p.deadline()+2*GatherTime && c.quota.behind:
 		// The node has stood still, and has read only the quickest replies yet, which are the attackers'.
 	case now >= p.deadline():
 		c.giveUp(p)
-	case now >= p.due():
+	case now >= p.due:
 		c.repeat(now, p)
 	}
 	if len(p.Settled) > p.reported && (p.request.Eager || p.Done()) {
@@ -281,35 +286,8 @@ func (c *Core) advancePoll(now time.Duration, p *Poll) {
 
 func (p *Poll) deadline() time.Duration { return p.began + p.request.Timeout }
 
-// due returns when the silent peers are next asked again, or else given up.
-func (p *Poll) due() time.Duration {
-	if p.repeats == maxRepeats {
-		return p.deadline()
-	}
-	patience := min(p.request.Timeout*3/5, longestPatience)
-	return min(p.began+patience+patience/2*time.Duration(p.repeats), p.deadline())
-}
-
-// repeat asks the silent peers again. Only honest peers lose packets, so each lost vote
-// raises the attackers' share of those counted. But if most are silent, the trouble is
-// a slow or full link, and more packets would add to it.
-func (c *Core) repeat(now time.Duration, p *Poll) {
-	for now >= p.due() {
-		p.repeats++
-	}
-	silent := len(p.Ballots) - len(p.Settled)
-	if silent > (len(p.Ballots)+1)/2 {
-		return
-	}
-	for i := range p.Ballots {
-		if b := &p.Ballots[i]; !b.settled {
-			c.Counters.RepeatedQueries++
-			c.ask(b)
-		}
-	}
-}
-
 func (c *Core) giveUp(p *Poll) {
+	c.abandoned.add(p)
 	for i := range p.Ballots {
 		b := &p.Ballots[i]
 		switch {

@@ -67,6 +67,9 @@ type Config struct {
 	Random  *rand.Rand
 	Sampler Sampler
 	Outbox  Outbox
+	// Ping pings so many of the peers that the sampler has lately drawn, unless it reports that there are too
+	// few, and calls answered with each round trip. Without it the node never holds back for its uplink.
+	Ping func(now time.Duration, peers int, answered func(took time.Duration)) bool
 }
 
 // Counters count events since the first use of polls.
@@ -107,7 +110,7 @@ func New(config Config, now time.Duration) *Core {
 		config:  config,
 		network: wire.NewNetwork(config.Network),
 		strain:  newStrain(now),
-		caller:  caller{asked: map[wire.Nonce]*Ballot{}},
+		caller:  caller{asked: map[wire.Nonce]*Ballot{}, trustedUntil: now},
 		responder: responder{
 			quota: newQuota(now, keyed.New(random)), uplink: newUplink(now), repeats: repeats{hash: keyed.New(random)},
 			application: newApplication(now, random.Uint64()), standingUntil: now,

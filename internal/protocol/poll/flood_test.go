@@ -123,6 +123,19 @@ func TestAFloodIsShedAndCounted(t *testing.T) {
 	}
 }
 
+func TestOneIPv6SiteDrawsNoMoreRepliesThanAnIPv4One(t *testing.T) {
+	const most = openRate + 256*addressQuota/4
+	for name, source := range map[string]func(*rand.Rand) prefix.Host{
+		"a /24": func(r *rand.Rand) prefix.Host { return inPrefix(r, 0, 255) },
+		"a /48": func(r *rand.Rand) prefix.Host { return prefix.Host{Hi: 0x2a01<<48 | r.Uint64()>>48, Lo: 1, Port: 1} },
+	} {
+		got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), loneRate, floodTime, source)
+		if served := got.hostile * 100 * loneRate; served > 1.1*most || got.honest < 0.99 || name == "a /48" && got.neighbour < 0.99 {
+			t.Errorf("%s: %.0f a second were served: %+v", name, served, got)
+		}
+	}
+}
+
 func TestAFloodFromAFewPrefixesDoesNotBuryTheApplication(t *testing.T) {
 	// Each second the application answers 2,500 queries, of 32,500 hostile and 312 honest ones.
 	const step, hostileEachStep, stepsEachHonest = 400 * time.Microsecond, 13, 8

@@ -10,18 +10,32 @@ import (
 
 const (
 	// maxWaiting is how many queries may wait to be taken: about those that the busiest
-	// honest node gets in MaxTimeout.
+	// honest node gets in MaxTimeout. As many again may have been taken and not yet answered.
 	maxWaiting = 1024
-	// inboxSize leaves room for as many again that have been taken and not yet answered.
-	inboxSize = 2 * maxWaiting
 )
 
-// inbox keeps queries until the application answers them. They are numbered as they come,
-// and each takes the place of the one that came inboxSize before it.
+// inbox keeps queries until the application answers them.
 type inbox struct {
-	ring [inboxSize]*keptQuery
-	// The queries from untaken up to next wait to be taken.
-	untaken, next uint64
+	// lanes has the queries that wait, by their claim. A lane is served only while those before it are empty.
+	lanes [noClaim]lane
+	// taken has those that are with the application. They are numbered as they go, and each takes
+	// the place of the one that went maxWaiting before it.
+	taken [maxWaiting]*keptQuery
+	next  uint64
+	// newest is when a query was last added.
+	newest time.Duration
+	// kept finds any of them again.
+	kept map[queryKey]*keptQuery
+}
+
+// queryKey leaves out the port, which a router may change between a query and its repeat.
+type queryKey struct {
+	address prefix.Host
+	nonce   wire.Nonce
+}
+
+func keyOf(from prefix.Host, query *wire.PollPacket) queryKey {
+	return queryKey{from.AnyPort(), query.Nonce}
 }
 
 type keptQuery struct {
@@ -36,34 +50,48 @@ type keptQuery struct {
 
 // newInbox starts at a random number, so that an answer that was meant for an earlier
 // run of the node fits no query. The number stays exact as a JavaScript float.
-func newInbox(random uint64) inbox {
+func newInbox(now time.Duration, random uint64) inbox {
 	const firstIDs = 1 << 52
-	first := random % firstIDs
-	return inbox{untaken: first, next: first}
+	return inbox{lanes: [...]lane{newLane(now), newLane(now)}, next: random % firstIDs, kept: map[queryKey]*keptQuery{}}
 }
 
-func (b *inbox) waiting() int { return int(b.next - b.untaken) }
+func (b *inbox) waiting() int { return len(b.lanes[sure].queries) + len(b.lanes[extra].queries) }
 
-func (b *inbox) add(now time.Duration, from, local prefix.Host, query *wire.PollPacket) {
-	q := &keptQuery{id: b.next, from: from, local: local, packet: *query, arrived: now}
+func (b *inbox) add(now time.Duration, to claim, from, local prefix.Host, query *wire.PollPacket) {
+	q := &keptQuery{from: from, local: local, packet: *query, arrived: now}
 	q.packet.Data = bytes.Clone(query.Data)
-	b.ring[q.id%inboxSize] = q
-	b.next++
+	b.lanes[to].queries = append(b.lanes[to].queries, q)
+	b.kept[keyOf(from, query)], b.newest = q, now
 }
 
-// take returns the query that has waited longest. There must be one.
-func (b *inbox) take() *keptQuery {
-	q := b.ring[b.untaken%inboxSize]
-	b.untaken++
-	return q
+// joins reports whether a query is kept already. Its answer then goes to where it last came from.
+func (b *inbox) joins(from, local prefix.Host, query *wire.PollPacket) bool {
+	q := b.kept[keyOf(from, query)]
+	if q != nil {
+		q.from, q.local, q.packet.Cookie = from, local, query.Cookie
+	}
+	return q != nil
+}
+
+// handOver numbers a query that has left its lane.
+func (b *inbox) handOver(q *keptQuery) {
+	q.id = b.next
+	b.next++
+	if unanswered := b.taken[q.id%maxWaiting]; unanswered != nil {
+		b.forget(unanswered)
+	}
+	b.taken[q.id%maxWaiting] = q
 }
 
 // remove returns and forgets a query that was taken, or returns nil.
 func (b *inbox) remove(id uint64) *keptQuery {
-	q := b.ring[id%inboxSize]
-	if q == nil || q.id != id || id >= b.untaken {
+	q := b.taken[id%maxWaiting]
+	if q == nil || q.id != id {
 		return nil
 	}
-	b.ring[id%inboxSize] = nil
+	b.taken[id%maxWaiting] = nil
+	b.forget(q)
 	return q
 }
+
+func (b *inbox) forget(q *keptQuery) { delete(b.kept, keyOf(q.from, &q.packet)) }

@@ -173,7 +173,7 @@ func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
 	}
 	taken := n.Take(w.now)
 	n.Answer(w.now, taken[mostTaken-1].ID+1, []byte("not yet taken"), false)
-	n.Answer(w.now, taken[0].ID+inboxSize, []byte("unknown"), false)
+	n.Answer(w.now, taken[0].ID+maxWaiting, []byte("unknown"), false)
 	n.Answer(w.now, taken[0].ID, []byte("yes"), false)
 	n.Answer(w.now, taken[0].ID, []byte("again"), false)
 	n.Answer(w.now, taken[1].ID, []byte("not sent"), true)
@@ -188,5 +188,66 @@ func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
 	n.Answer(w.now, taken[2].ID, []byte("too late"), false)
 	if stale := n.Take(w.now); len(stale) != 0 || len(*sent) != 2 || n.Counters.ShedQueries != maxWaiting+6-mostTaken {
 		t.Errorf("%d stale queries, %d packets, %+v", len(stale), len(*sent), n.Counters)
+	}
+}
+
+func TestANewMappingInTheMidstOfAPollCostsNoVote(t *testing.T) {
+	w := newInternet(t, 180*time.Millisecond, 0)
+	w.vote(1, testTimeout, unchanged)
+	got := w.vote(20, 700*time.Millisecond, func([]*node) {
+		w.after(fastestRoundTrip/2+1, func() {
+			delete(w.nodes, w.caller.host)
+			w.caller.host.Port++
+			w.nodes[w.caller.host] = w.caller
+		})
+	})
+	if got.votes != 1 {
+		t.Errorf("%+v", got)
+	}
+}
+
+// Most of each round is silent when the first repeat is due.
+func TestACallerOnAPoorLinkGetsItsVotesIfItWaitsLongEnough(t *testing.T) {
+	for timeout, least := range map[time.Duration]float64{2 * time.Second: 0.96, MaxTimeout: 0.98} {
+		w := newInternet(t, 300*time.Millisecond, 0.1)
+		carry := w.carry
+		w.carry = func(d datagram) { w.after(250*time.Millisecond, func() { carry(d) }) }
+		if got := w.vote(300, timeout, unchanged); got.votes < least || got.bias > 0.005 {
+			t.Errorf("at a timeout of %v: %+v", timeout, got)
+		}
+	}
+}
+
+func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
+	const callers, beat = 240, 10 * time.Millisecond
+	for name, c := range map[string]struct {
+		timeout time.Duration
+		most    int
+	}{"timed out": {beat, mostAbandoned + callers*20}, "cancelled": {time.Second, maxPlaces}} {
+		w := newInternet(t, 300*time.Millisecond, 0)
+		request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: c.timeout, Changed: func() {}}
+		sent := w.capture()
+		for end := w.now + longestPatience - 2*GatherTime; w.now < end; {
+			var open []*Poll
+			for range callers {
+				if p, err := w.caller.Start(w.now, request); err == nil {
+					open = append(open, p)
+				}
+			}
+			w.now += beat
+			w.caller.Advance(w.now)
+			for _, p := range open {
+				w.caller.Cancel(p)
+			}
+		}
+		if len(*sent) > c.most {
+			t.Errorf("%s: %d queries were sent within a round trip", name, len(*sent))
+		}
+		if err := w.caller.HasRoom(w.now, 20, testTimeout); err != nil && c.timeout == beat {
+			t.Errorf("%s: a poll that waits for its replies is refused: %v", name, err)
+		}
+		if err := w.caller.HasRoom(w.now+longestPatience, maxPlaces, beat); err != nil {
+			t.Errorf("%s: a round trip later: %v", name, err)
+		}
 	}
 }

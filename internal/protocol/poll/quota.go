@@ -48,12 +48,22 @@ func newQuota(now time.Duration, hash keyed.Hash) quota {
 	return quota{open: limit.NewBucket(now, openRate, openRate), budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas(quotaBits, hash)}
 }
 
-// admit reports whether to serve a query. Without room to spare, only a prefix's own quota serves it.
-func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spare bool) bool {
+// claim is what the quotas grant a query.
+type claim int
+
+const (
+	// A sure query is within the quotas of its address and prefix, or there is room for all.
+	sure claim = iota
+	// An extra one is served from what is left, and after the sure ones.
+	extra
+	noClaim
+)
+
+// judge returns a query's claim. Contended says that the link or the application has no room for all.
+func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, contended bool) claim {
 	q.counts.Release(now)
-	if spare && q.open.Has(now) {
-		q.open.Spend(now)
-		return true
+	if !contended && q.open.Take(now) {
+		return sure
 	}
 	// One IPv6 machine has a whole /64. A prefix's key cannot be taken for an address,
 	// which has zeros in one half.
@@ -62,13 +72,17 @@ func (q *quota) admit(now time.Duration, from prefix.Host, group prefix.Key, spa
 		address = [2]uint64{0, from.Lo}
 	}
 	withinAddress := q.counts.Charge(now, address[0], address[1], addressQuota)
-	if !withinAddress {
-		return false
+	switch {
+	case withinAddress && q.counts.Charge(now, uint64(group), uint64(group), prefixQuota):
+		q.budget.Spend(now)
+		return sure
+	case q.open.Take(now), withinAddress && !q.behind && q.withinSite(now, from) && q.budget.Take(now):
+		return extra
 	}
-	withinPrefix := q.counts.Charge(now, uint64(group), uint64(group), prefixQuota)
-	if !withinPrefix {
-		return spare && !q.behind && q.budget.Take(now)
-	}
-	q.budget.Spend(now)
-	return true
+	return noClaim
+}
+
+// withinSite lets an IPv6 /56 take as much of the budget as an IPv4 address, and so a /48 as much as a /24.
+func (q *quota) withinSite(now time.Duration, from prefix.Host) bool {
+	return from.Is4() || q.counts.Charge(now, from.Hi>>8, 1, addressQuota)
 }

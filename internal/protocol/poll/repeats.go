@@ -2,14 +2,15 @@ package poll
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// repeatCells remember nine in ten of the queries that the busiest honest node gets in a second.
-const repeatCells = 4096
+// repeatCells remember 96% of the queries that the busiest honest node gets in a second.
+const repeatCells = 8192
 
 // repeats knows the latest queries again. A flood can make it forget one, which is then
 // served twice. Nobody can make it take a new query for a repeat.
@@ -19,13 +20,16 @@ type repeats struct {
 }
 
 type sighting struct {
-	tag    uint32
-	served bool
+	tag uint32
+	// served says that the query was let in, at servedAt, and dropped that the application had no time for it.
+	served, dropped bool
+	servedAt        time.Duration
 }
 
-// note returns the sighting of a query, and whether it is older than this call.
+// note returns the sighting of a query, and whether it is older than this call. One from
+// another port is new, since the reply to the last went astray.
 func (r *repeats) note(from prefix.Host, nonce wire.Nonce) (s *sighting, repeated bool) {
-	sum := r.hash.Sum(binary.LittleEndian.Uint64(nonce[:]), binary.LittleEndian.Uint64(nonce[8:]), from.Hi^from.Lo)
+	sum := r.hash.Sum(binary.LittleEndian.Uint64(nonce[:]), binary.LittleEndian.Uint64(nonce[8:]), from.Hi^from.Lo^uint64(from.Port)<<48)
 	s, tag := &r.cells[sum%repeatCells], uint32(sum>>32)
 	if s.tag == tag {
 		return s, true

@@ -44,10 +44,14 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 // serve answers a query from a proven source, or keeps it for the application.
 func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Key, query *wire.PollPacket) {
 	a := &c.application
-	switch {
-	case !c.admit(now, from, group, query.Nonce):
+	c.uplink.asked = now
+	if a.present(now) && a.inbox.joins(from, local, query) {
+		return
+	}
+	switch claim := c.admit(now, from, group, query.Nonce); {
+	case claim == noClaim:
 	case a.present(now):
-		a.inbox.add(now, from, local, query)
+		a.inbox.add(now, claim, from, local, query)
 	case now < c.standingUntil:
 		c.reply(from, local, query, 0, c.standing)
 	default:
@@ -57,38 +61,34 @@ func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Ke
 
 // admit is the one door at which queries are shed, before any work is done for them. Whatever is
 // short of room takes no repeats: they would be answered late, in the place of a query that is not.
-func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonce wire.Nonce) bool {
+func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonce wire.Nonce) claim {
 	a, u := &c.application, &c.uplink
 	sighting, repeated := c.repeats.note(from, nonce)
 	if sighting.served {
-		u.echoes++
-		sighting.served = false // a query has one say, however often it comes
+		if u.underWay(now - sighting.servedAt) {
+			return noClaim
+		}
+		u.span.echoes++
 	}
-	keepsUp, hasSpare := a.keepsUp(now), u.hasSpare(now)
-	switch {
-	case repeated && (u.suspect(now) || a.behind(now)):
-		c.Counters.ShedQueries++
-	case !u.hasRoom(now):
-		c.shedForUplink(now)
-	case a.present(now) && a.inbox.waiting() == maxWaiting:
-		c.shedForApplication(now)
-	case c.quota.admit(now, from, group, keepsUp && hasSpare):
-		u.spend(now)
-		sighting.served = true
-		return true
-	case !hasSpare:
-		c.shedForUplink(now)
-	case !keepsUp:
-		c.shedForApplication(now)
-	default:
+	if repeated && u.short() || sighting.served && !u.takesEcho(now) {
+		c.shed(now, &c.strain.uplink)
+		return noClaim
+	}
+	switch claim := c.quota.judge(now, from, group, u.holding() || a.busy(now)); {
+	case claim == noClaim:
 		c.shed(now, &c.strain.flood)
+	case !u.admits(now, claim):
+		c.shed(now, &c.strain.uplink)
+	case sighting.dropped || repeated && a.behind(now, claim):
+		c.shed(now, &c.strain.application)
+	case !c.makeRoom(now):
+		c.shedForApplication(now, &a.inbox.lanes[claim])
+	default:
+		u.spend(now, sighting.served)
+		sighting.served, sighting.servedAt = true, now
+		return claim
 	}
-	return false
-}
-
-func (c *Core) shedForUplink(now time.Duration) {
-	c.uplink.refused++
-	c.shed(now, &c.strain.uplink)
+	return noClaim
 }
 
 func (c *Core) reply(to, local prefix.Host, query *wire.PollPacket, flags wire.Flags, data []byte) {

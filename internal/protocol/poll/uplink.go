@@ -1,6 +1,8 @@
 package poll
 
 import (
+	"math"
+	"math/bits"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/limit"
@@ -8,185 +10,234 @@ import (
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks
 // again, which keeps the link full, and the sampler's handshakes are lost with the rest. So a node
-// whose link is full answers no repeats, and finds the rate of replies that the link carries.
+// whose gauge shows a queue finds the rate of replies that the link carries.
 //
-// An attacker would like honest nodes to hold back their votes. It can repeat its own queries as it likes,
-// so the proof of a full link is that most of the sampler's draws are late, and most draws are not its own.
-// Repeats show a growing queue much sooner. They count only after such a proof, and while no draw is quick.
+// An attacker would like honest nodes to hold back their votes. So only a high reading takes room from
+// queries within their quotas. What callers do can bring the next reading forward, but never makes it high.
 
 const (
-	// A draw is late after a peer's longest rest and the longest round trip together. One in
-	// four is quick, unless the node's packets wait in a queue.
-	lateDraw, quickDraw = 1100 * time.Millisecond, 300 * time.Millisecond
-	// quickTime has two of the sampler's steps.
-	quickTime = 1500 * time.Millisecond
-	// A link is full when late draws lead the others by provingLead. Attackers with 15% of
-	// the draws bring that about once in months.
-	provingLead = 10
-	// warningLead does for a slight cut, on a link that has proved full before.
-	warningLead = 4
-	// suspectTime is how long after a proof a link is watched.
-	suspectTime = 5 * time.Minute
+	// A link is full if provingReadings of the last keptReadings were high. Once the node holds back, one does.
+	provingReadings, keptReadings = 3, 5
+	// After futileReadings high ones in a row the queue is not the node's doing, so it is taken for distance.
+	futileReadings = 12
+	// A link is down if no ping has been answered for downTime more than is usual.
+	downTime = 1250 * time.Millisecond
+	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
+	quietTime = 500 * time.Millisecond
 
-	// reviewEvery is how often the rate changes.
-	reviewEvery = 500 * time.Millisecond
-	// A proof leaves deepCut of the replies, and repeats leave slightCut, down to leastRate a
-	// second. A cut shows after cutTime.
-	deepCut, slightCut = 0.25, 0.6
-	leastRate          = 4
-	cutTime            = 1500 * time.Millisecond
-	// With fastGrowth at each review, the deepest cut is over in 20 s. But a full link shows only seconds
-	// later, so from nearShare of the rate that last filled it, up to that rate, the growth is slow.
-	fastGrowth, slowGrowth = 1.15, 1.03
-	nearShare              = 0.6
-	// burstTime lets the queries of two gatherings be answered at once.
-	burstTime = 2 * GatherTime
+	// Readings are taken once in calmPause, or in alertPause while there is cause to. Near a known ceiling
+	// steadyPause does, which leaves a thin link more room.
+	calmPause, steadyPause, alertPause = 4 * time.Second, time.Second, 500 * time.Millisecond
+	// An echo is an answered query that comes again. AlertEchoes are a cause if they are echoShare
+	// of the replies, and so are alertReplies.
+	alertEchoes, echoShare, alertReplies = 8, 0.125, 400
+	// Echoes alone can tip over a link that is nearly full. So for tenderTime after a cut they get only
+	// echoShare of the replies, and mostEchoes at once.
+	tenderTime, mostEchoes = 5 * time.Minute, 16
 
-	// If draws are late even without replies, the link is just slow, and holding back only loses
-	// votes. The node then leaves it alone for firstExcuse, and for twice as long each time after.
-	firstExcuse, longestExcuse = time.Minute, 32 * time.Minute
+	// A high reading leaves deepCut of the replies, down to leastRate a second. The first leaves slightCut.
+	deepCut, slightCut, leastRate = 0.5, 0.8, 4
+	// A clear one raises the rate by usualGrowth, or by mostGrowth while most honest queries are refused.
+	// That undoes the deepest cut in five seconds.
+	usualGrowth, mostGrowth = 0.45, 0.9
+	// Once a ceiling is known, the rate returns to resumeShare of it. Its growth is leastGrowth
+	// at safeShare, and more the farther it is from there.
+	resumeShare, safeShare, leastGrowth = 0.75, 0.9, 0.02
+
+	// The replies of burstTime may leave at once, since voters often ask on one beat. Queries beyond
+	// their quotas may take only those of spareTime.
+	burstTime, spareTime = 250 * time.Millisecond, 2 * GatherTime
 )
 
 // uplink decides how many replies the node's link can carry.
 type uplink struct {
-	// rate is how many a second may be sent, or zero for all.
+	gauge gauge
+	// highs has a bit for each of the last readings, the latest lowest, which is set if it was high.
+	highs uint32
+	// asked is when a query last came.
+	asked time.Duration
+
+	// rate is how many replies a second may be sent, or zero for all.
 	rate   float64
 	bucket limit.Bucket
-	// raised says that the rate has grown since the last cut, and ceiling is the last one that it grew to before a cut.
-	raised  bool
-	ceiling float64
-	// reviewed is when the rate was last looked at, and cut when it was last lowered.
-	reviewed, cut time.Duration
-	// Since the last review, so many queries were served, refused for the rate, and asked again after they were served.
-	served, refused, echoes int
-	// echoing says that at the last review many had been asked again.
-	echoing bool
+	// cleared is the rate before the last clear reading. Ceiling is that when the rate last grew to fill the link, or zero.
+	cleared, ceiling float64
+	// Until tenderUntil an echo needs one of credit, which other replies earn.
+	tenderUntil time.Duration
+	credit      float64
 
-	// lead is that of late draws over the others, and never negative. A late one counts if it began after since.
-	lead  int
-	since time.Duration
-	// quick is when the last quick draw came.
-	quick        time.Duration
-	suspectUntil time.Duration
-	// excusedUntil is until when no cut is made, and excuse how long that lasts the next time.
-	excusedUntil, excuse time.Duration
+	// span is the time since the last reading ended, and before the one that ended then.
+	span, before span
+}
+
+// span counts queries: those served, those refused for the rate, those of them that were within their quotas, and echoes.
+type span struct {
+	since                           time.Duration
+	served, refused, needed, echoes int
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{reviewed: now, cut: now - cutTime, since: now, quick: now, suspectUntil: now, excusedUntil: now}
+	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
 }
 
-// NoteDraw tells when the challenge of one of the sampler's draws was first sent, and how long its answer took.
-func (c *Core) NoteDraw(now, began, took time.Duration) {
-	u := &c.uplink
-	u.noteStall(now)
-	switch {
-	case took <= lateDraw:
-		u.lead = max(u.lead-1, 0)
-	case began > u.since:
-		u.lead++
+// LinkStrained reports whether a reading has lately been high, or replies are held back.
+func (c *Core) LinkStrained() bool { return c.uplink.strained() }
+
+func (u *uplink) strained() bool   { return u.recentHighs() > 0 || u.holding() }
+func (u *uplink) holding() bool    { return u.rate > 0 }
+func (u *uplink) recentHighs() int { return bits.OnesCount32(u.highs % (1 << keptReadings)) }
+func (u *uplink) highsInARow() int { return bits.TrailingZeros32(^u.highs) }
+
+// short reports whether queries within their quotas have just been refused.
+func (u *uplink) short() bool { return u.span.needed+u.before.needed > 0 }
+
+// admits reports whether there is room for the reply to a query with this claim.
+func (u *uplink) admits(now time.Duration, of claim) bool {
+	if of == extra {
+		now -= burstTime - spareTime
 	}
-	if took < quickDraw {
-		u.quick = now
+	if !u.holding() || u.bucket.Has(now) {
+		return true
 	}
-}
-
-// LinkStrained reports whether draws are coming late, or replies are held back.
-func (c *Core) LinkStrained() bool { return c.uplink.lead >= warningLead || c.uplink.rate > 0 }
-
-// ExcuseDraws says that the draws so far, the open ones too, are no sign of a full link.
-func (c *Core) ExcuseDraws(now time.Duration) {
-	c.uplink.lead, c.uplink.since = 0, max(c.uplink.since, now)
-}
-
-// noteStall excuses the open draws if the node itself has stood still, which makes them all late.
-func (u *uplink) noteStall(now time.Duration) {
-	if now-u.reviewed > 2*reviewEvery {
-		u.since = now
+	u.span.refused++
+	if of == sure {
+		u.span.needed++
 	}
+	return false
 }
 
-// NoteMiss tells of a draw that began at a time, and that nobody answered. That is all that a very full
-// link leaves of the draws. But peers also leave, so it counts only while callers miss their replies too.
-func (c *Core) NoteMiss(now, began time.Duration) {
-	if c.uplink.echoing {
-		c.NoteDraw(now, began, Never)
-	}
-}
+// takesEcho reports whether a query may be answered once more.
+func (u *uplink) takesEcho(now time.Duration) bool { return now >= u.tenderUntil || u.credit >= 1 }
 
-// suspect reports whether the link has lately been found full.
-func (u *uplink) suspect(now time.Duration) bool { return now < u.suspectUntil }
-
-// hasRoom reports whether a reply may be sent, and hasSpare whether another may after it.
-func (u *uplink) hasRoom(now time.Duration) bool  { return u.rate == 0 || u.bucket.Has(now) }
-func (u *uplink) hasSpare(now time.Duration) bool { return u.hasRoom(now - GatherTime/2) }
-
-func (u *uplink) spend(now time.Duration) {
-	u.served++
+func (u *uplink) spend(now time.Duration, echo bool) {
+	u.span.served++
 	u.bucket.Spend(now)
+	if echo {
+		u.credit = max(u.credit-1, 0)
+	} else {
+		u.credit = min(u.credit+echoShare, mostEchoes)
+	}
 }
 
-// review sets the rate, and reports whether the link has just proved full.
-func (u *uplink) review(now time.Duration) (full bool) {
-	if now-u.reviewed < reviewEvery {
-		return false
-	}
-	u.noteStall(now)
-	full = u.lead >= provingLead
-	if full {
-		u.noteProof(now)
-	}
-	u.echoing = u.echoes > u.served/4
-	queued := u.suspect(now) && (u.lead >= warningLead || u.echoing && now-u.quick > quickTime)
-	switch sinceCut := now - u.cut; {
-	case now < u.excusedUntil:
-	case full && u.rate == leastRate:
-		u.excusedUntil, u.excuse = now+u.excuse, min(2*u.excuse, longestExcuse)
-		u.setRate(now, 0)
-	case full:
-		u.lower(now, deepCut)
-	case queued && sinceCut >= cutTime && u.rate != leastRate:
-		u.lower(now, slightCut)
-	case u.rate == 0 || sinceCut < cutTime || queued || u.echoing && now-u.quick > reviewEvery:
-	default:
-		u.raise(now)
-	}
-	u.reviewed, u.served, u.refused, u.echoes = now, 0, 0, 0
-	return full
+// underWay reports whether a reply that is so old can't have reached its caller before the caller asked again.
+// On a link that is quick and clear the doubt goes to the caller.
+func (u *uplink) underWay(age time.Duration) bool {
+	return (u.highsInARow() > 0 || u.gauge.latest.took > slowReading) && age < u.gauge.latest.took
 }
 
-func (u *uplink) noteProof(now time.Duration) {
-	if !u.suspect(now) {
-		u.excuse = firstExcuse
+// watchUplink takes readings while the node is asked, and sets the rate by them.
+func (c *Core) watchUplink(now time.Duration) {
+	u := &c.uplink
+	if quiet := now - u.asked; quiet >= quietTime {
+		u.gauge.open, u.highs = nil, 0
+		if quiet >= calmPause {
+			u.release()
+		}
+		return
 	}
-	u.lead, u.suspectUntil = 0, now+suspectTime
+	if high, done := u.gauge.finish(now); done {
+		if high {
+			u.noteHigh(now)
+		} else {
+			u.noteClear(now)
+		}
+		u.before, u.span = u.span, span{since: now}
+	}
+	if u.gauge.open == nil && now-u.gauge.began >= u.pause() && c.config.Ping != nil {
+		if pinged := c.config.Ping(now, Witnesses, u.gauge.begin(now)); !pinged {
+			u.gauge.open = nil
+		}
+	}
 }
 
-// lower leaves a share of what was served since the last review.
-func (u *uplink) lower(now time.Duration, share float64) {
-	if u.raised {
-		u.ceiling = u.rate
+func (u *uplink) pause() time.Duration {
+	switch served := u.span.served; {
+	case served >= alertReplies:
+		return alertPause
+	case u.ceiling > 0 && u.highsInARow() == 0 && math.Abs(u.growth()) < usualGrowth/4:
+		return steadyPause
+	case u.strained(), float64(u.span.echoes) >= max(alertEchoes, echoShare*float64(served)):
+		return alertPause
 	}
-	// Draws tell of the new rate once the queue has had time to shrink.
-	u.cut, u.since, u.raised = now, now+reviewEvery, false
-	u.setRate(now, max(share*float64(u.served)/(now-u.reviewed).Seconds(), leastRate))
+	return calmPause
 }
 
-func (u *uplink) raise(now time.Duration) {
-	u.raised = true
+func (u *uplink) noteHigh(now time.Duration) {
+	u.highs = u.highs<<1 | 1
+	share := deepCut
 	switch {
-	case u.refused == 0:
-		u.setRate(now, 0)
-	case u.rate > nearShare*u.ceiling && u.rate < u.ceiling:
-		u.setRate(now, u.rate*slowGrowth)
-	default:
-		u.setRate(now, u.rate*fastGrowth)
+	case !u.holding() && u.recentHighs() < provingReadings:
+		return
+	case u.highsInARow() >= futileReadings:
+		u.gauge.accept()
+		u.ceiling = 0
+		return
+	case now-u.gauge.heard > downTime+u.gauge.usual:
+		// That says nothing of what the link carries.
+		u.ceiling = 0
+	case u.holding() && u.highsInARow() == 1:
+		// It may have met one of the node's own bursts.
+		u.ceiling, share = max(u.cleared, safeShare*u.ceiling), slightCut
+	case u.highsInARow() == 2 && u.ceiling > 0:
+		u.ceiling = u.cleared
 	}
+	u.tenderUntil = now + tenderTime
+	u.setRate(now, max(share*u.used(now), leastRate))
+}
+
+func (u *uplink) noteClear(now time.Duration) {
+	u.gauge.learn(now, u.strained())
+	u.highs <<= 1
+	switch {
+	case !u.holding():
+	case u.span.refused == 0 && u.before.refused == 0:
+		u.release()
+	default:
+		u.cleared = max(u.used(now), resumeShare*u.ceiling)
+		if resumes := u.highs&2 != 0; resumes && u.rate < resumeShare*u.ceiling {
+			u.setRate(now, resumeShare*u.ceiling)
+		} else {
+			u.setRate(now, max(u.rate*(1+u.growth()), leastRate))
+		}
+	}
+}
+
+// growth is slow near the ceiling, since a full link shows only a second later.
+func (u *uplink) growth() float64 {
+	growth := usualGrowth
+	if u.ceiling > 0 {
+		distance := math.Log(u.rate / (safeShare * u.ceiling))
+		growth = min(leastGrowth+distance*distance, growth)
+	}
+	switch queue := u.gauge.queue(); {
+	case !u.short() && queue > shortMargin:
+		// Only callers beyond their quotas want more. They get no room that makes the others wait.
+		return slightCut - 1
+	case !u.short():
+		return growth * 2 / 3
+	case u.ceiling > 0 && queue > margin/2:
+		return leastGrowth
+	case u.ceiling == 0 && u.span.needed > u.span.served:
+		return mostGrowth
+	}
+	return growth
+}
+
+// used returns how many replies a second the node has sent since the last reading.
+func (u *uplink) used(now time.Duration) float64 {
+	served := float64(u.span.served) / (now - u.span.since).Seconds()
+	if u.holding() && (u.span.refused > 0 || served > u.rate) {
+		return u.rate
+	}
+	return served
 }
 
 func (u *uplink) setRate(now time.Duration, rate float64) {
-	u.rate, u.bucket = rate, limit.Bucket{}
-	if rate > 0 {
-		u.bucket = limit.NewBucket(now, rate, 1+int(rate*burstTime.Seconds()))
+	if !u.holding() {
+		u.bucket = limit.NewBucket(now, rate, 0)
 	}
+	u.rate = rate
+	u.bucket.SetRate(rate, 2+int(rate*burstTime.Seconds()))
 }
+
+func (u *uplink) release() { u.rate, u.ceiling, u.bucket = 0, 0, limit.Bucket{} }

@@ -1,0 +1,118 @@
+package poll
+
+import "time"
+
+// The node can't see the queue in its modem, so it pings several peers at once and times the fourth
+// reply. A peer can be late or silent, but never quicker than the queue. So a reading is high only if
+// half or more of twelve peers that the sampler drew are late together, and a tenth of the prefixes can't do that.
+
+const (
+	// Witnesses is how many peers a reading pings. It is the time until quorum of them have replied.
+	Witnesses, quorum = 12, 4
+	// margin is how much longer than usual a reading must be to show a queue. With it the reply to
+	// the farthest caller is still in time.
+	margin = 200 * time.Millisecond
+	// longestReading is the wait of the first reading, which has nothing to go by.
+	longestReading = MaxTimeout
+	// A short queue drops more than it delays. So a reading whose first reply takes shortMargin longer
+	// than usual is high unless most of its pings are answered.
+	shortMargin = 50 * time.Millisecond
+	// slowReading is more than a peer that does not vote takes to read a ping.
+	slowReading = 750 * time.Millisecond
+)
+
+// gauge takes readings of the link, one at a time.
+type gauge struct {
+	// open is the reading under way, or nil.
+	open *reading
+	// began is when the last was begun.
+	began time.Duration
+	// latest is the last that was completed, however late, or zero.
+	latest reading
+	// heard is when a ping was last answered.
+	heard time.Duration
+	// usual is toward the longest that a reading takes without a queue, or zero before the first.
+	usual time.Duration
+	// usualFirst is about what its first reply takes then.
+	usualFirst time.Duration
+	// spread is how much later than its first reply a high reading has lately been complete. A queue delays
+	// all alike, so that comes of a few near peers among far ones, and readings may differ by as much.
+	spread time.Duration
+	// learned is when usual was last moved.
+	learned time.Duration
+}
+
+type reading struct {
+	replies int
+	// first is the round trip of the first reply, and took that of the one that made the quorum.
+	first, took time.Duration
+}
+
+// begin starts a reading, and returns what to call with the round trip of each of its pings.
+func (g *gauge) begin(now time.Duration) func(took time.Duration) {
+	r := new(reading)
+	g.open, g.began = r, now
+	return func(took time.Duration) {
+		g.heard = max(g.heard, now+took)
+		switch r.replies++; r.replies {
+		case 1:
+			r.first = took
+		case quorum:
+			r.took = took
+			g.latest = *r
+		case 2 * quorum:
+			// Few were lost, which would have made it late too.
+			if r.took > g.longest() {
+				g.spread = max(g.spread, r.took-r.first)
+			}
+		}
+	}
+}
+
+// longest returns the longest reading that is not high.
+func (g *gauge) longest() time.Duration {
+	if g.usual == 0 {
+		return longestReading
+	}
+	return g.usual + max(margin, g.spread+margin/4)
+}
+
+// finish ends the open reading if its outcome is known, and reports whether it is high.
+func (g *gauge) finish(now time.Duration) (high, done bool) {
+	longest := g.longest()
+	switch r := g.open; {
+	case r == nil:
+		return false, false
+	case r.replies > Witnesses/2, r.replies >= quorum && (g.usual == 0 || r.first <= g.usualFirst+shortMargin):
+		g.open = nil
+		return r.took > longest, true
+	case now-g.began > longest:
+		g.open = nil
+		return true, true
+	}
+	return false, false
+}
+
+// queue returns about how long the pings of the latest reading waited. It is too rough to hold back honest votes by.
+func (g *gauge) queue() time.Duration { return g.latest.first - g.usualFirst }
+
+// learn moves usual toward the latest reading. It rises seldom and by little, so that a growing
+// queue does not pass for distance, and hardly while the link is strained.
+func (g *gauge) learn(now time.Duration, strained bool) {
+	gap, firstGap := g.latest.took-g.usual, g.queue()
+	switch {
+	case g.usual == 0:
+		g.accept()
+	case gap < -margin:
+		g.usual, g.usualFirst = g.usual+gap/4, g.usualFirst+firstGap/4
+	case strained:
+		g.usualFirst += min(firstGap, shortMargin) / 64
+	case now-g.learned >= calmPause:
+		g.usual += max(gap/8, min(gap, margin)/2)
+		g.usualFirst += min(firstGap, shortMargin) / 8
+		g.spread, g.learned = g.spread-g.spread/32, now
+	}
+}
+
+// accept takes the latest reading for the link's own round trip.
+func (g *gauge) accept() { g.usual, g.usualFirst = max(g.latest.took, 1), g.latest.first }

@@ -1,0 +1,69 @@
+package poll
+
+import "time"
+
+// Only honest peers lose packets, so each lost vote raises the attackers' share of those counted, and
+// silent peers are asked again. But if most are silent, the link may be slow or full, and more packets
+// would add to that. Such a round is given longer. Only on a link that has just been working is it
+// asked again, since a router's new mapping also silences a whole round, and nothing else repairs that.
+
+const (
+	// longestPatience is the round trip to the far side of the world, and a peer's gathering. A peer that is
+	// silent for so long, or for three fifths of a shorter timeout, is asked again.
+	longestPatience = 300*time.Millisecond + GatherTime
+	// maxRepeats is how often. Three tries lose a vote under once in a hundred times even at 10% loss.
+	maxRepeats = 2
+	// trustTime covers the polls that are under way when a link falls silent.
+	trustTime = longestPatience
+)
+
+// patience is how long after a poll's start its silent peers are first thought of.
+func (r *Request) patience() time.Duration { return min(r.Timeout*3/5, longestPatience) }
+
+// mostly reports whether more than half of a poll's ballots, and of two or more, are such.
+func (p *Poll) mostly(such func(*Ballot) bool) bool {
+	count := 0
+	for i := range p.Ballots {
+		if such(&p.Ballots[i]) {
+			count++
+		}
+	}
+	return count > (len(p.Ballots)+1)/2
+}
+
+// repeat asks the silent peers again if that is wise, and sets when the poll is next due.
+func (c *Core) repeat(now time.Duration, p *Poll) {
+	waited := now - p.began
+	next := waited * 3 / 2
+	switch silent := p.mostly(func(b *Ballot) bool { return !b.settled }); {
+	case !silent:
+		c.askSilent(p)
+		if waited <= longestPatience+GatherTime {
+			c.trustedUntil = Never
+		}
+	case p.repeats == 0 && now < c.trustedUntil && p.request.Timeout > longestPatience:
+		c.askSilent(p)
+		c.trustedUntil = min(c.trustedUntil, now+trustTime)
+	}
+	// A later first repeat would be answered too late.
+	switch longest := p.request.Timeout / 2; {
+	case p.repeats == maxRepeats, p.repeats == 0 && waited >= longest:
+		next = p.request.Timeout
+	case p.repeats == 0:
+		next = min(next, longest)
+	default:
+		// A far peer ignores a repeat that has crossed its reply, so the last one waits if there is time.
+		next = max(next, p.request.Timeout/2)
+	}
+	p.due = min(p.began+next, p.deadline())
+}
+
+func (c *Core) askSilent(p *Poll) {
+	p.repeats++
+	for i := range p.Ballots {
+		if b := &p.Ballots[i]; !b.settled {
+			c.Counters.RepeatedQueries++
+			c.ask(b)
+		}
+	}
+}

@@ -1,0 +1,323 @@
+package peersample
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// modem is an uplink with a queue.
+type modem struct {
+	bitsPerSecond float64
+	queue         time.Duration
+	// free is when the queue will be empty.
+	free time.Time
+}
+
+func (m *modem) carry(size int) (wait time.Duration, lost bool) {
+	const headers = 42
+	wait = max(0, time.Until(m.free)) + time.Duration(float64(8*(size+headers))/m.bitsPerSecond*float64(time.Second))
+	if wait > m.queue {
+		return 0, true
+	}
+	m.free = time.Now().Add(wait)
+	return wait, false
+}
+
+// behind puts the node behind a modem, where it answers 333 queries a second with about 1 Mbit/s.
+func (p *puppets) behind(m *modem) {
+	p.locked(func() { p.uplink = m.carry })
+	setReply(p.t, p.Node, string(make([]byte, 200)), time.Hour)
+	p.ask(len(p.hosts), 333)
+}
+
+func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
+	for megabits, uploads := range map[float64][]time.Duration{2: {3 * time.Second}, 1.2: {3 * time.Second, 12 * time.Second, time.Minute}} {
+		for _, upload := range uploads {
+			t.Run(fmt.Sprint(megabits, " Mbit, ", upload), func(t *testing.T) {
+				amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+					link := &modem{bitsPerSecond: megabits * 1e6, queue: time.Second}
+					p.behind(link)
+					time.Sleep(10 * time.Second)
+					for range upload / time.Millisecond {
+						p.locked(func() { link.carry(1000) })
+						time.Sleep(time.Millisecond)
+					}
+					recovery := time.Duration(0)
+					for second := time.Second; second <= time.Minute; second += time.Second {
+						if votes, asked := p.votesIn(time.Second); votes < 0.8*asked || !p.Status().Serving {
+							recovery = second
+						}
+					}
+					if t.Logf("it votes and serves again after %v", recovery); recovery > 30*time.Second {
+						t.Error("that is over 30 s")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
+	for link, least := range map[modem]float64{
+		{bitsPerSecond: 0.65e6, queue: time.Second}:            0.8,
+		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.75,
+		{bitsPerSecond: 0.25e6, queue: 300 * time.Millisecond}: 0.65,
+		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.55,
+		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.5,
+	} {
+		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
+			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+				p.behind(&link)
+				time.Sleep(30 * time.Second)
+				refusals := p.countRefusals(2 * time.Minute)
+				const samplersBits, replysBits = 60e3, 8 * (97 + 200 + 42)
+				votes, _ := p.votesIn(2 * time.Minute)
+				share := votes * replysBits / (link.bitsPerSecond - samplersBits)
+				if t.Logf("%.0f%% of what the link can carry comes in time, and %d rounds are refused", 100*share, refusals.Load()); share < least || refusals.Load() > 0 {
+					t.Errorf("want %.0f%%, and none", 100*least)
+				}
+				wantText(t, p.Status().Advice, "The uplink is full")
+			})
+		})
+	}
+}
+
+// wantVotes wants the node to give 99% of its votes for a time.
+func (p *puppets) wantVotes(span time.Duration) {
+	p.t.Helper()
+	share := p.shareIn(span)
+	if p.t.Logf("it gives %.1f%%", 100*share); share < 0.99 {
+		p.t.Errorf("that is under 99%%, on seed %d: %+v", *puppetSeed, p.Status().Polling)
+	}
+}
+
+// voteFrom has the node answer 80 queries a second over a link with room, which adds a round trip to all. Callers allow for that.
+func (p *puppets) voteFrom(roundTrip time.Duration) {
+	p.locked(func() { p.distance, p.timeout = roundTrip/2, DefaultPollTimeout+2*roundTrip })
+	setReply(p.t, p.Node, "", time.Hour)
+	p.ask(len(p.hosts), 80)
+	time.Sleep(10 * time.Second)
+}
+
+func TestALinkThatIsOnlySlowKeepsItsReplies(t *testing.T) {
+	for _, roundTrip := range []time.Duration{320 * time.Millisecond, 600 * time.Millisecond, time.Second, 2 * time.Second} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				p.voteFrom(roundTrip)
+				p.wantVotes(2 * time.Minute)
+			})
+		})
+	}
+}
+
+func TestALinkThatBecomesSlowSoonHasItsRepliesBack(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		p.voteFrom(0)
+		p.locked(func() { p.distance, p.timeout = 500*time.Millisecond, MaxPollTimeout })
+		time.Sleep(15 * time.Second)
+		before := p.Status().Counters.Polling.Replies
+		p.wantVotes(2 * time.Minute)
+		if each := float64(p.Status().Counters.Polling.Replies-before) / float64(p.asked); each > 1.1 {
+			t.Errorf("it sends %.2f replies for each query", each)
+		}
+	})
+}
+
+func TestALinkHasAllItsVotesBackWithinTenSecondsOfAnOutage(t *testing.T) {
+	type outage struct {
+		lasts, roundTrip time.Duration
+		// oneWay lets the queries in.
+		oneWay bool
+	}
+	for _, o := range []outage{
+		{2 * time.Second, 0, false}, {2 * time.Second, 320 * time.Millisecond, false}, {12 * time.Second, 0, false},
+		{2 * time.Second, 0, true}, {3 * time.Second, 320 * time.Millisecond, true}, {12 * time.Second, 0, true}, {12 * time.Second, 600 * time.Millisecond, true},
+	} {
+		t.Run(fmt.Sprint(o), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				lost := false
+				p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return 0, lost } })
+				p.voteFrom(o.roundTrip)
+				// The second comes while the node may still be getting over the first.
+				for _, rest := range []time.Duration{2 * time.Second, 10 * time.Second} {
+					p.locked(func() { lost, p.down = true, !o.oneWay })
+					time.Sleep(o.lasts)
+					p.locked(func() { lost, p.down = false, false })
+					time.Sleep(rest)
+				}
+				p.wantVotes(5 * time.Second)
+				if shed := p.Status().Counters.Polling.ShedQueries; shed > 0 && !o.oneWay {
+					t.Errorf("it has shed %d queries", shed)
+				}
+			})
+		})
+	}
+}
+
+func TestALinkThatFewCallersUseHeavilyIsSoonTheirsAgainAfterAnOutage(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		lost := false
+		p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return 0, lost } })
+		setReply(t, p.Node, "", time.Hour)
+		p.ask(9, 333)
+		time.Sleep(10 * time.Second)
+		p.locked(func() { lost = true })
+		time.Sleep(8 * time.Second)
+		p.locked(func() { lost = false })
+		time.Sleep(10 * time.Second)
+		p.wantVotes(10 * time.Second)
+	})
+}
+
+func TestALinkThatHasBeenDownStillMakesUpForLostReplies(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		p.voteFrom(0)
+		for range 2 {
+			p.locked(func() { p.down = true })
+			time.Sleep(2 * time.Second)
+			p.locked(func() { p.down = false })
+			time.Sleep(10 * time.Second)
+		}
+		p.locked(func() {
+			p.timeout, p.uplink = time.Second, func(int) (time.Duration, bool) { return 0, p.random.IntN(10) == 0 }
+		})
+		p.wantVotes(time.Minute)
+	})
+}
+
+// An eighth of the peers keep what they have for the node, and send it all at once: as attackers may, and as paused peers do.
+func TestALinkIsNotFullBecauseSomePeersAnswerInBunches(t *testing.T) {
+	for _, beat := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 4300 * time.Millisecond, time.Hour} {
+		t.Run(fmt.Sprint(beat), func(t *testing.T) {
+			amongPuppets(t, 48, func(t *testing.T, p *puppets) {
+				p.voteFrom(0)
+				p.locked(func() {
+					p.lag = func(at prefix.Host) time.Duration {
+						if at.Lo>>16%8 != 1 {
+							return 0
+						}
+						return p.now.Truncate(beat).Add(beat).Sub(p.now)
+					}
+				})
+				p.wantVotes(3 * time.Minute)
+				if shed := p.Status().Counters.Polling.ShedQueries; shed > 0 {
+					t.Errorf("it has shed %d queries", shed)
+				}
+			})
+		})
+	}
+}
+
+// A tenth of the packets are lost each way, an eighth of the peers are silent, and the delay varies.
+func TestALinkThatIsOnlyPoorHoldsNothingBack(t *testing.T) {
+	amongPuppets(t, 48, func(t *testing.T, p *puppets) {
+		p.locked(func() {
+			p.uplink = func(int) (time.Duration, bool) {
+				return time.Duration(p.random.IntN(100)) * time.Millisecond, p.random.IntN(100) < 19
+			}
+		})
+		p.voteFrom(0)
+		p.locked(func() {
+			p.lag = func(at prefix.Host) time.Duration { return time.Duration(at.Lo>>16%8/7) * time.Hour }
+		})
+		p.shareIn(5 * time.Minute)
+		share := 1 - float64(p.Status().Counters.Polling.ShedQueries)/float64(p.asked)
+		if t.Logf("it answers %.1f%%", 100*share); share < 0.99 {
+			t.Error("that is under 99%")
+		}
+	})
+}
+
+// A reading is then quick or slow by the luck of the draw.
+func TestALinkIsNotFullBecauseMostPeersAreFarAndSomeNear(t *testing.T) {
+	for _, nearTenths := range []uint64{2, 3, 4, 5} {
+		t.Run(fmt.Sprint(nearTenths), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				p.locked(func() {
+					p.lag = func(at prefix.Host) time.Duration {
+						if at.Lo>>16%10 < nearTenths {
+							return 0
+						}
+						return 450 * time.Millisecond
+					}
+				})
+				p.voteFrom(0)
+				p.wantVotes(3 * time.Minute)
+			})
+		})
+	}
+}
+
+func TestALinkIsNotForOneAddressToTake(t *testing.T) {
+	for _, c := range []struct {
+		queue time.Duration
+		rate  float64
+	}{{650 * time.Millisecond, 400}, {100 * time.Millisecond, 900}, {time.Second, 2000}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				link := &modem{bitsPerSecond: 1e6, queue: c.queue}
+				p.locked(func() { p.uplink, p.flooder = link.carry, p.hosts[49] })
+				setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+				p.ask(49, 80)
+				time.Sleep(5 * time.Second)
+				p.askFrom(p.hosts[49:], c.rate)
+				time.Sleep(10 * time.Second)
+				refusals := p.countRefusals(time.Minute)
+				share := p.shareIn(time.Minute)
+				if t.Logf("the others get %.1f%% of its votes, and %d rounds are refused", 100*share, refusals.Load()); share < 0.9 || refusals.Load() > 0 {
+					t.Error("want 90%, and none")
+				}
+			})
+		})
+	}
+}
+
+// countRefusals asks for rounds in the background for a time.
+func (p *puppets) countRefusals(span time.Duration) *atomic.Int64 {
+	var refusals atomic.Int64
+	p.background(func(context.Context) {
+		during(span, func() {
+			if _, err := p.Sample(20); err != nil {
+				refusals.Add(1)
+			}
+		})
+	})
+	return &refusals
+}
+
+func TestAStallIsNotTakenForAFullLink(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		setReply(t, p.Node, "", time.Hour)
+		p.ask(300, 80)
+		for stall := time.Second; stall < 5*time.Second; stall += 300 * time.Millisecond {
+			p.stall.Store(int64(stall))
+			time.Sleep(stall + 5*time.Second)
+			if s := p.Status(); s.Counters.Polling.ShedQueries > 0 || s.Polling.Bottleneck != "" {
+				t.Fatalf("after a stall of %v: %+v", stall, s.Polling)
+			}
+		}
+	})
+}
+
+// Each time that the node stops spacing its packets, the policer drops a burst of draws.
+func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
+	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
+		bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
+		p.locked(func() {
+			p.uplink = func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
+		})
+		setReply(t, p.Node, "", time.Hour)
+		p.ask(300, 80)
+		p.background(func(ctx context.Context) { p.challenge(ctx, 30) })
+		time.Sleep(6 * time.Minute)
+		if counters := p.Status().Counters.Polling; counters.ShedQueries > 0 {
+			t.Errorf("%+v", counters)
+		}
+	})
+}

@@ -1,0 +1,23 @@
+# Joiners can't tell a few founders from liars
+
+Open. Found by the developer who fixed joiners-fork.
+
+## How it showed
+
+In a test only. Validators with empty disks make their own blocks if those that hold the chain have under 15% of the votes, and send no block for 5 minutes. With old disks that time is 20 s. Joiners also follow liars who have more prefixes than the founders, and another chain. And founders can be so few that many joiners hear neither of them nor of their blocks in their first 20 s. If the joiners are most of the network, they then finalise another chain.
+
+## Cause
+
+A new validator knows only the genesis and its votes. A tenth that calls a block final and does not send it may be founders behind a broken link, or liars at a launch. The votes are the same in both cases.
+
+## Fix
+
+None can come from votes alone: a joiner that waited for ever would let one liar stop every launch. [The fix for joiners-fork](joiners-fork.md) mends the rest. A chain that expects to grow more than sixfold at once should ship a recent final block with its program, as the example's README says.
+
+## Test
+
+`TestJoinersGiveUpOnFewFoundersWhoSendNothing` shows the first case.
+
+## Cost
+
+None.

@@ -97,7 +97,10 @@ func TestAnEditedHandoverNeitherStartsNorReloads(t *testing.T) {
 		wantText(t, n.SetNetworkFile(edited, Floors{}), "edited")
 		closeNode(t, n.Node)
 
-		_, err := Start(t.Context(), Config{NetworkFile: edited, StateDir: config.StateDir, Transport: m.listen(testAddress(0))})
+		started, err := Start(t.Context(), Config{NetworkFile: edited, StateDir: config.StateDir, Transport: m.listen(testAddress(0))})
+		if err == nil {
+			closeNode(t, started)
+		}
 		wantText(t, err, "edited")
 		config.NetworkFile = handover
 		wantInForce(t, m.start(testAddress(0), config), 2, FileLocal, 9, 1)

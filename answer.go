@@ -71,7 +71,7 @@ type QuerySource interface {
 // to have stopped: unless such a reply stands, it is as if a reply had expired.
 //
 // It returns as many as the application answers in about 50 ms. If that falls behind, the
-// excess is shed. Several goroutines may call it, and each query goes to one of them.
+// excess is shed, first from callers that ask beyond their quotas. Several goroutines may call it, and each query goes to one of them.
 //
 // An answer to a query
 // that is unknown, answered or too old is ignored. If a reply is too long, none is sent.

@@ -176,19 +176,23 @@ func TestALinkThatFewCallersUseHeavilyIsSoonTheirsAgainAfterAnOutage(t *testing.
 }
 
 func TestALinkThatHasBeenDownStillMakesUpForLostReplies(t *testing.T) {
-	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-		p.voteFrom(0)
-		for range 2 {
-			p.locked(func() { p.down = true })
-			time.Sleep(2 * time.Second)
-			p.locked(func() { p.down = false })
-			time.Sleep(10 * time.Second)
-		}
-		p.locked(func() {
-			p.timeout, p.uplink = time.Second, func(int) (time.Duration, bool) { return 0, p.random.IntN(10) == 0 }
+	for _, oneWay := range []bool{false, true} {
+		t.Run(fmt.Sprint("one way: ", oneWay), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				lostTenths := 0
+				p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return 0, p.random.IntN(10) < lostTenths } })
+				p.voteFrom(0)
+				for range 2 {
+					p.locked(func() { lostTenths, p.down = 10, !oneWay })
+					time.Sleep(3 * time.Second)
+					p.locked(func() { lostTenths, p.down = 0, false })
+					time.Sleep(10 * time.Second)
+				}
+				p.locked(func() { p.timeout, lostTenths = time.Second, 1 })
+				p.wantVotes(time.Minute)
+			})
 		})
-		p.wantVotes(time.Minute)
-	})
+	}
 }
 
 // An eighth of the peers keep what they have for the node, and send it all at once: as attackers may, and as paused peers do.

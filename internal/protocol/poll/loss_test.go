@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -191,27 +192,50 @@ func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
 	}
 }
 
-func TestANewMappingInTheMidstOfAPollCostsNoVote(t *testing.T) {
-	w := newInternet(t, 180*time.Millisecond, 0)
+// voteThroughNewMappings has the caller's router map it anew in the midst of each poll, at the default timeout.
+func voteThroughNewMappings(t *testing.T, slowest time.Duration) tally {
+	w := newInternet(t, slowest, 0)
 	w.vote(1, testTimeout, unchanged)
-	got := w.vote(20, 700*time.Millisecond, func([]*node) {
+	return w.vote(20, 700*time.Millisecond, func([]*node) {
 		w.after(fastestRoundTrip/2+1, func() {
 			delete(w.nodes, w.caller.host)
 			w.caller.host.Port++
 			w.nodes[w.caller.host] = w.caller
 		})
 	})
-	if got.votes != 1 {
+}
+
+func TestANewMappingInTheMidstOfAPollCostsNoVoteOfANearPeer(t *testing.T) {
+	if got := voteThroughNewMappings(t, 180*time.Millisecond); got.votes != 1 {
 		t.Errorf("%+v", got)
 	}
+}
+
+// The silence is noticed after one round trip, and two more must follow.
+func TestANewMappingInTheMidstOfAPollCostsTheVotesOfFarPeers(t *testing.T) {
+	got := voteThroughNewMappings(t, 300*time.Millisecond)
+	if got.votes < 0.55 {
+		t.Errorf("%+v", got)
+	}
+	knownbug.Shows(t, "new-mapping-costs-a-round", got.votes < 1, "%.0f%% of the votes come", 100*got.votes)
+}
+
+func TestACallerOnAPoorLinkGetsMostlyHostileVotesAtAShortTimeout(t *testing.T) {
+	got := newInternet(t, 300*time.Millisecond, 0.1).behindPoorLink(225*time.Millisecond).vote(100, testTimeout, unchanged)
+	knownbug.Shows(t, "k14-poor-links", got.votes < 0.75 && got.bias > 0.05, "%.0f%% of the votes come, and %.0f points too many are hostile", 100*got.votes, 100*got.bias)
+}
+
+// behindPoorLink adds a delay to each packet.
+func (w *internet) behindPoorLink(delay time.Duration) *internet {
+	carry := w.carry
+	w.carry = func(d datagram) { w.after(delay, func() { carry(d) }) }
+	return w
 }
 
 // Most of each round is silent when the first repeat is due.
 func TestACallerOnAPoorLinkGetsItsVotesIfItWaitsLongEnough(t *testing.T) {
 	for timeout, least := range map[time.Duration]float64{2 * time.Second: 0.96, MaxTimeout: 0.98} {
-		w := newInternet(t, 300*time.Millisecond, 0.1)
-		carry := w.carry
-		w.carry = func(d datagram) { w.after(250*time.Millisecond, func() { carry(d) }) }
+		w := newInternet(t, 300*time.Millisecond, 0.1).behindPoorLink(250 * time.Millisecond)
 		if got := w.vote(300, timeout, unchanged); got.votes < least || got.bias > 0.005 {
 			t.Errorf("at a timeout of %v: %+v", timeout, got)
 		}

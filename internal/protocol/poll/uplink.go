@@ -35,14 +35,17 @@ const (
 	// echoShare of the replies, and mostEchoes at once.
 	tenderTime, mostEchoes = 5 * time.Minute, 16
 
-	// A high reading leaves deepCut of the replies, down to leastRate a second. The first leaves slightCut.
-	deepCut, slightCut, leastRate = 0.5, 0.8, 4
+	// A high reading leaves deepCut of the replies, down to leastRate a second. Where the node's
+	// own growth has brought it about, the first leaves slightCut, and the second clearCut.
+	slightCut, clearCut, deepCut, leastRate = 0.9, 0.7, 0.5, 4
 	// A clear one raises the rate by usualGrowth, or by mostGrowth while most honest queries are refused.
 	// That undoes the deepest cut in five seconds.
 	usualGrowth, mostGrowth = 0.45, 0.9
+	// What only queries beyond their quotas need shrinks by yielding whenever a reading has met any queue.
+	yielding = 0.2
 	// Once a ceiling is known, the rate returns to resumeShare of it. Its growth is leastGrowth
 	// at safeShare, and more the farther it is from there.
-	resumeShare, safeShare, leastGrowth = 0.75, 0.9, 0.02
+	resumeShare, safeShare, leastGrowth = 0.8, 0.9, 0.02
 
 	// The replies of burstTime may leave at once, since voters often ask on one beat. Queries beyond
 	// their quotas may take only those of spareTime.
@@ -164,7 +167,7 @@ func (u *uplink) pause() time.Duration {
 
 func (u *uplink) noteHigh(now time.Duration) {
 	u.highs = u.highs<<1 | 1
-	share := deepCut
+	share, tender := deepCut, tenderTime
 	switch {
 	case !u.holding() && u.recentHighs() < provingReadings:
 		return
@@ -173,15 +176,17 @@ func (u *uplink) noteHigh(now time.Duration) {
 		u.ceiling = 0
 		return
 	case now-u.gauge.heard > downTime+u.gauge.usual:
-		// That says nothing of what the link carries.
-		u.ceiling = 0
+		// A link that is down says nothing of what the link carries.
+		u.ceiling, tender = 0, 0
+	case u.holding() && u.highs&0b111 == 0b001:
+		// A lone one may have met a burst of the node's own, and lowers no ceiling.
+		u.ceiling, share = max(u.cleared, u.ceiling), slightCut
 	case u.holding() && u.highsInARow() == 1:
-		// It may have met one of the node's own bursts.
-		u.ceiling, share = max(u.cleared, safeShare*u.ceiling), slightCut
+		u.ceiling, share = u.cleared, slightCut
 	case u.highsInARow() == 2 && u.ceiling > 0:
-		u.ceiling = u.cleared
+		u.ceiling, share = u.cleared, clearCut
 	}
-	u.tenderUntil = now + tenderTime
+	u.tenderUntil = now + tender
 	u.setRate(now, max(share*u.used(now), leastRate))
 }
 
@@ -212,7 +217,7 @@ func (u *uplink) growth() float64 {
 	switch queue := u.gauge.queue(); {
 	case !u.short() && queue > shortMargin:
 		// Only callers beyond their quotas want more. They get no room that makes the others wait.
-		return slightCut - 1
+		return -yielding
 	case !u.short():
 		return growth * 2 / 3
 	case u.ceiling > 0 && queue > margin/2:

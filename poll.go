@@ -39,6 +39,7 @@ var (
 )
 
 // ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
+// A query that is given up keeps its place for a round trip, and polls that are shorter than that may leave only 2,048.
 var ErrTooManyPolls = poll.ErrBusy
 
 // PollCounters count the node's own polls (Polls, Votes, MissingVotes, RepeatedQueries,

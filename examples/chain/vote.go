@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/snowman"
@@ -11,6 +12,9 @@ import (
 // Nodes finalise a block at slightly different times, so a small lag is usual.
 const maxLag = 2
 
+// shortPolls are 20 s. A start is usually short of peers for less than that.
+const shortPolls = 80
+
 // vote runs one schedule of polls for as long as it can. Its rounds stay independent, and its
 // results in order, while the question moves up with the last final block.
 func (v *validator) vote(ctx context.Context) error {
@@ -18,6 +22,7 @@ func (v *validator) vote(ctx context.Context) error {
 		PollRequest: peersample.PollRequest{Request: round},
 		NextQuery:   func() []byte { return query{askPreferred, v.ledger.final()}.encode() },
 	}
+	short := 0
 	for event, ended := range v.sampler.Polls(ctx, schedule) {
 		// A refusal or an error comes with no votes, which ends every streak.
 		votes := v.collect(askPreferred, event.Votes)
@@ -32,6 +37,14 @@ func (v *validator) vote(ctx context.Context) error {
 			v.current.Store(false)
 		} else {
 			ended = v.keepUp(ctx, votes)
+		}
+		if short++; !errors.Is(event.Refusal, peersample.ErrTooFewPeers) {
+			short = 0
+		}
+		// Only a poll shows that the node may leave standby, and the peers that it lacks may be
+		// on standby for want of this one.
+		if ended == nil && short >= shortPolls {
+			ended = v.sampler.SetStandby(ctx, false, 0)
 		}
 		if ended != nil {
 			return samplerError{ended}

@@ -40,7 +40,8 @@ func (d desk) shell(own *process, commands string) result {
 		d.t.Skip(err)
 	}
 	setting := fmt.Sprintf("cd %q; PATH=%q:$PATH; export PEERSAMPLE_API=unix:%q\n", d.dir, filepath.Dir(d.binary), own.socket)
-	return execute(d.t, "sh", "-c", setting+runbook(d.t, "release()")+commands)
+	// Unlike the end of a context, timeout also stops what the shell has started.
+	return execute(d.t, "timeout", "55", "sh", "-c", setting+runbook(d.t, "release()")+commands)
 }
 
 func TestTheRunbookInstallsNoReleaseThatWasRefused(t *testing.T) {

@@ -131,12 +131,16 @@ func (c *Core) appeared(host prefix.Host) {
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	partial := c.gate.CutOff() && req.AllowPartial
-	if !c.gate.Serving(now) && !partial {
+	if !c.proven(now) && !partial {
 		c.x.Counters.Refusals++
 		return Round{}, c.refusal(now)
 	}
 	if partial {
 		c.view.WantPartial(now)
+	}
+	if c.view.Keys(now, MinPeers) < MinPeers {
+		c.x.Counters.Refusals++
+		return Round{}, &Refusal{ErrTooFewPeers, c.verified(now), MinPeers}
 	}
 	need := max(MinPeers, req.MinDistinct)
 	peers, distinct := c.view.Deal(now, req.Client, req.Count, need, buf)
@@ -150,5 +154,13 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 
 // Serving reports whether Sample would deal a round.
 func (c *Core) Serving(now Instant) bool {
-	return c.gate.Serving(now) && c.view.Distinct(now, MinPeers) == MinPeers
+	return c.proven(now) && c.verified(now) == MinPeers
+}
+
+// proven reports whether rounds would be fair: enough prefixes are live, and the view rests on enough draws.
+func (c *Core) proven(now Instant) bool { return c.gate.Serving(now) && c.view.Ready(now) }
+
+// verified counts the view's peers up to MinPeers. A node that answers in two prefixes is one peer.
+func (c *Core) verified(now Instant) int {
+	return min(c.view.Distinct(now, MinPeers), c.view.Keys(now, MinPeers))
 }

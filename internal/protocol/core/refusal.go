@@ -43,8 +43,8 @@ func (c *Core) refusal(now Instant) *Refusal {
 	switch {
 	case cutOff && required > MinPeers:
 		return &Refusal{ErrCutOff, short, required}
-	case cutOff, c.gate.Serving(now), c.memory.Len() < MinPeers:
-		return &Refusal{ErrTooFewPeers, min(c.view.Distinct(now, MinPeers), MinPeers-1), MinPeers}
+	case cutOff, c.proven(now), c.memory.Len() < MinPeers:
+		return &Refusal{ErrTooFewPeers, min(c.verified(now), MinPeers-1), MinPeers}
 	default:
 		return &Refusal{ErrCatchingUp, c.memory.Len(), required}
 	}

@@ -81,7 +81,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.Restart(now)
 		g.Size.rest(elapsed)
 	}
-	m, needed := &g.Meter, threshold(g.Size.Required())
+	m, needed := &g.Meter, g.Needed()
 	wasOpen := g.Open()
 	mayLack := float64(allowance)
 	if g.wary {
@@ -109,6 +109,9 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	return begins, proofFrom
 }
 
+// Needed lies between the numbers of live prefixes that do and do not meet the requirement.
+func (g *Gate) Needed() float64 { return threshold(g.Size.Required()) }
+
 // Open reports whether the node had its proof at the last step.
 func (g *Gate) Open() bool { return g.Meter.verdict == enough }
 
@@ -124,7 +127,7 @@ func (g *Gate) Hopeful() bool { return g.hopeful }
 func (g *Gate) Wary() bool { return g.wary && g.hopeful }
 
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
-func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < threshold(g.Size.Required()) }
+func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.Needed() }
 
 // CutOff reports whether the draws have shown too few prefixes, in a node that is past
 // joining. Only a proof ends that.

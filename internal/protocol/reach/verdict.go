@@ -89,6 +89,10 @@ func (m *Meter) proveAt(age int64, needed float64, stock Stock) (found bool) {
 			break
 		}
 		tries := float64(min(run.tries, fresh) + latest)
+		if m.newest-first >= int64(stock.Keeps/tick) {
+			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
+			tries = float64(fresh + max(latest, m.latest(0, age).tries))
+		}
 		stocked := tries >= float64(stock.Slots) || tries*run.share() >= float64(stock.Winners)
 		if stocked && run.proves(needed) {
 			m.decide(enough, first)

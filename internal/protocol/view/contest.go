@@ -29,6 +29,8 @@ const (
 	entriesPerSecond = 1
 	// usualCalls is how many nodes a host calls each second.
 	usualCalls = 20
+	// guestNotice is how long after a contest its winner is seated, however soon it answers.
+	guestNotice = 3 * time.Second
 )
 
 // contest is the next one of a slot.
@@ -37,6 +39,14 @@ type contest struct {
 	rival prefix.Host
 	// held counts the tenure's contests, each of which ranks afresh.
 	held uint8
+}
+
+// guest is a contest's verified winner, which takes over a slot's seating at a time.
+type guest struct {
+	reply   exchange.Reply
+	from    time.Duration
+	slot    int
+	seating uint16
 }
 
 func (s *slot) contestOrder() memory.Order {
@@ -93,10 +103,10 @@ func (v *View) entryShare() float64 {
 func (v *View) awaitContest(i int) {
 	s := &v.slots[i]
 	v.alarms[i] = s.ends - notice
-	contests := min(usualSamples/v.draws-1, maxContests)
+	contests := min(max(usualSamples/v.draws-1, 1), maxContests)
 	for ; int(s.held) < contests; s.held++ {
-		// The tenure has 2*contests+1 equal parts, and a contest follows every other one.
-		at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+1)
+		// The tenure has a part for each sample, and a contest in the middle of each but the last.
+		at := s.ends - v.tenure + v.tenure*time.Duration(2*s.held+1)/time.Duration(2*contests+2)
 		if at > v.x.Now() {
 			v.alarms[i] = min(v.alarms[i], at)
 			return
@@ -122,14 +132,25 @@ func (v *View) holdContest(i int) {
 	v.awaitContest(i)
 }
 
-// invite gives a host the rest of a slot's tenure, if it is verified before the slot is reseeded.
+// invite gives a host the rest of a slot's tenure, if it is verified within guestNotice.
 func (v *View) invite(i int, host prefix.Host) {
 	s := &v.slots[i]
-	seed := s.ranking.seed
-	isOver := func() bool { return s.ranking.seed != seed }
+	from, seating := v.x.Now()+guestNotice, v.seatings[i]
+	isOver := func() bool { return v.x.Now() > from || v.seatings[i] != seating }
 	v.challenge(host, isOver, func(r *exchange.Reply) {
 		if r != nil && !onStandby(r) && !isOver() && r.Peer.Prefix == s.holder.Prefix {
-			v.put(i, r)
+			v.guests = append(v.guests, guest{reply: *r, from: from, slot: i, seating: seating})
 		}
+	})
+}
+
+// seatGuests seats those whose time has come, unless their seat has ended.
+func (v *View) seatGuests() {
+	v.guests = slices.DeleteFunc(v.guests, func(g guest) bool {
+		due := g.from <= v.x.Now()
+		if due && v.seatings[g.slot] == g.seating && v.x.Now() < v.until[g.slot] {
+			v.put(g.slot, &g.reply)
+		}
+		return due
 	})
 }

@@ -55,7 +55,8 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		"another prefix takes it": {func(v *View) { v.hold(0, peer(2, 0)) }, false},
 		"its tenure ends":         {func(v *View) { seek(v); succeed(v, 2) }, false},
 		"its prefix wins again":   {func(v *View) { seek(v); succeed(v, 1) }, false},
-		"its successor is sought": {seek, false},
+		"its successor is sought": {func(v *View) { v.reseed(0) }, true},
+		"it answers too late":     {func(v *View) { v.x.Begin(v.x.Now()+guestNotice+1, new(lastSent)) }, false},
 		"the view is redrawn":     {func(v *View) { v.Begin(v.x.Now()) }, false},
 	} {
 		v := filled(8)
@@ -65,7 +66,11 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		answer := prepare(guest.Host)
 		c.meanwhile(v)
 		answer()
-		if (v.slots[0].holder.Host == guest.Host) != c.seated {
+		if v.seatGuests(); v.slots[0].holder.Host == guest.Host {
+			t.Errorf("%s: the guest is seated when it answers", name)
+		}
+		v.x.Begin(v.x.Now()+guestNotice, new(lastSent))
+		if v.seatGuests(); (v.slots[0].holder.Host == guest.Host) != c.seated {
 			t.Errorf("%s: the holder is %v", name, v.slots[0].holder.Host)
 		}
 	}

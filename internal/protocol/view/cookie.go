@@ -9,6 +9,11 @@ func (v *View) Cookie(peer *Peer) uint64 {
 			return s.contact.Cookie
 		}
 	}
+	for i := range v.spares {
+		if s := &v.spares[i]; &s.Peer == peer {
+			return s.Cookie
+		}
+	}
 	return 0
 }
 

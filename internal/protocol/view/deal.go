@@ -50,7 +50,7 @@ func (v *View) Distinct(now time.Duration, limit int) int {
 			r.add(v.slots, uint16(i))
 		}
 	}
-	return r.size
+	return r.size + len(v.sparesFor(now, &r, limit))
 }
 
 // Deal returns count peers in buf, and how many of them are distinct. If the
@@ -68,8 +68,9 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 			break
 		}
 	}
-	if r.size < max(need, 1) {
-		return nil, r.size
+	spares := v.sparesFor(now, &r, need)
+	if r.size+len(spares) < max(need, 1) {
+		return nil, r.size + len(spares)
 	}
 	peers, distinct = buf[:0], min(count, r.size)
 	for _, i := range r.picked[:distinct] {
@@ -82,8 +83,13 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 		}
 	}
 	c.dealt += uint32(distinct)
-	for i := range count {
-		peers = append(peers, &v.slots[r.picked[i%distinct]].holder)
+	for _, i := range r.picked[:distinct] {
+		peers = append(peers, &v.slots[i].holder)
+	}
+	peers = append(peers, spares[:min(len(spares), count-distinct)]...)
+	distinct = len(peers)
+	for i := distinct; i < count; i++ {
+		peers = append(peers, peers[i%distinct])
 	}
 	return peers, distinct
 }

@@ -11,21 +11,27 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// An attacker answers fastest, and wants that to buy it time in a slot. So a slot's
-// winner is chosen before anyone is asked, is seated no earlier than the schedule
-// says, and then stays exactly one tenure, however late it came.
+// An attacker picks when it answers, and wants that to buy it samples, or a place in certain
+// rounds. So a seat's start and end are fixed when its prefix is drawn, and an answer only
+// fills it. One that comes after the start is silence.
 //
 // The schedule does not depend on when the node's steps fall. A round that comes
 // between two steps seats the successors whose time has come.
 
 const (
-	// notice is how long before a tenure ends its successor is sought.
-	notice = 2500 * time.Millisecond
+	// notice is how long before a tenure ends its successor is sought. It outlasts a challenge.
+	notice = MaxAge - longestTenure
+	// slowNotice is added while most replies are late, since challenges then stay open longer.
+	slowNotice = 2 * time.Second
+	// A draw may be stepLag late without moving its seat, since it waits for a step.
+	stepLag = 500 * time.Millisecond
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
 	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
+	// thinTries apply while the view is thin. They are as many as the slots can keep open.
+	thinTries = 6
 )
 
 // attempt is the asking of one prefix's hosts, in their rank order.
@@ -40,6 +46,9 @@ type search struct {
 	// attempt is nil between two prefixes, and once the successor is verified.
 	attempt   *attempt
 	successor *exchange.Reply
+	// won is the attempt that gave the successor, and rank the successor's place in it.
+	won  *attempt
+	rank uint8
 }
 
 // successor returns the verified peer that waits for the slot, or nil.
@@ -56,10 +65,11 @@ func (v *View) Advance() {
 	elapsed := (now - v.advanced).Seconds()
 	v.advanced = now
 	if v.gate.Open() {
-		v.tries = min(v.tries+elapsed*float64(triesPerDraw*v.draws), float64(len(v.slots)))
+		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*v.draws), float64(len(v.slots)))
 	} else {
 		v.drawForProof(elapsed)
 	}
+	v.seatGuests()
 	// Tries may run out, so a random slot goes first.
 	start := v.x.Random.IntN(len(v.slots))
 	v.attendDue(start, len(v.slots))
@@ -89,7 +99,7 @@ func (v *View) attend(i int) {
 		v.reseed(i)
 	case s.search.attempt == nil:
 		// A second choice is seated on a schedule too.
-		s.ends = max(s.ends, v.x.Now()+notice)
+		s.ends = max(s.ends, v.x.Now()+v.notice())
 		v.tryPrefix(i)
 	default:
 		v.tryHost(i)
@@ -100,7 +110,19 @@ func (v *View) attend(i int) {
 func (v *View) reseed(i int) {
 	s := &v.slots[i]
 	s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
+	// A seat that has to start late still ends on time, or a pause would bunch the draws for good.
+	if late := v.x.Now() + v.notice() - s.ends; late > stepLag {
+		s.ends, s.term = s.ends+late, max(s.term-late, min(s.term, notice))
+	}
 	v.tryPrefix(i)
+}
+
+// notice returns how long the hosts of a prefix that is drawn now have for their answers.
+func (v *View) notice() time.Duration {
+	if v.x.Slow() {
+		return notice + slowNotice
+	}
+	return notice
 }
 
 // tryPrefix leaves the alarm ringing if the slot has to wait for a try.
@@ -114,6 +136,7 @@ func (v *View) tryPrefix(i int) {
 	_, hosts := s.ranking.Next(v.memory, a.hosts[:0])
 	a.count = uint8(len(hosts))
 	s.search.attempt, s.drawn = a, v.x.Now()
+	s.term = min(s.term, s.drawn+MaxAge-s.ends)
 	v.tryHost(i)
 }
 
@@ -133,13 +156,19 @@ func (v *View) tryHost(i int) {
 	nth := a.asked
 	moot := func() bool { return isOver() || a.asked > nth && !v.gate.Hopeful() }
 	v.challenge(host, moot, func(r *exchange.Reply) {
+		inTime := r != nil && v.x.Now() < s.ends
 		switch {
 		case isOver():
-		case r != nil:
+			// The seat is the best-ranked host's, though a quicker neighbour has answered first.
+			if inTime && s.search != nil && s.search.won == a && nth < s.search.rank && !onStandby(r) {
+				s.search.successor, s.search.rank = new(*r), nth
+			}
+		case inTime:
 			s.search.attempt, v.alarms[i] = nil, v.x.Now()
 			if v.admits(r) {
-				s.ends = max(s.ends, v.x.Now())
-				s.search.successor, v.alarms[i] = new(*r), s.ends
+				*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: nth}, s.ends
+			} else {
+				v.reserve(r, s.ends, s.ends+s.term)
 			}
 			v.gate.Meter.Answered(a.try, !host.Is4())
 			v.memory.Prove(r.Peer.Prefix, host)

@@ -23,7 +23,8 @@ const passedOverDraws = 64
 
 // owe enters a try that has ended. A long shortfall, as in a split, is not made up for afterwards.
 func (v *View) owe() {
-	needed := max(v.gate.Size.Required(), reach.FloorShare*v.gate.Meter.Live())
+	// The gate's half a prefix of slack lets the account recover where standby takes exactly what can be spared.
+	needed := max(v.gate.Needed(), reach.FloorShare*v.gate.Meter.Live())
 	owed := min(1, needed/max(1, v.memory.Population()))
 	v.debt = min(v.debt+owed, 2*allowedDebt)
 }

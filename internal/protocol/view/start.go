@@ -21,6 +21,9 @@ const (
 	// needs all but a round of the rest to be drawn within restTime.
 	firstShare = 0.65
 	restTime   = 2300 * time.Millisecond
+	// Those numbers count on seats that start within lead of their draws. They
+	// start later, so a node that has its proof waits for the difference.
+	lead = 2500 * time.Millisecond
 	// leastDraws keeps a node with few draws a second from being slow to find its proof.
 	leastDraws = 20
 	// idleDraws are enough to notice a heal within two seconds.
@@ -31,7 +34,7 @@ const (
 func (v *View) Stock() reach.Stock {
 	// Once the node serves, some winners get no seat, and the stock must last until those slots are drawn again.
 	winners := (firstShare + 2*v.passedOver) * float64(len(v.slots))
-	return reach.Stock{Winners: int(winners), Slots: len(v.slots), Keeps: notice + v.tenure}
+	return reach.Stock{Winners: int(winners), Slots: len(v.slots), Keeps: lead + v.tenure}
 }
 
 // WantPartial has a node that is cut off draw at the usual pace for a while, since a client takes what it finds.
@@ -103,7 +106,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 	for k, i := range append(kept, empty...) {
 		v.endBy(i, seated+usual*time.Duration(k+1))
 	}
-	v.tries = float64(n)
+	v.tries, v.ready = float64(n), now+v.notice()-lead
 }
 
 // endBy shortens a slot's present tenure, or its coming one if it has no holder.

@@ -66,6 +66,12 @@ type View struct {
 	tries float64
 	// advanced is the last step, and until partial the node draws for a client of partial rounds.
 	advanced, partial time.Duration
+	// ready is when enough of the first view is seated.
+	ready time.Duration
+	// guests have won contests and wait for their seats.
+	guests []guest
+	// spares are the winners that were passed over, the oldest first.
+	spares []spare
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
 	next int
 	due  float64

@@ -1,0 +1,74 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+func TestFewerThanEightKeysAreTooFewInAnyNumberOfPrefixes(t *testing.T) {
+	t.Parallel()
+	for keys, serves := range map[int]bool{4: false, 7: false, 8: true} {
+		w, hosts := newWorld(t), strangers(16)
+		n := w.start(public(0), Config{Seeds: hosts})
+		for i, host := range hosts {
+			signer := hashSigner{byte(1 + i%keys)}
+			w.puppet(host, hosts, func(_ *prefix.Host, p *wire.Packet) {
+				p.Key = signer.Key()
+				p.Signature = signer.Sign(testWire.AppendTranscript(nil, p, host))
+			})
+		}
+		w.run(time.Minute, nil)
+		if n.Serving(w.now) != serves || (n.sample() != nil) != serves || (n.status().Refusal == nil) != serves {
+			t.Errorf("with %d keys its refusal is %v", keys, n.status().Refusal)
+		}
+	}
+}
+
+// Every live prefix stays in reach, so the floor is met throughout.
+func TestNodeDealsOnlyFromManyDrawsWhateverFillsItsMemory(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 200, 1)
+	s.settle(Config{})
+	for _, ghost := range strangers(15_000) {
+		s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
+	}
+	refused := false
+	for range 5 * time.Minute / Step {
+		s.step()
+		round, err := s.victim.Sample(s.now, Request{Count: MaxCount}, nil)
+		if refused = refused || err != nil; err == nil && round.Distinct < 80 {
+			t.Fatalf("it deals from %d prefixes: %s", round.Distinct, s.describe())
+		}
+	}
+	if !refused || !s.serving() {
+		t.Errorf("it has refused: %v; in the end %s", refused, s.describe())
+	}
+}
+
+func TestStandbyCausesNoRefusal(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ nodes, standby int }{{21, 1}, {21, 4}, {10, 2}, {9, 9}} {
+		w := newWorld(t)
+		nodes := w.found(c.nodes)
+		w.run(30*time.Second, nil)
+		for _, n := range nodes[:c.standby] {
+			n.SetStandby(true, 0)
+		}
+		w.run(time.Minute, func() {
+			for _, n := range nodes {
+				round, err := n.Sample(w.now, Request{Count: 20, MinDistinct: c.nodes - 1}, nil)
+				if err != nil || round.Distinct != c.nodes-1 {
+					t.Fatalf("%+v: %d distinct, %v", c, round.Distinct, err)
+				}
+				for _, p := range round.Peers {
+					if w.now >= p.Until || p.Until > p.Challenged+MaxAge || n.PollPeer(p).Cookie == 0 {
+						t.Fatalf("%+v: at %v it deals %+v", c, w.now, p)
+					}
+				}
+			}
+		})
+	}
+}

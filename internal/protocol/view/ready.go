@@ -1,0 +1,49 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/sign"
+)
+
+// The floor leaves room for the luck of a full view's draws. A memory that is mostly dead
+// gives far fewer, however many prefixes are live, and luck alone could then break the bound.
+
+// Ready reports whether the view rests on enough draws to be dealt from.
+func (v *View) Ready(now time.Duration) bool { return now >= v.ready && v.fills(now, len(v.slots)/2) }
+
+// triesPerDraw is higher while the view is thin, which fills it and clears the memory of the dead.
+func (v *View) triesPerDraw() int {
+	if v.fills(v.x.Now(), len(v.slots)*2/3) {
+		return triesPerDraw
+	}
+	return thinTries
+}
+
+// fills reports whether so many slots have a holder or a verified successor.
+func (v *View) fills(now time.Duration, slots int) bool {
+	for i := 0; i < len(v.slots) && slots > 0; i++ {
+		if now < v.until[i] || v.slots[i].successor() != nil {
+			slots--
+		}
+	}
+	return slots == 0
+}
+
+// Keys counts the keys of the peers that a round could hold, up to limit.
+func (v *View) Keys(now time.Duration, limit int) int {
+	keys := make([]sign.Key, 0, rowSize)
+	note := func(sits bool, p *Peer) {
+		if sits && !slices.Contains(keys, p.Key) {
+			keys = append(keys, p.Key)
+		}
+	}
+	for i := 0; i < len(v.slots) && len(keys) < limit; i++ {
+		note(now < v.until[i], &v.slots[i].holder)
+	}
+	for i := 0; i < len(v.spares) && len(keys) < limit; i++ {
+		note(v.spares[i].sits(now), &v.spares[i].Peer)
+	}
+	return len(keys)
+}

@@ -46,7 +46,7 @@ func TestNoSeatMovesWithItsAnswer(t *testing.T) {
 						sums[s.isHostile(p.Host)] = [3]float64{sum[0] + (s.now - p.Challenged).Seconds(), sum[1] + (p.Until - p.Challenged).Seconds(), sum[2] + 1}
 					}
 					seen[*p] = true
-					if age := s.now - p.Challenged; age < 5*time.Second {
+					if age := s.now - p.Challenged; age < 3500*time.Millisecond {
 						t.Fatalf("lag %v, %s view: a peer is dealt %v after its challenge, while others may still answer", lag, view, age)
 					}
 				}

@@ -21,10 +21,12 @@ import (
 const (
 	// notice is how long before a tenure ends its successor is sought. It outlasts a challenge.
 	notice = MaxAge - longestTenure
+	// firstNotice is that of a first view, for which a client waits. It only just outlasts a challenge.
+	firstNotice = 4 * time.Second
 	// slowNotice is added while most replies are late, since challenges then stay open longer.
 	slowNotice = 2 * time.Second
 	// A draw may be stepLag late without moving its seat, since it waits for a step.
-	stepLag = 500 * time.Millisecond
+	stepLag = time.Second
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
 	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
@@ -70,6 +72,7 @@ func (v *View) Advance() {
 		v.drawForProof(elapsed)
 	}
 	v.seatGuests()
+	v.noteThin()
 	// Tries may run out, so a random slot goes first.
 	start := v.x.Random.IntN(len(v.slots))
 	v.attendDue(start, len(v.slots))
@@ -119,10 +122,14 @@ func (v *View) reseed(i int) {
 
 // notice returns how long the hosts of a prefix that is drawn now have for their answers.
 func (v *View) notice() time.Duration {
-	if v.x.Slow() {
-		return notice + slowNotice
+	wait := notice
+	if !v.gate.Open() || v.x.Now() <= v.firstDrawn {
+		wait = firstNotice
 	}
-	return notice
+	if v.x.Slow() {
+		wait += slowNotice
+	}
+	return wait
 }
 
 // tryPrefix leaves the alarm ringing if the slot has to wait for a try.

@@ -11,20 +11,29 @@ import (
 // gives far fewer, however many prefixes are live, and luck alone could then break the bound.
 
 // Ready reports whether the view rests on enough draws to be dealt from.
-func (v *View) Ready(now time.Duration) bool { return now >= v.ready && v.fills(now, len(v.slots)/2) }
+func (v *View) Ready(now time.Duration) bool { return now >= v.ready && !v.thin }
+
+// noteThin asks for half of the slots to start, and for less to go on, or chance would make a node flap.
+func (v *View) noteThin() {
+	if v.thin {
+		v.thin = !v.fills(len(v.slots) / 2)
+	} else {
+		v.thin = !v.fills(len(v.slots) * 2 / 5)
+	}
+}
 
 // triesPerDraw is higher while the view is thin, which fills it and clears the memory of the dead.
 func (v *View) triesPerDraw() int {
-	if v.fills(v.x.Now(), len(v.slots)*2/3) {
+	if v.fills(len(v.slots) * 2 / 3) {
 		return triesPerDraw
 	}
 	return thinTries
 }
 
 // fills reports whether so many slots have a holder or a verified successor.
-func (v *View) fills(now time.Duration, slots int) bool {
+func (v *View) fills(slots int) bool {
 	for i := 0; i < len(v.slots) && slots > 0; i++ {
-		if now < v.until[i] || v.slots[i].successor() != nil {
+		if v.x.Now() < v.until[i] || v.slots[i].successor() != nil {
 			slots--
 		}
 	}

@@ -70,7 +70,7 @@ func (v *View) drawForProof(seconds float64) {
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < len(v.slots); passed++ {
 		if v.slots[v.next].search == nil {
 			v.due--
-			v.vacate(v.next, v.x.Now()+notice)
+			v.vacate(v.next, v.x.Now()+v.notice())
 			v.reseed(v.next)
 		}
 		v.next = (v.next + 1) % len(v.slots)
@@ -98,15 +98,16 @@ func (v *View) Begin(proofFrom time.Duration) {
 	// The more that are kept, the less the rest need to hasten.
 	usual, hasty := v.tenure/time.Duration(n), fillTime/time.Duration(n)
 	gap := min(max(restTime/time.Duration(max(len(empty)-n/viewRounds, 1)), hasty), usual)
-	seated := now + notice
+	seated := now + firstNotice
 	for _, i := range empty {
 		v.vacate(i, seated)
 		seated += gap
 	}
 	for k, i := range append(kept, empty...) {
-		v.endBy(i, seated+usual*time.Duration(k+1))
+		v.endBy(i, seated+notice-firstNotice+usual*time.Duration(k+1))
 	}
-	v.tries, v.ready = float64(n), now+v.notice()-lead
+	v.tries, v.firstDrawn, v.thin = float64(n), seated-firstNotice+stepLag, true
+	v.ready = now + v.notice() - lead
 }
 
 // endBy shortens a slot's present tenure, or its coming one if it has no holder.
@@ -124,6 +125,6 @@ func (v *View) endBy(i int, end time.Duration) {
 // vacate empties a slot, whose next holder is to sit from a time.
 func (v *View) vacate(i int, from time.Duration) {
 	v.put(i, &exchange.Reply{})
-	v.slots[i], v.alarms[i] = slot{ends: from, term: v.tenure}, from-notice
+	v.slots[i], v.alarms[i] = slot{ends: from, term: v.tenure}, from-firstNotice
 	v.seatings[i]++
 }

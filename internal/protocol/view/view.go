@@ -66,8 +66,10 @@ type View struct {
 	tries float64
 	// advanced is the last step, and until partial the node draws for a client of partial rounds.
 	advanced, partial time.Duration
-	// ready is when enough of the first view is seated.
-	ready time.Duration
+	// ready is when enough of the first view is seated, and firstDrawn when all of it has been drawn.
+	ready, firstDrawn time.Duration
+	// thin is set while the view rests on too few draws.
+	thin bool
 	// guests have won contests and wait for their seats.
 	guests []guest
 	// spares are the winners that were passed over, the oldest first.

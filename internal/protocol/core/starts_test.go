@@ -87,7 +87,12 @@ func TestStartWithAWholeMemoryTakesSecondsAndOneView(t *testing.T) {
 			s := newSiege(t, 3000, seed)
 			starts[name](s)
 			before := s.victim.status().Counters.Challenges
-			took := s.passUntil(true, 7*time.Second)
+			began := s.now
+			for ; !s.victim.gate.Open() && s.now-began < 7*time.Second; s.step() {
+			}
+			// The proof's latest winners have yet to be seated.
+			s.passUntil(true, 1500*time.Millisecond)
+			took := s.now - began
 			s.pass(10*time.Second - took)
 			if sent, view := s.victim.status().Counters.Challenges-before, s.victim.view.Slots(); int(sent) > view+5*DefaultDraws {
 				t.Errorf("%s %d: it sent %d challenges in 10 s, for a view of %d", name, seed, sent, view)

@@ -153,7 +153,8 @@ func TestFailedAuditOfAnOnlyListIsTriedAgain(t *testing.T) {
 }
 
 func TestNoMixOfBaitAddsManyDeadHosts(t *testing.T) {
-	const lists = 100
+	// The worst mix adds 7.8 on average, and the mean of so many lists strays from that by 0.3.
+	const lists = 1000
 	for _, mix := range []struct{ bait, dead int }{{12, 12}, {32, 16}, {48, 48}, {77, 19}, {270, 60}} {
 		r, added := newRig(t), 0
 		r.prove(hosts(0, mix.bait+mix.dead, 1))

@@ -55,10 +55,10 @@ type Node struct {
 	log     *slog.Logger
 	started core.Instant
 
-	driver *driver.Driver
-	disk   *store.Keeper
-	close  func() error
-	hands  hands
+	driver         *driver.Driver
+	disk           *store.Keeper
+	close          func() error
+	hands, streams hands
 	// changed wakes the goroutine that logs.
 	changed clock.Signal
 

@@ -106,7 +106,8 @@ func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
 type Client struct {
 	node  *Node
 	dealt core.Client
-	hands hands
+	// hands are those of its polls.
+	hands, streams hands
 }
 
 // NewClient returns a sampler for one of several users of the node. All callers

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,7 +19,6 @@ import (
 type node interface {
 	peersample.QuerySource
 	SetReply(ctx context.Context, reply []byte, expiry time.Duration) error
-	StreamInto(context.Context, []peersample.Peer, peersample.StreamRequest) iter.Seq2[peersample.Event, error]
 	Status() peersample.Status
 	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)

@@ -1,11 +1,9 @@
 package server
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -47,16 +45,6 @@ func originOf(socket net.Conn) (process string, ancestors func() []string) {
 		})
 	}
 	return fmt.Sprint(peer.Uid, "/", peer.Pid), func() []string { return ancestorsOf(int(peer.Pid)) }
-}
-
-// ancestorsOf names a process's parent and its group. The packaged service may not read
-// the parent, and goes by the group alone.
-func ancestorsOf(pid int) []string {
-	group, _ := syscall.Getpgid(pid)
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	var state, parent string
-	_, _ = fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ')')+1:]), &state, &parent)
-	return []string{fmt.Sprint(parent, "/", group), fmt.Sprint(group)}
 }
 
 // hasHungUp reports whether a local client has closed its end, whatever it wrote before.

@@ -50,7 +50,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 
 	var sent uint64
 	encoder := new(apiconv.Encoder)
-	for event, err := range s.node.StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
+	for event, err := range s.users.of(c, "StreamRounds", true).StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
 		if err != nil {
 			return failure(ctx, err)
 		}

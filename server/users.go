@@ -1,8 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"maps"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -13,12 +16,18 @@ import (
 // of each other, so each caller needs one of its own, and the same one every time.
 type user interface {
 	SampleInto([]peersample.Peer, peersample.Request) (peersample.Round, error)
+	StreamInto(context.Context, []peersample.Peer, peersample.StreamRequest) iter.Seq2[peersample.Event, error]
 	Poll(context.Context, peersample.PollRequest) (peersample.PollResult, error)
 	Polls(context.Context, peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error]
 }
 
-// recentCallers is how many other callers must come, at least, before one is forgotten.
-const recentCallers = 512
+const (
+	// Once twice recentCallers names are known, so many are kept.
+	recentCallers = 512
+	// An open connection holds its latest namesOfConn, and a process comes before a crowd with its latest namesOfProcess.
+	namesOfConn    = 4
+	namesOfProcess = 32
+)
 
 // users finds a caller's user. A caller goes by several names, from the most particular to the
 // most general: its connection or the name that it gives, its process, and what started that.
@@ -28,8 +37,17 @@ const recentCallers = 512
 type users struct {
 	create func() user
 
-	mu            sync.Mutex
-	recent, older map[userKey]*ownedUser
+	mu    sync.Mutex
+	known map[userKey]naming
+	// namings counts them, which puts them in order.
+	namings uint64
+}
+
+// naming is the latest use of a name.
+type naming struct {
+	*ownedUser
+	by     *conn
+	number uint64
 }
 
 // userKey keeps methods apart, since a program may call one in every round and another only once.
@@ -63,35 +81,66 @@ func (u *users) of(c *call, method string, overlaps bool) user {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	found := u.find(c.conn, method, names, 0)
+	found := u.find(c.conn, method, names)
 	found.last = c.conn
+	if len(u.known) >= 2*recentCallers {
+		u.forget()
+	}
 	return found.user
 }
 
-func (u *users) find(c *conn, method string, names []string, level int) *ownedUser {
-	key := userKey{method, level, names[level]}
-	found := u.recent[key]
-	if found == nil {
-		found = u.older[key]
-	}
-	if found == nil && level == 1 { // only a new process is looked into
-		names = append(append(names, c.ancestors()...), "anyone")
-	}
-	switch {
-	case found != nil && found.owner == key:
-	case found == nil && level+1 < len(names):
-		found = u.find(c, method, names, level+1)
-		if level == 0 && found.inUse(c) {
-			found = &ownedUser{user: u.create(), owner: key}
+// find goes through a caller's names until one is known, and gives them all that name's user.
+func (u *users) find(c *conn, method string, names []string) *ownedUser {
+	var keys []userKey
+	var found *ownedUser
+	for level := 0; found == nil && level < len(names); level++ {
+		keys = append(keys, userKey{method, level, names[level]})
+		found = u.known[keys[level]].ownedUser
+		if found == nil && level == 1 { // only a new process is looked into
+			names = append(append(names, c.ancestors()...), "anyone")
 		}
-	case found != nil && found.owner.level > level:
-		found.owner = key
-	default:
+	}
+	key := keys[len(keys)-1]
+	switch {
+	case found == nil, found.owner != key && found.owner.level <= key.level:
 		found = &ownedUser{user: u.create(), owner: key}
+	case key.level > 0 && found.inUse(c):
+		// Whoever borrowed it last has stayed, and keeps it under its own name.
+		found = &ownedUser{user: u.create(), owner: key}
+	default:
+		found.owner = key
 	}
-	if u.recent == nil || len(u.recent) >= recentCallers {
-		u.recent, u.older = map[userKey]*ownedUser{}, u.recent
+	if u.known == nil {
+		u.known = map[userKey]naming{}
 	}
-	u.recent[key] = found
+	for _, key := range keys {
+		u.namings++
+		u.known[key] = naming{found, c, u.namings}
+	}
 	return found
+}
+
+// forget keeps the latest names, but no caller's new names displace another's few.
+func (u *users) forget() {
+	keys := slices.SortedFunc(maps.Keys(u.known), func(a, b userKey) int { return cmp.Compare(u.known[b].number, u.known[a].number) })
+	ofConn, ofProcess := map[*conn]int{}, map[string]int{}
+	var held, few, crowd []userKey
+	for _, key := range keys {
+		by := u.known[key].by
+		if key.level == 0 {
+			ofConn[by]++
+		}
+		ofProcess[by.process]++
+		switch {
+		case key.level == 0 && !by.closed.Load() && ofConn[by] <= namesOfConn:
+			held = append(held, key)
+		case ofProcess[by.process] <= namesOfProcess:
+			few = append(few, key)
+		default:
+			crowd = append(crowd, key)
+		}
+	}
+	for _, key := range slices.Concat(held, few, crowd)[recentCallers:] {
+		delete(u.known, key)
+	}
 }

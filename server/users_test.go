@@ -3,9 +3,11 @@ package server
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // roundsBefore returns how many rounds the caller's sampler had dealt.
@@ -85,11 +87,95 @@ func TestCallersWithoutALastingConnectionKeepTheirUsers(t *testing.T) {
 			}
 		}
 	}
-	if remembered := len(all.recent) + len(all.older); remembered > 2*recentCallers {
+	if remembered := len(all.known); remembered > 2*recentCallers {
 		t.Errorf("%d callers are remembered", remembered)
 	}
 }
 
 func callFrom(name, process string, ancestors ...string) *call {
 	return &call{name: name, guest: guest{conn: &conn{process: process, ancestors: func() []string { return ancestors }}}}
+}
+
+// usersOf returns how many users a caller gets after its first two calls. Between them others may call.
+func usersOf(all *users, next func(n int) *call, between func(n int)) int {
+	got := map[user]bool{}
+	for n := range 10 {
+		if found := all.of(next(n), "Sample", false); n >= 2 {
+			got[found] = true
+		}
+		between(n)
+	}
+	return len(got)
+}
+
+var lastConn atomic.Uint64
+
+// numbered gives a call a connection of its own, which is closed unless it stays.
+func numbered(c *call, stays bool) *call {
+	c.conn.number = lastConn.Add(1)
+	if c.conn.closed.Store(!stays); stays {
+		c.conn.waitingSince.Store(1)
+	}
+	return c
+}
+
+func TestAnIdleCallerCostsAScriptNothing(t *testing.T) {
+	for _, ancestors := range [][]string{{"daemon", "init"}, {"other script", "session"}, {"script", "session"}} {
+		all := users{create: new(fakeNode).newClient}
+		idle := numbered(callFrom("", "program", ancestors...), true)
+		its := all.of(idle, "Sample", false)
+		script := func(n int) *call { return numbered(callFrom("", fmt.Sprint("curl", n), "script", "session"), false) }
+		if got := usersOf(&all, script, func(int) {}); got != 1 {
+			t.Errorf("beside a caller from %v the script had %d users", ancestors, got)
+		}
+		if all.of(idle, "Sample", false) != its || all.of(script(10), "Sample", false) == its {
+			t.Errorf("the caller from %v has lost its user, or shares it", ancestors)
+		}
+	}
+}
+
+func TestNoCrowdOfNamesMakesASteadyCallerForgotten(t *testing.T) {
+	one, steady := numbered(callFrom("", "crowd"), true), numbered(callFrom("", "program"), true)
+	crowds := map[string]func(name string) *call{
+		"on one connection":   func(name string) *call { return &call{name: name, guest: guest{conn: one.conn}} },
+		"on many connections": func(name string) *call { return numbered(callFrom(name, "crowd"), false) },
+		"of many processes":   func(name string) *call { return numbered(callFrom(name, name), false) },
+	}
+	for how, crowd := range crowds {
+		callers := map[string]func(int) *call{
+			"a connection": func(int) *call { return steady },
+			"a name":       func(int) *call { return &call{name: "voter", guest: guest{conn: steady.conn}} },
+		}
+		if how != "of many processes" {
+			callers["a script"] = func(n int) *call { return numbered(callFrom("", fmt.Sprint("curl", n), "script"), false) }
+		}
+		for who, caller := range callers {
+			all := users{create: new(fakeNode).newClient}
+			got := usersOf(&all, caller, func(n int) {
+				for i := range 5 * recentCallers {
+					all.of(crowd(fmt.Sprint(n, "/", i)), "Sample", false)
+				}
+			})
+			if got != 1 || len(all.known) > 2*recentCallers {
+				t.Errorf("beside names %s, %s had %d users, and %d names are known", how, who, got, len(all.known))
+			}
+		}
+	}
+}
+
+func TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn(t *testing.T) {
+	for bug, next := range map[string]func() *call{
+		// Seen from another PID namespace, every process and all its ancestors are number 0.
+		"container-callers-are-one": func() *call { return numbered(callFrom(fmt.Sprint(lastConn.Load()), "1000/0", "0", "0"), false) },
+		"k9-unnamed-pollers":        func() *call { return numbered(callFrom("", "program", "shell"), true) },
+	} {
+		all := users{create: new(fakeNode).newClient}
+		shared := 0
+		for range 10 {
+			if first, second := all.of(next(), "Poll", true), all.of(next(), "Poll", true); first == second {
+				shared++
+			}
+		}
+		knownbug.Shows(t, bug, shared > 5, "two callers took turns at one user in %d rounds of 10", shared)
+	}
 }

@@ -107,8 +107,9 @@ type Config struct {
 	// refuses with ErrCutOff. The default is DefaultMinReach.
 	MinReach float64
 	// DrawsPerSecond is how many peers are drawn and verified each second, from
-	// 5 to 80. More draws make rounds more independent, and cost CPU, traffic and
-	// router flows in proportion. The default is DefaultDrawsPerSecond.
+	// 20 to 40. More draws make rounds more independent, and cost CPU, traffic and
+	// router flows in proportion. Values from 5 count as 20, and those up to 80
+	// as 40. The default is DefaultDrawsPerSecond.
 	DrawsPerSecond int
 
 	// Logger gets a line when the node's state changes. The default is slog.Default.
@@ -191,7 +192,7 @@ func (c *Config) checkLimits() error {
 	check(!strings.HasPrefix(c.StateDir, "~") && !strings.HasPrefix(c.StateDir, "$"),
 		"state %q: spell the path out, since no shell expands it here; if a node has run with it, move the folder of that name from its working directory to keep its key", c.StateDir)
 	check(zeroOrWithin(c.DrawsPerSecond, core.MinDraws, core.MaxDraws),
-		"draws-per-second %d: must be from %d to %d", c.DrawsPerSecond, core.MinDraws, core.MaxDraws)
+		"draws-per-second %d: must be from %d to %d", c.DrawsPerSecond, core.DefaultDraws, core.FastestDraws)
 	check(zeroOrWithin(c.IPv4PrefixBits, prefix.DefaultBits4, 32),
 		"IPv4 prefix length %d: must be from %d to 32", c.IPv4PrefixBits, prefix.DefaultBits4)
 	check(zeroOrWithin(c.IPv6PrefixBits, prefix.DefaultBits6, 128),

@@ -157,8 +157,8 @@ func TestFieldCase18FewerDrawsHoldFewerRouterFlows(t *testing.T) {
 		}
 		return flows
 	}
-	usual, fewest := run(core.DefaultDraws), run(core.MinDraws)
-	if 3*fewest.open.short.mean() > 2*usual.open.short.mean() || fewest.open.long.mean() >= usual.open.long.mean() {
+	most, fewest := run(core.FastestDraws), run(core.DefaultDraws)
+	if 3*fewest.open.short.mean() > 2*most.open.short.mean() || fewest.open.long.mean() >= most.open.long.mean() {
 		t.Error("the fewest draws should save a third of the flows of 30 s, and some of those of 120 s")
 	}
 }
@@ -166,7 +166,7 @@ func TestFieldCase18FewerDrawsHoldFewerRouterFlows(t *testing.T) {
 // BenchmarkRouterFlows prints the flows that a router must hold, and what fewer
 // of them cost in fairness. Run it with -benchtime 1x -v.
 func BenchmarkRouterFlows(b *testing.B) {
-	for _, c := range []struct{ draws, flood int }{{core.DefaultDraws, 0}, {10, 0}, {core.MinDraws, 0}, {core.DefaultDraws, 100}} {
+	for _, c := range []struct{ draws, flood int }{{core.DefaultDraws, 0}, {core.FastestDraws, 0}, {core.DefaultDraws, 100}} {
 		b.Run(fmt.Sprintf("draws=%d,flood=%d", c.draws, c.flood), func(b *testing.B) {
 			for b.Loop() {
 				flows, summary := measureFlows(b, *flowNodes, 6*time.Minute, c.draws, c.flood)

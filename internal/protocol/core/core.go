@@ -56,7 +56,7 @@ func New(cfg Config, now Instant) *Core {
 	floors := Floors{All: cfg.MinPrefixes, ShrunkAt: cfg.ShrunkAt}
 	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
-	c.view = view.New(c.x, c.memory, c.gate, cmp.Or(cfg.DrawsPerSecond, DefaultDraws), view.Hooks{
+	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
 		Drawn:  c.drawn,
 		Missed: c.missed,

@@ -215,9 +215,9 @@ func TestPeerDealtAheadIsStillValidWhenDue(t *testing.T) {
 
 func TestHandshakesComeAtAnEvenPace(t *testing.T) {
 	t.Parallel()
-	for _, draws := range []int{MinDraws, DefaultDraws, MaxDraws} {
+	for set, draws := range map[int]int{0: 20, MinDraws: 20, 19: 20, 30: 30, 41: 40, MaxDraws: 40} {
 		s := newSiege(t, 5000, 1)
-		s.settle(Config{DrawsPerSecond: draws})
+		s.settle(Config{DrawsPerSecond: set})
 		start := s.victim.status().Counters.Challenges
 		for range 30 {
 			before := s.victim.status().Counters.Challenges

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,5 +71,55 @@ func TestStandbyCausesNoRefusal(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Hosts on standby have the prefix's places, and the others call once in a while.
+func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
+	t.Parallel()
+	s, hosts := newSiege(t, 100, 1), inPrefix(0, 250)
+	voters := []prefix.Host{beside(hosts[0], 0), beside(hosts[1], 0), beside(hosts[2], 0)}
+	s.tactic = func(host prefix.Host, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer && indexOf(host) == 0 && !slices.Contains(voters, host) {
+			reply.Flags |= wire.Standby
+		}
+		return 0
+	}
+	s.settle(Config{Saved: Snapshot{Hosts: hosts}})
+	sampled := map[prefix.Host]bool{}
+	for range 20 * time.Minute / Step {
+		s.step()
+		for _, caller := range append(voters, hosts[s.random.IntN(len(hosts))]) {
+			s.victim.push(caller, wire.Announce, caller)
+		}
+		for _, p := range s.victim.sample() {
+			sampled[p.Host] = true
+		}
+	}
+	if slices.ContainsFunc(voters, func(h prefix.Host) bool { return !sampled[h] }) {
+		t.Error("a voter is never sampled")
+	}
+}
+
+// The client takes the usual 80 samples a second, and every host of the crowded prefixes calls.
+func TestCrowdIsSampledAtAnyRateOfDraws(t *testing.T) {
+	t.Parallel()
+	for _, draws := range []int{MinDraws, 30, 50, MaxDraws} {
+		s := newSiege(t, 40, 1)
+		s.settle(Config{DrawsPerSecond: draws})
+		sampled := map[prefix.Host]bool{}
+		for range 10 * time.Minute / Step {
+			s.step()
+			caller := beside(public(0), s.random.IntN(30))
+			s.victim.push(caller, wire.Announce, caller)
+			for _, p := range s.victim.sample() {
+				if indexOf(p.Host) == 0 {
+					sampled[p.Host] = true
+				}
+			}
+		}
+		if len(sampled) < 15 {
+			t.Errorf("at %d draws a second, %d of 31 hosts are sampled", draws, len(sampled))
+		}
 	}
 }

@@ -61,35 +61,40 @@ func (v *View) Wants(key prefix.Key, host prefix.Host, loud bool) bool {
 
 // OfferCaller enters such a caller in that contest.
 func (v *View) OfferCaller(key prefix.Key, host prefix.Host, loud bool) {
-	if s := v.led(key, host, loud); s != nil {
-		s.rival = host
+	if rival := v.led(key, host, loud); rival != nil {
+		*rival = host
 	}
 }
 
 // OfferHost enters a host that a list has named.
 func (v *View) OfferHost(key prefix.Key, host prefix.Host) { v.OfferCaller(key, host, false) }
 
-// led returns the slot whose next contest a host would lead, or nil.
-func (v *View) led(key prefix.Key, host prefix.Host, loud bool) *slot {
-	i, seated := v.seated[key]
-	if !seated || !v.gate.Open() {
-		return nil
+// nextContest returns the place of the rival in a prefix's next contest, if it has one, and that contest's order.
+func (v *View) nextContest(key prefix.Key) (*prefix.Host, memory.Order) {
+	if i, seated := v.seated[key]; seated {
+		if s := &v.slots[i]; s.search == nil && v.alarms[i] < s.ends-notice {
+			return &s.rival, s.contestOrder()
+		}
 	}
-	s := &v.slots[i]
-	if s.search != nil || v.alarms[i] >= s.ends-notice {
-		return nil
+	if u := v.understudies[key]; u != nil {
+		return &u.rival, u.order
 	}
-	order := s.contestOrder()
-	if loud && !order.Even {
+	return nil, memory.Order{}
+}
+
+// led returns the place of the rival that a host would outrank, or nil.
+func (v *View) led(key prefix.Key, host prefix.Host, loud bool) *prefix.Host {
+	rival, order := v.nextContest(key)
+	if rival == nil || !v.gate.Open() || loud && !order.Even {
 		return nil
 	}
 	if float64(order.Rank(host)) > v.entryShare()*math.MaxUint64 {
 		return nil
 	}
-	if !s.rival.IsZero() && order.Compare(host, s.rival) >= 0 {
+	if !rival.IsZero() && order.Compare(host, *rival) >= 0 {
 		return nil
 	}
-	return s
+	return rival
 }
 
 // entryShare returns the share of ranks that may enter a contest. It is 1 or more in a

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -38,7 +39,7 @@ const (
 
 // attempt is the asking of one prefix's hosts, in their rank order.
 type attempt struct {
-	hosts                [memory.Places]prefix.Host
+	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
 	try                  reach.Try
 }
@@ -140,7 +141,10 @@ func (v *View) tryPrefix(i int) {
 	v.tries--
 	s := &v.slots[i]
 	a := &attempt{try: v.gate.Meter.Try(v.x.Now(), v.memory.Population())}
-	_, hosts := s.ranking.Next(v.memory, a.hosts[:0])
+	key, hosts := s.ranking.Next(v.memory, a.hosts[:0])
+	if rival := v.takeUnderstudy(key); !rival.IsZero() && !slices.Contains(hosts, rival) {
+		hosts = slices.Insert(hosts, 0, rival)
+	}
 	a.count = uint8(len(hosts))
 	s.search.attempt, s.drawn = a, v.x.Now()
 	s.term = min(s.term, s.drawn+MaxAge-s.ends)
@@ -176,6 +180,7 @@ func (v *View) tryHost(i int) {
 				*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: nth}, s.ends
 			} else {
 				v.reserve(r, s.ends, s.ends+s.term)
+				v.seekUnderstudy(r.Peer.Prefix)
 			}
 			v.gate.Meter.Answered(a.try, !host.Is4())
 			v.memory.Prove(r.Peer.Prefix, host)

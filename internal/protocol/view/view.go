@@ -74,6 +74,8 @@ type View struct {
 	guests []guest
 	// spares are the winners that were passed over, the oldest first.
 	spares []spare
+	// understudies has an entry for each prefix that has lately been passed over.
+	understudies map[prefix.Key]*understudy
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
 	next int
 	due  float64
@@ -104,7 +106,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws in
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
 		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
-		seated: map[prefix.Key]uint16{}, tries: float64(n), partial: x.Now(),
+		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, tries: float64(n), partial: x.Now(),
 	}
 	for i := range n {
 		v.vacate(i, x.Now())

@@ -35,6 +35,8 @@ type Core struct {
 	changed Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
+	// relearnAt is the soonest that the memory may be set aside.
+	relearnAt Instant
 	// warmed only takes the result of memory.Warm.
 	warmed uint16
 }
@@ -65,8 +67,7 @@ func New(cfg Config, now Instant) *Core {
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
 	})
-	c.learn = learn.New(c.x, c.memory, c.view, c.self, learn.Config{Saved: cfg.Saved.Hosts, Appeared: c.appeared})
-	c.learn.SetSeeds(cfg.Seeds)
+	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)
 	return c
 }
@@ -94,6 +95,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	if serving := c.Serving(now); serving != c.serving {
 		c.serving, c.changed = serving, now
 	}
+	c.shedDead(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now)})

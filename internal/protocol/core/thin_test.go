@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -121,5 +122,25 @@ func TestCrowdIsSampledAtAnyRateOfDraws(t *testing.T) {
 		if len(sampled) < 15 {
 			t.Errorf("at %d draws a second, %d of 31 hosts are sampled", draws, len(sampled))
 		}
+	}
+}
+
+func TestNodeForgetsTheDeadAndServesFromAFullViewWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{2000, 800, 200} {
+		t.Run(fmt.Sprint(left), func(t *testing.T) {
+			t.Parallel()
+			s := newSiege(t, 18_000, 1)
+			s.hostile = left / 10
+			s.settle(Config{})
+			s.prefixes = left
+			s.pass(time.Minute)
+			s.acceptLoss(RightFloor(left))
+			t.Log(s.passUntil(true, time.Minute))
+			s.passWhile(true, 30*time.Second)
+			if remembered := s.victim.status().Remembered; remembered > 2*left {
+				t.Error(s.describe())
+			}
+		})
 	}
 }

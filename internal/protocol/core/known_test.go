@@ -1,0 +1,57 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// The node starts just over its floor, and is cut further from its first round on.
+func TestShortSpellOfServingCanPassTheBoundByChance(t *testing.T) {
+	t.Parallel()
+	var worst share
+	for seed := range uint64(80) {
+		s := newSiege(t, 2000, seed)
+		s.blocked = s.prefixes * 17 / 100
+		s.join(Config{Saved: s.decayedDisk(1)})
+		s.passUntil(true, 5*time.Minute)
+		s.blocked = s.prefixes * 28 / 100
+		if got := s.pass(time.Minute); worst.all == 0 || got.percent() > worst.percent() {
+			worst = got
+		}
+	}
+	knownbug.Shows(t, "k2-timed-cuts", worst.percent() > 15, "%.1f%% of %d samples are hostile", worst.percent(), worst.all)
+}
+
+// One node's 20 minutes stand for the 2 minutes of a network, in which each host of the crowd is due nine samples.
+func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
+	t.Parallel()
+	const crowd = 500
+	s, sampled := newSiege(t, 20, 1), map[prefix.Host]bool{}
+	s.settle(Config{})
+	subnets := inPrefix(0, 4)
+	var hosts []prefix.Host
+	for i := range crowd {
+		hosts = append(hosts, beside(subnets[i%4], i/4))
+	}
+	for range 20 * time.Minute / Step {
+		s.step()
+		for range 10 {
+			caller := hosts[s.random.IntN(crowd)]
+			s.victim.push(caller, wire.Announce, caller)
+		}
+		for _, p := range s.victim.sample() {
+			sampled[p.Host] = true
+		}
+	}
+	starved := 0
+	for _, host := range hosts {
+		if !sampled[host] {
+			starved++
+		}
+	}
+	knownbug.Shows(t, "k15-crowd", starved > 0, "%d of %d hosts are never sampled", starved, crowd)
+}

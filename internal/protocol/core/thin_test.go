@@ -144,3 +144,13 @@ func TestNodeForgetsTheDeadAndServesFromAFullViewWithinAMinute(t *testing.T) {
 		})
 	}
 }
+
+// Eight voters meet the floor exactly, so the ninth peer can always be spared.
+func TestStandbyThatTheFloorCanJustSpareIsNeverSampled(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	nodes := w.found(10)
+	nodes[0].SetStandby(true, 0)
+	w.run(time.Minute, nil)
+	w.shareOf(nodes[:1], nodes[1:], 10*time.Minute).wantAtMost(t, 0)
+}

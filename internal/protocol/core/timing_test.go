@@ -146,19 +146,22 @@ func TestSlowHostKeepsItsShareBesideQuickNeighbours(t *testing.T) {
 	}
 }
 
+// The second flap spoils the draws that the node has saved up for its proof.
 func TestNodeOnASlowLinkServesAgainAfterFlaps(t *testing.T) {
 	t.Parallel()
-	for gap := 2 * time.Second; gap <= 30*time.Second; gap += 2 * time.Second {
-		s := newSiege(t, 160, 1)
-		s.lag = 2250 * time.Millisecond
-		s.join(Config{})
-		s.passUntil(true, time.Minute)
-		for _, down := range []time.Duration{10 * time.Second, 3 * time.Second, 3 * time.Second} {
-			s.loss = 1
-			s.pass(down)
+	for _, lag := range []time.Duration{1750 * time.Millisecond, 2250 * time.Millisecond} {
+		for gap := 6 * time.Second; gap <= 30*time.Second; gap += time.Second {
+			s := newSiege(t, 160, 1)
+			s.lag = lag
+			s.join(Config{})
+			s.passUntil(true, time.Minute)
+			for i, span := range []time.Duration{5 * time.Second, 10 * time.Second, gap, 4 * time.Second} {
+				s.loss = float64(i % 2)
+				s.idle(span)
+			}
 			s.loss = 0
-			s.pass(gap)
+			s.idle(time.Minute)
+			s.passWhile(true, time.Second)
 		}
-		s.passUntil(true, time.Minute-gap)
 	}
 }

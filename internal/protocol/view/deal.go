@@ -54,7 +54,7 @@ func (v *View) Distinct(now time.Duration, limit int) int {
 }
 
 // Deal returns count peers in buf, and how many of them are distinct. If the
-// view holds fewer than need distinct prefixes, it returns no peers, and their number.
+// view and its spares hold fewer than need distinct prefixes, it returns no peers, and their number.
 func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
 	c = cmp.Or(c, &v.shared)
 	var r round

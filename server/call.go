@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
 	"time"
 
 	"connectrpc.com/connect"
@@ -17,6 +18,8 @@ import (
 type call struct {
 	guest
 	rooms *rooms
+	// stopping is closed when the server stops.
+	stopping <-chan struct{}
 	// name is what the client calls itself, or empty.
 	name string
 	// multiplexed says that other calls share the connection.
@@ -29,8 +32,7 @@ type call struct {
 	more bool
 	// header is that of the reply.
 	header http.Header
-	// caughtUp is when a stream's socket was last found empty.
-	caughtUp time.Time
+	lag    lag
 }
 
 type callKey struct{}
@@ -38,22 +40,57 @@ type callKey struct{}
 func callOf(ctx context.Context) *call { return ctx.Value(callKey{}).(*call) }
 
 // admit gives each request its call.
-func (s *service) admit(next http.Handler) http.Handler {
+func (s *service) admit(serving context.Context, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		c := &call{rooms: &s.rooms, header: w.Header(), name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1}
+		c := &call{
+			rooms: &s.rooms, stopping: serving.Done(), header: w.Header(),
+			name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1,
+		}
 		c.conn = r.Context().Value(connKey{}).(*conn)
 		c.late = c.conn.late.Swap(false)
 		c.waitingSince.Store(int64(time.Since(epoch)))
 		if c.multiplexed {
 			if !s.rooms.multiplexed.enter(&c.guest) {
-				_ = connect.NewErrorWriter().Write(w, r, full("too many calls are open")) // the client sees any failure
+				c.refuse(w, r)
 				return
 			}
 			defer s.rooms.multiplexed.leave(&c.guest)
 		}
 		c.takeTurns()
 		defer c.sent()
+		defer func() { c.waiting(time.Now()) }()
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
+		if c.multiplexed {
+			c.flush(w)
+		}
+	})
+}
+
+// flush sends the rest of a reply while its call has a place. After the handler net/http would wait for the client uncounted.
+func (c *call) flush(w http.ResponseWriter) {
+	c.waiting(time.Now())
+	_ = http.NewResponseController(w).Flush() // the client sees any failure
+}
+
+// refuse ends a call over HTTP/2 that has found no place. It is reset if its client has left too many refusals unread.
+func (c *call) refuse(w http.ResponseWriter, r *http.Request) {
+	if !c.rooms.refused.enter(&c.guest) {
+		panic(http.ErrAbortHandler)
+	}
+	defer c.rooms.refused.leave(&c.guest)
+	_ = connect.NewErrorWriter().Write(w, r, full("too many calls are open")) // the client sees any failure
+	c.flush(w)
+}
+
+// lasting keeps the calls that a channel leaves open beside its others, for health and reflection, from counting
+// as stalled. Those beyond their room are served too, but can be displaced.
+func lasting(path string, next http.Handler) (string, http.Handler) {
+	return path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c := callOf(r.Context()); c.rooms.watches.enter(&c.guest) {
+			defer c.rooms.watches.leave(&c.guest)
+			c.waiting(time.Time{})
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 
@@ -64,8 +101,14 @@ func full(problem string) error {
 // waiting says since when the server has waited for the client. The zero time means that it does not.
 func (c *call) waiting(since time.Time) {
 	mark := max(0, int64(since.Sub(epoch)))
-	c.waitingSince.Store(mark)
-	c.conn.waitingSince.Store(mark)
+	busy := 0
+	if mark == 0 {
+		busy++
+	}
+	if c.waitingSince.Swap(mark) == 0 {
+		busy--
+	}
+	c.conn.mark(busy, mark)
 }
 
 // onClient runs something that waits for the client.
@@ -107,7 +150,9 @@ func (c *call) prepare(ctx context.Context, peers int) error {
 	}
 	wait, cancel := context.WithTimeout(ctx, largeWait)
 	defer cancel()
-	c.holdsLarge = c.rooms.large.await(wait, &c.guest)
+	c.holdsLarge = c.rooms.large.await(wait, &c.guest, max(peers, leastLarge))
+	// On one thread each call would otherwise run to its end, and find the place free. So hundreds would be ahead of others' calls.
+	runtime.Gosched()
 	switch {
 	case ctx.Err() != nil:
 		return whyEnded(ctx)
@@ -123,22 +168,6 @@ func (c *call) sent() {
 		c.holdsLarge = false
 		c.rooms.large.leave(&c.guest)
 	}
-}
-
-// behind reports whether a stream's reader is known to have left something in the
-// socket for longer than allowed. The socket would take dozens of messages before
-// a write blocked. Where it cannot tell, flow control holds the writer back.
-func (c *call) behind(allowed time.Duration) bool {
-	now := time.Now()
-	if c.multiplexed || c.caughtUp.IsZero() || !c.conn.Unread() {
-		c.caughtUp = now
-		return false
-	}
-	if now.Sub(c.caughtUp) <= allowed {
-		return false
-	}
-	c.waiting(c.caughtUp)
-	return true
 }
 
 // keptBytes is the largest buffer that a stream keeps for its next message.

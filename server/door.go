@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -9,25 +11,29 @@ import (
 	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
-// waitingPerPlace bounds the connections at a door. More wait in the kernel.
+// waitingPerPlace bounds the connections at a door.
 const waitingPerPlace = 6
 
 // queueTime is how often, in the long run, the door may take as many connections as the kernel's queue holds.
 const queueTime = 200 * time.Millisecond
 
+// acceptPause follows a failure to accept, as from a passing shortage of files or memory.
+const acceptPause = 50 * time.Millisecond
+
 // door is a listener that lets connections into a room. Those of a process that has most of the room wait in a line
 // of their own, or they would fill the kernel's queue and make other processes' dials fail. The rest wait in the kernel.
 type door struct {
 	net.Listener
-	room *room
+	room, overdrawn *room
 	// admitted has what Accept is to return, and shut is closed by Close.
 	admitted chan arrival
 	shut     context.Context //nolint:containedctx // Accept has no arguments
 	stop     context.CancelFunc
-	// spots has an entry for each waiting connection.
-	spots chan struct{}
+	// spots is how many connections may be in the lines.
+	spots int
 
-	mu sync.Mutex
+	mu      sync.Mutex
+	waiting int
 	// lines are by process, oldest first. Each has a goroutine.
 	lines map[string][]*conn
 }
@@ -37,11 +43,12 @@ type arrival struct {
 	err  error
 }
 
-func newDoor(listener net.Listener, r *room) *door {
+// newDoor returns a door at which no more connections wait than there are spare files.
+func newDoor(listener net.Listener, r *room, spare int) *door {
 	r.reserve = r.size / 16
 	d := &door{
 		Listener: listener, room: r, admitted: make(chan arrival), lines: map[string][]*conn{},
-		spots: make(chan struct{}, min(waitingPerPlace*r.size, spareFiles())),
+		spots: min(waitingPerPlace*r.size, spare), overdrawn: newRoom(8, 4, time.Second),
 	}
 	d.shut, d.stop = context.WithCancel(context.Background())
 	return d
@@ -64,12 +71,13 @@ func (d *door) Close() error {
 }
 
 // open takes connections until Close, and then waits until those in the lines are closed.
-func (d *door) open() {
+func (d *door) open(log *slog.Logger) {
 	var ushering sync.WaitGroup
 	defer ushering.Wait()
 	// The pace bounds what a client that dials without end can cost. The kernel's queue is
 	// emptied a whole at a time, since that client would take each single place that came free.
 	var due time.Duration
+	var warned time.Time
 	for taken := 0; d.shut.Err() == nil; taken++ {
 		if taken%maxConnections == 0 {
 			now := time.Since(epoch)
@@ -77,30 +85,45 @@ func (d *door) open() {
 			time.Sleep(due - now)
 		}
 		socket, err := d.Listener.Accept()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			d.pass(arrival{err: err})
+			return
+		}
+		if err != nil {
+			if time.Since(warned) > time.Minute {
+				warned = time.Now()
+				log.Warn("cannot accept a connection, and will try again", "error", err)
+			}
+			time.Sleep(acceptPause)
 			continue
 		}
-		c := &conn{Conn: rawconn.New(socket), socket: socket, room: d.room, arrived: time.Now(), number: connections.Add(1)}
+		c := &conn{Conn: rawconn.New(socket), room: d.room, overdrawn: d.overdrawn, arrived: time.Now(), number: connections.Add(1)}
 		c.conn = c
 		c.process, c.ancestors = originOf(socket)
 		if d.room.heldBy(c.process) <= d.room.size/2 {
 			d.letIn(c)
 			continue
 		}
-		d.spots <- struct{}{}
 		if isFirst := d.join(c); isFirst {
 			ushering.Go(func() { d.usher(c.process) })
 		}
 	}
 }
 
-// join reports whether the connection begins a line.
+// join reports whether the connection begins a line. It never waits, since other processes' connections would
+// wait behind it: when the lines are full, the oldest of this one's is closed.
 func (d *door) join(c *conn) (isFirst bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	line, exists := d.lines[c.process]
-	d.lines[c.process] = append(line, c)
+	line = append(line, c)
+	if d.waiting < d.spots {
+		d.waiting++
+	} else {
+		_ = line[0].Close() // its client calls again
+		line = line[1:]
+	}
+	d.lines[c.process] = line
 	return !exists
 }
 
@@ -109,19 +132,18 @@ func (d *door) join(c *conn) (isFirst bool) {
 func (d *door) usher(process string) {
 	newest := false
 	for c := d.next(process, newest); c != nil; c = d.next(process, newest) {
-		if hasHungUp(c.socket) {
+		if c.HungUp() {
 			_ = c.Close() // nobody is left to tell
 		} else {
 			d.letIn(c)
 			newest = !newest
 		}
-		<-d.spots
 	}
 }
 
 // letIn waits for a place, and hands the connection to Accept.
 func (d *door) letIn(c *conn) {
-	hasPlace := d.room.await(d.shut, &c.guest)
+	hasPlace := d.room.await(d.shut, &c.guest, 1)
 	c.opened = time.Now()
 	c.late.Store(c.opened.Sub(c.arrived) > longWait)
 	if !hasPlace || !d.pass(arrival{conn: c}) {
@@ -138,6 +160,7 @@ func (d *door) next(process string, newest bool) *conn {
 		delete(d.lines, process)
 		return nil
 	}
+	d.waiting--
 	if last := len(line) - 1; newest {
 		d.lines[process] = line[:last]
 		return line[last]

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"runtime"
 	"sync"
@@ -17,9 +18,9 @@ func TestDoorTakesTheOldestAndTheNewestInTurnAndNoneThatHasLeft(t *testing.T) {
 	path := socketPath(t)
 	listener, err := listenUnix(path)
 	check(t, err)
-	d := newDoor(listener, newRoom(3, 3, time.Hour))
+	d := newDoor(listener, newRoom(3, 3, time.Hour), 100)
 	var serving sync.WaitGroup
-	serving.Go(d.open)
+	serving.Go(func() { d.open(slog.New(slog.DiscardHandler)) })
 	defer serving.Wait()
 	defer d.Close()
 	dial := func(name string) net.Conn {

@@ -37,6 +37,8 @@ type fakeNode struct {
 	// release ends the slow polls.
 	release chan struct{}
 	answers atomic.Int32
+	// replies counts the calls of SetReply, and schedules those of Polls that run.
+	replies, schedules atomic.Int32
 	controls
 }
 

@@ -16,7 +16,7 @@ import (
 
 // serve answers the API's calls until the returned function is called.
 func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
-	return serveHTTP(ctx, s.admit(s.handler()), newDoor(listener, s.rooms.connections), log, failed)
+	return serveHTTP(ctx, s.admit(ctx, s.handler()), newDoor(listener, s.rooms.connections, spareFiles()-s.rooms.connections.size), true, log, failed)
 }
 
 func (s *service) handler() http.Handler {
@@ -24,6 +24,7 @@ func (s *service) handler() http.Handler {
 		connect.WithReadMaxBytes(maxRequestBytes),
 		// Most HTTP clients ask for gzip unbidden, and it only costs on a local socket.
 		connect.WithCompressMinBytes(1<<30),
+		withShortGzip(),
 		connect.WithCodec(apiconv.Proto{}),
 		connect.WithCodec(apiconv.JSON("json")),
 		connect.WithCodec(apiconv.JSON("json; charset=utf-8")),
@@ -33,11 +34,11 @@ func (s *service) handler() http.Handler {
 	path, sampler := peersamplev1connect.NewSamplerServiceHandler(s, options)
 	mux.Handle(path, wholeMessages(sampler))
 	for procedure, method := range s.pipedMethods() {
-		mux.Handle("GET "+procedure, method)
+		mux.HandleFunc("GET "+procedure, func(w http.ResponseWriter, r *http.Request) { method.serve(w, r, s.idleTimeout) })
 	}
-	mux.Handle(grpchealth.NewHandler(health{s.node}, options))
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, options))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options))
+	mux.Handle(lasting(grpchealth.NewHandler(health{s.node}, options)))
+	mux.Handle(lasting(grpcreflect.NewHandlerV1(reflector, options)))
+	mux.Handle(lasting(grpcreflect.NewHandlerV1Alpha(reflector, options)))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Only browsers send Origin. Any web page could otherwise reach an API on
 		// a loopback port, by pointing its own name there.

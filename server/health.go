@@ -86,7 +86,8 @@ func (s *service) serveMonitoring(ctx context.Context, listener net.Listener, lo
 	mux.Handle("GET /healthz", probeHandler(health{s.node}.live))
 	mux.Handle("GET /readyz", probeHandler(health{s.node}.ready))
 	// Strangers may reach this port, so it has a room of its own.
-	return serveHTTP(ctx, mux, newDoor(listener, newRoom(maxScrapers, maxScrapers, 250*time.Millisecond)), log, failed)
+	scrapers := min(maxScrapers, spareFiles()/8)
+	return serveHTTP(ctx, mux, newDoor(listener, newRoom(scrapers, scrapers, 250*time.Millisecond), spareFiles()/16), false, log, failed)
 }
 
 func probeHandler(probe func() error) http.HandlerFunc {

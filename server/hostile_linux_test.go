@@ -36,6 +36,8 @@ const (
 
 	// The test binary plays another part if one of these is set.
 	daemonVariable, misuseVariable = "TEST_DAEMON_AT", "TEST_MISUSE"
+	// filesVariable is a limit on the open files of such a daemon.
+	filesVariable = "TEST_FILES"
 )
 
 // crowd is a misuse that only its own test runs.
@@ -62,6 +64,11 @@ func serveFakeNode(path string) {
 	runtime.GOMAXPROCS(1)
 	debug.SetMemoryLimit(64 << 20)
 	debug.SetGCPercent(200)
+	if files, err := strconv.ParseUint(os.Getenv(filesVariable), 10, 64); err == nil {
+		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: files}); err != nil {
+			panic(err)
+		}
+	}
 	ballast := bytes.Repeat([]byte{1}, nodeHeap)
 	listener, err := listenUnix(path)
 	if err != nil {
@@ -151,6 +158,8 @@ type frames struct {
 	bytes.Buffer
 	*http2.Framer
 	last uint32
+	// plain makes the calls Connect's, with short headers.
+	plain bool
 }
 
 func newFrames() *frames {
@@ -163,20 +172,24 @@ func newFrames() *frames {
 
 // calls starts gRPC calls. With no body, it leaves them unfinished.
 func (f *frames) calls(count int, method, body string, reset bool) *frames {
+	kind, padding, data := "application/grpc+json", strings.Repeat("a", 3700), envelope(body)
+	if f.plain {
+		kind, padding, data = "application/json", "", body
+	}
 	for range count {
 		var block bytes.Buffer
 		encoder := hpack.NewEncoder(&block)
 		encoder.SetMaxDynamicTableSizeLimit(0)
 		for _, field := range [][2]string{
 			{":method", "POST"}, {":scheme", "http"}, {":authority", "x"}, {":path", "/peersample.v1.SamplerService/" + method},
-			{"content-type", "application/grpc+json"}, {"padding", strings.Repeat("a", 3700)},
+			{"content-type", kind}, {"padding", padding},
 		} {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
 		f.last += 2
 		_ = f.WriteHeaders(http2.HeadersFrameParam{StreamID: f.last, BlockFragment: block.Bytes(), EndHeaders: true})
 		if body != "" {
-			_ = f.WriteData(f.last, true, []byte(envelope(body)))
+			_ = f.WriteData(f.last, true, []byte(data))
 		}
 		if reset {
 			_ = f.WriteRSTStream(f.last, http2.ErrCodeCancel)
@@ -208,6 +221,12 @@ var misuses = map[string]func(*misuser){
 	"unread gRPC calls": func(m *misuser) { m.open(16, newFrames().calls(128, "Sample", largest, false).String()) },
 	"unread small calls": func(m *misuser) {
 		m.open(16, newFrames().calls(128, "Sample", fmt.Sprintf(`{"count":%d}`, smallRound), false).String())
+	},
+	"tiny replies without a window": func(m *misuser) {
+		f := newFrames()
+		_ = f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+		f.plain = true
+		m.open(40, f.calls(250, "Sample", `{"count":1}`, false).String())
 	},
 	"unread gRPC streams": func(m *misuser) { m.open(16, newFrames().calls(128, "StreamRounds", fastestStream, false).String()) },
 	"unfinished calls":    func(m *misuser) { m.open(300, newFrames().calls(128, "Sample", "", false).String()) },

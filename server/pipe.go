@@ -58,8 +58,8 @@ func unary[Request, Reply any](method func(context.Context, *Request) (*Reply, e
 
 var pipeCodecs = map[string]pipe.Codec{pipe.Protocol + "json": apiconv.JSON("json"), pipe.Protocol + "proto": apiconv.Proto{}}
 
-// ServeHTTP makes a pipe of the request's connection, and serves it to its end.
-func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+// serve makes a pipe of the request's connection, and serves it until it ends or has had no call for idleTimeout.
+func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTimeout time.Duration) {
 	protocol := r.Header.Get("Upgrade")
 	p := &pipeEnd{call: callOf(r.Context()), codec: pipeCodecs[protocol]}
 	if p.codec == nil || p.multiplexed {
@@ -85,9 +85,12 @@ func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	in := bufio.NewReader(io.MultiReader(bytes.NewReader(early), p.conn.Conn))
 	go func() {
 		defer close(requests)
-		hangUp(readRequests(ctx, in, requests))
+		hangUp(p.readRequests(ctx, in, requests))
 	}()
+	idle := time.AfterFunc(idleTimeout, func() { _ = p.conn.Close() }) // its client calls again
+	defer idle.Stop()
 	for request := range requests {
+		idle.Stop()
 		if ctx.Err() != nil {
 			break
 		}
@@ -99,22 +102,37 @@ func (method pipedMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		p.late = false
 		p.sent()
 		p.waiting(time.Now())
+		idle.Reset(idleTimeout)
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, pipe.ErrTooLarge) {
 		p.fail(full(cause.Error()))
 	}
 }
 
-func readRequests(ctx context.Context, from io.Reader, requests chan<- []byte) error {
+func (p *pipeEnd) readRequests(ctx context.Context, from io.Reader, requests chan<- []byte) error {
 	for {
 		request, _, err := pipe.Read(from, nil, maxRequestBytes)
 		if err != nil {
 			return err
 		}
+		if err := p.handOver(ctx, request, requests); err != nil {
+			return err
+		}
+	}
+}
+
+// handOver waits until the last call has ended. Nothing is read meanwhile, so it asks the kernel whether the client has left.
+func (p *pipeEnd) handOver(ctx context.Context, request []byte, requests chan<- []byte) error {
+	for {
 		select {
 		case requests <- request:
+			return nil
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-time.After(watchEvery):
+			if p.conn.HungUp() {
+				return io.EOF
+			}
 		}
 	}
 }

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,8 +18,8 @@ import (
 	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
-// readerSlack is how long a reader may leave results in its socket before its polls stop.
-const readerSlack = 500 * time.Millisecond
+// readerSlack is how long a reader may leave a result in its socket before its polls stop. A result is stale that long after its timeout.
+const readerSlack = time.Second
 
 // Poll refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
@@ -26,7 +29,10 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	wait, cancel := context.WithTimeout(ctx, endpoint.RefusalDelay)
 	defer cancel()
 	if c.placePoll(wait) {
-		event.PollResult, err = s.users.of(c, "Poll", true).Poll(ctx, apiconv.DecodePollRequest(m))
+		if s.rooms.polled.take(&c.guest, min(max(int(m.GetCount()), 1), peersample.MaxCount)) {
+			event.PollResult, err = s.users.of(c, "Poll", true).Poll(ctx, apiconv.DecodePollRequest(m))
+			s.rooms.polled.leave(&c.guest)
+		}
 		s.rooms.polls.leave(&c.guest)
 	}
 	if errors.Is(err, peersample.ErrTooManyPolls) {
@@ -53,7 +59,7 @@ func (c *call) placePoll(ctx context.Context) bool {
 	if c.late && polls.heldBy(c.conn.process) > polls.share/2 {
 		return false
 	}
-	return polls.enter(&c.guest) || polls.await(ctx, &c.guest)
+	return polls.enter(&c.guest) || polls.await(ctx, &c.guest, 1)
 }
 
 // prepareVotes is the last thing before votes are sent. It makes a refusal of those that have expired.
@@ -71,42 +77,78 @@ func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, str
 
 func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
 	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
-	if name := m.GetName(); name != "" {
-		query := new(atomic.Pointer[[]byte])
+	name, query := m.GetName(), new(atomic.Pointer[[]byte])
+	if name != "" {
 		query.Store(new(schedule.Query))
 		schedule.Query, schedule.NextQuery = nil, func() []byte { return *query.Load() }
-		s.queries.Store(name, query)
-		defer s.queries.CompareAndDelete(name, query)
 	}
 	if err := c.openStream(schedule); err != nil {
 		return err
 	}
 	defer s.rooms.streams.leave(&c.guest)
-
-	for event, err := range s.users.of(c, "StreamPolls", true).Polls(ctx, schedule) {
-		if err != nil {
-			return failure(ctx, err)
+	if name != "" {
+		if err := s.subjects.queries.change(ctx, func() error { s.queries.Store(name, query); return nil }); err != nil {
+			return err
 		}
-		// No poll starts while this loop waits, so a stream that nobody reads asks nobody.
-		if c.awaitReader(ctx) {
-			continue
+		defer s.queries.CompareAndDelete(name, query)
+	}
+
+	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
+	schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
+	polls := s.users.of(c, "StreamPolls", true).Polls
+	began := time.Now()
+	deliver := func(event peersample.PollEvent) error {
+		// No poll starts while this waits, so a stream that nobody reads asks nobody.
+		started := began.Add(time.Duration(event.Number-1) * schedule.Interval)
+		if c.awaitReader(ctx) && time.Since(started) > schedule.Timeout+readerSlack {
+			return nil
 		}
 		if err := s.prepareVotes(ctx, &event); err != nil {
 			return err
 		}
-		if err := sendEvent(c, send, apiconv.EncodePollEvent(event)); err != nil {
+		return sendEvent(c, send, apiconv.EncodePollEvent(event), readerSlack)
+	}
+	for skipped := uint64(0); ; {
+		if err := whileRead(ctx, polls(ctx, schedule), skipped, schedule.Timeout+readerSlack, deliver); err != nil {
+			return err
+		}
+		skipped = uint64(time.Since(began)/schedule.Interval) + 1
+		select {
+		case <-time.After(time.Until(began.Add(time.Duration(skipped) * schedule.Interval))):
+		case <-ctx.Done():
+			return whyEnded(ctx)
+		}
+	}
+}
+
+// whileRead delivers a schedule's events, numbered after those skipped. If one takes longer than stale, so that all behind
+// it are too old, the schedule ends at once and frees them: it may hold hundreds. The result is then nil.
+func whileRead(
+	ctx context.Context, events iter.Seq2[peersample.PollEvent, error], skipped uint64, stale time.Duration, deliver func(peersample.PollEvent) error,
+) error {
+	next, stop := iter.Pull2(events)
+	stop = sync.OnceFunc(stop)
+	defer stop()
+	for {
+		event, err, _ := next() // only an error ends a schedule
+		if err != nil {
+			return failure(ctx, err)
+		}
+		event.Number += skipped
+		away := time.AfterFunc(stale, stop)
+		err = deliver(event)
+		if inTime := away.Stop(); err != nil || !inTime {
 			return err
 		}
 	}
-	return nil
 }
 
 // awaitReader returns once the reader is not behind, and reports whether it was.
 func (c *call) awaitReader(ctx context.Context) (waited bool) {
-	for ctx.Err() == nil && c.behind(readerSlack) {
+	for ctx.Err() == nil && c.behind(0) {
 		waited = true
 		select {
-		case <-time.After(readerSlack / 10):
+		case <-time.After(readerSlack / 20):
 		case <-ctx.Done():
 		}
 	}
@@ -114,24 +156,29 @@ func (c *call) awaitReader(ctx context.Context) (waited bool) {
 	return waited
 }
 
-func (s *service) SetQuery(_ context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-	query, open := s.queries.Load(m.GetName())
-	if !open {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
-	}
-	query.(*atomic.Pointer[[]byte]).Store(new(m.GetQuery()))
-	return &pb.SetQueryResponse{}, nil
+func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+	return &pb.SetQueryResponse{}, s.subjects.queries.change(ctx, func() error {
+		query, open := s.queries.Load(m.GetName())
+		if !open {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
+		}
+		query.(*atomic.Pointer[[]byte]).Store(new(m.GetQuery()))
+		return nil
+	})
 }
 
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
-	if err := s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()); err != nil {
-		return nil, failure(ctx, err)
-	}
-	return &pb.SetReplyResponse{}, nil
+	return &pb.SetReplyResponse{}, s.subjects.reply.change(ctx, func() error {
+		return failure(ctx, s.node.SetReply(context.WithoutCancel(ctx), m.GetReply(), m.GetExpiresIn().AsDuration()))
+	})
 }
 
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
 	c := callOf(ctx)
+	// A call that was given up would take queries that nobody answers, and override a later SetReply.
+	if err := cmp.Or(c.awaitFrames(ctx), c.givenUp(ctx)); err != nil {
+		return nil, err
+	}
 	if !s.rooms.takes.enter(&c.guest) {
 		// Enough callers wait for queries already. This one's answers go out, and it takes none.
 		impatient, cancel := context.WithCancel(ctx)

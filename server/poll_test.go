@@ -54,6 +54,8 @@ func (f *fakeClient) Poll(ctx context.Context, request peersample.PollRequest) (
 // Polls yields each poll's last vote alone first, if asked to.
 func (f *fakeClient) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
+		f.schedules.Add(1)
+		defer f.schedules.Add(-1)
 		for number := uint64(1); ; number++ {
 			if schedule.NextQuery != nil {
 				schedule.Query = schedule.NextQuery()
@@ -75,7 +77,10 @@ func (f *fakeClient) Polls(ctx context.Context, schedule peersample.PollSchedule
 	}
 }
 
-func (f *fakeNode) SetReply(context.Context, []byte, time.Duration) error { return nil }
+func (f *fakeNode) SetReply(context.Context, []byte, time.Duration) error {
+	f.replies.Add(1)
+	return nil
+}
 
 // TakeQueries asks each answer back, from port 1 if it declines and port 2 if not.
 func (f *fakeNode) TakeQueries(_ context.Context, answers []peersample.Answer) (queries []peersample.Query, _ error) {

@@ -28,14 +28,14 @@ type verdict struct {
 // reloader runs one reload at a time, whether a signal or a call asks for it.
 type reloader struct {
 	// calls is nil if the daemon has no files to read.
-	calls chan chan<- verdict
+	calls chan func(verdict)
 	last  atomic.Pointer[verdict]
 }
 
 // serve may hang on a file, so nothing waits for it to return.
 func (r *reloader) serve(ctx context.Context, hangups <-chan os.Signal, apply func() ([]string, error), log *slog.Logger) {
 	for {
-		var caller chan<- verdict
+		var caller func(verdict)
 		select {
 		case <-ctx.Done():
 			return
@@ -51,7 +51,7 @@ func (r *reloader) serve(ctx context.Context, hangups <-chan os.Signal, apply fu
 		}
 		r.last.Store(&v)
 		if caller != nil {
-			caller <- v
+			caller(v)
 		}
 	}
 }
@@ -74,9 +74,14 @@ func (s *service) Reload(ctx context.Context, _ *pb.ReloadRequest) (*pb.ReloadRe
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this node reads no settings files"))
 	}
 	reply := make(chan verdict, 1)
+	// The turn lasts as long as the reload, even if its caller gives up meanwhile.
+	if err := s.subjects.settings.begin(ctx); err != nil {
+		return nil, err
+	}
 	select {
-	case s.reloader.calls <- reply:
+	case s.reloader.calls <- func(v verdict) { s.subjects.settings.end(); reply <- v }:
 	case <-ctx.Done():
+		s.subjects.settings.end()
 		return nil, whyEnded(ctx)
 	}
 	select {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"hash/crc32"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,23 +17,27 @@ type room struct {
 	patience    time.Duration
 	// reserve is how many places a process that holds over half must leave free.
 	reserve int
-	// turns let one guest of a process wait at a time, so that one with many is not ahead of the others.
-	turns [32]chan struct{}
 
-	mu        sync.Mutex
-	guests    map[*guest]bool
-	held      map[string]int
+	mu sync.Mutex
+	// guests and held give places by guest and by process, and taken is their sum.
+	guests map[*guest]int
+	held   map[string]int
+	taken  int
+	// turns let one guest of a process wait at a time, so that one with many is not ahead of the others.
+	turns     map[string]*turn
 	evictions uint64
 	// freed, unless it is nil, is closed when a guest next leaves.
 	freed chan struct{}
 }
 
 func newRoom(size, share int, patience time.Duration) *room {
-	r := &room{size: size, share: share, patience: patience, guests: map[*guest]bool{}, held: map[string]int{}}
-	for i := range r.turns {
-		r.turns[i] = make(chan struct{}, 1)
-	}
-	return r
+	return &room{size: size, share: share, patience: patience, guests: map[*guest]int{}, held: map[string]int{}, turns: map[string]*turn{}}
+}
+
+// turn is kept while any guest wants it.
+type turn struct {
+	taken  chan struct{}
+	wanted int
 }
 
 // guest is a connection or a call.
@@ -42,59 +45,79 @@ type guest struct {
 	conn *conn
 	// waitingSince is when the server began to wait for the client, counted from epoch, or zero.
 	waitingSince atomic.Int64
+	// grace is how much longer it may stall before another such guest of its own process displaces it.
+	grace atomic.Int64
 }
 
 var epoch = time.Now().Add(-time.Second)
 
-// enter reports whether the guest has got a place.
-func (r *room) enter(g *guest) bool {
-	r.mu.Lock()
-	victim, admitted := r.makeRoom(g.conn.process)
-	if admitted {
-		r.guests[g] = true
-		r.held[g.conn.process]++
-	}
-	r.mu.Unlock()
-	if victim != nil {
+// enter reports whether the guest has got a place, or had one.
+func (r *room) enter(g *guest) bool { return r.take(g, 1) }
+
+// take is enter for so many places.
+func (r *room) take(g *guest, places int) bool {
+	for {
+		victim, admitted := r.admit(g, places)
+		if victim == nil {
+			return admitted
+		}
 		_ = victim.conn.Close() // its client will see any failure
 	}
-	return admitted
 }
 
-func (r *room) makeRoom(process string) (victim *guest, ok bool) {
-	hasShare := r.held[process] >= r.share || r.held[process] > r.size/2 && len(r.guests) >= r.size-r.reserve
-	if len(r.guests) < r.size && !hasShare {
+// admit gives the guest its places, or else removes one that has stalled, if there is any.
+func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.guests[g] > 0 {
+		return nil, true
+	}
+	process := g.conn.process
+	hasMost := r.held[process] > r.size/2
+	hasShare := r.held[process]+places > r.share || hasMost && r.taken+places > r.size-r.reserve
+	if r.taken+places <= r.size && !hasShare {
+		r.guests[g] = places
+		r.held[process] += places
+		r.taken += places
 		return nil, true
 	}
 	// A process that holds most places would otherwise close others' connections between their calls.
-	ownOnly := hasShare || r.held[process] > r.size/2
+	ownOnly := hasShare || hasMost
 	oldest := int64(time.Since(epoch) - r.patience)
-	for g := range r.guests {
-		if since := g.waitingSince.Load(); since != 0 && since < oldest && (!ownOnly || g.conn.process == process) {
-			victim, oldest = g, since
+	for other := range r.guests {
+		since, own := other.waitingSince.Load(), other.conn.process == process
+		if since == 0 || ownOnly && !own {
+			continue
+		}
+		if own && g.grace.Load() > 0 {
+			since += other.grace.Load()
+		}
+		if since < oldest {
+			victim, oldest = other, since
 		}
 	}
-	if victim == nil {
-		return nil, false
+	if victim != nil {
+		r.remove(victim)
+		r.evictions++
 	}
-	r.remove(victim)
-	r.evictions++
-	return victim, true
+	return victim, false
 }
 
-// await is enter, but waits for a place until ctx ends.
-func (r *room) await(ctx context.Context, g *guest) bool {
-	turn := r.turns[crc32.ChecksumIEEE([]byte(g.conn.process))%uint32(len(r.turns))]
+// await is take, but waits for the places until ctx ends.
+func (r *room) await(ctx context.Context, g *guest, places int) bool {
+	own := r.wantTurn(g.conn.process, 1)
+	defer r.wantTurn(g.conn.process, -1)
 	// To queue behind its own calls is to wait for the client.
-	g.conn.waitingSince.Store(int64(time.Since(epoch)))
+	g.conn.mark(-1, int64(time.Since(epoch)))
 	select {
-	case turn <- struct{}{}:
-		g.conn.waitingSince.Store(0)
-		defer func() { <-turn }()
+	case own.taken <- struct{}{}:
+		g.conn.mark(1, 0)
+		defer func() { <-own.taken }()
 	case <-ctx.Done():
+		g.conn.mark(1, 0)
 		return false
 	}
-	for freed := r.nextFreed(); !r.enter(g); freed = r.nextFreed() {
+	for freed := r.nextFreed(); !r.take(g, places); freed = r.nextFreed() {
 		select {
 		case <-freed:
 		case <-time.After(r.patience):
@@ -103,6 +126,20 @@ func (r *room) await(ctx context.Context, g *guest) bool {
 		}
 	}
 	return true
+}
+
+func (r *room) wantTurn(process string, change int) *turn {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	own := r.turns[process]
+	if own == nil {
+		own = &turn{taken: make(chan struct{}, 1)}
+		r.turns[process] = own
+	}
+	if own.wanted += change; own.wanted == 0 {
+		delete(r.turns, process)
+	}
+	return own
 }
 
 func (r *room) nextFreed() <-chan struct{} {
@@ -118,7 +155,7 @@ func (r *room) nextFreed() <-chan struct{} {
 func (r *room) leave(g *guest) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.guests[g] {
+	if r.guests[g] == 0 {
 		return
 	}
 	r.remove(g)
@@ -129,8 +166,9 @@ func (r *room) leave(g *guest) {
 }
 
 func (r *room) remove(g *guest) {
+	r.held[g.conn.process] -= r.guests[g]
+	r.taken -= r.guests[g]
 	delete(r.guests, g)
-	r.held[g.conn.process]--
 	if r.held[g.conn.process] == 0 {
 		delete(r.held, g.conn.process)
 	}
@@ -141,7 +179,7 @@ func (r *room) crowdedBy(process string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	held := r.held[process]
-	return len(r.guests) >= r.size && held >= r.size/16 || len(r.guests) >= r.size-r.reserve && held > r.size/2
+	return r.taken >= r.size && held >= r.size/16 || r.taken >= r.size-r.reserve && held > r.size/2
 }
 
 func (r *room) heldBy(process string) int {

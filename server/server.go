@@ -55,7 +55,7 @@ func Start(node *peersample.Node, config Config) (*Server, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s := &Server{stop: stop, failed: make(chan error, 2)}
 	if config.Reload != nil {
-		api.reloader.calls = make(chan chan<- verdict)
+		api.reloader.calls = make(chan func(verdict))
 		go api.reloader.serve(ctx, config.Hangups, config.Reload, log)
 	}
 	if config.API != "" {

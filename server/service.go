@@ -36,13 +36,16 @@ type service struct {
 	users     users
 	rooms     rooms
 	reloader  reloader
+	subjects  subjects
+	// idleTimeout is for pipes.
+	idleTimeout time.Duration
 	// queries has an *atomic.Pointer[[]byte] under the name of each named stream of polls.
 	queries                     sync.Map
 	droppedRounds, refusedPolls atomic.Uint64
 }
 
 func newService(node node, newUser func() user) *service {
-	return &service{node: node, wallClock: time.Now, users: users{create: newUser}, rooms: newRooms()}
+	return &service{node: node, wallClock: time.Now, users: users{create: newUser}, rooms: newRooms(), subjects: newSubjects(), idleTimeout: idleTimeout}
 }
 
 // peerBuffers spare the collector a large round's peers, which live only until they are encoded.
@@ -84,58 +87,60 @@ func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (*pb.Ce
 	return apiconv.EncodeCensus(report)
 }
 
-func (s *service) SetServing(_ context.Context, request *pb.SetServingRequest) (*pb.SetServingResponse, error) {
-	return &pb.SetServingResponse{}, flip("serving", request.Serving, request.GetExpiresIn(), s.node.SetServing)
+func (s *service) SetServing(ctx context.Context, request *pb.SetServingRequest) (*pb.SetServingResponse, error) {
+	return &pb.SetServingResponse{}, s.flip(ctx, "serving", request.Serving, request.GetExpiresIn(), s.node.SetServing)
 }
 
-func (s *service) SetStandby(_ context.Context, request *pb.SetStandbyRequest) (*pb.SetStandbyResponse, error) {
-	return &pb.SetStandbyResponse{}, flip("standby", request.Standby, request.GetExpiresIn(), s.node.SetStandby)
+func (s *service) SetStandby(ctx context.Context, request *pb.SetStandbyRequest) (*pb.SetStandbyResponse, error) {
+	return &pb.SetStandbyResponse{}, s.flip(ctx, "standby", request.Standby, request.GetExpiresIn(), s.node.SetStandby)
 }
 
 // flip sets a switch of the node, for a time or for good.
-func flip(name string, on *bool, expiry *durationpb.Duration, set func(bool, time.Duration)) error {
+func (s *service) flip(ctx context.Context, name string, on *bool, expiry *durationpb.Duration, set func(bool, time.Duration)) error {
 	switch {
 	case on == nil:
 		return invalid(name + " is required, and must be true or false")
 	case expiry != nil && expiry.AsDuration() <= 0:
 		return invalid("the expiry must be positive; leave it out for none")
 	}
-	set(*on, expiry.AsDuration())
-	return nil
+	return s.subjects.switches.change(ctx, func() error {
+		set(*on, expiry.AsDuration())
+		return nil
+	})
 }
 
-func (s *service) SetMinPrefixes(_ context.Context, request *pb.SetMinPrefixesRequest) (*pb.SetMinPrefixesResponse, error) {
+func (s *service) SetMinPrefixes(ctx context.Context, request *pb.SetMinPrefixesRequest) (*pb.SetMinPrefixesResponse, error) {
 	// A private node would take an empty request as one for the lowest floor.
 	if request.GetMinPrefixes() == 0 {
 		return nil, invalid("minPrefixes is required, and must be positive")
 	}
-	if err := s.node.SetMinPrefixes(apiconv.DecodeFloors(request)); err != nil {
-		return nil, apiconv.EncodeError(err)
-	}
-	return &pb.SetMinPrefixesResponse{}, nil
+	return &pb.SetMinPrefixesResponse{}, s.subjects.settings.change(ctx, func() error {
+		return failure(ctx, s.node.SetMinPrefixes(apiconv.DecodeFloors(request)))
+	})
 }
 
 func (s *service) Publish(ctx context.Context, request *pb.PublishRequest) (*pb.PublishResponse, error) {
 	options := peersample.PublishOptions{Force: request.GetForce(), DryRun: request.GetDryRun()}
-	if err := s.node.PublishContext(ctx, request.GetFile(), options); err != nil {
-		return nil, failure(ctx, err)
-	}
-	return &pb.PublishResponse{}, nil
+	return &pb.PublishResponse{}, s.subjects.settings.change(ctx, func() error {
+		return failure(ctx, s.node.PublishContext(ctx, request.GetFile(), options))
+	})
 }
 
 func (s *service) ResetReach(ctx context.Context, _ *pb.ResetReachRequest) (*pb.ResetReachResponse, error) {
-	if err := s.node.ResetReachContext(ctx); err != nil {
-		return nil, failure(ctx, err)
-	}
-	return &pb.ResetReachResponse{}, nil
+	return &pb.ResetReachResponse{}, s.subjects.settings.change(ctx, func() error {
+		return failure(ctx, s.node.ResetReachContext(ctx))
+	})
 }
 
 func invalid(problem string) error {
 	return connect.NewError(connect.CodeInvalidArgument, errors.New(problem))
 }
 
-// failure returns the error for a call that the node has failed.
+// failure returns the error for a call that the node has failed, or nil if it has not.
 func failure(ctx context.Context, err error) error {
+	if err == nil {
+		return nil
+	}
 	if ctx.Err() != nil {
 		return whyEnded(ctx)
 	}
@@ -147,6 +152,10 @@ func whyEnded(ctx context.Context) error {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the call's deadline has passed"))
 	}
-	// Only a client that has not left will read this.
-	return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping"))
+	select {
+	case <-callOf(ctx).stopping:
+		return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping"))
+	default:
+		return errCanceled()
+	}
 }

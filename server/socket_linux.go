@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"net"
 	"syscall"
-
-	"golang.org/x/sys/unix"
 )
 
 // closeToOthers sets the mode that bind gives the socket's file, so that a lax
@@ -47,21 +45,9 @@ func originOf(socket net.Conn) (process string, ancestors func() []string) {
 	return fmt.Sprint(peer.Uid, "/", peer.Pid), func() []string { return ancestorsOf(int(peer.Pid)) }
 }
 
-// hasHungUp reports whether a local client has closed its end, whatever it wrote before.
-func hasHungUp(socket net.Conn) bool {
-	state := make([]unix.PollFd, 1)
-	if raw, err := socket.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			state[0].Fd = int32(fd)
-			_, _ = unix.Poll(state, 0) // after an error it counts as there
-		})
-	}
-	return state[0].Revents&unix.POLLHUP != 0
-}
-
-// spareFiles is how many connections may wait at a door. Half of the process's files are left to the node.
+// spareFiles is how many files clients may take. Half of the process's are left to the node.
 func spareFiles() int {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // after an error one may wait
-	return max(1, int(min(limit.Cur, 1<<20))/2-maxConnections)
+	limit := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // after an error the usual limit stands
+	return int(min(limit.Cur, 1<<20)) / 2
 }

@@ -19,8 +19,5 @@ func originOf(socket net.Conn) (process string, ancestors func() []string) {
 	return hostOf(socket), noAncestors
 }
 
-// hasHungUp leaves it to the first read to tell.
-func hasHungUp(net.Conn) bool { return false }
-
-// spareFiles leaves the waiting to the kernel, since all local processes would share one line.
-func spareFiles() int { return 1 }
+// spareFiles is how many files clients may take: half of what macOS gives a Go program.
+func spareFiles() int { return 5120 }

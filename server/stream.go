@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -23,9 +24,9 @@ func (c *call) openStream(request interface{ Validate() error }) error {
 	return nil
 }
 
-// sendEvent sends one message of a stream.
-func sendEvent[Message any](c *call, send func(*Message) error, m *Message) error {
-	err := send(m)
+// sendEvent sends one message of a stream. Its reader is behind if it leaves that unread for longer than within.
+func sendEvent[Message any](c *call, send func(*Message) error, m *Message, within time.Duration) error {
+	err := c.noteSent(within, func() error { return send(m) })
 	c.sent()
 	if !c.more {
 		// Go runs what a timer has woken before what has yielded. Streams that fill
@@ -48,13 +49,16 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	}
 	defer s.rooms.streams.leave(&c.guest)
 
+	c.grace.Store(int64(request.Ahead))
+	defer c.grace.Store(0)
+
 	var sent uint64
 	encoder := new(apiconv.Encoder)
 	for event, err := range s.users.of(c, "StreamRounds", true).StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
 		if err != nil {
 			return failure(ctx, err)
 		}
-		if !c.more && c.behind(request.Ahead) {
+		if !c.more && c.behind(request.Early(event.Number)) {
 			continue
 		}
 		event.Round = apiconv.AsAsked(event.Round, m.GetRound())
@@ -72,7 +76,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		if c.holdsLarge { // only the messages of a small round are kept for the next
 			encoder = new(apiconv.Encoder)
 		}
-		if err := sendEvent(c, send, reply); err != nil {
+		if err := sendEvent(c, send, reply, request.Ahead+request.Early(event.Number)); err != nil {
 			return err
 		}
 	}

@@ -10,5 +10,14 @@ type Conn struct{ net.Conn }
 // New wraps an open socket of package net.
 func New(socket net.Conn) *Conn { return &Conn{socket} }
 
-// Unread cannot tell here, so a slow reader's socket fills first.
-func (*Conn) Unread() bool { return false }
+// Received is not counted here.
+func (*Conn) Received() uint64 { return 0 }
+
+// Arrived is not counted here.
+func (*Conn) Arrived() uint64 { return 0 }
+
+// Queued cannot tell here.
+func (*Conn) Queued() int { return 0 }
+
+// HungUp leaves it to the next read to tell.
+func (*Conn) HungUp() bool { return false }

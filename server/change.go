@@ -1,0 +1,109 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// subject is something that calls change. They do so one at a time, and each only if its caller still waits when
+// its turn has come. So a call that was given up takes effect before whatever its caller does next, or never.
+type subject struct {
+	turn    chan struct{}
+	changes atomic.Uint64
+}
+
+func newSubject() *subject { return &subject{turn: make(chan struct{}, 1)} }
+
+// subjects are apart, so that a slow disk holds up no vote.
+type subjects struct {
+	reply, queries, switches, settings *subject
+}
+
+func newSubjects() subjects { return subjects{newSubject(), newSubject(), newSubject(), newSubject()} }
+
+// change runs apply in the call's turn.
+func (s *subject) change(ctx context.Context, apply func() error) error {
+	if err := s.begin(ctx); err != nil {
+		return err
+	}
+	defer s.end()
+	return apply()
+}
+
+// begin returns nil once it is the call's turn, which lasts until end.
+func (s *subject) begin(ctx context.Context) error {
+	c := callOf(ctx)
+	for {
+		// The wait for a client's frames is outside the turn, or that client could hold up the others.
+		before := s.changes.Load()
+		if err := c.awaitFrames(ctx); err != nil {
+			return err
+		}
+		if err := s.awaitTurn(ctx); err != nil {
+			return err
+		}
+		unsure := s.changes.Load() != before && c.multiplexed && c.conn.handled.Load() < c.conn.Arrived()
+		err := c.givenUp(ctx)
+		if err == nil && !unsure {
+			return nil
+		}
+		<-s.turn
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *subject) end() {
+	s.changes.Add(1)
+	<-s.turn
+}
+
+// awaitTurn takes a free turn whatever ctx says, since that also ends when a client has only finished sending.
+func (s *subject) awaitTurn(ctx context.Context) error {
+	select {
+	case s.turn <- struct{}{}:
+		return nil
+	default:
+	}
+	select {
+	case s.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return whyEnded(ctx)
+	}
+}
+
+// awaitFrames returns once HTTP/2 has acted on all that the client has sent so far, which may cancel this call.
+func (c *call) awaitFrames(ctx context.Context) error {
+	if !c.multiplexed {
+		return nil
+	}
+	arrived := c.conn.Arrived()
+	for runtime.Gosched(); c.conn.handled.Load() < arrived; time.Sleep(time.Millisecond) {
+		if ctx.Err() != nil {
+			return whyEnded(ctx)
+		}
+	}
+	return nil
+}
+
+// givenUp returns an error if nobody waits for the call. It asks the kernel, since ctx learns of a hang-up only later.
+func (c *call) givenUp(ctx context.Context) error {
+	switch {
+	case c.multiplexed && ctx.Err() != nil, errors.Is(ctx.Err(), context.DeadlineExceeded):
+		return whyEnded(ctx)
+	case c.conn.HungUp():
+		return errCanceled()
+	}
+	return nil
+}
+
+func errCanceled() error {
+	return connect.NewError(connect.CodeCanceled, errors.New("the caller has hung up: keep both sides of the connection open until the reply"))
+}

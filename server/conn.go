@@ -1,0 +1,108 @@
+package server
+
+import (
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample/internal/api/rawconn"
+)
+
+// conn is a client's connection.
+type conn struct {
+	*rawconn.Conn
+	guest
+	room    *room
+	arrived time.Time
+	opened  time.Time
+	number  uint64
+	closed  atomic.Bool
+	// late says that the connection waited long at the door, until its first call has seen that.
+	late atomic.Bool
+	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first.
+	process   string
+	ancestors func() []string
+
+	// handled counts the bytes that net/http has read and come back from, and written those that were sent.
+	handled, written atomic.Uint64
+	writing          sync.RWMutex
+	// overdrawn has the few connections that are read while a write waits. overdraws says that this may be one.
+	overdrawn *room
+	overdraws atomic.Bool
+
+	marking sync.Mutex
+	// busy counts the calls that wait for something other than the client.
+	busy int
+}
+
+type connKey struct{}
+
+var connections atomic.Uint64
+
+// Read takes no more from a client until the work that it has caused has begun. HTTP/2 would otherwise pile up
+// calls that no room has yet seen. It would also pile up answers for a client that takes none, so only a few
+// connections are read while a write waits. Some must be, for a client that sends all its calls before it reads.
+func (c *conn) Read(p []byte) (int, error) {
+	c.handled.Store(c.Received())
+	runtime.Gosched()
+	for c.isWriting() && !c.overdraw() {
+		time.Sleep(c.overdrawn.patience / 4)
+	}
+	return c.Conn.Read(p)
+}
+
+func (c *conn) isWriting() bool {
+	free := c.writing.TryRLock()
+	if free {
+		c.writing.RUnlock()
+	}
+	return !free
+}
+
+// overdraw reports whether the connection has a place among the overdrawn. It keeps that until the write ends.
+func (c *conn) overdraw() bool {
+	if !c.overdrawn.enter(&c.guest) {
+		return false
+	}
+	c.overdraws.Store(true)
+	if !c.isWriting() {
+		c.overdrawn.leave(&c.guest)
+	}
+	return true
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.writing.Lock()
+	n, err := c.Conn.Write(p)
+	c.writing.Unlock()
+	c.written.Add(uint64(n))
+	if c.overdraws.Swap(false) {
+		c.overdrawn.leave(&c.guest)
+	}
+	return n, err
+}
+
+func (c *conn) Close() error {
+	c.closed.Store(true)
+	c.room.leave(&c.guest)
+	return c.Conn.Close()
+}
+
+// mark changes the count of busy calls. The connection waits for its client only while it has none.
+func (c *conn) mark(busy int, waitingSince int64) {
+	c.marking.Lock()
+	defer c.marking.Unlock()
+	if c.busy += busy; c.busy > 0 {
+		waitingSince = 0
+	}
+	c.waitingSince.Store(waitingSince)
+}
+
+func hostOf(socket net.Conn) string {
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one
+	return host
+}
+
+func noAncestors() []string { return nil }

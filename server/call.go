@@ -59,11 +59,25 @@ func (s *service) admit(serving context.Context, next http.Handler) http.Handler
 		c.takeTurns()
 		defer c.sent()
 		defer func() { c.waiting(time.Now()) }()
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), callKey{}, c)))
+		ctx := r.Context()
+		if !c.multiplexed {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithCancel(serving)
+			defer cancel()
+			defer context.AfterFunc(r.Context(), func() { c.awaitHangUp(ctx); cancel() })()
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callKey{}, c)))
 		if c.multiplexed {
 			c.flush(w)
 		}
 	})
+}
+
+// awaitHangUp follows the end of a client's input, which net/http takes for a hang-up. But the client may still read, as socat does.
+func (c *call) awaitHangUp(ctx context.Context) {
+	for ctx.Err() == nil && c.conn.StillReads() {
+		time.Sleep(endpoint.RefusalDelay)
+	}
 }
 
 // flush sends the rest of a reply while its call has a place. After the handler net/http would wait for the client uncounted.

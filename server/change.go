@@ -2,12 +2,9 @@ package server
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 )
 
 // subject is something that calls change. They do so one at a time, and each only if its caller still waits when
@@ -44,8 +41,10 @@ func (s *subject) begin(ctx context.Context) error {
 		if err := c.awaitFrames(ctx); err != nil {
 			return err
 		}
-		if err := s.awaitTurn(ctx); err != nil {
-			return err
+		select {
+		case s.turn <- struct{}{}:
+		case <-ctx.Done():
+			return whyEnded(ctx)
 		}
 		unsure := s.changes.Load() != before && c.multiplexed && c.conn.handled.Load() < c.conn.Arrived()
 		err := c.givenUp(ctx)
@@ -64,21 +63,6 @@ func (s *subject) end() {
 	<-s.turn
 }
 
-// awaitTurn takes a free turn whatever ctx says, since that also ends when a client has only finished sending.
-func (s *subject) awaitTurn(ctx context.Context) error {
-	select {
-	case s.turn <- struct{}{}:
-		return nil
-	default:
-	}
-	select {
-	case s.turn <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return whyEnded(ctx)
-	}
-}
-
 // awaitFrames returns once HTTP/2 has acted on all that the client has sent so far, which may cancel this call.
 func (c *call) awaitFrames(ctx context.Context) error {
 	if !c.multiplexed {
@@ -95,15 +79,8 @@ func (c *call) awaitFrames(ctx context.Context) error {
 
 // givenUp returns an error if nobody waits for the call. It asks the kernel, since ctx learns of a hang-up only later.
 func (c *call) givenUp(ctx context.Context) error {
-	switch {
-	case c.multiplexed && ctx.Err() != nil, errors.Is(ctx.Err(), context.DeadlineExceeded):
+	if ctx.Err() != nil || c.conn.HungUp() {
 		return whyEnded(ctx)
-	case c.conn.HungUp():
-		return errCanceled()
 	}
 	return nil
-}
-
-func errCanceled() error {
-	return connect.NewError(connect.CodeCanceled, errors.New("the caller has hung up: keep both sides of the connection open until the reply"))
 }

@@ -26,7 +26,7 @@ func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn)) 
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	})
-	r := &rig{fake: new(fakeNode)}
+	r := &rig{fake: &fakeNode{release: make(chan struct{})}}
 	r.service = newService(r.fake, r.fake.newClient)
 	ctx, cancel := context.WithCancel(context.Background())
 	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
@@ -90,19 +90,20 @@ func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 	}
 }
 
-func TestCallerThatHasOnlyFinishedSendingIsServedAndNotMisled(t *testing.T) {
-	for method, c := range map[string]struct{ body, want string }{
-		"SetReply": {changes["SetReply"], "200 OK"}, "SetServing": {changes["SetServing"], "200 OK"},
-		"Poll": {`{"count":1,"query":"YmUgc2xvdw=="}`, `"canceled"`},
-	} {
+// TCP does not tell such a caller from one that has left.
+func TestCallerThatHasOnlyFinishedSendingIsServedOrToldWhyNot(t *testing.T) {
+	for network, want := range map[string]string{"unix": `"votes"`, "tcp": `"canceled"`} {
 		var conn net.Conn
-		serveAfter(t, "unix", func(dial func() net.Conn) {
+		r := serveAfter(t, network, func(dial func() net.Conn) {
 			conn = dial()
-			write(t, conn, rawCall(method, "application/json", c.body))
-			check(t, conn.(*net.UnixConn).CloseWrite())
+			write(t, conn, rawCall("Poll", "application/json", `{"count":1,"query":"YmUgc2xvdw=="}`))
+			check(t, conn.(interface{ CloseWrite() error }).CloseWrite())
 		})
-		if reply, err := io.ReadAll(conn); !strings.Contains(string(reply), c.want) {
-			t.Errorf("%s: got %s, %v", method, reply, err)
+		if network == "unix" {
+			time.AfterFunc(100*time.Millisecond, func() { close(r.fake.release) })
+		}
+		if reply, err := io.ReadAll(conn); !strings.Contains(string(reply), want) {
+			t.Errorf("%s: got %s, %v", network, reply, err)
 		}
 	}
 }

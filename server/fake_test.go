@@ -97,8 +97,11 @@ func (f *fakeNode) StreamInto(ctx context.Context, _ []peersample.Peer, request 
 			if !yield(peersample.Event{Number: number, Round: round, Refusal: err}, nil) {
 				return
 			}
+			if request.Early(number+1) > 0 {
+				continue
+			}
 			select {
-			case <-time.After(cmp.Or(request.Interval, peersample.DefaultInterval)):
+			case <-time.After(request.Early(number) + cmp.Or(request.Interval, peersample.DefaultInterval)):
 			case <-ctx.Done():
 				yield(peersample.Event{}, ctx.Err())
 				return

@@ -169,7 +169,7 @@ func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQ
 
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
 	return &pb.SetReplyResponse{}, s.subjects.reply.change(ctx, func() error {
-		return failure(ctx, s.node.SetReply(context.WithoutCancel(ctx), m.GetReply(), m.GetExpiresIn().AsDuration()))
+		return failure(ctx, s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()))
 	})
 }
 

@@ -24,14 +24,20 @@ type room struct {
 	held   map[string]int
 	taken  int
 	// turns let one guest of a process wait at a time, so that one with many is not ahead of the others.
-	turns     map[string]*turn
+	turns     map[line]*turn
 	evictions uint64
 	// freed, unless it is nil, is closed when a guest next leaves.
 	freed chan struct{}
 }
 
 func newRoom(size, share int, patience time.Duration) *room {
-	return &room{size: size, share: share, patience: patience, guests: map[*guest]int{}, held: map[string]int{}, turns: map[string]*turn{}}
+	return &room{size: size, share: share, patience: patience, guests: map[*guest]int{}, held: map[string]int{}, turns: map[line]*turn{}}
+}
+
+// line keeps a process's guests with grace apart from its others, since they wait longer.
+type line struct {
+	process string
+	patient bool
 }
 
 // turn is kept while any guest wants it.
@@ -105,8 +111,9 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 
 // await is take, but waits for the places until ctx ends.
 func (r *room) await(ctx context.Context, g *guest, places int) bool {
-	own := r.wantTurn(g.conn.process, 1)
-	defer r.wantTurn(g.conn.process, -1)
+	in := line{g.conn.process, g.grace.Load() > 0}
+	own := r.wantTurn(in, 1)
+	defer r.wantTurn(in, -1)
 	// To queue behind its own calls is to wait for the client.
 	g.conn.mark(-1, int64(time.Since(epoch)))
 	select {
@@ -128,16 +135,16 @@ func (r *room) await(ctx context.Context, g *guest, places int) bool {
 	return true
 }
 
-func (r *room) wantTurn(process string, change int) *turn {
+func (r *room) wantTurn(in line, change int) *turn {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	own := r.turns[process]
+	own := r.turns[in]
 	if own == nil {
 		own = &turn{taken: make(chan struct{}, 1)}
-		r.turns[process] = own
+		r.turns[in] = own
 	}
 	if own.wanted += change; own.wanted == 0 {
-		delete(r.turns, process)
+		delete(r.turns, in)
 	}
 	return own
 }

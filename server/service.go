@@ -147,7 +147,7 @@ func failure(ctx context.Context, err error) error {
 	return apiconv.EncodeError(err)
 }
 
-// whyEnded returns the error for a call whose context has ended.
+// whyEnded returns the error for a call whose context has ended, or whose caller has left.
 func whyEnded(ctx context.Context) error {
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		return connect.NewError(connect.CodeDeadlineExceeded, errors.New("the call's deadline has passed"))
@@ -156,6 +156,6 @@ func whyEnded(ctx context.Context) error {
 	case <-callOf(ctx).stopping:
 		return connect.NewError(connect.CodeUnavailable, errors.New("the daemon is stopping"))
 	default:
-		return errCanceled()
+		return connect.NewError(connect.CodeCanceled, errors.New("the caller has hung up: keep both sides of the connection open until the reply"))
 	}
 }

@@ -116,3 +116,6 @@ func (c *Conn) HungUp() bool {
 	})
 	return err != nil || state.Revents != 0
 }
+
+// StillReads reports whether the other end is known to be there, even if it has finished sending.
+func (c *Conn) StillReads() bool { return !c.HungUp() }

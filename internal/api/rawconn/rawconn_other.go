@@ -21,3 +21,6 @@ func (*Conn) Queued() int { return 0 }
 
 // HungUp leaves it to the next read to tell.
 func (*Conn) HungUp() bool { return false }
+
+// StillReads cannot tell here.
+func (*Conn) StillReads() bool { return false }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -139,7 +140,7 @@ func TestChannelMaySendAllItsCallsBeforeItReads(t *testing.T) {
 	_ = f.WriteWindowUpdate(0, 1<<30)
 	for range 250 {
 		write(t, conn, f.calls(1, "Sample", `{"count":30}`, false).String())
-		f.Buffer.Reset()
+		f.Reset()
 		time.Sleep(time.Millisecond)
 	}
 	for in, ended := http2.NewFramer(nil, conn), 0; ended < 250; {
@@ -148,6 +149,52 @@ func TestChannelMaySendAllItsCallsBeforeItReads(t *testing.T) {
 		if headers, ok := frame.(*http2.HeadersFrame); ok && headers.StreamEnded() {
 			ended++
 		}
+	}
+}
+
+// Each unread reply has a goroutine, a refusal too.
+func TestUnreadRepliesAreBounded(t *testing.T) {
+	r := newRig(t)
+	before := runtime.NumGoroutine()
+	for range 12 {
+		conn, f := r.dial(t), newFrames()
+		f.plain = true
+		_ = f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
+		write(t, conn, f.calls(200, "Sample", `{"count":1}`, false).String())
+		for in, begun := http2.NewFramer(nil, conn), 0; begun < 200; {
+			frame, err := in.ReadFrame()
+			if err != nil {
+				break // it has been displaced
+			}
+			if kind := frame.Header().Type; kind == http2.FrameHeaders || kind == http2.FrameRSTStream {
+				begun++
+			}
+		}
+	}
+	await(t, "few replies wait", func() bool { return runtime.NumGoroutine()-before < 700 })
+}
+
+func TestLargeRepliesOfACrowdTakeTurnsWithOtherWork(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	rooms, process := newRooms(), guestOf(t, "crowd", 0).conn
+	var built atomic.Int32
+	for range 200 {
+		go func() {
+			c := &call{rooms: &rooms, guest: guest{conn: process}}
+			if err := c.prepare(t.Context(), peersample.MaxCount); err != nil {
+				t.Error(err)
+			}
+			c.sent()
+			built.Add(1)
+		}()
+	}
+	var most int32
+	for before := int32(0); before < 200; before = built.Load() {
+		runtime.Gosched()
+		most = max(most, built.Load()-before)
+	}
+	if most > 20 {
+		t.Errorf("other work waited for %d replies", most)
 	}
 }
 

@@ -222,12 +222,6 @@ var misuses = map[string]func(*misuser){
 	"unread small calls": func(m *misuser) {
 		m.open(16, newFrames().calls(128, "Sample", fmt.Sprintf(`{"count":%d}`, smallRound), false).String())
 	},
-	"tiny replies without a window": func(m *misuser) {
-		f := newFrames()
-		_ = f.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0})
-		f.plain = true
-		m.open(40, f.calls(250, "Sample", `{"count":1}`, false).String())
-	},
 	"unread gRPC streams": func(m *misuser) { m.open(16, newFrames().calls(128, "StreamRounds", fastestStream, false).String()) },
 	"unfinished calls":    func(m *misuser) { m.open(300, newFrames().calls(128, "Sample", "", false).String()) },
 	"cancelled calls":     func(m *misuser) { m.open(300, newFrames().calls(100, "Sample", largest, true).String()) },

@@ -121,9 +121,8 @@ func TestRefusedStreamLeavesTheNameToItsHolder(t *testing.T) {
 }
 
 func TestReloadThatIsGivenUpEndsBeforeALaterFloor(t *testing.T) {
-	r := newRig(t)
+	r := newRig(t, func(s *service) { s.reloader.calls = make(chan func(verdict)) })
 	reading, read := make(chan struct{}), make(chan struct{})
-	r.reloader.calls = make(chan func(verdict))
 	go r.reloader.serve(t.Context(), nil, func() ([]string, error) { close(reading); <-read; return nil, nil }, slog.New(slog.DiscardHandler))
 	api := r.grpc(t)
 	ctx, giveUp := context.WithCancel(t.Context())

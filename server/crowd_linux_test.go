@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -212,9 +213,23 @@ func TestLargePollsOfOneProcessLeavePeersForOthers(t *testing.T) {
 	await(t, "the eighth is refused", func() bool { return refused.Load() == 1 })
 }
 
-func TestPipeThatIsLeftOrIdleGivesUpItsPlaces(t *testing.T) {
+func TestStreamsOfPollsCountTowardTheirProcessesShare(t *testing.T) {
 	r := newRig(t)
-	r.idleTimeout = 100 * time.Millisecond
+	for range 7 {
+		r.unbufferedPipe(t, "StreamPolls", `{"poll":{"count":1000,"query":"YmUgc2xvdw==","timeout":"3s"},"interval":"3600s"}`)
+	}
+	await(t, "the polls have started", func() bool { return r.fake.schedules.Load() == 7 })
+	refused := func() bool {
+		_, err := r.client.Poll(t.Context(), asking(500, ""))
+		return errors.Is(err, peersample.ErrTooManyPolls)
+	}
+	await(t, "the process has its share", refused)
+	close(r.fake.release)
+	await(t, "the places are free", func() bool { return !refused() })
+}
+
+func TestPipeThatIsLeftOrIdleGivesUpItsPlaces(t *testing.T) {
+	r := newRig(t, func(s *service) { s.idleTimeout = 500 * time.Millisecond })
 	upgrade := func(method string) string {
 		return fmt.Sprintf("GET %s%s HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: pipe+json\r\n\r\n", serviceURL, method)
 	}

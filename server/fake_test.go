@@ -186,11 +186,17 @@ type rig struct {
 	stop   func()
 }
 
-func newRig(t testing.TB) *rig { return newRigAt(t, socketPath(t)) }
+// newRig adjusts the service before it serves.
+func newRig(t testing.TB, adjust ...func(*service)) *rig {
+	return newRigAt(t, socketPath(t), adjust...)
+}
 
-func newRigAt(t testing.TB, path string) *rig {
+func newRigAt(t testing.TB, path string, adjust ...func(*service)) *rig {
 	r := &rig{fake: &fakeNode{release: make(chan struct{})}, path: path}
 	r.service = newService(r.fake, r.fake.newClient)
+	for _, each := range adjust {
+		each(r.service)
+	}
 	listener, err := listenUnix(r.path)
 	check(t, err)
 	ctx, cancel := context.WithCancel(context.Background())

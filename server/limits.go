@@ -37,7 +37,7 @@ type rooms struct {
 	refused *room
 	// These calls wait for something other than their client. Together they leave connections for the rest.
 	streams, polls, takes, watches *room
-	// polled has a place for each peer of a call of Poll, so that one process leaves others some of the node's.
+	// polled has a place for each peer of an open poll, so that one process leaves others some of the node's.
 	polled *room
 	// large are the replies of up to 2 MiB, from when they are built until they are sent. Each peer takes a place.
 	large *room

@@ -78,9 +78,9 @@ func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, str
 func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
 	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
 	name, query := m.GetName(), new(atomic.Pointer[[]byte])
+	query.Store(new(schedule.Query))
 	if name != "" {
-		query.Store(new(schedule.Query))
-		schedule.Query, schedule.NextQuery = nil, func() []byte { return *query.Load() }
+		schedule.Query = nil // one that is too long is refused at each poll, until SetQuery mends it
 	}
 	if err := c.openStream(schedule); err != nil {
 		return err
@@ -96,8 +96,16 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
 	schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
 	polls := s.users.of(c, "StreamPolls", true).Polls
+	share := &pollShare{call: c, peers: schedule.Count, timeout: schedule.Timeout}
+	schedule.NextQuery = func() []byte {
+		share.await(ctx)
+		return *query.Load()
+	}
 	began := time.Now()
 	deliver := func(event peersample.PollEvent) error {
+		if event.Arrived == nil {
+			share.settle()
+		}
 		// No poll starts while this waits, so a stream that nobody reads asks nobody.
 		started := began.Add(time.Duration(event.Number-1) * schedule.Interval)
 		if c.awaitReader(ctx) && time.Since(started) > schedule.Timeout+readerSlack {
@@ -109,7 +117,9 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		return sendEvent(c, send, apiconv.EncodePollEvent(event), readerSlack)
 	}
 	for skipped := uint64(0); ; {
-		if err := whileRead(ctx, polls(ctx, schedule), skipped, schedule.Timeout+readerSlack, deliver); err != nil {
+		err := whileRead(ctx, polls(ctx, schedule), skipped, schedule.Timeout+readerSlack, deliver)
+		share.settleAll()
+		if err != nil {
 			return err
 		}
 		skipped = uint64(time.Since(began)/schedule.Interval) + 1

@@ -1,0 +1,50 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tessellate/peersample"
+)
+
+// mostOpen is more polls than any schedule has open.
+const mostOpen = 2 * int(peersample.MaxPollTimeout/peersample.MinInterval)
+
+// pollShare counts a stream's open polls against its process's share of the node's, as calls of Poll are counted.
+type pollShare struct {
+	call    *call
+	peers   int
+	timeout time.Duration
+	// open gives back the places of each poll that has had no outcome, oldest first.
+	open []func()
+}
+
+// await returns once another poll may start, or ctx has ended. So a process that asks for too much gets fewer polls.
+func (s *pollShare) await(ctx context.Context) {
+	polled, poll := s.call.rooms.polled, &guest{conn: s.call.conn}
+	if !polled.take(poll, s.peers) && !polled.await(ctx, poll, s.peers) {
+		return
+	}
+	// A poll ends at its timeout, whether or not the stream is there to see it.
+	ended := time.AfterFunc(s.timeout, func() { polled.leave(poll) })
+	// Polls whose results were dropped have no outcome. The oldest of so many has long timed out.
+	s.open = append(s.open[max(0, len(s.open)-mostOpen):], func() {
+		ended.Stop()
+		polled.leave(poll)
+	})
+}
+
+// settle gives back the places of the oldest poll.
+func (s *pollShare) settle() {
+	if len(s.open) > 0 {
+		s.open[0]()
+		s.open = s.open[1:]
+	}
+}
+
+// settleAll follows the end of a schedule.
+func (s *pollShare) settleAll() {
+	for len(s.open) > 0 {
+		s.settle()
+	}
+}

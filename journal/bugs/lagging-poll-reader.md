@@ -1,0 +1,23 @@
+# A reader of polls that was one result behind lost a fifth of them
+
+Fixed in b590f40. Found by a tester of the API and its clients.
+
+## How it showed
+
+Reading each result 0.4 s after its poll began, it lost 19 of 80.
+
+## Cause
+
+That of [lagging-reader](lagging-reader.md). The server also threw away the event in hand after any wait for the reader.
+
+## Fix
+
+Polls stop when a result has lain unread for a second. The event in hand is dropped only if it is a second past its poll's timeout. The reader loses none.
+
+## Test
+
+`TestReaderThatNeverEmptiesItsSocketLosesNothing`.
+
+## Cost
+
+A reader that stops finds a second's results in its socket, where it found half a second's. `TestStreamThatNobodyReadsStopsPolling` takes its limit from that constant.

@@ -10,12 +10,19 @@ import (
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
-// firstWithPolls is the earliest release whose voters this one must vote with.
-const firstWithPolls = "b3da1c1"
-
 func TestVotersOfBothReleasesGetEachOthersVotes(t *testing.T) {
 	slow(t)
-	l := newLoopback(t, rig.Release(t, firstWithPolls))
+	// Earlier ones have no polls.
+	for _, release := range []string{"b4fec10", "b3da1c1"} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			voteAcrossReleases(t, release)
+		})
+	}
+}
+
+func voteAcrossReleases(t *testing.T, release string) {
+	l := newLoopback(t, rig.Release(t, release))
 	for _, d := range l.nodes[loopbackNodes/2:] {
 		d.Stop()
 		d.Run(rig.Current(t)).AwaitServing(rig.Recovery)

@@ -120,7 +120,7 @@ func testAdvertisedDead(t *testing.T, w *world) {
 // No peer of the last release knocks, but each can visit an address.
 func TestRoutersAmongOldPeers(t *testing.T) {
 	slow(t)
-	w := newWorldOf(t, rig.Previous(t), 14, false)
+	w := newWorldOf(t, rig.Release(t, "db8106c"), 14, false)
 	w.program = rig.Current(t)
 	w.each(t, map[string]func(*testing.T, *world){
 		"a forwarded port is found and survives a new address": testForwardedPort,

@@ -16,7 +16,7 @@ import (
 )
 
 // Releases are the commits whose daemons and disks this one must work with, the latest first.
-var Releases = []string{"db8106c", "a150881"}
+var Releases = []string{"b4fec10", "b3da1c1", "db8106c", "a150881"}
 
 // root is the repository, seen from the tests' directory.
 const root = ".."
@@ -50,12 +50,6 @@ func Current(t *testing.T) string {
 	program, err := buildCurrent()
 	Must(t, err)
 	return program
-}
-
-// Previous returns the path of the last release's daemon.
-func Previous(t *testing.T) string {
-	t.Helper()
-	return Release(t, Releases[0])
 }
 
 // Release returns the path of the daemon of one of the Releases.

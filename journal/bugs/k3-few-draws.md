@@ -20,4 +20,4 @@ A node draws at least 20 a second. Values from 5 are still accepted, and count a
 
 ## Cost
 
-A volunteer has no way to lower a node's traffic or router flows. At 5 they grow about fourfold.
+A volunteer has no way to lower a node's traffic or router flows. A node that was set to 5 draws four times as often. The test of router flows held that 5 draws save a third of the flows of 20. That check went with the setting, and its bounds at the default stay. Between 40 and 20 draws the saving is only 14% among 600 nodes, whose number caps the flows.

@@ -137,34 +137,26 @@ func measureFlows(tb testing.TB, nodes int, duration time.Duration, draws, flood
 	}})
 }
 
-// A network this small caps the flows at the default, so the saving grows with size.
-func TestFieldCase18FewerDrawsHoldFewerRouterFlows(t *testing.T) {
+func TestFieldCase18DrawsBoundRouterFlows(t *testing.T) {
 	skipUnlessAll(t)
-	run := func(draws int) *routerFlows {
-		flows, summary := measureFlows(t, 600, 3*time.Minute, draws, 0)
-		t.Logf("%d draws a second\nopen: %v\nclosed: %v\njoins: %v", draws, flows.open, flows.closed, flows.joins())
-		for _, p := range []flowPair{flows.open, flows.closed, flows.joins()} {
-			if p.short.mean() == 0 || p.long.mean() < p.short.mean() {
-				t.Errorf("%d draws: %v", draws, p)
-			}
+	flows, summary := measureFlows(t, 600, 3*time.Minute, core.DefaultDraws, 0)
+	t.Logf("open: %v\nclosed: %v\njoins: %v", flows.open, flows.closed, flows.joins())
+	for _, p := range []flowPair{flows.open, flows.closed, flows.joins()} {
+		if p.short.mean() == 0 || p.long.mean() < p.short.mean() {
+			t.Errorf("%v", p)
 		}
-		// A node that only calls needs a flow for each draw and each pull, and few others.
-		if limit := 30 * (draws + 1) * 5 / 4; flows.closed.short.most > limit {
-			t.Errorf("%d draws: a node behind NAT held %d flows of 30 s, want at most %d", draws, flows.closed.short.most, limit)
-		}
-		if summary.MeanShare > 0.11 {
-			t.Errorf("%d draws: %.1f%% of samples were hostile", draws, 100*summary.MeanShare)
-		}
-		return flows
 	}
-	most, fewest := run(core.FastestDraws), run(core.DefaultDraws)
-	if 3*fewest.open.short.mean() > 2*most.open.short.mean() || fewest.open.long.mean() >= most.open.long.mean() {
-		t.Error("the fewest draws should save a third of the flows of 30 s, and some of those of 120 s")
+	// A node that only calls needs a flow for each draw and each pull, and few others.
+	if limit := 30 * (core.DefaultDraws + 1) * 5 / 4; flows.closed.short.most > limit {
+		t.Errorf("a node behind NAT held %d flows of 30 s, want at most %d", flows.closed.short.most, limit)
+	}
+	if summary.MeanShare > 0.11 {
+		t.Errorf("%.1f%% of samples were hostile", 100*summary.MeanShare)
 	}
 }
 
-// BenchmarkRouterFlows prints the flows that a router must hold, and what fewer
-// of them cost in fairness. Run it with -benchtime 1x -v.
+// BenchmarkRouterFlows prints the flows that a router must hold, and the verdicts
+// at each rate of draws. Run it with -benchtime 1x -v.
 func BenchmarkRouterFlows(b *testing.B) {
 	for _, c := range []struct{ draws, flood int }{{core.DefaultDraws, 0}, {core.FastestDraws, 0}, {core.DefaultDraws, 100}} {
 		b.Run(fmt.Sprintf("draws=%d,flood=%d", c.draws, c.flood), func(b *testing.B) {

@@ -22,8 +22,8 @@ func age(t *testing.T, stamped []byte) time.Duration {
 }
 
 func TestEveryPollWhoseVotesASlowReaderSawHasAnOutcome(t *testing.T) {
-	for _, work := range []time.Duration{2, 25, 60, 400, 2500} {
-		work *= time.Millisecond
+	for _, ms := range []int{2, 25, 60, 400, 2500} {
+		work := time.Duration(ms) * time.Millisecond
 		t.Run(work.String(), func(t *testing.T) {
 			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
 				singles, results, ended := map[uint64]int{}, 0, 0

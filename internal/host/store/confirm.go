@@ -77,7 +77,7 @@ func (k *Keeper) confirm(ctx context.Context, s slot, plan func() (*change, erro
 		go func() {
 			defer s.release()
 			for _, step := range steps {
-				_ = <-step // the caller has had its verdict
+				<-step // the caller has had its verdict
 			}
 			_, _ = d.remove(fresh), d.remove(back) // one or both are gone already
 		}()

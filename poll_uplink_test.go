@@ -67,9 +67,9 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 	for link, least := range map[modem]float64{
 		{bitsPerSecond: 0.65e6, queue: time.Second}:            0.8,
 		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.75,
-		{bitsPerSecond: 0.25e6, queue: 300 * time.Millisecond}: 0.65,
-		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.55,
-		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.5,
+		{bitsPerSecond: 0.25e6, queue: 300 * time.Millisecond}: 0.55,
+		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.45,
+		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.35,
 	} {
 		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
 			amongPuppets(t, 300, func(t *testing.T, p *puppets) {

@@ -29,6 +29,8 @@ type gauge struct {
 	began time.Duration
 	// latest is the last that was completed, however late, or zero.
 	latest reading
+	// dropped says that the last reading was high although a reply came promptly: the queue has overflowed.
+	dropped bool
 	// heard is when a ping was last answered.
 	heard time.Duration
 	// usual is toward the longest that a reading takes without a queue, or zero before the first.
@@ -84,10 +86,10 @@ func (g *gauge) finish(now time.Duration) (high, done bool) {
 	case r == nil:
 		return false, false
 	case r.replies > Witnesses/2, r.replies >= quorum && (g.usual == 0 || r.first <= g.usualFirst+shortMargin):
-		g.open = nil
+		g.open, g.dropped = nil, false
 		return r.took > longest, true
 	case now-g.began > longest:
-		g.open = nil
+		g.open, g.dropped = nil, r.replies > 0 && r.first <= g.usual
 		return true, true
 	}
 	return false, false
@@ -103,6 +105,9 @@ func (g *gauge) learn(now time.Duration, strained bool) {
 	switch {
 	case g.usual == 0:
 		g.accept()
+	case gap < -margin && strained:
+		// What was taken for distance was a queue after all.
+		g.usual, g.usualFirst = g.usual+gap*3/4, g.usualFirst+firstGap*3/4
 	case gap < -margin:
 		g.usual, g.usualFirst = g.usual+gap/4, g.usualFirst+firstGap/4
 	case strained:

@@ -36,7 +36,7 @@ const (
 	tenderTime, mostEchoes = 5 * time.Minute, 16
 
 	// A high reading leaves deepCut of the replies, down to leastRate a second. Where the node's
-	// own growth has brought it about, the first leaves slightCut, and the second clearCut.
+	// own growth has brought it about, the first leaves slightCut, and the second, or one with losses, clearCut.
 	slightCut, clearCut, deepCut, leastRate = 0.9, 0.7, 0.5, 4
 	// A clear one raises the rate by usualGrowth, or by mostGrowth while most honest queries are refused.
 	// That undoes the deepest cut in five seconds.
@@ -178,8 +178,10 @@ func (u *uplink) noteHigh(now time.Duration) {
 	case now-u.gauge.heard > downTime+u.gauge.usual:
 		// A link that is down says nothing of what the link carries.
 		u.ceiling, tender = 0, 0
+	case u.holding() && u.highsInARow() == 1 && u.gauge.dropped:
+		u.ceiling, share = safeShare*u.cleared, clearCut
 	case u.holding() && u.highs&0b111 == 0b001:
-		// A lone one may have met a burst of the node's own, and lowers no ceiling.
+		// A lone one that is only late may have met a burst of the node's own, and lowers no ceiling.
 		u.ceiling, share = max(u.cleared, u.ceiling), slightCut
 	case u.holding() && u.highsInARow() == 1:
 		u.ceiling, share = u.cleared, slightCut

@@ -1,0 +1,29 @@
+# A router's new mapping costs a whole poll
+
+Open. Fixed in be3fdbd for peers within a round trip of about 150 ms. Found by a tester of the polls.
+
+## How it showed
+
+A router gave a node a new outside port 50 ms into a poll, 100 ms from its peers. The poll got none of its 20 votes.
+
+## Cause
+
+The replies went to the old port. A round that was mostly silent was never asked again, so no Retry brought a cookie for the new port.
+
+## Fix
+
+Such a round is asked again, once, if the link has just been working: if the last polls were answered promptly, or by Retries after such a repeat. The same polls now get all 20 votes.
+
+**What stays open.** The silence shows after 331 ms, and a Retry and a reply then take two round trips. At the default timeout farther peers miss that one poll: 40% of them where round trips are 20 to 300 ms. A timeout of 1.1 s covers those. Noticing sooner would mean repeating queries whose replies may yet come, and even a repeat after one round trip needs three in all.
+
+## Tests
+
+`TestANewMappingInTheMidstOfAPollCostsNoVoteOfANearPeer` got no vote without the fix. `TestANewMappingInTheMidstOfAPollCostsTheVotesOfFarPeers` shows the rest, as an expected failure.
+
+## Cost
+
+When a link falls silent, the polls of the first third of a second are each sent twice.
+
+## Not chosen
+
+Asking one or two peers first. That adds a round trip, which the default timeout does not have even at 100 ms.

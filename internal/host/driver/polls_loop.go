@@ -64,7 +64,6 @@ func (l *loop) advancePolls(now core.Instant, behind bool) {
 		return
 	}
 	p.SetBehind(behind)
-	p.SetLossy(l.core.Lossy())
 	if p.LinkStrained() {
 		l.space(now)
 	}

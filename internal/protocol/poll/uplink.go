@@ -22,8 +22,6 @@ const (
 	futileReadings = 12
 	// A link is down if no ping has been answered for downTime more than is usual.
 	downTime = 1250 * time.Millisecond
-	// For droppingTime after its queue has overflowed, replies also give way to the sampler's losses.
-	droppingTime = 30 * time.Second
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
 	quietTime = 500 * time.Millisecond
 
@@ -71,10 +69,6 @@ type uplink struct {
 	tenderUntil time.Duration
 	credit      float64
 
-	// lossy says that the sampler is losing many challenges, which counts until droppingUntil.
-	lossy         bool
-	droppingUntil time.Duration
-
 	// span is the time since the last reading ended, and before the one that ended then.
 	span, before span
 }
@@ -86,12 +80,8 @@ type span struct {
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, asked: now - quietTime, tenderUntil: now, droppingUntil: now, span: span{since: now}}
+	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
 }
-
-// SetLossy says whether the sampler has to repeat many challenges. Peers have a say in that, so it
-// counts only on a link whose queue has just overflowed, and leaves half of what that carried.
-func (c *Core) SetLossy(lossy bool) { c.uplink.lossy = lossy }
 
 // LinkStrained reports whether a reading has lately been high, or replies are held back.
 func (c *Core) LinkStrained() bool { return c.uplink.strained() }
@@ -189,7 +179,7 @@ func (u *uplink) noteHigh(now time.Duration) {
 		// A link that is down says nothing of what the link carries.
 		u.ceiling, tender = 0, 0
 	case u.holding() && u.highsInARow() == 1 && u.gauge.dropped:
-		u.ceiling, u.droppingUntil, share = safeShare*u.cleared, now+droppingTime, clearCut
+		u.ceiling, share = safeShare*u.cleared, clearCut
 	case u.holding() && u.highs&0b111 == 0b001:
 		// A lone one that is only late may have met a burst of the node's own, and lowers no ceiling.
 		u.ceiling, share = max(u.cleared, u.ceiling), slightCut
@@ -209,8 +199,6 @@ func (u *uplink) noteClear(now time.Duration) {
 	case !u.holding():
 	case u.span.refused == 0 && u.before.refused == 0:
 		u.release()
-	case u.lossy && now < u.droppingUntil && u.ceiling > 0:
-		u.setRate(now, max(min(u.rate, deepCut*u.ceiling), leastRate))
 	default:
 		u.cleared = max(u.used(now), resumeShare*u.ceiling)
 		if resumes := u.highs&2 != 0; resumes && u.rate < resumeShare*u.ceiling {

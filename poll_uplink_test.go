@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -69,7 +70,7 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.75,
 		{bitsPerSecond: 0.25e6, queue: 300 * time.Millisecond}: 0.55,
 		{bitsPerSecond: 0.2e6, queue: time.Second}:             0.45,
-		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.35,
+		{bitsPerSecond: 0.3e6, queue: 100 * time.Millisecond}:  0.3,
 	} {
 		t.Run(fmt.Sprint(link.bitsPerSecond, " bit, ", link.queue), func(t *testing.T) {
 			amongPuppets(t, 300, func(t *testing.T, p *puppets) {
@@ -86,6 +87,37 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
+func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
+	amongPuppets(t, 24, func(t *testing.T, p *puppets) {
+		const span, replysBits = time.Minute, 8 * (97 + 200 + 42)
+		bits := 0.0
+		p.locked(func() {
+			p.uplink = func(size int) (time.Duration, bool) {
+				bits += float64(8 * (size + 42))
+				return 0, false
+			}
+		})
+		setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+		p.background(func(ctx context.Context) {
+			for range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
+				continue
+			}
+		})
+		p.ask(24, 80)
+		_, asked := p.votesIn(span)
+		link := &modem{queue: 300 * time.Millisecond}
+		p.locked(func() { link.bitsPerSecond, p.uplink = 0.7*bits/span.Seconds(), link.carry })
+		fits := 1 - link.bitsPerSecond*3/7/(asked*replysBits)
+		time.Sleep(20 * time.Second)
+		used := p.shareIn(2*span) / fits
+		if t.Logf("it gives %.0f%% of the votes that fit", 100*used); used < 0.5 {
+			t.Error("that is under half")
+		}
+		knownbug.Shows(t, "short-uplink-collapses", used < 0.9, "over a tenth of the room is left unused")
+	})
 }
 
 // wantVotes wants the node to give 99% of its votes for a time.

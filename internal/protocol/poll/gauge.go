@@ -12,8 +12,9 @@ const (
 	// margin is how much longer than usual a reading must be to show a queue. With it the reply to
 	// the farthest caller is still in time.
 	margin = 200 * time.Millisecond
-	// longestReading is the wait of the first reading, which has nothing to go by.
-	longestReading = MaxTimeout
+	// longestReading is the wait of the first reading, which has nothing to go by. One that is complete
+	// later is still taken for the usual.
+	longestReading = 1100 * time.Millisecond
 	// A short queue drops more than it delays. So a reading whose first reply takes shortMargin longer
 	// than usual is high unless most of its pings are answered.
 	shortMargin = 50 * time.Millisecond
@@ -61,7 +62,9 @@ func (g *gauge) begin(now time.Duration) func(took time.Duration) {
 			r.first = took
 		case quorum:
 			r.took = took
-			g.latest = *r
+			if g.latest = *r; g.usual == 0 {
+				g.accept()
+			}
 		case 2 * quorum:
 			// Few were lost, which would have made it late too.
 			if r.took > g.longest() {
@@ -85,7 +88,7 @@ func (g *gauge) finish(now time.Duration) (high, done bool) {
 	switch r := g.open; {
 	case r == nil:
 		return false, false
-	case r.replies > Witnesses/2, r.replies >= quorum && (g.usual == 0 || r.first <= g.usualFirst+shortMargin):
+	case r.replies > Witnesses/2, r.replies >= quorum && r.first <= g.usualFirst+shortMargin:
 		g.open, g.dropped = nil, false
 		return r.took > longest, true
 	case now-g.began > longest:
@@ -103,8 +106,6 @@ func (g *gauge) queue() time.Duration { return g.latest.first - g.usualFirst }
 func (g *gauge) learn(now time.Duration, strained bool) {
 	gap, firstGap := g.latest.took-g.usual, g.queue()
 	switch {
-	case g.usual == 0:
-		g.accept()
 	case gap < -margin && strained:
 		// What was taken for distance was a queue after all.
 		g.usual, g.usualFirst = g.usual+gap*3/4, g.usualFirst+firstGap*3/4

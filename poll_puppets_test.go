@@ -97,7 +97,7 @@ func amongPuppets(t *testing.T, count int, test func(t *testing.T, p *puppets)) 
 		}
 		defer closeNode(t, p.Node)
 		waitReady(t, p.Node, time.Minute)
-		time.Sleep(time.Minute)
+		time.Sleep(time.Minute + time.Microsecond) // not at the instant of a step, or they would race
 		test(t, p)
 	})
 }

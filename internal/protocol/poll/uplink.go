@@ -180,6 +180,8 @@ func (u *uplink) noteHigh(now time.Duration) {
 		u.ceiling, tender = 0, 0
 	case u.holding() && u.highsInARow() == 1 && u.gauge.dropped:
 		u.ceiling, share = safeShare*u.cleared, clearCut
+	case u.highsInARow() == 2 && u.ceiling > 0 && u.gauge.dropped:
+		u.ceiling, share = resumeShare*min(u.ceiling, u.cleared), clearCut
 	case u.holding() && u.highs&0b111 == 0b001:
 		// A lone one that is only late may have met a burst of the node's own, and lowers no ceiling.
 		u.ceiling, share = max(u.cleared, u.ceiling), slightCut

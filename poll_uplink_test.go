@@ -102,8 +102,10 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 		})
 		setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
 		p.background(func(ctx context.Context) {
-			for range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
-				continue
+			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
+				if err != nil {
+					return // the test has ended
+				}
 			}
 		})
 		p.ask(24, 80)

@@ -25,4 +25,4 @@ The link is gauged by pings: see [late-answers](late-answers.md). The node retur
 1. A bucket of 93 ms, filled anew at each reading. Callers that ask on one beat left a third of a low rate unused.
 2. Lowering the ceiling at every high reading. The node's own bursts ground it down to half of the link.
 3. Lowering it at none that stood alone. Behind a queue of 100 ms the rate then stayed where the sampler lost its draws, and 1 seed of 40 refused rounds. A reading that shows losses now cuts deeper, and none of 100 seeds refuses.
-4. Halving the replies while the sampler repeats many challenges ("Try a brake on replies while the sampler loses challenges", BRAKE). On that link the median share of votes fell from 79 to 45% of what fits, recovery elsewhere took up to 29 s, and 1 seed of 100 still refused.
+4. Halving the replies while the sampler repeats many challenges ("Try a brake on replies while the sampler loses challenges", 7794724). On that link the median share of votes fell from 79 to 45% of what fits, recovery elsewhere took up to 29 s, and 1 seed of 100 still refused.

@@ -12,7 +12,7 @@ The node learned of a full queue seconds late, and then cut its replies to a qua
 
 ## Fix so far
 
-The link is gauged by pings: see [late-answers](late-answers.md). The node returns to just under the rate that last filled it, and a lone high reading cuts only a tenth. The same voter gave 32 to 43% in 11 runs of the last few versions, on a busy machine. The tester asks for three quarters of what fits, which is 37%, and 6 runs reached that. One refused 14 of its 280 polls.
+The link is gauged by pings: see [late-answers](late-answers.md). The node returns to just under the rate that last filled it, and a lone high reading cuts only a tenth. The same voter gave 32 to 43% in 12 runs of the last few versions, on a busy machine. The tester asks for three quarters of what fits, which is 37%, and 7 runs reached that. One refused 14 of its 280 polls.
 
 **What stays open.** The node's own bursts, of draws and of its own polls, fill most of such a queue, so readings are often high while there is room on average. The pings also take about a tenth of that room. Spacing all packets at the link's own rate should end it, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 

@@ -1,0 +1,16 @@
+# One liar keeps a network of homes from starting
+
+Open. Found by a tester of the core. It undoes the fix of [nat-majority-halt](nat-majority-halt.md).
+
+## How it showed
+
+1. Start 4 public daemons and 16 homes with a floor of 16. Each home is 192.168.1.2 behind a router that forwards its port.
+2. One more host announces itself to each every 2 s. It answers each Ping with 192.168.1.2:7946 as the observed host.
+
+None of the 20 served after 150 s. When that host told the truth, all served after 21 s. Attackers must not be able to make a node refuse.
+
+The liar needs a home's address in its own network. Few are common, and a node answers a Challenge only for the right one, so a liar can try them.
+
+## Cause
+
+A reply whose observed host is the local address counts as `Direct`, even if that address is private and the peer public. `presence.noteReply` then sets `bound` for two minutes, and `waitsForVote` is false while that is set. So the home never canvasses.

@@ -1,0 +1,17 @@
+# Old word of a loss drops the usual size again
+
+Open. Found by a tester of the operator's tools.
+
+## How it showed
+
+24 daemons with a stale floor of 8 took a file with `shrunk-at = 2`, and then learnt the usual size of 23. Four were cut off with 10 prefixes in reach, and stopped. The one that restarted as it was went on refusing. The other three served, with no usual size: one whose state file `network` was damaged, one where that was missing, and one that was upgraded from b4fec10. That showed in two runs of two. Without `shrunk-at` all four refused.
+
+## Cause
+
+`reach.Size` compares with the `ShrunkAt` of the file in force, not with the highest that it has acted on. A node that starts from its older local file forgets the saved value, and takes the file that it fetches again for news. Memory format 2 has no such value, so an upgrade reads it as zero, and `NewSize` drops the size.
+
+By the code, a file that omits the key and a later one that restores it do the same to every node. That was not run.
+
+## Test
+
+`TestAFileThatIsFetchedAgainDropsTheUsualSize` shows the missing file.

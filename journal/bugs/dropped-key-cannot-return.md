@@ -1,6 +1,6 @@
-# Mending a file that dropped a key leaves older nodes behind
+# A key that was dropped by mistake cannot be put back
 
-Open. Found by a tester of the operator's tools. It came with 5fedefe.
+Fixed. Found by a tester of the operator's tools, in the fix of [rival-undoes-key-change](rival-undoes-key-change.md). No release had it.
 
 ## How it showed
 
@@ -10,8 +10,16 @@ The runbook says that the right file with the next serial mends a mistake.
 
 ## Cause
 
-`checkRevival` judges a file by the chain's history, and nodes with the same file in force have different histories. So they disagree on whether the next file is valid.
+Nodes refused a file that named a key which they had seen replaced. What a node has seen depends on the file that it started from, so the rule split the network.
+
+## Fix
+
+Only `publish` and `sign --api` ask that, as a doubt which `--force` overrides. Peers go by the signatures.
 
 ## Test
 
-`TestMendingADroppedKeyLeavesOlderNodesBehind` shows it.
+`TestAKeyThatWasDroppedByMistakeComesBackAtEveryNode`.
+
+## Cost
+
+[An old draft can bring a key back](old-draft-revives-key.md), as in every release so far.

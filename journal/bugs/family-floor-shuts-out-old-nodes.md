@@ -1,6 +1,6 @@
-# A family's floor that is left in the file shuts out nodes of the last release
+# A leftover family floor makes nodes of the last release refuse every later file
 
-Open. Found by a tester of the operator's tools. It came with 32f5efc.
+Fixed. Found by a tester of the operator's tools, in the fix of [k4-one-family](k4-one-family.md). No release had it.
 
 ## How it showed
 
@@ -8,8 +8,16 @@ Ten of twenty daemons were of b4fec10. The file had `min-prefixes = 12` and `min
 
 ## Cause
 
-The last release refuses a file in which a family's floor is under half of `min-prefixes`. This one says that the key has no effect, so a publisher may well leave it, and neither `sign` nor `publish` makes that check.
+The check went with the setting, but earlier releases still make it.
+
+## Fix
+
+`sign` and `publish` doubt such a file, and say to delete the key.
 
 ## Test
 
-`TestAFileThatTheLastReleaseRefusesIsPublished` shows it.
+`TestAFileThatEarlierReleasesWouldRefuseIsDoubted`.
+
+## Cost
+
+None.

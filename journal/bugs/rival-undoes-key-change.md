@@ -12,7 +12,7 @@ A chain took any higher edition that the list in force approved. Two publishers 
 
 ## Fix
 
-One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no other publishers, unless the file in force changed none: so a change can win a tie and never lose one. At any serial it refuses a file that names a replaced key, unless a key that was added since has signed, which shows that the signers knew of the change.
+One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no other publishers, unless the file in force changed none: so a change can win a tie and never lose one. At a later serial `publish` doubts a file that names a replaced key, unless a key that was added since has signed, which shows that the signers knew of the change. At first every node refused such a file, which [did more harm](old-draft-revives-key.md).
 
 ## Test
 
@@ -20,7 +20,7 @@ One function, `Chain.admit`, judges a file from a peer, from `publish` and from 
 
 ## Cost
 
-A key that was only removed can come back only after another has been added. The node that took the everyday file stays apart until both lists sign. A node knows only the replacements in its own chain, so one that starts from a later file does not refuse the old key's return.
+The node that took the everyday file stays apart until both lists sign.
 
 ## Not taken
 

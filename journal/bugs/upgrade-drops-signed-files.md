@@ -1,6 +1,6 @@
-# An upgrade drops signed files, and trusts a replaced key again
+# An upgrade falls back to an old file, and obeys a stolen key
 
-Open. Found by a tester of the operator's tools. It came with 5fedefe.
+Fixed. Found by a tester of the operator's tools, in the fix of [rival-undoes-key-change](rival-undoes-key-change.md). No release had it.
 
 ## How it showed
 
@@ -8,8 +8,16 @@ Twelve daemons of b4fec10 took three files: serial 2 took a key out, serial 3 pu
 
 ## Cause
 
-`NewChain` gives each kept file to `Take`, and so to `checkRevival`, which the last release did not have. Serial 3 fails it, and so does each later file that names that key. The next save overwrites the kept files, and peers' copies fail the same check. See [dropped-key-cannot-return](dropped-key-cannot-return.md).
+Kept files were judged again at each start, by rules that were not in force when they were taken.
+
+## Fix
+
+A kept file needs its signatures, and is not judged for its list of publishers unless it rivals the local file. See also [dropped-key-cannot-return](dropped-key-cannot-return.md).
 
 ## Test
 
-`TestAnUpgradeDropsKeptFilesAfterAKeyThatCameBack` shows it.
+`TestAnUpgradeKeepsEveryFileThatWasTaken`, for a key that was put back and for one that a rival brought back.
+
+## Cost
+
+A *newcomer* still does not follow a history in which a rival of the same serial undid a change. That is a case of [rival publishers](k29-rival-publishers.md), and the newest file as its local one cures it.

@@ -9,8 +9,13 @@ import (
 
 // admit refuses a later file that would do lasting harm, though the publishers in force have signed it.
 func (c *Chain) admit(f *File) error {
+	return cmp.Or(c.admitKept(f), c.checkRival(f))
+}
+
+// admitKept is the part of admit that holds for a file from the node's own disk too.
+func (c *Chain) admitKept(f *File) error {
 	newest := c.Newest()
-	return cmp.Or(f.CheckNetwork(newest.Network), f.checkStep(newest), c.checkPublic(f), c.checkRival(f), c.checkRevival(f), c.checkRoom(f))
+	return cmp.Or(f.CheckNetwork(newest.Network), f.checkStep(newest), c.checkPublic(f), c.checkRoom(f))
 }
 
 // checkPublic keeps what was signed for a rehearsal out of the real network.
@@ -30,9 +35,11 @@ func (c *Chain) checkRival(f *File) error {
 	return nil
 }
 
-// checkRevival refuses a file that names a replaced key, unless one that came after that key has signed.
+// DoubtRevival finds fault with a file that names a replaced key, unless one that came after that key has signed.
 // Publishers who are on both lists may have signed it where the change had not arrived, or from an old draft.
-func (c *Chain) checkRevival(f *File) error {
+//
+// Only a publisher's own node asks this. Nodes know different lengths of history, so as a rule for all it would split them.
+func (c *Chain) DoubtRevival(f *File) error {
 	inForce := c.Newest().signers
 	revived := f.signers.without(inForce)
 	for _, earlier := range slices.Backward(c.files) {

@@ -24,6 +24,18 @@ func wantTaken(t *testing.T, want bool, local string, taken []string, text strin
 	}
 }
 
+// wantArrival is wantTaken for the routes by which a new file comes. The disk then holds only what was taken.
+func wantArrival(t *testing.T, want bool, local string, taken []string, text string) {
+	t.Helper()
+	chains, f := routes(t, local, taken, text), parsed(t, text)
+	chains["the disk"] = NewChain(parsed(t, local), false, chains["a peer"].Signed())
+	for route, chain := range chains {
+		if (chain.Newest().Edition == f.Edition) != want {
+			t.Errorf("serial %d from %s: taken is %v", f.Serial, route, !want)
+		}
+	}
+}
+
 func TestNoFileWithTheOldListUndoesAChange(t *testing.T) {
 	dave, old := keyOf(5), []key{alice, bob, carol}
 	local := plain(1, 100, 1, old...)
@@ -31,16 +43,21 @@ func TestNoFileWithTheOldListUndoesAChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			change := signedBy(t, plain(2, 100, 1, list...), alice)
 			rival := string(outranking(t, change, plain(2, 100, 1, old...), alice))
-			wantTaken(t, false, local, []string{change}, rival)
+			wantArrival(t, false, local, []string{change}, rival)
 			wantTaken(t, false, change, nil, rival)
 			// Taking a key out must always work, since it may be stolen.
 			later := signedBy(t, plain(4, 100, 1, old...), alice, bob)
-			wantTaken(t, name == "added", local, []string{change}, later)
-			wantTaken(t, name == "added", local, []string{change, signedBy(t, plain(3, 100, 1, list...), bob)}, later)
+			for _, taken := range [][]string{{change}, {change, signedBy(t, plain(3, 100, 1, list...), bob)}} {
+				if doubt := chainOf(t, local, taken...).DoubtRevival(parsed(t, later)); (doubt == nil) != (name == "added") {
+					t.Errorf("after %d files the doubt is %v", len(taken), doubt)
+				}
+			}
 		})
 	}
 	change := signedBy(t, plain(2, 100, 1, alice, dave), alice)
-	wantTaken(t, true, local, []string{change}, signedBy(t, plain(3, 100, 1, old...), dave))
+	if err := chainOf(t, local, change).DoubtRevival(parsed(t, signedBy(t, plain(3, 100, 1, old...), dave))); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAChangeOfPublishersCanWinATieWithAnEverydayFile(t *testing.T) {

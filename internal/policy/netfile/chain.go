@@ -18,7 +18,7 @@ const MaxChain = wire.MaxChain
 //
 // It has one rule, whether a file comes from a peer, a publisher or the disk: it is taken if its edition
 // is higher than the newest's, enough of the publishers whom the newest names have signed it, and it is
-// none of the accidents that admit lists. So replaced keys have no power left.
+// none of the accidents that admit lists, of which a kept file is spared some. So replaced keys have no power left.
 // Nor can they settle rival changes of publishers: a rival by a thief of those keys would
 // look just like an honest one. A later file that both lists have signed does that.
 type Chain struct {
@@ -56,7 +56,13 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	}
 	c.push(local)
 	for _, f := range later {
-		_ = c.Take(f.Signed) // one that does not follow is dropped
+		// The node has taken it once, perhaps by an earlier release's rules, and must not fall back to keys that it
+		// has seen replaced. So only a rival of the local file is judged for its publishers.
+		newest := c.Newest()
+		follows := f.Edition.After(newest.Edition) && newest.signers.approve(f.Signed) == nil && c.admitKept(f) == nil
+		if follows && (newest != local || c.checkRival(f) == nil) {
+			c.push(f)
+		}
 	}
 	return c
 }
@@ -99,7 +105,7 @@ func (c *Chain) Edition() wire.Edition {
 	return c.Newest().Edition
 }
 
-// Take adds a signed file from a peer or the disk, or says why not. The signatures come
+// Take adds a signed file from a peer, or says why not. The signatures come
 // first, so that the TOML parser reads only what publishers wrote.
 func (c *Chain) Take(text []byte) error {
 	_, signed, err := Split(text)

@@ -1,6 +1,6 @@
 # After a new map or cap, one peer can vote twice in a round
 
-Open. Found by a tester of clients' records.
+Fixed; no release had it. Found by a tester of clients' records.
 
 ## How it showed
 
@@ -19,6 +19,14 @@ It breaks the promises that a round repeats no prefix early, that `MinDistinct` 
 
 Since [k23-map-change](k23-map-change.md) a node serves on through `Core.SetRules`. That regroups the memory, but the view's holders, successors, guests and spares keep the `prefix.Key` of the old rules. A round compares those keys, so a host that is drawn again under its new key passes for another prefix.
 
+## Fix
+
+`SetRules` gives every peer of the view its prefix under the new rules. None of 673 polls then counted a vote twice.
+
 ## Test
 
-`TestNewRulesLetOnePeerFillTwoPlacesOfARound`.
+`TestNoPeerFillsTwoPlacesOfARoundUnderNewRules`, for longer and for shorter prefixes.
+
+## Cost
+
+One contest of each seat is lost at such a change.

@@ -1,6 +1,6 @@
 # A pause of 5 to 8 s is taken for a cut
 
-Open. Found by a tester of clients' records.
+Fixed; no release had it. Found by a tester of clients' records.
 
 ## How it showed
 
@@ -19,6 +19,18 @@ It breaks the promise of 80 samples a second, and the refusal quotes a count tha
 
 Since [timed-answers-bias](timed-answers-bias.md) an answer that is read after its seat's start is silence, for the gate too (`tryHost` in `view/draw.go`). The answers to the last step's 15 or so challenges wait in the paused node's own socket, and are read too late. So many tries without an answer disprove the floor. The spell of serving ends, and a new proof begins at the slow pace of a node that is cut off.
 
+## Fix
+
+If the node itself has stood still through a seat's start, an answer that it reads on waking fills the seat. Nothing was dealt meanwhile, so the peer has gained nothing by its timing.
+
 ## Test
 
-`TestShortPauseIsTakenForACut`.
+`TestAShortPauseIsNotTakenForACut`, for pauses of 4.5 to 7.25 s.
+
+## Cost
+
+None. The fix does not help if the pause falls before the step's challenges have left, nor with peers of earlier releases, whose Answers need a second round trip. The node then refuses for about 10 s.
+
+## Not chosen
+
+Counting such an answer for the gate, and not seating it. A node that is paused again and again would then serve from its quickest peers alone.

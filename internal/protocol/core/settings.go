@@ -40,13 +40,14 @@ func (c *Core) SetFamilies(families prefix.Family) {
 	c.x.Routed = cmp.Or(families, prefix.IPv4|prefix.IPv6)
 }
 
-// SetRules regroups the memory. A node that serves goes on until its draws show too few prefixes,
+// SetRules regroups the memory and the view. A node that serves goes on until its draws show too few prefixes,
 // as under a higher floor. One that refuses must not take draws in the old unit for a proof.
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
 	before := c.memory.Population()
 	c.x.Rules = rules
 	c.regroup()
+	c.view.Regroup()
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}

@@ -167,7 +167,9 @@ func (v *View) tryHost(i int) {
 	nth := a.asked
 	moot := func() bool { return isOver() || a.asked > nth && !v.gate.Hopeful() }
 	v.challenge(host, moot, func(r *exchange.Reply) {
-		inTime := r != nil && v.x.Now() < s.ends
+		// If the node itself has stood still through the seat's start, the answer has waited for it.
+		stoodStill := v.advanced < s.ends && v.x.Now()-v.advanced > stepLag
+		inTime := r != nil && (v.x.Now() < s.ends || stoodStill)
 		switch {
 		case isOver():
 			// The seat is the best-ranked host's, though a quicker neighbour has answered first.

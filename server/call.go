@@ -65,6 +65,9 @@ func (s *service) admit(serving context.Context, next http.Handler) http.Handler
 			ctx, cancel = context.WithCancel(serving)
 			defer cancel()
 			defer context.AfterFunc(r.Context(), func() { c.awaitHangUp(ctx); cancel() })()
+			if r.Method == http.MethodPost { // a pipe watches for itself
+				defer time.AfterFunc(watchEvery, func() { c.watch(ctx); cancel() }).Stop()
+			}
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(ctx, callKey{}, c)))
 		if c.multiplexed {
@@ -77,6 +80,13 @@ func (s *service) admit(serving context.Context, next http.Handler) http.Handler
 func (c *call) awaitHangUp(ctx context.Context) {
 	for ctx.Err() == nil && c.conn.StillReads() {
 		time.Sleep(endpoint.RefusalDelay)
+	}
+}
+
+// watch returns when the client of a call that lasts has hung up. net/http stops looking at the first byte that follows the request.
+func (c *call) watch(ctx context.Context) {
+	for ctx.Err() == nil && !c.conn.HungUp() {
+		time.Sleep(watchEvery)
 	}
 }
 

@@ -1,6 +1,6 @@
-# HTTP/1.1 streams of clients that have exited keep their places
+# A stream over HTTP/1.1 outlives a client that sent one more byte
 
-Open. Found by a tester of the clients. It is what remains of [dead-streams-keep-places](dead-streams-keep-places.md), whose fix covers pipes. It lets one client lock others out of streams.
+Fixed. Found by a tester of the clients, after the fix of [dead-streams-keep-places](dead-streams-keep-places.md).
 
 ## How it showed
 
@@ -8,6 +8,16 @@ On a network of 12 daemons, a process opens 36 calls of `StreamRounds` by HTTP/1
 
 ## Cause
 
-net/http watches for a hang-up by one read in the background, and stops once that has got a byte. So the request's context never ends, and `admit` in server/call.go asks the kernel only after it has. The stream has nothing unread, so it is not displaced either. By the code it ends at its next write.
+net/http stops watching for a hang-up once its background read has returned a byte.
 
-A timer that asks the kernel during every long call, as a pipe's `handOver` does, should end it. That was not tried.
+## Fix
+
+A call that lasts over a second asks the socket each second.
+
+## Test
+
+`TestAStreamEndsWithItsClientWhateverFollowedTheRequest`.
+
+## Cost
+
+A wake-up a second for each stream over HTTP/1.1, on Linux. Pipes and gRPC are not touched.

@@ -45,6 +45,8 @@ type Size struct {
 	floors Floors
 	share  float64
 	usual  float64
+	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
+	shrunkAt uint32
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
 	// present sums live prefixes times seconds, since the node had served for began.
@@ -54,7 +56,7 @@ type Size struct {
 
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{floors: floors, share: share}
+	s := Size{floors: floors, share: share, shrunkAt: max(floors.ShrunkAt, saved.ShrunkAt)}
 	// A size from before a loss is of no more use than none.
 	if floors.ShrunkAt > saved.ShrunkAt {
 		return s
@@ -70,10 +72,9 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 
 // SetFloors replaces the floors. Only word of a later loss starts the usual size afresh.
 func (s *Size) SetFloors(f Floors) {
-	if f.ShrunkAt > s.floors.ShrunkAt {
+	if s.floors = f; f.ShrunkAt > s.shrunkAt {
 		s.Reset()
 	}
-	s.floors = f
 }
 
 // Floor returns the floor in force.
@@ -81,7 +82,10 @@ func (s *Size) Floor() int { return s.floors.All }
 
 // Reset forgets the usual size. The floor stays, and so does the time served: all nodes hear of a loss
 // at about the same time, and if all then judged by their first minute, a short visit would halt the network.
-func (s *Size) Reset() { s.Scale(0) }
+func (s *Size) Reset() {
+	s.shrunkAt = s.floors.ShrunkAt
+	s.Scale(0)
+}
 
 // Scale converts the usual size to another unit, as when prefixes are regrouped.
 func (s *Size) Scale(factor float64) {
@@ -103,7 +107,7 @@ func (s *Size) Backstop() float64 { return s.share * math.Round(s.usual) }
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.usual) }
 
 // Lasting returns what to keep across a restart.
-func (s *Size) Lasting() Usual { return Usual{s.usual, s.floors.ShrunkAt, s.served} }
+func (s *Size) Lasting() Usual { return Usual{s.usual, s.shrunkAt, s.served} }
 
 // left returns the share of something that outlasts a time.
 func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elapsed) / float64(half)) }

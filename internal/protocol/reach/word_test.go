@@ -1,0 +1,24 @@
+package reach
+
+import "testing"
+
+func TestWordOfALossThatComesAgainIsNoNews(t *testing.T) {
+	saved := Usual{All: 1000, ShrunkAt: 5}
+	// The node has lost its signed files, and perhaps restarts before it has fetched them all.
+	for _, starts := range [][]uint32{{0}, {2}, {0, 0}, {5}} {
+		kept := saved
+		var s Size
+		for _, shrunkAt := range starts {
+			s = NewSize(Floors{All: 8, ShrunkAt: shrunkAt}, 0.8, kept, 0)
+			kept = s.Lasting()
+		}
+		for _, again := range []uint32{2, 5} {
+			if s.SetFloors(Floors{All: 8, ShrunkAt: again}); s.Usual() != saved.All {
+				t.Errorf("after starts at %v and the word %d, the usual size is %v", starts, again, s.Usual())
+			}
+		}
+		if s.SetFloors(Floors{All: 8, ShrunkAt: 6}); s.Usual() != 0 {
+			t.Errorf("after starts at %v, a later loss leaves %v", starts, s.Usual())
+		}
+	}
+}

@@ -1,6 +1,6 @@
-# One challenge takes a node behind a router out of all samples
+# One challenge takes an open node out of the samples
 
-Open. Found by a tester of the core. It came with the fix of [one-rewritten-port](one-rewritten-port.md), and b4fec10 does not have it.
+Fixed. Found by a tester of the core, in the fix of [one-rewritten-port](one-rewritten-port.md). No release had it.
 
 ## How it showed
 
@@ -14,4 +14,20 @@ That breaks two promises: nobody can make a node announce or sign for a false ad
 
 ## Cause
 
-`presence.NoteChallenge` takes any Challenge that names the guess for proof that the router forwards it. But a packet does not say at which outside port it came in. The guess then becomes the candidate, although the voted address is open and the guess was never claimed, and `Owns` stops accepting the voted one.
+The node signed for its guess at all times, and took any challenge of it as proof that the guess works.
+
+## Fix
+
+It owns the guess only while no peer challenges the voted address, and goes on answering at the voted one after a move.
+
+## Test
+
+`TestAChallengeOfTheGuessDoesNotTakeAnOpenAddress`.
+
+## Cost
+
+A peer that such a node calls before anybody has sampled it can still make it move, for as long as that peer keeps challenging. A packet does not say at which outside port it came in. `advertise` ends all guessing.
+
+## What did not work
+
+Owning the guess only while the voted address has had no stranger. Strangers who come in at the guess open that door too, so a port that worked was given up.

@@ -1,6 +1,6 @@
 # One liar keeps a network of homes from starting
 
-Open. Found by a tester of the core. It undoes the fix of [nat-majority-halt](nat-majority-halt.md).
+Fixed. Found by a tester of the core, in the fix of [nat-majority-halt](nat-majority-halt.md).
 
 ## How it showed
 
@@ -13,4 +13,16 @@ The liar needs a home's address in its own network. Few are common, and a node a
 
 ## Cause
 
-A reply whose observed host is the local address counts as `Direct`, even if that address is private and the peer public. `presence.noteReply` then sets `bound` for two minutes, and `waitsForVote` is false while that is set. So the home never canvasses.
+That is the address at which the reply arrived, so each home believed that it had no NAT, and did not canvass.
+
+## Fix
+
+An address counts as seen from outside only if the network admits it. All 20 serve after 20 s.
+
+## Test
+
+`TestALiarWhoNamesTheInsideAddressStopsNoCanvass`.
+
+## Cost
+
+None. In a private network the lie still works, since the inside address is admitted there.

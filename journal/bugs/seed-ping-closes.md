@@ -1,6 +1,6 @@
-# A leaked nonce lets a forged Ping close the challenge of a seed
+# A leaked nonce closes an upgraded node's challenge of an old seed
 
-Open. Found by a tester of the core. It needs a seed of b4fec10, whose Answers leak nonces as in [nonce-leak](nonce-leak.md).
+Fixed. Found by a tester of the core, in the fix of [seed-self-for-ever](seed-self-for-ever.md). No release had it.
 
 ## How it showed
 
@@ -18,4 +18,16 @@ The protocol promises that nothing invalid closes a request, and the threat mode
 
 ## Cause
 
-`learn.CalledSelf` takes a Ping from a seed for the node's own if `Exchange.Abandon` finds an open request with its nonce. That matches requests of every kind, and ends them as unanswered. The challenge of an earlier release stays open for a second round trip, so the forger has time.
+A ping that came back ended whichever request had its nonce.
+
+## Fix
+
+It ends only a ping, whose nonce never leaks.
+
+## Test
+
+`TestOnlyAPingIsAbandonedForItsNonce`.
+
+## Cost
+
+None.

@@ -53,3 +53,13 @@ func TestAnEchoAnswersNoRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPingIsAbandonedForItsNonce(t *testing.T) {
+	for _, kind := range []wire.Kind{wire.Ping, wire.Challenge, wire.Pull} {
+		e, peer := newEnd(1), hostNumber(2)
+		got := e.ask(Request{Kind: kind, To: peer})
+		if ended := e.AbandonPing(parse(t, e.take()[0]).Nonce, peer); ended != (kind == wire.Ping) || ended != (got.calls == 1) {
+			t.Errorf("kind %d: abandoned %v, and ended %d times", kind, ended, got.calls)
+		}
+	}
+}

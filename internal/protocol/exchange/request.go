@@ -139,10 +139,11 @@ func (x *Exchange) transmit(r *request) {
 	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Nonce: r.nonce, Token: r.token, Host: r.To, Edition: x.requests.edition, Body: r.Body})
 }
 
-// Abandon gives up a request at once, and reports whether the node had it open.
-func (x *Exchange) Abandon(nonce wire.Nonce, peer prefix.Host) bool {
+// AbandonPing gives up a ping at once, and reports whether the node had it open. No other
+// request ends so, since the nonce of a challenge can leak.
+func (x *Exchange) AbandonPing(nonce wire.Nonce, peer prefix.Host) bool {
 	i := x.requests.find(nonce, peer)
-	if i < 0 || x.requests.open[i].answered {
+	if i < 0 || x.requests.open[i].Kind != wire.Ping {
 		return false
 	}
 	x.requests.close(i).Done(nil)

@@ -103,7 +103,7 @@ func findSeed(seeds []*seed, host prefix.Host) *seed {
 // The address may move to another host, so it is asked again as a silent one is.
 func (l *Learner) CalledSelf(from prefix.Host, nonce wire.Nonce) bool {
 	s := findSeed(l.seeds, from)
-	if s == nil || !l.x.Abandon(nonce, from) {
+	if s == nil || !l.x.AbandonPing(nonce, from) {
 		return false
 	}
 	s.State = SeedSelf

@@ -90,6 +90,11 @@ func (p *Presence) claim(peer exchange.Contact) prefix.Host {
 	return p.candidate()
 }
 
+// triesGuess reports whether h is the guess, while no peer challenges the voted address.
+func (p *Presence) triesGuess(h prefix.Host) bool {
+	return h == p.guess() && !p.stands(p.visited.of(p.voted))
+}
+
 // hasVoted reports whether a vote has been counted, with or without a winner.
 func (a *address) hasVoted() bool { return !a.voted.IsZero() || !a.scattered.IsZero() }
 
@@ -116,7 +121,7 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == p.candidate() || h == p.guess())
+	return !h.IsZero() && (h == local || h == p.candidate() || p.triesGuess(h) || p.forwarded && h == p.voted)
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not
@@ -152,7 +157,8 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
-	if peer.Direct {
+	// Anyone can guess a home's inside address, but no peer of the network can have seen it.
+	if peer.Direct && p.x.Rules.Admits(peer.Observed) {
 		family := familyOf(peer.Observed)
 		p.bound[family], p.boundAt[family] = peer.Observed, p.x.Now()
 	} else if peer.Observed.Is4() {

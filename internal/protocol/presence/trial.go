@@ -209,7 +209,7 @@ func (p *Presence) NoteCaller(from prefix.Host) {
 
 // NoteChallenge notes the address that a challenge names.
 func (p *Presence) NoteChallenge(target prefix.Host) {
-	if !p.forwarded && target == p.guess() {
+	if !p.forwarded && p.triesGuess(target) {
 		p.forwarded = true
 		p.Renew()
 	}

@@ -103,3 +103,33 @@ func TestAContactOfTheLastRunIsNotTakenForAStranger(t *testing.T) {
 	_, verdict := l.Verdict()
 	knownbug.Shows(t, "restart-opens-closed-nat", verdict == Reachable, "ten minutes after a restart behind a closed NAT it is %v", verdict)
 }
+
+func TestAChallengeOfTheGuessDoesNotTakeAnOpenAddress(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.outside = withPort(home, 41_000)
+		l.forwarded = l.outside
+		l.run(promised)
+		for range 300 {
+			// It comes in at the open port, and names the other.
+			if l.Owns(home, none) {
+				t.Fatalf("among %d it signs for a port that it has no reason to try", peers)
+			}
+			l.NoteChallenge(home)
+			l.run(time.Second)
+			l.wantSampled(l.outside)
+		}
+	}
+}
+
+func TestALiarWhoNamesTheInsideAddressStopsNoCanvass(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.fair = false
+	for range 20 {
+		l.Greet(exchange.Contact{Host: other, Observed: prefix.V4(0xc0a80102, port), Direct: true}, false)
+		l.run(time.Second)
+	}
+	if shown, _ := l.Verdict(); !l.Canvassing(24) || shown.Scope() == prefix.Private {
+		t.Errorf("it shows %v, and canvasses: %v", shown, l.Canvassing(24))
+	}
+}

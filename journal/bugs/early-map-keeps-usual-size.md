@@ -1,6 +1,6 @@
 # A map or a cap that changes just after a start halts the node
 
-Open. Found by a tester of the operator's tools.
+Fixed. Found by a tester of the operator's tools.
 
 ## How it showed
 
@@ -16,6 +16,14 @@ A network had 30 prefixes, or 12 under its AS map. Three daemons that knew their
 
 `Core.SetRules` converts the usual size by the memory's population before and after. The memory is empty until the saved hosts have been audited, so nothing is converted. The next save stores the size with the weight of the new unit, so no restart mends it, and it does not fade while the node refuses. `reset-reach` should end the halt.
 
+## Fix
+
+The size is converted by the hosts that the node would save, which are those of its disk until it has served.
+
 ## Test
 
-`TestAMapJustAfterAStartLeavesTheUsualSizeInTheOldUnit` shows it.
+`TestAMapJustAfterAStartConvertsTheUsualSize`.
+
+## Cost
+
+One pass over the memory at each change of the rules.

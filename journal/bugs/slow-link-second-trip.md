@@ -1,6 +1,6 @@
 # A node on a slow link refuses among peers whose Answers have no token
 
-Open. Found by a tester of clients' records.
+Fixed; no release had it. Found by a tester of clients' records.
 
 ## How it showed
 
@@ -20,10 +20,14 @@ It breaks the promises that a restarted node serves within 60 s, that round trip
 
 Since [nonce-leak](nonce-leak.md) an Answer without the token also needs the reply to a Ping. Two round trips do not fit in a request's life, so the Ping is meant to go along with the Challenge. But it goes only with a repeat (`repeat` in `exchange/doubt.go`), and a node on a slow link sends its first repeat after 1.75 s or more. That Ping's reply is barely in time, and a later one's is not.
 
-## What was tried
+## Fix
 
-A copy in which `Ask` calls `repeat` in place of `transmit`, so that the first try brings the Ping too. All six then served within 30 s and went on.
+The first try brings the Ping along too, as the tester proposed.
 
 ## Test
 
-`TestNodeOnASlowLinkRefusesAmongPeersWithoutTokens`.
+`TestNodeOnASlowLinkServesAmongPeersWithoutTokens`.
+
+## Cost
+
+For 20 s after one late Answer without a token, every challenge has a Ping beside it. Any slow or hostile peer can bring that about.

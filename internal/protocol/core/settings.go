@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -44,7 +45,9 @@ func (c *Core) SetFamilies(families prefix.Family) {
 // as under a higher floor. One that refuses must not take draws in the old unit for a proof.
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
-	before := c.memory.Population()
+	// Until the node has served, its usual size is of the saved hosts, which the memory may still lack.
+	_, hosts, _ := c.Keep()
+	before, after := countPrefixes(c.x.Rules, hosts), countPrefixes(rules, hosts)
 	c.x.Rules = rules
 	c.regroup()
 	c.view.Regroup()
@@ -52,8 +55,16 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 		c.gate.Restart(now)
 	}
 	if before > 0 {
-		c.gate.Size.Scale(c.memory.Population() / before)
+		c.gate.Size.Scale(after / before)
 	}
+}
+
+func countPrefixes(rules prefix.Rules, hosts iter.Seq[prefix.Host]) float64 {
+	seen := map[prefix.Key]bool{}
+	for host := range hosts {
+		seen[rules.Of(host)] = true
+	}
+	return float64(len(seen))
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -15,7 +15,7 @@ import (
 // host gives in reply to a Ping, whose nonce is the token. That takes a second round trip, within
 // the time that the request has anyway.
 
-// lateDoubtTime is how long one late Answer in doubt makes repeated challenges bring their Ping along.
+// lateDoubtTime is how long one late Answer in doubt makes challenges bring their Ping along.
 const lateDoubtTime = 20 * time.Second
 
 // doubt is what a challenge has learned of a host that does not return the token.
@@ -67,8 +67,8 @@ func (x *Exchange) onCookie(r *request, cookie uint64) {
 	}
 }
 
-// repeat sends a request again, with its Ping if that is needed, or would come too late on so slow a link.
-func (x *Exchange) repeat(r *request) {
+// try sends a request, with its Ping if that is needed, or would come too late on so slow a link.
+func (x *Exchange) try(r *request) {
 	x.transmit(r)
 	if r.doubt.held != nil || r.Kind == wire.Challenge && !r.doubt.known && x.now < x.requests.pingsAlongUntil {
 		x.askCookie(r)

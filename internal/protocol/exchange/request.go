@@ -87,7 +87,7 @@ type requests struct {
 	// lateness is the share of recent requests that were settled after the first wait.
 	lateness float64
 	edition  wire.Edition
-	// pingsAlongUntil is until when each repeat of a challenge brings a Ping along.
+	// pingsAlongUntil is until when each try of a challenge brings a Ping along.
 	pingsAlongUntil time.Duration
 }
 
@@ -115,7 +115,7 @@ func (x *Exchange) Ask(ask Request) {
 		r.token = x.newNonce()
 	}
 	x.requests.open = append(x.requests.open, r)
-	x.transmit(&r)
+	x.try(&r)
 }
 
 func (x *Exchange) newNonce() (nonce wire.Nonce) {
@@ -255,7 +255,7 @@ func (x *Exchange) retryRequests() {
 			repeats := r.Tries != Once && r.tries == repeatTry
 			insists := r.Tries == Insist && (last || !slow)
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
-				x.repeat(r)
+				x.try(r)
 			}
 		}
 	}

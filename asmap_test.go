@@ -4,11 +4,9 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestAMapJustAfterAStartLeavesTheUsualSizeInTheOldUnit(t *testing.T) {
+func TestAMapJustAfterAStartConvertsTheUsualSize(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.crowd(0, 9)
 		m.crowd(130, 7) // in one AS
@@ -24,6 +22,8 @@ func TestAMapJustAfterAStartLeavesTheUsualSizeInTheOldUnit(t *testing.T) {
 		m.setMeddler(nil)
 		time.Sleep(time.Minute)
 		s := n.Status()
-		knownbug.Shows(t, "early-map-keeps-usual-size", !s.Serving, "%d prefixes are live, and its usual size is %d", s.LivePrefixes, s.UsualPrefixes)
+		if !s.Serving {
+			t.Errorf("%d prefixes are live, and its usual size is %d", s.LivePrefixes, s.UsualPrefixes)
+		}
 	})
 }

@@ -5,11 +5,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestAFileThatIsFetchedAgainDropsTheUsualSize(t *testing.T) {
+func TestAFileThatIsFetchedAgainKeepsTheUsualSize(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
 		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
@@ -24,6 +22,8 @@ func TestAFileThatIsFetchedAgainDropsTheUsualSize(t *testing.T) {
 		n = m.start(testAddress(10), config)
 		awaitSerial(t, []*testNode{n}, 2)
 		usual := n.Status().UsualPrefixes
-		knownbug.Shows(t, "old-word-drops-usual-size", usual == 0, "its usual size is %d", usual)
+		if usual == 0 {
+			t.Error("it has lost its usual size")
+		}
 	})
 }

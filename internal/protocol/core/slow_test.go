@@ -4,13 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // An Answer has no token if it comes from an earlier release, or beside a long service key.
 // The loss is that of a tenth each way.
-func TestNodeOnASlowLinkRefusesAmongPeersWithoutTokens(t *testing.T) {
+func TestNodeOnASlowLinkServesAmongPeersWithoutTokens(t *testing.T) {
 	t.Parallel()
 	refused := func(tokens bool) (total time.Duration) {
 		s := newSiege(t, 160, 1)
@@ -34,5 +33,7 @@ func TestNodeOnASlowLinkRefusesAmongPeersWithoutTokens(t *testing.T) {
 		t.Fatalf("among peers with tokens it refuses for %v", total)
 	}
 	total := refused(false)
-	knownbug.Shows(t, "slow-link-second-trip", total > 0, "it refuses for %v of its second and third minutes", total)
+	if total > 0 {
+		t.Errorf("it refuses for %v of its second and third minutes", total)
+	}
 }

@@ -61,3 +61,24 @@ func TestStatedReachLeavesOutHostsThatOnlyAnswerPings(t *testing.T) {
 		}
 	}
 }
+
+// A small memory forgets the lost before its tries disprove the floor.
+func TestSmallNetworkCountsWhatACutHasLeft(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ prefixes, left, within int }{{15, 6, 3}, {29, 9, 5}, {60, 20, 10}} {
+		for seed := range uint64(20) {
+			s := newSiege(t, c.prefixes, seed)
+			s.settle(Config{})
+			s.blocked = c.prefixes - c.left
+			s.passUntil(false, notice)
+			s.pass(5 * time.Second)
+			for range 30 * time.Second / Step {
+				s.step()
+				quoted, stated := s.victim.refusal(s.now).Have, s.victim.status().Live
+				if min(quoted, stated) < c.left-c.within || max(quoted, stated) > c.left+c.within {
+					t.Fatalf("siege %d: its refusal quotes %d: %s", seed, quoted, s.describe())
+				}
+			}
+		}
+	}
+}

@@ -48,6 +48,10 @@ func (m *Meter) judge(now time.Duration, population, needed, mayLack float64, sl
 	}
 	m.settle(needed)
 	if population > 0 && population < needed {
+		if m.verdict == enough {
+			// A small memory forgets the lost before the tries show it. Those from before the loss would inflate the count.
+			m.decide(tooFew, m.shortSince)
+		}
 		m.verdict, m.short = tooFew, population
 	}
 	if m.verdict == tooFew {

@@ -159,11 +159,32 @@ func TestNoDiskIsWorseThanAnEmptyOne(t *testing.T) {
 
 func TestMostlyDeadDiskIsStillAWayBack(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	for seed := range uint64(24) {
 		s := newSiege(t, 5000, seed)
 		s.tell(lies[0])
 		s.boot(Config{Saved: s.decayedDisk(10), Seeds: []prefix.Host{}})
 		s.passUntil(true, 30*time.Second)
+	}
+}
+
+func TestDiskOfGhostsIsNoWorseThanNone(t *testing.T) {
+	t.Parallel()
+	const ghosts = 18_000
+	for _, prefixes := range []int{100, 1000} {
+		for seed := range uint64(10) {
+			start := func(saved int) time.Duration {
+				s := newSiege(t, prefixes, seed)
+				var disk Snapshot
+				for i := range saved {
+					disk.Hosts = append(disk.Hosts, s.host(i))
+				}
+				s.boot(Config{Saved: disk})
+				return s.passUntil(true, time.Minute)
+			}
+			if with, without := start(prefixes+ghosts), start(0); with > without+3*time.Second {
+				t.Errorf("siege %d of %d prefixes: a start takes %v with the disk, and %v without", seed, prefixes, with, without)
+			}
+		}
 	}
 }
 

@@ -35,6 +35,8 @@ const (
 	spareTime = 2 * time.Second
 	// maxLeads is about two seconds of the fastest crawl.
 	maxLeads = 48
+	// findWorth is that of a lead that came with only its own prefix.
+	findWorth = 1
 )
 
 // crawl pulls more lists than gossip does, while the node has much to learn.
@@ -154,6 +156,12 @@ func (l *Learner) advanceCrawl() {
 	if l.inShortCut() {
 		c.credit = 0
 		return
+	}
+	if l.stuck() {
+		// Their lists have run dry. Attackers' would otherwise keep every new find waiting, or out.
+		for i := range c.leads {
+			c.leads[i].worth = min(c.leads[i].worth, findWorth)
+		}
 	}
 	pace := l.pace()
 	switch spare := pace * spareTime.Seconds(); {

@@ -186,7 +186,7 @@ func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchan
 // had not known is new to the network, so gossip may name it too. The newcomer's own calls
 // would bring it to only three quarters of 50,000 nodes.
 func (l *Learner) passOn(find exchange.Contact) {
-	l.crawl.addLead(find, 1)
+	l.crawl.addLead(find, findWorth)
 	l.lister.found.add(find.Host, l.x.Now())
 	if l.settled() && l.x.Random.IntN(findsPerRelay) == 0 {
 		l.relay.roomy.add(find.Host, l.x.Now())

@@ -90,7 +90,7 @@ func (l *Learner) Announced(caller exchange.Contact) {
 	if novelty == memory.NewPrefix && !l.need.Serving {
 		l.lister.found.add(host, l.x.Now())
 		if l.stuck() {
-			l.crawl.addLead(caller, 1)
+			l.crawl.addLead(caller, findWorth)
 		}
 	}
 	if novelty == memory.Known {

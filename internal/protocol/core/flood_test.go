@@ -212,21 +212,26 @@ func BenchmarkPushFlood(b *testing.B) {
 	}
 }
 
+// About one newcomer in 25 is taken for a prefix that has had its list, so a few dozen would be too few to judge.
 func TestNewcomersGetWholeListsUnderAFloodOfPulls(t *testing.T) {
 	t.Parallel()
+	const newcomers = 500
 	s := newSiege(t, 12_000, 1)
 	s.settle(Config{})
 	s.floodWithPulls(200)
 	s.pass(2 * time.Minute)
 	whole := 0
-	for i := range 50 {
+	for i := range newcomers {
+		if i%50 == 49 {
+			s.pass(time.Second)
+		}
 		reply := s.victim.pull(public(s.prefixes+i), wire.Long|wire.Crawl)
 		if reply != nil && len(reply.Tips.AppendHosts(nil)) >= 300 {
 			whole++
 		}
 	}
-	if whole < 45 {
-		t.Errorf("%d of 50 newcomers get a whole list", whole)
+	if whole < newcomers*9/10 {
+		t.Errorf("%d of %d newcomers get a whole list", whole, newcomers)
 	}
 }
 

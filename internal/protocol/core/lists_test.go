@@ -32,19 +32,27 @@ func TestOnlyALongPullGetsAPackedList(t *testing.T) {
 // Hosts of one prefix share a quota, and a crowd of them may have just one seed.
 func TestCallerOverItsQuotaIsStillToldOfSomePeers(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 2000, 1)
-	s.settle(Config{})
-	lists, shortest := 0, wire.MaxPacked
-	for i := range 800 {
-		if i%40 == 0 {
-			s.step()
+	// A list is cut by its bytes. Those hold 16 tips, or 15 if their addresses pack badly.
+	var least []int
+	for seed := range uint64(21) {
+		s := newSiege(t, 2000, seed)
+		s.settle(Config{})
+		lists, shortest := 0, wire.MaxPacked
+		for i := range 800 {
+			if i%40 == 0 {
+				s.step()
+			}
+			if reply := s.victim.pull(public(3000), wire.Crawl|wire.Long); reply != nil {
+				lists, shortest = lists+1, min(shortest, len(reply.Tips.AppendHosts(nil)))
+			}
 		}
-		if reply := s.victim.pull(public(3000), wire.Crawl|wire.Long); reply != nil {
-			lists, shortest = lists+1, min(shortest, len(reply.Tips.AppendHosts(nil)))
+		if lists != 800 || shortest < 15 || shortest > 64 {
+			t.Errorf("siege %d: %d of 800 pulls got a list, the shortest of %d tips", seed, lists, shortest)
 		}
+		least = append(least, shortest)
 	}
-	if lists != 800 || shortest < 16 || shortest > 64 {
-		t.Errorf("%d of 800 pulls got a list, the shortest of %d tips", lists, shortest)
+	if slices.Sort(least); least[len(least)/2] < 16 {
+		t.Errorf("the shortest lists have %v tips", least)
 	}
 }
 

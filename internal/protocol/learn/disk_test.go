@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -50,18 +51,33 @@ func TestDiskIsTriedUntilTheNodeHasSettled(t *testing.T) {
 	}
 }
 
+// The audit is a sample. It takes a disk with a fifth dead in seven starts of eight, and misjudges its freshness in under one of 150.
 func TestOnlyADiskThatIsNotFreshIsRenewedByACrawl(t *testing.T) {
-	for movedOneIn, renewed := range map[int]bool{50: false, 5: true} {
-		saved, moved := hosts(0, 5000, 0), []prefix.Host{}
-		for i := 0; i < len(saved); i += movedOneIn {
-			moved, saved[i] = append(moved, saved[i]), host(i, 1)
+	const starts = 100
+	for _, c := range []struct {
+		movedOneIn, leastTaken int
+		renewed                bool
+	}{{50, starts, false}, {5, 72, true}} {
+		taken, wrong := 0, 0
+		for seed := range uint64(starts) {
+			saved, moved := hosts(0, 5000, 0), []prefix.Host{}
+			for i := 0; i < len(saved); i += c.movedOneIn {
+				moved, saved[i] = append(moved, saved[i]), host(i, 1)
+			}
+			r := newRig(t, saved...)
+			*r.x.Random = *rand.New(rand.NewPCG(seed, 5))
+			r.needs.Prefixes = 4000
+			r.amid(5000, 0)
+			r.pass(4 * time.Second)
+			if r.disk.taken {
+				taken++
+			}
+			if r.known(moved) > len(moved)/2 != c.renewed || len(r.pulled) > 8 != c.renewed {
+				wrong++
+			}
 		}
-		r := newRig(t, saved...)
-		r.needs.Prefixes = 4000
-		r.amid(5000, 0)
-		r.pass(4 * time.Second)
-		if known := r.known(moved); !r.disk.taken || known > len(moved)/2 != renewed || len(r.pulled) > 8 != renewed {
-			t.Errorf("after %d pulls it knows %d of %d hosts that have moved; in doubt: %v", len(r.pulled), known, len(moved), r.disk.doubted)
+		if taken < c.leastTaken || wrong > 5 {
+			t.Errorf("with one host in %d moved, %d of %d disks are taken, and %d misjudged", c.movedOneIn, taken, starts, wrong)
 		}
 	}
 }

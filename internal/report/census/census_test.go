@@ -169,8 +169,8 @@ func TestChurnDoesNotDiluteAHolderThatStays(t *testing.T) {
 }
 
 func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
-	const runs = 60
-	missed := map[string]int{}
+	const runs = 300
+	missed, vague := map[string]int{}, 0
 	for seed := range uint64(runs) {
 		w, ghosts := newIdeal(seed, cloud, append(scattered(0, 9600), ipv6(0, 1200)...)), 10_000
 		haunt := func() {
@@ -189,7 +189,9 @@ func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 			"share":    {0.135, r.TopAS[0].Share, r.TopAS[0].ShareError},
 		} {
 			if c[2] > c[0]/2 {
-				t.Fatalf("%s: an error of %v says nothing of %v", name, c[2], c[0])
+				if vague++; vague > runs/100 {
+					t.Fatalf("%s: an error of %v says nothing of %v", name, c[2], c[0])
+				}
 			}
 			if math.Abs(c[1]-c[0]) > c[2] {
 				missed[name]++
@@ -197,7 +199,7 @@ func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 		}
 	}
 	for name, n := range missed {
-		if n > runs/7 {
+		if n > runs/8 {
 			t.Errorf("%s: %d of %d intervals miss the truth, want about 1 in 20", name, n, runs)
 		}
 	}

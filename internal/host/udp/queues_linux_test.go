@@ -10,6 +10,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // cramped returns a socket with the buffer that a stock Linux grants, and where to reach it.
@@ -191,6 +193,25 @@ func TestLinesKeepThePortTakenAndAreClosed(t *testing.T) {
 	if err := s.Close(); err != nil || descriptors() != before {
 		t.Errorf("%d descriptors are left: %v", descriptors()-before, err)
 	}
+}
+
+func TestAPortThatHasHadAQueueCanBeBoundByItsUser(t *testing.T) {
+	s := listen(t, "127.0.0.1:0")
+	intrude := func() error {
+		fd, err := s.newSocket()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return errors.Join(s.bind(fd, option{unix.SOL_SOCKET, unix.SO_REUSEPORT, 1}), unix.Close(fd))
+	}
+	if err := intrude(); !errors.Is(err, unix.EADDRINUSE) {
+		t.Fatalf("a bind before any queue: %v", err)
+	}
+	if err := s.Separate(Shape{51, 1}); err != nil {
+		t.Fatal(err)
+	}
+	err := intrude()
+	knownbug.Shows(t, "k27-port-shared", err == nil, "a bind with SO_REUSEPORT has the error %v", err)
 }
 
 func idlePeers(count int) (peers []netip.AddrPort) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -67,6 +68,24 @@ func TestNewcomerReadsEachSectorAboutOnce(t *testing.T) {
 	if pulls := k.pullsIn(4 * time.Second); pulls > 10 {
 		t.Errorf("it then pulls %d times in 4 s", pulls)
 	}
+}
+
+func TestAttackersWhoCrowdASectorHideItFromANewcomer(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	honest, rules := k.sectorWith(host(0, 0)), &k.x.Rules
+	fakes := slices.DeleteFunc(hosts(keptNetwork, firstGhost-keptNetwork-2, 0), func(h prefix.Host) bool {
+		return wire.SectorOf(rules, h, keptSectors) != wire.SectorOf(rules, honest[0], keptSectors)
+	})[:len(honest)]
+	truth := k.list
+	k.list = func(from prefix.Host) []prefix.Host {
+		if slices.Contains(fakes, from) {
+			return k.withSpares(slices.Clone(fakes))
+		}
+		return truth(from)
+	}
+	k.SetSeeds(fakes[:1])
+	k.pullsUntilKnown(90, 5*time.Second)
+	knownbug.Shows(t, "k30-crowded-sectors", k.known(honest) < len(honest)/2, "it knows %d of the sector's %d honest prefixes", k.known(honest), len(honest))
 }
 
 // Nodes of earlier releases ignore the request for a sector, and name random hosts.

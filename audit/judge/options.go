@@ -140,8 +140,9 @@ func (r *run) minDistinct() *Verdict {
 
 // justWoke reports whether a call was made before the node could have run since a freeze that counts as a hang.
 func (n *node) justWoke(e *record.Event) bool {
-	const hangTime, wakeTime = 10, 0.25
-	return slices.ContainsFunc(n.pauses, func(p span) bool { return p.to-p.from >= hangTime && p.to <= e.T && e.Call.Asked < p.to+wakeTime })
+	// The hang began at the loop's last step, up to a rest before the freeze.
+	const hangTime, rest, wakeTime = 10, 0.75, 0.25
+	return slices.ContainsFunc(n.pauses, func(p span) bool { return p.to-p.from+rest >= hangTime && p.to <= e.T && e.Call.Asked < p.to+wakeTime })
 }
 
 // health checks /readyz and the status against the plain answers, and that /healthz is 200 unless the node has hung.

@@ -52,7 +52,7 @@ type Request struct {
 	// verified, but attackers may hold more than their share.
 	AllowPartial bool
 	// MinDistinct refuses, with ErrTooFewPeers, a round that would have fewer
-	// distinct peers. Set it to Count to forbid repeats.
+	// distinct prefixes. Set it to Count to forbid repeats, though one ID may hold two prefixes.
 	MinDistinct int
 }
 
@@ -74,7 +74,8 @@ type Round struct {
 	Peers []Peer
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
-	// Reach is the share of its usual live prefixes that the node reaches.
+	// Reach is the live prefixes that the node reaches, as a share of its usual
+	// ones, or of 1.25 times the floor if that is more.
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool

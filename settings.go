@@ -98,8 +98,8 @@ func loadASMap(path string) (*asmap.Map, error) {
 // Status.Offered shows. A seed should say no. The node still gossips and samples, but
 // no longer counts for the floor, so an application that is syncing uses SetStandby instead.
 //
-// After a positive expiry the setting becomes the opposite. So SetServing(true,
-// 10*time.Second) is a lease: unless it is renewed, the node leaves others' samples.
+// After a positive expiry the setting becomes the opposite. For an application's lease use
+// SetStandby, since a network halts when this one lapses at a fifth of its nodes.
 func (n *Node) SetServing(serving bool, expiry time.Duration) {
 	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetServing(serving, leaseEnd(now, expiry)) })
 	n.changed.Raise()

@@ -35,7 +35,7 @@ type Status struct {
 	LivePrefixes     int `json:"livePrefixes"`
 	UsualPrefixes    int `json:"usualPrefixes"`
 	RequiredPrefixes int `json:"requiredPrefixes"`
-	// Reach is the share of the usual prefixes that are live.
+	// Reach is as in a Round.
 	Reach float64 `json:"reach"`
 	// Floor is the floor in force: MinPrefixes, or that of the only family that works.
 	Floor int `json:"floor"`
@@ -138,7 +138,7 @@ const (
 	SeedCatchingUp SeedState = "catching_up"
 	// SeedDone: what it leads to is known.
 	SeedDone SeedState = "done"
-	// SeedUnreliable: too many of the peers that it leads to do not answer.
+	// SeedUnreliable: too many of the new peers that it leads to do not answer. One may be enough.
 	SeedUnreliable SeedState = "unreliable"
 	// SeedNotAdmitted: its address is private, reserved, or of a family that the
 	// node lacks.

@@ -1,13 +1,20 @@
 package main
 
 import (
+	"errors"
 	"os"
+	"os/user"
+	"strconv"
+	"syscall"
 
 	"github.com/spf13/pflag"
 )
 
 // serviceDir is the working directory of the packaged service. Tests replace it.
 var serviceDir = "/etc/peersample"
+
+// serviceUser runs it. Tests replace that too.
+var serviceUser = "peersample"
 
 // serviceArgs are the arguments that the systemd unit gives to "run".
 func serviceArgs() []string {
@@ -29,14 +36,37 @@ func (from *sources) meansService() bool {
 	return err == nil
 }
 
-// becomeService gives this process the service's arguments and directory, and takes
+// becomeService gives this process the service's user, arguments and directory, and takes
 // away the caller's variables, which the service would not see.
 func (from *sources) becomeService() error {
 	for _, k := range allSettings {
 		_ = os.Unsetenv(variable(k.key)) // fails only for a malformed name
 	}
+	if err := becomeServiceUser(); err != nil {
+		return err
+	}
 	if err := os.Chdir(serviceDir); err != nil {
 		return err
 	}
 	return from.flags.Parse(serviceArgs())
+}
+
+// becomeServiceUser gives up root, who can read files that the service can't. Without the package there is no such user.
+func becomeServiceUser() error {
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	account, err := user.Lookup(serviceUser)
+	if errors.As(err, new(user.UnknownUserError)) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	uid, uidErr := strconv.Atoi(account.Uid)
+	gid, gidErr := strconv.Atoi(account.Gid)
+	if err := errors.Join(uidErr, gidErr); err != nil {
+		return err
+	}
+	return errors.Join(syscall.Setgroups(nil), syscall.Setgid(gid), syscall.Setuid(uid))
 }

@@ -62,8 +62,8 @@ func TestBareCheckPrintsWhatTheServiceWouldRun(t *testing.T) {
 		}
 	}
 
-	defer func(dir string) { serviceDir = dir }(serviceDir)
-	serviceDir = t.TempDir()
+	defer func(dir, user string) { serviceDir, serviceUser = dir, user }(serviceDir, serviceUser)
+	serviceDir, serviceUser = t.TempDir(), "no such user"
 	writeFile(t, serviceDir+"/peersample.toml", "census-asmap = 'beside.map'")
 	writeFile(t, serviceDir+"/beside.map", "\x03\x00\x00")
 	writeFile(t, serviceDir+"/network.toml", "network = 'packaged'\nprivate = true")

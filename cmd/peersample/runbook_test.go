@@ -59,6 +59,19 @@ func TestTheRunbookInstallsNoReleaseThatWasRefused(t *testing.T) {
 	}
 }
 
+func TestTheRunbookEditsAKeyHoweverItIsSpaced(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	draft := filepath.Join(d.dir, "tessellate.toml")
+	for _, line := range []string{"min-prefixes=11", "  min-prefixes\t= 11", "min-prefixes   =11 # old"} {
+		writeFile(t, draft, "min-prefixes-ipv4 = 1\n"+line+"\n")
+		d.shell(&process{}, "edit min-prefixes 10").expect(t, 0)
+		if text := readFile(t, draft); text != "min-prefixes-ipv4 = 1\nmin-prefixes = 10\n" {
+			t.Errorf("%q becomes %q", line, text)
+		}
+	}
+}
+
 // The network has outgrown its floor, and then shrinks to the size for which that floor was right.
 func TestTheRunbookCuresALossThatLeavesTheFloorAsItIs(t *testing.T) {
 	if testing.Short() {

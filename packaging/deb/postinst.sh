@@ -16,7 +16,7 @@ if [ -z "${2:-}" ]; then
 	# A first install starts nothing: the node has no network to join yet.
 	echo "Copy the file that your network publishes to /etc/peersample/network.toml, then run:"
 	echo "  systemctl enable --now peersample"
-elif ! (cd /etc/peersample && peersample check --quiet --config peersample.toml --network-file network.toml --state /var/lib/peersample); then
+elif ! (cd /etc/peersample && runuser -u peersample -- peersample check --quiet --config peersample.toml --network-file network.toml --state /var/lib/peersample); then
 	echo "A running peersample stays on the old version. Mend the settings in /etc/peersample, then run:" >&2
 	echo "  systemctl restart peersample" >&2
 elif [ -d /run/systemd/system ]; then

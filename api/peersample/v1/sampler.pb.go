@@ -154,7 +154,8 @@ type SampleResponse struct {
 	Peers []*Peer                `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The number of different prefixes among the peers.
 	Distinct int32 `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
-	// The share of its usual live prefixes that the node reaches.
+	// The live prefixes that the node reaches, as a share of its usual ones,
+	// or of 1.25 times the floor if that is more.
 	Reach float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Present, and true, only if the node is cut off.
 	Partial       *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
@@ -1530,7 +1531,8 @@ type StatusResponse struct {
 	LivePrefixes     int32 `protobuf:"varint,10,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
 	UsualPrefixes    int32 `protobuf:"varint,11,opt,name=usual_prefixes,json=usualPrefixes,proto3" json:"usual_prefixes,omitempty"`
 	RequiredPrefixes int32 `protobuf:"varint,12,opt,name=required_prefixes,json=requiredPrefixes,proto3" json:"required_prefixes,omitempty"`
-	// The share of its usual live prefixes that the node reaches.
+	// The live prefixes that the node reaches, as a share of its usual ones,
+	// or of 1.25 times the floor if that is more.
 	Reach float64 `protobuf:"fixed64,13,opt,name=reach,proto3" json:"reach,omitempty"`
 	Seeds []*Seed `protobuf:"bytes,14,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The UDP address that the node has bound.
@@ -2844,8 +2846,8 @@ type SetServingRequest struct {
 	// Required. With false the node still gossips and samples, but no other node
 	// returns it.
 	Serving *bool `protobuf:"varint,1,opt,name=serving,proto3,oneof" json:"serving,omitempty"`
-	// After this long the setting becomes the opposite. Absent means never. With
-	// serving true it is a lease, which the application renews while it can vote.
+	// After this long the setting becomes the opposite. Absent means never. For an application's
+	// lease use SetStandby, since a network halts when this one lapses at a fifth of its nodes.
 	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -123,7 +123,9 @@ func explain(err error) error {
 // CheckEnd refuses a numbered file, one with a serial or publishers, that may have been cut
 // inside a number. TOML itself notices a cut inside any other value.
 func CheckEnd(body []byte, numbered bool) error {
-	if numbered && len(bytes.TrimRight(body, "0123456789")) < len(body) {
+	last := body[bytes.LastIndexByte(body, '\n')+1:]
+	inComment := bytes.ContainsRune(last, '#')
+	if numbered && !inComment && len(bytes.TrimRight(last, "0123456789")) < len(last) {
 		return fmt.Errorf("%w: it ends in a number; if it is whole, end its last line", ErrCutShort)
 	}
 	return nil

@@ -57,6 +57,11 @@ func TestCutInsideANumber(t *testing.T) {
 	wantError(t, err, "cut short")
 	_, err = Sign([]byte(cut), alice.secret)
 	wantError(t, err, "cut short")
+	for _, end := range []string{"00\n# updated 2027-01-07", "00 # was 7000", "00\r\n\t#1"} {
+		if got := parsed(t, cut+end).MinPrefixes; got != 8000 {
+			t.Errorf("a file that ends in %q has the floor %d", end, got)
+		}
+	}
 	if got := parsed(t, "network = \"test\"\nmin-prefixes = 80").MinPrefixes; got != 80 {
 		t.Errorf("a file with no serial needs no last newline, but its floor is %d", got)
 	}

@@ -88,9 +88,10 @@ type SamplerServiceClient interface {
 	// SetServing says whether other nodes may return this one in their samples.
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
 	// SetStandby says whether the node is on standby, as it should be while its application
-	// syncs. It then counts for the floor, and is sampled only where others fall short of that.
+	// syncs. It then counts for the floor, and is sampled only where others fall short of that,
+	// or of four fifths of the network.
 	SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error)
-	// SetMinPrefixes replaces the floors, until a reload or a restart.
+	// SetMinPrefixes replaces the floor, until the next signed file, a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// Publish gives the node a signed network file, which it applies and passes on. It fails
 	// with "failed_precondition" if the node does not take the file, and with
@@ -384,9 +385,10 @@ type SamplerServiceHandler interface {
 	// SetServing says whether other nodes may return this one in their samples.
 	SetServing(context.Context, *v1.SetServingRequest) (*v1.SetServingResponse, error)
 	// SetStandby says whether the node is on standby, as it should be while its application
-	// syncs. It then counts for the floor, and is sampled only where others fall short of that.
+	// syncs. It then counts for the floor, and is sampled only where others fall short of that,
+	// or of four fifths of the network.
 	SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error)
-	// SetMinPrefixes replaces the floors, until a reload or a restart.
+	// SetMinPrefixes replaces the floor, until the next signed file, a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// Publish gives the node a signed network file, which it applies and passes on. It fails
 	// with "failed_precondition" if the node does not take the file, and with

@@ -1,0 +1,36 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"testing"
+)
+
+func TestRootChecksOnlyWhatTheServiceCanRead(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	// A process can't take root back, so each check has its own.
+	const dirVariable = "TEST_SERVICE_DIR"
+	if dir := os.Getenv(dirVariable); dir != "" {
+		serviceDir, serviceUser = dir, "nobody"
+		root := newRoot()
+		root.SetArgs([]string{"check", "--quiet"})
+		check(t, root.Execute())
+		return
+	}
+	dir, err := os.MkdirTemp("/tmp", "service") //nolint:usetesting // the parents of t.TempDir are closed to others
+	check(t, err)
+	defer func() { check(t, os.RemoveAll(dir)) }()
+	writeFile(t, dir+"/peersample.toml", "")
+	writeFile(t, dir+"/network.toml", "network = 'packaged'\nprivate = true")
+	check(t, os.Chmod(dir, 0o755))
+	check(t, os.Chmod(dir+"/peersample.toml", 0o644))
+	checkAt := func(mode os.FileMode) result {
+		check(t, os.Chmod(dir+"/network.toml", mode))
+		return execute(t, "env", dirVariable+"="+dir, os.Args[0], "-test.run=^"+t.Name()+"$")
+	}
+	checkAt(0o644).expect(t, 0)
+	checkAt(0o640).expect(t, 1, "network.toml: permission denied")
+}

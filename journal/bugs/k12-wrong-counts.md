@@ -10,19 +10,20 @@ A proof that the tries end also drops the tries from before the cut. But a small
 
 That way too keeps only the tries from the start of the shortfall. It can't bring a proof sooner, and costs no packet.
 
-The count in refusals, as the median and the most over 100 modelled cuts:
+The first try began exactly at the shortfall, which begins with bad luck, and failed `TestStatedReachDoesNotOvershootInACut`. So the count begins half a second earlier. In 240 modelled cuts to 9 of 29 prefixes, and 720 of 60 prefixes:
 
-| Prefixes left | | First 5 s | 5 to 10 s | 15 to 20 s |
-|---|---|---|---|---|
-| 9 of 29 | Before | 20; 23 | 20; 23 | 18; 20 |
-| | After | 10; 18 | 9; 12 | 9; 11 |
-| 20 of 60 | Before | 44; 47 | 44; 47 | 37; 43 |
-| | After | 21; 36 | 20; 27 | 20; 23 |
-| 200 of 600 | Both | 216; 323 | 202; 266 | 200; 238 |
+| The count begins | Quoted 5 s into the refusal: median; most | At 15 s | Stated reach over 10 points too low |
+|---|---|---|---|
+| As it did | 21; 23 | 19; 20 | 0 |
+| At the shortfall (not kept) | 9; 12 | 9; 11 | 2 |
+| **Half a second earlier** | 12; 14 | 10; 11 | 0 |
+| A second earlier | 13; 16 | 11; 12 | 0 |
 
 ## What is left
 
-The first counts rest on a few tries, some from before the cut. The refusal itself is right. The census's intervals just after a launch or a split were not looked at.
+The first counts rest on a few tries, some from before the cut. The refusal itself is right.
+
+The census was not changed. In the first 20 s of a split only three fifths of its intervals hold the truth. About 4 minutes in, single censuses gave 4 ± 2 and 1 ± 2 for 9, from a handful of draws, before the fix and after it. That was not traced, and has no test.
 
 ## Tests
 

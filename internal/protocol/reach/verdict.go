@@ -24,6 +24,8 @@ const (
 	allowance = 48
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
+	// A shortfall begins with bad luck, so a count of it begins leadTicks earlier.
+	leadTicks = 2
 )
 
 // verdict is what the tries have last shown.
@@ -50,7 +52,7 @@ func (m *Meter) judge(now time.Duration, population, needed, mayLack float64, sl
 	if population > 0 && population < needed {
 		if m.verdict == enough {
 			// A small memory forgets the lost before the tries show it. Those from before the loss would inflate the count.
-			m.decide(tooFew, m.shortSince)
+			m.decide(tooFew, max(m.first(), m.shortSince-leadTicks))
 		}
 		m.verdict, m.short = tooFew, population
 	}

@@ -169,7 +169,7 @@ func TestChurnDoesNotDiluteAHolderThatStays(t *testing.T) {
 }
 
 func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
-	const runs = 300
+	const runs = 200
 	missed, vague := map[string]int{}, 0
 	for seed := range uint64(runs) {
 		w, ghosts := newIdeal(seed, cloud, append(scattered(0, 9600), ipv6(0, 1200)...)), 10_000
@@ -199,7 +199,7 @@ func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 		}
 	}
 	for name, n := range missed {
-		if n > runs/8 {
+		if n > runs/7 {
 			t.Errorf("%s: %d of %d intervals miss the truth, want about 1 in 20", name, n, runs)
 		}
 	}

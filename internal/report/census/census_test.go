@@ -169,7 +169,10 @@ func TestChurnDoesNotDiluteAHolderThatStays(t *testing.T) {
 }
 
 func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
-	const runs = 200
+	runs := 200
+	if testing.Short() {
+		runs = 60
+	}
 	missed, vague := map[string]int{}, 0
 	for seed := range uint64(runs) {
 		w, ghosts := newIdeal(seed, cloud, append(scattered(0, 9600), ipv6(0, 1200)...)), 10_000

@@ -34,7 +34,7 @@ func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
 		return nil, err
 	}
 	state := snowman.New(preferred)
-	return &ledger{store: s, log: log, state: state, joiner: snowman.NewJoiner(state, time.Now())}, nil
+	return &ledger{store: s, log: log, state: state, joiner: snowman.NewJoiner(state)}, nil
 }
 
 func (l *ledger) final() uint64 {
@@ -81,6 +81,7 @@ func (l *ledger) offer(b *block.Block) (bool, error) {
 	if !l.state.Offer(b) {
 		return false, nil
 	}
+	l.joiner.Took(b, time.Now())
 	l.log.Debug("preferred", "height", b.Height, "id", b.ID.String(), "replaces", tip+1-b.Height)
 	return true, l.store.Prefer(b)
 }
@@ -114,7 +115,6 @@ func (l *ledger) finalise(before uint64, by string) error {
 		if err != nil {
 			return err
 		}
-		l.joiner.Finalised(b, time.Now())
 		// A real chain executes the block here, and after a crash those that it has missed.
 		l.log.Info("final", "height", b.Height, "id", id.String(), "bytes", len(b.Bytes), "after", time.Since(b.Made).Round(time.Millisecond), "by", by)
 	}

@@ -12,83 +12,125 @@ const (
 	// A joiner keeps the votes of heardPolls, and takes no block before it has those of firstPolls.
 	heardPolls, firstPolls = 20, 8
 	// Liars who send nothing keep a joiner waiting for longPolls, which are 20 s. One with an empty
-	// disk waits 5 minutes for a block that they call final: that delays only a launch.
+	// disk waits 5 minutes for a block that they call final.
 	longPolls, emptyPolls = 80, 1200
 	// liarShare is the most of a node's samples that attackers in a tenth of the prefixes get.
 	liarShare = 0.15
+	// A block under youngAge can't be final anywhere. It takes youngBlocks to show that a node is
+	// level with the chain, since a maker's clock may be wrong.
+	youngAge, youngBlocks = Streak * peersample.DefaultInterval, 10
 )
 
-// Joiner keeps a node that has just started from building on an old block.
+// Joiner keeps a node from building on an old block, after a start or longPolls without a vote.
 //
 // Where most nodes are new, those who hold the chain are too few for a Majority or a Witness, and
 // the crowd could finalise other blocks in place of theirs. So a joiner heeds even one vote that
-// calls a block above its tip final. It takes only the blocks that most such votes name, and makes
-// none. That gives a liar no power: any key may make a block, and these still need their streak.
+// calls a block above its tip final. It takes only the blocks that most such votes name, or that
+// a Majority prefers, and makes none. Any key may make a block, and these still need their streak.
 //
-// It has joined once it finalises a block that was made after its start. If there is none, as at a
-// launch or after a restart of all, it has joined once nobody names a block above its tip, or once
-// those who do are as few as liars and have sent nothing for long.
+// It has joined once blocks reach it before they can be final. If none are made, as at a launch or
+// after a restart of all, it has joined once nobody names a block above its tip, or once those
+// who do are as few as liars and have sent nothing for long.
 type Joiner struct {
-	started time.Time
 	// empty says that the node had no final block at its start.
 	empty, joined bool
 	heard         [][]Vote
+	dispute       dispute
+	// polls counts those with votes, and missed those in a row without.
+	polls, missed int
 	// quiet counts the polls in a row that have ended at the tip.
 	quiet int
-	// stalled counts the polls in which no block was pending, since the last final one, and claims
-	// their votes for a final block above it.
+	// young counts the blocks that have come before they could be final.
+	young int
+	// stalled counts the polls in which no block was pending, since that at the height final
+	// was finalised, and claims their votes for a final block above it.
+	final           uint64
 	stalled, claims int
 }
 
-// NewJoiner returns the joiner of a node that has started in a state, at a time.
-func NewJoiner(s *State, started time.Time) *Joiner {
-	return &Joiner{started: started, empty: s.Final() == 0}
-}
+// NewJoiner returns the joiner of a node that has started in a state.
+func NewJoiner(s *State) *Joiner { return &Joiner{empty: s.Final() == 0} }
 
 // Joined says whether the node may make blocks.
 func (j *Joiner) Joined() bool { return j.joined }
 
-// Finalised takes each block that becomes final.
-func (j *Joiner) Finalised(b *block.Block, now time.Time) {
-	j.stalled, j.claims = 0, 0
-	// A maker's clock may be wrong, so a date in the future shows nothing.
-	if b.Made.After(j.started) && !b.Made.After(now) {
-		j.joined = true
+// Took takes each block that becomes the tip.
+func (j *Joiner) Took(b *block.Block, now time.Time) {
+	if now.Sub(b.Made).Abs() < youngAge {
+		j.young++
 	}
 }
 
-// Record is State.Record, with the wants of a joiner until the node has joined.
+// Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int) []Want {
-	wants := s.Record(votes, required)
+	if j.missed++; len(votes) > 0 {
+		j.missed = 0
+	} else if j.missed == longPolls {
+		*j = Joiner{empty: j.empty && !j.joined} // the others may go on meanwhile, under a lower floor
+	}
 	if j.joined || len(votes) == 0 {
 		j.heard, j.quiet = nil, 0
-		return wants
+		return s.Record(votes, required)
 	}
+	j.polls++
 	j.heard = append(j.heard[max(0, len(j.heard)+1-heardPolls):], votes)
 	heard := slices.Concat(j.heard...)
-	tip, id := s.Tip()
-	j.judge(s, Through(votes, tip, id), distinct(heard))
+	// Each prefix is asked ten times. In a larger network those who hear of a block have time to spread it.
+	patience := min(max(distinct(heard)/2, Streak), longPolls)
 
+	wants := s.count(votes, required)
+	wants = keepFinal(s, wants, heard, len(j.heard))
+	sound, overruling := j.dispute.weigh(s, votes, heard)
+	if sound < len(s.pending) {
+		j.quiet = 0
+	} else {
+		j.judge(s, votes, heard, patience)
+	}
+	if j.polls >= patience {
+		s.finalise(sound, required)
+	}
+	if overruling != nil {
+		return overruling
+	}
+	return j.choose(s, wants, heard)
+}
+
+// choose returns what a joiner wants in place of what any node would.
+func (j *Joiner) choose(s *State, wants []Want, heard []Vote) []Want {
+	tip, id := s.Tip()
 	if len(wants) > 0 && wants[0].From <= tip || len(s.pending) == MaxPending {
 		return wants // a rival that has won, or nothing
 	}
 	if len(j.heard) < firstPolls {
 		return nil
 	}
-	ahead := FinalAbove(Through(heard, tip, id), tip)
-	if next, count := commonest(named(ahead, tip+1)); count > 0 {
-		want := wantFrom(ahead, tip+1, next)
-		want.Patient = true
-		// Other joiners pass the blocks on, so that few holders can serve any crowd.
-		want.Holders = Through(heard, tip+1, next)
-		return []Want{want}
+	heard = Through(heard, tip, id)
+	next, count := commonest(named(FinalAbove(heard, tip), tip+1))
+	if count == 0 {
+		return wants
 	}
-	return wants
+	// A liar who names a block and never sends it must not keep the node from voting on a live chain.
+	wants = slices.DeleteFunc(wants, func(want Want) bool {
+		return len(want.Holders) < Majority || want.IDs[0] == next || share(count, len(j.heard)) > liarShare
+	})
+	for i := range wants {
+		wants[i].IDs = wants[i].IDs[:1] // the rest may have fewer votes
+	}
+	return append(wants, wantFinal(heard, tip+1, next))
 }
 
-// judge takes a poll's votes that pass through the tip, and how many prefixes have lately voted.
-func (j *Joiner) judge(s *State, votes []Vote, prefixes int) {
-	tip, _ := s.Tip()
+// wantFinal wants a block that some votes call final, and those that they name after it.
+func wantFinal(votes []Vote, height uint64, id block.ID) Want {
+	want := wantFrom(calledFinal(votes, height, id), height, id)
+	// Other joiners pass the blocks on, so that few holders can serve any crowd.
+	want.Patient, want.Holders = true, Through(votes, height, id)
+	return want
+}
+
+// judge takes the votes of a poll and those that were lately heard, and decides whether the node has joined.
+func (j *Joiner) judge(s *State, votes, heard []Vote, patience int) {
+	tip, id := s.Tip()
+	votes = Through(votes, tip, id)
 	claims := len(FinalAbove(votes, tip))
 	// With MaxPending blocks a vote has no room to name another.
 	if len(votes) >= Majority && claims == 0 && len(named(votes, tip+1)) == 0 && len(s.pending) < MaxPending {
@@ -96,16 +138,22 @@ func (j *Joiner) judge(s *State, votes []Vote, prefixes int) {
 	} else {
 		j.quiet = 0
 	}
+	if j.final != s.height {
+		j.final, j.stalled, j.claims = s.height, 0, 0
+	}
 	if len(s.pending) == 0 {
 		j.stalled, j.claims = j.stalled+1, j.claims+claims
 	}
 	if j.empty && j.claims > 0 && j.stalled < emptyPolls {
 		return
 	}
-	// Each prefix is asked ten times. In a larger network those who hear of a block have time to spread it.
-	j.joined = j.quiet >= min(max(prefixes/2, Streak), longPolls) ||
-		j.stalled >= longPolls && float64(j.claims) <= liarShare*float64(j.stalled*PollSize)
+	j.joined = j.quiet >= patience ||
+		j.stalled >= longPolls && share(j.claims, j.stalled) <= liarShare ||
+		j.young >= youngBlocks && j.polls >= patience && share(len(FinalAbove(heard, tip)), len(j.heard)) <= liarShare
 }
+
+// share returns what part so many votes are of so many polls.
+func share(votes, polls int) float64 { return float64(votes) / float64(polls*PollSize) }
 
 func distinct(votes []Vote) int {
 	prefixes := map[peersample.Prefix]bool{}

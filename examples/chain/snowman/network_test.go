@@ -41,7 +41,7 @@ type node struct {
 
 func (n *network) newNode() *node {
 	s := New(branch())
-	return &node{State: s, joiner: NewJoiner(s, n.clock()), chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
+	return &node{State: s, joiner: NewJoiner(s), chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
 }
 
 func peerOf(number int) *peersample.Peer {
@@ -82,7 +82,9 @@ func (n *network) record(v *node, votes []Vote, required int, delay func(holder 
 			v.coming[id] = n.now + delay(want.Holders[n.random.IntN(len(want.Holders))])
 		}
 		if b := n.blocks[id]; b != nil && v.coming[id] <= n.now {
-			v.offer(b)
+			if v.offer(b) {
+				v.joiner.Took(b, n.clock())
+			}
 			delete(v.coming, id)
 		}
 	}
@@ -92,7 +94,6 @@ func (n *network) record(v *node, votes []Vote, required int, delay func(holder 
 			n.t.Fatalf("after %v two blocks are final at height %d", n.now, height)
 		}
 		n.final[height], v.newest = b.ID, b.Made
-		v.joiner.Finalised(b, n.clock())
 	}
 }
 
@@ -180,13 +181,7 @@ func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
 			}
 			nodes = append(append(nodes, n.newNodes(c.joiners)...), make([]*node, c.liars)...)
 			lie := func(asker *node) Vote { return forger.voteFor(asker, nil) }
-			delay := func(asker int, holder Vote) time.Duration {
-				if asker >= founders && holder.Peer.Prefix.Range.Addr().Less(peerOf(founders).Prefix.Range.Addr()) {
-					return c.distance
-				}
-				return 0
-			}
-			n.run(nodes, lie, delay, time.Minute+20*c.distance, n.hasNewBlock())
+			n.run(nodes, lie, farFrom(founders, c.distance), time.Minute+20*c.distance, n.hasNewBlock())
 		})
 	}
 }
@@ -197,7 +192,7 @@ func TestLiarsWhoSendNoBlockDelayARestartOfAllByUnderAMinute(t *testing.T) {
 		nodes := n.newNodes(27)
 		n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
 		for _, v := range nodes {
-			v.joiner = NewJoiner(v.State, n.clock())
+			v.joiner = NewJoiner(v.State)
 		}
 		lie := func(asker *node) Vote {
 			vote := asker.voteFor(asker, nil)
@@ -212,7 +207,7 @@ func TestLiarsWhoSendNoBlockDelayARestartOfAllByUnderAMinute(t *testing.T) {
 // of each call final, and that never comes.
 func waitFor(claims int) (polls int) {
 	s := New(branch())
-	j := NewJoiner(s, time.Time{})
+	j := NewJoiner(s)
 	poll := votes(PollSize)
 	for i := range claims {
 		poll[i].Branch, poll[i].Final = branch(a), 1

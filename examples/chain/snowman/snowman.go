@@ -85,7 +85,13 @@ func (s *State) parentOf(place int) block.ID {
 // Record takes the votes of the next poll, of which a refused one has none, and the prefixes that
 // the sampler requires. It returns the blocks that the node wants: a rival that has won, or any
 // that would extend its branch.
-func (s *State) Record(votes []Vote, required int) (wants []Want) {
+func (s *State) Record(votes []Vote, required int) []Want {
+	wants := s.count(votes, required)
+	s.finalise(MaxPending, required)
+	return wants
+}
+
+func (s *State) count(votes []Vote, required int) (wants []Want) {
 	height := s.height
 	votes = Through(votes, height, s.final)
 	for i := range s.pending {
@@ -118,10 +124,14 @@ func (s *State) Record(votes []Vote, required int) (wants []Want) {
 			}
 		}
 	}
-	for len(s.pending) > 0 && s.pending[0].streak >= Streak && s.pending[0].backing.Enough(required) {
+	return wants
+}
+
+// finalise makes at most so many blocks final, if they have their streak and backing.
+func (s *State) finalise(most, required int) {
+	for ; most > 0 && len(s.pending) > 0 && s.pending[0].streak >= Streak && s.pending[0].backing.Enough(required); most-- {
 		s.finaliseNext()
 	}
-	return wants
 }
 
 // losesTo takes the IDs that a poll names at the block's height, and returns the rival that has won.

@@ -1,0 +1,111 @@
+package snowman
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+)
+
+// farFrom delays the blocks that the first so many nodes send to the others.
+func farFrom(first int, distance time.Duration) func(int, Vote) time.Duration {
+	return func(asker int, holder Vote) time.Duration {
+		if asker >= first && holder.Peer.Prefix.Range.Addr().Less(peerOf(first).Prefix.Range.Addr()) {
+			return distance
+		}
+		return 0
+	}
+}
+
+func TestJoinersThatStartedLongBeforeTheyGotThroughKeepTheChain(t *testing.T) {
+	skipIfShort(t)
+	const founders = 22
+	for seed, c := range []struct {
+		joiners int
+		// early is when they start, and fast how wrong the clock of each tenth block's maker is.
+		early bool
+		fast  time.Duration
+	}{{66, true, 0}, {98, false, 20 * time.Second}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, uint64(seed))
+			nodes, joiners := n.newNodes(founders), n.newNodes(c.joiners)
+			n.run(nodes, nil, near, 2*time.Minute, func(v *node) bool { return v.Final() >= 30 })
+			if !c.early {
+				joiners = n.newNodes(c.joiners)
+			}
+			for _, b := range n.blocks {
+				if b.Height%10 == 1 {
+					b.Made = b.Made.Add(c.fast)
+				}
+			}
+			n.run(append(nodes, joiners...), nil, farFrom(founders, time.Second), 3*time.Minute, func(v *node) bool { return v.Final() >= 40 })
+		})
+	}
+}
+
+func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
+	skipIfShort(t)
+	const rest = 22
+	for seed, c := range []struct {
+		lost, stale int
+		restarted   bool
+	}{{82, 82, true}, {82, 64, true}, {44, 44, true}, {82, 82, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, uint64(seed))
+			nodes := n.newNodes(rest + c.lost)
+			n.run(nodes, nil, near, time.Minute, func(v *node) bool { return v.Final() >= 2 })
+			// All stand on the last final block, and the lost ones have two more.
+			history := slices.MaxFunc(nodes, func(a, b *node) int { return int(a.Final()) - int(b.Final()) })
+			chain := history.chain[:history.Final()+1]
+			for _, v := range nodes {
+				v.chain, v.State, v.joiner.joined = chain, New(Branch{uint64(len(chain) - 1), chain[len(chain)-1:]}), true
+			}
+			for range 2 {
+				n.propose(nodes[rest])
+				for _, v := range nodes[rest+1 : rest+c.stale] {
+					v.offer(n.blocks[nodes[rest].chain[len(v.chain)]])
+				}
+			}
+			n.run(nodes[:rest], nil, near, time.Minute, func(v *node) bool { return int(v.Final()) >= len(chain)+5 })
+			for _, v := range nodes[rest:] {
+				if c.restarted {
+					v.joiner = NewJoiner(v.State)
+					continue
+				}
+				for range longPolls {
+					n.record(v, nil, 0, atOnce)
+				}
+			}
+			n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
+		})
+	}
+}
+
+// One node has finalised the block, and is down. The others hold it, and have restarted.
+func TestLiarsWhoCallARivalFinalOnlyDelayAJoinersBlock(t *testing.T) {
+	n := newNetwork(t, 1)
+	nodes := n.newNodes(27)
+	n.blocks[a.ID], n.blocks[b.ID], n.final[1] = a, b, a.ID
+	for _, v := range nodes {
+		v.offer(a)
+	}
+	lie := func(*node) Vote { return Vote{Branch: branch(b), Final: 1} }
+	n.run(append(nodes, make([]*node, 3)...), lie, near, 45*time.Second, n.hasNewBlock())
+}
+
+func TestLiarsWhoSendNoBlockKeepNobodyFromJoiningALiveChain(t *testing.T) {
+	n := newNetwork(t, 1)
+	nodes := n.newNodes(24)
+	n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
+	lie := func(asker *node) Vote {
+		vote := asker.voteFor(asker, nil)
+		vote.IDs, vote.Final = append(slices.Clone(vote.IDs), block.ID{31: 1}), 1000
+		return vote
+	}
+	nodes = append(append(nodes, n.newNodes(12)...), make([]*node, 3)...)
+	n.run(nodes, lie, near, time.Minute, func(v *node) bool { return v.joiner.Joined() })
+}

@@ -3,12 +3,14 @@ package poller
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"time"
 
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
 	"github.com/libp2p/go-libp2p/x/rate"
 )
@@ -50,17 +52,43 @@ func Limits() libp2p.Option {
 //
 // It raises the limits for each address, which libp2p sets for one peer that seldom dials,
 // and keeps any one network from using up those on inbound connections and streams.
+// It lifts the limit on connections to one peer ID, unless that is zero.
 // It also turns off libp2p's detection of black holes. That takes 95 failed dials
 // in 100 for a blocked network, and refuses to dial. But live peers stay connected and
 // dead ones are dialled for each round, so a few dead peers would silence every newcomer.
 func LimitsWith(limiter rcmgr.Limiter, options ...rcmgr.Option) libp2p.Option {
 	return func(config *libp2p.Config) error {
-		own, err := rcmgr.NewResourceManager(limiter, append(addressLimits(), options...)...)
+		own, err := rcmgr.NewResourceManager(byAddress{limiter}, append(addressLimits(), options...)...)
 		if err != nil {
 			return err
 		}
 		return config.Apply(libp2p.ResourceManager(newShares(own.(manager), limiter)), libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
 	}
+}
+
+// byAddress leaves it to the limits for addresses and the host to bound a peer's connections.
+// Each liar who relays to a peer has a connection under its ID, so a few would use up any limit
+// on that, and it stops no attacker, to whom IDs cost nothing.
+type byAddress struct{ rcmgr.Limiter }
+
+func (b byAddress) GetPeerLimits(id peer.ID) rcmgr.Limit {
+	return anyConns{b.Limiter.GetPeerLimits(id)}
+}
+
+type anyConns struct{ rcmgr.Limit }
+
+func (a anyConns) GetConnTotalLimit() int { return lifted(a.Limit.GetConnTotalLimit()) }
+
+func (a anyConns) GetConnLimit(direction network.Direction) int {
+	return lifted(a.Limit.GetConnLimit(direction))
+}
+
+// lifted keeps a limit of zero, by which an application blocks a peer.
+func lifted(limit int) int {
+	if limit == 0 {
+		return 0
+	}
+	return math.MaxInt
 }
 
 func addressLimits() []rcmgr.Option {

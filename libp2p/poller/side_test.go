@@ -1,6 +1,8 @@
 package poller
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
@@ -8,8 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
+	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessellate/peersample"
@@ -94,4 +99,29 @@ func TestAConnectionBesideTheSwarmServesTheHostsProtocols(t *testing.T) {
 	eventually(t, "its resources are given back", func() bool {
 		return side.IsClosed() && a.host.Network().ResourceManager().(manager).Stat().System == network.ScopeStat{}
 	})
+}
+
+func TestACrowdOfRelaysLeavesRoomForItsVictim(t *testing.T) {
+	own := rcmgr.NewFixedLimiter(rcmgr.DefaultLimits.AutoScale())
+	for name, limits := range map[string]libp2p.Option{"Limits": Limits(), "LimitsWith": LimitsWith(own)} {
+		t.Run(name, func(t *testing.T) {
+			a, victim := newVoter(t, 1, limits), newVoter(t, 2, limits)
+			for i := range 12 {
+				claim, hold := relay(t, fmt.Sprintf("127.%d.0.1", 3+i), victim)
+				a.poll(a.announce(claim))
+				hold.Store(true)
+			}
+			a.expectVotes(a.announce(victim.sample()), victim)
+			victim.expectVotes(victim.announce(a.sample()), a)
+		})
+	}
+}
+
+func TestAPeerThatTheApplicationBlocksStaysBlocked(t *testing.T) {
+	blocked := newVoter(t, 2)
+	own := rcmgr.PartialLimitConfig{Peer: map[peer.ID]rcmgr.ResourceLimits{blocked.host.ID(): {Conns: rcmgr.BlockAllLimit}}}
+	a := newVoter(t, 1, LimitsWith(rcmgr.NewFixedLimiter(own.Build(rcmgr.DefaultLimits.AutoScale()))))
+	if vote := a.poll(a.announce(blocked.sample()))[0]; !errors.Is(vote.Err, ErrNotConnected) {
+		t.Errorf("its vote is %+v", vote)
+	}
 }

@@ -61,7 +61,7 @@ func (l *ledger) record(votes []snowman.Vote, required int) ([]snowman.Want, err
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	before := l.state.Final()
-	wants := l.joiner.Record(l.state, votes, required)
+	wants := l.joiner.Record(l.state, votes, required, time.Now())
 	return wants, l.finalise(before, "votes")
 }
 

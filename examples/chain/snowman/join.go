@@ -19,9 +19,11 @@ const (
 	// A block under youngAge can't be final anywhere. It takes youngBlocks to show that a node is
 	// level with the chain, since a maker's clock may be wrong.
 	youngAge, youngBlocks = Streak * peersample.DefaultInterval, 10
+	// absence is a time without votes in which the others may have gone on, under a lower floor.
+	absence = 20 * time.Second
 )
 
-// Joiner keeps a node from building on an old block, after a start or longPolls without a vote.
+// Joiner keeps a node from building on an old block, after a start or an absence.
 //
 // Where most nodes are new, those who hold the chain are too few for a Majority or a Witness, and
 // the crowd could finalise other blocks in place of theirs. So a joiner heeds even one vote that
@@ -36,15 +38,15 @@ type Joiner struct {
 	empty, joined bool
 	heard         [][]Vote
 	dispute       dispute
-	// polls counts those with votes, and missed those in a row without.
-	polls, missed int
+	// polls counts those with votes, and last is the time of the latest.
+	polls int
+	last  time.Time
 	// quiet counts the polls in a row that have ended at the tip.
 	quiet int
 	// young counts the blocks that have come before they could be final.
 	young int
-	// stalled counts the polls in which no block was pending, since that at the height final
-	// was finalised, and claims their votes for a final block above it.
-	final           uint64
+	// stalled counts the polls with room for a block since the tip came, and claims their votes
+	// for a final block above it.
 	stalled, claims int
 }
 
@@ -56,17 +58,19 @@ func (j *Joiner) Joined() bool { return j.joined }
 
 // Took takes each block that becomes the tip.
 func (j *Joiner) Took(b *block.Block, now time.Time) {
+	j.stalled, j.claims = 0, 0
 	if now.Sub(b.Made).Abs() < youngAge {
 		j.young++
 	}
 }
 
 // Record is State.Record, with the care of a joiner until the node has joined.
-func (j *Joiner) Record(s *State, votes []Vote, required int) []Want {
-	if j.missed++; len(votes) > 0 {
-		j.missed = 0
-	} else if j.missed == longPolls {
-		*j = Joiner{empty: j.empty && !j.joined} // the others may go on meanwhile, under a lower floor
+func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
+	if now.Sub(j.last) >= absence {
+		*j = Joiner{empty: j.empty && !j.joined}
+	}
+	if len(votes) > 0 {
+		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
 	}
 	if j.joined || len(votes) == 0 {
 		j.heard, j.quiet = nil, 0
@@ -81,11 +85,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int) []Want {
 	wants := s.count(votes, required)
 	wants = keepFinal(s, wants, heard, len(j.heard))
 	sound, overruling := j.dispute.weigh(s, votes, heard)
-	if sound < len(s.pending) {
-		j.quiet = 0
-	} else {
-		j.judge(s, votes, heard, patience)
-	}
+	j.joined = j.judge(s, votes, heard, patience) && sound >= len(s.pending)
 	if j.polls >= patience {
 		s.finalise(sound, required)
 	}
@@ -127,29 +127,27 @@ func wantFinal(votes []Vote, height uint64, id block.ID) Want {
 	return want
 }
 
-// judge takes the votes of a poll and those that were lately heard, and decides whether the node has joined.
-func (j *Joiner) judge(s *State, votes, heard []Vote, patience int) {
+// judge takes the votes of a poll and those that were lately heard, and says whether the tip is the newest block.
+func (j *Joiner) judge(s *State, votes, heard []Vote, patience int) bool {
 	tip, id := s.Tip()
 	votes = Through(votes, tip, id)
 	claims := len(FinalAbove(votes, tip))
-	// With MaxPending blocks a vote has no room to name another.
-	if len(votes) >= Majority && claims == 0 && len(named(votes, tip+1)) == 0 && len(s.pending) < MaxPending {
+	room := len(s.pending) < MaxPending // for a vote to name another block, and for the node to take it
+	if len(votes) >= Majority && claims == 0 && len(named(votes, tip+1)) == 0 && room {
 		j.quiet++
 	} else {
 		j.quiet = 0
 	}
-	if j.final != s.height {
-		j.final, j.stalled, j.claims = s.height, 0, 0
-	}
-	if len(s.pending) == 0 {
+	if room {
 		j.stalled, j.claims = j.stalled+1, j.claims+claims
 	}
-	if j.empty && j.claims > 0 && j.stalled < emptyPolls {
-		return
+	if j.young >= youngBlocks && j.polls >= patience && share(len(FinalAbove(heard, tip)), len(j.heard)) <= liarShare {
+		return true
 	}
-	j.joined = j.quiet >= patience ||
-		j.stalled >= longPolls && share(j.claims, j.stalled) <= liarShare ||
-		j.young >= youngBlocks && j.polls >= patience && share(len(FinalAbove(heard, tip)), len(j.heard)) <= liarShare
+	if j.empty && j.claims > 0 && j.stalled < emptyPolls {
+		return false
+	}
+	return j.quiet >= patience || j.stalled >= longPolls && share(j.claims, j.stalled) <= liarShare
 }
 
 // share returns what part so many votes are of so many polls.

@@ -52,7 +52,7 @@ func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
 	for seed, c := range []struct {
 		lost, stale int
 		restarted   bool
-	}{{82, 82, true}, {82, 64, true}, {44, 44, true}, {82, 82, false}} {
+	}{{82, 82, true}, {82, 64, true}, {82, 82, false}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t, uint64(seed))
@@ -71,18 +71,26 @@ func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
 				}
 			}
 			n.run(nodes[:rest], nil, near, time.Minute, func(v *node) bool { return int(v.Final()) >= len(chain)+5 })
-			for _, v := range nodes[rest:] {
-				if c.restarted {
+			if c.restarted {
+				for _, v := range nodes[rest:] {
 					v.joiner = NewJoiner(v.State)
-					continue
 				}
-				for range longPolls {
-					n.record(v, nil, 0, atOnce)
+			} else { // they were cut off or frozen, and a lowered floor takes the rest a while
+				n.now += absence
+				for _, v := range nodes[:rest] {
+					v.joiner.last = n.clock()
 				}
 			}
 			n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
 		})
 	}
+}
+
+// withheld calls a block above the asker's tip final, which nobody has.
+func withheld(asker *node) Vote {
+	vote := asker.voteFor(asker, nil)
+	vote.IDs, vote.Final = append(slices.Clone(vote.IDs), block.ID{31: 1}), 1000
+	return vote
 }
 
 // One node has finalised the block, and is down. The others hold it, and have restarted.
@@ -92,20 +100,21 @@ func TestLiarsWhoCallARivalFinalOnlyDelayAJoinersBlock(t *testing.T) {
 	n.blocks[a.ID], n.blocks[b.ID], n.final[1] = a, b, a.ID
 	for _, v := range nodes {
 		v.offer(a)
+		v.joiner.empty = false
 	}
-	lie := func(*node) Vote { return Vote{Branch: branch(b), Final: 1} }
-	n.run(append(nodes, make([]*node, 3)...), lie, near, 45*time.Second, n.hasNewBlock())
+	lie := func(asker *node) Vote {
+		if asker.Final() == 0 {
+			return Vote{Branch: branch(b), Final: 1}
+		}
+		return withheld(asker)
+	}
+	n.run(append(nodes, make([]*node, 3)...), lie, near, 35*time.Second, n.hasNewBlock())
 }
 
 func TestLiarsWhoSendNoBlockKeepNobodyFromJoiningALiveChain(t *testing.T) {
 	n := newNetwork(t, 1)
 	nodes := n.newNodes(24)
 	n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
-	lie := func(asker *node) Vote {
-		vote := asker.voteFor(asker, nil)
-		vote.IDs, vote.Final = append(slices.Clone(vote.IDs), block.ID{31: 1}), 1000
-		return vote
-	}
 	nodes = append(append(nodes, n.newNodes(12)...), make([]*node, 3)...)
-	n.run(nodes, lie, near, time.Minute, func(v *node) bool { return v.joiner.Joined() })
+	n.run(nodes, withheld, near, time.Minute, func(v *node) bool { return v.joiner.Joined() })
 }

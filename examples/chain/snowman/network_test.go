@@ -76,7 +76,7 @@ func (n *network) propose(v *node) {
 // record counts a poll. Each block takes as long to come as delay says, if its holder sends it at all.
 func (n *network) record(v *node, votes []Vote, required int, delay func(holder Vote) time.Duration) {
 	before := v.Final()
-	for _, want := range v.joiner.Record(v.State, votes, required) {
+	for _, want := range v.joiner.Record(v.State, votes, required, n.clock()) {
 		id := want.IDs[0]
 		if _, ok := v.coming[id]; !ok {
 			v.coming[id] = n.now + delay(want.Holders[n.random.IntN(len(want.Holders))])
@@ -213,7 +213,7 @@ func waitFor(claims int) (polls int) {
 		poll[i].Branch, poll[i].Final = branch(a), 1
 	}
 	for ; !j.Joined() && polls < 2*emptyPolls; polls++ {
-		j.Record(s, poll, required)
+		j.Record(s, poll, required, time.Unix(0, 0))
 	}
 	return polls
 }

@@ -4,7 +4,7 @@ Open. Found by the developer who fixed joiners-fork.
 
 ## How it showed
 
-In a test only. Validators with empty disks make their own blocks if those that hold the chain have under 15% of the votes, and send no block for 5 minutes. With old disks that time is 20 s. Joiners also follow liars who have more prefixes than the founders, and another chain. And founders can be so few that many joiners hear neither of them nor of their blocks in their first 20 s. If the joiners are most of the network, they then finalise another chain.
+In a test only. Validators with empty disks make their own blocks if those that hold the chain have under 15% of the votes, and send no block for 5 minutes. With old disks that time is 20 s, and it is all that they wait before they finalise [a pending block of their own](returners-fork.md), even if the holders send theirs. Joiners also follow liars who have more prefixes than the founders, and another chain. And founders can be so few that many joiners hear neither of them nor of their blocks in their first 20 s. If the joiners are most of the network, they then finalise another chain.
 
 ## Cause
 

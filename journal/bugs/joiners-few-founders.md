@@ -12,7 +12,7 @@ A new validator knows only the genesis and its votes. A tenth that calls a block
 
 ## Fix
 
-None can come from votes alone: a joiner that waited for ever would let one liar stop every launch. [The fix for joiners-fork](joiners-fork.md) mends the rest. A chain that expects to grow more than sixfold at once should ship a recent final block with its program, as the example's README says.
+None can come from votes alone: a joiner that waited for ever would let one liar stop every launch. [The fix for joiners-fork](joiners-fork.md) mends the rest. Founders that are [away altogether](founders-away.md) need only be outnumbered fourfold. A chain that expects to grow that much at once should ship a recent final block with its program, as the example's README says.
 
 ## Test
 

@@ -228,6 +228,18 @@ func TestJoinersGiveUpOnFewFoundersWhoSendNothing(t *testing.T) {
 	knownbug.Shows(t, "joiners-few-founders", waitFor(2) < 2*emptyPolls, "joiners make blocks at a height that a tenth of the votes call final")
 }
 
+func TestJoinersLaunchAnotherChainWhileTheFoundersAreAway(t *testing.T) {
+	skipIfShort(t)
+	firstBlock := func(seed uint64, validators int) block.ID {
+		n := newNetwork(t, seed)
+		nodes := n.newNodes(validators)
+		n.run(nodes, nil, near, 2*time.Minute, func(v *node) bool { return v.Final() > 0 || n.now > time.Minute })
+		return n.final[1]
+	}
+	founders, joiners := firstBlock(1, 22), firstBlock(2, 100)
+	knownbug.Shows(t, "founders-away", joiners != block.ID{} && joiners != founders, "joiners that hear no founder finalise another first block")
+}
+
 // With 21 prefixes each poll asks all the others, so it is the same poll for ever.
 func TestATieAmongTheFewestValidatorsEnds(t *testing.T) {
 	silent := func(*node) Vote { return Vote{} }

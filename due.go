@@ -1,6 +1,7 @@
 package peersample
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"sync"
@@ -26,7 +27,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		defer reader.Wait()
 		defer cancel()
 
-		h := &held{changed: make(chan struct{}, 1)}
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
 		reader.Go(func() {
 			for event, err := range source.Stream(ctx, request) {
 				if err != nil {
@@ -51,7 +52,8 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 // held keeps the events of a stream that have not been yielded.
 type held struct {
-	changed chan struct{}
+	interval time.Duration
+	changed  chan struct{}
 
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
@@ -110,7 +112,8 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 		event, h.rounds = h.rounds[0], h.rounds[1:]
 	}
 	switch {
-	case len(event.Peers) > 0 && !event.Expired(now):
+	// The next round may be due though it has not come: after a pause it is still in a socket.
+	case len(event.Peers) > 0 && !event.Expired(now) && now.Before(event.DueAt.Add(h.interval)):
 		return event, 0, nil
 	case len(h.rounds) > 0:
 		return Event{}, h.rounds[0].DueAt.Sub(now), nil

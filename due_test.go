@@ -51,17 +51,18 @@ func TestRoundsAreHeldUntilDue(t *testing.T) {
 	}{
 		{"each comes when due", "rrr", 0, 3, "1@3s 2@4s 3@5s"},
 		{"a refusal drops those held", "rrnr", 0, 3, "refusal@2s 4@6s"},
-		{"even while the reader is busy", "nrrnr", 10 * time.Second, 3, "refusal@0s refusal@10s 5@20s"},
+		{"even while the reader is busy", "nrrnr", 3600 * time.Millisecond, 3, "refusal@0s refusal@4s 5@7s"},
+		{"one is overtaken by a round that has yet to come", "rr", 2200 * time.Millisecond, 2, "1@3s"},
 		{"an error drops them", "rre", 0, 2, "lost@2s"},
 		{"an expired one is dropped", "rxr", 0, 3, "1@3s 3@5s"},
-		{"a late reader gets the newest", "rrrr", 2200 * time.Millisecond, 4, "1@3s 3@5s 4@7s"},
+		{"a late reader gets the newest", "rrrrr", 2200 * time.Millisecond, 5, "1@3s 3@5s 5@7s"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			var got []string
 			began, early := time.Now(), 0
-			for event, err := range WhenDue(ctx, c.script, StreamRequest{}, func(round Round) {
+			for event, err := range WhenDue(ctx, c.script, StreamRequest{Interval: time.Second}, func(round Round) {
 				if early++; time.Until(round.DueAt) != 3*time.Second {
 					t.Errorf("%s: a round was shown %v ahead", c.name, time.Until(round.DueAt))
 				}

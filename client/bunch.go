@@ -25,7 +25,7 @@ func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest,
 		return nil
 	}
 	due := last.due + request.Interval
-	if err := sleep(ctx, due-request.Ahead-clock.Now()); err != nil {
+	if err := c.sleep(ctx, due-request.Ahead-clock.Now()); err != nil {
 		return err
 	}
 	step := c.WallClock().Add(due - clock.Now()).Sub(event.DueAt)

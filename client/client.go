@@ -8,6 +8,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -80,7 +81,7 @@ func New(address string) (*Client, error) {
 	return c, nil
 }
 
-// Close ends the client's streams and connections. Later calls return
+// Close ends the client's calls, streams and connections. They, and later calls, return
 // peersample.ErrClosed. The daemon keeps running.
 func (c *Client) Close() error {
 	c.close()
@@ -139,7 +140,7 @@ func (c *Client) WaitReady(ctx context.Context) error {
 		case obstacle == nil || !errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil:
 			obstacle = err
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := c.sleep(ctx, pollEvery); err != nil {
 			return fmt.Errorf("%w: %w", err, obstacle)
 		}
 	}
@@ -160,8 +161,8 @@ func (c *Client) Census(ctx context.Context) (peersample.Census, error) {
 }
 
 // SetServing says whether other nodes may return the daemon's node to their
-// clients. After an expiry other than zero the setting becomes the opposite, so
-// SetServing(ctx, true, 10*time.Second) is a lease that must be renewed.
+// clients. After an expiry other than zero the setting becomes the opposite.
+// For an application's lease use SetStandby.
 func (c *Client) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
 	_, err := call(ctx, c, c.api.SetServing, &pb.SetServingRequest{Serving: &serving, ExpiresIn: optional(expiry)})
 	return err
@@ -186,20 +187,35 @@ func (c *Client) Leave(ctx context.Context) error {
 	if err := c.SetServing(ctx, false, 0); err != nil {
 		return err
 	}
-	return sleep(ctx, peersample.LeaveTime)
+	return c.sleep(ctx, peersample.LeaveTime)
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
+func (c *Client) sleep(ctx context.Context, d time.Duration) error {
 	select {
 	case <-time.After(d):
-		return nil
 	case <-ctx.Done():
-		return ctx.Err()
+	case <-c.open.Done():
 	}
+	return c.ended(ctx)
+}
+
+// ended returns why nothing more may be done for a caller, or nil.
+func (c *Client) ended(ctx context.Context) error {
+	if c.open.Err() != nil {
+		return peersample.ErrClosed
+	}
+	return ctx.Err()
+}
+
+// untilClosed returns a context that also ends with Close.
+func (c *Client) untilClosed(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(c.open, cancel)
+	return ctx, func() { stop(); cancel() }
 }
 
 // SetMinPrefixes does what [peersample.Node.SetMinPrefixes] does, until the
-// daemon reloads its settings or restarts.
+// daemon takes a signed file, reloads its settings or restarts.
 func (c *Client) SetMinPrefixes(ctx context.Context, floors peersample.Floors) error {
 	request, err := apiconv.EncodeFloors(floors)
 	if err == nil {
@@ -218,8 +234,10 @@ func call[Request, Reply any](ctx context.Context, c *Client, method func(contex
 	if c.open.Err() != nil {
 		return none, peersample.ErrClosed
 	}
+	ctx, cancel := c.untilClosed(ctx)
+	defer cancel()
 	reply, err := method(ctx, request)
-	if err != nil {
+	if err = cmp.Or(err, c.open.Err()); err != nil {
 		return none, c.explain(err)
 	}
 	return reply, nil
@@ -230,11 +248,11 @@ func (c *Client) explain(err error) error {
 	if err == nil {
 		return nil
 	}
-	if known := apiconv.DecodeError(err); known != nil {
-		return known
-	}
 	if c.open.Err() != nil {
 		return peersample.ErrClosed
+	}
+	if known := apiconv.DecodeError(err); known != nil {
+		return known
 	}
 	if connect.CodeOf(err) == connect.CodeUnimplemented {
 		return fmt.Errorf("the daemon at %s is older than this program, and lacks the call: upgrade and restart it (%w)", c.at, err)

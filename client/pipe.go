@@ -109,9 +109,8 @@ func streamed[Request, Reply any](
 	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
 	request Request, use func(*Reply) bool,
 ) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := p.client.untilClosed(ctx)
 	defer cancel()
-	defer context.AfterFunc(p.client.open, cancel)()
 	end, err := p.open(ctx)
 	if errors.Is(err, errNoPipes) {
 		stream, err := overHTTP(ctx, request)

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
+)
+
+// Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
+// handed one over a second after its timeout. Polls stop once an event has waited that long, and go
+// on when the reader is back. An error ends the sequence, as when ctx ends or the daemon stops.
+//
+// NextQuery is called a moment before each poll starts. If its answer reaches the
+// daemon too late, that poll asks the earlier query, as its result then says.
+func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+	return func(yield func(peersample.PollEvent, error) bool) {
+		s := &pollStream{client: c, schedule: schedule, yield: yield}
+		s.schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
+		err := schedule.Validate()
+		for err == nil && !s.stopped {
+			if err = s.run(ctx); err != nil {
+				break
+			}
+			if !s.heard {
+				s.open[1] = true // a daemon that is always too late must not look idle
+			}
+			if s.giveUp(^uint64(0)); !s.stopped {
+				err = c.sleep(ctx, s.skip(s.schedule.Interval, s.last))
+			}
+		}
+		if err != nil && !s.stopped {
+			yield(peersample.PollEvent{}, err)
+		}
+	}
+}
+
+// queryLead is how long before a poll starts its query is sent, at most.
+const queryLead = 20 * time.Millisecond
+
+// pollStream runs one schedule, over one of the daemon's streams after another.
+type pollStream struct {
+	client   *Client
+	schedule peersample.PollSchedule
+	yield    func(peersample.PollEvent, error) bool
+	// stopped says that the reader wants no more.
+	stopped bool
+	// slowQuery says that NextQuery took so long that it must wait for a result, or the reader might never get one.
+	slowQuery bool
+
+	// The rest is about the present stream, and has its numbers.
+	opening
+	// open has the polls of which single votes have come but no outcome, and whether the reader has seen any.
+	open map[uint64]bool
+	// heard says that the reader has had an event, and last is the highest number that it has seen.
+	heard bool
+	last  uint64
+}
+
+// run returns nil once the reader has stopped or an event is too old.
+func (s *pollStream) run(ctx context.Context) error {
+	c := s.client
+	request := apiconv.EncodeSchedule(s.schedule)
+	if s.schedule.NextQuery != nil {
+		request.Name, request.Poll.Query = rand.Text(), s.nextQuery()
+	}
+	known := request.GetPoll().GetQuery()
+	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
+	ctx, cancel := c.untilClosed(ctx)
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer cancel()
+	messages, ended := make(chan *pb.StreamPollsResponse), make(chan error, 1)
+	reader.Go(func() { ended <- s.receive(ctx, request, messages) })
+	for next := (<-chan time.Time)(nil); ; {
+		if next == nil && s.schedule.NextQuery != nil && !s.slowQuery {
+			next = time.After(s.untilNextQuery())
+		}
+		select {
+		case err := <-ended:
+			return c.explain(err)
+		case m := <-messages:
+			if err := c.ended(ctx); err != nil {
+				return err
+			}
+			if fresh, err := s.deliver(m); !fresh || s.stopped {
+				return c.explain(err)
+			}
+		case <-next:
+			next = nil
+			query := s.nextQuery()
+			if bytes.Equal(query, known) {
+				continue
+			}
+			// The daemon may not have opened the stream yet. If it has closed it, receive says why.
+			_, err := c.setQuery(ctx, &pb.SetQueryRequest{Name: request.GetName(), Query: query})
+			if err == nil {
+				known = query
+			} else if connect.CodeOf(err) != connect.CodeNotFound {
+				return c.explain(err)
+			}
+		}
+	}
+}
+
+// receive passes the daemon's messages on. It hangs up and returns nil if one goes stale before it is
+// taken, since over TCP the daemon cannot tell that the reader is away, and would go on polling.
+func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- *pb.StreamPollsResponse) error {
+	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, func(m *pb.StreamPollsResponse) bool {
+		select {
+		case messages <- m:
+		case <-ctx.Done():
+		case <-time.After(s.timeLeft(m.GetNumber())):
+			return false
+		}
+		return true
+	})
+}
+
+// started returns the earliest that a poll can have begun.
+func (s *pollStream) started(number uint64) time.Duration {
+	return earliestDraw(peersample.StreamRequest{Interval: s.schedule.Interval}, s.asked, number, clock.Now())
+}
+
+// timeLeft returns how long it is until a poll is stale.
+func (s *pollStream) timeLeft(number uint64) time.Duration {
+	return staleAt(s.schedule.PollRequest, s.started(number)) - clock.Now()
+}
+
+// nextQuery cuts a query that is far too long to what a request can carry.
+func (s *pollStream) nextQuery() []byte {
+	called := clock.Now()
+	query := s.schedule.NextQuery()
+	s.slowQuery = clock.Now()-called > staleAfter/2
+	return bytes.Clone(query[:min(len(query), 8*peersample.MaxPollBytes)])
+}
+
+func (s *pollStream) untilNextQuery() time.Duration {
+	interval := s.schedule.Interval
+	lead := min(queryLead, interval/4)
+	return interval - (clock.Now()-s.asked+lead)%interval
+}
+
+// deliver yields a message if it is of use, and reports whether it was fresh.
+func (s *pollStream) deliver(m *pb.StreamPollsResponse) (fresh bool, _ error) {
+	event, err := apiconv.DecodePollEvent(m)
+	if err != nil {
+		return false, err
+	}
+	number := event.Number
+	if event.Arrived == nil {
+		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
+	}
+	if s.timeLeft(number) < 0 {
+		return false, nil
+	}
+	if !s.client.admit(votersOf(event.Votes, event.Arrived), s.started(number)) {
+		s.open[number] = true
+		return false, nil
+	}
+	if event.Arrived == nil {
+		if event.Votes != nil && s.schedule.NextQuery == nil {
+			event.Query = s.schedule.Query
+		}
+		delete(s.open, number)
+		s.slowQuery = false
+		s.show(event)
+		return true, nil
+	}
+	// Single votes must not use up the time in which the oldest result behind them can still be given.
+	oldest := number
+	for other := range s.open {
+		oldest = min(oldest, other)
+	}
+	inTime := s.timeLeft(oldest) > staleAfter/2
+	if s.open[number] = s.open[number] || inTime; inTime {
+		s.show(event)
+	}
+	return true, nil
+}
+
+// giveUp ends the open polls before a number. The quickest votes are no fair sample,
+// so a reader that has seen any is told that the rest will not come.
+func (s *pollStream) giveUp(before uint64) {
+	for _, number := range slices.Sorted(maps.Keys(s.open)) {
+		if number >= before {
+			return
+		}
+		if s.open[number] {
+			s.show(peersample.PollEvent{Number: number, Refusal: ErrExpired})
+		}
+		delete(s.open, number)
+	}
+}
+
+func (s *pollStream) show(event peersample.PollEvent) {
+	s.heard, s.last = true, max(s.last, event.Number)
+	event.Number += s.skipped
+	s.stopped = s.stopped || !s.yield(event, nil)
+}

@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+const (
+	tick      = 100 * time.Millisecond
+	votesEach = 10
+)
+
+var quickPolls = peersample.PollSchedule{
+	PollRequest: peersample.PollRequest{Request: peersample.Request{Count: votesEach}, Timeout: tick}, Interval: tick,
+}
+
+// eagerDaemon sends at each tick, whether or not anybody reads. Its first call stands still for a while.
+type eagerDaemon struct {
+	peersamplev1connect.UnimplementedSamplerServiceHandler
+	firstPause     time.Duration
+	calls, streams atomic.Int32
+}
+
+func (d *eagerDaemon) client(t *testing.T) *Client {
+	_, handler := peersamplev1connect.NewSamplerServiceHandler(d)
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return newClient(t, "tcp:"+server.Listener.Addr().String())
+}
+
+func (d *eagerDaemon) pause(ctx context.Context) {
+	if d.calls.Add(1) == 1 {
+		select {
+		case <-time.After(d.firstPause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (d *eagerDaemon) eachTick(ctx context.Context, send func(number uint64) error) (err error) {
+	d.streams.Add(1)
+	defer d.streams.Add(-1)
+	d.pause(ctx)
+	for began, number := time.Now(), uint64(1); err == nil && ctx.Err() == nil; number++ {
+		err = send(number)
+		time.Sleep(time.Until(began.Add(time.Duration(number) * tick)))
+	}
+	return err
+}
+
+// stamped returns a result whose votes say when it was made.
+func stamped() *pb.PollResponse {
+	result := new(pb.PollResponse)
+	for range votesEach {
+		result.Votes = append(result.Votes, &pb.Vote{
+			Peer:    apiconv.EncodeRound(roundExpiringIn(time.Hour)).GetPeers()[0],
+			Outcome: &pb.Vote_Reply{Reply: time.Now().AppendFormat(nil, time.RFC3339Nano)},
+		})
+	}
+	return result
+}
+
+func (d *eagerDaemon) Poll(ctx context.Context, _ *pb.PollRequest) (*pb.PollResponse, error) {
+	defer d.pause(ctx)
+	return stamped(), nil
+}
+
+func (d *eagerDaemon) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, stream *connect.ServerStream[pb.StreamPollsResponse]) error {
+	return d.eachTick(ctx, func(number uint64) (err error) {
+		result := stamped()
+		for i := 0; m.GetEachVote() && i < votesEach; i++ {
+			err = errors.Join(err, stream.Send(&pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Arrived{Arrived: result.GetVotes()[i]}}))
+		}
+		return errors.Join(err, stream.Send(&pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Result{Result: result}}))
+	})
+}
+
+// oldRound is valid for a second more than the longest look-ahead.
+func oldRound() peersample.Round {
+	const left = peersample.MaxAhead + time.Second
+	round := roundExpiringIn(left)
+	round.Peers[1].Age, round.DueAt = core.Validity-left, time.Now().Add(peersample.MaxAhead)
+	return round
+}
+
+func (*eagerDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
+	return apiconv.EncodeRound(oldRound()), nil
+}
+
+func (d *eagerDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
+	return d.eachTick(ctx, func(number uint64) error {
+		return stream.Send(apiconv.EncodeEvent(Event{Number: number, Round: oldRound()}))
+	})
+}
+
+func TestSlowReaderGetsOnlyWholeAndFreshResults(t *testing.T) {
+	t.Parallel()
+	var cases sync.WaitGroup
+	defer cases.Wait()
+	for name, c := range map[string]struct {
+		busy, query time.Duration
+		eachVote    bool
+	}{
+		"a slow loop":           {busy: 4 * tick},
+		"a stalled loop":        {busy: 15 * tick},
+		"slow single votes":     {busy: tick / 2, eachVote: true},
+		"stalled single votes":  {busy: 15 * tick, eachVote: true},
+		"a slow NextQuery":      {query: 3 * tick},
+		"a very slow NextQuery": {query: 15 * tick},
+	} {
+		cases.Go(func() {
+			schedule := quickPolls
+			if schedule.EachVote = c.eachVote; c.query > 0 {
+				schedule.NextQuery = func() []byte { time.Sleep(c.query); return nil }
+			}
+			began, partial, last, results := time.Now(), map[uint64]bool{}, uint64(0), 0
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			for event, err := range new(eagerDaemon).client(t).Polls(ctx, schedule) {
+				if err != nil {
+					t.Errorf("%s: %v", name, err)
+					return
+				}
+				if len(event.Votes) > 0 {
+					results++
+					made, _ := time.Parse(time.RFC3339Nano, string(event.Votes[0].Reply))
+					if age := time.Since(made); age > staleAfter+3*tick || len(event.Votes) != votesEach {
+						t.Errorf("%s: a result of %d votes is %v old", name, len(event.Votes), age)
+					}
+				}
+				if partial[event.Number] = true; event.Arrived == nil {
+					if delete(partial, event.Number); event.Number <= last || len(partial) > 0 {
+						t.Errorf("%s: outcome %d follows %d, and %v have none", name, event.Number, last, partial)
+					}
+					if last = event.Number; time.Since(began) > 3*time.Second {
+						break
+					}
+				}
+				time.Sleep(c.busy)
+			}
+			if results < 2 && (!c.eachVote || c.busy < staleAfter) {
+				t.Errorf("%s: %d results", name, results)
+			}
+		})
+	}
+}
+
+func TestLateResultOfPollIsRefused(t *testing.T) {
+	t.Parallel()
+	c := (&eagerDaemon{firstPause: staleAfter + 2*tick}).client(t)
+	if result, err := c.Poll(t.Context(), quickPolls.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
+		t.Errorf("got %d votes, and %v", len(result.Votes), err)
+	}
+}
+
+func TestPollsStopWhileTheReaderIsAway(t *testing.T) {
+	t.Parallel()
+	d, results := new(eagerDaemon), 0
+	for event, err := range d.client(t).Polls(t.Context(), quickPolls) {
+		if err != nil || event.Refusal != nil {
+			t.Fatal(err, event.Refusal)
+		}
+		if results++; results == 2 {
+			return
+		}
+		for began := time.Now(); d.streams.Load() > 0; time.Sleep(tick) {
+			if time.Since(began) > 5*time.Second {
+				t.Fatal("the daemon is still polling")
+			}
+		}
+	}
+}
+
+func TestStreamThatOpensLateIsReplaced(t *testing.T) {
+	t.Parallel()
+	d, request, last, rounds := &eagerDaemon{firstPause: 1500 * time.Millisecond}, farAhead, uint64(0), 0
+	request.Interval = tick
+	for event, err := range d.client(t).Stream(t.Context(), request) {
+		if err != nil || event.Refusal != nil || event.Expired(event.DueAt) || event.Number <= last {
+			t.Fatalf("after event %d: %+v, %v", last, event, err)
+		}
+		if last, rounds = event.Number, rounds+1; rounds == 5 {
+			break
+		}
+	}
+	if d.calls.Load() < 2 {
+		t.Error("the late stream was kept")
+	}
+}

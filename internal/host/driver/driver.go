@@ -109,7 +109,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
-	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.add, d.entropy()
+	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.knocker(), d.entropy()
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 

@@ -16,6 +16,14 @@ const maxKnocks = 32
 // Transport, whose addresses may mean nothing to the kernel.
 type knocks chan prefix.Host
 
+// knocker returns nil if there can be no knocks, so that the core helps its callers in another way.
+func (k knocks) knocker() func(prefix.Host) {
+	if k == nil {
+		return nil
+	}
+	return k.add
+}
+
 func (k knocks) add(to prefix.Host) {
 	select {
 	case k <- to:

@@ -64,6 +64,9 @@ func (l *loop) advancePolls(now core.Instant, behind bool) {
 		return
 	}
 	p.SetBehind(behind)
+	if l.core.Lossy() {
+		p.NoteLosses(now)
+	}
 	if p.LinkStrained() {
 		l.space(now)
 	}

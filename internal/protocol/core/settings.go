@@ -2,7 +2,6 @@ package core
 
 import (
 	"cmp"
-	"iter"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -47,7 +46,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
 	// Until the node has served, its usual size is of the saved hosts, which the memory may still lack.
 	_, hosts, _ := c.Keep()
-	before, after := countPrefixes(c.x.Rules, hosts), countPrefixes(rules, hosts)
+	before, after := c.x.Rules.Weigh(hosts), rules.Weigh(hosts)
 	c.x.Rules = rules
 	c.regroup()
 	c.view.Regroup()
@@ -57,14 +56,6 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	if before > 0 {
 		c.gate.Size.Scale(after / before)
 	}
-}
-
-func countPrefixes(rules prefix.Rules, hosts iter.Seq[prefix.Host]) float64 {
-	seen := map[prefix.Key]bool{}
-	for host := range hosts {
-		seen[rules.Of(host)] = true
-	}
-	return float64(len(seen))
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -9,9 +9,13 @@ import "time"
 const (
 	// Witnesses is how many peers a reading pings. It is the time until quorum of them have replied.
 	Witnesses, quorum = 12, 4
-	// margin is how much longer than usual a reading must be to show a queue. With it the reply to
-	// the farthest caller is still in time.
+	// margin is how far readings of a link stray from its usual.
 	margin = 200 * time.Millisecond
+	// lateMargin is how much longer than usual a reading must be to show a queue that costs votes. Under
+	// it the reply to the farthest caller is still in time, and the delay may be another program's doing.
+	// But a short queue overflows sooner, so margin applies for waryTime after the sampler has lost many challenges.
+	lateMargin = 340 * time.Millisecond
+	waryTime   = 5 * time.Minute
 	// longestReading is the wait of the first reading, which has nothing to go by. One that is complete
 	// later is still taken for the usual.
 	longestReading = 1100 * time.Millisecond
@@ -43,7 +47,12 @@ type gauge struct {
 	spread time.Duration
 	// learned is when usual was last moved.
 	learned time.Duration
+	// waryUntil is until when the narrower margin applies.
+	waryUntil time.Duration
 }
+
+// NoteLosses says that the sampler has just had to repeat many challenges.
+func (c *Core) NoteLosses(now time.Duration) { c.uplink.gauge.waryUntil = now + waryTime }
 
 type reading struct {
 	replies int
@@ -79,7 +88,10 @@ func (g *gauge) longest() time.Duration {
 	if g.usual == 0 {
 		return longestReading
 	}
-	return g.usual + max(margin, g.spread+margin/4)
+	if g.began < g.waryUntil {
+		return g.usual + max(margin, g.spread+margin/4)
+	}
+	return g.usual + max(lateMargin, g.spread+margin/4)
 }
 
 // finish ends the open reading if its outcome is known, and reports whether it is high.

@@ -80,7 +80,7 @@ type span struct {
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
+	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now, waryUntil: now - calmPause}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
 }
 
 // LinkStrained reports whether a reading has lately been high, or replies are held back.

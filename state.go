@@ -2,7 +2,6 @@ package peersample
 
 import (
 	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -22,7 +21,7 @@ func (n *Node) state(withMemory bool) (s store.State) {
 		}
 	})
 	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
-	s.Memory.Weight = policy.Weigh(rules, s.Memory.Hosts.All)
+	s.Memory.Weight = rules.Weigh(s.Memory.Hosts.All)
 	return s
 }
 
@@ -31,5 +30,14 @@ func usualUnder(rules prefix.Rules, saved *store.Memory) float64 {
 	if saved.Weight == 0 {
 		return saved.Usual
 	}
-	return saved.Usual * policy.Weigh(rules, saved.Hosts.All) / saved.Weight
+	return saved.Usual * rules.Weigh(saved.Hosts.All) / saved.Weight
+}
+
+// heardOf returns the latest loss that a saved usual size has allowed for. Formats before 3 do not say,
+// and the cautious reading is that it is no older than the file in force.
+func heardOf(floors core.Floors, saved *store.Memory) uint32 {
+	if saved.Weight == 0 {
+		return max(floors.ShrunkAt, saved.ShrunkAt)
+	}
+	return saved.ShrunkAt
 }

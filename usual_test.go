@@ -1,10 +1,13 @@
 package peersample
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/store"
 )
 
 func TestAFileThatIsFetchedAgainKeepsTheUsualSize(t *testing.T) {
@@ -24,6 +27,20 @@ func TestAFileThatIsFetchedAgainKeepsTheUsualSize(t *testing.T) {
 		usual := n.Status().UsualPrefixes
 		if usual == 0 {
 			t.Error("it has lost its usual size")
+		}
+	})
+}
+
+func TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		config := Config{NetworkFile: append(newPublisher(t, 1).file(2, 8, 0), "shrunk-at = 2\n"...), StateDir: t.TempDir()}
+		disk, err := store.Open(config.StateDir, slog.New(slog.DiscardHandler))
+		wantNoError(t, err)
+		// As a memory of format 2 is read: with no weight, and no word of a loss.
+		wantNoError(t, disk.SaveMemory(store.Memory{Network: "test", SavedAt: time.Now(), Usual: 23}))
+		wantNoError(t, disk.Close())
+		if usual := m.start(testAddress(0), config).Status().UsualPrefixes; usual != 23 {
+			t.Errorf("its usual size is %d", usual)
 		}
 	})
 }

@@ -24,10 +24,10 @@ func TestWeightIsTheMeanCountWhateverTheSecret(t *testing.T) {
 	hosts := slices.Concat(inSlash16s(20<<8, 30, 1), inSlash16s(30<<8, 10, 1))
 	rules := prefix.Rules{Buckets: 20, AS: func(a netip.Addr) uint32 { return map[byte]uint32{20: 7}[a.As4()[0]] }}
 	const tries = 500
-	want, mean, random := Weigh(rules, slices.Values(hosts)), 0.0, rand.New(rand.NewPCG(1, 2))
+	want, mean, random := rules.Weigh(slices.Values(hosts)), 0.0, rand.New(rand.NewPCG(1, 2))
 	for range tries {
 		rules.Secret = keyed.New(random)
-		if got := Weigh(rules, slices.Values(hosts)); math.Abs(got-want) > 1e-9 {
+		if got := rules.Weigh(slices.Values(hosts)); math.Abs(got-want) > 1e-9 {
 			t.Fatalf("they weigh %v under one secret, and %v under another", want, got)
 		}
 		keys := map[prefix.Key]bool{}
@@ -43,7 +43,7 @@ func TestWeightIsTheMeanCountWhateverTheSecret(t *testing.T) {
 
 func TestWithoutAMapFourRangesOfOneCloudCountAsManyPrefixes(t *testing.T) {
 	honest, rented := inSlash16s(30<<8, 1000, 16), inSlash16s(20<<8, 256, 1)
-	share := Weigh(prefix.Rules{}, slices.Values(rented)) / Weigh(prefix.Rules{}, slices.Values(slices.Concat(honest, rented)))
+	share := new(prefix.Rules).Weigh(slices.Values(rented)) / new(prefix.Rules).Weigh(slices.Values(slices.Concat(honest, rented)))
 	knownbug.Shows(t, "k6-one-cloud", share > 0.15, "four /10s have %.0f%% of the prefixes", 100*share)
 }
 
@@ -51,6 +51,6 @@ func TestWithoutAMapFourRangesOfOneCloudCountAsManyPrefixes(t *testing.T) {
 func TestAMapRaisesTheShareOfATenthOfTheRanges(t *testing.T) {
 	cloud, others, rented := inSlash16s(20<<8, 500, 1), inSlash16s(30<<8, 400, 16), inSlash16s(90<<8, 100, 16)
 	rules := prefix.Rules{Buckets: 10, AS: func(a netip.Addr) uint32 { return map[byte]uint32{20: 7, 21: 7}[a.As4()[0]] }}
-	share := Weigh(rules, slices.Values(rented)) / Weigh(rules, slices.Values(slices.Concat(cloud, others, rented)))
+	share := rules.Weigh(slices.Values(rented)) / rules.Weigh(slices.Values(slices.Concat(cloud, others, rented)))
 	knownbug.Shows(t, "map-raises-other-shares", share > 0.15, "a tenth of the /16s has %.0f%% of the prefixes", 100*share)
 }

@@ -1,6 +1,6 @@
 # Old word of a loss drops the usual size again
 
-Open. Found by a tester of the operator's tools.
+Fixed; no release had it. Found by a tester of the operator's tools.
 
 ## How it showed
 
@@ -12,6 +12,18 @@ Open. Found by a tester of the operator's tools.
 
 By the code, a file that omits the key and a later one that restores it do the same to every node. That was not run.
 
-## Test
+## Fix
 
-`TestAFileThatIsFetchedAgainDropsTheUsualSize` shows the missing file.
+A node keeps the latest loss that it has heard of, across restarts too, and takes only a later one for news. A memory of an earlier format counts as having heard of the one in force.
+
+## Tests
+
+`TestAFileThatIsFetchedAgainKeepsTheUsualSize`, `TestWordOfALossThatComesAgainIsNoNews`, `TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf` and `TestAThiefsWordDoesNotOutlastTheRecovery`.
+
+## Cost
+
+A node that is upgraded in a halt needs `reset-reach`, or a later word.
+
+## What did not work
+
+Keeping the highest word for ever. The same tester saw that a thief's `shrunk-at` would then disable every later cure. It now gives way at a reload of a file with a lower one, and after ten minutes of serving without a file that repeats it. A loss within those ten minutes needs `reset-reach`. A file that omits the key and a later one that restores it still drop the size, but `publish` doubts the first.

@@ -120,7 +120,7 @@ func (k *Keeper) sight(f *netfile.File) policy.Sight {
 	})
 	factor := 1.0
 	if len(hosts) > 0 {
-		factor = policy.Weigh(next.Rules, slices.Values(hosts)) / policy.Weigh(k.Rules, slices.Values(hosts))
+		factor = next.Rules.Weigh(slices.Values(hosts)) / k.Rules.Weigh(slices.Values(hosts))
 	}
 	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))
 	return s

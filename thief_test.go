@@ -3,11 +3,9 @@ package peersample
 import (
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestAThiefsWordOfALossOutlastsNewKeys(t *testing.T) {
+func TestAThiefsWordOfALossEndsWithNewKeys(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice, bob := newPublisher(t, 1), newPublisher(t, 2)
 		n := m.following(alice.file(1, 8, 0), 10)[1]
@@ -17,6 +15,8 @@ func TestAThiefsWordOfALossOutlastsNewKeys(t *testing.T) {
 
 		wantNoError(t, n.Publish(bob.sign(t, append(bob.file(3, 8, 0), "shrunk-at = 3\n"...)), PublishOptions{}))
 		usual := n.Status().UsualPrefixes
-		knownbug.Shows(t, "thief-word-outlasts-recovery", usual > 0, "after word of a loss its usual size is %d", usual)
+		if usual > 0 {
+			t.Errorf("after word of a loss its usual size is %d", usual)
+		}
 	})
 }

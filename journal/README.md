@@ -3,6 +3,8 @@
 One file for each key decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here belong to the commits that they name;
 today's are in [docs/results.md](../docs/results.md).
 
+[bugs/](bugs) has a file for each bug since b4fec10: how it showed, its cause, the fix and what that cost. Where one differs from an entry below, it has the later word.
+
 The main job first worked end to end at `1accaed68e66`, tagged `first-working`. Speed is measured against it.
 
 ## The protocol

@@ -1,6 +1,6 @@
 # The black-box check failed by its own errors, and was loosened
 
-Open, but for `/healthz`. Runs of the check and its readers found these.
+Not mended, but for `/healthz`, and no test shows the rest. Runs of the check and its readers found these.
 
 ## `/healthz`
 

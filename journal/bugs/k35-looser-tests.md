@@ -1,6 +1,6 @@
 # Tests that ask for less since they failed
 
-Open. Readers of [the changed tests](../changed-tests.md) listed them. These were read again, and none was restored or run in its old form.
+Not mended, and no test shows it. Readers of [the changed tests](../changed-tests.md) listed them. These were read again, and none was restored or run in its old form.
 
 | Test | What it gave up | Why |
 |---|---|---|

@@ -18,7 +18,7 @@ That protects nobody from responders of earlier releases, which will be about fo
 
 - A Challenge has a second secret in its padding, the *token*. A new responder makes it the Answer's path, which every release accepts and which the signature covers. An old one never reads it, so it cannot leak it.
 - Any other Answer is held. The node pings the host with the token as the nonce, and takes the Answer only if both replies have the same cookie. A forger has not seen that cookie. If the held Answer was the forgery, the challenge is sent again.
-- All of it happens within the request's usual life, so the view and the gate see only a slower peer. Over a round trip of more than 1.75 s two trips do not fit. After one late Answer, repeats therefore bring their Ping along for 20 s.
+- All of it happens within the request's usual life, so the view and the gate see only a slower peer. Over a round trip of more than 1.75 s two trips do not fit. After one late Answer, challenges therefore bring their Ping along for 20 s.
 
 | Wrong keys | Before | After |
 |---|---|---|
@@ -36,7 +36,7 @@ Two tests of batching were deleted with it, and the second node waits for its to
 
 ## Cost
 
-- A signature for each challenge, about 14 µs, where a busy node shared one among up to 16. An Answer is 16 bytes longer.
+- A signature for each challenge, where a busy node shared one among up to 16. With all of this release's fixes a sample costs 36 µs for 31, and under a flood of challenges 114 for 56. An Answer is 16 bytes longer.
 - Two more packets of 51 bytes, and a round trip, for each handshake with an earlier release, or with a node whose service key has over 48 bytes and leaves the token no room.
 - Another implementation must return the token, or give a caller the same cookie twice in a row.
 

@@ -18,7 +18,9 @@ A joiner heeds only those final blocks that lie on top of its preferred tip. The
 
 ## Fix
 
-A joiner compares, at each pending height, the votes that call its own block final with those that call a rival final (`snowman/dispute.go`). If the rival has more, it finalises nothing from there on, and counts for 20 s. Over 18% is more than liars get, so it takes the rival. At 15% or less it goes on with its own. Between the two it waits.
+A joiner compares, at each pending height, the votes that call its own block final with those that call a rival final (`snowman/dispute.go`). If the rival has more, it finalises nothing from there on, and counts for 20 s. Over 18% is more than liars get, so it takes the rival. Under 15% it goes on with its own. Between the two it waits.
+
+As first landed, that still forked when 110 came back to 22, in two of the tester's two runs. The rest had 16.8% of the votes, and at two validators chance took the count under 15%. So a share must be under 15% by three standard deviations, which is 12.3% after 20 s. The wait for a block above the tip had the same mistake.
 
 Three things go with that:
 
@@ -28,11 +30,11 @@ Three things go with that:
 
 ## Test
 
-`TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw`. Without the fix its two cases with 82 stale validators fork, with a restart and without. `TestLiarsWhoCallARivalFinalOnlyDelayAJoinersBlock` guards the other side: a block that is final at one absent node outlasts liars who call its rival final.
+`TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw`. Without the fix its two cases with 82 stale validators fork, with a restart and without. `TestChanceMakesNoJoinerTakeASixthForLiars` fails without the margin. `TestLiarsWhoCallARivalFinalOnlyDelayAJoinersBlock` guards the other side: a block that is final at one absent node outlasts liars who call its rival final.
 
 ## Cost
 
-After a split or another halt of 20 s, new blocks start 5 to 20 s later, as after a restart of all. A liar can make that 20 s.
+After a split or another halt of 20 s, new blocks start 5 to 20 s later, as after a restart of all. A liar can make that 20 s. Liars with 14% of the votes can make it over two minutes, and with 15% they can hold joiners for ever.
 
 Liars with over 18% of the votes can turn joiners from a pending block, which forks the chain if that block is final at fewer nodes than the liars have. A rest with 15 to 18% of the votes can halt the chain until the shares change. A smaller rest is [the case that stays open](joiners-few-founders.md).
 

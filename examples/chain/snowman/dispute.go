@@ -39,7 +39,7 @@ func (d *dispute) weigh(s *State, votes, heard []Vote) (sound int, wants []Want)
 		d.polls, d.claims = d.polls+1, d.claims+len(calledFinal(votes, height, rival))
 		switch {
 		case d.polls < longPolls:
-		case share(d.claims, d.polls) <= liarShare:
+		case asFewAsLiars(d.claims, d.polls):
 			return MaxPending, nil
 		case share(d.claims, d.polls) > honestShare:
 			p.rival, wants = rival, []Want{wantFinal(heard, height, rival)}

@@ -1,6 +1,7 @@
 package snowman
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -147,11 +148,17 @@ func (j *Joiner) judge(s *State, votes, heard []Vote, patience int) bool {
 	if j.empty && j.claims > 0 && j.stalled < emptyPolls {
 		return false
 	}
-	return j.quiet >= patience || j.stalled >= longPolls && share(j.claims, j.stalled) <= liarShare
+	return j.quiet >= patience || j.stalled >= longPolls && asFewAsLiars(j.claims, j.stalled)
 }
 
 // share returns what part so many votes are of so many polls.
 func share(votes, polls int) float64 { return float64(votes) / float64(polls*PollSize) }
+
+// asFewAsLiars says whether a share is under liarShare by three standard deviations. Each joiner of
+// a crowd asks at each poll, so without a margin chance would soon let some of them go on.
+func asFewAsLiars(votes, polls int) bool {
+	return share(votes, polls)+3*math.Sqrt(liarShare*(1-liarShare)/float64(polls*PollSize)) <= liarShare
+}
 
 func distinct(votes []Vote) int {
 	prefixes := map[peersample.Prefix]bool{}

@@ -2,6 +2,7 @@ package snowman
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -117,4 +118,28 @@ func TestLiarsWhoSendNoBlockKeepNobodyFromJoiningALiveChain(t *testing.T) {
 	n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
 	nodes = append(append(nodes, n.newNodes(12)...), make([]*node, 3)...)
 	n.run(nodes, withheld, near, time.Minute, func(v *node) bool { return v.joiner.Joined() })
+}
+
+// A sixth is more than liars get, but among many joiners chance gives some a smaller share.
+func TestChanceMakesNoJoinerTakeASixthForLiars(t *testing.T) {
+	skipIfShort(t)
+	random := rand.New(rand.NewPCG(1, 0))
+	for name, held := range map[string][]*block.Block{"with a block of its own": {a}, "at an old tip": nil} {
+		for range 40 {
+			s := New(branch(held...))
+			j := new(Joiner)
+			for range longPolls + Streak {
+				poll := votes(PollSize, held...)
+				for i := range poll {
+					if random.IntN(6) == 0 {
+						poll[i].Branch, poll[i].Final = branch(b), 1
+					}
+				}
+				j.Record(s, poll, required, time.Unix(0, 0))
+			}
+			if j.Joined() || s.Final() > 0 {
+				t.Errorf("a joiner %s has gone on", name)
+			}
+		}
+	}
 }

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
 
@@ -54,6 +55,23 @@ func callDaemon(ctx context.Context, address string, use func(context.Context, *
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return use(ctx, c)
+}
+
+// awaitVerdict makes a change that the daemon saves. It waits for as long as the daemon's disk
+// takes, since a caller that gave up could not say that nothing has changed.
+func awaitVerdict(ctx context.Context, cmd *cobra.Command, c *client.Client, change func(context.Context) error) error {
+	// A paused daemon is found by a call that is safe to give up.
+	if _, err := c.Status(ctx); err != nil {
+		return err
+	}
+	defer time.AfterFunc(callTimeout, func() {
+		cmd.PrintErrln("peersample: waiting for the node's disk; if you stop this command, the change may still be made")
+	}).Stop()
+	err := change(context.WithoutCancel(ctx))
+	if _, called := errors.AsType[*connect.Error](err); called && !connect.IsWireError(err) {
+		return fmt.Errorf("%w; the node gave no verdict, so the change may have been made: repeat the command to be sure", err)
+	}
+	return err
 }
 
 // addCountFlag adds --count, whose default is the round that a node is tuned for.
@@ -154,7 +172,9 @@ func newResetReach() *cobra.Command {
 		Long: "Accept the network now in reach as the usual one, which ends a cut_off refusal unless min-prefixes forbids it.\n" +
 			"Use it only if the network has truly shrunk: inside a split it gives attackers a larger share.",
 	}
-	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error { return c.ResetReach(ctx) })
+	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		return awaitVerdict(ctx, cmd, c, c.ResetReach)
+	})
 }
 
 // printJSON indents the API's JSON itself, since protobuf varies its spacing

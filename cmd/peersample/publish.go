@@ -170,7 +170,8 @@ func newPublish() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		if err := c.Publish(ctx, text, options); err != nil {
+		err = awaitVerdict(ctx, cmd, c, func(ctx context.Context) error { return c.Publish(ctx, text, options) })
+		if err != nil {
 			return suggestForce(err)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serial %d is in force at this node, which passes it on.\n", f.Serial)

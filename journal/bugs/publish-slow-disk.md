@@ -12,7 +12,7 @@ The file was in force before the save, and the save was four fsyncs, since the m
 
 ## Fix
 
-The files are saved alone, in the time of two fsyncs, and applied only if the caller still waits. The node gives up after 4 s, a second before the command does, so the command hears the verdict. The old contents are written beside the new ones, at the same time. If the last sync is late, or a peer's file has come between, one rename puts them back before the error is returned.
+The files are saved alone, in the time of two fsyncs, and applied only if the caller still waits. The node gives up after 4 s, and [the command waits for its verdict](slow-rename-publish.md). The old contents are written beside the new ones, at the same time. If the last sync is late, or a peer's file has come between, one rename puts them back before the error is returned.
 
 ## Test
 

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// ConfirmTime is how long an operator's change waits for the disk. The commands wait 5 s, and so hear the verdict.
+// ConfirmTime is how long an operator's change waits for the disk, unless that stalls in a rename which can't be called off.
 const ConfirmTime = 4 * time.Second
 
 // ErrNotSaved is wrapped by the error for a change that was not made, since the disk did not take it.
@@ -48,6 +48,8 @@ type change struct{ before, after [][]byte }
 
 // confirm makes a change on the disk and in the node, or in neither. It writes the way back beside
 // the new contents, so that undoing takes only a rename, however slow the disk has become.
+// The verdict must wait for both of those renames. So the way back gets its name by a rename too,
+// and a disk on which they are slow fails while there is nothing to undo.
 func (k *Keeper) confirm(ctx context.Context, s slot, plan func() (*change, error), apply func() error) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, ConfirmTime, errSlow)
 	defer cancel()
@@ -64,10 +66,15 @@ func (k *Keeper) confirm(ctx context.Context, s slot, plan func() (*change, erro
 	}
 
 	d, path := k.store.disk, k.store.path(s.name)
-	fresh, back := path+".new", path+".old"
+	fresh, draft, back := path+".new", path+".old.new", path+".old"
 	steps := []<-chan error{
 		start(func() error { return d.write(fresh, c.after...) }),
-		start(func() error { return d.write(back, c.before...) }),
+		start(func() error {
+			if err := d.write(draft, c.before...); err != nil {
+				return err
+			}
+			return d.rename(draft, back)
+		}),
 	}
 	syncDir := func() <-chan error {
 		steps = append(steps, start(func() error { return d.syncDir(k.store.dir) }))
@@ -77,9 +84,9 @@ func (k *Keeper) confirm(ctx context.Context, s slot, plan func() (*change, erro
 		go func() {
 			defer s.release()
 			for _, step := range steps {
-				<-step // the caller has had its verdict
+				<-step //nolint:errcheck // the caller has had its verdict
 			}
-			_, _ = d.remove(fresh), d.remove(back) // one or both are gone already
+			_, _, _ = d.remove(fresh), d.remove(draft), d.remove(back) // some are gone already
 		}()
 	}()
 

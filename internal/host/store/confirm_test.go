@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,15 +12,20 @@ import (
 	"time"
 )
 
-// sluggishDisk takes its time over each write, and over each sync of the directory.
+// sluggishDisk takes its time over each write, each rename, and each sync of the directory.
 type sluggishDisk struct {
 	systemDisk
-	writes, syncs time.Duration
+	writes, renames, syncs time.Duration
 }
 
 func (d sluggishDisk) write(path string, parts ...[]byte) error {
 	time.Sleep(d.writes)
 	return d.systemDisk.write(path, parts...)
+}
+
+func (d sluggishDisk) rename(from, to string) error {
+	time.Sleep(d.renames)
+	return d.systemDisk.rename(from, to)
 }
 
 func (d sluggishDisk) syncDir(path string) error {
@@ -51,11 +57,13 @@ func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 		refusal  error
 		want     string
 	}{
-		"a slow disk":           {sluggishDisk{writes: 1500 * time.Millisecond, syncs: 1500 * time.Millisecond}, time.Hour, nil, "new"},
-		"a write hangs":         {sluggishDisk{writes: time.Minute}, time.Hour, nil, "old"},
-		"the last sync hangs":   {sluggishDisk{syncs: time.Minute}, time.Hour, nil, "old"},
-		"the caller gives up":   {sluggishDisk{syncs: time.Second}, time.Second / 2, nil, "old"},
-		"the node then refuses": {sluggishDisk{}, time.Hour, errors.New("outrun"), "old"},
+		"a slow disk":               {sluggishDisk{writes: 1500 * time.Millisecond, syncs: 1500 * time.Millisecond}, time.Hour, nil, "new"},
+		"a write hangs":             {sluggishDisk{writes: time.Minute}, time.Hour, nil, "old"},
+		"renames are slow":          {sluggishDisk{renames: 12 * time.Second}, time.Hour, nil, "old"},
+		"renames are a little slow": {sluggishDisk{renames: time.Second}, time.Hour, nil, "new"},
+		"the last sync hangs":       {sluggishDisk{syncs: time.Minute}, time.Hour, nil, "old"},
+		"the caller gives up":       {sluggishDisk{syncs: time.Second}, time.Second / 2, nil, "old"},
+		"the node then refuses":     {sluggishDisk{}, time.Hour, errors.New("outrun"), "old"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -85,6 +93,31 @@ func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 			})
 		})
 	}
+}
+
+// stallingDisk is quick until it is to replace a file of the state.
+type stallingDisk struct{ systemDisk }
+
+func (d stallingDisk) rename(from, to string) error {
+	if filepath.Ext(to) == "" {
+		time.Sleep(time.Minute)
+	}
+	return d.systemDisk.rename(from, to)
+}
+
+func TestTheVerdictWaitsForARenameThatCannotBeCalledOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inForce atomic.Value
+		k := keeperOn(t, stallingDisk{}, &inForce)
+		err := k.ConfirmFiles(t.Context(), func() (NetworkFiles, error) { return filesOf("new"), nil }, func() error { return nil })
+		for range 10 {
+			if saved := string(k.store.LoadNetworkFiles().Signed[0]); !errors.Is(err, ErrNotSaved) || saved != "old" {
+				t.Errorf("the disk has the %s file, after the verdict %v", saved, err)
+			}
+			time.Sleep(20 * time.Second)
+		}
+		check(t, k.Close())
+	})
 }
 
 func TestAHungDiskIsReportedAndHoldsUpNobody(t *testing.T) {

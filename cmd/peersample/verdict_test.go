@@ -1,0 +1,52 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// behind returns the address of a proxy for a daemon, which calls meddle between a change and its reply.
+func (d desk) behind(p *process, meddle func()) string {
+	listener, err := net.Listen("unix", filepath.Join(d.t.TempDir(), "s"))
+	check(d.t, err)
+	server := http.Server{Protocols: new(http.Protocols), ReadHeaderTimeout: patience, Handler: &httputil.ReverseProxy{
+		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", "localhost" },
+		Transport: &http.Transport{DialContext: p.dial, DisableKeepAlives: true},
+		ModifyResponse: func(r *http.Response) error {
+			if !strings.HasSuffix(r.Request.URL.Path, "/Status") {
+				meddle()
+			}
+			return nil
+		},
+	}}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	go func() { _ = server.Serve(listener) }() // it ends with the test
+	context.AfterFunc(d.t.Context(), func() { _ = server.Close() })
+	return "unix:" + listener.Addr().String()
+}
+
+func TestASavedChangeIsNeverReportedAsOneThatFailed(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	d.launch(1, 8, "alice")
+	late := d.behind(d.nodes[0], func() { time.Sleep(callTimeout + time.Second) })
+	execute(t, d.binary, "publish", "--api", late, d.sign(d.file(2, 8, "alice"), "alice")).expect(t, 0, "Serial 2 is in force", "waiting")
+	execute(t, d.binary, "reset-reach", "--api", late).expect(t, 0)
+
+	lost := d.behind(d.nodes[0], func() { panic(http.ErrAbortHandler) })
+	execute(t, d.binary, "publish", "--api", lost, d.sign(d.file(3, 8, "alice"), "alice")).expect(t, exitFailed, "no verdict")
+	d.awaitSerial(3, d.nodes[0])
+	if r := d.command(d.nodes[0], "publish", d.sign(d.file(2, 8, "alice"), "alice")); r.code != exitFailed || strings.Contains(fmt.Sprint(r), "no verdict") {
+		t.Errorf("a refusal gave %v", r)
+	}
+}

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
@@ -38,9 +42,8 @@ func newCheck() *cobra.Command {
 		if err := policy.DoubtLeast(config.settings.MinPrefixes); err != nil {
 			cmd.PrintErrln("peersample:", err)
 		}
-		if f, err := netfile.Parse(config.daemon.Node.NetworkFile); err == nil && f.Signed != nil && f.Signatures() < f.Needed() {
-			cmd.PrintErrf("peersample: %d of the file's publishers have signed it, and it asks for %d: unless it is signed by earlier ones, "+
-				"it is cut short or not fully signed, and peers will not take it from this node\n", f.Signatures(), f.Needed())
+		if err := checkSignatures(cmd, &config.daemon.Node); err != nil {
+			return fmt.Errorf("network file: %w", err)
 		}
 		if *quiet {
 			return nil
@@ -49,4 +52,17 @@ func newCheck() *cobra.Command {
 		return toml.NewEncoder(cmd.OutOrStdout()).Encode(config.settings)
 	}
 	return cmd
+}
+
+// checkSignatures refuses a signed file from which the node would not start, and warns of one that peers may not take.
+func checkSignatures(cmd *cobra.Command, node *peersample.Config) error {
+	f, err := netfile.Parse(node.NetworkFile)
+	if err != nil || f.Signed == nil {
+		return err
+	}
+	if f.Signatures() < f.Needed() {
+		cmd.PrintErrf("peersample: %d of the file's publishers have signed it, and it asks for %d: unless it is signed by earlier ones, "+
+			"it is cut short or not fully signed, and peers will not take it from this node\n", f.Signatures(), f.Needed())
+	}
+	return f.CheckInstall(store.KeptFiles(node.StateDir))
 }

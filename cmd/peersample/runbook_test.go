@@ -126,3 +126,25 @@ func TestTheTimerStepsOnlyFromThePublishedFloorAndOnAFirmCount(t *testing.T) {
 	})
 	d.await(d.nodes[1], "the floor is one higher", func(s *pb.StatusResponse) bool { return s.GetNetworkSerial() == 2 && s.GetFloor() == 11 })
 }
+
+func TestTheRunbookReplacesAKeyForGood(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice", "bob", "carol")
+	for name, public := range d.public {
+		writeFile(t, filepath.Join(d.dir, name+".pub"), public)
+	}
+	d.launch(1, 8, "alice", "bob")
+	own := d.nodes[0]
+	d.shell(own, "cp tessellate.toml old.toml\n"+runbook(t, "keygen dave.key")).expect(t, 0, "Serial 3 is in force")
+	d.shell(own, `cp old.toml tessellate.toml; release alice.key bob.key || peersample publish --force next.signed`).expect(t, exitFailed, "does not take", "old draft")
+	d.shell(own, `edit publishers-at "$(next_serial)"; release alice.key bob.key`).expect(t, 0, "Serial 4 is in force")
+}
+
+func TestCheckRefusesAHandoverFromWhichNoNodeWouldStart(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice", "bob")
+	handover := d.sign(d.file(2, 8, "bob"), "alice")
+	edited := tempFile(t, strings.Replace(readFile(t, handover), "serial = 2", "serial = 20", 1))
+	execute(t, d.binary, "check", "--state", t.TempDir(), "--network-file", handover).expect(t, 0)
+	execute(t, d.binary, "check", "--state", t.TempDir(), "--network-file", edited).expect(t, exitFailed, "may have been edited")
+}

@@ -76,6 +76,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
 	retire(f, "min-prefixes-ipv4", &s.MinPrefixesIPv4)
 	retire(f, "min-prefixes-ipv6", &s.MinPrefixesIPv6)
+	f.Int64Var(&s.PublishersAt, "publishers-at", 0, "the `SERIAL` at which the publishers last changed; a file with other publishers needs a higher one")
 	f.Int64Var(&s.ShrunkAt, "shrunk-at", 0, "the `SERIAL` at which the publishers last accepted a lasting loss; a higher one starts the usual size afresh")
 	f.Int64Var(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")

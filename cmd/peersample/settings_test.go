@@ -112,7 +112,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	check(t, err)
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
-		"private": "false", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3",
+		"private": "false", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3", "publishers-at": "3",
 		"api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
 	}
 	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
@@ -129,7 +129,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		t.Run(k.key, func(t *testing.T) {
 			value, base := cmp.Or(values[k.key], byKind[k.kind]), base
 			// These are valid only beside another.
-			if needs, ok := map[string]string{"min-signatures": "publishers", "shrunk-at": "serial"}[k.key]; ok {
+			if needs, ok := map[string]string{"min-signatures": "publishers", "shrunk-at": "serial", "publishers-at": "serial"}[k.key]; ok {
 				t.Setenv(variable(needs), values[needs])
 				base, _ = load(t, []string{networkFile})
 			}

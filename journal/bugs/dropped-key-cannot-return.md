@@ -14,7 +14,7 @@ Nodes refused a file that named a key which they had seen replaced. What a node 
 
 ## Fix
 
-Only `publish` and `sign --api` ask that, as a doubt which `--force` overrides. Peers go by the signatures.
+A file with a higher `publishers-at` puts a key back at every node. Without it, `publish` asks for that key at every node, whichever file that started from. See [old-draft-revives-key](old-draft-revives-key.md).
 
 ## Test
 
@@ -22,4 +22,4 @@ Only `publish` and `sign --api` ask that, as a doubt which `--force` overrides. 
 
 ## Cost
 
-[An old draft can bring a key back](old-draft-revives-key.md), as in every release so far.
+One more line in such a file.

@@ -20,7 +20,7 @@ Only the keys that a file names were checked, and none of them having signed was
 
 ## Cost
 
-A new node can't start from a pure handover. One of the new keys must sign too. `check` reads no state, and so only warns of such a file.
+A new node can start from a pure handover only if that has [a checksum](handover-needs-kept-files.md).
 
 ## Not taken
 

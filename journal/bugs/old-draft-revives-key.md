@@ -1,23 +1,33 @@
 # An old draft under a later serial brings a replaced key back
 
-Open. It is what is left of [rival-undoes-key-change](rival-undoes-key-change.md).
+Fixed. It was what remained of [rival-undoes-key-change](rival-undoes-key-change.md).
 
-## How it shows
+## How it showed
 
-Publishers replace a key at serial 2. Enough of those who are on both lists then sign a file of serial 3 from an old draft, with the old list. If it is published at a node that has not seen the change, or with `--force`, every node takes it and trusts the old key again. Anywhere else `publish` refuses it, and says why.
+Publishers replaced a key at serial 2. Enough of those on both lists then signed a file of serial 3 from an old draft, with the old list. If it was published at a node that had not seen the change, or with `--force`, every node took it and trusted the old key again.
 
 ## Cause
 
-To a peer that file is just what the publishers in force would sign to put a key back on purpose.
+That file was just what the publishers would sign to put a key back on purpose.
+
+## Fix
+
+A file can now say which it is. `publishers-at` is the serial of the last change, and the runbook sets it. Other publishers need a higher one than the file in force has, which every node judges alike, from those two files.
+
+Publishers who don't set it are covered too. A node that has seen a change demands the same of a file that has the replaced list or a dropped key. That binds only changes which this release has signed, and which it knows by their checksum line. So a newcomer still follows whatever earlier releases took. `publish` doubts every file that a node with more history could refuse.
+
+## Tests
+
+`TestAnOldDraftUnderALaterSerialUndoesNoChange`, `TestADraftOfAnEarlierChangeUndoesNoLaterOne`, `TestANodeThatTookAnOldDraftIsWonBack` and `TestTheRunbookReplacesAKeyForGood`.
+
+## Cost
+
+Going back to an earlier list needs `publishers-at`, and the refusal says so. Some nodes can't know a draft for an old one: those that missed the change, those of earlier releases, and, if the change had no `publishers-at`, those that started from it. They take the draft, and stay apart until both lists sign a later file. Earlier releases take a file with the new key from peers, but not as their local one.
 
 ## What did not work
 
-Having every node refuse it (5fedefe). Nodes know different lengths of history, so [they split](dropped-key-cannot-return.md), and [an upgrade lost files](upgrade-drops-signed-files.md).
+Having every node refuse a key that it had seen replaced, with no way to say that it was meant (5fedefe). Nodes [split](dropped-key-cannot-return.md), and [an upgrade lost files](upgrade-drops-signed-files.md).
 
-## What is left to try
+## Not taken
 
-A file could name the digest of the list that it replaces. Every node could then judge it alike, but earlier releases would ignore that.
-
-## Test
-
-`TestAnOldDraftUnderALaterSerialBringsNoKeyBack`.
+Demanding `publishers-at` for every change. The last release's steps for a stolen key would then fail. Nor can a returning key's own signature show intent, since its thief can add one.

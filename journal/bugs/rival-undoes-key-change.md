@@ -12,7 +12,7 @@ A chain took any higher edition that the list in force approved. Two publishers 
 
 ## Fix
 
-One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no other publishers, unless the file in force changed none: so a change can win a tie and never lose one. At a later serial `publish` doubts a file that names a replaced key, unless a key that was added since has signed, which shows that the signers knew of the change. At first every node refused such a file, which [did more harm](old-draft-revives-key.md).
+One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no other publishers, unless the file in force changed none: so a change can win a tie and never lose one. A later serial has [a rule of its own](old-draft-revives-key.md).
 
 ## Test
 
@@ -21,7 +21,3 @@ One function, `Chain.admit`, judges a file from a peer, from `publish` and from 
 ## Cost
 
 The node that took the everyday file stays apart until both lists sign.
-
-## Not taken
-
-Refusing every return to an earlier list. A later file that drops an *added* key looks just like a stale draft, and taking a stolen key out must always work. So a later serial can still undo a pure addition, or a raised `min-signatures` if that many sign it.

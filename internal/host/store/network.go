@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -58,6 +59,13 @@ func (s *Store) LoadNetworkFiles() NetworkFiles {
 		s.log.Warn("cannot read the saved network file; starting from the local one", "file", s.path(networkName), "error", err)
 	}
 	return files
+}
+
+// KeptFiles returns the signed files saved in dir, or none. It changes nothing there.
+func KeptFiles(dir string) [][]byte {
+	file, _ := systemDisk{}.read(filepath.Join(dir, networkName), int64(maxNetworkSize)) // a missing file decodes as a damaged one
+	files, _ := decodeNetworkFiles(file)
+	return files.Signed
 }
 
 func decodeNetworkFiles(file []byte) (NetworkFiles, error) {

@@ -45,16 +45,16 @@ func (k *Keeper) check(f *netfile.File, force, dryRun bool) (err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var inForce bool
-	var revival error
+	var list error
 	k.Driver.Do(func(*core.Core, core.Instant) {
 		err, inForce = k.refusal(f, dryRun), f.Edition == k.Chain.Newest().Edition
-		revival = k.Chain.DoubtRevival(f)
+		list = k.Chain.DoubtList(f)
 	})
 	// A publisher gives the file to several nodes, and it may outrun her.
 	if err != nil || force || inForce {
 		return err
 	}
-	if doubts := errors.Join(revival, policy.Doubts(f, k.sight(f))); doubts != nil {
+	if doubts := errors.Join(list, policy.Doubts(f, k.sight(f))); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
 	}
 	return nil

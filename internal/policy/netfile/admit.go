@@ -4,18 +4,22 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 )
 
 // admit refuses a later file that would do lasting harm, though the publishers in force have signed it.
 func (c *Chain) admit(f *File) error {
-	return cmp.Or(c.admitKept(f), c.checkRival(f))
+	return cmp.Or(c.admitKept(f), c.admitList(f))
 }
 
 // admitKept is the part of admit that holds for a file from the node's own disk too.
 func (c *Chain) admitKept(f *File) error {
 	newest := c.Newest()
 	return cmp.Or(f.CheckNetwork(newest.Network), f.checkStep(newest), c.checkPublic(f), c.checkRoom(f))
+}
+
+// admitList is the other part, which judges the file's list of publishers.
+func (c *Chain) admitList(f *File) error {
+	return cmp.Or(c.checkRival(f), c.checkMeant(f, c.undone(f, true)))
 }
 
 // checkPublic keeps what was signed for a rehearsal out of the real network.
@@ -35,24 +39,48 @@ func (c *Chain) checkRival(f *File) error {
 	return nil
 }
 
-// DoubtRevival finds fault with a file that names a replaced key, unless one that came after that key has signed.
-// Publishers who are on both lists may have signed it where the change had not arrived, or from an old draft.
+// checkMeant refuses other publishers, unless the file's publishers-at shows that its authors knew
+// of the change at a serial, and of the last that the file in force tells of. An old draft can't show that.
+func (c *Chain) checkMeant(f *File, change int64) error {
+	newest := c.Newest()
+	change = max(change, newest.PublishersAt)
+	if change == 0 || f.PublishersAt > change || f.signers.equal(newest.signers) {
+		return nil
+	}
+	return fmt.Errorf("its publishers may be those of an old draft, from before serial %d: copy the list in force, or add publishers-at = %d if the change is meant", change, f.Serial)
+}
+
+// undone returns the serial of the last change of publishers that a file takes back, by having
+// the list that it replaced or a key that it dropped, or zero.
 //
-// Only a publisher's own node asks this. Nodes know different lengths of history, so as a rule for all it would split them.
-func (c *Chain) DoubtRevival(f *File) error {
-	inForce := c.Newest().signers
-	revived := f.signers.without(inForce)
-	for _, earlier := range slices.Backward(c.files) {
-		left := revived.without(earlier.signers)
-		if len(left.keys) == len(revived.keys) {
+// Earlier releases let any file do that, and a newcomer must be able to follow what they took. So only
+// a sealed change binds every node.
+func (c *Chain) undone(f *File, onlySealed bool) int64 {
+	added := f.signers.without(c.Newest().signers)
+	for i := len(c.files) - 1; i > 0; i-- {
+		before, change := c.files[i-1].signers, c.files[i]
+		if before.equal(change.signers) || onlySealed && !change.sealed {
 			continue
 		}
-		if count, _ := inForce.without(earlier.signers).count(f.Signed); count == 0 {
-			return fmt.Errorf("it names a key that was replaced after serial %d: take that key out, or have one that was added since sign too", earlier.Serial)
+		dropped := before.without(change.signers)
+		if f.signers.equal(before) || len(added.without(dropped).keys) < len(added.keys) {
+			return change.Serial
 		}
-		revived = left
 	}
-	return nil
+	return 0
+}
+
+// DoubtList is what a publisher's own node asks of a file's list. It is stricter than any peer: it
+// takes the first file of a chain for a change too, since peers may know what came before that.
+func (c *Chain) DoubtList(f *File) error {
+	if at := c.Newest().PublishersAt; f.PublishersAt < at && f.signers.equal(c.Newest().signers) {
+		return fmt.Errorf("it lacks publishers-at = %d of the file in force, so an old draft could undo that change", at)
+	}
+	change := c.undone(f, false)
+	if first := c.files[0].Serial; first > 1 {
+		change = max(change, first)
+	}
+	return c.checkMeant(f, change)
 }
 
 // checkRoom always has room for a file that keeps the publishers, so a full chain can still be cured.
@@ -63,10 +91,10 @@ func (c *Chain) checkRoom(f *File) error {
 	return nil
 }
 
-// CheckInstall refuses a signed local file unless some signature shows that it is as it was signed:
-// that of a key which it names, or which one of the signed files that the node has kept names.
+// CheckInstall refuses a signed local file unless something shows that it is as it was signed: its checksum,
+// or the signature of a key which it names, or which one of the signed files that the node has kept names.
 func (f *File) CheckInstall(kept [][]byte) error {
-	if f.Signed == nil || f.Signatures() > 0 {
+	if f.Signed == nil || f.sealed || f.Signatures() > 0 {
 		return nil
 	}
 	for _, signed := range kept {

@@ -45,18 +45,13 @@ func TestNoFileWithTheOldListUndoesAChange(t *testing.T) {
 			rival := string(outranking(t, change, plain(2, 100, 1, old...), alice))
 			wantArrival(t, false, local, []string{change}, rival)
 			wantTaken(t, false, change, nil, rival)
-			// Taking a key out must always work, since it may be stolen.
-			later := signedBy(t, plain(4, 100, 1, old...), alice, bob)
-			for _, taken := range [][]string{{change}, {change, signedBy(t, plain(3, 100, 1, list...), bob)}} {
-				if doubt := chainOf(t, local, taken...).DoubtRevival(parsed(t, later)); (doubt == nil) != (name == "added") {
-					t.Errorf("after %d files the doubt is %v", len(taken), doubt)
-				}
+			later, said := signedBy(t, plain(4, 100, 1, old...), alice, bob), signedBy(t, meant(4, 100, 1, old...), alice)
+			for _, taken := range [][]string{{change}, {change, signedBy(t, plain(3, 100, 1, list...), bob)}, {unsealed(t, plain(2, 100, 1, list...), alice)}} {
+				wantError(t, chainOf(t, local, taken...).DoubtList(parsed(t, later)), "old draft")
+				// Taking a key out must always work, since it may be stolen.
+				wantTaken(t, true, local, taken, said)
 			}
 		})
-	}
-	change := signedBy(t, plain(2, 100, 1, alice, dave), alice)
-	if err := chainOf(t, local, change).DoubtRevival(parsed(t, signedBy(t, plain(3, 100, 1, old...), dave))); err != nil {
-		t.Error(err)
 	}
 }
 
@@ -105,7 +100,7 @@ func TestNoCutOfAnUnsignedFileLowersTheSignaturesNeeded(t *testing.T) {
 }
 
 func TestOnlyASignatureThatFitsInstallsASignedFile(t *testing.T) {
-	first, handover := signedBy(t, plain(1, 100, 1, alice), alice), signedBy(t, plain(2, 100, 1, bob), alice)
+	first, handover := unsealed(t, plain(1, 100, 1, alice), alice), unsealed(t, plain(2, 100, 1, bob), alice)
 	edited := strings.Replace(handover, "= 100", "= 10", 1)
 	for _, kept := range []string{first, handover} {
 		if err := parsed(t, handover).CheckInstall([][]byte{[]byte(kept)}); err != nil {
@@ -118,6 +113,26 @@ func TestOnlyASignatureThatFitsInstallsASignedFile(t *testing.T) {
 	wantError(t, parsed(t, edited).CheckInstall(nil), "may have been edited")
 	if err := errors.Join(parsed(t, signedBy(t, handover, bob)).CheckInstall(nil), parsed(t, plain(1, 100, 1, bob)).CheckInstall(nil)); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAChecksumInstallsAHandoverAndNoEditOfIt(t *testing.T) {
+	handover := signedBy(t, plain(2, 100, 1, bob), alice)
+	if err := parsed(t, strings.ReplaceAll(handover, "\n", " \r\n")).CheckInstall(nil); err != nil {
+		t.Error(err)
+	}
+	text, _, _ := strings.Cut(handover, "\n\n")
+	for at := len(Heading); at < len(text); at++ {
+		for _, edited := range []string{handover[:at] + handover[at+1:], handover[:at] + "1" + handover[at:]} {
+			if f, err := Parse([]byte(edited)); err == nil && f.CheckInstall(nil) == nil {
+				t.Fatalf("this is installed:\n%s", edited)
+			}
+		}
+	}
+	// A draft is made by taking the first line and the signatures off the last file.
+	draft := strings.Replace(strings.TrimPrefix(text, Heading), "serial = 2", "serial = 3", 1) + "\n"
+	if next := signedBy(t, draft, alice); next != signedBy(t, plain(3, 100, 1, bob), alice) {
+		t.Errorf("a draft with the last checksum gives:\n%s", next)
 	}
 }
 

@@ -57,10 +57,10 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	c.push(local)
 	for _, f := range later {
 		// The node has taken it once, perhaps by an earlier release's rules, and must not fall back to keys that it
-		// has seen replaced. So only a rival of the local file is judged for its publishers.
+		// has seen replaced. So only a file that follows the local one is judged for its publishers.
 		newest := c.Newest()
 		follows := f.Edition.After(newest.Edition) && newest.signers.approve(f.Signed) == nil && c.admitKept(f) == nil
-		if follows && (newest != local || c.checkRival(f) == nil) {
+		if follows && (newest != local || c.admitList(f) == nil) {
 			c.push(f)
 		}
 	}

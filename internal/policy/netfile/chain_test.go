@@ -38,19 +38,19 @@ func TestBadFilesChangeNothing(t *testing.T) {
 }
 
 // history is a network that has changed its publishers twice.
-func history(t *testing.T) (local string, later []string) {
+func history(t *testing.T, sign signing) (local string, later []string) {
 	return plain(1, 100, 1, alice), []string{
-		signedBy(t, plain(2, 200, 1, alice), alice),
-		signedBy(t, plain(3, 300, 2, bob, carol), alice),
-		signedBy(t, plain(4, 400, 2, bob, carol), bob, carol),
-		signedBy(t, plain(5, 500, 1, carol), bob, carol),
-		signedBy(t, plain(6, 600, 1, carol), carol),
-		signedBy(t, plain(7, 700, 1, carol), carol),
+		sign(t, plain(2, 200, 1, alice), alice),
+		sign(t, plain(3, 300, 2, bob, carol), alice),
+		sign(t, plain(4, 400, 2, bob, carol), bob, carol),
+		sign(t, plain(5, 500, 1, carol), bob, carol),
+		sign(t, plain(6, 600, 1, carol), carol),
+		sign(t, plain(7, 700, 1, carol), carol),
 	}
 }
 
 func TestANodeCatchesUpFromAnyFile(t *testing.T) {
-	local, later := history(t)
+	local, later := history(t, signedBy)
 	ahead := chainOf(t, local, later...)
 	for missed := range len(later) + 1 {
 		behind := chainOf(t, local, later[:len(later)-missed]...)
@@ -62,7 +62,13 @@ func TestANodeCatchesUpFromAnyFile(t *testing.T) {
 }
 
 func TestLocalFileAgainstKeptOnes(t *testing.T) {
-	first, later := history(t)
+	// The newer file puts bob's key back, which takes a word after a change that is sealed.
+	t.Run("as earlier releases signed", func(t *testing.T) { testLocalFiles(t, unsealed, plain(9, 900, 1, bob)) })
+	t.Run("sealed", func(t *testing.T) { testLocalFiles(t, signedBy, meant(9, 900, 1, bob)) })
+}
+
+func testLocalFiles(t *testing.T, sign signing, newer string) {
+	first, later := history(t, sign)
 	kept := chainOf(t, first, later...).Signed()
 	for name, c := range map[string]struct {
 		local string
@@ -73,7 +79,7 @@ func TestLocalFileAgainstKeptOnes(t *testing.T) {
 		"older":                 {later[2], 7, 7},
 		"the newest":            {later[5], 7, 7},
 		"a change, not signed":  {plain(5, 500, 1, carol), 7, 7},
-		"newer":                 {signedBy(t, plain(9, 900, 1, keyOf(5)), carol), 9, 9},
+		"newer":                 {sign(t, newer, carol), 9, 9},
 		"newer, and not signed": {plain(9, 900, 1, carol), 9, 7},
 		"other publishers":      {plain(2, 200, 1, mallory), 2, 1},
 		"a fresh start":         {plain(9, 900, 1, mallory), 9, 1},
@@ -175,7 +181,7 @@ func TestTheChainIsBounded(t *testing.T) {
 	chain := chainOf(t, plain(1, 100, 1, keys[1]))
 	var err error
 	for serial := 2; err == nil && serial <= 2*MaxChain; serial++ {
-		err = chain.Take([]byte(signedBy(t, plain(serial, 100, 1, keys[serial%2]), keys[(serial-1)%2])))
+		err = chain.Take([]byte(signedBy(t, meant(serial, 100, 1, keys[serial%2]), keys[(serial-1)%2])))
 	}
 	wantError(t, err, "install a newer local file")
 	for serial := 1000; serial < 1003; serial++ {

@@ -39,6 +39,8 @@ type Settings struct {
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
 	// ShrunkAt is the serial at which the publishers last accepted a lasting loss.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
+	// PublishersAt is the serial at which they last changed the list of publishers, or how many must sign.
+	PublishersAt int64 `toml:"publishers-at" reload:"yes"`
 
 	// These have no effect. Signed files that hold them can't be edited, and must still open.
 	MinPrefixesIPv4 int `toml:"min-prefixes-ipv4" reload:"yes"`
@@ -63,6 +65,8 @@ type File struct {
 	Targets []names.Target
 
 	signers quorum
+	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
+	sealed bool
 }
 
 // unsignedDigest ranks a file that is not signed below every signed file of its serial.
@@ -99,6 +103,7 @@ func parse(body, signed []byte) (*File, error) {
 	if signed != nil {
 		sum := sha256.Sum256(body)
 		copy(f.Edition.Digest[:], sum[:])
+		f.sealed = bytes.Equal(body, seal(bytes.TrimPrefix(body, []byte(Heading))))
 		faults = append(faults, f.checkComplete())
 	} else if len(f.Publishers) > 1 && f.MinSignatures == 0 {
 		faults = append(faults, fmt.Errorf("%w: it names %d publishers and no min-signatures; if it is whole, say how many must sign", ErrCutShort, len(f.Publishers)))
@@ -152,6 +157,9 @@ func (f *File) checkNumbers() error {
 	}
 	if f.ShrunkAt < 0 || f.ShrunkAt > f.Serial {
 		return fmt.Errorf("shrunk-at %d: must be the serial of this file (%d) or of an earlier one", f.ShrunkAt, f.Serial)
+	}
+	if f.PublishersAt < 0 || f.PublishersAt > f.Serial {
+		return fmt.Errorf("publishers-at %d: must be the serial of this file (%d) or of an earlier one", f.PublishersAt, f.Serial)
 	}
 	return CheckFloor(f.MinPrefixes)
 }

@@ -29,6 +29,20 @@ func plain(serial, floor, needed int, publishers ...key) string {
 		serial, strings.Join(quoted, ", "), needed, floor)
 }
 
+// meant returns a file that says that it changes the publishers.
+func meant(serial, floor, needed int, publishers ...key) string {
+	return fmt.Sprintf("publishers-at = %d\n", serial) + plain(serial, floor, needed, publishers...)
+}
+
+// signing is signedBy or unsealed.
+type signing func(t testing.TB, text string, signers ...key) string
+
+// unsealed signs as releases up to b4fec10 did.
+func unsealed(t testing.TB, text string, signers ...key) string {
+	t.Helper()
+	return signedBy(t, signRaw(t, Heading+text, signers[0]), signers[1:]...)
+}
+
 func signedBy(t testing.TB, text string, signers ...key) string {
 	t.Helper()
 	for _, k := range signers {

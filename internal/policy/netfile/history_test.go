@@ -9,10 +9,10 @@ import (
 // histories were each taken whole by releases up to b4fec10. A key comes back in them, and then carol's is replaced.
 func histories(t *testing.T) (local string, all map[string][][]byte) {
 	dave := keyOf(5)
-	removed := signedBy(t, plain(2, 100, 1, alice, carol), alice)
-	last := []byte(signedBy(t, plain(4, 100, 1, alice, bob, dave), bob))
+	removed := unsealed(t, plain(2, 100, 1, alice, carol), alice)
+	last := []byte(unsealed(t, plain(4, 100, 1, alice, bob, dave), bob))
 	return plain(1, 100, 1, alice, bob, carol), map[string][][]byte{
-		"put back":          {[]byte(removed), []byte(signedBy(t, plain(3, 100, 1, alice, bob, carol), alice)), last},
+		"put back":          {[]byte(removed), []byte(unsealed(t, plain(3, 100, 1, alice, bob, carol), alice)), last},
 		"undone by a rival": {[]byte(removed), outranking(t, removed, plain(2, 100, 1, alice, bob, carol), alice), last},
 	}
 }
@@ -44,14 +44,65 @@ func TestANewcomerFollowsAHistoryInWhichAKeyCameBack(t *testing.T) {
 }
 
 func TestAKeyThatWasDroppedByMistakeComesBackAtEveryNode(t *testing.T) {
-	first, mistake := plain(1, 100, 2, alice, bob, carol), signedBy(t, plain(2, 100, 2, alice, bob), alice, bob)
-	cure := signedBy(t, plain(3, 100, 2, alice, bob, carol), alice, bob)
-	wantTaken(t, true, first, []string{mistake}, cure)
-	wantTaken(t, true, mistake, nil, cure)
+	first, second := plain(1, 100, 2, alice, bob, carol), plain(2, 100, 2, alice, bob)
+	silent, cure := signedBy(t, plain(3, 100, 2, alice, bob, carol), alice, bob), signedBy(t, meant(3, 100, 2, alice, bob, carol), alice, bob)
+	old := unsealed(t, second, alice, bob)
+	wantTaken(t, true, first, []string{old}, silent)
+	wantTaken(t, true, old, nil, silent)
+	for _, mistake := range []string{old, signedBy(t, second, alice, bob), signedBy(t, meant(2, 100, 2, alice, bob), alice, bob)} {
+		wantTaken(t, true, first, []string{mistake}, cure)
+		wantTaken(t, true, mistake, nil, cure)
+		// No node publishes a file that nodes with more history than its own would refuse.
+		for _, chain := range []*Chain{chainOf(t, first, mistake), chainOf(t, mistake)} {
+			wantError(t, chain.DoubtList(parsed(t, silent)), "add publishers-at = 3")
+			if err := chain.DoubtList(parsed(t, cure)); err != nil {
+				t.Error(err)
+			}
+		}
+	}
 }
 
-func TestAnOldDraftUnderALaterSerialBringsNoKeyBack(t *testing.T) {
-	chain := chainOf(t, plain(1, 100, 1, alice, bob), signedBy(t, plain(2, 100, 1, alice, carol), alice))
-	err := chain.Take([]byte(signedBy(t, plain(3, 100, 1, alice, bob), alice)))
-	knownbug.Shows(t, "old-draft-revives-key", err == nil, "a peer's file with the old list gives the error %v", err)
+func TestAnOldDraftUnderALaterSerialUndoesNoChange(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	for name, c := range map[string]struct {
+		needed int
+		list   []key
+	}{"replaced": {1, []key{alice, carol}}, "removed": {1, []key{alice}}, "added": {1, []key{alice, bob, carol}}, "more must sign": {2, []key{alice, bob}}} {
+		t.Run(name, func(t *testing.T) {
+			draft := plain(9, 100, 1, alice, bob)
+			for _, stale := range []string{signedBy(t, draft, alice, bob, carol), unsealed(t, draft, alice, bob)} {
+				silent, everyday := signedBy(t, plain(2, 100, c.needed, c.list...), alice), signedBy(t, plain(3, 100, c.needed, c.list...), alice, bob)
+				wantArrival(t, false, first, []string{silent}, stale)
+				wantArrival(t, false, first, []string{silent, everyday}, stale)
+				// With publishers-at, a node needs no history.
+				said := meant(2, 100, c.needed, c.list...)
+				wantTaken(t, false, said, nil, stale)
+				wantTaken(t, false, signedBy(t, said, alice), nil, stale)
+			}
+		})
+	}
+}
+
+func TestADraftOfAnEarlierChangeUndoesNoLaterOne(t *testing.T) {
+	first, second := plain(1, 100, 1, alice, bob), signedBy(t, meant(2, 100, 1, alice, carol), alice)
+	third := signedBy(t, meant(3, 100, 1, alice, keyOf(5)), alice)
+	for _, draft := range []string{"publishers-at = 2\n" + plain(4, 100, 1, alice, carol), plain(4, 100, 1, alice, bob, mallory)} {
+		wantArrival(t, false, first, []string{second, third}, signedBy(t, draft, alice))
+		wantTaken(t, false, third, nil, signedBy(t, draft, alice))
+	}
+	forgetful := signedBy(t, plain(4, 100, 1, alice, keyOf(5)), alice)
+	wantError(t, chainOf(t, third).DoubtList(parsed(t, forgetful)), "lacks publishers-at = 3")
+}
+
+func TestANodeThatTookAnOldDraftIsWonBack(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	ahead, late := chainOf(t, first, signedBy(t, plain(2, 100, 1, alice, carol), alice)), chainOf(t, first, signedBy(t, plain(3, 100, 1, alice, bob), alice))
+	if catchUp(ahead, late) != 0 {
+		t.Error("the draft has spread")
+	}
+	if err := ahead.Publish(parsed(t, signedBy(t, meant(4, 100, 1, alice, carol), alice))); err != nil {
+		t.Fatal(err)
+	}
+	catchUp(late, ahead)
+	wantSerial(t, late, 4)
 }

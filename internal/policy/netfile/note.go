@@ -3,6 +3,7 @@ package netfile
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -119,6 +120,16 @@ func whyNoNote(signed []byte) error {
 	return fmt.Errorf("%w: its first line says that it is signed, but it does not end in signatures", ErrCutShort)
 }
 
+// sealLine is the second line of a signed text. A draft may have been made from one.
+var sealLine = regexp.MustCompile(`\A# checksum [0-9a-f]{32}\n`)
+
+// seal returns the text to sign for some TOML. Its checksum reveals an edit to a node that has none of the signers' keys.
+func seal(body []byte) []byte {
+	body = sealLine.ReplaceAll(body, nil)
+	sum := sha256.Sum256(body)
+	return fmt.Appendf(nil, "%s# checksum %x\n%s", Heading, sum[:sha256.Size/2], body)
+}
+
 // Sign returns the signed file. To one that is signed already it adds a signature.
 func Sign(text []byte, secret string) ([]byte, error) {
 	signer, err := note.NewSigner(strings.TrimSpace(secret))
@@ -132,7 +143,7 @@ func Sign(text []byte, secret string) ([]byte, error) {
 	if _, err := parse(body, signed); err != nil {
 		return nil, err
 	}
-	n := &note.Note{Text: Heading + string(tidy(body))}
+	n := &note.Note{Text: string(seal(tidy(body)))}
 	if signed != nil {
 		n, _ = openNote(signed) // as Split has done
 	}

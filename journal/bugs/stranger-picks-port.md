@@ -1,6 +1,6 @@
 # A stranger keeps a new home out of the samples by naming its closed port
 
-Open. Found by a tester of the core. It is what the fix of [guess-takes-address](guess-takes-address.md) left.
+Open where the forwarded port is not the one that packets leave by, and fixed for the other. Found by a tester of the core. It is what the fix of [guess-takes-address](guess-takes-address.md) left.
 
 ## How it showed
 
@@ -22,8 +22,21 @@ That breaks two promises: nobody can make a node sign for a false address, and a
 
 The node chooses between the voted port and its guess by the targets of challenges, in `presence.NoteChallenge` and `triesGuess`. Anybody can write a target, and a packet does not say at which outside port it came in. So the first port to be named wins for as long as it is named.
 
-A fix would sign for both ports, and go on claiming each in turn until several prefixes have challenged one.
+## Fix so far
 
-## Test
+The node signs for its guess only while it has itself asked peers to try it, which it does only while no stranger has come in. The voted port has the first turn. So in the second case the stranger's challenges are dropped, as in b4fec10.
 
-`TestAStrangerWhoNamesTheClosedPortKeepsANewHomeOut` shows the first case.
+## Still open
+
+In the first case the stranger's packets make the voted port look open, and the guess is never tried. Two ways were worked out, and not built:
+
+- Trying the guess always, and signing for both ports. Every such home would then sign for a false address on request.
+- Counting the pings of the peers that were asked to try the guess, whom attackers can't choose. In a small network those peers ping the node anyway, by the other port, so chance would move it.
+
+## Cost
+
+The guess is first tried 20 s after the vote, where that was 0 to 30 s.
+
+## Tests
+
+`TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome` for the fix. `TestAStrangerWhoNamesTheClosedPortKeepsANewHomeOut` shows the first case.

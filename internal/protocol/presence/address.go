@@ -23,6 +23,8 @@ type address struct {
 	voted prefix.Host
 	// scattered is where one holder of the last vote saw the node, if most did not agree.
 	scattered prefix.Host
+	// votedAt is when voted last changed, and guessed when the node last had a peer try the guess.
+	votedAt, guessed time.Duration
 	// forwarded says that peers have lately challenged the guess.
 	forwarded bool
 	// translated says that some peer has seen the node at another IPv4 address than a local one.
@@ -48,7 +50,7 @@ func familyOf(h prefix.Host) int {
 func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
 
 func newAddress(now time.Duration, config Config) address {
-	return address{advertised: config.Advertise, port: config.Port, fairSince: never, nextVote: now}
+	return address{advertised: config.Advertise, port: config.Port, guessed: longAgo, fairSince: never, nextVote: now}
 }
 
 // candidate returns the one outside address that the node stands for, or zero.
@@ -90,9 +92,10 @@ func (p *Presence) claim(peer exchange.Contact) prefix.Host {
 	return p.candidate()
 }
 
-// triesGuess reports whether h is the guess, while no peer challenges the voted address.
+// triesGuess reports whether h is the guess, while the node has it tried and no peer challenges the
+// voted address. Anybody can name a port in a challenge, so that alone must not move the node.
 func (p *Presence) triesGuess(h prefix.Host) bool {
-	return h == p.guess() && !p.stands(p.visited.of(p.voted))
+	return h == p.guess() && p.stands(p.guessed) && !p.stands(p.visited.of(p.voted))
 }
 
 // hasVoted reports whether a vote has been counted, with or without a winner.

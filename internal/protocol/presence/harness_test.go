@@ -48,6 +48,8 @@ type line struct {
 	scattering, direct, fair bool
 	// forwarded is an address at which anyone reaches the node.
 	forwarded prefix.Host
+	// drawnFrom is when peers begin to challenge it.
+	drawnFrom time.Duration
 
 	// holes holds when each peer last exchanged a packet with the node.
 	holes   map[prefix.Host]time.Duration
@@ -195,7 +197,9 @@ func (l *line) run(duration time.Duration) {
 		l.sent = l.sent[:0]
 		challenger := l.anyPeer()
 		for target := range l.known {
-			l.challenge(challenger, target)
+			if l.now >= l.drawnFrom {
+				l.challenge(challenger, target)
+			}
 		}
 	}
 }

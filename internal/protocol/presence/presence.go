@@ -151,6 +151,9 @@ func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 		push.Flags |= wire.Introduce
 		push.Host = p.claim(peer)
 		p.claimed = p.x.Now() + claimTime
+		if push.Host == p.guess() {
+			p.guessed = p.x.Now()
+		}
 	}
 	if push.Flags != 0 {
 		p.x.Call(peer.Host, &push)

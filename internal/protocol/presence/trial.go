@@ -152,13 +152,16 @@ func (p *Presence) strangersTurn(peer exchange.Contact) bool {
 	if claim == p.candidate() || claim == peer.Observed || !peer.Observed.Is4() {
 		return true
 	}
-	return !p.waitsForVote() && p.x.Now()%turnsTime < strangersTime && p.x.Now() >= p.claimed
+	return !p.waitsForVote() && p.inTurns() < strangersTime && p.x.Now() >= p.claimed
 }
+
+// inTurns returns how far the node is in a pair of turns. The voted address has the first.
+func (p *Presence) inTurns() time.Duration { return (p.x.Now() - p.votedAt) % turnsTime }
 
 // guessesTurn reports whether the guess may be claimed.
 func (p *Presence) guessesTurn() bool {
 	const lastPing = 5 * time.Second
-	at := p.x.Now() % turnsTime
+	at := p.inTurns()
 	return at >= strangersTime+lastPing && at < turnsTime-claimTime
 }
 

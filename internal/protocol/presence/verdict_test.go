@@ -133,3 +133,22 @@ func TestALiarWhoNamesTheInsideAddressStopsNoCanvass(t *testing.T) {
 		t.Errorf("it shows %v, and canvasses: %v", shown, l.Canvassing(24))
 	}
 }
+
+func TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome(t *testing.T) {
+	for _, peers := range sizes {
+		for late := time.Duration(0); late < turnsTime; late += 7 * time.Second {
+			l, open := newLine(t, peers, none), withPort(home, 41_000)
+			l.outside, l.forwarded, l.fair = open, open, false
+			l.drawnFrom = l.now + late + time.Minute
+			for i := range promised / step {
+				l.fair = i*step >= late
+				// The stranger's challenge comes in at the open port.
+				if l.Owns(home, none) {
+					t.Fatalf("among %d, %v after its start, it signs for the closed port", peers, i*step)
+				}
+				l.run(step)
+			}
+			l.wantSampled(open)
+		}
+	}
+}

@@ -16,7 +16,7 @@ func newReportCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "report DIR... --out DIR",
 		Short: "Merge the hosts' results and judge the whole run",
-		Long:  "Judge the parts that the host command wrote, found in and below each DIR.\nA host whose part is missing is named, and makes the exit status 2.",
+		Long:  "Judge the parts that the host command wrote, found in and below each DIR.\nA host whose part is missing is named, and makes the exit status 2, as does a suspect until it is settled.",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
 			summary, err := report.Merge(dirs, out)

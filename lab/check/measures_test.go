@@ -128,7 +128,7 @@ func TestSuspectsAreSettled(t *testing.T) {
 		wholes, parts = append(wholes, whole), append(parts, &thin)
 	}
 	s := summarize(t, w, parts...)
-	if s.StarvedNodes != 2 || s.StarvedExact || !strings.Contains(printed(s), "--suspects 2,5") {
+	if s.StarvedNodes != 0 || s.StarvedExact || s.PromisesHeld || s.ExitStatus() != 2 || !strings.Contains(printed(s), "--suspects 2,5") {
 		t.Fatal(printed(s))
 	}
 	for host, whole := range wholes {
@@ -137,7 +137,7 @@ func TestSuspectsAreSettled(t *testing.T) {
 			t.Fatal(err)
 		}
 		parts = append(parts, small)
-		if s = summarize(t, w, parts...); s.StarvedExact != (host == 1) {
+		if s = summarize(t, w, parts...); s.StarvedExact != (host == 1) || s.ExitStatus() != 2-host {
 			t.Fatalf("settled by %d hosts:\n%s", host+1, printed(s))
 		}
 	}

@@ -62,17 +62,18 @@ func (r *run) settled(node int) bool {
 }
 
 // noteSuspects says whether the count of starved nodes is exact, and how to make it so.
+// A run is incomplete while it has a suspect.
 func (s *Summary) noteSuspects(allReported bool) {
-	s.StarvedExact = s.StarvedNodes == 0 || allReported && len(s.Suspects) == 0
-	if s.StarvedExact {
-		return
+	s.Complete = s.Complete && len(s.Suspects) == 0
+	s.StarvedExact = len(s.Suspects) == 0 && (allReported || s.StarvedNodes == 0)
+	if !allReported && s.StarvedNodes > 0 {
+		s.note("a node counts as starved even if a host saw it and did not report")
 	}
-	s.note("not every sighting was reported, so the number of starved nodes is an upper bound")
 	var numbers []string
 	for _, node := range s.Suspects[:min(len(s.Suspects), mostSuspects)] {
 		numbers = append(numbers, strconv.Itoa(node))
 	}
 	if len(numbers) > 0 {
-		s.note("to settle %d of them, run on each host, and report again: peersample-lab settle KEEP --out OUT --suspects %s", len(numbers), strings.Join(numbers, ","))
+		s.note("to settle %d of the suspects, run on each host, and report again: peersample-lab settle KEEP --out OUT --suspects %s", len(numbers), strings.Join(numbers, ","))
 	}
 }

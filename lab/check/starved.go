@@ -25,9 +25,10 @@ type waits struct {
 }
 
 // judgeStarved follows each reachable node's time since it was last sampled.
-// A sighting is known only to the second, so every wait is rounded up.
+// A sighting is known only to the second, so every wait is rounded up. A wait that
+// sightings still on some host could end makes a suspect, and the run cannot pass with one.
 func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
-	starved := make(map[int]bool)
+	overdue := make(map[int]bool)
 	subnetDues := dueFinder{run: r, way: bySubnet, shares: map[int][]float32{}}
 	evenDues := dueFinder{run: r, way: byHost, shares: map[int][]float32{}}
 	for _, row := range r.rows {
@@ -51,11 +52,13 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 		}
 		wait := worst.To - worst.From
 		s.LongestUnseenSeconds = max(s.LongestUnseenSeconds, wait.Seconds())
-		if wait > MaxUnseen && !starved[row.Node] {
-			starved[row.Node] = true
+		if wait > MaxUnseen && !overdue[row.Node] {
+			overdue[row.Node] = true
 			if !r.settled(row.Node) {
 				s.Suspects = append(s.Suspects, row.Node)
+				continue
 			}
+			s.StarvedNodes++
 			due, evenDue := subnetDues.during(row.Node, worst), evenDues.during(row.Node, worst)
 			if due >= sureDue {
 				s.StarvedThoughDue++
@@ -69,7 +72,6 @@ func (s *Summary) judgeStarved(r *run, v *verdict) (w waits) {
 			f.Due, f.EvenDue = &due, &evenDue
 		}
 	}
-	s.StarvedNodes = len(starved)
 	return w
 }
 

@@ -32,7 +32,7 @@ type Summary struct {
 	// judged and held.
 	PromisesHeld bool      `json:"promises_held"`
 	Verdicts     []Verdict `json:"verdicts"`
-	// Complete is false if the run, or a host that was meant to last, ended early.
+	// Complete is false if the run, or a host that was meant to last, ended early, or there are Suspects.
 	Complete     bool     `json:"complete"`
 	Hosts        int      `json:"hosts"`
 	MissingHosts []int    `json:"missing_hosts"`
@@ -70,8 +70,8 @@ type Summary struct {
 	// and StarvedThoughOwed those that were due 40 by /24, or evenly, or both.
 	StarvedThoughDue  int `json:"starved_nodes_due_20"`
 	StarvedThoughOwed int `json:"starved_nodes_due_40_either_way"`
-	// StarvedExact is false if missing sightings may have raised StarvedNodes. Suspects
-	// are those of them that Settle can decide. Unless AllSighted, waits are upper bounds.
+	// StarvedExact is false if missing sightings could change StarvedNodes. Suspects are not counted in it:
+	// they may have starved, which Settle decides. Unless AllSighted, waits are upper bounds.
 	StarvedExact         bool    `json:"starved_nodes_exact"`
 	Suspects             []int   `json:"suspects,omitempty"`
 	AllSighted           bool    `json:"sightings_complete"`

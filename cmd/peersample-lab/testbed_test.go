@@ -254,6 +254,9 @@ fault = [
 	if len(s.HostRows) != 3 || s.HostRows[1].StallSeconds < 3 || s.HostRows[1].Standstill < 3 {
 		t.Errorf("the pause does not show in the hosts' health: %+v", s.HostRows)
 	}
+	if _, err := os.Stat("/proc/self/schedstat"); err == nil && s.HostRows[0].Queued == 0 {
+		t.Errorf("no node ever waited for a core: %+v", s.HostRows)
+	}
 	if relayed := strings.Contains(output, "relayed by a third host"); relayed != slices.Contains(transport, "--relay") {
 		t.Errorf("relayed: %v\n%s", relayed, output)
 	}

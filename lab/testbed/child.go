@@ -69,7 +69,9 @@ type nodeSpec struct {
 	// Socket is its real socket, and Attackers that of the process that floods it.
 	Socket, Attackers netip.AddrPort
 	// Gather has the uplink take its letters to other hosts.
-	Gather     bool
+	Gather bool
+	// Called says that its client asks for each round when that is due.
+	Called     bool
 	PlainFlood bool
 	Port       int
 	Routes     routeSizes
@@ -110,11 +112,8 @@ func Child(argument string) error {
 }
 
 func runNode(spec *childSpec) error {
-	node, nice := spec.Node, int32(nodeNice)
-	if node.Gather {
-		nice = gatherNice
-	}
-	if err := spec.standBack(nice); err != nil {
+	node := spec.Node
+	if err := spec.standBack(node.nice()); err != nil {
 		return err
 	}
 	routes, err := openRoutes(inherited(routesFile), node.Routes)

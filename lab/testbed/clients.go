@@ -31,6 +31,11 @@ const (
 	lookAhead  = 1500 * time.Millisecond
 )
 
+// calls reports whether a node's client calls Sample for each round.
+func (h *host) calls(node *plan.Node) bool {
+	return !node.NoClient && h.Scenario.Clients.VoteEvery.Duration <= 0 && node.Lineage%plainEvery == 0
+}
+
 // startClients starts the applications of a node's process. stop waits for them.
 func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, port int, api string, started time.Duration) (stop func(), err error) {
 	if node.NoClient {
@@ -45,10 +50,9 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 	var clients sync.WaitGroup
 	period := time.Second / time.Duration(node.RoundsPerSecond)
 	use := h.stream
-	if node.Lineage%plainEvery == 0 {
+	if h.calls(node) {
 		use = h.ask
-	}
-	if h.Scenario.Clients.VoteEvery.Duration > 0 {
+	} else if h.Scenario.Clients.VoteEvery.Duration > 0 {
 		use = h.vote
 	}
 	clients.Go(func() { use(ctx, c, s, period, period*time.Duration(port%phases)/phases) })

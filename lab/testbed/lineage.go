@@ -164,6 +164,7 @@ func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 	if l.process, err = machine.Start(ChildCommand, l.specFor(steps), l.disk.Log(), l.shared[:]); err != nil {
 		return err
 	}
+	l.vitals.follow(l.port, l.process.Queue())
 	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.SocketName()), s.At)
 	return err
 }
@@ -180,7 +181,7 @@ func (l *lineage) specFor(steps []step) childSpec {
 		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),
 		Port:      l.port, Routes: l.routeSizes, Model: l.plan.Network.Emulated(),
 		NAT: n.NAT, NATTimeout: l.Scenario.Population.NATTimeout.Duration,
-		FullDisk: s.Disk == scenario.FullDisk, PlainFlood: l.PlainFlood, Gather: l.Gather > 0,
+		FullDisk: s.Disk == scenario.FullDisk, PlainFlood: l.PlainFlood, Gather: l.Gather > 0, Called: l.calls(n),
 	}
 	if l.files.Local != nil {
 		spec.Node.NetworkFile, spec.Node.MinPrefixes = string(l.files.Local), 0
@@ -205,6 +206,7 @@ func (l *lineage) stop(planned bool) {
 		return
 	}
 	l.subject.stopping.Store(true)
+	l.vitals.follow(l.port, nil)
 	l.process.Kill()
 	if l.stopClients != nil {
 		l.stopClients()

@@ -17,6 +17,8 @@ const (
 	nodeNice     = 10
 	// gatherNice is the nodes' when the host process carries their packets too. If it
 	// fell behind, every packet would be late, and the retries would keep it behind.
+	// Beside other work such a node can wait a second for its turn. A stream is drawn
+	// ahead by more than that, but a call would be late, so called nodes keep nodeNice.
 	gatherNice = 19
 	// fewNodes leave the host process its turns anyway. Standing back would only let
 	// any other work on the machine starve them.
@@ -24,6 +26,13 @@ const (
 )
 
 const timerSlack = 2 * time.Millisecond
+
+func (s *nodeSpec) nice() int32 {
+	if s.Gather && !s.Called {
+		return gatherNice
+	}
+	return nodeNice
+}
 
 // standBack lowers this process's priority, and has it wait for its turn when it
 // wakes. Linux keeps both for each thread, and new threads inherit them.

@@ -1,37 +1,40 @@
 package testbed
 
 import (
-	"os"
-	"os/exec"
-	"strings"
+	"fmt"
+	"math"
 	"testing"
+	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/lab/machine"
 )
 
-// At nice 19 a daemon weighs 15 against 1,024, so it waits for seconds behind work that the host's heartbeat does not feel.
-func TestNodesThatGatherRunAtTheLowestPriority(t *testing.T) {
-	const inChild, lowest = "TEST_STAND_BACK", "nothing ranks lower"
-	if os.Getenv(inChild) != "" {
-		var spec childSpec
-		spec.Nodes = 50
-		if err := spec.standBack(gatherNice); err != nil {
-			t.Fatal(err)
+// Linux shares a core by weight, and each step of nice divides that by 1.25. Every node is taken to be ready
+// to run at once. The figures are those measured in journal/bugs/k17-slow-callers.md.
+func TestPrioritiesLeaveCallsAndTheHostTheirTurns(t *testing.T) {
+	const (
+		otherWork, backlog, tooLate = 4, 3 * time.Millisecond, 500 * time.Millisecond
+		leastForTheHost             = 0.25
+	)
+	weight := func(nice int32) float64 { return math.Pow(1.25, -float64(nice)) }
+	for _, nodes := range []int{33, 50, 75} {
+		p := planOf(fmt.Sprintf("nodes = %d", nodes), 1)
+		h := &host{
+			Config: Config{Scenario: p.Scenario, Gather: maxGather}, plan: p, placement: must(placeNodes(p, Loopback(1))),
+			taps: make([]tap, nodes), workspace: &machine.Workspace{},
 		}
-		got, err := unix.SchedGetAttr(0, 0)
-		if err != nil {
-			t.Fatal(err)
+		lab, called := 1+weight(attackerNice), math.Inf(1)
+		for _, l := range h.lineages() {
+			w := weight(l.specFor(l.steps).Node.nice())
+			if lab += w; h.calls(&p.Nodes[l.steps[0].node]) {
+				called = min(called, w)
+			}
 		}
-		if got.Nice == 19 || got.Policy == unix.SCHED_IDLE {
-			t.Log(lowest)
+		if wait := time.Duration(float64(backlog) * (lab + otherWork) / called); wait == 0 || wait > tooLate {
+			t.Errorf("among %d nodes, a call beside %d busy processes waits for %v", nodes, otherWork, wait)
 		}
-		return
+		if 1/lab < leastForTheHost {
+			t.Errorf("%d nodes leave the host process %.0f%% of a full core", nodes, 100/lab)
+		}
 	}
-	out, err := exec.CommandContext(t.Context(), "env", inChild+"=1", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$").CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v: %s", err, out)
-	}
-	knownbug.Shows(t, "k17-slow-callers", strings.Contains(string(out), lowest), "50 nodes of a host stand back by %d", gatherNice)
 }

@@ -8,18 +8,22 @@ import (
 
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/machine"
 )
 
 const (
 	heartbeat = 250 * time.Millisecond
 	// peakBeats is ten seconds, the window of "steady".
 	peakBeats = 40
+	// The nodes at the first queuePorts ports have their waits for a core read every queueBeats.
+	queuePorts, queueBeats = 64, 4
 )
 
 // vitals watch the machine under the run, so that its faults can be told from the nodes'.
 type vitals struct {
 	// missed counts the rounds that a client had before they were due, and came too late to use.
 	missed atomic.Uint64
+	queues [queuePorts]atomic.Pointer[machine.Queue]
 
 	mu sync.Mutex
 	// first is the reading at the start of the run.
@@ -52,6 +56,31 @@ func (h *host) watch(ctx context.Context) {
 		}
 		v.mu.Unlock()
 		window[beat%peakBeats] = now
+		if beat%queueBeats == 0 {
+			v.readQueues(due)
+		}
+	}
+}
+
+// follow sets the process at a port, or nil.
+func (v *vitals) follow(port int, q *machine.Queue) {
+	if port < queuePorts {
+		v.queues[port].Store(q)
+	}
+}
+
+// readQueues notes how long nodes have waited for a core. They stand back, so the heartbeat does not feel that.
+func (v *vitals) readQueues(now time.Duration) {
+	var longest time.Duration
+	for port := range v.queues {
+		if q := v.queues[port].Load(); q != nil {
+			longest = max(longest, q.Waited())
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if longest > v.health.Queued {
+		v.health.Queued, v.health.QueuedAt = longest, now
 	}
 }
 

@@ -17,6 +17,9 @@ type Health struct {
 	Stall, StallAt time.Duration
 	// Standstill is the same by a pulse ten times as quick, which misses less of it.
 	Standstill time.Duration
+	// Queued is the most that a thread of a node waited for a core between two readings,
+	// which are a second apart, and QueuedAt when that was read.
+	Queued, QueuedAt time.Duration
 	// Missed counts the rounds that its clients had in time, and came too late to use.
 	Missed uint64
 	// Datagrams counts those that it sent to other hosts with gathered packets.
@@ -51,6 +54,8 @@ type HostRow struct {
 	StallAt      float64 `json:"stall_at"`
 	Drops        uint64  `json:"kernel_drops"`
 	Standstill   float64 `json:"longest_standstill_seconds"`
+	Queued       float64 `json:"longest_wait_for_a_core_seconds"`
+	QueuedAt     float64 `json:"wait_for_a_core_at"`
 	Missed       uint64  `json:"rounds_missed_by_clients"`
 	Datagrams    float64 `json:"datagrams_sent_per_second"`
 	// Sent is how many packets a second its nodes sent to other hosts.
@@ -99,6 +104,9 @@ func HostRows(lives []HostLife, hosts int, length time.Duration) (rows []HostRow
 			row.StallSeconds, row.StallAt = h.Stall.Seconds(), h.StallAt.Seconds()
 		}
 		row.Standstill = max(row.Standstill, h.Standstill.Seconds())
+		if h.Queued.Seconds() > row.Queued {
+			row.Queued, row.QueuedAt = h.Queued.Seconds(), h.QueuedAt.Seconds()
+		}
 		row.Missed += h.Missed
 		row.Datagrams += Ratio(float64(h.Datagrams), length.Seconds())
 		var received uint64
@@ -153,6 +161,7 @@ func PrintHosts(w io.Writer, hosts []HostRow) {
 		{"steal", "%.0f%%", func(h HostRow) (_, _ float64) { return 100 * h.Steal, 0 }},
 		{"longest stall", "%.2fs", func(h HostRow) (_, _ float64) { return h.StallSeconds, h.StallAt }},
 		{"standstill", "%.2fs", func(h HostRow) (_, _ float64) { return h.Standstill, 0 }},
+		{"wait for a core", "%.2fs", func(h HostRow) (_, _ float64) { return h.Queued, h.QueuedAt }},
 		{"rounds missed", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Missed), 0 }},
 		{"kernel drops", "%.0f", func(h HostRow) (_, _ float64) { return float64(h.Drops), 0 }},
 		{"packets sent", "%.0f/s", func(h HostRow) (_, _ float64) { return h.Sent, 0 }},
@@ -185,7 +194,7 @@ const (
 	unsoundStall = 0.25
 )
 
-// PrintSound says which failures fell on sound hosts, by either measure of standing still.
+// PrintSound says which failures fell on sound hosts, by each measure of standing still.
 // Failures are counted by kind and host.
 func PrintSound(w io.Writer, hosts []HostRow, failures map[string]map[int]int) {
 	for _, by := range []struct {
@@ -194,6 +203,7 @@ func PrintSound(w io.Writer, hosts []HostRow, failures map[string]map[int]int) {
 	}{
 		{"stall", func(h HostRow) float64 { return h.StallSeconds }},
 		{"standstill", func(h HostRow) float64 { return max(h.StallSeconds, h.Standstill) }},
+		{"standstill or wait for a core", func(h HostRow) float64 { return max(h.StallSeconds, h.Standstill, h.Queued) }},
 	} {
 		sound := slices.DeleteFunc(slices.Clone(hosts), func(h HostRow) bool { return h.Steal >= unsoundSteal || by.seconds(h) >= unsoundStall })
 		var found []string

@@ -33,10 +33,11 @@ func TestHealthNamesTheHostAndTheLink(t *testing.T) {
 
 func TestFailuresOnSoundHostsAreCountedApart(t *testing.T) {
 	var text strings.Builder
-	hosts := []HostRow{{Host: 0}, {Host: 1, Steal: 0.1}, {Host: 2, StallSeconds: 0.3}, {Host: 3, StallSeconds: 0.1, Standstill: 0.3}}
-	PrintSound(&text, hosts, map[string]map[int]int{"slow": {1: 1, 2: 2, 3: 4}, "stale": {1: 8}})
-	want := "  hosts: 2 of 4 had under a tenth stolen and no stall of 0.25s; failures on those: 4 slow\n" +
-		"  hosts: 1 of 4 had under a tenth stolen and no standstill of 0.25s; failures on those: none\n"
+	hosts := []HostRow{{Host: 0}, {Host: 1, Steal: 0.1}, {Host: 2, StallSeconds: 0.3}, {Host: 3, StallSeconds: 0.1, Standstill: 0.3}, {Host: 4, Queued: 1.2}}
+	PrintSound(&text, hosts, map[string]map[int]int{"slow": {1: 1, 2: 2, 3: 4, 4: 16}, "stale": {1: 8}})
+	want := "  hosts: 3 of 5 had under a tenth stolen and no stall of 0.25s; failures on those: 20 slow\n" +
+		"  hosts: 2 of 5 had under a tenth stolen and no standstill of 0.25s; failures on those: 16 slow\n" +
+		"  hosts: 1 of 5 had under a tenth stolen and no standstill or wait for a core of 0.25s; failures on those: none\n"
 	if text.String() != want {
 		t.Error(&text)
 	}

@@ -1,0 +1,32 @@
+package machine
+
+import (
+	"fmt"
+	"os"
+	"time"
+)
+
+// Queue reads how long a process has stood in the kernel's run queue. One goroutine may use it, beside the Process's own.
+type Queue struct {
+	tasks  string
+	waited map[string]time.Duration // by thread
+}
+
+// Queue returns a reader that counts from the process's start.
+func (p *Process) Queue() *Queue { return &Queue{tasks: fmt.Sprintf("/proc/%d/task/", p.pid)} }
+
+// Waited returns the most that one thread has waited since the last call. A wait counts, whole, when it ends.
+// It is zero for a process that is gone, and on a kernel that keeps no count.
+func (q *Queue) Waited() (longest time.Duration) {
+	threads, _ := os.ReadDir(q.tasks)
+	waited := make(map[string]time.Duration, len(threads))
+	for _, thread := range threads {
+		var ran, total time.Duration
+		stat, _ := os.ReadFile(q.tasks + thread.Name() + "/schedstat")
+		if _, err := fmt.Sscan(string(stat), &ran, &total); err == nil {
+			waited[thread.Name()], longest = total, max(longest, total-q.waited[thread.Name()])
+		}
+	}
+	q.waited = waited
+	return longest
+}

@@ -29,7 +29,9 @@ func TestCensusOfAHaltedNetwork(t *testing.T) {
 		d.kill(p)
 	}
 	// A census that has just become firm can date the change of size later, and ask for more
-	// time again. So the output that is awaited must be the one that is kept.
+	// time again. So the output that is awaited must be the one that is kept. That is rare,
+	// as TestAFirmCountIsRightAndSeldomWaitsAgain measures, and may happen once here.
+	wentBack := false
 	firmCensus := func(p *process, args ...string) (printed result) {
 		const advice = "publish min-prefixes = 8 only if"
 		d.await(p, "its census counts 10 prefixes", func(*pb.StatusResponse) bool {
@@ -38,7 +40,12 @@ func TestCensusOfAHaltedNetwork(t *testing.T) {
 				return false
 			}
 			printed = d.command(p, append([]string{"census"}, args...)...)
-			return !strings.Contains(printed.out, "Run the census again in a minute")
+			waits := strings.Contains(printed.out, "Run the census again in a minute")
+			if waits && wentBack {
+				t.Errorf("a firm census asks for more time, and not for the first time:\n%s", printed.out)
+			}
+			wentBack = wentBack || waits
+			return !waits
 		})
 		return printed
 	}

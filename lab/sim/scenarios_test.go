@@ -8,9 +8,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/check"
@@ -117,17 +119,6 @@ func newcomersDrawAtMost(share float64) demand {
 	}
 }
 
-// serveWithin counts from a node's start, or from when the floor can first be met.
-func serveWithin(seconds float64) demand {
-	return func(t *testing.T, s *check.Summary) {
-		for _, r := range s.Recoveries {
-			if r.AfterFloor.Max > seconds {
-				t.Errorf("a %s took %.1f s to serve, want at most %.0f", r.Cause, r.AfterFloor.Max, seconds)
-			}
-		}
-	}
-}
-
 // everyStartServes keeps a short run from passing because it ends within the time to serve.
 func everyStartServes(t *testing.T, s *check.Summary) {
 	if r := s.Recoveries[0]; r.Unfinished > s.NodesJudged-s.Nodes {
@@ -150,7 +141,26 @@ func wantOutcome(t *testing.T, p *plan.Plan, outcome check.Outcome, demands ...d
 		demand(t, s)
 	}
 	if t.Failed() && p.Scenario.Name != "" {
-		t.Logf("replay: peersample-lab sim %s --nodes %d --duration %v --measures", p.Scenario.Name, p.Scenario.Nodes, p.Duration)
+		t.Logf("replay: peersample-lab sim %s --nodes %d --duration %v --seed %d --measures", p.Scenario.Name, p.Scenario.Nodes, p.Duration, p.Scenario.Seed)
+	}
+}
+
+// onTwoSeedsOfThree is for a limit that is tighter than any promise, and that the unluckiest
+// node of a sound run can miss. Whatever else a run checks must hold on all three.
+func onTwoSeedsOfThree(t *testing.T, keepsLimit func(t *testing.T, laterSeed uint64) bool) {
+	var missed atomic.Int32
+	t.Run("seed", func(t *testing.T) {
+		for later := range uint64(3) {
+			t.Run(fmt.Sprint("plus ", later), func(t *testing.T) {
+				t.Parallel()
+				if !keepsLimit(t, later) {
+					missed.Add(1)
+				}
+			})
+		}
+	})
+	if missed.Load() > 1 {
+		t.Errorf("%d runs of 3 missed the limit", missed.Load())
 	}
 }
 
@@ -171,8 +181,8 @@ func skipUnlessAll(t *testing.T) {
 func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.Builtins() {
-		// Nothing is promised with a floor of a tenth, and floor-half-cut has its own test.
-		if name == "floor-tenth" || name == "floor-half-cut" || !isChosen(name) {
+		// floor-half-cut shows an open bug, in a test of its own.
+		if name == "floor-half-cut" || !isChosen(name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -194,26 +204,47 @@ func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 // A list covers a network of gateNodes, which hides every fault in piecing one together.
 func TestNetworksThatNoListCovers(t *testing.T) {
 	skipUnlessAll(t)
-	const nodes = 700
 	for name, c := range map[string]struct {
 		seconds int
 		demands []demand
 	}{
-		"tessellate":  {200, []demand{shareFollowsPrefixes}},
-		"liars-40":    {90, []demand{shareFollowsPrefixes}},
-		"floor-half":  {70, []demand{newcomersDrawAtMost(0.2)}},
-		"slow-launch": {150, []demand{everyStartServes, serveWithin(35)}},
-		"mass-exit":   {180, []demand{nobodyStops, trueReach}},
+		"tessellate": {200, []demand{shareFollowsPrefixes}},
+		"liars-40":   {90, []demand{shareFollowsPrefixes}},
+		"floor-half": {70, []demand{newcomersDrawAtMost(0.2)}},
+		"mass-exit":  {180, []demand{nobodyStops, trueReach}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			p := builtin(t, name, nodes, time.Duration(c.seconds)*time.Second)
-			if p.Size < 3*wire.MaxPacked/2 {
-				t.Fatalf("one list nearly covers its %d prefixes", p.Size)
-			}
-			wantOutcome(t, p, check.Held, c.demands...)
+			wantOutcome(t, beyondOneList(t, name, c.seconds, 0), check.Held, c.demands...)
 		})
 	}
+}
+
+func beyondOneList(t *testing.T, name string, seconds int, laterSeed uint64) *plan.Plan {
+	s := builtin(t, name, 700, time.Duration(seconds)*time.Second).Scenario
+	s.Seed += laterSeed
+	p := planOf(t, s)
+	if p.Size < 3*wire.MaxPacked/2 {
+		t.Fatalf("one list nearly covers its %d prefixes", p.Size)
+	}
+	return p
+}
+
+// Times count from a node's start, or from when the floor can first be met.
+func TestASlowLaunchServesNineTenthsInTwentySecondsAndAllInThirtyFive(t *testing.T) {
+	skipUnlessAll(t)
+	onTwoSeedsOfThree(t, func(t *testing.T, laterSeed uint64) bool {
+		slowest := 0.0
+		wantOutcome(t, beyondOneList(t, "slow-launch", 150, laterSeed), check.Held, everyStartServes, func(t *testing.T, s *check.Summary) {
+			for _, r := range s.Recoveries {
+				if slowest = max(slowest, r.AfterFloor.Max); r.AfterFloor.P90 > 20 {
+					t.Errorf("one %s in ten took %.1f s or more", r.Cause, r.AfterFloor.P90)
+				}
+			}
+		})
+		t.Logf("the slowest took %.1f s", slowest)
+		return slowest <= 35
+	})
 }
 
 // oldFloor is two thirds of the network, as a share of the right floor.
@@ -243,6 +274,29 @@ func TestLowerFloorBearsTheSilenceOfAFifth(t *testing.T) {
 	wantOutcome(t, planOf(t, s), check.Outside, shareFollowsPrefixes)
 }
 
+// Under the right floor their silence stops nodes, but it must buy them no sample.
+func TestAttackersInAFifthOrMoreStopNodesByGoingSilent(t *testing.T) {
+	skipUnlessAll(t)
+	var stopped atomic.Int32
+	t.Run("liars", func(t *testing.T) {
+		for _, name := range []string{"liars-20", "liars-30", "liars-40", "liars-50"} {
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				silent := builtin(t, name, gateNodes, 0).Scenario
+				silent.Attack.Tactics = append(silent.Attack.Tactics, scenario.Drip, scenario.Flicker)
+				s := simulate(t, planOf(t, silent), Options{})
+				if fair, verified := s.Verdicts[0], s.Verdicts[1]; fair.Outcome != check.Outside || verified.Outcome != check.Held {
+					t.Errorf("fairness %s: %s\nverified %s: %s", fair.Outcome, fair.Detail, verified.Outcome, verified.Detail)
+				}
+				if shareFollowsPrefixes(t, s); s.ExitStatus() == 1 {
+					stopped.Add(1)
+				}
+			})
+		}
+	})
+	knownbug.Shows(t, "k20-loss-halts", stopped.Load() > 0, "nodes refuse or are slow to serve in %d of the four", stopped.Load())
+}
+
 // The usual size must protect every node that has seen the whole network. The rest have only the floor.
 func TestStaleFloorFailsOnlyNodesThatStartInOrJustBeforeASplit(t *testing.T) {
 	skipUnlessAll(t)
@@ -263,17 +317,25 @@ func TestStaleFloorFailsOnlyNodesThatStartInOrJustBeforeASplit(t *testing.T) {
 			t.Errorf("%s %s: %s", v.Promise, v.Outcome, v.Detail)
 		}
 	}
-	if s.ExitStatus() != 1 {
-		t.Errorf("a stale floor was excused: %s", s.Conclusion())
-	}
+	knownbug.Shows(t, "k5-stale-floor", s.ExitStatus() == 1, "%s", s.Conclusion())
 	trueReach(t, s)
 }
 
 // A network that would rather go on ships a lower floor and min-reach. This exodus then leaves attackers with 13%,
-// where a window's noise alone can pass 15%. They must get no more than they hold, and nobody may refuse.
+// where a window's noise alone can pass 15%. So two runs of three must keep that limit. In each they must
+// get no more than they hold, and nobody may refuse.
 func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
 	skipIfQuick(t)
+	onTwoSeedsOfThree(t, func(t *testing.T, laterSeed uint64) bool {
+		v := exodusOfAQuarter(t, laterSeed).Verdicts[0]
+		t.Logf("fairness %s: %s", v.Outcome, v.Detail)
+		return v.Outcome == check.Held
+	})
+}
+
+func exodusOfAQuarter(t *testing.T, laterSeed uint64) *check.Summary {
 	exodus := builtin(t, "exodus", gateNodes, 0).Scenario
+	exodus.Seed += laterSeed
 	exodus.Node.Floor, exodus.Node.MinReach, exodus.Faults[0].Share = oldFloor, 2.0/3, 0.25
 	s := simulate(t, planOf(t, exodus), Options{})
 	for _, v := range s.Verdicts[1:] {
@@ -295,6 +357,7 @@ func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
 	if s.WorstWindowShare > s.HostileShare+0.02 {
 		t.Errorf("a node drew %.4f hostile, where attackers hold %.4f", s.WorstWindowShare, s.HostileShare)
 	}
+	return s
 }
 
 func TestLayoutsThatOnceFailed(t *testing.T) {

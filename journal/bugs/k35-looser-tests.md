@@ -14,7 +14,7 @@ Fixed. Readers of [the changed tests](../changed-tests.md) listed them. Each is 
 
 ## Failing by chance
 
-The slow launch could. Its slowest node of 700 took 23.5 to 31.3 s on ten seeds, so by the tail of those about one random stream in 40 would have passed 35 s. Two of three should do so about once in 600. The ninth decile was 16.3 to 17.1 s on six seeds. With 125 nodes the scenario broke no promise on 40 seeds.
+The slow launch could. Its slowest node of 700 took 23.2 to 31.3 s on 16 seeds, so by the tail of those about one random stream in 40 would have passed 35 s. Two of three should do so about once in 600. The ninth decile was 16.3 to 17.1 s on six seeds. With 125 nodes the scenario broke no promise on 40 seeds.
 
 ## The judge's allowances
 

@@ -1,6 +1,8 @@
 package peersample
 
 import (
+	"cmp"
+
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/report/census"
 )
@@ -33,7 +35,7 @@ func (n *Node) Census() Census {
 		status := c.Status(now)
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
-			Edition: n.policy.File.Edition, Published: n.policy.Published(), OneFamily: c.OneFamily(),
+			Edition: n.policy.File.Edition, Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
 		})
 	})
 	return snapshot.Report()

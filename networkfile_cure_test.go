@@ -60,7 +60,7 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 					default:
 						signer, serial := inForceAt(nodes[i])
 						serial += []int{1, 1, 2, 1 << 24}[random.IntN(4)]
-						file := keys[random.IntN(len(keys))].file(serial, []int{1, 8, 9000, math.MaxInt32}[random.IntN(4)], nowhere)
+						file := keys[random.IntN(len(keys))].change(serial, []int{1, 8, 9000, math.MaxInt32}[random.IntN(4)], nowhere)
 						wantNoError(t, nodes[i].Publish(signer.sign(t, file), PublishOptions{Force: true}))
 					}
 					time.Sleep([]time.Duration{0, time.Second, 20 * time.Second}[random.IntN(3)])
@@ -74,7 +74,7 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 					signer, serial := inForceAt(n)
 					signers, highest = append(signers, signer), max(highest, serial)
 				}
-				cure := keys[0].file(highest+1, 8, 0)
+				cure := keys[0].change(highest+1, 8, 0)
 				for _, signer := range signers {
 					cure = signer.sign(t, cure)
 				}

@@ -38,6 +38,11 @@ func (p publisher) file(serial, floor, seed int) []byte {
 		serial, p.public, testAddress(seed), floor)
 }
 
+// change is a file that says that it is meant to name this publisher, whoever came before.
+func (p publisher) change(serial, floor, seed int) []byte {
+	return fmt.Appendf(p.file(serial, floor, seed), "publishers-at = %d\n", serial)
+}
+
 func (p publisher) sign(t *testing.T, text []byte) []byte {
 	signed, err := netfile.Sign(text, p.secret)
 	wantNoError(t, err)

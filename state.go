@@ -2,6 +2,7 @@ package peersample
 
 import (
 	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/policy/keeper"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -33,11 +34,15 @@ func usualUnder(rules prefix.Rules, saved *store.Memory) float64 {
 	return saved.Usual * rules.Weigh(saved.Hosts.All) / saved.Weight
 }
 
-// heardOf returns the latest loss that a saved usual size has allowed for. Formats before 3 do not say,
-// and the cautious reading is that it is no older than the file in force.
-func heardOf(floors core.Floors, saved *store.Memory) uint32 {
-	if saved.Weight == 0 {
-		return max(floors.ShrunkAt, saved.ShrunkAt)
+// heardOf returns the latest loss that a saved usual size has allowed for.
+func heardOf(p *keeper.Keeper, saved *store.Memory) uint32 {
+	switch {
+	case saved.Weight == 0:
+		// Formats before 3 do not say, and the cautious reading is that it is no older than the file in force.
+		return max(p.Floors.ShrunkAt, saved.ShrunkAt)
+	case p.Disowned:
+		// The word came from files that the local one has undone, as a thief's. That of files which were lost stands.
+		return min(p.Floors.ShrunkAt, saved.ShrunkAt)
 	}
 	return saved.ShrunkAt
 }

@@ -74,7 +74,7 @@ func doubtLoss(f *netfile.File, s Sight) error {
 	case f.ShrunkAt < s.ShrunkAt:
 		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes that have missed that file would go on refusing", s.ShrunkAt)
 	case s.OneFamily && (lowers || accepts):
-		return errors.New("it accepts a smaller network, and this node can count only one address family: publish it where both IPv4 and IPv6 work")
+		return errors.New("it accepts a smaller network, and this node can count only one address family: publish it where both IPv4 and IPv6 work, unless the network has only one")
 	case s.UnderUsual && lowers && !accepts:
 		return fmt.Errorf("nodes would go on refusing, since no floor changes their usual size: if the network has shrunk for good, add shrunk-at = %d", f.Serial)
 	}

@@ -18,7 +18,7 @@ A node keeps the latest loss that it has heard of, across restarts too, and take
 
 ## Tests
 
-`TestAFileThatIsFetchedAgainKeepsTheUsualSize`, `TestWordOfALossThatComesAgainIsNoNews`, `TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf` and `TestAThiefsWordDoesNotOutlastTheRecovery`.
+`TestAFileThatIsFetchedAgainKeepsTheUsualSize`, `TestWordOfALossThatComesAgainIsNoNews`, `TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf` and `TestAThiefsWordDoesNotOutlastAReload`.
 
 ## Cost
 
@@ -26,4 +26,4 @@ A node that is upgraded in a halt needs `reset-reach`, or a later word.
 
 ## What did not work
 
-Keeping the highest word for ever. The same tester saw that a thief's `shrunk-at` would then disable every later cure. It now gives way at a reload of a file with a lower one, and after ten minutes of serving without a file that repeats it. A loss within those ten minutes needs `reset-reach`. A file that omits the key and a later one that restores it still drop the size, but `publish` doubts the first.
+Keeping the highest word for ever. The same tester saw that a thief's `shrunk-at` would then disable every later cure. It now [gives way to a new local file](thief-word-outlasts-recovery.md). A file that omits the key and a later one that restores it still drop the size, but `publish` doubts the first.

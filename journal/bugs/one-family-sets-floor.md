@@ -20,4 +20,4 @@ A node of a public network that has routes in only one family says `oneFamily` i
 
 ## Cost
 
-A public network whose operators all lack IPv6 needs `--force` to lower its floor. A private network is not protected: most have one family, and a node can't tell whether the other is in use.
+A public network whose operators all lack IPv6 needs `--force` to lower its floor. A private network has [a rule of its own](private-one-family-sets-floor.md).

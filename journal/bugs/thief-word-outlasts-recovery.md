@@ -1,6 +1,6 @@
 # A thief's word of a loss disables every later cure
 
-Open for ten minutes after a restart, and otherwise fixed. Found by a tester of the operator's tools, in the fix of [old-word-drops-usual-size](old-word-drops-usual-size.md).
+Fixed. Found by a tester of the operator's tools, in the fix of [old-word-drops-usual-size](old-word-drops-usual-size.md).
 
 ## How it showed
 
@@ -12,12 +12,16 @@ Twenty daemons took a thief's file with serial 1000 and `shrunk-at = 1000`. All 
 
 ## Fix
 
-The number gives way at a reload of a file with a lower one. After a restart the node can't tell a thief's files, which were dropped, from honest ones, which were lost. So it gives way once the node has served for ten minutes without a file that repeats it.
-
-## Still open
-
-A loss within those ten minutes needs `reset-reach`. The tester's script restarts half of its nodes just before the loss, and so should still fail; it was not run again. The disk records which file was in force, and that could tell the two cases apart at once.
+The number gives way when a local file undoes the file that told of it: at a reload, or at a start that drops such a kept file. If the kept files are lost, it stands.
 
 ## Tests
 
-`TestAThiefsWordOfALossEndsWithNewKeys` and `TestAThiefsWordDoesNotOutlastTheRecovery`. `TestAThiefsWordIsGoneAtOnceAfterARestart` shows what is left.
+`TestAThiefsWordOfALossEndsWithNewKeys`, by a reload and by one or two restarts, and `TestAnHonestWordOfALossIsNeverTakenForAThiefs`.
+
+## Cost
+
+A volunteer who deletes the kept files as well, or whose node dies between saving those and its memory, keeps the thief's number. The next loss then needs `reset-reach` there, once.
+
+## What did not work
+
+Dropping the number after ten minutes of serving without a file that repeated it. A loss within those minutes had no cure. And a node that had lost honest files, and fetched them later than that, dropped its usual size.

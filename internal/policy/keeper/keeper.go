@@ -36,6 +36,8 @@ type Keeper struct {
 	Giver  prefix.Host
 	// Chain can be a step ahead of the file in force, since the core adds to it.
 	Chain *netfile.Chain
+	// Disowned says that the local file has undone, at this start, a kept one that told of a later loss.
+	Disowned bool
 	// behind wakes Run.
 	behind clock.Signal
 
@@ -59,6 +61,10 @@ func New(local policy.Local, kept [][]byte) *Keeper {
 	k := &Keeper{local: local, Chain: local.Chain(kept), behind: clock.NewSignal()}
 	k.InForce = policy.Decide(&local, k.Chain.Newest())
 	k.Source = k.sourceOf(k.File, Disk)
+	if len(kept) > 0 && !local.IgnorePublishers && len(local.File.Publishers) > 0 {
+		last, err := netfile.Parse(kept[len(kept)-1])
+		k.Disowned = err == nil && last.ShrunkAt > k.File.ShrunkAt
+	}
 	return k
 }
 

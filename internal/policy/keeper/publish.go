@@ -108,14 +108,19 @@ func (k *Keeper) sight(f *netfile.File) policy.Sight {
 		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, NewCap: !next.SameUnit(&k.InForce),
 		Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
+	// Only a file that tells of a loss says that the network once met the floor in force.
+	lostUnder := 0
+	if f.ShrunkAt > s.ShrunkAt {
+		lostUnder = s.Floor
+	}
 	var live, recent int
 	var hosts []prefix.Host
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
 		live, recent = status.Live, min(status.Live, c.Estimate())
-		s.OneFamily, s.UnderUsual = c.OneFamily(), status.Refusal != nil && float64(recent) < c.Backstop()
+		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), status.Refusal != nil && float64(recent) < c.Backstop()
 		if s.NewCap {
-			hosts = c.Snapshot().Hosts
+			hosts = c.Known()
 		}
 	})
 	factor := 1.0

@@ -27,6 +27,7 @@ type Core struct {
 	spread *spread.Spreader
 	// winners are the hosts that won the latest draws.
 	winners limit.Ring[prefix.Host]
+	past    past
 
 	secrets  *rand.ChaCha8
 	observer Observer
@@ -62,7 +63,7 @@ func New(cfg Config, now Instant) *Core {
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
 		Drawn:  c.drawn,
 		Missed: c.missed,
-		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
+		Lost:   c.noteLost,
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
@@ -95,6 +96,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	if serving := c.Serving(now); serving != c.serving {
 		c.serving, c.changed = serving, now
 	}
+	c.notePast(now)
 	c.shedDead(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()

@@ -20,8 +20,5 @@ func (c *Core) FileApart() bool { return c.spread.Apart() }
 // Estimate is the live prefixes by recent tries alone. Status.Live also counts verified peers, which outlast a loss.
 func (c *Core) Estimate() int { return int(c.gate.Meter.Live()) }
 
-// OneFamily reports whether the node lacks routes to a part that any public network may have.
-func (c *Core) OneFamily() bool { return !c.x.Rules.Private && c.x.Routed != prefix.IPv4|prefix.IPv6 }
-
 // Backstop returns the prefixes that the usual size makes the node require, whatever its floor.
 func (c *Core) Backstop() float64 { return c.gate.Size.Backstop() }

@@ -44,7 +44,7 @@ func (c *Core) SetFamilies(families prefix.Family) {
 // as under a higher floor. One that refuses must not take draws in the old unit for a proof.
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
-	// Until the node has served, its usual size is of the saved hosts, which the memory may still lack.
+	// The usual size is of these hosts, which the memory lacks after a start and in a cut.
 	_, hosts, _ := c.Keep()
 	before, after := c.x.Rules.Weigh(hosts), rules.Weigh(hosts)
 	c.x.Rules = rules

@@ -20,10 +20,25 @@ func (c *Core) Snapshot() Snapshot {
 func (c *Core) Keep() (s Snapshot, hosts iter.Seq[prefix.Host], most int) {
 	usual := c.gate.Size.Lasting()
 	s = Snapshot{Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served}
-	if saved := c.learn.Saved(); len(saved) > 0 {
-		return s, slices.Values(saved), len(saved)
+	if c.past.whole != nil {
+		all := c.withMissing(c.Known())
+		return s, slices.Values(all), len(all)
 	}
-	return s, c.hosts, memory.Places * c.memory.Len()
+	hosts, most = c.known()
+	return s, hosts, most
+}
+
+// Known returns the hosts that the node knows now. Snapshot adds those that it has lost since it had its usual size.
+func (c *Core) Known() []prefix.Host {
+	hosts, _ := c.known()
+	return slices.Collect(hosts)
+}
+
+func (c *Core) known() (hosts iter.Seq[prefix.Host], most int) {
+	if saved := c.learn.Saved(); len(saved) > 0 {
+		return slices.Values(saved), len(saved)
+	}
+	return c.hosts, memory.Places * c.memory.Len()
 }
 
 // remembered counts the prefixes in the memory, or those of the disk while they are more.

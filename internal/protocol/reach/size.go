@@ -17,8 +17,6 @@ const (
 	// Spans are lost with a restart or a reset. Only so much of the time served counts
 	// after that, or a node that restarts daily would never see a size last.
 	mostCarried = 48 * time.Minute
-	// fetchTime is far longer than a node that serves takes to fetch the files that it has lost.
-	fetchTime = 10 * time.Minute
 	// halfLife is how slowly a node comes to accept a smaller network.
 	halfLife = 72 * time.Hour
 	// While a node is off, its time served fades far faster than its usual size. So one that
@@ -49,8 +47,6 @@ type Size struct {
 	usual  float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
-	// fetching is for how much longer the node must serve before it takes a word that no file has brought back for a thief's.
-	fetching time.Duration
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
 	// present sums live prefixes times seconds, since the node had served for began.
@@ -60,7 +56,7 @@ type Size struct {
 
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{floors: floors, share: share, shrunkAt: max(floors.ShrunkAt, saved.ShrunkAt), fetching: fetchTime}
+	s := Size{floors: floors, share: share, shrunkAt: max(floors.ShrunkAt, saved.ShrunkAt)}
 	// A size from before a loss is of no more use than none.
 	if floors.ShrunkAt > saved.ShrunkAt {
 		return s
@@ -129,9 +125,6 @@ func (s *Size) rest(elapsed time.Duration) {
 
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live float64) {
-	if s.fetching -= elapsed; s.fetching < 0 {
-		s.shrunkAt, s.fetching = s.floors.ShrunkAt, 0
-	}
 	s.served += elapsed
 	s.present += live * elapsed.Seconds()
 	length := s.served - s.began

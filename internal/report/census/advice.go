@@ -38,7 +38,7 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 		return fmt.Sprintf("Publish nothing from this node, since %.0f%% of the prefixes say that they have a newer file, serial %d: see peersample status for the one in force here.",
 			100*newer.Share, newer.Serial)
 	case r.OneFamily && r.firm() && r.LivePrefixes >= core.MinPeers && (!r.Serving || verdict.Action == floor.Lower):
-		return "Take min-prefixes from a node on which both IPv4 and IPv6 work, since this one can count only one family."
+		return "Take min-prefixes from a node on which both IPv4 and IPv6 work, since this one can count only one family; if the network has no other, take four fifths of the live prefixes."
 	case !r.Serving:
 		return r.adviseRefusing(node)
 	case !r.firm():

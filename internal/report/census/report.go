@@ -43,7 +43,7 @@ type Report struct {
 	// Appeared estimates the live prefixes that were unknown 10 minutes ago.
 	Appeared      int `json:"appeared"`
 	AppearedError int `json:"appearedError"`
-	// OneFamily says that the node has routes in only one family, so it can't count all of a public network.
+	// OneFamily says that the node can count only one family. In a private network it is set only if that family has never met the floor.
 	OneFamily bool `json:"oneFamily"`
 	// MinPrefixes is the floor of the publishers' file in force, or else the node's own. SuggestedMinPrefixes is
 	// the one to publish: four fifths of the live prefixes, without any sudden growth. It is MinPrefixes

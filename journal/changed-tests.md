@@ -442,3 +442,17 @@ A model reader that wrote none of these read each diff. It planted no faults. Th
 
 **This reader changed one check before its run, and that needs another.** A node that has just begun to serve now returns peers on standby, as the manual says. In `polls` one application stops for 70 s while others restart,
 so five checks would have taken that peer for one that had left. They now let a node return it while refusing and for 30 s after its first round. A dead, frozen or not-serving peer is excused nothing, and a test shows each edge.
+
+## The weakened checks, restored
+
+A model reader that wrote none of the earlier changes went through what was still weaker. [k35-looser-tests](bugs/k35-looser-tests.md) and [k33-audit-checks](bugs/k33-audit-checks.md) say what became of each. Its own changes need another reader:
+
+| Change | Why it should be as strict |
+|---|---|
+| The lab's judge calls a node that starved only on thinned sightings a suspect | The run exits with 2, not 1, and can't pass until `settle` has decided. With whole sightings nothing changes. |
+| Called nodes run at nice 10, not 19, when packets are gathered | No limit moved, but **such a node has more of a full core than it had.** Its priority is that of a run without gathering, and still under the attackers'. |
+| `exodus` keeps a flat 15% on two seeds of three | Every limit that it had now holds on three seeds, of which the first is the old one. |
+| The slowest node of a slow launch keeps 35 s on two seeds of three | **One run may now take up to 60 s.** In return all three have a limit of 20 s for nine tenths of their nodes. |
+| `TestCensusOfAHaltedNetwork` may go back to waiting once | It could do so any number of times. |
+
+These gaps remain. `TestVisitStopsNobody` lacks the two cases of [k19-passing-crowd](bugs/k19-passing-crowd.md), and the tests of cuts keep the 40 s of [k21-late-notice](bugs/k21-late-notice.md). The other items under [What is still weaker](#what-is-still-weaker) were not looked at again, but for the last, which is mended.

@@ -22,6 +22,6 @@ Side by side on a busy machine, the tester's case had five slow nodes before, do
 
 ## Cost
 
-On a full core with 75 nodes the host process is sure of 30%, where it had 38%. That is by the weights. Raising all nodes was not tried again: at nice 13 [a full host collapsed](../real-hosts.md#overload-feeds-itself).
+On a full core with 75 nodes the host process is sure of 30%, where it had 38%. That is by the weights. Two hosts of 100 nodes on one core of a busy machine, which was full at its peak, had at most 0.1% of their packets late with either priority. In that pair of runs 24 nodes were slow before and 7 after, and in another run after, 45. So a core that is too full still makes nodes slow, and the report now calls its hosts unsound. Raising all nodes was not tried again: at nice 13 [a full host collapsed](../real-hosts.md#overload-feeds-itself).
 
 Other work that outranks the nodes for much over 2 s can still make a stream late. The report then shows the wait.

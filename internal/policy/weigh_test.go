@@ -54,3 +54,17 @@ func TestAMapRaisesTheShareOfATenthOfTheRanges(t *testing.T) {
 	share := rules.Weigh(slices.Values(rented)) / rules.Weigh(slices.Values(slices.Concat(cloud, others, rented)))
 	knownbug.Shows(t, "map-raises-other-shares", share > 0.15, "a tenth of the /16s has %.0f%% of the prefixes", 100*share)
 }
+
+// A node sees the same hosts whether the cloud's tenants are honest, or are one attacker.
+func TestNoCapIsFairBothToACloudAndAgainstIt(t *testing.T) {
+	cloud, others, rented := inSlash16s(20<<8, 500, 1), inSlash16s(30<<8, 400, 16), inSlash16s(90<<8, 100, 16)
+	rules := prefix.Rules{AS: func(a netip.Addr) uint32 { return map[byte]uint32{20: 7, 21: 7}[a.As4()[0]] }}
+	best := 1.0
+	for rules.Buckets = 1; rules.Buckets <= 500; rules.Buckets++ {
+		worse := max(rules.Weigh(slices.Values(rented)), rules.Weigh(slices.Values(cloud)))
+		best = min(best, worse/rules.Weigh(slices.Values(slices.Concat(cloud, others, rented))))
+	}
+	if math.Abs(best-1.0/6) > 0.002 {
+		t.Errorf("the best cap leaves one of the two attackers %.1f%%", 100*best)
+	}
+}

@@ -10,9 +10,15 @@ A node that has not taken a change of publishers takes the thief's file, and the
 
 To that node the stolen keys are the keys in force.
 
-## What was tried
+## Why no fix seems possible
 
-By reasoning only. Both files are validly signed by the only keys that it knows. It could side with the most prefixes, but then attackers who cut a node off would choose its publishers, and could undo a change that it has taken. Such a node does warn that most peers have another file, and a new local file cures it.
+Take a node that holds change X, and is shown change Y. The same old keys have signed both. Either X is the thief's and it should switch, or Y is, and switching gives a replaced key its power back. It must act alike wherever it sees the same:
+
+- Nothing in the files differs. Whoever holds the old keys picks the serial, `publishers-at`, any date, the new keys and their signatures, and by retrying the digest. Old keys that leak later can add any number of signatures.
+- Nor does the order of arrival: X came first in both cases.
+- Nor does what peers hold, even by fair samples. Most hold Y if this node was late. They also do if the honest X reached only a few nodes before the thief's Y reached the rest. Siding with the most prefixes would end the first case, and in the second undo the change at the only nodes that had it. It would also hand a node's publishers to a thief who can cut it off under a stale floor.
+
+So a rule that frees a captured node breaks the promise that a replaced key has no power over a node that took the change. Only something that the thief lacks can decide, which is a new local file. A recovery key in the first file would be another, but no file in use has one. A captured node does warn that most peers have another file. None of these rules was built.
 
 ## Test
 

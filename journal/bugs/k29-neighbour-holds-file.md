@@ -1,19 +1,25 @@
 # An attacker in the publisher's /16 can hold up a file
 
-Open. Known from the design of signed files.
+Open for up to 10 minutes, or longer against many addresses. Known from the design of signed files.
 
 ## How it showed
 
-A file leaves a node that nobody draws only as an offer to its peers. A neighbour in that node's /16 can spend the prefix's one offer at each of them.
+A file leaves a node that nobody draws only as an offer to its peers. A neighbour in that node's /16 can spend the prefix's one offer at each of them. In a test with 100 peers, one address held a file for the whole hour.
 
 ## Cause
 
-An offer is only a claim, and checking it costs a fetch. So each prefix has one in 10 minutes.
+An offer is only a claim, and checking it costs a fetch. So each prefix has one in 10 minutes, and the loudest address got it.
 
-## What was tried
+## What is mended
 
-By reasoning only. An offer for each /24 or address stops a neighbour with one address, but lets attackers with many use up the node's one fetch a second, which shuts out every publisher. An offer that proves itself would end it, but needs a second signature in every file and a new packet. Publishing at a node that others can reach, or at nodes in two prefixes, avoids it.
+Once a prefix's offer has brought nothing, its next ones go by lot. Each node admits all of its addresses, or a secret half, quarter, eighth or sixteenth, and draws again every 10 minutes. The file needs only one node that admits the publisher and no neighbour. In the same test one or four addresses hold it for under 10 minutes if they have just begun, and under a minute if they have been at it for longer. Liars can cause no more fetches than before.
 
-## Test
+It costs 2 KiB at a node that gets offers. An honest offer that failed can be repeated at only two nodes in five in each period.
 
-`TestANeighbourSpendsTheOfferOfAPublisherThatNobodyDraws`.
+## What is left
+
+A prefix's first offer is always followed, so a neighbour who knows when a file is coming can spend it. A lot for that one too would turn honest offers away, and delay a file in a small network with no attacker. A neighbour with a hundred addresses, or behind the same one, is in nearly every lot. An offer for each address would let attackers with many use up the node's one fetch a second. Publishing at a node that others can reach avoids all of this.
+
+## Tests
+
+`TestANeighbourWithAFewAddressesCannotHoldAFileForGood`. `TestANeighbourSpendsTheOfferOfAPublisherThatNobodyDraws` shows what is left.

@@ -10,9 +10,11 @@ Two files that name different publishers leave each node with the list that it t
 
 Neither list in force has signed the other's file.
 
-## What was tried
+## Why no fix seems possible
 
-By reasoning only. A rule that picks a winner must go by the old keys' signatures, since those are all that both sides share. A thief of replaced keys can sign a rival at any later time, and try digests until it wins. So every such rule gives replaced keys their power back. What is mended is that a change never loses to an everyday file: see [rival-undoes-key-change](rival-undoes-key-change.md).
+To reunite, one side must leave a change that it has taken, for a rival that only the replaced keys have signed. A thief of those keys can make the same file at any later time, so [that rule gives them their power back](k29-late-node-captured.md#why-no-fix-seems-possible). Allowing it for only some minutes after a change would cover neither a longer split nor the thief who is the reason for the change. None of these rules was built.
+
+What is mended is that a change loses neither to [an everyday file](rival-undoes-key-change.md) nor to [an old draft](old-draft-revives-key.md). Both sides go on sampling each other, as long as their floors allow.
 
 ## Test
 

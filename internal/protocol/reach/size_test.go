@@ -44,6 +44,29 @@ func TestUsualSizeRisesInHoursAndFadesInDays(t *testing.T) {
 	wantRequired(t, s, "after days of less", 1060, 1070)
 }
 
+// Growth lasts once it has held for half of the time served, of which 48 minutes count after a restart, or for a day.
+func TestGrowthIsAdoptedNeitherSoonerNorLaterThanIsDue(t *testing.T) {
+	floors := Floors{All: 100}
+	for _, c := range []struct {
+		served, notBy, by time.Duration
+		restart           bool
+	}{
+		{time.Hour, 45 * time.Minute, 75 * time.Minute, false},
+		{4*time.Hour + 20*time.Minute, 3*time.Hour + 15*time.Minute, 5 * time.Hour, false},
+		{4*time.Hour + 20*time.Minute, 40 * time.Minute, time.Hour, true},
+		{96 * time.Hour, 21 * time.Hour, 27 * time.Hour, false},
+	} {
+		s := NewSize(floors, usualShare, Usual{}, 0)
+		if s.watch(c.served, 1200); c.restart {
+			s = NewSize(floors, usualShare, s.Lasting(), 0)
+		}
+		s.watch(c.notBy, 2400)
+		wantRequired(t, &s, fmt.Sprintf("%+v: too soon", c), 790, 800)
+		s.watch(c.by-c.notBy, 2400)
+		wantRequired(t, &s, fmt.Sprintf("%+v: when it is due", c), 1590, 1600)
+	}
+}
+
 func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
 	floors := Floors{All: 100}
 	saved := settled(floors).Lasting()

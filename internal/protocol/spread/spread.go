@@ -30,6 +30,9 @@ const (
 	offerTime = 10 * time.Minute
 	// offerBytes leaves a thousand prefixes 6% of the bits.
 	offerBytes = 2 << 10
+	// A prefix whose offer brought nothing has its next ones by lot, for up to lotTime. See winsLot.
+	lotTime  = 24 * time.Hour
+	lotSteps = 5
 	// See pick.
 	skipOdds = 3
 	// apartTime is three times as long as a file takes to reach every node.
@@ -88,7 +91,9 @@ type Spreader struct {
 	refused bool
 
 	fromDrawn, fromCallers limit.Bucket
-	offered                limit.Recent
+	// offered has the prefixes that have spent their offer, and tried those that have done so within lotTime.
+	offered, tried limit.Recent
+	lots           keyed.Hash
 
 	// lead is by how many the draws with another file have outnumbered the rest, in the
 	// span that ends at tallyEnds. Apart is the outcome of the last span.
@@ -124,7 +129,9 @@ func (s *Spreader) hold(edition wire.Edition, giver prefix.Host) {
 	s.edition, s.giver, s.refused = edition, giver, false
 	s.lead, s.tallyEnds, s.apart = 0, s.x.Now()+apartTime, false
 	s.x.NameEdition(edition)
-	s.offered = limit.NewRecent(s.x.Now(), offerBytes, offerTime, keyed.New(s.x.Random))
+	s.lots = keyed.New(s.x.Random)
+	s.offered = limit.NewRecent(s.x.Now(), offerBytes, offerTime, s.lots)
+	s.tried = limit.NewRecent(s.x.Now(), offerBytes, lotTime, s.lots)
 }
 
 func (s *Spreader) idle() bool { return s.edition == wire.Edition{} }
@@ -218,9 +225,23 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 
 // onOffer spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
 func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Edition) {
-	now := s.x.Now()
-	first := s.offered.Add(now, uint64(s.x.Rules.Of(caller)), 0)
-	if first && s.fromCallers.Take(now) {
+	now, key := s.x.Now(), uint64(s.x.Rules.Of(caller))
+	if !s.tried.Add(now, key, 1) && !s.winsLot(key, caller) {
+		return
+	}
+	if s.offered.Add(now, key, 0) && s.fromCallers.Take(now) {
 		s.start(exchange.Contact{Host: caller}, s.pick(theirs))
 	}
+}
+
+// winsLot reports whether an address may spend its prefix's offer at present. Otherwise a publisher's neighbour could be first
+// at every node, for ever. All addresses may, or a secret half of them, a quarter and so on, so that some node hears
+// the publisher and none of the neighbour's few. One site has any number of IPv6 addresses, and gets one lot.
+func (s *Spreader) winsLot(key uint64, caller prefix.Host) bool {
+	period, who := uint64(s.x.Now()/offerTime), caller.Subnet()
+	if caller.Is4() {
+		who = caller.Lo
+	}
+	halvings := keyed.Below(s.lots.Sum(key, period, 1), lotSteps)
+	return s.lots.Sum(who, period, 2)%(1<<halvings) == 0
 }

@@ -44,7 +44,8 @@ func TestADeadBlockIsGoneAndTheOthersStay(t *testing.T) {
 
 func TestTheCountInAHaltCoversTheTruth(t *testing.T) {
 	const runs, left = 40, 7200
-	for _, after := range []time.Duration{20 * time.Second, time.Minute, Window} {
+	// A floor that is suggested must be right, and one must be suggested by the time that the manual says.
+	for after, suggests := range map[time.Duration]bool{20 * time.Second: false, time.Minute: false, 3*time.Minute + 20*time.Second: true, Window: true} {
 		missed := 0
 		for seed := range uint64(runs) {
 			w := newIdeal(seed, nil, scattered(0, 12000))
@@ -54,11 +55,14 @@ func TestTheCountInAHaltCoversTheTruth(t *testing.T) {
 			w.run(after, nil)
 			r := w.report()
 			want := r.MinPrefixes
-			if r.firm() || after == Window {
+			if suggests {
 				want = core.RightFloor(r.LivePrefixes)
 			}
 			if r.LiveError > left/8 || r.SuggestedMinPrefixes != want {
 				t.Fatalf("after %v: %d ± %d, and a floor of %d", after, r.LivePrefixes, r.LiveError, r.SuggestedMinPrefixes)
+			}
+			if share := float64(want) / left; suggests && math.Abs(share-0.8) > 0.04 {
+				t.Errorf("after %v it suggests %.0f%% of the live prefixes", after, 100*share)
 			}
 			if max(r.LivePrefixes-left, left-r.LivePrefixes) > r.LiveError {
 				missed++

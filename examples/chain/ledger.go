@@ -22,6 +22,7 @@ type ledger struct {
 	mu     sync.Mutex
 	state  *snowman.State
 	joiner *snowman.Joiner
+	advice sync.Once
 }
 
 func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
@@ -62,6 +63,11 @@ func (l *ledger) record(votes []snowman.Vote, required int) ([]snowman.Want, err
 	defer l.mu.Unlock()
 	before := l.state.Final()
 	wants := l.joiner.Record(l.state, votes, required, time.Now())
+	if l.joiner.AwaitsChain(l.state, required) {
+		l.advice.Do(func() {
+			l.log.Info("waiting for the chain's first block; only if no chain exists yet, start its validators with -launch")
+		})
+	}
 	return wants, l.finalise(before, "votes")
 }
 

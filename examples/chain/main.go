@@ -22,7 +22,7 @@ type options struct {
 	listen                              netip.AddrPort
 	state, networkFile, metrics, daemon string
 	meanGap                             time.Duration
-	verbose                             bool
+	launch, verbose                     bool
 }
 
 func main() {
@@ -33,6 +33,7 @@ func main() {
 	flag.StringVar(&o.metrics, "metrics", "", "serve the embedded node's metrics and page at `HOST:PORT`")
 	flag.StringVar(&o.daemon, "api", "", "use the daemon at this `address` instead, such as unix:PATH")
 	flag.DurationVar(&o.meanGap, "propose", 30*time.Second, "mean time between this validator's blocks; 0 for none")
+	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed only to begin one under a floor of 84 or more")
 	flag.BoolVar(&o.verbose, "v", false, "log in JSON, with each change of preference and each missing vote")
 	flag.Parse()
 
@@ -63,6 +64,7 @@ func run(stop context.Context, o options) error {
 	if v.ledger, err = newLedger(v.store, v.log); err != nil {
 		return err
 	}
+	v.ledger.joiner.Launch = o.launch
 	blocks, err := net.Listen("tcp", o.listen.String())
 	if err != nil {
 		return err

@@ -1,6 +1,6 @@
 # Joiners take the founders' absence for a launch
 
-Open. Found by a tester of the connectors.
+Fixed. Found by a tester of the connectors.
 
 ## How it showed
 
@@ -12,14 +12,20 @@ Joiners that outnumber the founders over fourfold meet the floor by themselves. 
 
 ## Fix
 
-None can come from what a validator knows. Its operator knows more, and can start such a crowd with `-propose 0` until it has caught up, as the example's README says. That is not a fix.
+Nothing that a validator knows tells the two apart, so it needs its operator's word, `-launch`. Without that, one with no block stays a joiner, and takes the founders' chain when they return.
 
-A flag without which no validator makes block 1 would end this case. It was not built, since every launch that follows the released manual would then never begin. A chain that is copied from the example has no such launches, and should add it or a checkpoint.
+The word is needed only where the case can arise. A chain has at least 21 validators, so joiners that meet a right floor without them need a floor of 84 or more. Smaller launches, such as the README's, work as before.
 
 ## Test
 
-`TestJoinersLaunchAnotherChainWhileTheFoundersAreAway` shows it.
+`TestACrowdWaitsForFoundersWhoAreAway` forks without the fix. `TestACrowdLaunchesAChainOnItsOperatorsWord` holds the other side. In one run of the case on real processes, the joiners made no block in 75 s, and all 122 had a new one on the founders' chain 34 s after those were back.
 
 ## Cost
 
-None.
+A launch under a floor of 84 or more needs the flag on most validators. The log says so.
+
+Joiners with a floor far too low, or with the flag left on, can still launch another chain. Those who have part of the chain when the founders go are [the case that stays open](joiners-few-founders.md).
+
+## What was not built
+
+A flag for every launch, which would have stopped each one that follows the released manual. And a flag that only lets a validator propose: the others would have stopped being joiners, and would then ignore returning founders, who are too few for a majority.

@@ -4,7 +4,7 @@ Open. Found by the developer who fixed joiners-fork.
 
 ## How it showed
 
-In a test only. Validators with empty disks make their own blocks if those that hold the chain have under 15% of the votes, and send no block for 5 minutes. With old disks that time is 20 s, and it is all that they wait before they finalise [a pending block of their own](returners-fork.md), even if the holders send theirs. Joiners also follow liars who have more prefixes than the founders, and another chain. And founders can be so few that many joiners hear neither of them nor of their blocks in their first 20 s. If the joiners are most of the network, they then finalise another chain.
+In a test only. Validators with empty disks, under a floor of less than 84 or with part of the chain, make their own blocks if those that hold the chain have under 15% of the votes, and send no block for 5 minutes. With old disks that time is 20 s, and it is all that they wait before they finalise [a pending block of their own](returners-fork.md), even if the holders send theirs. Joiners also follow liars who have more prefixes than the founders, and another chain. And a crowd that meets the floor by itself builds on what it has, if the founders go away while it catches up.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A new validator knows only the genesis and its votes. A tenth that calls a block
 
 ## Fix
 
-None can come from votes alone: a joiner that waited for ever would let one liar stop every launch. [The fix for joiners-fork](joiners-fork.md) mends the rest. Founders that are [away altogether](founders-away.md) need only be outnumbered fourfold. A chain that expects to grow that much at once should ship a recent final block with its program, as the example's README says.
+None can come from votes alone: a joiner that waited for ever would let one liar stop every launch. [The fix for joiners-fork](joiners-fork.md) mends the rest. So does [that for founders who are away](founders-away.md) from the start. A chain that expects to grow that much at once should ship a recent final block with its program, as the example's README says.
 
 ## Test
 

@@ -22,6 +22,9 @@ const (
 	youngAge, youngBlocks = Streak * peersample.DefaultInterval, 10
 	// absence is a time without votes in which the others may have gone on, under a lower floor.
 	absence = 20 * time.Second
+	// crowd is the least floor that new validators can meet by themselves, while enough others
+	// to have made a chain are away: four times the fewest that can run one.
+	crowd = 4 * (PollSize + 1)
 )
 
 // Joiner keeps a node from building on an old block, after a start or an absence.
@@ -33,8 +36,11 @@ const (
 //
 // It has joined once blocks reach it before they can be final. If none are made, as at a launch or
 // after a restart of all, it has joined once nobody names a block above its tip, or once those
-// who do are as few as liars and have sent nothing for long.
+// who do are as few as liars and have sent nothing for long. To a crowd, a launch looks like the
+// absence of all who hold the chain, so there it takes the operator's word.
 type Joiner struct {
+	// Launch is the operator's word that no chain exists yet.
+	Launch bool
 	// empty says that the node had no final block at its start.
 	empty, joined bool
 	heard         [][]Vote
@@ -57,6 +63,12 @@ func NewJoiner(s *State) *Joiner { return &Joiner{empty: s.Final() == 0} }
 // Joined says whether the node may make blocks.
 func (j *Joiner) Joined() bool { return j.joined }
 
+// AwaitsChain says whether the node has no block, and may not make the first.
+func (j *Joiner) AwaitsChain(s *State, required int) bool {
+	tip, _ := s.Tip()
+	return !j.joined && !j.Launch && tip == 0 && required >= crowd
+}
+
 // Took takes each block that becomes the tip.
 func (j *Joiner) Took(b *block.Block, now time.Time) {
 	j.stalled, j.claims = 0, 0
@@ -68,7 +80,7 @@ func (j *Joiner) Took(b *block.Block, now time.Time) {
 // Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
 	if now.Sub(j.last) >= absence {
-		*j = Joiner{empty: j.empty && !j.joined}
+		*j = Joiner{Launch: j.Launch, empty: j.empty && !j.joined}
 	}
 	if len(votes) > 0 {
 		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
@@ -86,7 +98,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 	wants := s.count(votes, required)
 	wants = keepFinal(s, wants, heard, len(j.heard))
 	sound, overruling := j.dispute.weigh(s, votes, heard)
-	j.joined = j.judge(s, votes, heard, patience) && sound >= len(s.pending)
+	j.joined = j.judge(s, votes, heard, patience) && sound >= len(s.pending) && !j.AwaitsChain(s, required)
 	if j.polls >= patience {
 		s.finalise(sound, required)
 	}

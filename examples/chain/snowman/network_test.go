@@ -228,16 +228,26 @@ func TestJoinersGiveUpOnFewFoundersWhoSendNothing(t *testing.T) {
 	knownbug.Shows(t, "joiners-few-founders", waitFor(2) < 2*emptyPolls, "joiners make blocks at a height that a tenth of the votes call final")
 }
 
-func TestJoinersLaunchAnotherChainWhileTheFoundersAreAway(t *testing.T) {
+func TestACrowdWaitsForFoundersWhoAreAway(t *testing.T) {
 	skipIfShort(t)
-	firstBlock := func(seed uint64, validators int) block.ID {
-		n := newNetwork(t, seed)
-		nodes := n.newNodes(validators)
-		n.run(nodes, nil, near, 2*time.Minute, func(v *node) bool { return v.Final() > 0 || n.now > time.Minute })
-		return n.final[1]
+	for seed, joiners := range []int{105, 130} {
+		n := newNetwork(t, uint64(seed))
+		founders := n.newNodes(22)
+		n.run(founders, nil, near, time.Minute, func(v *node) bool { return v.Final() >= 2 })
+		crowd, back := n.newNodes(joiners), n.now+time.Minute
+		n.run(crowd, nil, near, 2*time.Minute, func(*node) bool { return n.now >= back })
+		n.run(append(founders, crowd...), nil, near, 2*time.Minute, n.hasNewBlock())
 	}
-	founders, joiners := firstBlock(1, 22), firstBlock(2, 100)
-	knownbug.Shows(t, "founders-away", joiners != block.ID{} && joiners != founders, "joiners that hear no founder finalise another first block")
+}
+
+func TestACrowdLaunchesAChainOnItsOperatorsWord(t *testing.T) {
+	skipIfShort(t)
+	n := newNetwork(t, 1)
+	nodes := n.newNodes(110)
+	for _, v := range nodes[:95] {
+		v.joiner.Launch = true
+	}
+	n.run(nodes, nil, near, 2*time.Minute, n.hasNewBlock())
 }
 
 // With 21 prefixes each poll asks all the others, so it is the same poll for ever.

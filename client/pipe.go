@@ -50,6 +50,8 @@ type pipeEnd struct {
 	net.Conn
 	in     *bufio.Reader
 	buffer []byte
+	// paced says that the daemon draws nothing more for a stream until it is told that the reader is ready.
+	paced bool
 }
 
 // piped returns a method that goes through a pipe if it can, and else is overHTTP.
@@ -78,7 +80,7 @@ func (p *pipes) call(ctx context.Context, request, reply any) error {
 		kept := end != nil
 		if !kept {
 			var err error
-			if end, err = p.open(ctx); err != nil {
+			if end, err = p.open(ctx, ""); err != nil {
 				return err
 			}
 		}
@@ -104,14 +106,15 @@ func (p *pipes) call(ctx context.Context, request, reply any) error {
 }
 
 // streamed passes each message of a stream to use until that returns false, and then returns nil.
-// Otherwise it returns why the stream has ended.
+// Otherwise it returns why the stream has ended. If ready is not nil, the daemon waits for it
+// after each message but a single vote. Any goroutine may call it.
 func streamed[Request, Reply any](
 	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
-	request Request, use func(*Reply) bool,
+	request Request, use func(_ *Reply, ready func()) bool,
 ) error {
 	ctx, cancel := p.client.untilClosed(ctx)
 	defer cancel()
-	end, err := p.open(ctx)
+	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
 	if errors.Is(err, errNoPipes) {
 		stream, err := overHTTP(ctx, request)
 		if err != nil {
@@ -121,7 +124,7 @@ func streamed[Request, Reply any](
 		defer stream.Close()
 		defer cancel()
 		for stream.Receive() {
-			if !use(stream.Msg()) {
+			if !use(stream.Msg(), nil) {
 				return nil
 			}
 		}
@@ -133,9 +136,13 @@ func streamed[Request, Reply any](
 	// The daemon must see this stream end before the caller's next one begins, to carry its rounds on.
 	defer end.hangUp()
 	context.AfterFunc(ctx, end.hangUp)
+	var ready func()
+	if end.paced {
+		ready = func() { _, _ = io.WriteString(end, pipe.Ready) } // the next read finds any failure
+	}
 	for err = end.send(request); err == nil && ctx.Err() == nil; {
 		reply := new(Reply)
-		if err = end.receive(reply); err == nil && !use(reply) {
+		if err = end.receive(reply); err == nil && !use(reply, ready) {
 			return nil
 		}
 	}
@@ -156,7 +163,7 @@ func broken(ctx context.Context, err error) error {
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-func (p *pipes) open(ctx context.Context) (*pipeEnd, error) {
+func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	if p.refused.Load() {
 		return nil, errNoPipes
 	}
@@ -168,10 +175,11 @@ func (p *pipes) open(ctx context.Context) (*pipeEnd, error) {
 	end.in = bufio.NewReaderSize(end.Conn, 16<<10)
 	defer context.AfterFunc(ctx, end.hangUp)()
 	// The read finds any failure of the write.
-	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n\r\n",
-		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name)
+	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n%s\r\n",
+		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name, headers)
 	response, err := http.ReadResponse(end.in, nil) //nolint:bodyclose // it ends with the socket
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		end.paced = response.Header.Get(pipe.PacedHeader) != ""
 		return end, nil
 	}
 	end.hangUp()

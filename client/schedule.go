@@ -20,8 +20,8 @@ import (
 )
 
 // Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
-// handed one over a second after its timeout. Polls stop once an event has waited that long, and go
-// on when the reader is back. An error ends the sequence, as when ctx ends or the daemon stops.
+// handed one over a second after its timeout. No poll starts while it is busy with a result.
+// An error ends the sequence, as when ctx ends or the daemon stops.
 //
 // NextQuery is called a moment before each poll starts. If its answer reaches the
 // daemon too late, that poll asks the earlier query, as its result then says.
@@ -67,6 +67,15 @@ type pollStream struct {
 	// heard says that the reader has had an event, and last is the highest number that it has seen.
 	heard bool
 	last  uint64
+	// putOff has the times until which the reader has held up the starts of polls that have had no outcome.
+	putOff map[uint64]time.Duration
+}
+
+// pollMessage has come at a reading of clock.Now. Unless ready is nil, the daemon waits for that if this is an outcome.
+type pollMessage struct {
+	*pb.StreamPollsResponse
+	at    time.Duration
+	ready func()
 }
 
 // run returns nil once the reader has stopped or an event is too old.
@@ -78,13 +87,30 @@ func (s *pollStream) run(ctx context.Context) error {
 	}
 	known := request.GetPoll().GetQuery()
 	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
+	s.putOff = map[uint64]time.Duration{}
 	ctx, cancel := c.untilClosed(ctx)
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer cancel()
-	messages, ended := make(chan *pb.StreamPollsResponse), make(chan error, 1)
+	messages, ended := make(chan pollMessage), make(chan error, 1)
 	reader.Go(func() { ended <- s.receive(ctx, request, messages) })
-	for next := (<-chan time.Time)(nil); ; {
+	var next <-chan time.Time
+	renewQuery := func() error {
+		next = nil
+		query := s.nextQuery()
+		if bytes.Equal(query, known) {
+			return nil
+		}
+		// The daemon may not have opened the stream yet. If it has closed it, receive says why.
+		_, err := c.setQuery(ctx, &pb.SetQueryRequest{Name: request.GetName(), Query: query})
+		if err == nil {
+			known = query
+		} else if connect.CodeOf(err) != connect.CodeNotFound {
+			return c.explain(err)
+		}
+		return nil
+	}
+	for {
 		if next == nil && s.schedule.NextQuery != nil && !s.slowQuery {
 			next = time.After(s.untilNextQuery())
 		}
@@ -95,43 +121,64 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if fresh, err := s.deliver(m); !fresh || s.stopped {
+			if fresh, err := s.deliver(m.StreamPollsResponse); !fresh || s.stopped {
 				return c.explain(err)
 			}
-		case <-next:
-			next = nil
-			query := s.nextQuery()
-			if bytes.Equal(query, known) {
+			if m.ready == nil || m.GetArrived() != nil {
 				continue
 			}
-			// The daemon may not have opened the stream yet. If it has closed it, receive says why.
-			_, err := c.setQuery(ctx, &pb.SetQueryRequest{Name: request.GetName(), Query: query})
-			if err == nil {
-				known = query
-			} else if connect.CodeOf(err) != connect.CodeNotFound {
-				return c.explain(err)
+			select {
+			case <-next: // a poll has fallen due meanwhile, and will start at once
+				if err := renewQuery(); err != nil {
+					return err
+				}
+			default:
+			}
+			s.resume(m)
+		case <-next:
+			if err := renewQuery(); err != nil {
+				return err
 			}
 		}
 	}
 }
 
+// resume lets the daemon go on after an outcome. A poll that has fallen due since that came starts no sooner than now.
+func (s *pollStream) resume(outcome pollMessage) {
+	maps.DeleteFunc(s.putOff, func(number uint64, _ time.Duration) bool { return number <= outcome.GetNumber() })
+	now := clock.Now()
+	if present := uint64((now-s.asked)/s.schedule.Interval) + 1; s.due(present) > outcome.at {
+		s.putOff[present] = now
+	}
+	outcome.ready()
+}
+
 // receive passes the daemon's messages on. It hangs up and returns nil if one goes stale before it is
-// taken, since over TCP the daemon cannot tell that the reader is away, and would go on polling.
-func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- *pb.StreamPollsResponse) error {
-	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, func(m *pb.StreamPollsResponse) bool {
+// taken, since a daemon that is not paced may be unable to tell that the reader is away, and would go on polling.
+func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
+	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, func(m *pb.StreamPollsResponse, ready func()) bool {
+		var stale <-chan time.Time
+		if ready == nil {
+			stale = time.After(staleAt(s.schedule.PollRequest, s.due(m.GetNumber())) - clock.Now())
+		}
 		select {
-		case messages <- m:
+		case messages <- pollMessage{m, clock.Now(), ready}:
 		case <-ctx.Done():
-		case <-time.After(s.timeLeft(m.GetNumber())):
+		case <-stale:
 			return false
 		}
 		return true
 	})
 }
 
+// due returns the earliest that a poll can have fallen due.
+func (s *pollStream) due(number uint64) time.Duration {
+	return earliestDraw(peersample.StreamRequest{Interval: s.schedule.Interval}, s.asked, number, clock.Now())
+}
+
 // started returns the earliest that a poll can have begun.
 func (s *pollStream) started(number uint64) time.Duration {
-	return earliestDraw(peersample.StreamRequest{Interval: s.schedule.Interval}, s.asked, number, clock.Now())
+	return max(s.due(number), s.putOff[number])
 }
 
 // timeLeft returns how long it is until a poll is stale.

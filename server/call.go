@@ -33,6 +33,8 @@ type call struct {
 	// header is that of the reply.
 	header http.Header
 	lag    lag
+	// ready, in a paced pipe, has a frame each time that the reader wants more.
+	ready <-chan []byte
 }
 
 type callKey struct{}

@@ -88,22 +88,22 @@ func (c *fakeClient) SampleInto(_ []peersample.Peer, request peersample.Request)
 
 func (f *fakeNode) StreamInto(ctx context.Context, _ []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
+		began, interval := time.Now(), cmp.Or(request.Interval, peersample.DefaultInterval)
+		after := func(number uint64) time.Time { return began.Add(time.Duration(number-1) * interval) }
 		for number := uint64(1); ; number++ {
+			if sleep(ctx, time.Until(after(number))-request.Early(number)); ctx.Err() != nil {
+				yield(peersample.Event{}, ctx.Err())
+				return
+			}
+			if number > 1 {
+				number += uint64(max(0, time.Since(after(number))-request.Ahead) / interval)
+			}
 			round, err := f.draw(request.Request)
 			round.DueAt = time.Now().Add(request.Ahead)
 			for i := range round.Peers {
 				round.Peers[i].KeepUntil = round.DueAt.Add(5 * time.Second)
 			}
 			if !yield(peersample.Event{Number: number, Round: round, Refusal: err}, nil) {
-				return
-			}
-			if request.Early(number+1) > 0 {
-				continue
-			}
-			select {
-			case <-time.After(request.Early(number) + cmp.Or(request.Interval, peersample.DefaultInterval)):
-			case <-ctx.Done():
-				yield(peersample.Event{}, ctx.Err())
 				return
 			}
 		}

@@ -8,6 +8,8 @@ type lag struct {
 	// unread is oldest first, and total is the sum of its costs.
 	unread []sentMessage
 	total  int
+	// moved is when the reader was last seen to take a message, or to have none.
+	moved time.Time
 }
 
 type sentMessage struct {
@@ -17,6 +19,9 @@ type sentMessage struct {
 
 // add notes a message, after which the socket holds so much.
 func (l *lag) add(m sentMessage, queued int) {
+	if len(l.unread) == 0 {
+		l.moved = time.Now()
+	}
 	l.unread, l.total = append(l.unread, m), l.total+m.cost
 	l.forgetRead(queued)
 }
@@ -24,8 +29,13 @@ func (l *lag) add(m sentMessage, queued int) {
 // forgetRead drops the oldest messages while the later ones account for all that the socket holds.
 func (l *lag) forgetRead(queued int) {
 	for len(l.unread) > 0 && l.total-l.unread[0].cost >= queued {
-		l.unread, l.total = l.unread[1:], l.total-l.unread[0].cost
+		l.unread, l.total, l.moved = l.unread[1:], l.total-l.unread[0].cost, time.Now()
 	}
+}
+
+// stuck reports whether the reader has had messages to take for so long, and has taken none.
+func (l *lag) stuck(limit time.Duration) bool {
+	return len(l.unread) > 0 && time.Since(l.moved) > limit
 }
 
 // noteSent runs a send whose message should be read within so long.

@@ -72,7 +72,11 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 		return
 	}
 	defer p.conn.Close()
-	if _, err := fmt.Fprintf(p.conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: %s\r\n\r\n", protocol); err != nil {
+	requests, granted := make(chan []byte), ""
+	if r.Header.Get(pipe.PacedHeader) != "" {
+		p.ready, granted = requests, pipe.PacedHeader+": 1\r\n"
+	}
+	if _, err := fmt.Fprintf(p.conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: %s\r\n%s\r\n", protocol, granted); err != nil {
 		return
 	}
 	ctx, hangUp := context.WithCancelCause(r.Context())
@@ -80,7 +84,6 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 	context.AfterFunc(ctx, func() { _ = p.conn.SetDeadline(time.Now().Add(shutdownGrace)) })
 
 	// Another goroutine reads, so that a call learns when its client has left.
-	requests := make(chan []byte)
 	early, _ := buffered.Peek(buffered.Reader.Buffered()) // that much is there
 	in := bufio.NewReader(io.MultiReader(bytes.NewReader(early), p.conn.Conn))
 	go func() {

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,8 +16,12 @@ import (
 	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
-// readerSlack is how long a reader may leave a result in its socket before its polls stop. A result is stale that long after its timeout.
-const readerSlack = time.Second
+const (
+	// readerSlack is how long a reader may take nothing from its socket before its polls stop.
+	readerSlack = 500 * time.Millisecond
+	// staleAfter is how long after its timeout a result is stale. Polls also stop for a reader that goes on reading, but is so far behind.
+	staleAfter = time.Second
+)
 
 // Poll refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
@@ -95,75 +97,15 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
 	schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
-	polls := s.users.of(c, "StreamPolls", true).Polls
-	share := &pollShare{call: c, peers: schedule.Count, timeout: schedule.Timeout}
-	schedule.NextQuery = func() []byte {
-		share.await(ctx)
+	stream := &pollStream{
+		service: s, call: c, send: send, schedule: schedule, owed: map[uint64]bool{},
+		share: &pollShare{call: c, peers: schedule.Count, timeout: schedule.Timeout},
+	}
+	stream.schedule.NextQuery = func() []byte {
+		stream.share.await(ctx)
 		return *query.Load()
 	}
-	began := time.Now()
-	deliver := func(event peersample.PollEvent) error {
-		if event.Arrived == nil {
-			share.settle()
-		}
-		// No poll starts while this waits, so a stream that nobody reads asks nobody.
-		started := began.Add(time.Duration(event.Number-1) * schedule.Interval)
-		if c.awaitReader(ctx) && time.Since(started) > schedule.Timeout+readerSlack {
-			return nil
-		}
-		if err := s.prepareVotes(ctx, &event); err != nil {
-			return err
-		}
-		return sendEvent(c, send, apiconv.EncodePollEvent(event), readerSlack)
-	}
-	for skipped := uint64(0); ; {
-		err := whileRead(ctx, polls(ctx, schedule), skipped, schedule.Timeout+readerSlack, deliver)
-		share.settleAll()
-		if err != nil {
-			return err
-		}
-		skipped = uint64(time.Since(began)/schedule.Interval) + 1
-		select {
-		case <-time.After(time.Until(began.Add(time.Duration(skipped) * schedule.Interval))):
-		case <-ctx.Done():
-			return whyEnded(ctx)
-		}
-	}
-}
-
-// whileRead delivers a schedule's events, numbered after those skipped. If one takes longer than stale, so that all behind
-// it are too old, the schedule ends at once and frees them: it may hold hundreds. The result is then nil.
-func whileRead(
-	ctx context.Context, events iter.Seq2[peersample.PollEvent, error], skipped uint64, stale time.Duration, deliver func(peersample.PollEvent) error,
-) error {
-	next, stop := iter.Pull2(events)
-	stop = sync.OnceFunc(stop)
-	defer stop()
-	for {
-		event, err, _ := next() // only an error ends a schedule
-		if err != nil {
-			return failure(ctx, err)
-		}
-		event.Number += skipped
-		away := time.AfterFunc(stale, stop)
-		err = deliver(event)
-		if inTime := away.Stop(); err != nil || !inTime {
-			return err
-		}
-	}
-}
-
-// awaitReader returns once the reader is not behind, and reports whether it was.
-func (c *call) awaitReader(ctx context.Context) (waited bool) {
-	for ctx.Err() == nil && c.behind(0) {
-		waited = true
-		select {
-		case <-time.After(readerSlack / 20):
-		case <-ctx.Done():
-		}
-	}
-	c.waiting(time.Time{})
-	return waited
+	return stream.run(ctx, s.users.of(c, "StreamPolls", true))
 }
 
 func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -11,6 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // openStream checks a request, and takes a place among the streams. The caller must leave it.
@@ -41,7 +43,7 @@ func (s *service) StreamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 }
 
 // streamRounds keeps no queue. The socket holds what a reader has yet to take, and
-// only as much of it as can still be in time.
+// only as much of it as can still be in time. No round is drawn for a reader that is behind.
 func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, send func(*pb.StreamRoundsResponse) error) error {
 	c, request := callOf(ctx), apiconv.DecodeStreamRequest(m)
 	if err := c.openStream(request); err != nil {
@@ -53,13 +55,11 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer c.grace.Store(0)
 
 	var sent uint64
+	began, interval := clock.Now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)
 	for event, err := range s.users.of(c, "StreamRounds", true).StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
 		if err != nil {
 			return failure(ctx, err)
-		}
-		if !c.more && c.behind(request.Early(event.Number)) {
-			continue
 		}
 		event.Round = apiconv.AsAsked(event.Round, m.GetRound())
 		if err := c.prepare(ctx, len(event.Peers)); err != nil {
@@ -71,13 +71,19 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		}
 		s.droppedRounds.Add(event.Number - sent - 1)
 		sent = event.Number
-		c.more = !c.holdsLarge && request.Early(event.Number+1) > 0
+		c.more = !c.holdsLarge && c.ready == nil && request.Early(event.Number+1) > 0
 		reply := encoder.Event(event)
 		if c.holdsLarge { // only the messages of a small round are kept for the next
 			encoder = new(apiconv.Encoder)
 		}
 		if err := sendEvent(c, send, reply, request.Ahead+request.Early(event.Number)); err != nil {
 			return err
+		}
+		if c.ready != nil {
+			c.awaitReady(ctx)
+		} else if early := request.Early(event.Number + 1); !c.more && len(c.lag.unread) > 0 {
+			sleep(ctx, began+time.Duration(event.Number)*interval-early-clock.Now())
+			c.awaitReader(ctx, min(interval/2, readerCheck), func() bool { return c.behind(early) })
 		}
 	}
 	return nil

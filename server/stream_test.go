@@ -63,10 +63,9 @@ func TestSlowLoopGetsTheNewestRound(t *testing.T) {
 			break
 		}
 		before = event.Number
-		drawn := r.fake.drawn()
-		await(t, "more rounds are sent", func() bool { return r.fake.drawn() > drawn+20 })
+		time.Sleep(21 * peersample.MinInterval)
 	}
-	if caughtUp < before+2 {
+	if caughtUp < before+20 {
 		t.Errorf("round %d followed round %d after a stall", caughtUp, before)
 	}
 	await(t, "leaving the loop closes the stream", func() bool { return r.openStreams() == 0 })
@@ -110,15 +109,32 @@ func messages(t *testing.T, conn net.Conn) func() []byte {
 	}
 }
 
+// hasSent reports whether anything has been written to a stream.
+func (r *rig) hasSent() bool {
+	r.rooms.streams.mu.Lock()
+	defer r.rooms.streams.mu.Unlock()
+	for g := range r.rooms.streams.guests {
+		if g.conn.written.Load() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux says whether a socket has been read")
 	}
-	// After 21 rounds of 10 ms the reader is over 0.1 s behind, and under 3 s unless this machine is.
+	// After 32 intervals of 10 ms round 21 is overdue with a look-ahead of 0.1 s, and not with 3 s unless this machine stands still.
 	for ahead, want := range map[string][2]uint64{"0s": {1, 1}, "0.1s": {1, 11}, "3s": {21, 21}} {
-		r := newRig(t)
+		r, opened := newRig(t), time.Now()
 		conn := r.openStream(t, `{"round":{"count":1},"interval":"0.01s","ahead":"`+ahead+`"}`)
-		await(t, "21 rounds are drawn", func() bool { return r.fake.drawn() > 21 })
+		await(t, "the first round is sent", r.hasSent)
+		if ahead != "0s" { // the reader's time runs from then, and the rounds' from the request
+			want[1] += uint64(time.Since(opened) / peersample.MinInterval)
+		}
+		time.Sleep(32 * peersample.MinInterval)
+		drawn := uint64(r.fake.drawn())
 		next, queued := messages(t, conn), uint64(0)
 		for ; queued < 21; queued++ {
 			var reply pb.StreamRoundsResponse
@@ -132,6 +148,9 @@ func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
 		}
 		if dropped := r.droppedRounds.Load(); queued < want[0] || queued > want[1] || queued+dropped < 21 {
 			t.Errorf("ahead %s: %d rounds were queued, and %d dropped", ahead, queued, dropped)
+		}
+		if queued < 21 && drawn > queued {
+			t.Errorf("ahead %s: %d rounds were drawn, and %d sent", ahead, drawn, queued)
 		}
 	}
 }

@@ -10,6 +10,9 @@
 //	failed (1), length (4), message     a Failure if failed is 1
 //
 // A stream has many replies to its request, and ends with a Failure. Hanging up cancels a call.
+//
+// A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
+// stream: after each reply but a single vote, nothing more is drawn until it sends an empty frame.
 package pipe
 
 import (
@@ -22,8 +25,11 @@ import (
 
 const (
 	// Protocol and the name of a codec make the value of the header Upgrade.
-	Protocol   = "pipe+"
-	headerSize = 5
+	Protocol = "pipe+"
+	// PacedHeader asks for a paced stream, and grants it. Ready is the frame that lets one go on.
+	PacedHeader = "Peersample-Paced"
+	Ready       = "\x00\x00\x00\x00\x00"
+	headerSize  = len(Ready)
 )
 
 // Codec writes and reads messages. Unmarshal must keep no part of its data.

@@ -1,0 +1,103 @@
+package server
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+)
+
+// pollStream sends the events of a schedule.
+type pollStream struct {
+	service  *service
+	call     *call
+	send     func(*pb.StreamPollsResponse) error
+	schedule peersample.PollSchedule
+	share    *pollShare
+	began    time.Time
+	// owed has the polls of which single votes have been sent, and no outcome yet.
+	owed map[uint64]bool
+}
+
+// run returns why the stream has ended. After the reader has been away, it goes on with a new schedule.
+func (s *pollStream) run(ctx context.Context, u user) error {
+	s.began = time.Now()
+	for skipped := uint64(0); ; {
+		err := s.whileRead(ctx, u.Polls(ctx, s.schedule), skipped)
+		s.share.settleAll()
+		if err != nil {
+			return err
+		}
+		// The quickest votes are no fair sample, so their reader is told that the rest will not come.
+		for _, number := range slices.Sorted(maps.Keys(s.owed)) {
+			if err := s.deliver(ctx, peersample.PollEvent{Number: number, Refusal: peersample.ErrExpired}); err != nil {
+				return err
+			}
+		}
+		skipped = uint64(time.Since(s.began)/s.schedule.Interval) + 1
+		if sleep(ctx, time.Until(s.start(skipped+1))); ctx.Err() != nil {
+			return whyEnded(ctx)
+		}
+	}
+}
+
+// start returns when a poll is due.
+func (s *pollStream) start(number uint64) time.Time {
+	return s.began.Add(time.Duration(number-1) * s.schedule.Interval)
+}
+
+// whileRead delivers a schedule's events, numbered after those skipped. If one takes so long that all behind it
+// are stale, the schedule ends at once and frees them: it may hold hundreds. The result is then nil.
+func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.PollEvent, error], skipped uint64) error {
+	next, stop := iter.Pull2(events)
+	stop = sync.OnceFunc(stop)
+	defer stop()
+	for {
+		event, err, _ := next() // only an error ends a schedule
+		if err != nil {
+			return failure(ctx, err)
+		}
+		if event.Number += skipped; event.Arrived == nil {
+			s.share.settle()
+		}
+		away := time.AfterFunc(s.schedule.Timeout+staleAfter, stop)
+		err = s.deliver(ctx, event)
+		if inTime := away.Stop(); err != nil || !inTime {
+			return err
+		}
+	}
+}
+
+// deliver sends an event, and waits until the reader can take another. No poll starts meanwhile, so a stream that nobody reads asks nobody.
+func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) error {
+	c, isVote, taken := s.call, event.Arrived != nil, time.Now()
+	if err := s.service.prepareVotes(ctx, &event); err != nil {
+		return err
+	}
+	if waited := time.Since(taken) > readerCheck; c.holdsLarge && waited && time.Since(s.start(event.Number)) > s.schedule.Timeout+staleAfter {
+		event = peersample.PollEvent{Number: event.Number, Refusal: peersample.ErrExpired}
+	}
+	switch {
+	case !isVote:
+		delete(s.owed, event.Number)
+	case event.Refusal != nil:
+		return nil // the vote has expired, and the poll's outcome will say so
+	default:
+		s.owed[event.Number] = true
+	}
+	if err := sendEvent(c, s.send, apiconv.EncodePollEvent(event), staleAfter); err != nil {
+		return err
+	}
+	if c.ready != nil && !isVote {
+		c.awaitReady(ctx)
+	} else {
+		c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) || c.lag.stuck(readerSlack) })
+	}
+	return nil
+}

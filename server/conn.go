@@ -21,6 +21,8 @@ type conn struct {
 	closed  atomic.Bool
 	// late says that the connection waited long at the door, until its first call has seen that.
 	late atomic.Bool
+	// asked says that a request has come whole, up to its body.
+	asked atomic.Bool
 	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first.
 	process   string
 	ancestors func() []string
@@ -88,6 +90,11 @@ func (c *conn) Close() error {
 	c.closed.Store(true)
 	c.room.leave(&c.guest)
 	return c.Conn.Close()
+}
+
+// awaitsReply reports whether the server has sent nothing, and has a request or bytes that may be one.
+func (c *conn) awaitsReply() bool {
+	return c.written.Load() == 0 && (c.handled.Load() < c.Arrived() || c.asked.Load())
 }
 
 // mark changes the count of busy calls. The connection waits for its client only while it has none.

@@ -42,8 +42,12 @@ func serveHTTP(ctx context.Context, handler http.Handler, listener *door, truste
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ConnState: func(c net.Conn, state http.ConnState) {
 			// A request is waited for until its handler says that it is whole.
-			if state == http.StateNew || state == http.StateIdle {
+			switch state {
+			case http.StateNew, http.StateIdle:
 				c.(*conn).mark(0, int64(time.Since(epoch)))
+			case http.StateActive:
+				c.(*conn).asked.Store(true)
+			default:
 			}
 		},
 	}

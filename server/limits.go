@@ -10,6 +10,8 @@ import (
 const (
 	maxConnections = 448
 	maxScrapers    = 32
+	// scraperHaste lets the metrics port's places turn over about as fast as its door takes connections.
+	scraperHaste = 10 * time.Millisecond
 	// maxStreams is for one process.
 	maxStreams = 64
 	// maxRequestBytes has room for the largest valid request: the longest answers to a batch of queries, as JSON.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ type room struct {
 	patience    time.Duration
 	// reserve is how many places a process that holds over half must leave free.
 	reserve int
+	// haste, unless it is zero, replaces patience when a few strangers' connections would keep another's waiting.
+	haste time.Duration
 
 	mu sync.Mutex
 	// guests and held give places by guest and by process, and taken is their sum.
@@ -98,6 +101,9 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 		if own && g.grace.Load() > 0 {
 			since += other.grace.Load()
 		}
+		if !ownOnly && r.hurries(other) {
+			since -= int64(r.patience - r.haste)
+		}
 		if since < oldest {
 			victim, oldest = other, since
 		}
@@ -107,6 +113,12 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 		r.evictions++
 	}
 	return victim, false
+}
+
+// hurries reports whether a guest must give way after haste. The only connection of a host is
+// spared while the hosts that have several hold most places.
+func (r *room) hurries(g *guest) bool {
+	return r.haste > 0 && (r.held[g.conn.process] > 1 || len(r.held) > r.size/2) && !g.conn.awaitsReply()
 }
 
 // await is take, but waits for the places until ctx ends.
@@ -127,7 +139,7 @@ func (r *room) await(ctx context.Context, g *guest, places int) bool {
 	for freed := r.nextFreed(); !r.take(g, places); freed = r.nextFreed() {
 		select {
 		case <-freed:
-		case <-time.After(r.patience):
+		case <-time.After(cmp.Or(r.haste, r.patience)):
 		case <-ctx.Done():
 			return false
 		}

@@ -12,12 +12,8 @@ That of [lagging-reader](lagging-reader.md). The server also threw away the even
 
 ## Fix
 
-Polls stop when a result has lain unread for a second. The event in hand is dropped only if it is a second past its poll's timeout. The reader loses none.
+Polls stop when a result has lain unread for a second, or the reader has taken nothing for half a second. No event is thrown away for that. The reader loses none.
 
 ## Test
 
-`TestReaderThatNeverEmptiesItsSocketLosesNothing`.
-
-## Cost
-
-A reader that stops finds a second's results in its socket, where it found half a second's. `TestStreamThatNobodyReadsStopsPolling` takes its limit from that constant.
+`TestReaderThatNeverEmptiesItsSocketLosesNothing`, `TestReaderIsStuckOnlyWhileItTakesNothing`. `TestStreamThatNobodyReadsStopsPolling` allows 12 polls, as at b4fec10.

@@ -1,6 +1,6 @@
-# A host with four addresses shuts every other out of the metrics port
+# A host with four addresses shut every other out of the metrics port
 
-Open. Found by a tester of the clients. It is what remains of [metrics-door-wedged](metrics-door-wedged.md). A liveness probe would restart a sound daemon.
+Fixed. Found by a tester of the clients. It is what remained of [metrics-door-wedged](metrics-door-wedged.md). A liveness probe would have restarted a sound daemon.
 
 ## How it showed
 
@@ -8,6 +8,16 @@ One process keeps 900 connections to the metrics port open, from four addresses 
 
 ## Cause
 
-`door.open` in server/door.go gives a line of its own only to an address that holds over half of the 32 places. The others' connections wait in the loop that accepts, until an idle one has had its 250 ms. So the door takes 128 a second, and a probe waits behind the kernel's whole queue.
+Only an address that holds over half of the 32 places has a line of its own. The others' connections waited in the loop that accepts, until an idle one had had its 250 ms. So the door took 128 a second, and a probe waited behind the kernel's whole queue.
 
-On this port a connection that has sent no request could give way at once. That was not tried.
+## Fix
+
+On this port a connection gives way after 10 ms, unless the server owes it a reply. An address's only connection keeps its 250 ms while no more than 16 addresses hold places.
+
+## Test
+
+`TestProbeIsAnsweredBesideStalledConnectionsOfSeveralAddresses` has 1,000 stalled connections from 3 to 1,000 addresses. Its probe took 7.8 s, and now takes under 0.7 s. `TestHasteSparesALoneConnectionAndOneThatAwaitsItsReply`.
+
+## Cost
+
+While over 16 addresses fill the port, a scraper that is silent for 10 ms after it was let in can be hung up on. The door still takes only 2,240 connections a second in the long run, so a full queue of 4,096 delays a probe by about 2 s.

@@ -1,19 +1,36 @@
-# A slow reader of the Go client meets the same peers too often
+# A slow reader of the Go client met the same peers too often
 
-Open. Found by a tester of the clients. It breaks the promise that 20 rounds in a row are as good as independent draws. It is what remains of [unseen rounds](../unseen-rounds.md) behind a daemon.
+Fixed. Found by a tester of the clients. It broke the promise that 20 rounds in a row are as good as independent draws. It is what remained of [unseen rounds](../unseen-rounds.md) behind a daemon.
 
 ## How it showed
 
-A daemon joins 1,000 nodes. Readers ask its Go client for rounds of 20, four a second, and take 500 ms for each. The figure is the number of different peers in 20 rounds that a reader saw in a row, as a share of what independent draws give.
+A daemon joins 1,000 nodes. Readers ask it for rounds of 20, four a second, for 75 s. The figure is the number of different peers in 20 rounds that a reader saw in a row, as a share of what independent draws give. Chance moves it by about 0.01.
 
-| Reader | First run | Second run | A prompt reader |
+| Reader | Takes | Before | Now |
 |---|---|---|---|
-| `Stream` | 0.86 | 0.85 | 0.99 |
-| `Polls` | 0.87 | 0.90 | 0.99 |
-| `Sample`, every 500 ms | 0.99 | 0.99 | |
-
-The first run used the client that drops stale results, and the second the one before it. The client of b4fec10 gave 0.86 for `Stream` and 0.91 for `Polls`. At 350 ms for a round, dropping stale results took `Polls` from 0.97 to 0.92.
+| `Stream` | no time | 0.99 | 0.99 |
+| `Stream` | 350, 500 or 800 ms a round | 0.90, 0.84, 0.82 | 0.99, 0.99, 1.00 |
+| `Stream`, 1 s ahead | the same | 0.89, 0.86, 0.82 | 0.99, 1.00, 0.99 |
+| `Polls` | the same | 0.92, 0.89, 0.90 | 0.99, 0.99, 0.99 |
+| `Stream` | 2 s for every tenth | 0.90 | 0.99 |
+| `Polls` | 2 s for every tenth | 0.93 | 0.97 |
+| `Polls` | 1.5 s for every fifth | 0.92 | 1.00 |
+| `StreamRounds` in a JSON pipe | 500 ms a round | 0.85 | 1.00 |
 
 ## Cause
 
-A caller's rounds are independent only as they follow each other in its hand. The daemon deals one at each interval, and counts it as seen once it is sent. The client drops those that its reader has no time for, and the API has no way to give them back. A reader can avoid it with an interval that it keeps up with, or with `Sample` and `Poll`.
+A caller's rounds are independent only as they follow each other in its hand. The daemon dealt one at each interval, and the client dropped those that its reader had no time for. The daemon did the same for a reader that had left messages in its socket: it drew a round, and then dropped it.
+
+## Fix
+
+A stream waits for its reader before it takes the node's next event, so the node skips intervals and takes polls back as it does for a reader in its own process. The Go client asks for a paced pipe, and sends an empty frame when its loop has finished with a round or a result. For other readers the daemon goes by what is left in a Unix socket.
+
+A daemon of an earlier release does not grant the pace, and the client then reads it as before, with the old figures.
+
+## Test
+
+`TestNoRoundsAreDealtInVainForASlowReaderOfTheGoClient`, `TestStalledReaderFindsOnlyWhatCanBeInTime`.
+
+## Cost
+
+One more write, and one more wake-up of the daemon, for each round of the Go client, whatever its bunch. It gets at most one round for each round trip to the daemon. Single votes are not paced, for that reason.

@@ -1,0 +1,68 @@
+package server
+
+import (
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+)
+
+func dialFrom(t *testing.T, host int, address string) net.Conn {
+	conn, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 99, byte(host/250), byte(1+host%250))}}).Dial("tcp", address)
+	check(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// With the usual patience the crowd would need over seven seconds to pass the door.
+func TestProbeIsAnsweredBesideStalledConnectionsOfSeveralAddresses(t *testing.T) {
+	const crowd, within = 1000, 4 * time.Second
+	for name, c := range map[string]struct {
+		hosts int
+		sent  string
+	}{
+		"four are silent":        {4, ""},
+		"a thousand are silent":  {crowd, ""},
+		"three send a beginning": {3, "GET /healthz HT"},
+		"forty owe a body":       {40, "GET /healthz HTTP/1.1\r\nHost: x\r\nContent-Length: 9\r\n\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			address := serveMetrics(t)
+			for n := range crowd {
+				_, _ = io.WriteString(dialFrom(t, n%c.hosts, address), c.sent) // it may have been displaced already
+			}
+			began := time.Now()
+			if probe(t, address); time.Since(began) > within {
+				t.Errorf("the probe took %v", time.Since(began))
+			}
+		})
+	}
+}
+
+func TestHasteSparesALoneConnectionAndOneThatAwaitsItsReply(t *testing.T) {
+	r := newRoom(6, 6, time.Hour)
+	r.haste = time.Millisecond
+	guests := map[string]*guest{}
+	for _, name := range strings.Fields("lone/ a/asked a/idle b/idle b/answered b/fresh") {
+		host, state, _ := strings.Cut(name, "/")
+		g := guestOf(t, host, 900*time.Millisecond)
+		g.conn.asked.Store(state == "asked" || state == "answered")
+		switch state {
+		case "answered":
+			g.conn.written.Store(1)
+		case "fresh":
+			g.waitingSince.Add(int64(time.Minute))
+		}
+		guests[name] = g
+		r.enter(g)
+	}
+	for range 6 {
+		r.enter(guestOf(t, "a", 0))
+	}
+	for name, g := range guests {
+		if want := strings.HasSuffix(name, "idle") || name == "b/answered"; g.conn.closed.Load() != want {
+			t.Errorf("%s: closed is %v", name, !want)
+		}
+	}
+}

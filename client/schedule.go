@@ -50,6 +50,9 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 // queryLead is how long before a poll starts its query is sent, at most.
 const queryLead = 20 * time.Millisecond
 
+// noBacklog is a wait for a message which shows that it did not lie in the socket.
+const noBacklog = 5 * time.Millisecond
+
 // pollStream runs one schedule, over one of the daemon's streams after another.
 type pollStream struct {
 	client   *Client
@@ -114,6 +117,7 @@ func (s *pollStream) run(ctx context.Context) error {
 		if next == nil && s.schedule.NextQuery != nil && !s.slowQuery {
 			next = time.After(s.untilNextQuery())
 		}
+		idleSince := clock.Now()
 		select {
 		case err := <-ended:
 			return c.explain(err)
@@ -121,7 +125,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if fresh, err := s.deliver(m.StreamPollsResponse); !fresh || s.stopped {
+			if fresh, err := s.deliver(m.StreamPollsResponse, m.at-idleSince > noBacklog); !fresh || s.stopped {
 				return c.explain(err)
 			}
 			if m.ready == nil || m.GetArrived() != nil {
@@ -200,8 +204,8 @@ func (s *pollStream) untilNextQuery() time.Duration {
 	return interval - (clock.Now()-s.asked+lead)%interval
 }
 
-// deliver yields a message if it is of use, and reports whether it was fresh.
-func (s *pollStream) deliver(m *pb.StreamPollsResponse) (fresh bool, _ error) {
+// deliver yields a message if it is of use, and reports whether it was fresh. If the reader has waited for it, awaited is set.
+func (s *pollStream) deliver(m *pb.StreamPollsResponse, awaited bool) (fresh bool, _ error) {
 	event, err := apiconv.DecodePollEvent(m)
 	if err != nil {
 		return false, err
@@ -232,6 +236,9 @@ func (s *pollStream) deliver(m *pb.StreamPollsResponse) (fresh bool, _ error) {
 		oldest = min(oldest, other)
 	}
 	inTime := s.timeLeft(oldest) > staleAfter/2
+	if awaited && !inTime {
+		return false, nil // it is not the reader that is late: the stream began late, and all its polls would look old
+	}
 	if s.open[number] = s.open[number] || inTime; inTime {
 		s.show(event)
 	}

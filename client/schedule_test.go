@@ -200,3 +200,23 @@ func TestStreamThatOpensLateIsReplaced(t *testing.T) {
 		t.Error("the late stream was kept")
 	}
 }
+
+func TestPollsThatOpenLateStillGiveSingleVotes(t *testing.T) {
+	t.Parallel()
+	// The pause makes single votes look too old, and results not.
+	d, schedule, votes := &eagerDaemon{firstPause: tick + staleAfter*2/3}, quickPolls, 0
+	schedule.EachVote = true
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	for event, err := range d.client(t).Polls(ctx, schedule) {
+		if err != nil {
+			t.Fatalf("after %d single votes: %v", votes, err)
+		}
+		if event.Arrived != nil {
+			votes++
+		}
+		if votes == 3*votesEach {
+			return
+		}
+	}
+}

@@ -92,9 +92,10 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
-// awaitsReply reports whether the server has sent nothing, and has a request or bytes that may be one.
-func (c *conn) awaitsReply() bool {
-	return c.written.Load() == 0 && (c.handled.Load() < c.Arrived() || c.asked.Load())
+// unheard reports whether the server has yet to get to what may be the connection's first request.
+// However long that has been, it is not the client that is slow.
+func (c *conn) unheard() bool {
+	return !c.asked.Load() && c.written.Load() == 0 && c.handled.Load() < c.Arrived()
 }
 
 // mark changes the count of busy calls. The connection waits for its client only while it has none.

@@ -228,6 +228,7 @@ func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			const excess = 128
+			began := time.Now()
 			outcomes := make(chan error, endpoint.MaxOpenPolls+excess)
 			for range clients {
 				r.client = newClient(t, "unix:"+r.path)
@@ -246,7 +247,10 @@ func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
 			check(t, r.client.SetReply(t.Context(), nil, 0))
 			close(r.fake.release)
 			for range endpoint.MaxOpenPolls {
-				check(t, <-outcomes)
+				// A slow machine can hold them for so long that the client must refuse their results.
+				if err := <-outcomes; !errors.Is(err, peersample.ErrExpired) || time.Since(began) < peersample.DefaultPollTimeout+staleAfter {
+					check(t, err)
+				}
 			}
 		})
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
 func dialFrom(t *testing.T, host int, address string) net.Conn {
@@ -65,4 +67,29 @@ func TestHasteSparesALoneConnectionAndOneThatAwaitsItsReply(t *testing.T) {
 			t.Errorf("%s: closed is %v", name, !want)
 		}
 	}
+}
+
+func TestConnectionIsNotDisplacedBeforeItsRequestIsRead(t *testing.T) {
+	listener, err := net.Listen("unix", socketPath(t))
+	check(t, err)
+	defer listener.Close()
+	client, err := net.Dial("unix", listener.Addr().String())
+	check(t, err)
+	defer client.Close()
+	socket, err := listener.Accept()
+	check(t, err)
+	r := newRoom(1, 1, time.Millisecond)
+	c := &conn{Conn: rawconn.New(socket), room: r}
+	defer c.Close()
+	c.conn = c
+	c.waitingSince.Store(1)
+	write(t, client, "GET")
+	if !r.enter(&c.guest) || r.enter(guestOf(t, "other", 0)) {
+		t.Fatal("the server's own delay cost the connection its place")
+	}
+	_, err = c.Read(make([]byte, 9))
+	check(t, err)
+	go func() { _, _ = c.Read(make([]byte, 9)) }() // it ends with the connection
+	newcomer := guestOf(t, "other", 0)
+	await(t, "it is displaced, since the rest does not come", func() bool { return r.enter(newcomer) })
 }

@@ -95,7 +95,8 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 	oldest := int64(time.Since(epoch) - r.patience)
 	for other := range r.guests {
 		since, own := other.waitingSince.Load(), other.conn.process == process
-		if since == 0 || ownOnly && !own {
+		// To hang up on the guest's own connection would make room for nobody.
+		if since == 0 || ownOnly && !own || other.conn == g.conn {
 			continue
 		}
 		if own && g.grace.Load() > 0 {
@@ -104,7 +105,7 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 		if !ownOnly && r.hurries(other) {
 			since -= int64(r.patience - r.haste)
 		}
-		if since < oldest {
+		if since < oldest && !other.conn.unheard() {
 			victim, oldest = other, since
 		}
 	}
@@ -116,9 +117,10 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 }
 
 // hurries reports whether a guest must give way after haste. The only connection of a host is
-// spared while the hosts that have several hold most places.
+// spared while the hosts that have several hold most places, and so is one that is owed its reply.
 func (r *room) hurries(g *guest) bool {
-	return r.haste > 0 && (r.held[g.conn.process] > 1 || len(r.held) > r.size/2) && !g.conn.awaitsReply()
+	return r.haste > 0 && (r.held[g.conn.process] > 1 || len(r.held) > r.size/2) &&
+		(!g.conn.asked.Load() || g.conn.written.Load() > 0)
 }
 
 // await is take, but waits for the places until ctx ends.

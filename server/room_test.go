@@ -78,3 +78,14 @@ func TestCrowdLeavesTheReserveToOthers(t *testing.T) {
 		t.Error("the reserve went to the crowd, or not to the other process")
 	}
 }
+
+func TestCallDoesNotDisplaceItsOwnConnection(t *testing.T) {
+	r := newRoom(1, 1, time.Millisecond)
+	stalled := guestOf(t, "a", 900*time.Millisecond)
+	if !r.enter(stalled) || r.enter(&guest{conn: stalled.conn}) || stalled.conn.closed.Load() {
+		t.Error("a call had its own connection closed")
+	}
+	if !r.enter(guestOf(t, "a", 0)) {
+		t.Error("a call on another connection did not displace it")
+	}
+}

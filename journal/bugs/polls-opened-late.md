@@ -1,19 +1,19 @@
-# A pause while Polls opens costs its reader all single votes
+# A daemon's pause at the start of Polls cost the reader every single vote
 
-Open. Found by a tester of the core and the clients. It came with the Go client's check for stale polls, and b4fec10 does not have it. It breaks the promise that with `EachVote` each vote comes as it arrives.
+Fixed. Found by a tester of the record. It came with the fix of [each-vote-starves-results](each-vote-starves-results.md), and was in no release.
 
 ## How it showed
 
-1. Start 22 daemons with round trips of 40 ms, each with a reply.
-2. Stop one with SIGSTOP, call `Client.Polls` on it with `EachVote` and the default timeout, and let it go on after 1.25 or 1.35 s.
-3. Read promptly, and count from 5 s to 32 s.
-
-Both runs had 108 results with 2,160 votes, and no single vote. All 2,160 came singly at b4fec10, and if the pause began just after the stream had opened.
+The daemon stood still for 1.25 or 1.35 s while the Go client opened `Polls` with `EachVote`. A prompt reader then got its results, and none of their 2,160 votes singly. With the pause just after the opening it got all.
 
 ## Cause
 
-`started` in client/schedule.go dates each poll from when the client asked for the stream, so every poll seems older by the pause. `deliver` leaves out the single votes of a poll that seems within half a second of going stale. Only a stale event has the stream opened again, so this lasts as long as polls end quickly. It is the mistake of [stream-opened-late](stream-opened-late.md).
+The client can date a poll only from when it asked for the stream. So each vote looked too old to be shown singly, and no result looked old enough for the stream to be replaced.
+
+## Fix
+
+A vote that looks too old, though the reader was waiting for it, makes the client open a new stream.
 
 ## Test
 
-`TestPollsThatOpenLateGiveNoSingleVotes` shows it.
+`TestPollsThatOpenLateStillGiveSingleVotes`.

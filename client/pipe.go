@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -17,6 +18,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/api/lineage"
 	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/api/rawconn"
 )
@@ -26,6 +28,8 @@ const maxIdlePipes = 16
 
 // errNoPipes says that the daemon takes a method only over HTTP, as earlier releases do.
 var errNoPipes = errors.New("the daemon has no pipe for this method")
+
+var ownLineage = sync.OnceValue(func() string { return strings.Join(lineage.Own(), " ") })
 
 // pipes carry the calls of one method.
 type pipes struct {
@@ -175,8 +179,8 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	end.in = bufio.NewReaderSize(end.Conn, 16<<10)
 	defer context.AfterFunc(ctx, end.hangUp)()
 	// The read finds any failure of the write.
-	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n%s\r\n",
-		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name, headers)
+	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n%s: %s\r\n%s\r\n",
+		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name, lineage.Header, ownLineage(), headers)
 	response, err := http.ReadResponse(end.in, nil) //nolint:bodyclose // it ends with the socket
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
 		end.paced = response.Header.Get(pipe.PacedHeader) != ""

@@ -23,7 +23,8 @@ type conn struct {
 	late atomic.Bool
 	// asked says that a request has come whole, up to its body.
 	asked atomic.Bool
-	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first.
+	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first,
+	// and are nil if the server cannot see that.
 	process   string
 	ancestors func() []string
 
@@ -112,5 +113,3 @@ func hostOf(socket net.Conn) string {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one
 	return host
 }
-
-func noAncestors() []string { return nil }

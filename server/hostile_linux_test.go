@@ -49,6 +49,7 @@ func TestMain(m *testing.M) {
 		m.Run()
 	case os.Getenv(misuseVariable) != "":
 		misuses[crowd] = func(m *misuser) { m.open(4*maxConnections, "POST") }
+		misuses[fullShare] = takeFullShare
 		misuses[os.Getenv(misuseVariable)](&misuser{ctx: context.Background(), path: path, pause: time.Millisecond})
 		fmt.Println("under way")
 		time.Sleep(time.Hour)

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"syscall"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/api/lineage"
 )
 
 // script runs a command for each call. The command's innermost process prints its ID, and waits for a line.
@@ -33,7 +35,7 @@ func (s script) user(t *testing.T, all *users) user {
 	_, err := fmt.Fscanln(s.out, &pid)
 	check(t, err)
 	defer fmt.Fprintln(s.in)
-	return all.of(numbered(callFrom("", fmt.Sprint(pid), ancestorsOf(pid)...), false), "Sample", false)
+	return all.of(numbered(callFrom("", fmt.Sprint(pid), lineage.Of(pid)...), false), "Sample", false)
 }
 
 func TestTwoScriptsHaveTwoUsersHoweverTheyStartTheirCalls(t *testing.T) {

@@ -5,6 +5,10 @@ import (
 	"fmt"
 	"net"
 	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tessellate/peersample/internal/api/lineage"
 )
 
 // closeToOthers sets the mode that bind gives the socket's file, so that a lax
@@ -27,22 +31,39 @@ func shortenQueue(listener *net.UnixListener) error {
 	return errors.Join(err, listenErr)
 }
 
-// originOf names the process that connected. Those in a PID namespace that the server
-// cannot see count as one for each user.
+// originOf names the process that connected. It gives no ancestors for one that the server cannot see.
 func originOf(socket net.Conn) (process string, ancestors func() []string) {
 	local, ok := socket.(*net.UnixConn)
 	if !ok {
-		return hostOf(socket), noAncestors
+		return hostOf(socket), nil
 	}
-	peer := new(syscall.Ucred)
 	if raw, err := local.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if known, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
-				peer = known
-			}
-		})
+		_ = raw.Control(func(fd uintptr) { process, ancestors = peerOf(int(fd)) }) // a closed socket needs no name
 	}
-	return fmt.Sprint(peer.Uid, "/", peer.Pid), func() []string { return ancestorsOf(int(peer.Pid)) }
+	return process, ancestors
+}
+
+func peerOf(socket int) (process string, ancestors func() []string) {
+	peer, err := unix.GetsockoptUcred(socket, unix.SOL_SOCKET, unix.SO_PEERCRED)
+	switch {
+	case err != nil:
+		return "", nil
+	case peer.Pid == 0: // it is outside the server's PID namespace
+		return fmt.Sprint(peer.Uid, "/#", peerInode(socket)), nil
+	}
+	return fmt.Sprint(peer.Uid, "/", peer.Pid), func() []string { return lineage.Of(int(peer.Pid)) }
+}
+
+// peerInode tells processes apart in any namespace, from Linux 6.9. Before that it is the same for all.
+func peerInode(socket int) uint64 {
+	pidfd, err := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_PEERPIDFD)
+	if err != nil {
+		return 0
+	}
+	defer unix.Close(pidfd)
+	var stat unix.Stat_t
+	_ = unix.Fstat(pidfd, &stat) // it has just been opened
+	return stat.Ino
 }
 
 // spareFiles is how many files clients may take. Half of the process's are left to the node.

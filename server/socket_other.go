@@ -16,7 +16,7 @@ func shortenQueue(*net.UnixListener) error { return nil }
 
 // originOf cannot tell processes apart here.
 func originOf(socket net.Conn) (process string, ancestors func() []string) {
-	return hostOf(socket), noAncestors
+	return hostOf(socket), nil
 }
 
 // spareFiles is how many files clients may take: half of what macOS gives a Go program.

@@ -7,9 +7,11 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/api/lineage"
 )
 
 // user is the part of a *peersample.Client that the API serves. Its rounds are independent
@@ -73,15 +75,16 @@ func (u *ownedUser) inUse(c *conn) bool {
 // of returns the user for a call. Calls that overlap take several connections
 // unless they are multiplexed, so a connection is then no caller's name.
 func (u *users) of(c *call, method string, overlaps bool) user {
-	names := []string{c.name, c.conn.process}
+	process, ancestors := c.origin()
+	names := []string{c.name, process}
 	if c.name == "" && overlaps && !c.multiplexed {
-		names[0] = "process " + c.conn.process
+		names[0] = "process " + process
 	} else if c.name == "" {
 		names[0] = "connection " + strconv.FormatUint(c.conn.number, 10)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	found := u.find(c.conn, method, names)
+	found := u.find(c.conn, method, names, ancestors)
 	found.last = c.conn
 	if len(u.known) >= 2*recentCallers {
 		u.forget()
@@ -89,15 +92,24 @@ func (u *users) of(c *call, method string, overlaps bool) user {
 	return found.user
 }
 
+// origin names a caller's process and what started it. The caller is believed only where the server cannot see for itself.
+func (c *call) origin() (process string, ancestors func() []string) {
+	if c.conn.ancestors != nil {
+		return c.conn.process, c.conn.ancestors
+	}
+	said := strings.SplitN(c.lineage, " ", lineage.MaxNames)
+	return c.conn.process + " " + said[0], func() []string { return said[1:] }
+}
+
 // find goes through a caller's names until one is known, and gives them all that name's user.
-func (u *users) find(c *conn, method string, names []string) *ownedUser {
+func (u *users) find(c *conn, method string, names []string, ancestors func() []string) *ownedUser {
 	var keys []userKey
 	var found *ownedUser
 	for level := 0; found == nil && level < len(names); level++ {
 		keys = append(keys, userKey{method, level, names[level]})
 		found = u.known[keys[level]].ownedUser
 		if found == nil && level == 1 { // only a new process is looked into
-			names = append(append(names, c.ancestors()...), "anyone")
+			names = append(append(names, ancestors()...), "anyone")
 		}
 	}
 	key := keys[len(keys)-1]

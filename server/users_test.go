@@ -163,10 +163,35 @@ func TestNoCrowdOfNamesMakesASteadyCallerForgotten(t *testing.T) {
 	}
 }
 
+// hidden is a call of a process outside the server's PID namespace, or over TCP.
+func hidden(name, process, lineage string) *call {
+	return numbered(&call{name: name, lineage: lineage, guest: guest{conn: &conn{process: process}}}, false)
+}
+
+func TestScriptsThatTheServerCannotSeeAreToldApartByWhatTheySay(t *testing.T) {
+	for how, process := range map[string]func(pid string) string{
+		"in another namespace": func(pid string) string { return "1000/#" + pid },
+		"over TCP":             func(string) string { return "192.0.2.1" },
+	} {
+		all, owners := users{create: new(fakeNode).newClient}, map[user]string{}
+		for n := range 10 {
+			for _, script := range []string{"first", "second"} {
+				pid := fmt.Sprint(script, n)
+				got := all.of(hidden("name of "+pid, process(pid), pid+" "+script+" shell"), "Sample", false)
+				if n == 2 {
+					owners[got] = script
+				} else if n > 2 && owners[got] != script {
+					t.Fatalf("%s: call %d of the %s script went to the user of %q", how, n, script, owners[got])
+				}
+			}
+		}
+	}
+}
+
 func TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn(t *testing.T) {
 	for bug, next := range map[string]func() *call{
-		// Seen from another PID namespace, every process and all its ancestors are number 0.
-		"container-callers-are-one": func() *call { return numbered(callFrom(fmt.Sprint(lastConn.Load()), "1000/0", "0", "0"), false) },
+		// curl says nothing of itself, and each run is a new process.
+		"container-callers-are-one": func() *call { return hidden("", fmt.Sprint("1000/#", lastConn.Load()), "") },
 		"k9-unnamed-pollers":        func() *call { return numbered(callFrom("", "program", "shell"), true) },
 	} {
 		all := users{create: new(fakeNode).newClient}

@@ -6,6 +6,8 @@ import (
 	"iter"
 	"sync"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // maxHeld is more rounds than any valid stream has under way.
@@ -19,7 +21,8 @@ const maxHeld = int(MaxAhead/MinInterval) + 2
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes
-// so late that the next is due.
+// so late that the next is due. Its peers then count as not dealt, so the rounds
+// that a slow reader does get are independent too.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -27,7 +30,8 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		defer reader.Wait()
 		defer cancel()
 
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
+		ctx, dropped := unseen.With(ctx)
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), dropped: dropped, changed: make(chan struct{}, 1)}
 		reader.Go(func() {
 			for event, err := range source.Stream(ctx, request) {
 				if err != nil {
@@ -54,6 +58,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 type held struct {
 	interval time.Duration
 	changed  chan struct{}
+	dropped  *unseen.List
 
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
@@ -65,11 +70,33 @@ type held struct {
 func (h *held) add(event Event) {
 	h.change(func() {
 		if event.Refusal != nil {
-			h.refusal, h.rounds = event, nil
+			h.refusal = event
+			h.dropWhile(func() bool { return true })
 			return
 		}
-		h.rounds = append(h.rounds[max(0, len(h.rounds)+1-maxHeld):], event)
+		h.rounds = append(h.rounds, event)
+		h.dropWhile(func() bool { return len(h.rounds) > maxHeld || h.missed(time.Now()) })
 	})
+}
+
+// dropWhile drops the oldest rounds, and tells their source.
+func (h *held) dropWhile(drop func() bool) {
+	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
+		if peers := h.rounds[0].Peers; len(peers) > 0 {
+			h.dropped.Add(peers[0].ID)
+		}
+	}
+}
+
+// missed reports whether the oldest round is due, and of no more use.
+func (h *held) missed(now time.Time) bool {
+	oldest := h.rounds[0]
+	if oldest.DueAt.After(now) {
+		return false
+	}
+	// The next round may be due though it has not come: after a pause it is still in a socket.
+	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(now) || !now.Before(oldest.DueAt.Add(h.interval))
+	return overtaken || len(oldest.Peers) == 0 || oldest.Expired(now)
 }
 
 func (h *held) end(err error) { h.change(func() { h.err = err }) }
@@ -108,15 +135,12 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 		event, h.refusal = h.refusal, Event{}
 		return event, 0, nil
 	}
-	for len(h.rounds) > 0 && !h.rounds[0].DueAt.After(now) {
-		event, h.rounds = h.rounds[0], h.rounds[1:]
+	if h.dropWhile(func() bool { return h.missed(now) }); len(h.rounds) == 0 {
+		return Event{}, MaxInterval, nil
 	}
-	switch {
-	// The next round may be due though it has not come: after a pause it is still in a socket.
-	case len(event.Peers) > 0 && !event.Expired(now) && now.Before(event.DueAt.Add(h.interval)):
-		return event, 0, nil
-	case len(h.rounds) > 0:
-		return Event{}, h.rounds[0].DueAt.Sub(now), nil
+	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
+		return Event{}, wait, nil
 	}
-	return Event{}, MaxInterval, nil
+	event, h.rounds = h.rounds[0], h.rounds[1:]
+	return event, 0, nil
 }

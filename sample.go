@@ -99,7 +99,7 @@ func (n *Node) SampleRound(request Request) (Round, error) {
 // SampleInto is SampleRound, but overwrites buffer if it has the capacity, and
 // then allocates nothing. Pass the Peers of a round that is no longer needed.
 func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
-	return n.deal(nil, buffer, request, 0)
+	return n.deal(nil, buffer, request, 0, nil)
 }
 
 // Client is one user of a node. Its rounds are independent of each other, whatever
@@ -133,13 +133,14 @@ func (c *Client) SampleInto(buffer []Peer, request Request) (Round, error) {
 }
 
 func (c *Client) deal(buffer []Peer, request Request, ahead time.Duration) (Round, error) {
-	return c.node.deal(&c.dealt, buffer, request, ahead)
+	return c.node.deal(&c.dealt, buffer, request, ahead, nil)
 }
 
 // votingTime is how long after a round is due its connections are still needed.
 const votingTime = time.Second
 
-func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead time.Duration) (Round, error) {
+// deal also passes the round to recent, unless that is nil.
+func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead time.Duration, recent *recentRounds) (Round, error) {
 	if err := request.Validate(); err != nil {
 		return Round{}, err
 	}
@@ -156,6 +157,9 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 		}
 		for filled := dealt.Distinct; filled < len(peers); {
 			filled += copy(peers[filled:], peers[:filled]) // a large round repeats its peers in order
+		}
+		if recent != nil {
+			recent.keep(dealt.Peers[:dealt.Distinct])
 		}
 		round = Round{Peers: peers, Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
 	})

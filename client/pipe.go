@@ -21,6 +21,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/lineage"
 	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/api/rawconn"
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // maxIdlePipes is for each method.
@@ -142,7 +143,8 @@ func streamed[Request, Reply any](
 	context.AfterFunc(ctx, end.hangUp)
 	var ready func()
 	if end.paced {
-		ready = func() { _, _ = io.WriteString(end, pipe.Ready) } // the next read finds any failure
+		dropped := unseen.Of(ctx)
+		ready = func() { _, _ = end.Write(pipe.Frame(dropped.TakeBytes())) } // the next read finds any failure
 	}
 	for err = end.send(request); err == nil && ctx.Err() == nil; {
 		reply := new(Reply)

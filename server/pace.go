@@ -12,15 +12,15 @@ import (
 // readerCheck is how often a stream looks whether its reader has caught up.
 const readerCheck = 50 * time.Millisecond
 
-// awaitReady returns once the reader of a paced pipe wants more, or ctx has ended.
-func (c *call) awaitReady(ctx context.Context) {
+// awaitReady returns once the reader of a paced pipe wants more, or ctx has ended. It gives the rounds that the reader has dropped.
+func (c *call) awaitReady(ctx context.Context) (dropped []byte) {
 	defer c.waiting(time.Time{})
 	for {
 		select {
-		case <-c.ready:
-			return
+		case dropped = <-c.ready:
+			return dropped
 		case <-ctx.Done():
-			return
+			return nil
 		case <-time.After(watchEvery):
 			c.behind(0) // a reader may take its time, but one that leaves its socket unread can be displaced
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // The node keeps a caller's rounds independent as it deals them, so each that it deals must be seen.
@@ -88,5 +89,43 @@ func TestPollWhoseVotesWereSentHasAnOutcome(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// heeding passes on what the reader of its stream has dropped.
+type heeding struct {
+	user
+	dropped chan<- unseen.Round
+}
+
+func (h heeding) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for event, err := range h.user.StreamInto(ctx, buffer, request) {
+			for _, round := range unseen.Of(ctx).Take() {
+				select {
+				case h.dropped <- round:
+				default:
+				}
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestRoundsThatWhenDueDropsAreGivenBackToTheDaemonsNode(t *testing.T) {
+	dropped := make(chan unseen.Round, 1)
+	r := newRig(t, func(s *service) {
+		create := s.users.create
+		s.users.create = func() user { return heeding{create(), dropped} }
+	})
+	for event, err := range peersample.WhenDue(t.Context(), r.client, peersample.StreamRequest{Request: twenty, Interval: 50 * time.Millisecond}, nil) {
+		check(t, err)
+		await(t, "a round is given back", func() bool { return len(dropped) > 0 })
+		if got := <-dropped; got != event.Peers[0].ID { // the fake's rounds are all alike
+			t.Errorf("got %x", got)
+		}
+		break
 	}
 }

@@ -13,6 +13,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // openStream checks a request, and takes a place among the streams. The caller must leave it.
@@ -54,6 +55,9 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	c.grace.Store(int64(request.Ahead))
 	defer c.grace.Store(0)
 
+	if c.ready != nil {
+		ctx, _ = unseen.With(ctx)
+	}
 	var sent uint64
 	began, interval := clock.Now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)
@@ -80,7 +84,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			return err
 		}
 		if c.ready != nil {
-			c.awaitReady(ctx)
+			unseen.Of(ctx).AddBytes(c.awaitReady(ctx))
 		} else if early := request.Early(event.Number + 1); !c.more && len(c.lag.unread) > 0 {
 			sleep(ctx, began+time.Duration(event.Number)*interval-early-clock.Now())
 			c.awaitReader(ctx, min(interval/2, readerCheck), func() bool { return c.behind(early) })

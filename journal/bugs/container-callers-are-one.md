@@ -1,19 +1,23 @@
-# In a container the daemon takes all of a user's processes for one
+# In a container the daemon takes two scripts that use curl for one
 
-Open. Found by a tester of the clients.
+Open for scripts that use neither the commands nor a name, and mended for the rest. Found by a tester of the clients.
 
 ## How it showed
 
-The daemon ran in a PID namespace of its own, and its clients outside. Two scripts each met 83 to 84% as many peers as independent draws. Beside a process with 64 streams, another's first was refused.
+The daemon ran in a PID namespace of its own, and its clients outside. Two scripts that ran `peersample sample` each met 77 to 84% as many peers as independent draws. Beside a process with 64 streams, another's first was refused.
 
 ## Cause
 
-The kernel gives the number 0 for a process that the daemon can't see. A caller that keeps its connection, or names itself in `Peersample-Client`, is not affected in its rounds.
+The kernel gives the number 0 for a process that the daemon can't see, so all of a user's processes were one.
 
-## What is left to try
+## What was mended
 
-`SO_PEERPIDFD` tells processes apart across namespaces from Linux 6.9, which would mend the shares of streams and connections. It gives no ancestors. The commands could send their own, which would mend scripts that use them, but not those that use `curl`. Neither was built.
+From Linux 6.9 the daemon tells such processes apart by `SO_PEERPIDFD`, so each has its own share of streams and connections. And the Go client, which the commands use, names its process and what started it in the header `Peersample-Lineage`. The daemon goes by that where it can't see for itself: in a container, over TCP and outside Linux.
+
+## What is left
+
+Two scripts that run `curl` for each round, without `Peersample-Client`, still share a history. The kernel gives no ancestors across namespaces, so they look like one script that calls twice as often. That is the case of [two unnamed pollers](k9-unnamed-pollers.md), with the same failed attempt. Before Linux 6.9 a user's processes still have one share.
 
 ## Test
 
-`TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn`.
+`TestProcessesOutsideTheDaemonsNamespaceHaveSharesOfTheirOwn`, `TestScriptsThatTheServerCannotSeeAreToldApartByWhatTheySay`, `TestPipesSayWhatStartedTheProcess`. `TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn` shows what is left.

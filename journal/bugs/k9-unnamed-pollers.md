@@ -4,11 +4,28 @@ Open. It was a caveat in the manual.
 
 ## How it shows
 
-Two parts of one program call `Poll` over HTTP/1.1 without `Peersample-Client`. They take turns at one history, so each meets its peers again after about 11 of its rounds, not 22.
+Two parts of one program call `Poll` over HTTP/1.1 without `Peersample-Client`. They take turns at one history, so each meets its peers again after about 11 of its rounds, not 22. The Go client names itself, and is not affected.
 
 ## Cause
 
-Polls overlap, so one poller uses several connections, and the daemon goes by the process. Two pollers then send exactly what one sends that polls twice as often. No rule in the daemon can tell them apart. The Go client names itself, and is not affected.
+Polls overlap, so one poller uses several connections, and the daemon goes by the process. Two pollers then send exactly what one sends that polls twice as often.
+
+## What was tried
+
+Telling them apart by rhythm: a call gets the history that was used nearest to 250 ms ago, and a new one if all were used in the last 200 ms. This was a throwaway test on a simulated clock, among 1,000 nodes. The figure is the peers that a caller meets in 20 rounds, as a share of independent draws.
+
+| Callers | One history | By rhythm |
+|---|---|---|
+| Two, 100 ms apart | 0.83 | 1.00 |
+| Two, whose rhythms drift | 0.82 | 0.95 |
+| Two, on the same tick | 0.83 | 0.84 |
+| One, at uneven times | 1.00 | 0.79 |
+| One, two calls at a time | 1.00 | 0.64 |
+| One, 8 calls a second | 0.98 | 0.68 |
+
+It mends one case in three, and breaks the promise for callers who have it now.
+
+No way of dealing makes the shared history harmless. Two callers take 800 samples in 5 s, in which the node has about 500 seatings. So at least 300 samples repeat a seating, and if the callers' order is chance, half of those go to the caller that has had it. A fix needs a view twice as large, and twice the draws, whenever callers may be sharing.
 
 ## Test
 

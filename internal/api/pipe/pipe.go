@@ -12,7 +12,8 @@
 // A stream has many replies to its request, and ends with a Failure. Hanging up cancels a call.
 //
 // A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
-// stream: after each reply but a single vote, nothing more is drawn until it sends an empty frame.
+// stream: after each reply but a single vote, nothing more is drawn until it sends a frame.
+// That is empty, or has the 32 bytes of the first ID of each earlier round that it has dropped unused.
 package pipe
 
 import (
@@ -26,10 +27,9 @@ import (
 const (
 	// Protocol and the name of a codec make the value of the header Upgrade.
 	Protocol = "pipe+"
-	// PacedHeader asks for a paced stream, and grants it. Ready is the frame that lets one go on.
+	// PacedHeader asks for a paced stream, and grants it.
 	PacedHeader = "Peersample-Paced"
-	Ready       = "\x00\x00\x00\x00\x00"
-	headerSize  = len(Ready)
+	headerSize  = 5
 )
 
 // Codec writes and reads messages. Unmarshal must keep no part of its data.
@@ -50,6 +50,11 @@ func Append(b []byte, codec Codec, message any, failed bool) ([]byte, error) {
 	}
 	binary.BigEndian.PutUint32(framed[start+1:], uint32(len(framed)-start-headerSize))
 	return framed, nil
+}
+
+// Frame returns the frame of a message that needs no codec.
+func Frame(message []byte) []byte {
+	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
 }
 
 // Read returns the next frame's message, in buffer if that has room.

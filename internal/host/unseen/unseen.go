@@ -1,0 +1,68 @@
+// Package unseen carries word of rounds that nobody has used from the reader of a stream back to its
+// source, which then deals their peers again. The word travels in the stream's context, so it passes
+// whatever stands between the two.
+package unseen
+
+import (
+	"context"
+	"sync"
+)
+
+// maxRounds bounds a list. A source remembers only its latest rounds anyway.
+const maxRounds = 256
+
+// Round is known by the ID of its first peer, since its number can change on the way.
+type Round = [32]byte
+
+// List is safe for concurrent use.
+type List struct {
+	mu     sync.Mutex
+	rounds []Round
+}
+
+type key struct{}
+
+// With returns a context for a stream, and the list to which its reader adds.
+func With(ctx context.Context) (context.Context, *List) {
+	l := new(List)
+	return context.WithValue(ctx, key{}, l), l
+}
+
+// Of returns a stream's list, or nil if its reader uses every round.
+func Of(ctx context.Context) *List {
+	l, _ := ctx.Value(key{}).(*List)
+	return l
+}
+
+// Add notes a round that has been dropped.
+func (l *List) Add(round Round) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.rounds = append(l.rounds[max(0, len(l.rounds)+1-maxRounds):], round)
+}
+
+// Take empties the list, which may be nil.
+func (l *List) Take() (rounds []Round) {
+	if l == nil {
+		return nil
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	rounds, l.rounds = l.rounds, nil
+	return rounds
+}
+
+// TakeBytes is Take, for sending.
+func (l *List) TakeBytes() (b []byte) {
+	for _, round := range l.Take() {
+		b = append(b, round[:]...)
+	}
+	return b
+}
+
+// AddBytes adds what TakeBytes gave.
+func (l *List) AddBytes(b []byte) {
+	for ; len(b) >= len(Round{}); b = b[len(Round{}):] {
+		l.Add(Round(b))
+	}
+}

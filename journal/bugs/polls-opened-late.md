@@ -1,6 +1,6 @@
 # A daemon's pause at the start of Polls cost the reader every single vote
 
-Fixed. Found by a tester of the record. It came with the fix of [each-vote-starves-results](each-vote-starves-results.md), and was in no release.
+Fixed. Found by a tester of the core and the clients. It came with the fix of [each-vote-starves-results](each-vote-starves-results.md), and was in no release.
 
 ## How it showed
 

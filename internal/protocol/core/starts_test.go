@@ -88,7 +88,10 @@ func TestStartWithAWholeMemoryTakesSecondsAndOneView(t *testing.T) {
 			starts[name](s)
 			before := s.victim.status().Counters.Challenges
 			began := s.now
-			for ; !s.victim.gate.Open() && s.now-began < 7*time.Second; s.step() {
+			for ; !s.victim.gate.Open(); s.step() {
+				if s.now-began >= 7*time.Second {
+					t.Fatalf("%s %d: it has no proof after 7 s", name, seed)
+				}
 			}
 			// The proof's latest winners have yet to be seated.
 			s.passUntil(true, 1500*time.Millisecond)

@@ -56,6 +56,7 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		"its tenure ends":         {func(v *View) { seek(v); succeed(v, 2) }, false},
 		"its prefix wins again":   {func(v *View) { seek(v); succeed(v, 1) }, false},
 		"its successor is sought": {func(v *View) { v.reseed(0) }, true},
+		"its seat ends unfilled":  {func(v *View) { v.endBy(0, v.x.Now()+guestNotice) }, false},
 		"it answers too late":     {func(v *View) { v.x.Begin(v.x.Now()+guestNotice+1, new(lastSent)) }, false},
 		"the view is redrawn":     {func(v *View) { v.Begin(v.x.Now()) }, false},
 	} {

@@ -56,26 +56,6 @@ func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 	knownbug.Shows(t, "k15-crowd", starved > 0, "%d of %d hosts are never sampled", starved, crowd)
 }
 
-func TestRoundsAmongSixtyPrefixesShareMoreThanIndependentOnes(t *testing.T) {
-	t.Parallel()
-	const prefixes, size, rounds = 60, 20, 20
-	s, client := newSiege(t, prefixes, 1), new(Client)
-	s.settle(Config{})
-	var h history
-	for range 15 * time.Minute / Step {
-		h.take(s, client, size)
-		s.step()
-	}
-	shared, pairs := 0, 0
-	for i := rounds; i < len(h); i++ {
-		for apart := 1; apart < rounds; apart++ {
-			shared, pairs = shared+(rounds-apart)*common(h[i], h[i-apart]), pairs+rounds-apart
-		}
-	}
-	excess := float64(shared)/float64(pairs)*prefixes/(size*size) - 1
-	knownbug.Shows(t, "k9-small-network", excess > 0.015, "the pairs among 20 rounds share %.1f%% more than chance", 100*excess)
-}
-
 // The first counts rest on a few tries, or on the memory's size.
 func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
 	t.Parallel()

@@ -81,6 +81,29 @@ func TestAnyTwentyRoundsAreAsVariedAsIndependentDraws(t *testing.T) {
 	}
 }
 
+func TestRoundsOfASmallNetworkShareAsManyPeersAsIndependentOnes(t *testing.T) {
+	t.Parallel()
+	const size, rounds = 20, 20
+	for _, prefixes := range []int{30, 60, 100, 400} {
+		s, client := newSiege(t, prefixes, 1), new(Client)
+		s.settle(Config{})
+		var h history
+		for range 15 * time.Minute / Step {
+			h.take(s, client, size)
+			s.step()
+		}
+		shared, pairs := 0, 0
+		for i := rounds; i < len(h); i++ {
+			for apart := 1; apart < rounds; apart++ {
+				shared, pairs = shared+(rounds-apart)*common(h[i], h[i-apart]), pairs+rounds-apart
+			}
+		}
+		if excess := float64(shared*prefixes)/float64(pairs*size*size) - 1; math.Abs(excess) > 0.015 {
+			t.Errorf("among %d prefixes, the pairs among 20 rounds share %+.1f%% against chance", prefixes, 100*excess)
+		}
+	}
+}
+
 func TestRoundIsNoCopyOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	h, copies := record(t, 1, 5*time.Minute), 0

@@ -14,7 +14,8 @@ import (
 // a secret random number of samples. That keeps a peer's samples about 22 rounds
 // apart, and scatters the peers of one round over several later ones.
 //
-// Who holds a slot plays no part in when it is dealt.
+// Who holds a slot plays no part in when its turn comes. A seat whose prefix the round already
+// has loses its turn: if it came back sooner, prefixes with many seats would crowd the small rounds.
 
 const (
 	// After quickDeals of one seating a client is asking for more than there is, or
@@ -58,22 +59,23 @@ func (v *View) Distinct(now time.Duration, limit int) int {
 func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
 	c = cmp.Or(c, &v.shared)
 	var r round
-	slots := uint32(len(v.slots))
+	used := make([]uint16, 0, mostSlots)
 	for i := range v.lineUp(now, c) {
-		taken := r.add(v.slots, i)
-		if !taken && r.size < count {
-			// Otherwise its prefix would head the very next round.
-			c.turns[i].due = c.dealt + uint32(count) + v.x.Random.Uint32N(slots/2)
-		} else if r.size == max(count, need) {
+		used = append(used, i)
+		if r.add(v.slots, i); r.size == count || len(used) >= count && v.isSmall() {
 			break
 		}
 	}
-	spares := v.sparesFor(now, &r, need)
-	if r.size+len(spares) < max(need, 1) {
-		return nil, r.size + len(spares)
+	if r.size < count {
+		v.fillUp(now, &r, count)
 	}
-	peers, distinct = buf[:0], min(count, r.size)
-	for _, i := range r.picked[:distinct] {
+	if least := max(need, 1); r.size < least {
+		if held := v.Distinct(now, least); held < least {
+			return nil, held
+		}
+	}
+	slots := uint32(len(v.slots))
+	for _, i := range used {
 		t := &c.turns[i]
 		if t.deals < quickDeals {
 			t.deals++
@@ -82,11 +84,12 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 			t.due = c.dealt + slots/2 + v.x.Random.Uint32N(slots)
 		}
 	}
-	c.dealt += uint32(distinct)
-	for _, i := range r.picked[:distinct] {
+	c.dealt += uint32(len(used))
+	peers = buf[:0]
+	for _, i := range r.picked[:r.size] {
 		peers = append(peers, &v.slots[i].holder)
 	}
-	peers = append(peers, spares[:min(len(spares), count-distinct)]...)
+	peers = append(peers, v.sparesFor(now, &r, min(count, need))...)
 	distinct = len(peers)
 	for i := distinct; i < count; i++ {
 		peers = append(peers, peers[i%distinct])

@@ -10,12 +10,13 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // filled returns a usual view whose slots are shared by so many prefixes.
 func filled(groups int) *View {
 	random := rand.New(rand.NewPCG(1, 2))
-	v := New(exchange.New(exchange.Config{}, random, 0), newPool(random), nil, 20, Hooks{})
+	v := New(exchange.New(exchange.Config{}, random, 0), newPool(random), openGate(), 20, Hooks{})
 	for i := range v.slots {
 		v.hold(i, peer(1+i%groups, 0))
 	}
@@ -72,7 +73,7 @@ func BenchmarkDeal(b *testing.B) {
 // The largest view has more slots than the usual one, and here each prefix holds two.
 func TestTheLargestViewIsDealtInTurn(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	v, client := New(exchange.New(exchange.Config{}, random, 0), newPool(random), nil, 80, Hooks{}), new(Client)
+	v, client := New(exchange.New(exchange.Config{}, random, 0), newPool(random), openGate(), 80, Hooks{}), new(Client)
 	for i := range v.slots {
 		v.hold(i, peer(1+i/2, 0))
 	}
@@ -108,6 +109,28 @@ func TestKeysMoveNoShare(t *testing.T) {
 		}
 		if all != 4000 || hostile != 400 {
 			t.Errorf("%s: %d of %d samples are hostile, want a tenth of 4000", name, hostile, all)
+		}
+	}
+}
+
+// Thirty prefixes have five seats on standby, thirty have five active ones, and thirty have one active and three on standby.
+func TestFillingUpFavoursNoMixOfFlags(t *testing.T) {
+	v, counts := filled(1), [3]float64{}
+	for i := range v.slots {
+		group, nth := i%90, i/90
+		if v.hold(i, peer(1+group, 0)); group < 30 || group >= 60 && nth > 0 {
+			v.slots[i].flags = wire.Standby
+		}
+	}
+	const fills = 30_000
+	for range fills {
+		var r round
+		v.fillUp(0, &r, 1)
+		counts[r.picked[0]%90/30]++
+	}
+	for class, want := range []float64{150, 135, 135} {
+		if got := counts[class] / fills * usualSlots; math.Abs(got-want) > 5 {
+			t.Errorf("class %d has the chance of %.0f seats, want %.0f", class, got, want)
 		}
 	}
 }

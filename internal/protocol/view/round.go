@@ -19,16 +19,25 @@ type round struct {
 
 // add reports whether slot i was taken.
 func (r *round) add(slots []slot, i uint16) bool {
-	key := slots[i].holder.Prefix
-	at := uint64(key) * goldenRatio >> (64 - tableBits)
-	for r.table[at] != 0 {
-		if slots[r.table[at]-1].holder.Prefix == key {
-			return false
-		}
-		at = (at + 1) % uint64(len(r.table))
+	place := r.place(slots, i)
+	if *place != 0 {
+		return false
 	}
-	r.table[at] = i + 1
+	*place = i + 1
 	r.picked[r.size] = i
 	r.size++
 	return true
+}
+
+// has reports whether the prefix of slot i has been taken.
+func (r *round) has(slots []slot, i uint16) bool { return *r.place(slots, i) != 0 }
+
+// place returns that of slot i's prefix in the table.
+func (r *round) place(slots []slot, i uint16) *uint16 {
+	key := slots[i].holder.Prefix
+	at := uint64(key) * goldenRatio >> (64 - tableBits)
+	for r.table[at] != 0 && slots[r.table[at]-1].holder.Prefix != key {
+		at = (at + 1) % uint64(len(r.table))
+	}
+	return &r.table[at]
 }

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"math"
+
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -23,8 +25,7 @@ const passedOverDraws = 64
 
 // owe enters a try that has ended. A long shortfall, as in a split, is not made up for afterwards.
 func (v *View) owe() {
-	// The gate's half a prefix of slack lets the account recover where standby takes exactly what can be spared.
-	needed := max(v.gate.Needed(), reach.FloorShare*v.gate.Meter.Live())
+	needed := max(math.Ceil(v.gate.Size.Required()), reach.FloorShare*v.gate.Meter.Live())
 	owed := min(1, needed/max(1, v.memory.Population()))
 	v.debt = min(v.debt+owed, 2*allowedDebt)
 }

@@ -118,7 +118,7 @@ func (v *View) endBy(i int, end time.Duration) {
 		return
 	}
 	s.ends = min(s.ends, end)
-	v.put(i, &exchange.Reply{Peer: s.holder, Contact: s.contact})
+	v.put(i, &exchange.Reply{Peer: s.holder, Contact: s.contact, Flags: s.flags})
 	v.awaitContest(i)
 }
 

@@ -90,6 +90,8 @@ type View struct {
 type slot struct {
 	holder  Peer
 	contact exchange.Contact
+	// flags are those of the holder's answer.
+	flags wire.Flags
 	// ranking is that of the present search, or else of the holder.
 	ranking Ranking
 	// drawn is when it last tried a prefix, ends when the tenure is over, and term the length of the next.
@@ -153,7 +155,7 @@ func (v *View) put(i int, r *exchange.Reply) {
 	if at, held := v.seated[s.holder.Prefix]; held && int(at) == i {
 		delete(v.seated, s.holder.Prefix)
 	}
-	s.holder, s.contact, v.until[i] = *peer, r.Contact, math.MinInt64
+	s.holder, s.contact, s.flags, v.until[i] = *peer, r.Contact, r.Flags, math.MinInt64
 	if peer.Prefix != 0 {
 		s.holder.Until = min(s.ends, peer.Challenged+MaxAge)
 		v.until[i], v.seated[peer.Prefix] = s.holder.Until, uint16(i)

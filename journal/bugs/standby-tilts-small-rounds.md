@@ -1,0 +1,19 @@
+# Among peers on standby, small rounds between large ones favour attackers
+
+Fixed. Found by a tester of the record, on real daemons.
+
+## How it showed
+
+With 27 of 30 nodes on standby, single samples taken between rounds of 20 were 17% hostile, though the share of all samples held. The modelled network gave 14 to 17%, among 20 to 400 prefixes.
+
+## Cause
+
+Attackers never go on standby, so each of their prefixes holds more seats than another. A large round passed over a seat whose prefix it already had, and brought that seat back within half a view. So their seats came up more often, and a small round, which meets no prefix twice, took them all.
+
+## Fix
+
+A seat that is passed over has had its turn, so who holds it no longer moves its turns. The same change mends [k9-small-network](k9-small-network.md), which says how a round is then filled up. The modelled single samples are 12.0 to 12.9% hostile, where 12.5% is due.
+
+## Test
+
+`TestLargeRoundsLeaveNoBiasToSmallOnes`.

@@ -12,7 +12,9 @@ The draws owed seats for half a prefix less than the node requires, which is 7.5
 
 ## Fix
 
-They owe them for all that it requires. The modelled shares are 12.6% and 12.5%.
+They owe them for all that it requires, whenever their debt is near its limit, which is whenever standby takes more than can be spared. Both modelled shares are then 12.5%, give or take 0.1.
+
+No slack at all was tried first ("Keep standby from tilting small rounds and small networks"). Where standby took exactly what could be spared, chance then seated the idle node for 1.6% of the samples. So a fortieth of the requirement is still let off while the debt is low.
 
 ## Test
 
@@ -20,4 +22,4 @@ They owe them for all that it requires. The modelled shares are 12.6% and 12.5%.
 
 ## Cost
 
-Where standby takes exactly what the floor can spare, the account has no slack, so chance now and then seats a peer on standby.
+That fortieth is what is left, by calculation: if the active prefixes fall short by less, as when one of exactly eight is active four times in five, attackers can get 12.8%. And an exact fit among twenty prefixes has less slack than it had, so chance can seat a peer on standby.

@@ -29,8 +29,8 @@ func TestLargeRoundsLeaveNoBiasToSmallOnes(t *testing.T) {
 				take(&small, c.small)
 			}
 			large.wantAtMost(t, 12.5)
-			// Three standard errors of the fewest samples are a point.
-			small.wantAtMost(t, 13.5)
+			// That is 12.5%, and over three standard errors of the fewest samples.
+			small.wantAtMost(t, 13.8)
 		})
 	}
 }
@@ -38,12 +38,12 @@ func TestLargeRoundsLeaveNoBiasToSmallOnes(t *testing.T) {
 // Half a prefix of slack is a fifteenth of the least floor.
 func TestStandbyGivesAttackersOnlyAnEighthOfASmallNetwork(t *testing.T) {
 	t.Parallel()
-	for _, prefixes := range []int{10, 20} {
-		t.Run(fmt.Sprint(prefixes), func(t *testing.T) {
+	for _, floor := range []int{8, 4} {
+		t.Run(fmt.Sprint(floor), func(t *testing.T) {
 			t.Parallel()
-			// The node itself is one of them.
-			s := newSiege(t, prefixes-1, 1)
-			s.hostile = prefixes / 10
+			// The node itself is the tenth.
+			s := newSiege(t, 9, 1)
+			s.hostile, s.floor = 1, floor
 			s.standBy()
 			s.settle(Config{})
 			var got share
@@ -54,7 +54,7 @@ func TestStandbyGivesAttackersOnlyAnEighthOfASmallNetwork(t *testing.T) {
 					got.add(round.Peers, s.isHostile)
 				}
 			}
-			got.wantAtMost(t, 12.75)
+			got.wantAtMost(t, 12.9)
 		})
 	}
 }

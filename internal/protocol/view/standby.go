@@ -20,12 +20,23 @@ import (
 // allowedDebt is how many seats the draws may be short. It outlasts chance, and is a small part of one view.
 const allowedDebt = 32
 
+// Where standby takes exactly what can be spared, chance alone would run the debt up. So under slackDebt the
+// draws owe a little less: slackShare of the required prefixes, up to mostSlack. Where standby takes more, the debt stays over that.
+const (
+	slackDebt             = allowedDebt - 4
+	slackShare, mostSlack = 1.0 / 40, 0.5
+)
+
 // The share of winners that are passed over is averaged over about passedOverDraws.
 const passedOverDraws = 64
 
 // owe enters a try that has ended. A long shortfall, as in a split, is not made up for afterwards.
 func (v *View) owe() {
-	needed := max(math.Ceil(v.gate.Size.Required()), reach.FloorShare*v.gate.Meter.Live())
+	needed := math.Ceil(v.gate.Size.Required())
+	if v.debt < slackDebt {
+		needed -= min(needed*slackShare, mostSlack)
+	}
+	needed = max(needed, reach.FloorShare*v.gate.Meter.Live())
 	owed := min(1, needed/max(1, v.memory.Population()))
 	v.debt = min(v.debt+owed, 2*allowedDebt)
 }

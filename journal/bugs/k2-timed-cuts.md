@@ -12,7 +12,7 @@ A node may start just over its floor, where attackers have 12%. A short spell de
 
 ## What is left
 
-No fix can be whole. Whoever cuts decides how few samples a window has, the node can't tell who is hostile, and any random stream passes 15% in some short stretch. Starting only well over the floor would make it rarer, and keep nodes from serving in networks that meet their floor. That was not built.
+No fix can be whole. Whoever cuts decides how few samples a window has, the node can't tell who is hostile, and any random stream passes 15% in some short stretch. Starting only well over the floor would make it rarer, and keep nodes from serving in networks that meet their floor. That was not built. [More tries in a suspected cut](k21-late-notice.md) end a spell sooner, but leave it as few samples.
 
 ## Test
 

@@ -46,12 +46,7 @@ func TestAbruptCutIsRefusedAndHeals(t *testing.T) {
 	inEachFloor(t, func(s *siege) {
 		for _, left := range []float64{0.1, 0.4, 0.5} {
 			s.blocked = s.prefixes - int(left*float64(s.prefixes))
-			limit := notice
-			if left == 0.5 {
-				// That is just over three quarters of what the node requires. The usual time has a test of its own.
-				limit = 40 * time.Second
-			}
-			s.passUntil(false, limit)
+			s.passUntil(false, notice)
 			s.passWhile(false, time.Minute)
 			s.wantRefusal(ErrCutOff)
 			s.wantReach(left)

@@ -3,18 +3,42 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// These are the times that the lab's judge allows, each at the shallowest cut for which it does.
 func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 	t.Parallel()
-	for percent, limit := range map[int]time.Duration{30: 40 * time.Second, 40: 20 * time.Second} {
+	for percent, limit := range map[int]time.Duration{30: 20 * time.Second, 40: 15 * time.Second} {
 		for seed := range uint64(12) {
 			s := newSiege(t, 2000, seed)
 			s.settle(Config{})
 			s.blocked = s.prefixes * percent / 100
 			s.passUntil(false, limit)
 		}
+	}
+}
+
+// Soundings that gave up on a prefix sooner than a slot does would take these dead hosts for a cut.
+func TestSoundingsAskEveryHostOfAPrefix(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, 1)
+	s.settle(Config{})
+	s.blocked = s.prefixes * 12 / 100
+	s.each = func() {
+		for range 20 {
+			dead := beside(s.host(s.random.IntN(s.prefixes)), s.random.IntN(2))
+			s.victim.memory.Vouch(s.victim.x.Rules.Of(dead), dead)
+		}
+	}
+	soundings := 0
+	s.sent = func(d datagram) {
+		if p := d.parse(); p.Kind == wire.Challenge && p.Flags&wire.Seat == 0 {
+			soundings++
+		}
+	}
+	if s.passWhile(true, 5*time.Minute); soundings == 0 {
+		t.Error("it has made no sounding")
 	}
 }
 

@@ -54,6 +54,11 @@ type Gate struct {
 	opened uint64
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
+	// soundings are due at this step, and spent is how many have yet to be earned back.
+	soundings int
+	spent     float64
+	// calm is the last step without cause for any.
+	calm time.Duration
 	// wary is set from the end of a short spell of serving, until a spell has been long.
 	wary    bool
 	hopeful bool
@@ -65,6 +70,7 @@ type Gate struct {
 func NewGate(now time.Duration, size Size) *Gate {
 	g := &Gate{Size: size, advanced: now, joining: now + joinTime}
 	g.Meter.moveTo(now)
+	g.Meter.sounded = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
@@ -98,6 +104,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	if begins = !g.Open() && m.seekProof(needed, stock); begins {
 		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
 	}
+	g.planSoundings(elapsed, slow)
 	m.estimate(needed)
 	g.hopeful = g.Open() || m.seemsEnough(needed)
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)

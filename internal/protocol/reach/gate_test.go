@@ -17,6 +17,7 @@ var usualStock = Stock{Winners: 260, Slots: 420, Keeps: 23500 * time.Millisecond
 
 // rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
 // otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second.
+// It also makes the soundings that the gate asks for.
 type rig struct {
 	*Gate
 	t      *testing.T
@@ -27,8 +28,8 @@ type rig struct {
 	roundTrip        time.Duration
 	answers          map[time.Duration][]Try
 	// due draws are still to be made, and made counts all. missed holds the silent ones of the last 4 s.
-	due, made float64
-	missed    [patience]float64
+	due, made, sounded float64
+	missed             [patience]float64
 	// proofs counts the starts, and proofFrom is the first draw of the latest.
 	proofs    int
 	proofFrom time.Duration
@@ -69,6 +70,12 @@ func (r *rig) step() {
 			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 		} else {
 			*missed++
+		}
+	}
+	for range r.Soundings() {
+		r.sounded++
+		if try := r.Meter.Sound(r.now, r.population); r.random.Float64() < r.live/r.population {
+			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 		}
 	}
 }

@@ -7,16 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestCutOfThreeTenthsCanTakeOverTwentySecondsToNotice(t *testing.T) {
-	var longest time.Duration
-	for seed := range uint64(300) {
-		r := newRig(t, seed, 1600, 2000, 2000)
-		r.until(true, time.Minute)
-		r.while(true, time.Minute)
-		cut := r.now
-		r.live = 1400
-		r.until(false, time.Minute)
-		longest = max(longest, r.now-cut)
-	}
+func TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeAmongGhosts(t *testing.T) {
+	longest := slowestNotice(t, 4000, 2000, time.Minute)
 	knownbug.Shows(t, "k21-late-notice", longest > 20*time.Second, "the slowest of 300 takes %v", longest)
 }

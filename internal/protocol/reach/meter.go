@@ -25,6 +25,8 @@ type Meter struct {
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
+	// sounded is the latest tick with a try that could fill no seat.
+	sounded int64
 	// patience is the one in force.
 	patience int64
 	// population is the memory's size at the last step.
@@ -74,6 +76,13 @@ func (m *Meter) Try(now time.Duration, population float64) Try {
 	r.tries++
 	r.tried += float32(population)
 	return Try{tick: m.newest, population: float32(population)}
+}
+
+// Sound is Try for a draw whose winner gets no seat.
+func (m *Meter) Sound(now time.Duration, population float64) Try {
+	try := m.Try(now, population)
+	m.sounded = try.tick
+	return try
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.

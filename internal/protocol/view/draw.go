@@ -44,6 +44,15 @@ type attempt struct {
 	try                  reach.Try
 }
 
+// next returns the host to ask now, and when to ask the one after it too.
+func (a *attempt) next(now time.Duration) (host prefix.Host, alarm time.Duration) {
+	host = a.hosts[a.asked]
+	if a.asked++; a.asked < a.count {
+		return host, now + hedge/time.Duration(a.asked)
+	}
+	return host, never
+}
+
 // search is a slot's quest for its next holder.
 type search struct {
 	// attempt is nil between two prefixes, and once the successor is verified.
@@ -72,6 +81,7 @@ func (v *View) Advance() {
 	} else {
 		v.drawForProof(elapsed)
 	}
+	v.sound()
 	v.seatGuests()
 	v.noteThin()
 	// Tries may run out, so a random slot goes first.
@@ -154,13 +164,8 @@ func (v *View) tryPrefix(i int) {
 func (v *View) tryHost(i int) {
 	s := &v.slots[i]
 	a := s.search.attempt
-	host := a.hosts[a.asked]
-	a.asked++
-	if a.asked < a.count {
-		v.alarms[i] = v.x.Now() + hedge/time.Duration(a.asked)
-	} else {
-		v.alarms[i] = never
-	}
+	host, alarm := a.next(v.x.Now())
+	v.alarms[i] = alarm
 	isOver := func() bool { return s.search == nil || s.search.attempt != a }
 	// Insisting keeps a lossy prefix its share. That takes no more once one of its hosts has answered.
 	// And in a cut, where every host is silent, it would be most of what a node sends.

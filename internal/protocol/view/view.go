@@ -83,6 +83,8 @@ type View struct {
 	debt float64
 	// passedOver is the share of recent winners that got no seat.
 	passedOver float64
+	// soundings are those with hosts still to ask.
+	soundings []*sounding
 	// shared is the client of callers that have none.
 	shared Client
 }

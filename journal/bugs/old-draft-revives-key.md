@@ -20,6 +20,8 @@ Publishers who don't set it are covered too. A node that has seen a change deman
 
 `TestAnOldDraftUnderALaterSerialUndoesNoChange`, `TestADraftOfAnEarlierChangeUndoesNoLaterOne`, `TestANodeThatTookAnOldDraftIsWonBack` and `TestTheRunbookReplacesAKeyForGood`.
 
+Of 13 daemons, the nine of this release that had taken a change refused the draft. The late one and three of b4fec10 took it, and the next file reunited all.
+
 ## Cost
 
 Going back to an earlier list needs `publishers-at`, and the refusal says so. Some nodes can't know a draft for an old one: those that missed the change, those of earlier releases, and, if the change had no `publishers-at`, those that started from it. They take the draft, and stay apart until both lists sign a later file. Earlier releases take a file with the new key from peers, but not as their local one.

@@ -16,7 +16,7 @@ A node of a private network that draws from one family now asks whether that fam
 
 ## Test
 
-`TestOneFamilyOfAPrivateNetworkSuggestsALowerFloorOnlyIfItHasMetTheFloor`.
+`TestOneFamilyOfAPrivateNetworkSuggestsALowerFloorOnlyIfItHasMetTheFloor`. On the tester's 25 daemons the runbook's commands then published nothing.
 
 ## Cost
 

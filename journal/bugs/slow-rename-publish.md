@@ -12,7 +12,7 @@ The rename that puts the file in place can't be called off, so the node waited f
 
 ## Fix
 
-`publish` and `reset-reach` wait for the node's verdict, with no deadline. They first ask for the status, so a paused daemon still fails in 5 s. The node also tries a rename before it changes anything, so a disk whose renames are all slow fails in 4 s, for every client.
+`publish` and `reset-reach` wait for the node's verdict, with no deadline. They first ask for the status, so a paused daemon still fails in 5 s. The node also tries a rename before it changes anything, so a disk whose renames are all slow fails in 4 s, for every client. In the tester's case `publish` then said that nothing had changed, and no node had the file after the restart.
 
 ## Tests
 

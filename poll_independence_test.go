@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -171,9 +172,17 @@ func everyInterval(times int, call func()) {
 }
 
 func TestEveryWayOfPollingMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {
-	const peers, window, polls = 1000, 20, 1400
+	const peers, window = 1000, 20
 	want := peers * (1 - math.Pow(1-20.0/peers, window))
 	for name, way := range waysToPoll {
+		// Goroutines that wake at one instant race, so no seed repeats a run. The mean of 1,400 polls strays
+		// by about 0.8 peers, a sixth of the way to the limit. That of overlapping schedules strays more, and is nearer to it.
+		polls := 1400
+		if strings.Contains(name, "every 2 rounds") {
+			polls *= 10
+		} else if strings.Contains(name, "every 8 rounds") {
+			polls *= 3
+		}
 		t.Run(name, func(t *testing.T) {
 			amongPuppets(t, peers, func(t *testing.T, p *puppets) {
 				met, made, seen := 0, 0, map[netip.AddrPort]bool{}
@@ -189,7 +198,7 @@ func TestEveryWayOfPollingMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {
 						clear(seen)
 					}
 				})
-				got := float64(met) / (polls / window)
+				got := float64(met) / float64(polls/window)
 				if t.Logf("%d rounds meet %.1f peers, and independent ones %.1f", window, got, want); math.Abs(got/want-1) > 0.02 {
 					t.Error("that is over 2% apart")
 				}

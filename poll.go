@@ -40,6 +40,7 @@ var (
 
 // ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
 // A query that is given up keeps its place for a round trip, and polls that are shorter than that may leave only 2,048.
+// However many were given up, each [Client] may still ask 400 peers a second, and all together 3,200.
 var ErrTooManyPolls = poll.ErrBusy
 
 // PollCounters count the node's own polls (Polls, Votes, MissingVotes, RepeatedQueries,
@@ -131,7 +132,7 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 	}
 	changed := clock.NewSignal()
 	staleAt := n.driver.Now() + cmp.Or(request.Timeout, DefaultPollTimeout) + staleAfter
-	p, err := n.startPoll(&hands.calls, request, false, changed)
+	p, err := n.startPoll(&hands.calls, &hands.reserve, request, false, changed)
 	if err != nil {
 		return PollResult{}, err
 	}
@@ -160,10 +161,11 @@ type openPoll struct {
 }
 
 // startPoll signals on changed when the poll is done and, if it is eager, at each vote.
-func (n *Node) startPoll(client *core.Client, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
+func (n *Node) startPoll(client *core.Client, reserve *poll.Reserve, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
 	asked := poll.Request{
 		Query:   bytes.Clone(request.Query),
 		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
+		Reserve: reserve,
 		Eager:   eager,
 		Changed: changed.Raise,
 	}

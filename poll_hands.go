@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
 // hands are what one user's polls have been dealt. Rounds are independent of each other only if they
@@ -18,6 +19,8 @@ import (
 type hands struct {
 	// calls is the hand of all calls of Poll.
 	calls core.Client
+	// reserve keeps other users' hasty polls from shutting out this one's. The driver guards it.
+	reserve poll.Reserve
 
 	mu sync.Mutex
 	// schedules has those of running and ended schedules, in the order of their starts.

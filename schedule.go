@@ -216,7 +216,7 @@ func (s *scheduler) start(number uint64) *scheduledPoll {
 	if p.refusal == nil {
 		var dealt *core.Client
 		dealt, p.event = s.hands.next(s.hand)
-		p.openPoll, p.refusal = s.node.startPoll(dealt, request, s.schedule.EachVote, s.changed)
+		p.openPoll, p.refusal = s.node.startPoll(dealt, &s.hands.reserve, request, s.schedule.EachVote, s.changed)
 	}
 	return p
 }

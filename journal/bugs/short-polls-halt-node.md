@@ -20,4 +20,4 @@ A query that is given up, by a timeout or by cancelling, keeps its place for 331
 
 ## Cost
 
-The counts are the node's, not each client's. During such a storm other clients' short polls get `too_many_polls` too. So do all polls, if a client cancels about 25,000 queries a second. Samples are not touched.
+During such a storm other clients have only [a reserve](short-polls-lockout.md) for short polls. That holds for all polls if a client cancels about 25,000 queries a second. Samples are not touched.

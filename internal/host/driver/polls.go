@@ -73,7 +73,8 @@ func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(co
 	started := &Poll{driver: d}
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
 		// A refused poll must not use up a round, or those that follow would not be independent.
-		if err := p.HasRoom(now, round.Count, request.Timeout); err != nil {
+		request.Places = round.Count
+		if err := p.HasRoom(now, request); err != nil {
 			return err
 		}
 		d.core.Reseed(d.entropy())

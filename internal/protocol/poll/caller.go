@@ -50,6 +50,8 @@ type Request struct {
 	// Query has up to wire.MaxPollData bytes, and must not change.
 	Query   []byte
 	Timeout time.Duration
+	// Reserve is that of the client who asks, or nil for none.
+	Reserve *Reserve
 	// Eager has each reply checked when it comes. Otherwise replies wait to be checked
 	// together, which takes little over half the work.
 	Eager bool
@@ -106,6 +108,8 @@ type caller struct {
 	places int
 	// abandoned has the queries that were given up before their replies could come.
 	abandoned abandoned
+	// reserves bounds those of all clients together.
+	reserves Reserve
 	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
 	trustedUntil time.Duration
 
@@ -113,10 +117,10 @@ type caller struct {
 	claims  []sign.Claim
 }
 
-// HasRoom returns ErrBusy unless a poll with so many places and this timeout could start.
-func (c *Core) HasRoom(now time.Duration, places int, timeout time.Duration) error {
-	abandoned := c.abandoned.count(now)
-	if c.places+abandoned+places > maxPlaces || timeout < longestPatience && abandoned >= mostAbandoned {
+// HasRoom returns ErrBusy unless the poll could start. It need not have its peers yet.
+func (c *Core) HasRoom(now time.Duration, r Request) error {
+	reserved := r.Reserve != nil && r.Reserve.has(now, 1) && c.reserves.has(now, mostReserves)
+	if c.places+r.Places > maxPlaces || !reserved && c.crowded(now, &r) {
 		c.strain.openPolls = now + bottleneckTime
 		return ErrBusy
 	}
@@ -125,8 +129,12 @@ func (c *Core) HasRoom(now time.Duration, places int, timeout time.Duration) err
 
 // Start sends a poll's queries. Call Advance next.
 func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
-	if err := c.HasRoom(now, request.Places, request.Timeout); err != nil {
+	if err := c.HasRoom(now, request); err != nil {
 		return nil, err
+	}
+	if c.crowded(now, &request) {
+		request.Reserve.spend(now, request.Places)
+		c.reserves.spend(now, request.Places)
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now, due: now + request.patience()}
 	p.Settled, p.unchecked = make([]int, 0, len(p.Ballots)), make([]*Ballot, 0, len(p.Ballots))

@@ -267,11 +267,26 @@ func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
 		if len(*sent) > c.most {
 			t.Errorf("%s: %d queries were sent within a round trip", name, len(*sent))
 		}
-		if err := w.caller.HasRoom(w.now, 20, testTimeout); err != nil && c.timeout == beat {
+		if err := w.caller.HasRoom(w.now, Request{Places: 20, Timeout: testTimeout}); err != nil && c.timeout == beat {
 			t.Errorf("%s: a poll that waits for its replies is refused: %v", name, err)
 		}
-		if err := w.caller.HasRoom(w.now+longestPatience, maxPlaces, beat); err != nil {
+		if err := w.caller.HasRoom(w.now+longestPatience, Request{Places: maxPlaces, Timeout: beat}); err != nil {
 			t.Errorf("%s: a round trip later: %v", name, err)
 		}
+	}
+}
+
+func TestReservesAreBoundedHoweverManyClientsThereAre(t *testing.T) {
+	w := newInternet(t, 300*time.Millisecond, 0)
+	request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: time.Millisecond, Changed: func() {}}
+	sent := w.capture()
+	for range 1000 {
+		request.Reserve = new(Reserve)
+		if p, err := w.caller.Start(w.now, request); err == nil {
+			w.caller.Cancel(p)
+		}
+	}
+	if want := mostAbandoned + mostReserves*reserveBurst; len(*sent) < want || len(*sent) > want+2*request.Places {
+		t.Errorf("%d queries were sent at once, want about %d", len(*sent), want)
 	}
 }

@@ -1,50 +1,111 @@
 package peersample
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-// shareUnderSwings returns the share of its votes that a node gives over a link with room for all,
-// whose round trip is longer for a part of each period. Callers wait for far longer than any reply takes.
-func shareUnderSwings(p *puppets, added, slow, period time.Duration) float64 {
-	p.voteFrom(0)
-	p.locked(func() { p.timeout = MaxPollTimeout })
-	p.background(func(ctx context.Context) {
-		for ctx.Err() == nil {
-			p.locked(func() { p.distance = added / 2 })
-			time.Sleep(slow)
-			p.locked(func() { p.distance = 0 })
-			time.Sleep(period - slow)
-		}
+// swing makes the round trip longer for a part of each period.
+type swing struct{ added, slow, period time.Duration }
+
+func (s swing) String() string { return fmt.Sprint(s.added, " for ", s.slow, " of ", s.period) }
+
+// swingBy lasts until the test ends. Callers wait for far longer than any reply takes.
+func (p *puppets) swingBy(s swing) {
+	var rise func()
+	rise = func() {
+		p.distance = s.added / 2
+		p.after(s.slow, func() { p.distance = 0 })
+		p.after(s.period, rise)
+	}
+	p.locked(func() {
+		p.timeout = MaxPollTimeout
+		rise()
 	})
-	time.Sleep(15 * time.Second)
-	return p.shareIn(time.Minute)
 }
 
 func TestALinkWhoseDelayVariesKeepsItsReplies(t *testing.T) {
-	for _, c := range []struct{ added, slow, period time.Duration }{
-		{260 * time.Millisecond, 4 * time.Second, 8 * time.Second},
-		{300 * time.Millisecond, 5 * time.Second, 20 * time.Second},
-		{300 * time.Millisecond, 2 * time.Second, 3 * time.Second},
+	const ms = time.Millisecond
+	for _, s := range []swing{
+		{260 * ms, 4000 * ms, 8000 * ms}, {300 * ms, 5000 * ms, 20000 * ms}, {300 * ms, 2000 * ms, 3000 * ms},
+		{400 * ms, 300 * ms, 700 * ms}, {500 * ms, 9000 * ms, 10000 * ms}, {600 * ms, 2000 * ms, 3000 * ms},
+		{1000 * ms, 700 * ms, 1100 * ms}, {1000 * ms, 4000 * ms, 8000 * ms}, {1000 * ms, 40000 * ms, 50000 * ms},
 	} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
+		t.Run(s.String(), func(t *testing.T) {
 			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-				if share := shareUnderSwings(p, c.added, c.slow, c.period); share < 0.99 {
-					t.Errorf("it gives %.0f%% of its votes", 100*share)
-				}
+				p.voteFrom(0)
+				p.swingBy(s)
+				p.wantVotes(75 * time.Second)
 			})
 		})
 	}
 }
 
-func TestALinkWhoseDelayVariesWidelyKeepsItsReplies(t *testing.T) {
+var wideSwing = swing{600 * time.Millisecond, 2 * time.Second, 3 * time.Second}
+
+// A tenth of the round trips are lost. An eighth of the peers answer the sampler only while the link is quick.
+func TestALinkWhoseDelayVariesIsNotFullBecauseSomePingsAreLost(t *testing.T) {
+	amongPuppets(t, 48, func(t *testing.T, p *puppets) {
+		p.voteFrom(0)
+		p.locked(func() {
+			p.uplink = func(int) (time.Duration, bool) { return 0, p.random.IntN(10) == 0 }
+			p.lag = func(at prefix.Host) time.Duration {
+				if at.Lo>>16%8 == 1 && p.distance > 0 {
+					return time.Hour
+				}
+				return 0
+			}
+		})
+		p.swingBy(wideSwing)
+		time.Sleep(3 * time.Minute)
+		if shed := p.Status().Counters.Polling.ShedQueries; shed > 0 {
+			t.Errorf("it has shed %d queries", shed)
+		}
+	})
+}
+
+// swingThroughFault has the node vote over a link that swings, and is as bad as a modem for a time.
+func (p *puppets) swingThroughFault(s swing, link modem, lasts time.Duration) {
+	p.voteFrom(0)
+	p.swingBy(s)
+	sound := p.uplink
+	p.locked(func() { p.uplink = link.carry })
+	time.Sleep(lasts)
+	p.locked(func() { p.uplink = sound })
+}
+
+var congested = modem{bitsPerSecond: 0.1e6, queue: 500 * time.Millisecond}
+
+func TestALinkWhoseDelayVariesHasItsRepliesBackAfterAFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		link            modem
+		lasts, recovery time.Duration
+	}{
+		"a short outage": {modem{bitsPerSecond: 1}, 3 * time.Second, 10 * time.Second},
+		"a long outage":  {modem{bitsPerSecond: 1}, 12 * time.Second, 10 * time.Second},
+		"congestion":     {congested, 8 * time.Second, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				p.swingThroughFault(wideSwing, c.link, c.lasts)
+				time.Sleep(c.recovery)
+				p.wantVotes(20 * time.Second)
+			})
+		})
+	}
+}
+
+func TestALinkWhoseDelayVariesIsSlowToGetOverCongestion(t *testing.T) {
 	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-		share := shareUnderSwings(p, 600*time.Millisecond, 2*time.Second, 3*time.Second)
-		knownbug.Shows(t, "varying-delay", share < 0.9, "it gives %.0f%% of its votes", 100*share)
+		p.swingThroughFault(swing{time.Second, 4 * time.Second, 8 * time.Second}, congested, 20*time.Second)
+		time.Sleep(10 * time.Second)
+		share := p.shareIn(20 * time.Second)
+		knownbug.Shows(t, "swings-prolong-holding-back", share < 0.99, "from 10 s after, it gives %.0f%% of its votes", 100*share)
+		time.Sleep(2 * time.Minute)
+		p.wantVotes(time.Minute)
 	})
 }

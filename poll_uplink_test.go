@@ -3,6 +3,7 @@ package peersample
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -66,6 +67,8 @@ func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
 
 func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 	for link, least := range map[modem]float64{
+		{bitsPerSecond: 0.92e6, queue: time.Second}:            0.7,
+		{bitsPerSecond: 0.65e6, queue: 4 * time.Second}:        0.7,
 		{bitsPerSecond: 0.65e6, queue: time.Second}:            0.8,
 		{bitsPerSecond: 0.65e6, queue: 100 * time.Millisecond}: 0.75,
 		{bitsPerSecond: 0.25e6, queue: 300 * time.Millisecond}: 0.55,
@@ -102,21 +105,23 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 		})
 		setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
 		p.background(func(ctx context.Context) {
-			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
-				if err != nil {
-					return // the test has ended
-				}
+			// A schedule would start its polls at the instant of the node's step, and no seed would repeat that race.
+			var polls sync.WaitGroup
+			for time.Sleep(7 * time.Nanosecond); ctx.Err() == nil; time.Sleep(DefaultInterval + time.Microsecond) {
+				polls.Go(func() { _, _ = p.Poll(ctx, askTwenty) })
 			}
+			polls.Wait()
 		})
 		p.ask(24, 80)
 		_, asked := p.votesIn(span)
 		link := &modem{queue: 300 * time.Millisecond}
 		p.locked(func() { link.bitsPerSecond, p.uplink = 0.7*bits/span.Seconds(), link.carry })
 		fits := 1 - link.bitsPerSecond*3/7/(asked*replysBits)
+		refusals := p.countRefusals(20*time.Second + 2*span)
 		time.Sleep(20 * time.Second)
 		used := p.shareIn(2*span) / fits
-		if t.Logf("it gives %.0f%% of the votes that fit", 100*used); used < 0.5 {
-			t.Error("that is under half")
+		if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals.Load()); used < 0.7 || refusals.Load() > 0 {
+			t.Error("want 70%, and none")
 		}
 		knownbug.Shows(t, "short-uplink-collapses", used < 0.9, "over a tenth of the room is left unused")
 	})

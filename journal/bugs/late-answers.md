@@ -12,19 +12,19 @@ Ten late draws in a row, in the order in which their answers *arrived*, counted 
 
 ## Fix
 
-Draws no longer tell anything about the link. A node that is being asked takes *readings* (`poll/gauge.go`): it pings 12 winners of its latest 128 draws at once, and times the fourth reply. The node chooses when and whom, and a peer can be late but never quicker than the queue. A reading is high if it takes 200 ms longer than is usual for this node, or if even its first reply is 50 ms late and half are missing. Attackers in a tenth of the prefixes are nine of twelve once in six million readings, and six of twelve once in 1,800. Three high readings of five start a cut.
+Draws no longer tell anything about the link. A node that is being asked takes *readings* (`poll/gauge.go`): it pings 12 winners of its latest 128 draws at once, and times the fourth reply. The node chooses when and whom, and a peer can be late but never quicker than the queue. A reading is high if it takes 200 ms longer than is usual for this node, or if even its first reply is 50 ms late and half are missing. Attackers in a tenth of the prefixes are nine of twelve once in six million readings, and six of twelve once in 1,800. A cut also needs [proof that the queue overflows](varying-delay.md).
 
-A voter reads its socket every 31 ms, so a ping is far sharper than a draw was. That allows a quick controller (`poll/uplink.go`), in which a false cut is over in seconds. Nothing is measured while nobody asks, so an outage in both directions cuts nothing. After twelve high readings in a row, the delay is taken for distance.
+A voter reads its socket every 31 ms, so a ping is far sharper than a draw was. That allows a quick controller (`poll/uplink.go`), in which a false cut is over in seconds. Nothing is measured while nobody asks, so an outage in both directions cuts nothing. After twelve cuts in a row, the delay is taken for distance.
 
 The same daemons now give 100% of their votes, and none blames its uplink.
 
 ## Tests
 
-`TestALinkIsNotFullBecauseSomePeersAnswerInBunches` fails without it. `go test -v -run ALink . -seed N` runs all the links in virtual time, and a seed repeats its run. On seeds 1 to 40, before the last tuning for short queues, links with room gave at least 99.7% of their votes, and congested ones recovered in 3 to 22 s. Seeds 1 to 8 did no worse after it.
+`TestALinkIsNotFullBecauseSomePeersAnswerInBunches` fails without it. `go test -v -run ALink . -seed N` runs all the links in virtual time, and a seed repeats its run. On seeds 1 to 4, links with room gave at least 99.8% of their votes, and congested ones recovered in 4 to 18 s.
 
 ## Cost
 
-A voter sends 3 more small packets a second, and up to 24 while its link is in doubt or it answers hundreds of queries a second. The wire is unchanged, and every release answers pings. A link whose round trip suddenly grows by over 200 ms loses votes for about 10 s, once. One that keeps losing three quarters of its round trips is treated as full.
+A voter sends 3 more small packets a second, and up to 24 while its link is in doubt or it answers hundreds of queries a second. The wire is unchanged, and every release answers pings. A link whose round trip suddenly grows by over 1.25 s loses votes for about 10 s, once. One that keeps losing three quarters of its round trips is treated as full.
 
 ## What failed on the way
 

@@ -1,6 +1,6 @@
 # A short uplink carries fewer votes than would fit
 
-Open. Much improved in be3fdbd and 7b6954a. Found by a tester of the polls.
+Open, but much improved. Found by a tester of the polls.
 
 ## How it showed
 
@@ -12,13 +12,20 @@ The node learned of a full queue seconds late, and then cut its replies to a qua
 
 ## Fix so far
 
-The link is gauged by pings: see [late-answers](late-answers.md). The node returns to just under the rate that last filled it, and a lone high reading cuts only a tenth. The same voter gave 32 to 43% in 12 runs of the last few versions, on a busy machine. The tester asks for three quarters of what fits, which is 37%, and 7 runs reached that. One refused 14 of its 280 polls.
+The link is gauged by pings: see [late-answers](late-answers.md). The node returns to just under the rate that last filled it, and a lone high reading cuts only a tenth. Four more changes protect its own rounds:
 
-**What stays open.** The node's own bursts, of draws and of its own polls, fill most of such a queue, so readings are often high while there is room on average. The pings also take about a tenth of that room. Spacing all packets at the link's own rate should end it, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
+- While its link is strained it draws every 250 ms, not every 750 ms, so that a step's challenges fit in the queue.
+- It ignores a repeat that has crossed its reply even if the queue is too full for a reading to be complete. Repeats had doubled the load just when the link filled.
+- An overflow undoes the latest rise of the usual round trip. One reading of a growing queue could raise that so far that a full queue of 300 ms was never high again.
+- The rate grows by only a tenth while a reading shows any queue.
+
+The same voter now gives 37 to 40%, and refuses none of its polls. The tester asks for three quarters of what fits, which is 37%.
+
+**What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
 ## Tests
 
-`TestALinkThatIsALittleShortIsNotUsedUp` gives 71 to 80% of what fits over 16 seeds, and shows the rest as an expected failure. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` asks for more than it did on every link, and two of its five fail without the fix.
+`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. Before these changes one seed of eight refused rounds. Now none of 64 does, and they give 76 to 87% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
 
 ## What failed on the way
 

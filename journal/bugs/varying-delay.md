@@ -1,38 +1,43 @@
 # A voter whose delay varies withholds its votes
 
-Open for swings of over 340 ms. Found by a tester of the core. It came with the uplink's gauge, and b4fec10 does not have it.
+Fixed. Found by a tester of the core. It came with the uplink's gauge, and b4fec10 does not have it.
 
 ## How it showed
 
-1. Start 22 daemons with a floor of 16 and round trips of 20 ms, on links with no limit and no loss. All have a reply, and 16 poll 20 peers four times a second.
-2. Add a delay to one voter's packets now and then, as a download on the same line does.
-3. From 15 s on, count for a minute how many of its votes come within the default timeout of 700 ms.
-
-| Added to the round trip | Two runs | b4fec10 |
-|---|---|---|
-| 260 ms, in 4 s of each 8 | 91%, 91% | 100% |
-| 300 ms, in 5 s of each 20 | 79%, 79% | 100% |
-| 300 ms, in 2 s of each 3 | 8%, 7% | 100% |
-| 300 ms, always | 100% (one run) | not run |
-
-Each withheld vote would have been in time. `status` names the uplink as the bottleneck.
+22 daemons poll each other over links with no limit and no loss. One voter's round trip grows now and then, as under a download on the same line. With 300 ms added in 2 s of each 3 it gave 8% of its votes, and `status` blamed its uplink. Each withheld vote would have been in time.
 
 ## Cause
 
-`poll/uplink.go` takes a reading that is 200 ms over the usual for a queue of the node's own replies, and cuts their rate at each such reading. It concludes that the cuts do not help only after 12 high readings *in a row*. One clear reading starts that count again, and the cuts outweigh the growth between them.
+`poll/uplink.go` took any delay of 200 ms over the usual for a queue of the node's own replies. A delay does not say whose queue it is.
 
-## Fix so far
+## Fix
 
-A reading is high only at 340 ms over the usual, under which the farthest caller's vote is still in time. All three cases above then give 100%. For five minutes after the sampler has had to repeat many challenges the margin is 200 ms again, since a short queue overflows before it is 340 ms long. An outage does that too.
+A queue that the node overfills grows until it drops the end of each burst. So the node holds back only with *proof* (`poll/proof.go`): two late readings within 8 s whose last five pings are never answered. One such reading that also lost nine of twelve counts for a second. Total silence never counts for longer, since it may be an outage.
 
-## Still open
+With proof, delay steers the rate as before. The proof ends 15 s after the node has stopped holding back, or when delays begin at rates that differ 2.5-fold, or after 5 minutes. The rate then grows until the link overflows again or carries everything.
 
-With 400 or 500 ms added, the same tester saw 14 to 86% of the votes, where b4fec10 gives all. A delay alone does not say whose queue it is. The node would have to notice that its cuts do not help, over readings that are not in a row.
-
-## What did not work
-
-The wider margin alone. On a short uplink with a queue of 300 ms the node then filled the link, and refused 26 to 129 of its own 280 polls. Counting a reading from 200 ms on if two of its pings were lost did not help (0 to 231 refused), probably because such a queue still has room for small packets.
+| Added to the round trip of a real daemon, for a minute | With a margin of 340 ms | Now |
+|---|---|---|
+| 300 ms, in 2 s of each 3 | 100% | 100% |
+| 500 ms, in 4 s of each 8 | 68% | 100% |
+| 600 ms, in 0.4 s of each 1 | 100%, but it blamed its uplink | 100% |
+| 1 s, in 5 s of each 7 | 24% | 100% |
 
 ## Tests
 
-`TestALinkWhoseDelayVariesKeepsItsReplies`. `TestALinkWhoseDelayVariesWidelyKeepsItsReplies` shows what is left.
+`TestALinkWhoseDelayVariesKeepsItsReplies` has nine swings. The other tests of `poll_delay_test.go` add loss, hostile peers, outages and congestion. With the margin alone, 600 ms in 2 s of each 3 gave 5% of the votes.
+
+## Cost
+
+- The first cut on a full link comes about a second later, or when a long queue has filled.
+- A link that stays too thin, and never overflows by itself, is made to overflow every 5 minutes. That costs some 5 to 10 s of its votes.
+- A node sends up to 24 pings a second while its link is late.
+- A swing of over 1.25 s can't be told from loss, and still costs votes. At the default timeout those of its slow part are late anyway.
+- After real congestion see [swings-prolong-holding-back](swings-prolong-holding-back.md).
+
+## What did not work
+
+1. A margin of 340 ms, which narrowed after losses ("Allow a voter's round trip to swing before calling its uplink full"). Wider swings still cost votes, and `TestVotersOnNarrowLinks` failed twice of twice on a busy machine.
+2. A proof of 15 s, and four times as long after each trial. The trials took a link with a queue of 4 s from 94% of what fits to about 50%.
+3. Ending the proof at any high reading under 30% of the ceiling. A real queue drains for that long, so trial followed trial.
+4. Four last pings. With a fifth of the pings lost, one seed of eight found a false proof in three minutes.

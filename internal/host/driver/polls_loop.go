@@ -64,11 +64,10 @@ func (l *loop) advancePolls(now core.Instant, behind bool) {
 		return
 	}
 	p.SetBehind(behind)
-	if l.core.Lossy() {
-		p.NoteLosses(now)
-	}
 	if p.LinkStrained() {
 		l.space(now)
+		// A rest's worth of draws is more than is left of a short queue.
+		l.longest = min(l.longest, core.Step)
 	}
 	l.voting.active, l.voting.due = now < p.usedUntil, p.Advance(now)
 	for signal, at := range p.alarms {

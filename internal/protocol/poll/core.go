@@ -58,6 +58,10 @@ type Outbox interface {
 	Send(from, to prefix.Host, packet []byte)
 }
 
+// Pinger pings so many of the peers that the sampler has lately drawn, unless it reports that there
+// are too few, and calls answered with each round trip. Pings leave in the order of the calls.
+type Pinger func(now time.Duration, peers int, answered func(took time.Duration)) bool
+
 // Config is who the node is, and what its core is connected to.
 type Config struct {
 	Network string
@@ -67,9 +71,8 @@ type Config struct {
 	Random  *rand.Rand
 	Sampler Sampler
 	Outbox  Outbox
-	// Ping pings so many of the peers that the sampler has lately drawn, unless it reports that there are too
-	// few, and calls answered with each round trip. Without it the node never holds back for its uplink.
-	Ping func(now time.Duration, peers int, answered func(took time.Duration)) bool
+	// Without Ping the node never holds back for its uplink.
+	Ping Pinger
 }
 
 // Counters count events since the first use of polls.

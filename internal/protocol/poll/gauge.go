@@ -5,17 +5,18 @@ import "time"
 // The node can't see the queue in its modem, so it pings several peers at once and times the fourth
 // reply. A peer can be late or silent, but never quicker than the queue. So a reading is high only if
 // half or more of twelve peers that the sampler drew are late together, and a tenth of the prefixes can't do that.
+//
+// A delay does not say whose queue it is. But a queue that the node itself overfills does not stand still:
+// it grows until it drops the end of each burst. So a high reading shows an overflow if its last five
+// pings are never answered. No peer knows where in a reading its ping was.
 
 const (
 	// Witnesses is how many peers a reading pings. It is the time until quorum of them have replied.
 	Witnesses, quorum = 12, 4
+	// tailPings are its last. A tenth of the prefixes are all of them in one reading of 100,000.
+	tailPings = 5
 	// margin is how far readings of a link stray from its usual.
 	margin = 200 * time.Millisecond
-	// lateMargin is how much longer than usual a reading must be to show a queue that costs votes. Under
-	// it the reply to the farthest caller is still in time, and the delay may be another program's doing.
-	// But a short queue overflows sooner, so margin applies for waryTime after the sampler has lost many challenges.
-	lateMargin = 340 * time.Millisecond
-	waryTime   = 5 * time.Minute
 	// longestReading is the wait of the first reading, which has nothing to go by. One that is complete
 	// later is still taken for the usual.
 	longestReading = 1100 * time.Millisecond
@@ -24,6 +25,8 @@ const (
 	shortMargin = 50 * time.Millisecond
 	// slowReading is more than a peer that does not vote takes to read a ping.
 	slowReading = 750 * time.Millisecond
+	// A ping is lost if it has not been answered for lostTime more than is usual.
+	lostTime = 1250 * time.Millisecond
 )
 
 // gauge takes readings of the link, one at a time.
@@ -40,6 +43,8 @@ type gauge struct {
 	heard time.Duration
 	// usual is toward the longest that a reading takes without a queue, or zero before the first.
 	usual time.Duration
+	// settled is usual without what it has risen by in the last half minute or so.
+	settled time.Duration
 	// usualFirst is about what its first reply takes then.
 	usualFirst time.Duration
 	// spread is how much later than its first reply a high reading has lately been complete. A queue delays
@@ -47,38 +52,46 @@ type gauge struct {
 	spread time.Duration
 	// learned is when usual was last moved.
 	learned time.Duration
-	// waryUntil is until when the narrower margin applies.
-	waryUntil time.Duration
+	// ripening has the high readings whose last pings may yet be answered, oldest first.
+	ripening []*reading
 }
 
-// NoteLosses says that the sampler has just had to repeat many challenges.
-func (c *Core) NoteLosses(now time.Duration) { c.uplink.gauge.waryUntil = now + waryTime }
-
 type reading struct {
-	replies int
+	began time.Duration
+	// replies counts those to all its pings, and tail those to the last tailPings.
+	replies, tail int
 	// first is the round trip of the first reply, and took that of the one that made the quorum.
 	first, took time.Duration
 }
 
-// begin starts a reading, and returns what to call with the round trip of each of its pings.
-func (g *gauge) begin(now time.Duration) func(took time.Duration) {
-	r := new(reading)
-	g.open, g.began = r, now
-	return func(took time.Duration) {
-		g.heard = max(g.heard, now+took)
-		switch r.replies++; r.replies {
-		case 1:
-			r.first = took
-		case quorum:
-			r.took = took
-			if g.latest = *r; g.usual == 0 {
-				g.accept()
-			}
-		case 2 * quorum:
-			// Few were lost, which would have made it late too.
-			if r.took > g.longest() {
-				g.spread = max(g.spread, r.took-r.first)
-			}
+// begin starts a reading, unless there are too few peers to ping.
+func (g *gauge) begin(now time.Duration, ping Pinger) {
+	r := &reading{began: now}
+	g.began = now
+	head := func(took time.Duration) { g.noteReply(r, took) }
+	tail := func(took time.Duration) {
+		r.tail++
+		g.noteReply(r, took)
+	}
+	if ping(now, Witnesses-tailPings, head) && ping(now, tailPings, tail) {
+		g.open = r
+	}
+}
+
+func (g *gauge) noteReply(r *reading, took time.Duration) {
+	g.heard = max(g.heard, r.began+took)
+	switch r.replies++; r.replies {
+	case 1:
+		r.first = took
+	case quorum:
+		r.took = took
+		if g.latest = *r; g.usual == 0 {
+			g.accept()
+		}
+	case 2 * quorum:
+		// Few were lost, which would have made it late too.
+		if r.took > g.longest() {
+			g.spread = max(g.spread, r.took-r.first)
 		}
 	}
 }
@@ -88,27 +101,46 @@ func (g *gauge) longest() time.Duration {
 	if g.usual == 0 {
 		return longestReading
 	}
-	if g.began < g.waryUntil {
-		return g.usual + max(margin, g.spread+margin/4)
-	}
-	return g.usual + max(lateMargin, g.spread+margin/4)
+	return g.usual + max(margin, g.spread+margin/4)
 }
 
 // finish ends the open reading if its outcome is known, and reports whether it is high.
 func (g *gauge) finish(now time.Duration) (high, done bool) {
-	longest := g.longest()
-	switch r := g.open; {
+	longest, r := g.longest(), g.open
+	switch {
 	case r == nil:
 		return false, false
 	case r.replies > Witnesses/2, r.replies >= quorum && r.first <= g.usualFirst+shortMargin:
-		g.open, g.dropped = nil, false
-		return r.took > longest, true
+		high, g.dropped = r.took > longest, false
 	case now-g.began > longest:
-		g.open, g.dropped = nil, r.replies > 0 && r.first <= g.usual
-		return true, true
+		high, g.dropped = true, r.replies > 0 && r.first <= g.usual
+	default:
+		return false, false
 	}
-	return false, false
+	if g.open = nil; high {
+		g.ripening = append(g.ripening, r)
+	}
+	return high, true
 }
+
+// overflow is a high reading whose last pings were lost.
+type overflow struct {
+	// heavy says that it had no quorum. Silent says that it had no reply, and that there is no sign of a queue longer than the wait.
+	heavy, silent bool
+}
+
+// overflowed reports whether a reading has just turned out to be an overflow.
+func (g *gauge) overflowed(now time.Duration) (o overflow, ok bool) {
+	if len(g.ripening) == 0 || now-g.ripening[0].began <= g.usual+lostTime {
+		return o, false
+	}
+	r := g.ripening[0]
+	g.ripening = g.ripening[1:]
+	return overflow{heavy: r.replies < quorum, silent: r.replies == 0 && g.latest.took <= g.usual+lostTime}, r.tail == 0
+}
+
+// down reports whether all pings have lately been lost.
+func (g *gauge) down(now time.Duration) bool { return now-g.heard > g.usual+lostTime }
 
 // queue returns about how long the pings of the latest reading waited. It is too rough to hold back honest votes by.
 func (g *gauge) queue() time.Duration { return g.latest.first - g.usualFirst }
@@ -129,8 +161,16 @@ func (g *gauge) learn(now time.Duration, strained bool) {
 		g.usual += max(gap/8, min(gap, margin)/2)
 		g.usualFirst += min(firstGap, shortMargin) / 8
 		g.spread, g.learned = g.spread-g.spread/32, now
+		g.settled += (g.usual - g.settled) / 8
 	}
+	g.settled = min(g.settled, g.usual)
 }
 
+// unlearn takes the latest rise of usual for the start of a queue. A short one would otherwise never make a reading high.
+func (g *gauge) unlearn() { g.usual = g.settled }
+
 // accept takes the latest reading for the link's own round trip.
-func (g *gauge) accept() { g.usual, g.usualFirst = max(g.latest.took, 1), g.latest.first }
+func (g *gauge) accept() {
+	g.usual, g.usualFirst = max(g.latest.took, 1), g.latest.first
+	g.settled = g.usual
+}

@@ -10,18 +10,17 @@ import (
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks
 // again, which keeps the link full, and the sampler's handshakes are lost with the rest. So a node
-// whose gauge shows a queue finds the rate of replies that the link carries.
+// whose link is proved full finds the rate of replies that it carries, by the delay that its gauge shows.
+// Without that proof a delay is somebody else's doing, and holding back would only cost votes.
 //
 // An attacker would like honest nodes to hold back their votes. So only a high reading takes room from
 // queries within their quotas. What callers do can bring the next reading forward, but never makes it high.
 
 const (
-	// A link is full if provingReadings of the last keptReadings were high. Once the node holds back, one does.
-	provingReadings, keptReadings = 3, 5
-	// After futileReadings high ones in a row the queue is not the node's doing, so it is taken for distance.
-	futileReadings = 12
-	// A link is down if no ping has been answered for downTime more than is usual.
-	downTime = 1250 * time.Millisecond
+	// A link is strained while one of the last keptReadings was high.
+	keptReadings = 5
+	// After futileCuts in a row the delay is taken for distance. After settledReadings high ones that prove nothing it is no news.
+	futileCuts, settledReadings = 12, 32
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
 	quietTime = 500 * time.Millisecond
 
@@ -41,6 +40,8 @@ const (
 	// A clear one raises the rate by usualGrowth, or by mostGrowth while most honest queries are refused.
 	// That undoes the deepest cut in five seconds.
 	usualGrowth, mostGrowth = 0.45, 0.9
+	// A high one that follows the end of a proof raises it by at least trialGrowth.
+	trialGrowth = 0.1
 	// What only queries beyond their quotas need shrinks by yielding whenever a reading has met any queue.
 	yielding = 0.2
 	// Once a ceiling is known, the rate returns to resumeShare of it. Its growth is leastGrowth
@@ -55,8 +56,11 @@ const (
 // uplink decides how many replies the node's link can carry.
 type uplink struct {
 	gauge gauge
+	proof proof
 	// highs has a bit for each of the last readings, the latest lowest, which is set if it was high.
 	highs uint32
+	// cuts counts those of them in a row that have cut the rate.
+	cuts int
 	// asked is when a query last came.
 	asked time.Duration
 
@@ -80,7 +84,7 @@ type span struct {
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now, waryUntil: now - calmPause}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
+	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, proof: newProof(now), asked: now - quietTime, tenderUntil: now, span: span{since: now}}
 }
 
 // LinkStrained reports whether a reading has lately been high, or replies are held back.
@@ -93,6 +97,9 @@ func (u *uplink) highsInARow() int { return bits.TrailingZeros32(^u.highs) }
 
 // short reports whether queries within their quotas have just been refused.
 func (u *uplink) short() bool { return u.span.needed+u.before.needed > 0 }
+
+// suffices reports whether the rate has lately had room for all queries.
+func (u *uplink) suffices() bool { return u.span.refused+u.before.refused == 0 }
 
 // admits reports whether there is room for the reply to a query with this claim.
 func (u *uplink) admits(now time.Duration, of claim) bool {
@@ -125,18 +132,26 @@ func (u *uplink) spend(now time.Duration, echo bool) {
 // underWay reports whether a reply that is so old can't have reached its caller before the caller asked again.
 // On a link that is quick and clear the doubt goes to the caller.
 func (u *uplink) underWay(age time.Duration) bool {
-	return (u.highsInARow() > 0 || u.gauge.latest.took > slowReading) && age < u.gauge.latest.took
+	took, high := u.gauge.latest.took, u.highsInARow() > 0
+	if high && !u.gauge.dropped {
+		// The reading may never be complete, and many callers are farther than its quickest peers.
+		took = max(took, u.gauge.longest()+margin)
+	}
+	return (high || took > slowReading) && age < took
 }
 
 // watchUplink takes readings while the node is asked, and sets the rate by them.
 func (c *Core) watchUplink(now time.Duration) {
 	u := &c.uplink
 	if quiet := now - u.asked; quiet >= quietTime {
-		u.gauge.open, u.highs = nil, 0
+		u.gauge.open, u.gauge.ripening, u.highs, u.cuts = nil, nil, 0, 0
 		if quiet >= calmPause {
-			u.release()
+			u.release(now)
 		}
 		return
+	}
+	if o, ok := u.gauge.overflowed(now); ok {
+		u.noteOverflow(now, o)
 	}
 	if high, done := u.gauge.finish(now); done {
 		if high {
@@ -146,17 +161,17 @@ func (c *Core) watchUplink(now time.Duration) {
 		}
 		u.before, u.span = u.span, span{since: now}
 	}
-	if u.gauge.open == nil && now-u.gauge.began >= u.pause() && c.config.Ping != nil {
-		if pinged := c.config.Ping(now, Witnesses, u.gauge.begin(now)); !pinged {
-			u.gauge.open = nil
-		}
+	if u.gauge.open == nil && now-u.gauge.began >= u.pause(now) && c.config.Ping != nil {
+		u.gauge.begin(now, c.config.Ping)
 	}
 }
 
-func (u *uplink) pause() time.Duration {
+func (u *uplink) pause(now time.Duration) time.Duration {
 	switch served := u.span.served; {
 	case served >= alertReplies:
 		return alertPause
+	case u.highsInARow() == settledReadings && !u.holding() && !u.proof.fresh(now):
+		return calmPause
 	case u.ceiling > 0 && u.highsInARow() == 0 && math.Abs(u.growth()) < usualGrowth/4:
 		return steadyPause
 	case u.strained(), float64(u.span.echoes) >= max(alertEchoes, echoShare*float64(served)):
@@ -165,17 +180,53 @@ func (u *uplink) pause() time.Duration {
 	return calmPause
 }
 
+// noteOverflow makes the first cut as soon as there is proof. The next reading would be too late for the sampler.
+func (u *uplink) noteOverflow(now time.Duration, o overflow) {
+	u.gauge.unlearn()
+	u.proof.noteOverflow(now, o, u.holding())
+	if !u.holding() && u.highsInARow() > 0 && u.proof.holds(now) {
+		served := float64(u.before.served+u.span.served) / (now - u.before.since).Seconds()
+		u.setRate(now, max(deepCut*served, leastRate))
+	}
+}
+
 func (u *uplink) noteHigh(now time.Duration) {
+	if u.holding() && u.highsInARow() == 0 {
+		u.proof.noteOnset(now, u.rate)
+	}
 	u.highs = u.highs<<1 | 1
+	if u.proof.holds(now) {
+		u.noteFull(now)
+	} else {
+		u.noteLate(now)
+	}
+}
+
+// noteLate takes a high reading of a link that is not proved full. The rate grows until the link overflows, or none is needed.
+func (u *uplink) noteLate(now time.Duration) {
+	u.cuts = 0
+	switch {
+	case !u.holding():
+	case u.suffices():
+		u.release(now)
+	case u.ceiling == 0:
+		u.setRate(now, u.rate*(1+usualGrowth))
+	default:
+		u.setRate(now, u.rate*(1+max(u.growth(), trialGrowth)))
+	}
+}
+
+// noteFull takes a high reading of a link that is proved full.
+func (u *uplink) noteFull(now time.Duration) {
+	u.cuts++
 	share, tender := deepCut, tenderTime
 	switch {
-	case !u.holding() && u.recentHighs() < provingReadings:
-		return
-	case u.highsInARow() >= futileReadings:
+	case u.cuts >= futileCuts:
 		u.gauge.accept()
+		u.proof.doubt(now)
 		u.ceiling = 0
 		return
-	case now-u.gauge.heard > downTime+u.gauge.usual:
+	case u.gauge.down(now):
 		// A link that is down says nothing of what the link carries.
 		u.ceiling, tender = 0, 0
 	case u.holding() && u.highsInARow() == 1 && u.gauge.dropped:
@@ -196,11 +247,13 @@ func (u *uplink) noteHigh(now time.Duration) {
 
 func (u *uplink) noteClear(now time.Duration) {
 	u.gauge.learn(now, u.strained())
-	u.highs <<= 1
+	u.highs, u.cuts = u.highs<<1, 0
 	switch {
 	case !u.holding():
-	case u.span.refused == 0 && u.before.refused == 0:
-		u.release()
+	case u.suffices():
+		if u.gauge.queue() <= margin/2 {
+			u.release(now)
+		}
 	default:
 		u.cleared = max(u.used(now), resumeShare*u.ceiling)
 		if resumes := u.highs&2 != 0; resumes && u.rate < resumeShare*u.ceiling {
@@ -226,6 +279,8 @@ func (u *uplink) growth() float64 {
 		return growth * 2 / 3
 	case u.ceiling > 0 && queue > margin/2:
 		return leastGrowth
+	case queue > margin/2:
+		return trialGrowth
 	case u.ceiling == 0 && u.span.needed > u.span.served:
 		return mostGrowth
 	}
@@ -249,4 +304,7 @@ func (u *uplink) setRate(now time.Duration, rate float64) {
 	u.bucket.SetRate(rate, 2+int(rate*burstTime.Seconds()))
 }
 
-func (u *uplink) release() { u.rate, u.ceiling, u.bucket = 0, 0, limit.Bucket{} }
+func (u *uplink) release(now time.Duration) {
+	u.rate, u.ceiling, u.bucket = 0, 0, limit.Bucket{}
+	u.proof.noteRoom(now)
+}

@@ -2,6 +2,7 @@ package advice
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -15,17 +16,29 @@ func (s *Facts) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < un
 
 // whyUnsampled says what keeps others from sampling the node, if anything does.
 func (s *Facts) whyUnsampled() string {
+	if s.Offered {
+		return s.callersFault()
+	}
+	const withdrawn = "Nobody samples this node because it is set to not serving, or its lease has run out. That is right for a seed: at any other node, start the application, or set the node to serving once it is ready."
+	return strings.TrimSpace(withdrawn + " " + s.callersFault())
+}
+
+// callersFault says what keeps callers from the node, if anything does. A seed needs them too.
+func (s *Facts) callersFault() string {
 	port, mapping := s.Port, s.Proposals.Mapping
 	proposed := !s.Proposals.Advertised.IsZero() || mapping.Outside.IsValid()
 	switch {
-	case !s.Offered:
-		return "Nobody samples this node because it is set to not serving, or its lease has run out. That is right for a seed: at any other node, start the application, or set the node to serving once it is ready."
 	case s.behindProxy():
 		return fmt.Sprintf("Callers arrive from private addresses and are dropped, so a proxy seems to hide them: use the host's network, or forward UDP port %d in a way that keeps source addresses.", port)
 	case s.Proposals.NameErr != nil:
 		return fmt.Sprintf("The advertised name cannot be used (%v): check the name and this host's DNS.", s.Proposals.NameErr)
 	case mapping.Problem != "":
 		return fmt.Sprintf("Port mapping has failed (%s): mend that, or forward UDP port %d and any service port by hand and turn off port-mapping.", mapping.Problem, port)
+	case !s.Offered && s.Reachability == presence.Unreachable:
+		// Such a node asks no peer to test its address, so this is no proof of a fault.
+		return fmt.Sprintf("No caller has confirmed its address%s: check that UDP port %d is open and any advertised address is right.", s.seenAt(), port)
+	case !s.Offered:
+		return ""
 	case s.Reachability == presence.Unreachable:
 		return s.whyUnreachable()
 	case s.Reachability == presence.Unknown && s.PortRewritten && !proposed:

@@ -65,8 +65,19 @@ func becomeServiceUser() error {
 	}
 	uid, uidErr := strconv.Atoi(account.Uid)
 	gid, gidErr := strconv.Atoi(account.Gid)
-	if err := errors.Join(uidErr, gidErr); err != nil {
+	groups, groupsErr := groupsOf(account)
+	if err := errors.Join(uidErr, gidErr, groupsErr); err != nil {
 		return err
 	}
-	return errors.Join(syscall.Setgroups(nil), syscall.Setgid(gid), syscall.Setuid(uid))
+	return errors.Join(syscall.Setgroups(groups), syscall.Setgid(gid), syscall.Setuid(uid))
+}
+
+// groupsOf returns the groups that an account is a member of, which systemd gives its service too.
+func groupsOf(account *user.User) ([]int, error) {
+	ids, err := account.GroupIds()
+	groups := make([]int, len(ids))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		groups[i], err = strconv.Atoi(ids[i])
+	}
+	return groups, err
 }

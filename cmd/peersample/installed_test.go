@@ -4,6 +4,8 @@ package main
 
 import (
 	"os"
+	"os/user"
+	"slices"
 	"testing"
 )
 
@@ -33,4 +35,14 @@ func TestRootChecksOnlyWhatTheServiceCanRead(t *testing.T) {
 	}
 	checkAt(0o644).expect(t, 0)
 	checkAt(0o640).expect(t, 1, "network.toml: permission denied")
+}
+
+func TestCheckKeepsTheGroupsOfTheAccount(t *testing.T) {
+	account, err := user.Current()
+	check(t, err)
+	groups, err := groupsOf(account)
+	check(t, err)
+	if !slices.Contains(groups, os.Getgid()) {
+		t.Errorf("%s has the groups %v", account.Username, groups)
+	}
 }

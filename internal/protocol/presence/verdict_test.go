@@ -140,11 +140,11 @@ func TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome(t *testing.T) {
 			l, open := newLine(t, peers, none), withPort(home, 41_000)
 			l.outside, l.forwarded, l.fair = open, open, false
 			l.drawnFrom = l.now + late + time.Minute
-			for i := range promised / step {
-				l.fair = i*step >= late
+			for age := time.Duration(0); age < promised; age += step {
+				l.fair = age >= late
 				// The stranger's challenge comes in at the open port.
 				if l.Owns(home, none) {
-					t.Fatalf("among %d, %v after its start, it signs for the closed port", peers, i*step)
+					t.Fatalf("among %d, %v after its start, it signs for the closed port", peers, age)
 				}
 				l.run(step)
 			}

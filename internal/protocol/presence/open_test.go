@@ -19,3 +19,14 @@ func TestAStrangerWhoNamesTheClosedPortKeepsANewHomeOut(t *testing.T) {
 	_, sampled := l.sampled[home]
 	knownbug.Shows(t, "stranger-picks-port", !sampled, "it signs for %v, and has been sampled at %v: %v", l.Address(), home, sampled)
 }
+
+func TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks(t *testing.T) {
+	l := newLine(t, 20, none)
+	l.knocking = false
+	l.run(promised)
+	l.wantUnannounced()
+	l.forwarded = home
+	l.run(5 * promised)
+	_, sampled := l.sampled[home]
+	knownbug.Shows(t, "transport-late-forward", !sampled, "it has been sampled: %v", sampled)
+}

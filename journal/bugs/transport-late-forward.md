@@ -1,0 +1,19 @@
+# Among nodes on a custom Transport, a port that is forwarded late is never found
+
+Open. Found by a tester of the connectors. It is what remains of [transport-no-strangers](transport-no-strangers.md).
+
+## How it showed
+
+Among 20 embedded nodes on a custom `Transport`, three homes forwarded their ports 90 s after their start. Nobody sampled them in the next 5 minutes, in two runs. Among daemons that took under 60 s.
+
+## Cause
+
+A home announces itself once a stranger has got in. In a small network it has soon called every peer, so only a knock from another port can be a stranger. A `Transport` has one port. The home then gets the same packets whether its port is open or not.
+
+## What was considered
+
+Not calling some peer for five minutes would make it a stranger, but would also take it out of the home's draws. Announcing without proof would announce every closed home. Neither was built. `advertise` or `port-mapping` at the home avoids it.
+
+## Test
+
+`TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks`.

@@ -1,6 +1,7 @@
 package peersample
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -28,4 +29,31 @@ func TestSettingAnotherCapAtEachStartLeavesTheUsualSize(t *testing.T) {
 			t.Errorf("after %d starts its usual size is %d", starts, usual)
 		}
 	})
+}
+
+// Under a low cap the memory holds few of a large holder's hosts, and under a high one it learns the rest.
+func TestAFloorThatWasFarTooHighForAWhileLeavesTheUsualSize(t *testing.T) {
+	for _, restarts := range [][2]bool{{false, false}, {false, true}, {true, false}, {true, true}} {
+		t.Run(fmt.Sprint(restarts), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, m *memNet) {
+				m.withOneHolder()
+				config := member()
+				config.StateDir, config.ASMap = t.TempDir(), upperLoopback
+				n := m.start(testAddress(12), config)
+				await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 13 })
+				for i, floor := range []int{4000, MinPeers} {
+					time.Sleep(time.Minute)
+					if config.MinPrefixes = floor; restarts[i] {
+						closeNode(t, n.Node)
+						n = m.start(testAddress(12), config)
+					} else {
+						wantNoError(t, n.SetMinPrefixes(Floors{All: floor}))
+					}
+				}
+				if usual := n.Status().UsualPrefixes; usual != 13 {
+					t.Errorf("with restarts %v its usual size is %d", restarts, usual)
+				}
+			})
+		})
+	}
 }

@@ -157,7 +157,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		Seeds:    n.seeds.First(),
 		Observer: n.census,
 		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
-		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usualUnder(p.Rules, &saved), ShrunkAt: heardOf(p, &saved), Served: saved.Served},
+		Saved:    restored(p, &saved),
 		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})

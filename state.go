@@ -5,11 +5,13 @@ import (
 	"github.com/tessellate/peersample/internal/policy/keeper"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // state copies what is to be saved.
 func (n *Node) state(withMemory bool) (s store.State) {
 	var rules prefix.Rules
+	var usual reach.Usual
 	n.driver.Do(func(c *core.Core, _ core.Instant) {
 		s.Files, rules = n.policy.Kept(), n.policy.Rules
 		if !withMemory {
@@ -17,28 +19,30 @@ func (n *Node) state(withMemory bool) (s store.State) {
 		}
 		kept, hosts, most := c.Keep()
 		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, ShrunkAt: kept.ShrunkAt, Served: kept.Served}
+		usual.Weight = kept.Weight
 		for host := range hosts {
 			s.Memory.Hosts = s.Memory.Hosts.Append(host)
 		}
 	})
 	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
-	s.Memory.Weight = rules.Weigh(s.Memory.Hosts.All)
+	s.Memory.Weight = usual.Unit(rules.Weigh(s.Memory.Hosts.All))
 	return s
 }
 
-// usualUnder returns a saved usual size in the unit of these rules, which may have changed since.
-func usualUnder(rules prefix.Rules, saved *store.Memory) float64 {
-	if saved.Weight == 0 {
-		return saved.Usual
-	}
-	return saved.Usual * rules.Weigh(saved.Hosts.All) / saved.Weight
+// restored returns a saved memory with its usual size in the unit of the rules in force, which may have changed since.
+func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
+	usual := reach.Usual{All: saved.Usual}.Convert(saved.Weight, p.Rules.Weigh(saved.Hosts.All))
+	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual.All, Weight: usual.Weight, ShrunkAt: heardOf(p, saved), Served: saved.Served}
 }
 
 // heardOf returns the latest loss that a saved usual size has allowed for.
 func heardOf(p *keeper.Keeper, saved *store.Memory) uint32 {
 	switch {
+	case saved.Floor > p.Floors.All:
+		// Format 2 does not say. But a loss is cured with a lower floor, so that one was off at the time.
+		return 0
 	case saved.Weight == 0:
-		// Formats before 3 do not say, and the cautious reading is that it is no older than the file in force.
+		// Otherwise the cautious reading of formats before 3 is that it is no older than the file in force.
 		return max(p.Floors.ShrunkAt, saved.ShrunkAt)
 	case p.Disowned:
 		// The word came from files that the local one has undone, as a thief's. That of files which were lost stands.

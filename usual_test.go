@@ -1,6 +1,7 @@
 package peersample
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -43,4 +44,24 @@ func TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf(t *testing.T) {
 			t.Errorf("its usual size is %d", usual)
 		}
 	})
+}
+
+func TestAnUpgradeTakesWordOfALossThatCameWithALowerFloor(t *testing.T) {
+	memory, err := os.ReadFile("internal/host/store/testdata/format2/memory") // saved under a floor of 7,000
+	wantNoError(t, err)
+	for _, c := range []struct {
+		floor, shrunkAt int
+		kept            bool
+	}{{5000, 2, false}, {6999, 2, false}, {5000, 0, true}, {7000, 2, true}, {7100, 2, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, m *memNet) {
+				file := fmt.Sprintf("network = 'fixture'\nprivate = true\nserial = 2\nshrunk-at = %d\nmin-prefixes = %d\n", c.shrunkAt, c.floor)
+				config := Config{Network: "fixture", NetworkFile: []byte(file), StateDir: t.TempDir()}
+				wantNoError(t, os.WriteFile(filepath.Join(config.StateDir, "memory"), memory, 0o600))
+				if usual := m.start(testAddress(0), config).Status().UsualPrefixes; usual > 0 != c.kept {
+					t.Errorf("%+v: its usual size is %d", c, usual)
+				}
+			})
+		})
+	}
 }

@@ -14,7 +14,7 @@ By the code, a file that omits the key and a later one that restores it do the s
 
 ## Fix
 
-A node keeps the latest loss that it has heard of, across restarts too, and takes only a later one for news. A memory of an earlier format counts as having heard of the one in force.
+A node keeps the latest loss that it has heard of, across restarts too, and takes only a later one for news. A memory of an earlier format counts as having heard of the one in force, [unless it was saved under a higher floor](upgrade-ignores-cure.md).
 
 ## Tests
 
@@ -22,7 +22,7 @@ A node keeps the latest loss that it has heard of, across restarts too, and take
 
 ## Cost
 
-A node that is upgraded in a halt needs `reset-reach`, or a later word.
+A node that is upgraded in a halt, after it has taken the lower floor, needs `reset-reach`, or a later word.
 
 ## What did not work
 

@@ -18,7 +18,7 @@ import (
 //	weight, a float(8) shrunk at(4) time served, in seconds(4)
 //	hosts
 //
-// Format 1 lacks the second line. Format 2 has 20 other bytes before the time served, which are not used.
+// Format 1 lacks the second line. Format 2 has 20 other bytes before the time served, of which only the floor(4), after the first 8, is used.
 const (
 	memoryFile    = "memory"
 	head1         = sha256.Size + 8 + 8
@@ -40,6 +40,8 @@ type Memory struct {
 	// after which loss that was seen. Both are zero before format 3.
 	Weight   float64
 	ShrunkAt uint32
+	// Floor is the one under which Usual was seen. Only format 2 has it, and it is never written.
+	Floor int
 	// Served is for how long Usual was seen, to the second. It is zero in format 1.
 	Served time.Duration
 	// Hosts keep their order.
@@ -100,6 +102,9 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	}
 	if format > 1 {
 		m.Served = time.Duration(order.Uint32(b[head-4:])) * time.Second
+	}
+	if format == 2 {
+		m.Floor = int(int32(order.Uint32(b[head1+8:])))
 	}
 	if format > 2 {
 		m.Weight, m.ShrunkAt = math.Float64frombits(order.Uint64(b[head1:])), order.Uint32(b[head1+8:])

@@ -235,7 +235,7 @@ func TestFormat3KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
 
 func TestFormat2OpensWhole(t *testing.T) {
 	want := sampleMemory
-	want.Served = 3 * time.Hour
+	want.Served, want.Floor = 3*time.Hour, 7000
 	if m, err := decodeMemory(must(os.ReadFile("testdata/format2/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
 		t.Errorf("memory %+v, error %v", m, err)
 	}

@@ -53,9 +53,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}
-	if before > 0 {
-		c.gate.Size.Scale(after / before)
-	}
+	c.gate.Size.Convert(before, after)
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -32,6 +32,29 @@ type Usual struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
+	// Weight is what the remembered hosts weighed when All was converted to a finer unit, if that was lately.
+	Weight float64
+}
+
+// Unit returns the weight that All goes with, given what the remembered hosts weigh now. Under a finer unit the
+// memory takes in hosts that it had no room for. Those were never in All, so they must not lower it on the way back.
+func (u Usual) Unit(weight float64) float64 {
+	if u.Weight > 0 {
+		return min(weight, u.Weight)
+	}
+	return weight
+}
+
+// Convert returns the size in another unit, given what the remembered hosts weigh in each.
+func (u Usual) Convert(before, after float64) Usual {
+	if before = u.Unit(before); before == 0 {
+		return u
+	}
+	u.All, u.Weight = u.All*after/before, 0
+	if after > before {
+		u.Weight = after
+	}
+	return u
 }
 
 // Size says how many live prefixes are required: the floor, or a share of the usual
@@ -45,6 +68,8 @@ type Size struct {
 	floors Floors
 	share  float64
 	usual  float64
+	// weight is Usual.Weight.
+	weight float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
 	// means holds the mean live prefixes of each finished span, the latest first.
@@ -64,7 +89,7 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 	s.served = min(max(saved.Served, 0), mostCarried)
 	s.began = s.served
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
-		s.usual = saved.All
+		s.usual, s.weight = saved.All, saved.Weight
 	}
 	s.rest(max(ago, 0))
 	return s
@@ -87,12 +112,15 @@ func (s *Size) Floor() int { return s.floors.All }
 // at about the same time, and if all then judged by their first minute, a short visit would halt the network.
 func (s *Size) Reset() {
 	s.shrunkAt = s.floors.ShrunkAt
-	s.Scale(0)
+	s.begin(Usual{})
 }
 
-// Scale converts the usual size to another unit, as when prefixes are regrouped.
-func (s *Size) Scale(factor float64) {
-	s.usual *= factor
+// Convert takes the usual size to another unit, as when prefixes are regrouped.
+func (s *Size) Convert(before, after float64) { s.begin(s.Lasting().Convert(before, after)) }
+
+// begin starts the spans afresh from a size.
+func (s *Size) begin(u Usual) {
+	s.usual, s.weight = u.All, u.Weight
 	s.served = min(s.served, mostCarried)
 	s.means, s.present, s.began = [spans]float64{}, 0, s.served
 }
@@ -110,7 +138,7 @@ func (s *Size) Backstop() float64 { return s.share * math.Round(s.usual) }
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.usual) }
 
 // Lasting returns what to keep across a restart.
-func (s *Size) Lasting() Usual { return Usual{s.usual, s.shrunkAt, s.served} }
+func (s *Size) Lasting() Usual { return Usual{s.usual, s.shrunkAt, s.served, s.weight} }
 
 // left returns the share of something that outlasts a time.
 func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elapsed) / float64(half)) }
@@ -140,5 +168,7 @@ func (s *Size) see(elapsed time.Duration, live float64) {
 	}
 	copy(s.means[1:], s.means[:])
 	s.means[0], s.present, s.began = mean, 0, s.served
-	s.usual = max(s.usual, slices.Min(s.means[:]))
+	if lasting := slices.Min(s.means[:]); lasting > 0 {
+		s.usual, s.weight = max(s.usual, lasting), 0
+	}
 }

@@ -27,3 +27,5 @@ When a link falls silent, the polls of the first third of a second are each sent
 ## Not chosen
 
 Asking one or two peers first. That adds a round trip, which the default timeout does not have even at 100 ms.
+
+Taking a cookie from any port of its address. One repeat would then do, but whoever shares a carrier's address could aim long replies at a neighbour's port.

@@ -19,13 +19,13 @@ The link is gauged by pings: see [late-answers](late-answers.md). The node retur
 - An overflow undoes the latest rise of the usual round trip. One reading of a growing queue could raise that so far that a full queue of 300 ms was never high again.
 - The rate grows by only a tenth while a reading shows any queue.
 
-The same voter now gives 37 to 40%, and refuses none of its polls. The tester asks for three quarters of what fits, which is 37%.
+The same voter now gave 39 to 41% in three runs, and refused none of its polls. The tester asks for three quarters of what fits, which is 37%.
 
 **What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
 ## Tests
 
-`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. Before these changes one seed of eight refused rounds. Now none of 64 does, and they give 76 to 87% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
+`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. Before these changes one seed of eight refused rounds. Now none of 64 does. Since its polls were made repeatable, none of 16 does, and they give 74 to 84% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
 
 ## What failed on the way
 

@@ -30,7 +30,8 @@ With proof, delay steers the rate as before. The proof ends 15 s after the node 
 ## Cost
 
 - The first cut on a full link comes about a second later, or when a long queue has filled.
-- A link that stays too thin, and never overflows by itself, is made to overflow every 5 minutes. That costs some 5 to 10 s of its votes.
+- A link that stays too thin, and never overflows by itself, is made to overflow every 5 minutes. In traces such a trial cost some 5 to 10 s of votes.
+- While one address floods a link of 1 Mbit/s, the others got 91 to 98% of the votes in 8 runs of 48, and over 99% in the rest.
 - A node sends up to 24 pings a second while its link is late.
 - A swing of over 1.25 s can't be told from loss, and still costs votes. At the default timeout those of its slow part are late anyway.
 - After real congestion see [swings-prolong-holding-back](swings-prolong-holding-back.md).

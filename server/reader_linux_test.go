@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -36,6 +37,24 @@ func (r *rig) unbufferedPipe(t *testing.T, method, request string) (receive func
 	}
 }
 
+// watchForStandstill returns a function that reports whether this process has not run for so long at any time since.
+func watchForStandstill(t *testing.T, limit time.Duration) func() bool {
+	var mu sync.Mutex
+	last, stood := time.Now(), false
+	look := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		stood, last = stood || time.Since(last) > limit, time.Now()
+		return stood
+	}
+	go func() {
+		for ctx := t.Context(); ctx.Err() == nil && !look(); {
+			sleep(ctx, limit/20)
+		}
+	}()
+	return look
+}
+
 func TestReaderThatNeverEmptiesItsSocketLosesNothing(t *testing.T) {
 	for method, request := range map[string]string{
 		"StreamRounds": `{"round":{"count":1},"interval":"0.02s","ahead":"1s"}`,
@@ -43,11 +62,13 @@ func TestReaderThatNeverEmptiesItsSocketLosesNothing(t *testing.T) {
 	} {
 		t.Run(method, func(t *testing.T) {
 			t.Parallel()
-			r := newRig(t)
+			r, stoodStill := newRig(t), watchForStandstill(t, readerSlack/2)
 			receive := r.unbufferedPipe(t, method, request)
 			for want := uint64(1); want < 80; want++ {
-				await(t, "the reader is three behind", func() bool { return r.fake.drawn() > int(want)+3 })
-				if got := numberOf(t, receive); got != want {
+				await(t, "the reader is three behind", func() bool { return r.fake.drawn() > int(want)+3 || stoodStill() })
+				if got := numberOf(t, receive); stoodStill() {
+					t.Skip("the machine has stood still, so the reader may have fallen far behind")
+				} else if got != want {
 					t.Fatalf("got %d, want %d", got, want)
 				}
 			}

@@ -95,7 +95,9 @@ func TestBacklogKeepsWhatIsStillOfUse(t *testing.T) {
 func TestRefusalWithdrawsHeldRounds(t *testing.T) {
 	c := scripted(t, dueIn(time.Hour, 1, nil), dueIn(time.Hour, 2, nil), dueIn(time.Hour, 3, cutOff), dueIn(time.Second, 4, nil))
 	var got []uint64
-	for event, err := range peersample.WhenDue(t.Context(), c, farAhead, nil) {
+	request := farAhead
+	request.Interval = time.Hour // so that no stall of the machine makes the last round too late
+	for event, err := range peersample.WhenDue(t.Context(), c, request, nil) {
 		if got = append(got, event.Number); err != nil || event.Refusal == nil {
 			break
 		}

@@ -27,6 +27,8 @@ type call struct {
 	lineage string
 	// multiplexed says that other calls share the connection.
 	multiplexed bool
+	// streams says that the call has a place among the streams.
+	streams bool
 	// late says that the call waited long at the door, so its caller may be about to give up.
 	late bool
 	// holdsLarge says that a large reply is on its way.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -70,7 +71,7 @@ func TestPollWhoseVotesWereSentHasAnOutcome(t *testing.T) {
 		t.Run(fmt.Sprint(stall), func(t *testing.T) {
 			t.Parallel()
 			r := newRig(t, func(s *service) { s.users.create = func() user { return overlappingPolls{} } })
-			receive := r.unbufferedPipe(t, "StreamPolls", `{"poll":{"count":1,"timeout":"0.01s"},"eachVote":true}`)
+			receive := r.unbufferedPipe(t, "StreamPolls", `{"poll":{"count":100,"timeout":"0.01s"},"eachVote":true}`)
 			time.Sleep(stall)
 			var open []uint64
 			for outcomes := 0; outcomes < 8; {
@@ -127,5 +128,36 @@ func TestRoundsThatWhenDueDropsAreGivenBackToTheDaemonsNode(t *testing.T) {
 			t.Errorf("got %x", got)
 		}
 		break
+	}
+}
+
+func TestUsualScheduleOutlastsItsReadersStall(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	for _, err := range r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(20, "")}) {
+		check(t, err)
+		if time.Sleep(peersample.DefaultPollTimeout + staleAfter + readerSlack); r.fake.schedules.Load() != 1 {
+			t.Error("the schedule has been ended")
+		}
+		break
+	}
+}
+
+func TestProcessesOfOneParentDoNotShareAUserWhileTheyStream(t *testing.T) {
+	all := users{create: new(fakeNode).newClient}
+	stream := func(process string) (net.Conn, user) {
+		client, socket := socketPair(t)
+		c := callFrom("name of "+process, process, "parent")
+		c.conn.Conn, c.streams = socket, true
+		return client, all.of(c, "StreamPolls", true)
+	}
+	_, first := stream("first")
+	client, second := stream("second")
+	if second == first {
+		t.Error("the second stream has the user of one that is open")
+	}
+	client.Close()
+	if _, third := stream("third"); third != second {
+		t.Error("a script's next stream does not carry on from the one that has ended")
 	}
 }

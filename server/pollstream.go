@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,9 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 )
+
+// mostKept is how many votes a schedule may hold for a reader that is away. The usual one holds 140 at most.
+const mostKept = 256
 
 // pollStream sends the events of a schedule.
 type pollStream struct {
@@ -53,11 +57,16 @@ func (s *pollStream) start(number uint64) time.Time {
 }
 
 // whileRead delivers a schedule's events, numbered after those skipped. If one takes so long that all behind it
-// are stale, the schedule ends at once and frees them: it may hold hundreds. The result is then nil.
+// are stale, a large schedule ends at once and frees them: it may hold hundreds. The result is then nil.
+// A small one runs on, since its successor might carry on from another of its user's schedules.
 func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.PollEvent, error], skipped uint64) error {
 	next, stop := iter.Pull2(events)
 	stop = sync.OnceFunc(stop)
 	defer stop()
+	stale := s.schedule.Timeout + staleAfter
+	if held := s.schedule.Count * int(stale/s.schedule.Interval+1); held <= mostKept {
+		stale = math.MaxInt64
+	}
 	for {
 		event, err, _ := next() // only an error ends a schedule
 		if err != nil {
@@ -66,7 +75,7 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 		if event.Number += skipped; event.Arrived == nil {
 			s.share.settle()
 		}
-		away := time.AfterFunc(s.schedule.Timeout+staleAfter, stop)
+		away := time.AfterFunc(stale, stop)
 		err = s.deliver(ctx, event)
 		if inTime := away.Stop(); err != nil || !inTime {
 			return err

@@ -69,25 +69,29 @@ func TestHasteSparesALoneConnectionAndOneThatAwaitsItsReply(t *testing.T) {
 	}
 }
 
-func TestConnectionIsNotDisplacedBeforeItsRequestIsRead(t *testing.T) {
+func socketPair(t *testing.T) (client net.Conn, server *rawconn.Conn) {
 	listener, err := net.Listen("unix", socketPath(t))
 	check(t, err)
 	defer listener.Close()
-	client, err := net.Dial("unix", listener.Addr().String())
+	client, err = net.Dial("unix", listener.Addr().String())
 	check(t, err)
-	defer client.Close()
 	socket, err := listener.Accept()
 	check(t, err)
+	t.Cleanup(func() { client.Close(); socket.Close() })
+	return client, rawconn.New(socket)
+}
+
+func TestConnectionIsNotDisplacedBeforeItsRequestIsRead(t *testing.T) {
+	client, socket := socketPair(t)
 	r := newRoom(1, 1, time.Millisecond)
-	c := &conn{Conn: rawconn.New(socket), room: r}
-	defer c.Close()
+	c := &conn{Conn: socket, room: r}
 	c.conn = c
 	c.waitingSince.Store(1)
 	write(t, client, "GET")
 	if !r.enter(&c.guest) || r.enter(guestOf(t, "other", 0)) {
 		t.Fatal("the server's own delay cost the connection its place")
 	}
-	_, err = c.Read(make([]byte, 9))
+	_, err := c.Read(make([]byte, 9))
 	check(t, err)
 	go func() { _, _ = c.Read(make([]byte, 9)) }() // it ends with the connection
 	newcomer := guestOf(t, "other", 0)

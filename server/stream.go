@@ -24,6 +24,7 @@ func (c *call) openStream(request interface{ Validate() error }) error {
 	if !c.rooms.streams.enter(&c.guest) {
 		return full(fmt.Sprintf("too many streams are open: a process may have %d", maxStreams))
 	}
+	c.streams = true
 	return nil
 }
 

@@ -62,14 +62,18 @@ type userKey struct {
 type ownedUser struct {
 	user
 	owner userKey
-	// last is the connection of its latest call.
-	last *conn
+	// last is the connection of its latest call, and streams says that the call was a stream.
+	last    *conn
+	streams bool
 }
 
 // inUse reports whether the user's latest caller looks like one that stays, and is not the one on c.
 // The calls of a script can overlap, but each has a process of its own and leaves when it is done.
 func (u *ownedUser) inUse(c *conn) bool {
-	return u.last != nil && !u.last.closed.Load() && (u.last.process == c.process || u.last.waitingSince.Load() != 0)
+	if u.last == nil || u.last.closed.Load() {
+		return false
+	}
+	return u.last.process == c.process || u.last.waitingSince.Load() != 0 || u.streams && !u.last.HungUp()
 }
 
 // of returns the user for a call. Calls that overlap take several connections
@@ -85,7 +89,7 @@ func (u *users) of(c *call, method string, overlaps bool) user {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	found := u.find(c.conn, method, names, ancestors)
-	found.last = c.conn
+	found.last, found.streams = c.conn, c.streams
 	if len(u.known) >= 2*recentCallers {
 		u.forget()
 	}

@@ -4,7 +4,7 @@ Fixed. Found by a tester of the clients. It broke the promise that 20 rounds in 
 
 ## How it showed
 
-A daemon joins 1,000 nodes. Readers ask it for rounds of 20, four a second, for 75 s. The figure is the number of different peers in 20 rounds that a reader saw in a row, as a share of what independent draws give. Chance moves it by about 0.01.
+A daemon joins 1,000 nodes. Readers ask it for rounds of 20, four a second, for 75 s. The figure is the number of different peers in 20 rounds that a reader saw in a row, as a share of what independent draws give. Chance moves it by 0.01 to 0.02.
 
 | Reader | Takes | Before | Now |
 |---|---|---|---|
@@ -13,7 +13,7 @@ A daemon joins 1,000 nodes. Readers ask it for rounds of 20, four a second, for 
 | `Stream`, 1 s ahead | the same | 0.89, 0.86, 0.82 | 0.99, 1.00, 0.99 |
 | `Polls` | the same | 0.92, 0.89, 0.90 | 0.99, 0.99, 0.99 |
 | `Stream` | 2 s for every tenth | 0.90 | 0.99 |
-| `Polls` | 2 s for every tenth | 0.93 | 0.97 |
+| `Polls` | 2 s for every tenth | 0.93 | 1.01 |
 | `Polls` | 1.5 s for every fifth | 0.92 | 1.00 |
 | `StreamRounds` in a JSON pipe | 500 ms a round | 0.85 | 1.00 |
 
@@ -25,11 +25,13 @@ A caller's rounds are independent only as they follow each other in its hand. Th
 
 A stream waits for its reader before it takes the node's next event, so the node skips intervals and takes polls back as it does for a reader in its own process. The Go client asks for a paced pipe, and sends an empty frame when its loop has finished with a round or a result. For other readers the daemon goes by what is left in a Unix socket.
 
+With only that, five sibling processes that each stalled for 2 s at every tenth result met 0.78. They had one user between them, since an open stream did not count as a caller that stays. And after a stall the daemon replaced each one's schedule, which then carried on from a sibling's. Now a user is not lent while its stream is open, and only a schedule that could hold over 256 votes is replaced. All five meet 1.01.
+
 A daemon of an earlier release does not grant the pace, and the client then reads it as before, with the old figures.
 
 ## Test
 
-`TestNoRoundsAreDealtInVainForASlowReaderOfTheGoClient`, `TestStalledReaderFindsOnlyWhatCanBeInTime`.
+`TestNoRoundsAreDealtInVainForASlowReaderOfTheGoClient`, `TestStalledReaderFindsOnlyWhatCanBeInTime`, `TestProcessesOfOneParentDoNotShareAUserWhileTheyStream`, `TestUsualScheduleOutlastsItsReadersStall`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A schedule drops stale results when its reader comes back, and the server was wa
 
 ## Fix
 
-When a delivery has lasted until all that the schedule holds is stale, a timer ends the schedule. Another begins at the next interval after the reader is back, and the numbers carry on. With 30 streams the peak is 71 MiB.
+When a delivery has lasted until all that the schedule holds is stale, a timer ends the schedule, if it could hold over 256 votes. Another begins at the next interval after the reader is back, and the numbers carry on. With 30 streams the peak is 71 MiB.
 
 ## Test
 

@@ -47,6 +47,8 @@ type line struct {
 type turn struct {
 	taken  chan struct{}
 	wanted int
+	// since is when its present holder began to wait for places, counted from epoch, or zero.
+	since atomic.Int64
 }
 
 // guest is a connection or a call.
@@ -133,12 +135,13 @@ func (r *room) await(ctx context.Context, g *guest, places int) bool {
 	select {
 	case own.taken <- struct{}{}:
 		g.conn.mark(1, 0)
-		defer func() { <-own.taken }()
+		own.since.Store(int64(time.Since(epoch)))
+		defer func() { own.since.Store(0); <-own.taken }()
 	case <-ctx.Done():
 		g.conn.mark(1, 0)
 		return false
 	}
-	for freed := r.nextFreed(); !r.take(g, places); freed = r.nextFreed() {
+	for freed := r.nextFreed(); r.givesWay(in) || !r.take(g, places); freed = r.nextFreed() {
 		select {
 		case <-freed:
 		case <-time.After(cmp.Or(r.haste, r.patience)):
@@ -147,6 +150,19 @@ func (r *room) await(ctx context.Context, g *guest, places int) bool {
 		}
 	}
 	return true
+}
+
+// givesWay reports whether the head of a patient line must let that of its process's other line go first, which has waited longer.
+// Left to race for each place that comes free, the same one can lose every time.
+func (r *room) givesWay(in line) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	other := r.turns[line{in.process, false}]
+	if !in.patient || other == nil {
+		return false
+	}
+	since := other.since.Load()
+	return since != 0 && since < r.turns[in].since.Load()
 }
 
 func (r *room) wantTurn(in line, change int) *turn {

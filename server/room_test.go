@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
@@ -87,5 +88,27 @@ func TestCallDoesNotDisplaceItsOwnConnection(t *testing.T) {
 	}
 	if !r.enter(guestOf(t, "a", 0)) {
 		t.Error("a call on another connection did not displace it")
+	}
+}
+
+func TestStreamsThatCameLaterLeaveACallItsTurn(t *testing.T) {
+	r, holder := newRoom(2, 2, time.Hour), guestOf(t, "a", 0)
+	r.enter(holder)
+	call, stream, admitted := guestOf(t, "a", 0), guestOf(t, "a", 0), make(chan bool)
+	go func() { admitted <- r.await(t.Context(), call, 2) }()
+	await(t, "the call waits", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.freed != nil
+	})
+	stream.grace.Store(1)
+	soon, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if r.await(soon, stream, 1) {
+		t.Error("the stream went first")
+		r.leave(stream)
+	}
+	if r.leave(holder); !<-admitted {
+		t.Error("the call got no places")
 	}
 }

@@ -19,12 +19,20 @@ The first try began exactly at the shortfall, which begins with bad luck, and fa
 | **Half a second earlier** | 12; 14 | 10; 11 | 0 |
 | A second earlier | 13; 16 | 11; 12 | 0 |
 
+The very first refusal still quoted the estimate, which rests on settled tries and allows for their bad luck. On a usual link it now quotes the open tries too, which are several times as many. In 150 modelled cuts each:
+
+| Left | Before: least; median; most | Now |
+|---|---|---|
+| 9 of 29 | 16; 20; 23 | 9; 12; 16 |
+| 20 of 60 | 18; 35; 43 | 14; 25; 34 |
+| 100 of 300 | 85; 120; 161 | 60; 96; 137 |
+
 ## What is left
 
-The first counts rest on a few tries, some from before the cut. The refusal itself is right.
+The first counts rest on a few tries, some from before the cut, and can err either way. The refusal itself is right.
 
 The census was not changed. In the first 20 s of a split only three fifths of its intervals hold the truth. About 4 minutes in, single censuses gave 4 ± 2 and 1 ± 2 for 9, from a handful of draws, before the fix and after it. That was not traced, and has no test.
 
 ## Tests
 
-`TestSmallNetworkCountsWhatACutHasLeft` for the fix, and `TestFirstRefusalsOfACutCanQuoteTooMany` for what is left.
+`TestSmallNetworkCountsWhatACutHasLeft` and `TestFirstRefusalOfACutUsuallyQuotesAboutWhatIsLeft` for the fixes, and `TestFirstRefusalsOfACutCanQuoteTooMany` for what is left.

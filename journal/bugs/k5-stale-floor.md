@@ -1,6 +1,6 @@
 # Under a stale floor a newcomer's samples can all be hostile
 
-Open. Mended in 32f5efc for nodes that have served. Known from earlier work, and shown on real daemons by a tester of the known bugs.
+Open for a newcomer that reaches too few honest nodes which have known the whole network. Mended in 32f5efc for nodes that have served, and since then for newcomers among those. Known from earlier work, and shown on real daemons by a tester of the known bugs.
 
 ## How it showed
 
@@ -14,10 +14,20 @@ A newcomer has only its floor. The others required two thirds of their usual siz
 
 A node requires four fifths of its usual size, as a right floor would, and the size does not fade while it refuses, nor under what it sees. All 16 daemons that had served then refused in the cut. [k19-passing-crowd](k19-passing-crowd.md) is the price.
 
-The newcomers drew 100% and 22% as before, and no rule in the node can mend that. Take a small, honest network whose size makes the floor right. Its newcomers must serve within a minute. Attackers with as many prefixes can run honest nodes there, and hide the rest. The newcomer then gets the same packets in both worlds, and has the same file, so it serves in both. Only outside knowledge helps: a fresh floor, or an honest seed. A date in the file would halt every newcomer of a healthy network whose publishers are late.
+A second reader saw that a newcomer which starts in a cut has more than its floor: its honest peers are refusing. So a node that is cut off, and whose usual size requires more than its floor, sets the flag Warning in its Answers. A node without a usual size refuses with `cut_off`, and gives no partial round either, while over a third of its latest 160 answered draws carry it (`reach/warning.go`). Among 100 modelled nodes cut to 45 under a floor of 40, the newcomer then gave no sample in the cut, where it had served. One that was already serving stopped 9 s after the cut. The lab's `floor-half-cut`, which broke fairness at such nodes, keeps every promise.
+
+Attackers hold at most an eighth of a right floor, so their warnings stop nobody. A warning is never passed on, so none outlasts its cause. `reset-reach`, or a `shrunk-at` that rises while the node runs, makes a node ignore warnings, also after a restart. Earlier releases neither send nor heed them.
+
+It costs this: while over a third of a network refuse after [a passing crowd](k19-passing-crowd.md), newcomers wait with them, and attackers can make up a tenth of that third.
+
+## What is left
+
+A newcomer still serves if two thirds of the peers in its reach are hostile, new, of an earlier release, or have yet to notice the cut. A node whose saved usual size is as stale as its floor heeds no warning, nor does one that fetches word of some past loss in its first minute.
+
+With only hostile seeds it draws 100%, and no rule in the node can mend that. Take a small, honest network whose size makes the floor right. Its newcomers must serve within a minute. Attackers with as many prefixes can run honest nodes there, and hide the rest. The newcomer then gets the same packets in both worlds, and has the same file, so it serves in both. Only outside knowledge helps: a fresh floor, or an honest seed. A date in the file would halt every newcomer of a healthy network whose publishers are late.
 
 A cut that deepens over days, slowly enough for the node to go on serving, still wears the usual size down. It looks like a network that shrinks.
 
 ## Test
 
-`TestANewcomerWithAStaleFloorServesInACut` shows what is open. `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.
+`TestANewcomerWithAStaleFloorServesInACut` shows what is open, among peers that send no warning. `TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor`, `TestAttackersWarningsStopNoNewcomer`, `TestAnOperatorsWordOutranksWarnings`, `TestStaleFloorFailsNoNodeInASplit`, `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.

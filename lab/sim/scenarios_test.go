@@ -297,27 +297,18 @@ func TestAttackersInAFifthOrMoreStopNodesByGoingSilent(t *testing.T) {
 	knownbug.Shows(t, "k20-loss-halts", stopped.Load() > 0, "nodes refuse or are slow to serve in %d of the four", stopped.Load())
 }
 
-// The usual size must protect every node that has seen the whole network. The rest have only the floor.
-func TestStaleFloorFailsOnlyNodesThatStartInOrJustBeforeASplit(t *testing.T) {
+// The usual size protects every node that has seen the whole network, and those warn the rest.
+func TestStaleFloorFailsNoNodeInASplit(t *testing.T) {
 	skipUnlessAll(t)
-	p := builtin(t, "floor-half-cut", gateNodes, 0)
-	split := p.Scenario.Faults[1]
-	newcomers := map[string]bool{}
-	for _, n := range p.Nodes {
-		newcomers[n.Addr.String()] = n.Start >= split.At.Duration-check.Grace && n.Start < split.At.Duration+split.For.Duration
-	}
-	s := simulate(t, p, Options{})
+	s := simulate(t, builtin(t, "floor-half-cut", gateNodes, 0), Options{})
 	for _, v := range s.Verdicts {
 		for _, f := range v.Failures {
-			if !newcomers[f.Node] || f.Kind != "biased" && f.Kind != "served while cut off" {
-				t.Errorf("%s: %s", v.Promise, f.Text)
-			}
+			t.Errorf("%s: %s", v.Promise, f.Text)
 		}
-		if v.Outcome != check.Held && v.Outcome != check.Broken {
+		if v.Outcome != check.Held {
 			t.Errorf("%s %s: %s", v.Promise, v.Outcome, v.Detail)
 		}
 	}
-	knownbug.Shows(t, "k5-stale-floor", s.ExitStatus() == 1, "%s", s.Conclusion())
 	trueReach(t, s)
 }
 

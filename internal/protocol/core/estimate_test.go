@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -79,6 +80,31 @@ func TestSmallNetworkCountsWhatACutHasLeft(t *testing.T) {
 					t.Fatalf("siege %d: its refusal quotes %d: %s", seed, quoted, s.describe())
 				}
 			}
+		}
+	}
+}
+
+// firstCounts returns what the first refusal quotes in each of many cuts, in order.
+func firstCounts(t *testing.T, prefixes, left int) (counts []int) {
+	for seed := range uint64(150) {
+		s := newSiege(t, prefixes, seed)
+		s.join(Config{})
+		s.passUntil(true, time.Minute)
+		s.pass(30 * time.Second)
+		s.blocked = prefixes - left
+		s.passUntil(false, notice)
+		counts = append(counts, s.victim.refusal(s.now).Have)
+	}
+	slices.Sort(counts)
+	return counts
+}
+
+func TestFirstRefusalOfACutUsuallyQuotesAboutWhatIsLeft(t *testing.T) {
+	t.Parallel()
+	for prefixes, left := range map[int]int{60: 20, 300: 100} {
+		counts := firstCounts(t, prefixes, left)
+		if median := counts[len(counts)/2]; median < left-prefixes/10 || median > left+prefixes/8 {
+			t.Errorf("the median count is %d, where %d of %d are left", median, left, prefixes)
 		}
 	}
 }

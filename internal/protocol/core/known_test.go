@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -56,19 +57,10 @@ func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 	knownbug.Shows(t, "k15-crowd", starved > 0, "%d of %d hosts are never sampled", starved, crowd)
 }
 
-// The first counts rest on a few tries, or on the memory's size.
+// The first counts rest on a few tries, some from before the cut.
 func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
 	t.Parallel()
 	const prefixes, left = 60, 20
-	most := 0
-	for seed := range uint64(150) {
-		s := newSiege(t, prefixes, seed)
-		s.join(Config{})
-		s.passUntil(true, time.Minute)
-		s.pass(30 * time.Second)
-		s.blocked = prefixes - left
-		s.passUntil(false, notice)
-		most = max(most, s.victim.refusal(s.now).Have)
-	}
+	most := slices.Max(firstCounts(t, prefixes, left))
 	knownbug.Shows(t, "k12-wrong-counts", most > left*7/5, "a refusal quotes %d live prefixes of %d", most, left)
 }

@@ -45,6 +45,9 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 	if c.learn.Wants(from, p.Flags&wire.Announce != 0) {
 		flags |= wire.Wanted
 	}
+	if c.gate.Warns() {
+		flags |= wire.Warning
+	}
 	c.x.Answer(from, local, p, flags)
 	if p.Flags&wire.Seat != 0 {
 		c.self.NoteSeating()

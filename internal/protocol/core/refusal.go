@@ -12,7 +12,8 @@ type Refusal struct {
 	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
 	Reason error
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
-	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
+	// whose peers warn it of a cut can have all that it needs.
 	Have, Need int
 }
 
@@ -20,6 +21,8 @@ func (r *Refusal) Error() string {
 	switch {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
+	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
+		return fmt.Sprintf("%v: about %d live prefixes in reach, and over a third of them say that they are cut off", r.Reason, r.Have)
 	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
 	}
@@ -41,6 +44,8 @@ func (c *Core) refusal(now Instant) *Refusal {
 	// If the requirement has been lowered since the node fell short, it is only catching up.
 	cutOff := c.gate.CutOff() && short < required
 	switch {
+	case c.gate.Warned():
+		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
 	case cutOff && required > MinPeers:
 		return &Refusal{ErrCutOff, short, required}
 	case cutOff, c.proven(now), c.memory.Len() < MinPeers:

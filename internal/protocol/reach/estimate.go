@@ -50,6 +50,10 @@ func (m *Meter) estimate(needed float64) {
 	if m.sampled > 0 && m.Live() < needed {
 		m.short = m.Live()
 	}
+	// Just after a cut few tries are settled, and the estimate allows for their bad luck. On a usual link the open ones say more.
+	if fresh := m.steady(hopeAge); m.verdict == tooFew && m.patience == patience && settled.tries < leastTries && fresh.tries >= fewestTries {
+		m.short = min(m.short, fresh.live())
+	}
 }
 
 // seemsEnough reports whether the memory would meet the requirement if it answered like the

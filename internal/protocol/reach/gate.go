@@ -13,7 +13,7 @@
 // that it serves, attackers get on average at most A/required of the draws, and the same
 // share of those 48 and of the draws that are still open: the last 4 seconds, or 6 on a slow link.
 //
-// [Meter] keeps the draws and [Size] the requirement. Seeds, lists and peers' flags can only
+// [Meter] keeps the draws and [Size] the requirement. Seeds, lists and peers' warnings can only
 // make a node wait. Only the usual size moves the requirement, and only to over the floor.
 package reach
 
@@ -64,13 +64,15 @@ type Gate struct {
 	hopeful bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
+	// warned is set while a newcomer's peers tell it of a cut.
+	warned bool
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
 	g := &Gate{Size: size, advanced: now, joining: now + joinTime}
 	g.Meter.moveTo(now)
-	g.Meter.sounded = g.Meter.newest - 1
+	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
@@ -94,6 +96,9 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		mayLack = waryAllowance
 	}
 	m.judge(now, population, needed, mayLack, slow)
+	if g.warned = g.Size.isNew() && m.isWarned(); g.warned {
+		m.verdict, m.barred = undecided, m.newest
+	}
 	if wasOpen {
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
 	}
@@ -106,9 +111,10 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	g.planSoundings(elapsed, slow)
 	m.estimate(needed)
-	g.hopeful = g.Open() || m.seemsEnough(needed)
+	g.hopeful = g.Open() || !g.warned && m.seemsEnough(needed)
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
-	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
+	// A node that is warned does not know the size of the network, so it can state no reach for a partial round.
+	g.cutOff = !g.Open() && !g.warned && (g.cutOff || fallsShort)
 
 	if recent := m.latest(m.patience, recentTicks); g.Open() && recent.tries > 0 {
 		g.Size.see(elapsed, recent.count().all)

@@ -25,8 +25,8 @@ type Meter struct {
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
-	// sounded is the latest tick with a try that could fill no seat.
-	sounded int64
+	// barred is the latest tick that no proof may include.
+	barred int64
 	// patience is the one in force.
 	patience int64
 	// population is the memory's size at the last step.
@@ -50,7 +50,7 @@ type Meter struct {
 type count struct{ all, ipv6 float64 }
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-type tally struct{ tries, tried, answered, answered6 float32 }
+type tally struct{ tries, tried, answered, answered6, warned float32 }
 
 // live is NaN if there are no tries, so that it is neither over nor under anything.
 func (t tally) live() float64 { return float64(t.answered / t.tries) }
@@ -78,10 +78,10 @@ func (m *Meter) Try(now time.Duration, population float64) Try {
 	return Try{tick: m.newest, population: float32(population)}
 }
 
-// Sound is Try for a draw whose winner gets no seat.
+// Sound is Try for a draw whose winner gets no seat. It can be no part of a proof, whose winners are the first view.
 func (m *Meter) Sound(now time.Duration, population float64) Try {
 	try := m.Try(now, population)
-	m.sounded = try.tick
+	m.barred = try.tick
 	return try
 }
 
@@ -116,7 +116,7 @@ func (m *Meter) runs(age int64) iter.Seq2[int64, tally] {
 		var sum tally
 		for first := m.newest - age; first >= m.first(); first-- {
 			r := m.at(first)
-			sum = tally{sum.tries + r.tries, sum.tried + r.tried, sum.answered + r.answered, sum.answered6 + r.answered6}
+			sum = tally{sum.tries + r.tries, sum.tried + r.tried, sum.answered + r.answered, sum.answered6 + r.answered6, sum.warned + r.warned}
 			if r.tries > 0 && !yield(first, sum) {
 				return
 			}

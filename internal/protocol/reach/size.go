@@ -12,6 +12,8 @@ const (
 	spans        = 9
 	shortestSpan = 5500 * time.Millisecond
 	longestSpan  = 24 * time.Hour / spans
+	// firstSize is when a newcomer has its usual size. A disk with so much time served and none tells of a reset.
+	firstSize = spans * shortestSpan
 	// Each span is one part in spanParts of the time served at its end, so the earlier ones are shorter.
 	spanParts = 14
 	// Spans are lost with a restart or a reset. Only so much of the time served counts
@@ -72,6 +74,8 @@ type Size struct {
 	weight float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
+	// accepted is set if only a reset can have left the node without a usual size.
+	accepted bool
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
 	// present sums live prefixes times seconds, since the node had served for began.
@@ -82,6 +86,7 @@ type Size struct {
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	s := Size{floors: floors, share: share, shrunkAt: max(floors.ShrunkAt, saved.ShrunkAt)}
+	s.accepted = saved.All > 0 || saved.Served >= firstSize
 	// A size from before a loss is of no more use than none.
 	if floors.ShrunkAt > saved.ShrunkAt {
 		return s
@@ -112,6 +117,7 @@ func (s *Size) Floor() int { return s.floors.All }
 // at about the same time, and if all then judged by their first minute, a short visit would halt the network.
 func (s *Size) Reset() {
 	s.shrunkAt = s.floors.ShrunkAt
+	s.accepted = true
 	s.begin(Usual{})
 }
 
@@ -138,7 +144,13 @@ func (s *Size) Backstop() float64 { return s.share * math.Round(s.usual) }
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.usual) }
 
 // Lasting returns what to keep across a restart.
-func (s *Size) Lasting() Usual { return Usual{s.usual, s.shrunkAt, s.served, s.weight} }
+func (s *Size) Lasting() Usual {
+	u := Usual{s.usual, s.shrunkAt, s.served, s.weight}
+	if s.accepted && s.usual == 0 {
+		u.Served = max(u.Served, firstSize)
+	}
+	return u
+}
 
 // left returns the share of something that outlasts a time.
 func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elapsed) / float64(half)) }

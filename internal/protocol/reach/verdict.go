@@ -91,8 +91,7 @@ func (m *Meter) proveAt(age int64, needed float64, stock Stock) (found bool) {
 	// The very latest tries count toward the stock, as if they had answered like the others.
 	latest, fresh := m.latest(0, usualAnswer).tries, m.latest(age, int64(stock.Keeps/tick)-age).tries
 	for first, run := range m.runs(age) {
-		// A proof's winners are the first view, and soundings have none.
-		if first <= m.sounded || m.at(first).population() < max(needed, upToDate*m.population) {
+		if first <= m.barred || m.at(first).population() < max(needed, upToDate*m.population) {
 			break
 		}
 		tries := float64(min(run.tries, fresh) + latest)

@@ -189,7 +189,7 @@ func (v *View) tryHost(i int) {
 				v.reserve(r, s.ends, s.ends+s.term)
 				v.seekUnderstudy(r.Peer.Prefix)
 			}
-			v.gate.Meter.Answered(a.try, !host.Is4())
+			v.noteAnswer(a, r)
 			v.memory.Prove(r.Peer.Prefix, host)
 			v.hooks.Drawn(s.drawn, r)
 		default:
@@ -204,6 +204,14 @@ func (v *View) tryHost(i int) {
 			}
 		}
 	})
+}
+
+// noteAnswer tells the meter of an attempt's first answer.
+func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
+	v.gate.Meter.Answered(a.try, !r.Host.Is4())
+	if r.Flags&wire.Warning != 0 {
+		v.gate.Meter.Warned(a.try)
+	}
 }
 
 // challenge calls done with the verified reply, or with nil if the host is silent

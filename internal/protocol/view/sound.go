@@ -24,7 +24,7 @@ func (v *View) sound() {
 		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(v.x.Now(), v.memory.Population())
 		v.soundings = append(v.soundings, s)
 	}
-	v.soundings = slices.DeleteFunc(v.soundings, func(s *sounding) bool { return v.isMoot(s) || s.asked == s.count })
+	v.soundings = slices.DeleteFunc(v.soundings, func(s *sounding) bool { return s.answered || s.asked == s.count })
 	for _, s := range v.soundings {
 		if s.alarm <= v.x.Now() {
 			v.soundHost(s)
@@ -32,16 +32,15 @@ func (v *View) sound() {
 	}
 }
 
-func (v *View) isMoot(s *sounding) bool { return s.answered || !v.gate.Open() }
-
 func (v *View) soundHost(s *sounding) {
 	host, alarm := s.next(v.x.Now())
 	s.alarm = alarm
-	moot := func() bool { return v.isMoot(s) }
+	nth := s.asked
+	moot := func() bool { return s.answered || s.asked > nth && !v.gate.Hopeful() }
 	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 && !s.answered {
 			s.answered = true
-			v.gate.Meter.Answered(s.try, !host.Is4())
+			v.noteAnswer(&s.attempt, r)
 		}
 	}})
 }

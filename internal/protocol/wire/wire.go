@@ -97,6 +97,8 @@ const (
 	HasFile Flags = 0x20
 	// SameFile (Answer, signed, with HasFile): it is of the edition that the Challenge named.
 	SameFile Flags = 0x40
+	// Warning (Answer, signed): the sender is cut off, and has known a network larger than its floor tells.
+	Warning Flags = 0x80
 
 	// Long (Pull): the sender can read a packed list.
 	Long Flags = 0x01

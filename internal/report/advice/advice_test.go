@@ -28,6 +28,7 @@ func TestAdviceNamesTheCause(t *testing.T) {
 		"Nothing to do": func(*Facts) {},
 		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
 		"About 700 of the usual 1500":                            func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
+		"peers say that they are cut off":                        func(s *Facts) { cut(s, 700, 600) },
 		"get IPv4 working":                                       func(s *Facts) { cut(s, 70, 600); s.Families = prefix.IPv6 },
 		"run peersample reset-reach once":                        func(s *Facts) { cut(s, 700, 1200); s.Usual = 1500 },
 		"shown that 600 prefixes answer":                         func(s *Facts) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },

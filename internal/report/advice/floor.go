@@ -46,9 +46,14 @@ func (s *Facts) floorFault() string {
 func (s *Facts) whyCutOff() string {
 	shortfall := fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d", s.Refusal.Have, s.Floor)
 	cure := "fetch its newest file and reload"
-	if s.Refusal.Need > s.Floor {
+	const reset = ", or run peersample reset-reach once its publishers confirm that it has shrunk"
+	switch {
+	case s.Refusal.Need > s.Floor:
 		shortfall = fmt.Sprintf("About %d of the usual %d prefixes answer", s.Refusal.Have, s.Usual)
-		cure += ", or run peersample reset-reach once its publishers confirm that it has shrunk"
+		cure += reset
+	case s.Refusal.Have >= s.Refusal.Need:
+		shortfall = "Over a third of this node's peers say that they are cut off from the rest of the network"
+		cure += reset
 	}
 	return shortfall + ": check this host's connection and seeds, and wait for a split to heal; if the whole network has halted, " + cure + s.missingFamily() + "."
 }

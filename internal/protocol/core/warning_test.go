@@ -1,0 +1,104 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// cutUnderAStaleFloor leaves 45 of 100 real nodes on the side of a newcomer whose floor is 40.
+// The first ten stand for attackers, and never warn.
+func cutUnderAStaleFloor(t *testing.T, lead time.Duration) (w *world, newcomer *node) {
+	const all, left, hostile = 100, 45, 10
+	w = newWorld(t)
+	w.floor = 40
+	seeds := []prefix.Host{public(0), public(hostile)}
+	for i := range all {
+		cfg := Config{Seeds: seeds}
+		if i < hostile {
+			cfg.MinReach = 0.01
+		}
+		w.start(public(i), cfg)
+	}
+	w.run(2*time.Minute, nil)
+	cut := func() {
+		far := func(h prefix.Host) bool { return indexOf(h) >= left && indexOf(h) < all }
+		w.filter = func(d *datagram) bool { return far(d.from) == far(d.to) }
+	}
+	if lead < 0 {
+		cut()
+		w.run(-lead, nil)
+	}
+	newcomer = w.start(public(all), Config{Seeds: seeds})
+	w.run(lead, nil)
+	cut()
+	return w, newcomer
+}
+
+func TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor(t *testing.T) {
+	t.Parallel()
+	for _, lead := range []time.Duration{-time.Minute, 20 * time.Second} {
+		t.Run(fmt.Sprint("it starts before the cut by ", lead), func(t *testing.T) {
+			t.Parallel()
+			w, newcomer := cutUnderAStaleFloor(t, lead)
+			w.await("it refuses", 30*time.Second, func() bool { return !newcomer.Serving(w.now) })
+			w.run(3*time.Minute, func() {
+				if round, err := newcomer.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err == nil {
+					t.Fatalf("it serves, with a reach of %.2f", round.Reach)
+				}
+			})
+			if refusal := newcomer.status().Refusal; !errors.Is(refusal, ErrCutOff) || !strings.Contains(refusal.Error(), "say that they are cut off") {
+				t.Errorf("it says %v", refusal)
+			}
+			w.filter = nil
+			w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
+			w.shareOf(w.nodes[:10], []*node{newcomer}, time.Minute).wantAtMost(t, 13)
+		})
+	}
+}
+
+func TestAnOperatorsWordOutranksWarnings(t *testing.T) {
+	t.Parallel()
+	w, first := cutUnderAStaleFloor(t, -time.Minute)
+	cfg := Config{Seeds: first.cfg.Seeds}
+	reset, shrunk, crashed, untold := first, w.start(public(101), cfg), w.start(public(102), cfg), w.start(public(103), cfg)
+	w.run(time.Minute, nil)
+	restart := func(n *node) *node {
+		n.down, n.cfg.Saved, n.cfg.Downtime = true, n.Snapshot(), time.Hour
+		return w.start(n.host, n.cfg)
+	}
+	reset.ResetReach(w.now)
+	shrunk.SetFloors(w.now, Floors{All: 36, ShrunkAt: 1})
+	crashed.ResetReach(w.now)
+	crashed, untold = restart(crashed), restart(untold)
+	w.await("those that were told serve", 30*time.Second, func() bool { return allServe([]*node{reset, shrunk, crashed}) })
+	if w.run(30*time.Second, nil); untold.Serving(w.now) {
+		t.Error("a restart alone has outranked the warnings")
+	}
+}
+
+// The node is as near its floor as may be, and attackers answer first, last, or all at once.
+func TestAttackersWarningsStopNoNewcomer(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, 2 * time.Second} {
+		for seed := range uint64(30) {
+			s := newSiege(t, 1000, seed)
+			s.blocked, s.lag = 120, lag
+			const period = 3 * time.Second
+			s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+				if reply.Kind == wire.Answer {
+					reply.Flags |= wire.Warning
+				}
+				return []time.Duration{0, period, period - s.now%period}[seed%3]
+			}
+			s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts}})
+			s.passUntil(true, 30*time.Second)
+			s.passWhile(true, time.Minute)
+		}
+	}
+}

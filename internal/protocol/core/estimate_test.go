@@ -66,7 +66,7 @@ func TestStatedReachLeavesOutHostsThatOnlyAnswerPings(t *testing.T) {
 // A small memory forgets the lost before its tries disprove the floor.
 func TestSmallNetworkCountsWhatACutHasLeft(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ prefixes, left, within int }{{15, 6, 4}, {29, 9, 7}, {60, 20, 14}} {
+	for _, c := range []struct{ prefixes, left, within int }{{15, 6, 3}, {29, 9, 5}, {60, 20, 10}} {
 		for seed := range uint64(20) {
 			s := newSiege(t, c.prefixes, seed)
 			s.settle(Config{})

@@ -12,11 +12,7 @@ import (
 // share a draw costs two thirds of one. So this many such pairs in 20 rounds cost 2%.
 const mostSharedPairs = 10
 
-// The manual says that rounds among 60 prefixes share "a few percent" more peers than chance.
-const mostOverChance = 1.04
-
-// control is the way of asking that the others are compared with. In a network this small even
-// its rounds share more than chance, since a seat whose prefix is in the round is put off to a later one.
+// control is how the rounds of a plain stream are named among the ways of polling.
 const control = "a stream of rounds"
 
 // independentPolls counts the peers that the pairs among 20 polls in a row share.
@@ -51,16 +47,12 @@ func (r *run) independentPolls() *Verdict {
 		}
 	}
 	chance := streak * (streak - 1) / 2 * roundSize * roundSize / float64(len(r.nodes)-1)
-	usual, _ := meanAndError(shared[control])
-	if usual > mostOverChance*chance {
-		v.fail(r.nodes[0], calm.from, "over all nodes, 20 rounds share %.1f%% more pairs than chance", 100*(usual/chance-1))
-	}
 	for _, way := range slices.Sorted(maps.Keys(shared)) {
 		v.Checked += len(shared[way])
 		mean, standardError := meanAndError(shared[way])
 		v.notef("%s: %+.1f pairs over the %.0f of chance, with a standard error of %.1f", way, mean-chance, chance, standardError)
-		if len(shared[control]) == 0 || mean > usual+mostSharedPairs {
-			v.fail(r.nodes[0], calm.from, "over all nodes, 20 polls share %.1f pairs more than %s: %s", mean-usual, control, way)
+		if mean > chance+mostSharedPairs {
+			v.fail(r.nodes[0], calm.from, "over all nodes, 20 polls share %.1f pairs more than chance: %s", mean-chance, way)
 		}
 	}
 	return v

@@ -1,6 +1,6 @@
 # The black-box check failed by its own errors, and was loosened
 
-Fixed, except that two checks stay looser while the bugs behind them are open. Runs of the check and its readers found these.
+Fixed, except that first views stay excused while the bug behind that is open. Runs of the check and its readers found these.
 
 ## `/healthz`
 
@@ -10,13 +10,12 @@ The check excused a 503 only after a freeze of 10 s, and failed after one of 9.9
 
 The check's reader used to wait for `SetQuery`, also through a freeze. `TestResultsAreReadWhileSetQueryWaits` has a daemon write a result and then freeze: the old reader leaves it unread until the thaw, and the present one does not. So that reader could cause the failure by itself, though the one trace can't prove that it did. `no stale vote` has the same limit, and excuses no freeze.
 
-## Checks that an open bug keeps looser
+## `independent polls`
 
-| Check | Allows | The strict form is the test of |
-|---|---|---|
-| `independent polls` | A stream of rounds may share 4% more peers than chance | [k9-small-network](k9-small-network.md) |
-| `no departed peer`, `ages and expiry`, `a poll is a round`, `allowPartial`, and the lease | A first view may return a running peer that is on standby | [k13-first-view-standby](k13-first-view-standby.md) |
+It came to allow 4% over chance, because of [k9-small-network](k9-small-network.md). That is fixed, so every way of polling has its first limit again: 10 shared pairs over chance, which is 0.8%.
 
-A second reader checked the five. They excuse no peer that is dead, frozen or not serving, and nothing from 30 s after a node's first round.
+## First views
+
+`no departed peer`, `ages and expiry`, `a poll is a round`, `allowPartial` and the lease's check let a first view return a running peer that is on standby. A second reader checked the five. They excuse no peer that is dead, frozen or not serving, and nothing from 30 s after a node's first round. The strict form is the test of [k13-first-view-standby](k13-first-view-standby.md).
 
 [The latest whole run](../../audit/README.md) did not hold every check.

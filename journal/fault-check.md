@@ -958,3 +958,24 @@ Another daemon was down from 256 to 261 s, and db8106c forgets a host whose chal
 That gap is short, though, and a prefix lost in reading the old file is not ruled out. The new daemon has overwritten that file, so the record can't tell which. The check should keep a copy of each old disk, and compare with that.
 
 **So no run of this release has held every check.**
+
+## On an overloaded machine, at f68a1dc
+
+`audit/run f68a1dc` was run once, unchanged, in 867 s on 32 cores. It used 11 of them, and other work kept the load at 283. **370 of 385 checks held,** among them all of the lab's, the black box's and those of 12 trials. Later commits are not covered.
+
+| Trial | Failed | What the record shows | Cause |
+|---|---|---|---|
+| `ways`, `idle` | The rate and `look-ahead`, in each | Threads waited up to 1.7 s for a core | The host |
+| `ways`, `idle` | `votes are true`: 31 of 4 million votes | In the four cases traced, the `SetReply` that replaced the vote took 0.6 to 1.0 s | The host. The check takes a call of over 0.25 s for a wrong vote |
+| `idle` | `votes arrive`: 98.58%, of 98.6% | From when the host was starved, daemons on unshaped links called their uplink full and shed 19,000 queries | The host, made worse by the product. It fits [varying-delay](bugs/varying-delay.md) |
+| `overload` | Six checks: three daemons refused | Threads waited up to 3.2 s for a core, through most of the burdens | The host |
+| `busy` | The largest crowd got 71%, of 80% | Starved in seconds of that crowd | The host |
+| `links` | `stated reach`: 0.82 for 0.97, for 6 s | The voter on 0.6 Mbit/s, which did not refuse. The host was not starved | The product. It fits [short-uplink-collapses](bugs/short-uplink-collapses.md) |
+
+The four starved trials were run once more with the same binary, two at a time. None was starved, and all their 97 checks held.
+
+`rolling` got 99.97% of its votes. An earlier run of it, on a loaded machine, got 90%, and its record is gone. Shedding as in `idle` would explain that, but is not shown to.
+
+At 786371d `ways` and `links` held every check, with a reach that was off by 0.11 at worst. `independent polls` then had its first limit back: the worst way shared 2.3 pairs over chance, where 10 are allowed. The record of f68a1dc fails that limit in all eight ways.
+
+`old disks open whole` held. Its failure at fb512de is still not explained.

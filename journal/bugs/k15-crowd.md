@@ -4,15 +4,21 @@ Open. It was a known limit, which a tester showed in the simulator.
 
 ## How it showed
 
-Three of 2,500 nodes in one /16 went unsampled for 131 to 154 s (`lab/sim/testdata/crowd-2500.toml`, seed 7341).
+Three of 2,500 nodes in one /16 went unsampled for 131 to 154 s (`lab/sim/testdata/crowd-2500.toml`, seed 7341). At f68a1dc the same seed starved ten, for up to 185 s. Why it was more was not traced.
 
 ## Cause
 
 A prefix has one share, however many nodes it holds. Each of these was due 9 to 16 samples in 2 minutes, so chance leaves some with none.
 
+## What was tried
+
+Those that starve are mostly due fewer samples by /24 than evenly. So all three contests of a tenure were ranked by host, which shares three samples of four evenly. On that seed 7 nodes starved, for up to 134 s, against 11 and 182 s without it. That is no cure, and halves what a volunteer is sure of beside fakes. It was not kept.
+
+Two more were not built. A node could avoid the hosts that it has lately seated, but in a large network it draws the crowd's prefix only once in ten minutes. Or a starving node could ask for a seat, which [was removed](../superseded/evenness.md) because fakes can ask too, and can pretend to seat it.
+
 ## What is left
 
-No fix was tried. For a large enough crowd none can exist, since a larger share for a crowd would be one for fakes too. At this size, nodes would have to agree on whose turn it is.
+For a large enough crowd none can exist, since a larger share for a crowd would be one for fakes too. At this size, nodes would have to agree on whose turn it is.
 
 ## Test
 

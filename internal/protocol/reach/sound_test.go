@@ -7,6 +7,9 @@ import (
 
 // slowestNotice cuts 300 nodes to seven tenths of 2,000 prefixes, after a time among so many live ones.
 func slowestNotice(t *testing.T, population, live float64, before time.Duration) (longest time.Duration) {
+	if testing.Short() {
+		t.Skip("a gate has one thread, so the race detector would only slow its simulations")
+	}
 	for seed := range uint64(300) {
 		r := newRig(t, seed, 1600, population, 2000)
 		r.until(true, time.Minute)

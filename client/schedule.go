@@ -70,6 +70,8 @@ type pollStream struct {
 	// heard says that the reader has had an event, and last is the highest number that it has seen.
 	heard bool
 	last  uint64
+	// timely says that a message has come so soon that the stream cannot have begun late.
+	timely bool
 	// putOff has the times until which the reader has held up the starts of polls that have had no outcome.
 	putOff map[uint64]time.Duration
 }
@@ -90,7 +92,7 @@ func (s *pollStream) run(ctx context.Context) error {
 	}
 	known := request.GetPoll().GetQuery()
 	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
-	s.putOff = map[uint64]time.Duration{}
+	s.putOff, s.timely = map[uint64]time.Duration{}, false
 	ctx, cancel := c.untilClosed(ctx)
 	var reader sync.WaitGroup
 	defer reader.Wait()
@@ -211,6 +213,7 @@ func (s *pollStream) deliver(m *pb.StreamPollsResponse, awaited bool) (fresh boo
 		return false, err
 	}
 	number := event.Number
+	s.timely = s.timely || clock.Now()-s.due(number) < staleAfter/2
 	if event.Arrived == nil {
 		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
 	}
@@ -236,7 +239,7 @@ func (s *pollStream) deliver(m *pb.StreamPollsResponse, awaited bool) (fresh boo
 		oldest = min(oldest, other)
 	}
 	inTime := s.timeLeft(oldest) > staleAfter/2
-	if awaited && !inTime {
+	if awaited && !inTime && !s.timely {
 		return false, nil // it is not the reader that is late: the stream began late, and all its polls would look old
 	}
 	if s.open[number] = s.open[number] || inTime; inTime {

@@ -15,6 +15,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -217,6 +218,26 @@ func TestPollsThatOpenLateStillGiveSingleVotes(t *testing.T) {
 		}
 		if votes == 3*votesEach {
 			return
+		}
+	}
+}
+
+func TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate(t *testing.T) {
+	for _, beganOnTime := range []bool{true, false} {
+		// Poll 1 is too old for single votes and not for its result, and poll 7 has just begun.
+		s := &pollStream{
+			client: newClient(t, "unix:none"), schedule: quickPolls, open: map[uint64]bool{},
+			yield: func(peersample.PollEvent, error) bool { return true },
+		}
+		s.asked = clock.Now() - tick - staleAfter/2 - time.Millisecond
+		voteOf := func(number uint64) *pb.StreamPollsResponse {
+			return &pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Arrived{Arrived: stamped().GetVotes()[0]}}
+		}
+		if beganOnTime {
+			_, _ = s.deliver(voteOf(7), true) // the next shows its effect
+		}
+		if kept, err := s.deliver(voteOf(1), true); err != nil || kept != beganOnTime {
+			t.Errorf("began on time: %v; kept: %v, error %v", beganOnTime, kept, err)
 		}
 	}
 }

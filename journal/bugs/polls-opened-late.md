@@ -12,8 +12,10 @@ The client can date a poll only from when it asked for the stream. So each vote 
 
 ## Fix
 
-A vote that looks too old, though the reader was waiting for it, makes the client open a new stream.
+A vote that looks too old, though the reader was waiting for it, makes the client open a new stream, unless an earlier message has come within half a second of its poll's start.
+
+The first fix lacked that exception. A tester found that a stall of 0.8 to 0.95 s in mid-stream then cost a prompt reader one to three polls, since the client took the polls that were made up for a late start.
 
 ## Test
 
-`TestPollsThatOpenLateStillGiveSingleVotes`.
+`TestPollsThatOpenLateStillGiveSingleVotes`, `TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate`.

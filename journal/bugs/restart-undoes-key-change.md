@@ -1,6 +1,6 @@
 # A restart undoes a change of keys that lacks `publishers-at`
 
-Open. Found by a tester of the operator's tools, in the fix of [old-draft-revives-key](old-draft-revives-key.md). No release has it.
+Fixed. Found by a tester of the operator's tools, in the fix of [old-draft-revives-key](old-draft-revives-key.md). No release has it.
 
 ## How it showed
 
@@ -12,6 +12,14 @@ The four were restarted. All went back to serial 2, were still there 40 s later,
 
 `Chain.push` drops serial 3, since it kept the publishers. But only that file let serial 4 pass `checkMeant`, so the chain holds a step that no node takes, from its disk or from a peer.
 
+## Fix
+
+A file is dropped only if a node that lacks it would take the next. That was asked of the serial, and is asked of the publishers too, by the same function that judges a peer's file.
+
 ## Test
 
-`TestARestartUndoesAChangeThatLacksPublishersAt` shows it.
+`TestWhatANodeHasTakenOutlastsARestartAndReachesALatePeer` tries all 256 runs of four files, each with or without a change and `publishers-at`.
+
+## Cost
+
+Such a file takes one of the chain's places.

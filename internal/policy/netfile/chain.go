@@ -23,7 +23,7 @@ const MaxChain = wire.MaxChain
 // look just like an honest one. A later file that both lists have signed does that.
 type Chain struct {
 	// files is in order of edition. Besides the newest, it needs only those that change the
-	// publishers, and those without which a peer could not get past the highest leap.
+	// publishers, and those without which a peer could not take the next.
 	files []*File
 	// private says that the node admits private addresses.
 	private bool
@@ -79,10 +79,16 @@ func (f *File) leadsTo(next *File) bool {
 // push adds a file. A signed one takes the place of the last, unless a peer may need that to take it.
 func (c *Chain) push(f *File) {
 	n := len(c.files)
-	if f.Signed != nil && c.newestKeptPublishers() && (f.checkStep(c.files[n-2]) == nil || n >= MaxChain) {
+	if f.Signed != nil && c.newestKeptPublishers() && (c.followsWithoutNewest(f) || n >= MaxChain) {
 		c.files = c.files[:n-1]
 	}
 	c.files = append(c.files, f)
+}
+
+// followsWithoutNewest reports whether a node that has missed the newest file would take f.
+func (c *Chain) followsWithoutNewest(f *File) bool {
+	shorter := Chain{c.files[:len(c.files)-1], c.private}
+	return f.checkStep(shorter.Newest()) == nil && shorter.admitList(f) == nil
 }
 
 // newestKeptPublishers is false if the chain does not know the file before.

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
+	"os"
 	"strconv"
 	"time"
 
@@ -34,7 +36,9 @@ func calling(cmd *cobra.Command, run func(ctx context.Context, c *client.Client,
 		err := callDaemon(cmd.Context(), apiAddress(cmd), func(ctx context.Context, c *client.Client) error {
 			return run(ctx, c, args)
 		})
+		_, ofTheSocket := errors.AsType[*os.SyscallError](err)
 		switch {
+		case !ofTheSocket:
 		case errors.Is(err, fs.ErrPermission):
 			return fmt.Errorf("%w; only the daemon's user and group may use its socket", err)
 		case errors.Is(err, fs.ErrNotExist):
@@ -68,7 +72,9 @@ func awaitVerdict(ctx context.Context, cmd *cobra.Command, c *client.Client, cha
 		cmd.PrintErrln("peersample: waiting for the node's disk; if you stop this command, the change may still be made")
 	}).Stop()
 	err := change(context.WithoutCancel(ctx))
-	if _, called := errors.AsType[*connect.Error](err); called && !connect.IsWireError(err) {
+	// A call whose connection breaks is sent again, so a failed dial does not show that none was made.
+	_, called := errors.AsType[*connect.Error](err)
+	if _, lost := errors.AsType[net.Error](err); (called || lost) && !connect.IsWireError(err) {
 		return fmt.Errorf("%w; the node gave no verdict, so the change may have been made: repeat the command to be sure", err)
 	}
 	return err

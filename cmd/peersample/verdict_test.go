@@ -15,15 +15,16 @@ import (
 )
 
 // behind returns the address of a proxy for a daemon, which calls meddle between a change and its reply.
-func (d desk) behind(p *process, meddle func()) string {
+func (d desk) behind(p *process, meddle func(*http.Server)) string {
 	listener, err := net.Listen("unix", filepath.Join(d.t.TempDir(), "s"))
 	check(d.t, err)
-	server := http.Server{Protocols: new(http.Protocols), ReadHeaderTimeout: patience, Handler: &httputil.ReverseProxy{
+	var server *http.Server
+	server = &http.Server{Protocols: new(http.Protocols), ReadHeaderTimeout: patience, Handler: &httputil.ReverseProxy{
 		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", "localhost" },
 		Transport: &http.Transport{DialContext: p.dial, DisableKeepAlives: true},
 		ModifyResponse: func(r *http.Response) error {
 			if !strings.HasSuffix(r.Request.URL.Path, "/Status") {
-				meddle()
+				meddle(server)
 			}
 			return nil
 		},
@@ -39,13 +40,20 @@ func TestASavedChangeIsNeverReportedAsOneThatFailed(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "alice")
 	d.launch(1, 8, "alice")
-	late := d.behind(d.nodes[0], func() { time.Sleep(callTimeout + time.Second) })
+	late := d.behind(d.nodes[0], func(*http.Server) { time.Sleep(callTimeout + time.Second) })
 	execute(t, d.binary, "publish", "--api", late, d.sign(d.file(2, 8, "alice"), "alice")).expect(t, 0, "Serial 2 is in force", "waiting")
 	execute(t, d.binary, "reset-reach", "--api", late).expect(t, 0)
 
-	lost := d.behind(d.nodes[0], func() { panic(http.ErrAbortHandler) })
+	lost := d.behind(d.nodes[0], func(*http.Server) { panic(http.ErrAbortHandler) })
 	execute(t, d.binary, "publish", "--api", lost, d.sign(d.file(3, 8, "alice"), "alice")).expect(t, exitFailed, "no verdict")
 	d.awaitSerial(3, d.nodes[0])
+	// The client sends its call again, and finds no daemon.
+	dying := func() string { return d.behind(d.nodes[0], func(s *http.Server) { _ = s.Close() }) }
+	execute(t, d.binary, "publish", "--api", dying(), d.sign(d.file(4, 8, "alice"), "alice")).expect(t, exitFailed, "no verdict")
+	execute(t, d.binary, "reset-reach", "--api", dying()).expect(t, exitFailed, "no verdict")
+	if r := d.command(d.nodes[0], "publish", "missing.signed"); r.code != exitFailed || strings.Contains(fmt.Sprint(r), "start one") {
+		t.Errorf("a missing file gave %v", r)
+	}
 	if r := d.command(d.nodes[0], "publish", d.sign(d.file(2, 8, "alice"), "alice")); r.code != exitFailed || strings.Contains(fmt.Sprint(r), "no verdict") {
 		t.Errorf("a refusal gave %v", r)
 	}

@@ -42,13 +42,16 @@ func (l *lease) set(serving bool) {
 }
 
 func (l *lease) hold(ctx context.Context) {
-	for failing := false; ctx.Err() == nil; {
+	var last error
+	for ctx.Err() == nil {
 		_, _, closed := Service(l.host)
 		err := l.tell(closed == nil)
-		if err != nil && !failing {
+		// A daemon that comes back with the wrong flags has been failing already.
+		wrong := errors.Is(err, errNotPublished)
+		if err != nil && (last == nil || wrong != errors.Is(last, errNotPublished)) {
 			l.log.Warn("cannot renew the serving lease", "error", err)
 		}
-		failing = err != nil
+		last = err
 		select {
 		case <-l.changed:
 		case <-time.After(renewEvery):

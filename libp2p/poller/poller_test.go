@@ -156,3 +156,43 @@ func TestEmbeddedNodesAndADaemonPollEachOther(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLeaseIsNotGivenToADaemonThatNoLongerPublishesTheHost(t *testing.T) {
+	h, api := newHost(t, 1), "unix:"+filepath.Join(t.TempDir(), "s")
+	port, key, err := Service(h)
+	must(t, err)
+	run := func(config peersample.Config) (stop func()) {
+		config.Network, config.Private, config.Logger, config.Listen = "test", true, quiet, "127.1.0.1:0"
+		ctx, cancel := context.WithCancel(t.Context())
+		stopped := make(chan error)
+		go func() { stopped <- daemon.Run(ctx, daemon.Options{Node: config, API: api}) }()
+		return func() { cancel(); must(t, <-stopped) }
+	}
+	c, err := client.New(api)
+	must(t, err)
+	defer c.Close()
+	await := func(offered bool) {
+		eventually(t, fmt.Sprint("offered is ", offered), func() bool {
+			status, err := c.Status(t.Context())
+			return err == nil && status.GetOffered() == offered
+		})
+	}
+	right := peersample.Config{ServicePort: port, ServiceKey: key, NotServing: true}
+	stop := run(right)
+	p, err := Attach(t.Context(), h, c, (&voter{t: t}).testOptions())
+	must(t, err)
+	defer p.Close()
+	await(true)
+	for _, wrong := range []peersample.Config{{}, {ServicePort: port, ServiceKey: []byte("an old key")}} {
+		stop()
+		stop = run(wrong)
+		await(false)
+		if err := p.lease.tell(true); err == nil || !strings.Contains(err.Error(), "--service-key") {
+			t.Errorf("a renewal gives %v", err)
+		}
+		stop()
+		stop = run(right)
+		await(true)
+	}
+	stop()
+}

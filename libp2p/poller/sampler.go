@@ -75,15 +75,14 @@ func Attach(ctx context.Context, h host.Host, c *client.Client, options Options)
 	if err != nil {
 		return nil, err
 	}
+	daemon := attached{c, hex.EncodeToString([]byte(h.ID())), strings.Join(flags, " ")}
 	for {
-		status, err := c.Status(ctx)
+		err := daemon.check(ctx)
 		switch {
-		case errors.Is(err, peersample.ErrClosed), errors.Is(err, fs.ErrPermission):
+		case errors.Is(err, peersample.ErrClosed), errors.Is(err, fs.ErrPermission), errors.Is(err, errNotPublished):
 			return nil, err
-		case err == nil && (status.GetServicePort() == 0 || status.GetServiceKey() != hex.EncodeToString([]byte(h.ID()))):
-			return nil, fmt.Errorf("the daemon does not publish this host: start it with %s", strings.Join(flags, " "))
 		case err == nil:
-			return newPoller(h, attached{c}, options)
+			return newPoller(h, daemon, options)
 		}
 		select {
 		case <-time.After(peersample.DefaultInterval):
@@ -93,6 +92,31 @@ func Attach(ctx context.Context, h host.Host, c *client.Client, options Options)
 	}
 }
 
-type attached struct{ *client.Client }
+var errNotPublished = errors.New("the daemon does not publish this host")
+
+// attached is a daemon, with the service key that it should publish and the flags that make it.
+type attached struct {
+	*client.Client
+	key, flags string
+}
+
+func (a attached) check(ctx context.Context) error {
+	status, err := a.Status(ctx)
+	if err == nil && (status.GetServicePort() == 0 || status.GetServiceKey() != a.key) {
+		return fmt.Errorf("%w: start it with %s", errNotPublished, a.flags)
+	}
+	return err
+}
+
+// SetServing withdraws a daemon that has restarted with other flags, since no peer could get its vote.
+func (a attached) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
+	if !serving {
+		return a.Client.SetServing(ctx, false, expiry)
+	}
+	if err := a.check(ctx); errors.Is(err, errNotPublished) {
+		return errors.Join(err, a.Client.SetServing(ctx, false, 0))
+	}
+	return a.Client.SetServing(ctx, true, expiry)
+}
 
 func (attached) close() error { return nil }

@@ -322,7 +322,7 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 func TestPublishCountsUnderTheCapThatItsFloorBrings(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.crowd(0, 10)
-		m.crowd(130, 20) // in one AS
+		m.crowd(130, 64) // in one AS, and enough to leave none of its five buckets empty by chance
 		alice := newPublisher(t, 1)
 		n := m.start(testAddress(10), Config{NetworkFile: alice.file(1, 200, 0), ASMap: upperLoopback})
 		await(t, 2*time.Minute, "it counts 15", func() bool { return n.Status().LivePrefixes == 15 })

@@ -59,6 +59,8 @@ type memPort struct {
 	overflow int
 	// mapped shows IPv4 addresses as IPv6, as a dual-stack socket does.
 	mapped bool
+	// blind does not say where a packet was sent to.
+	blind bool
 	// frozen, if set, stops the node's loop until it is closed.
 	frozen chan struct{}
 }
@@ -78,6 +80,9 @@ func (p *memPort) ReadBatch(packets []Packet) (int, error) {
 	}
 	n := copy(packets, p.queue)
 	p.queue = p.queue[n:]
+	for i := 0; i < n && p.blind; i++ {
+		packets[i].Local = netip.AddrPort{}
+	}
 	for i := 0; i < n && p.mapped; i++ {
 		packets[i].Remote, packets[i].Local = asIPv6(packets[i].Remote), asIPv6(packets[i].Local)
 	}

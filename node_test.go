@@ -116,3 +116,19 @@ func TestCloseEndsEveryCall(t *testing.T) {
 		}
 	})
 }
+
+func TestANetworkStartsOnTransportsThatDoNotSayWhereAPacketCameIn(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		var nodes []*testNode
+		for i := range 10 {
+			n := m.start(testAddress(i), member())
+			m.mu.Lock()
+			n.port.blind = true
+			m.mu.Unlock()
+			nodes = append(nodes, n)
+		}
+		for _, n := range nodes {
+			waitReady(t, n.Node, 10*time.Second)
+		}
+	})
+}

@@ -9,6 +9,7 @@ import (
 
 // Packet is one datagram: its Remote and Local addresses (netip.AddrPort) and
 // its Data. A zero Local on a packet to write leaves the choice to the transport.
+// On a packet read it stands for LocalAddr, which must then be no wildcard.
 type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node reads

@@ -148,6 +148,9 @@ func (l *loop) prepare(now core.Instant, samplerDue bool) {
 func (l *loop) receive(now core.Instant, packets []udp.Packet) {
 	for i := range packets {
 		p := &packets[i]
+		if !p.Local.IsValid() {
+			p.Local = l.LocalAddr() // a custom Transport need not say
+		}
 		locked := l.lockLast(now)
 		if forPolls := l.receivePoll(locked, p); !forPolls {
 			l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)

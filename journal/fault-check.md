@@ -978,4 +978,6 @@ The four starved trials were run once more with the same binary, two at a time. 
 
 At 786371d `ways` and `links` held every check, with a reach that was off by 0.11 at worst. `independent polls` then had its first limit back: the worst way shared 2.3 pairs over chance, where 10 are allowed. The record of f68a1dc fails that limit in all eight ways.
 
+At b196b47, on a quiet machine, `rolling` held every check, and **`links` failed four.** The voter on 0.6 Mbit/s shed no query, got 180 of its 26,385 votes, and refused 87 rounds from 395 to 409 s. The rule for holding back replies had changed since 786371d.
+
 `old disks open whole` held. Its failure at fb512de is still not explained.

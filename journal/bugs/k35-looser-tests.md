@@ -10,11 +10,11 @@ Fixed. Readers of [the changed tests](../changed-tests.md) listed them. Each is 
 | `TestCensusOfAHaltedNetwork` | That a firm census stays firm | It may go back to waiting once. `TestAFirmCountIsRightAndSeldomWaitsAgain` allows that in 2% of 300 modelled losses, and no wrong firm count from 20 s on. The old test was wrong: a report that finds a later date for the loss should wait |
 | `TestAFloodOfPollsIsShed…` | Bursts of 2,000 | Restored |
 | `floor-tenth` | CI skipped it | CI runs it, and every promise must hold |
-| `floor-half-cut` | Its test demanded a broken promise, as if that were right | An expected failure of [k5-stale-floor](k5-stale-floor.md) |
+| `floor-half-cut` | Its test demanded a broken promise, as if that were right | Every promise must hold, now that [newcomers are warned](k5-stale-floor.md) |
 
 ## Failing by chance
 
-The slow launch could. Its slowest node of 700 took 23.2 to 31.3 s on 16 seeds, so by the tail of those about one random stream in 40 would have passed 35 s. Two of three should do so about once in 600. The ninth decile was 16.3 to 17.1 s on six seeds. With 125 nodes the scenario broke no promise on 40 seeds.
+The slow launch could. Its slowest node of 700 took 23.2 to 31.3 s on 16 seeds, and after later changes to the core 28.5, 29.7 and 38.6 s on the test's three. If one run in 20 passes 35 s, two of three do so once in 140, so the chance is smaller but not gone. A given tree always gives the same result. The ninth decile was 16.3 to 17.1 s on six seeds. With 125 nodes the scenario broke no promise on 40 seeds.
 
 ## The judge's allowances
 

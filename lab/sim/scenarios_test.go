@@ -181,7 +181,7 @@ func skipUnlessAll(t *testing.T) {
 func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.Builtins() {
-		// floor-half-cut shows an open bug, in a test of its own.
+		// floor-half-cut has a test of its own.
 		if name == "floor-half-cut" || !isChosen(name) {
 			continue
 		}

@@ -50,10 +50,7 @@ func (c *Count) Add(backers []peersample.Peer) {
 		if c.draws == Draws {
 			return
 		}
-		prefix := peer.Prefix
-		if prefix.AS != 0 { // the floor may count several of its ranges as one
-			prefix.Range = netip.Prefix{}
-		}
+		prefix := Holder(peer.Prefix)
 		last := c.counted[prefix]
 		if c.age-peer.Age > last { // a draw is dealt many times, and counts once
 			last = c.age
@@ -62,6 +59,14 @@ func (c *Count) Add(backers []peersample.Peer) {
 		c.counted[prefix] = last
 	}
 	c.age += peersample.DefaultInterval
+}
+
+// Holder returns the same value for all ranges of one AS, since the floor may count several as one.
+func Holder(prefix peersample.Prefix) peersample.Prefix {
+	if prefix.AS != 0 {
+		prefix.Range = netip.Prefix{}
+	}
+	return prefix
 }
 
 // Enough says whether the choice may be final. Pass the RequiredPrefixes of the node's status,

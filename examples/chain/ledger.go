@@ -22,7 +22,8 @@ type ledger struct {
 	mu     sync.Mutex
 	state  *snowman.State
 	joiner *snowman.Joiner
-	advice sync.Once
+	// doubt is the last that was logged.
+	doubt snowman.Doubt
 }
 
 func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
@@ -63,10 +64,9 @@ func (l *ledger) record(votes []snowman.Vote, required int) ([]snowman.Want, err
 	defer l.mu.Unlock()
 	before := l.state.Final()
 	wants := l.joiner.Record(l.state, votes, required, time.Now())
-	if l.joiner.AwaitsChain(l.state, required) {
-		l.advice.Do(func() {
-			l.log.Info("waiting for the chain's first block; only if no chain exists yet, start its validators with -launch")
-		})
+	if doubt := l.joiner.Doubt(); doubt != "" && doubt != l.doubt {
+		l.doubt = doubt
+		l.log.Warn("waiting", "why", string(doubt))
 	}
 	return wants, l.finalise(before, "votes")
 }

@@ -33,7 +33,7 @@ func main() {
 	flag.StringVar(&o.metrics, "metrics", "", "serve the embedded node's metrics and page at `HOST:PORT`")
 	flag.StringVar(&o.daemon, "api", "", "use the daemon at this `address` instead, such as unix:PATH")
 	flag.DurationVar(&o.meanGap, "propose", 30*time.Second, "mean time between this validator's blocks; 0 for none")
-	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed only to begin one under a floor of 84 or more")
+	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed to begin one under a floor of 84 or more, or with 21 of its prefixes not voting")
 	flag.BoolVar(&o.verbose, "v", false, "log in JSON, with each change of preference and each missing vote")
 	flag.Parse()
 

@@ -30,6 +30,7 @@ type sampler interface {
 type facts struct {
 	id       peersample.ID
 	required int
+	offered  bool
 	// port and key, in hex, are the service that the node publishes.
 	port uint16
 	key  string
@@ -39,7 +40,7 @@ type facts struct {
 // and no call need fail meanwhile. Peers would then throw away each of this validator's votes.
 func (v *validator) watch(ctx context.Context) error {
 	key := v.store.Key.Public().(ed25519.PublicKey)
-	for offered := (peersample.ID{}); ; {
+	for known := (peersample.ID{}); ; {
 		node, err := v.sampler.describe(ctx)
 		if err != nil {
 			return samplerError{err}
@@ -48,12 +49,19 @@ func (v *validator) watch(ctx context.Context) error {
 			return fmt.Errorf("the daemon does not publish this validator, so its votes would be void: %s", daemonAdvice(v.local.Port(), key))
 		}
 		v.node.Store(&node)
-		if node.id != offered {
+		leaving := v.leaving.Load()
+		if undone := leaving && node.offered; undone || node.id != known {
 			// This undoes the Leave of an earlier run, and repeats that of this one.
-			if err := v.sampler.SetServing(ctx, !v.leaving.Load(), 0); err != nil {
+			if err := v.sampler.SetServing(ctx, !leaving, 0); err != nil {
 				return samplerError{err}
 			}
-			offered = node.id
+			known = node.id
+			if undone {
+				select {
+				case v.undone <- struct{}{}:
+				default: // leave has yet to see the last time
+				}
+			}
 		}
 		select {
 		case <-time.After(time.Second):
@@ -120,7 +128,7 @@ func (e embedded) SetServing(_ context.Context, serving bool, expiry time.Durati
 
 func (e embedded) describe(context.Context) (facts, error) {
 	status := e.Status()
-	return facts{status.ID, status.RequiredPrefixes, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes())}, nil
+	return facts{status.ID, status.RequiredPrefixes, status.Offered, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes())}, nil
 }
 
 type daemon struct{ *client.Client }
@@ -131,5 +139,5 @@ func (d daemon) describe(ctx context.Context) (facts, error) {
 		return facts{}, err
 	}
 	id, err := peersample.ParseID(status.GetId())
-	return facts{id, int(status.GetRequiredPrefixes()), uint16(status.GetServicePort()), status.GetServiceKey()}, err
+	return facts{id, int(status.GetRequiredPrefixes()), status.GetOffered(), uint16(status.GetServicePort()), status.GetServiceKey()}, err
 }

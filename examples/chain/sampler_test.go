@@ -34,6 +34,7 @@ func (d *fakeDaemon) restartAs(f facts) {
 func (d *fakeDaemon) describe(context.Context) (facts, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.facts.offered = d.offered
 	return d.facts, nil
 }
 

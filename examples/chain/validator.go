@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -30,6 +31,8 @@ type validator struct {
 	node atomic.Pointer[facts]
 	// leaving keeps a daemon that restarts from being offered again.
 	leaving atomic.Bool
+	// undone tells leave that one has been, so that peers may have sampled it.
+	undone chan struct{}
 	// current says that the latest poll was made, and showed no final block that the node lacks.
 	current atomic.Bool
 	// behind wakes catchUp.
@@ -42,7 +45,7 @@ func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	v.jobs, ctx = errgroup.WithContext(ctx)
-	v.behind = make(chan struct{})
+	v.behind, v.undone = make(chan struct{}), make(chan struct{}, 1)
 	v.node.Store(new(facts))
 
 	v.jobs.Go(func() error { return transfer.Serve(ctx, blocks, v.store.Key, v.store, v.log) })
@@ -71,10 +74,18 @@ func (v *validator) leave(ctx, stop context.Context) error {
 	}
 	v.log.Info("leaving; a second signal stops at once")
 	v.leaving.Store(true)
-	if err := v.sampler.Leave(ctx); err != nil {
-		return err
+	for {
+		attempt, cancel := context.WithCancel(ctx)
+		left := make(chan error, 1)
+		go func() { left <- v.sampler.Leave(attempt) }()
+		select {
+		case err := <-left:
+			cancel()
+			return cmp.Or(err, errLeft)
+		case <-v.undone:
+			cancel()
+		}
 	}
-	return errLeft
 }
 
 // samplerError is an error of the sampler, as opposed to one of the chain or its disk.

@@ -20,9 +20,9 @@ By the code, an old block from a maker whose clock is fast does the same. That w
 
 ## Fix
 
-The start's date is gone from the rule. A joiner has joined once ten blocks have reached it within 5 s of their making, which is less than finality takes, and at most 15% of the votes call a block above its tip final. Old blocks don't look that young, and a few wrong clocks don't make ten. The rules for a chain that stands still remain.
+The start's date is gone from the rule. A joiner has joined once ten blocks have reached it within 5 s of their making, which is less than finality takes, and no more prefixes than liars hold have finalised more than it has. Old blocks don't look that young, and a few wrong clocks don't make ten. The rules for a chain that stands still remain.
 
-A joiner takes only the blocks that are called final, so one liar could have kept it from ever seeing a young one. So it also takes a block that 11 of 20 prefer, unless over 15% call another final.
+A joiner takes only the blocks that are called final, so one liar could have kept it from ever seeing a young one. So it also takes a block that 11 of 20 prefer, unless more than liars call another final.
 
 ## Test
 

@@ -14,7 +14,7 @@ Joiners that outnumber the founders over fourfold meet the floor by themselves. 
 
 Nothing that a validator knows tells the two apart, so it needs its operator's word, `-launch`. Without that, one with no block stays a joiner, and takes the founders' chain when they return.
 
-The word is needed only where the case can arise. A chain has at least 21 validators, so joiners that meet a right floor without them need a floor of 84 or more. Smaller launches, such as the README's, work as before.
+The word is needed only where the case can arise, which [launch-without-word](launch-without-word.md) sets out. Smaller launches, such as the README's, work as before.
 
 ## Test
 
@@ -24,7 +24,7 @@ The word is needed only where the case can arise. A chain has at least 21 valida
 
 A launch under a floor of 84 or more needs the flag on most validators. The log says so.
 
-Joiners with a floor far too low, or with the flag left on, can still launch another chain. Those who have part of the chain when the founders go are [the case that stays open](joiners-few-founders.md).
+Joiners with a floor far too low, or with the flag left on, can still launch another chain. Those who start with part of the chain while the founders are away are [the case that stays open](joiners-few-founders.md).
 
 ## What was not built
 

@@ -4,7 +4,7 @@ Open. Found by the developer who fixed joiners-fork.
 
 ## How it showed
 
-In a test only. Validators with empty disks, under a floor of less than 84 or with part of the chain, make their own blocks if those that hold the chain have under 15% of the votes, and send no block for 5 minutes. With old disks that time is 20 s, and it is all that they wait before they finalise [a pending block of their own](returners-fork.md), even if the holders send theirs. Joiners also follow liars who have more prefixes than the founders, and another chain. And a crowd that meets the floor by itself builds on what it has, if the founders go away while it catches up.
+In a test only. A joiner takes those who hold the chain for liars if they have at most a seventh of the required prefixes, or of its tally in a large network. It then makes its own blocks if they send none for 20 s, or for 5 minutes if its disk was empty. After 20 s it also finalises [a pending block of its own](returners-chance-fork.md), even if they send theirs. Joiners also follow liars who have more prefixes than the founders, and another chain. And a crowd that meets the floor by itself builds on what it has, if it has part of the chain and all holders are away from its start.
 
 ## Cause
 
@@ -16,7 +16,7 @@ None can come from votes alone: a joiner that waited for ever would let one liar
 
 ## Test
 
-`TestJoinersGiveUpOnFewFoundersWhoSendNothing` shows the first case.
+`TestJoinersGiveUpOnFewFoundersWhoSendNothing` shows the first case, and `TestJoinersTakeARestOfATenthForLiars` the second.
 
 ## Cost
 

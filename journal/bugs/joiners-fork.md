@@ -14,7 +14,7 @@ A node took itself to be behind only if 11 of 20 votes said so. Where most valid
 
 `snowman.Joiner`. After each start, with an empty disk or an old one, a validator makes no block. If any vote of its last 20 polls calls a block above its tip final, it takes only the blocks that most such votes name, from anyone who has them. That needs no trust: any key may make a block, and these still need their streak and backing.
 
-It had joined once it finalised a block made after its own start, which [was wrong](early-joiners-fork.md), and it [overlooked its own old blocks](returners-fork.md). A launch or a restart of all has no such block, so it has also joined after 5 to 20 s in which nobody names a block that it lacks. That time grows with the network, so that those who hear of the founders can pass their blocks on. Liars can name blocks and send none, so the wait for those ends after 20 s, or 5 minutes with an empty disk. It never ends while over 15% of the votes call such a block final.
+It had joined once it finalised a block made after its own start, which [was wrong](early-joiners-fork.md), and it [overlooked its own old blocks](returners-fork.md). A launch or a restart of all has no such block, so it has also joined after 5 to 20 s in which nobody names a block that it lacks. That time grows with the network, so that those who hear of the founders can pass their blocks on. Liars can name blocks and send none, so the wait for those ends after 20 s, or 5 minutes with an empty disk. It never ends while [more prefixes than liars hold](returners-chance-fork.md) call such a block final.
 
 In the tester's case the joiners were level with the founders after 49 s.
 

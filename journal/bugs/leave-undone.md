@@ -1,6 +1,6 @@
-# A quick restart of its daemon undoes a validator's leave
+# A quick restart of its daemon undid a validator's leave
 
-Open. Found by a tester of the connectors.
+Fixed. Found by a tester of the connectors.
 
 ## How it showed
 
@@ -8,8 +8,16 @@ On real processes: Ctrl-C at a validator of the example chain, and 10 s later a 
 
 ## Cause
 
-A daemon forgets a leave when it restarts. `watch` repeats it only if the ID has changed or one of its own calls has failed, and it calls once a second. Nor do the 30 s begin again.
+A daemon forgets a leave when it restarts. `watch` repeated it only if the ID had changed or one of its own calls had failed, and it calls once a second. Nor did the 30 s begin again.
+
+## Fix
+
+`watch` reads whether the daemon is offered. If it is during a leave, the validator withdraws it, and the 30 s begin again.
 
 ## Test
 
-`TestADaemonThatRestartsAsItselfUndoesALeave` shows it.
+`TestALeaveOutlastsRestartsOfTheDaemon` has no restart, one, and two.
+
+## Cost
+
+Each restart lengthens the leave. One in its last second goes unseen, like one after the validator has exited.

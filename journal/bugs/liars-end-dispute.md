@@ -1,6 +1,6 @@
-# Fewer liars than the rest end a returning validator's dispute
+# Fewer liars than the rest ended a returning validator's dispute
 
-Open. Found by a tester of the connectors, in the fix of [returners-fork](returners-fork.md).
+Fixed. Found by a tester of the connectors, in the fix of [returners-fork](returners-fork.md).
 
 ## How it showed
 
@@ -8,8 +8,12 @@ On real processes, as in [returners-chance-fork](returners-chance-fork.md), with
 
 ## Cause
 
-`dispute.weigh` drops a dispute as soon as, in the last 20 polls, no more votes call the rival final than the node's own block. That comparison has no margin, and each validator makes it at every poll. One such poll makes it join for good.
+A joiner dropped a dispute as soon as, in the last 20 polls, no more votes called the rival final than its own block. That comparison had no margin, and each validator made it at every poll. One such poll made it join for good.
+
+## Fix
+
+The comparison is gone. Votes that call the joiner's own block final count only if they come from more prefixes than liars hold. [returners-chance-fork](returners-chance-fork.md) has the rule and its cost.
 
 ## Test
 
-`TestFewerLiarsThanTheRestEndAJoinersDispute` shows it.
+`TestFewerLiarsThanTheRestEndNoDispute` is the tester's. `TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw` and `TestAJoinerTakesARivalOnlyFromMorePrefixesThanLiarsHold` each have a case with 13 liars.

@@ -53,11 +53,16 @@ func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
 	for seed, c := range []struct {
 		lost, stale int
 		restarted   bool
-	}{{82, 82, true}, {82, 64, true}, {82, 82, false}} {
+		// down are of the rest, and liars call the crowd's blocks final.
+		down, liars int
+	}{{82, 82, true, 0, 0}, {82, 64, true, 0, 0}, {82, 82, false, 0, 0}, {110, 110, true, 2, 0}, {97, 97, true, 0, 13}} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			t.Parallel()
 			n := newNetwork(t, uint64(seed))
 			nodes := n.newNodes(rest + c.lost)
+			for _, v := range nodes {
+				v.joiner.Launch = true
+			}
 			n.run(nodes, nil, near, time.Minute, func(v *node) bool { return v.Final() >= 2 })
 			// All stand on the last final block, and the lost ones have two more.
 			history := slices.MaxFunc(nodes, func(a, b *node) int { return int(a.Final()) - int(b.Final()) })
@@ -82,7 +87,13 @@ func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
 					v.joiner.last = n.clock()
 				}
 			}
-			n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
+			stale := nodes[rest].chain
+			lie := func(asker *node) Vote {
+				vote := (&node{State: asker.State, chain: stale}).voteFor(asker, nil)
+				vote.Final = uint64(len(stale) - 1)
+				return vote
+			}
+			n.run(append(nodes[c.down:], make([]*node, c.liars)...), lie, near, time.Minute, n.hasNewBlock())
 		})
 	}
 }

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tessellate/peersample"
+)
+
+func (d *fakeDaemon) Leave(ctx context.Context) error {
+	if err := d.SetServing(ctx, false, 0); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(peersample.LeaveTime):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func TestALeaveOutlastsRestartsOfTheDaemon(t *testing.T) {
+	v := openValidator(t, t.TempDir())
+	same := facts{id: peersample.ID{1}, port: 1, key: hex.EncodeToString(v.store.Key.Public().(ed25519.PublicKey))}
+	for _, gaps := range [][]time.Duration{nil, {10 * time.Second}, {time.Second, 25 * time.Second}} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &fakeDaemon{facts: same}
+			v.sampler, v.undone, v.log = d, make(chan struct{}, 1), slog.New(slog.DiscardHandler)
+			v.leaving.Store(false)
+			go v.watch(t.Context()) //nolint:errcheck // it ends with the test
+			time.Sleep(1500 * time.Millisecond)
+			stop, signal := context.WithCancel(t.Context())
+			signal()
+			left, offeredAt := make(chan error, 1), time.Now()
+			go func() { left <- v.leave(t.Context(), stop) }()
+			for _, gap := range gaps {
+				time.Sleep(gap)
+				offeredAt = time.Now()
+				d.restartAs(same)
+			}
+			err := <-left
+			node, _ := d.describe(t.Context())
+			if after := time.Since(offeredAt); !errors.Is(err, errLeft) || node.offered || after < peersample.LeaveTime || after > peersample.LeaveTime+time.Second {
+				t.Errorf("restarts after %v: it ends with %q, %v after the daemon was last offered; offered is %t", gaps, err, after, node.offered)
+			}
+		})
+	}
+}

@@ -4,12 +4,10 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -30,7 +28,7 @@ func Open(dir string) (*Store, error) {
 	case errors.Is(err, fs.ErrNotExist):
 		err = makeWhole(path)
 	case err == nil && info.Size() > 0 && info.Size() < leastSize:
-		err = fmt.Errorf("%s is cut short, and holds no key or block: restore it, or remove it to start afresh", path)
+		err = damaged(path, "it is cut short")
 	}
 	if err != nil {
 		return nil, err
@@ -76,9 +74,9 @@ func syncDir(path string) error {
 }
 
 func open(path string) (*Store, error) {
-	db, err := bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
+	db, err := openSound(path)
 	if err != nil {
-		return nil, fmt.Errorf("open and lock %s: %w", path, err)
+		return nil, err
 	}
 	s := &Store{db: db}
 	// This commit also syncs what a killed process has written last.

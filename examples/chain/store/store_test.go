@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"compress/gzip"
 	"encoding/hex"
 	"errors"
@@ -93,6 +94,40 @@ func TestAFileThatIsCutShortGetsAnErrorWithItsCure(t *testing.T) {
 		must(t, os.Truncate(filepath.Join(dir, "chain.db"), size))
 		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "remove it") {
 			t.Errorf("%d bytes: %v", size, err)
+		}
+	}
+}
+
+func TestADamagedFileGetsAnErrorWithItsCure(t *testing.T) {
+	dir := t.TempDir()
+	s, tip := opened(t, dir), block.Genesis
+	for height := range uint64(6) {
+		b, err := block.Make(s.Key, tip, height+1, time.Now(), bytes.Repeat([]byte{1}, 20000))
+		must(t, err)
+		must(t, s.Prefer(b))
+		tip = b.ID
+	}
+	must(t, s.Close())
+	whole, err := os.ReadFile(filepath.Join(dir, "chain.db"))
+	must(t, err)
+	for size := 0; size < len(whole); size += 3 * 4096 {
+		zeroed := append(slices.Clone(whole[:size]), make([]byte, len(whole)-size)...)
+		for _, data := range [][]byte{whole[:min(size+4096, len(whole))], zeroed} {
+			dir := t.TempDir()
+			must(t, os.WriteFile(filepath.Join(dir, "chain.db"), data, 0o600))
+			s, err := Open(dir)
+			if err != nil {
+				if !strings.Contains(err.Error(), "remove it") {
+					t.Errorf("%d bytes kept of %d: %v", size, len(data), err)
+				}
+				continue
+			}
+			// Only free pages may have been lost.
+			data, err = s.Block(6, tip)
+			must(t, errors.Join(err, s.Close()))
+			if b, err := block.Parse(data); err != nil || b.ID != tip {
+				t.Errorf("with %d bytes kept it opens, and its tip is damaged: %v", size, err)
+			}
 		}
 	}
 }

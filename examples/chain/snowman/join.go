@@ -194,16 +194,17 @@ func (j *Joiner) judge(s *State, votes []Vote, patience int) bool {
 	// Pending blocks count too: once the node has joined, a crowd's Majority could replace them.
 	claims := FinalAbove(j.tally.votes, s.Final())
 	few, above := j.tally.few(claims), FinalAbove(claims, tip)
+	onTip := len(Through(above, tip, id)) > 0
 	switch {
 	case few && j.young >= youngBlocks && j.polls >= patience:
 		return true
-	case !few, j.empty && j.stalled < emptyPolls && len(Through(above, tip, id)) > 0:
+	case !few, j.empty && j.stalled < emptyPolls && onTip:
 		if j.stalled >= longPolls && len(above) > 0 {
 			j.note(BlockWithheld)
 		}
 		return false
 	}
-	return j.quiet >= patience && len(above) == 0 || j.stalled >= longPolls && j.tally.complete()
+	return j.quiet >= patience && !onTip || j.stalled >= longPolls && j.tally.complete()
 }
 
 func distinct(votes []Vote) int {

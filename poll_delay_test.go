@@ -109,3 +109,21 @@ func TestALinkWhoseDelayVariesIsSlowToGetOverCongestion(t *testing.T) {
 		p.wantVotes(time.Minute)
 	})
 }
+
+func TestALinkThatIsSlowAndLossyIsTriedOnlyOnce(t *testing.T) {
+	for _, roundTrip := range []time.Duration{680 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second} {
+		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return 0, p.random.IntN(20) == 0 } })
+				p.voteFrom(roundTrip)
+				time.Sleep(80 * time.Second)
+				before := p.Status().Counters.Polling.ShedQueries
+				time.Sleep(6 * time.Minute)
+				if shed := p.Status().Counters.Polling.ShedQueries - before; shed > 0 {
+					t.Errorf("it has shed %d more queries", shed)
+				}
+				t.Logf("it shed %d at first", before)
+			})
+		})
+	}
+}

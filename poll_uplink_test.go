@@ -364,3 +364,34 @@ func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
 		}
 	})
 }
+
+// A queue that is counted in bytes, and is too full for a large reply, mostly has room for a ping.
+func TestALinkThatOverflowsOnlyWithRepliesIsFoundFull(t *testing.T) {
+	for _, queue := range []time.Duration{800 * time.Millisecond, 1100 * time.Millisecond, 2 * time.Second} {
+		for _, fullAtFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(queue, " full at first: ", fullAtFirst), func(t *testing.T) {
+				amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+					link := &modem{bitsPerSecond: 0.6e6, queue: queue}
+					p.locked(func() {
+						if fullAtFirst {
+							link.free = time.Now().Add(queue)
+						}
+						p.uplink = func(size int) (time.Duration, bool) {
+							if wait, lost := link.carry(size); !lost || size > 500 {
+								return wait, lost
+							}
+							return queue, p.random.IntN(8) == 0
+						}
+					})
+					setReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
+					p.ask(50, 100)
+					time.Sleep(30 * time.Second)
+					const fits = 0.6
+					if used := p.shareIn(2*time.Minute) / fits; used < 0.7 {
+						t.Errorf("%.0f%% of the votes that fit come in time", 100*used)
+					}
+				})
+			})
+		}
+	}
+}

@@ -9,6 +9,9 @@ import "time"
 // A delay does not say whose queue it is. But a queue that the node itself overfills does not stand still:
 // it grows until it drops the end of each burst. So a high reading shows an overflow if its last five
 // pings are never answered. No peer knows where in a reading its ping was.
+//
+// A queue with no room for a large reply may still take most pings. So any loss shows an overflow once
+// the delay has stood for long at a length that makes votes late anyway. A mistake then costs little.
 
 const (
 	// Witnesses is how many peers a reading pings. It is the time until quorum of them have replied.
@@ -27,6 +30,9 @@ const (
 	slowReading = 750 * time.Millisecond
 	// A ping is lost if it has not been answered for lostTime more than is usual.
 	lostTime = 1250 * time.Millisecond
+	// A first reply that takes lateAnyway leaves no vote within the default timeout. Such a reading is high
+	// even if it is usual, since callers may have filled the queue before the first reading.
+	lateAnyway = 700 * time.Millisecond
 )
 
 // gauge takes readings of the link, one at a time.
@@ -39,6 +45,8 @@ type gauge struct {
 	latest reading
 	// dropped says that the last reading was high although a reply came promptly: the queue has overflowed.
 	dropped bool
+	// far says that holding back has not helped against a delay of about lateAnyway or more.
+	far bool
 	// heard is when a ping was last answered.
 	heard time.Duration
 	// usual is toward the longest that a reading takes without a queue, or zero before the first.
@@ -111,7 +119,7 @@ func (g *gauge) finish(now time.Duration) (high, done bool) {
 	case r == nil:
 		return false, false
 	case r.replies > Witnesses/2, r.replies >= quorum && r.first <= g.usualFirst+shortMargin:
-		high, g.dropped = r.took > longest, false
+		high, g.dropped = r.took > longest || r.first >= lateAnyway && !g.far, false
 	case now-g.began > longest:
 		high, g.dropped = true, r.replies > 0 && r.first <= g.usual
 	default:
@@ -129,14 +137,15 @@ type overflow struct {
 	heavy, silent bool
 }
 
-// overflowed reports whether a reading has just turned out to be an overflow.
-func (g *gauge) overflowed(now time.Duration) (o overflow, ok bool) {
+// overflowed reports whether a reading has just turned out to be an overflow. Standing says that readings have long been high.
+func (g *gauge) overflowed(now time.Duration, standing bool) (o overflow, ok bool) {
 	if len(g.ripening) == 0 || now-g.ripening[0].began <= g.usual+lostTime {
 		return o, false
 	}
 	r := g.ripening[0]
 	g.ripening = g.ripening[1:]
-	return overflow{heavy: r.replies < quorum, silent: r.replies == 0 && g.latest.took <= g.usual+lostTime}, r.tail == 0
+	squeezed := standing && r.replies < Witnesses && r.first >= lateAnyway
+	return overflow{heavy: r.replies < quorum, silent: r.replies == 0 && g.latest.took <= g.usual+lostTime}, r.tail == 0 || squeezed
 }
 
 // down reports whether all pings have lately been lost.
@@ -164,6 +173,7 @@ func (g *gauge) learn(now time.Duration, strained bool) {
 		g.settled += (g.usual - g.settled) / 8
 	}
 	g.settled = min(g.settled, g.usual)
+	g.far = g.far && g.usualFirst >= lateAnyway-margin
 }
 
 // unlearn takes the latest rise of usual for the start of a queue. A short one would otherwise never make a reading high.

@@ -19,6 +19,8 @@ import (
 const (
 	// A link is strained while one of the last keptReadings was high.
 	keptReadings = 5
+	// A delay stands once standingReadings in a row were high.
+	standingReadings = 12
 	// After futileCuts in a row the delay is taken for distance. After settledReadings high ones that prove nothing it is no news.
 	futileCuts, settledReadings = 12, 32
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
@@ -150,7 +152,7 @@ func (c *Core) watchUplink(now time.Duration) {
 		}
 		return
 	}
-	if o, ok := u.gauge.overflowed(now); ok {
+	if o, ok := u.gauge.overflowed(now, u.highsInARow() >= standingReadings); ok {
 		u.noteOverflow(now, o)
 	}
 	if high, done := u.gauge.finish(now); done {
@@ -223,6 +225,7 @@ func (u *uplink) noteFull(now time.Duration) {
 	switch {
 	case u.cuts >= futileCuts:
 		u.gauge.accept()
+		u.gauge.far = true
 		u.proof.doubt(now)
 		u.ceiling = 0
 		return

@@ -11,28 +11,26 @@ import (
 // state copies what is to be saved.
 func (n *Node) state(withMemory bool) (s store.State) {
 	var rules prefix.Rules
-	var usual reach.Usual
 	n.driver.Do(func(c *core.Core, _ core.Instant) {
 		s.Files, rules = n.policy.Kept(), n.policy.Rules
 		if !withMemory {
 			return
 		}
 		kept, hosts, most := c.Keep()
-		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, ShrunkAt: kept.ShrunkAt, Served: kept.Served}
-		usual.Weight = kept.Weight
+		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, Live: kept.Live, ShrunkAt: kept.ShrunkAt, Served: kept.Served}
 		for host := range hosts {
 			s.Memory.Hosts = s.Memory.Hosts.Append(host)
 		}
 	})
 	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
-	s.Memory.Weight = usual.Unit(rules.Weigh(s.Memory.Hosts.All))
+	s.Memory.Weight = rules.Weigh(s.Memory.Hosts.All)
 	return s
 }
 
 // restored returns a saved memory with its usual size in the unit of the rules in force, which may have changed since.
 func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
-	usual := reach.Usual{All: saved.Usual}.Convert(saved.Weight, p.Rules.Weigh(saved.Hosts.All))
-	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual.All, Weight: usual.Weight, ShrunkAt: heardOf(p, saved), Served: saved.Served}
+	usual := reach.Convert(saved.Usual, saved.Live, saved.Weight, p.Rules.Weigh(saved.Hosts.All))
+	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: saved.Served}
 }
 
 // heardOf returns the latest loss that a saved usual size has allowed for.

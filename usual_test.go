@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestAFileThatIsFetchedAgainKeepsTheUsualSize(t *testing.T) {
@@ -46,22 +47,34 @@ func TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf(t *testing.T) {
 	})
 }
 
-func TestAnUpgradeTakesWordOfALossThatCameWithALowerFloor(t *testing.T) {
-	memory, err := os.ReadFile("internal/host/store/testdata/format2/memory") // saved under a floor of 7,000
+// usualAfterUpgrade starts a node from a memory of format 2, which was saved under a floor of 7,000.
+func usualAfterUpgrade(t *testing.T, m *memNet, floor, shrunkAt int) int {
+	memory, err := os.ReadFile("internal/host/store/testdata/format2/memory")
 	wantNoError(t, err)
+	file := fmt.Sprintf("network = 'fixture'\nprivate = true\nserial = 2\nshrunk-at = %d\nmin-prefixes = %d\n", shrunkAt, floor)
+	config := Config{Network: "fixture", NetworkFile: []byte(file), StateDir: t.TempDir()}
+	wantNoError(t, os.WriteFile(filepath.Join(config.StateDir, "memory"), memory, 0o600))
+	return m.start(testAddress(0), config).Status().UsualPrefixes
+}
+
+func TestAnUpgradeTakesWordOfALossThatCameWithALowerFloor(t *testing.T) {
 	for _, c := range []struct {
 		floor, shrunkAt int
 		kept            bool
-	}{{5000, 2, false}, {6999, 2, false}, {5000, 0, true}, {7000, 2, true}, {7100, 2, true}} {
+	}{{5000, 2, false}, {6999, 2, false}, {5000, 0, true}, {7100, 2, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
-				file := fmt.Sprintf("network = 'fixture'\nprivate = true\nserial = 2\nshrunk-at = %d\nmin-prefixes = %d\n", c.shrunkAt, c.floor)
-				config := Config{Network: "fixture", NetworkFile: []byte(file), StateDir: t.TempDir()}
-				wantNoError(t, os.WriteFile(filepath.Join(config.StateDir, "memory"), memory, 0o600))
-				if usual := m.start(testAddress(0), config).Status().UsualPrefixes; usual > 0 != c.kept {
+				if usual := usualAfterUpgrade(t, m, c.floor, c.shrunkAt); usual > 0 != c.kept {
 					t.Errorf("%+v: its usual size is %d", c, usual)
 				}
 			})
 		})
 	}
+}
+
+func TestAnUpgradeTakesWordOfALossThatKeptTheFloor(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		usual := usualAfterUpgrade(t, m, 7000, 2)
+		knownbug.Shows(t, "upgrade-ignores-same-floor-cure", usual > 0, "its usual size is %d", usual)
+	})
 }

@@ -12,7 +12,7 @@ The cap follows the floor, and the size is converted by what the remembered host
 
 ## Fix
 
-After a change to a finer unit the node keeps what the hosts weighed then, and converts from that, until it has learned the size anew. The disk has that weight too. Starts and reloads share one function, `Usual.Convert`.
+The way down goes no lower than what is live would count for, as in [map-after-visit-lowers-size](map-after-visit-lowers-size.md). Starts and reloads share one function, `reach.Convert`.
 
 ## Test
 
@@ -22,6 +22,6 @@ After a change to a finer unit the node keeps what the hosts weighed then, and c
 
 None was seen. The way up still counts too few where the cap grows severalfold, until the node has learned better. The floor that raised the cap covers that time.
 
-## Not chosen
+## What did not work
 
-Keeping the weight at every start. A memory that then gained new hosts beside its dead would raise the size at the next change of the cap.
+Keeping what the hosts weighed at the way up, and converting from that ("Keep the usual size through a cap that goes up and back, and hear of a loss at an upgrade"). It [counted visitors](new-map-counts-visit.md).

@@ -16,6 +16,10 @@ To reunite, one side must leave a change that it has taken, for a rival that onl
 
 What is mended is that a change loses neither to [an everyday file](rival-undoes-key-change.md) nor to [an old draft](old-draft-revives-key.md). Both sides go on sampling each other, as long as their floors allow.
 
+## Left to try
+
+A second reader refuted the argument in part. Where keys that stay in both lists have signed both rivals, no thief is needed, and the nodes still stay apart. The digest could settle rivals that the list in force approves, and that bring back no dropped key.
+
 ## Test
 
 `TestRivalChangesOfPublishersStayApart`. `TestAFileThatBothSidesSignReachesBothSides` holds the cure.

@@ -22,6 +22,10 @@ We worked out a cap on each /10, like that on an AS. The Ethereum data has only 
 
 It stops the tester's layout, and not the same rent at the same provider. It also takes margin from every floor in use, and nodes of two releases would count differently. So it was not built. Scattered /16s of one provider look like as many providers, so only a map can help, and the `asmap` setting gives 2%.
 
+## Left to try
+
+A second reader holds that this shows a cost, and not that no fix exists: the cap on each /10 does mend the case of a few ranges.
+
 ## Test
 
 `TestWithoutAMapFourRangesOfOneCloudCountAsManyPrefixes`.

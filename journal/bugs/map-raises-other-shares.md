@@ -16,6 +16,10 @@ Every cap from 1 to 500, on that network, by expected counts. A node sees the sa
 
 That leaves refusing. A map can't be refused when it is loaded, since it does not say where the nodes will be. A node could refuse to serve while the map takes over a third of its count, or over a sixth to hold in a cut too. Whoever rents in that many /16s of one cloud could then halt every node, which is the attack that a map is for. The operator could end the halt only by dropping the map, and so giving the cloud its whole share. That was not built. With a map, the promise holds for a tenth of the prefixes as capped.
 
+## Left to try
+
+A second reader found a third way. The node could raise the cap, so that a map never takes over about a third of the count. A very large cloud would then get more than it does today, and less than with no map.
+
 ## Test
 
 `TestAMapRaisesTheShareOfATenthOfTheRanges`, and `TestNoCapIsFairBothToACloudAndAgainstIt` for the attempt.

@@ -15,7 +15,7 @@ import (
 // The body of the memory file is
 //
 //	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
-//	weight, a float(8) shrunk at(4) time served, in seconds(4)
+//	weight, a float(8) shrunk at(4) live, a float(8) time served, in seconds(4)
 //	hosts
 //
 // Format 1 lacks the second line. Format 2 has 20 other bytes before the time served, of which only the floor(4), after the first 8, is used.
@@ -23,7 +23,7 @@ const (
 	memoryFile    = "memory"
 	head1         = sha256.Size + 8 + 8
 	head2         = head1 + 20 + 4
-	memoryHead    = head1 + 8 + 4 + 4
+	memoryHead    = head1 + 8 + 4 + 8 + 4
 	maxMemoryFile = int64(frameSize + head2 + maxHosts*host6Size)
 )
 
@@ -40,6 +40,8 @@ type Memory struct {
 	// after which loss that was seen. Both are zero before format 3.
 	Weight   float64
 	ShrunkAt uint32
+	// Live is how many of those prefixes answered. It is zero before format 3.
+	Live float64
 	// Floor is the one under which Usual was seen. Only format 2 has it, and it is never written.
 	Floor int
 	// Served is for how long Usual was seen, to the second. It is zero in format 1.
@@ -80,6 +82,7 @@ func memoryParts(m Memory) [][]byte {
 	b = order.AppendUint64(b, math.Float64bits(m.Usual))
 	b = order.AppendUint64(b, math.Float64bits(m.Weight))
 	b = order.AppendUint32(b, m.ShrunkAt)
+	b = order.AppendUint64(b, math.Float64bits(m.Live))
 	b = order.AppendUint32(b, uint32(m.Served/time.Second))
 	return [][]byte{b, m.Hosts, checksum(b, m.Hosts)}
 }
@@ -108,8 +111,9 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	}
 	if format > 2 {
 		m.Weight, m.ShrunkAt = math.Float64frombits(order.Uint64(b[head1:])), order.Uint32(b[head1+8:])
+		m.Live = math.Float64frombits(order.Uint64(b[head1+12:]))
 	}
-	for _, count := range []float64{m.Usual, m.Weight} {
+	for _, count := range []float64{m.Usual, m.Weight, m.Live} {
 		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {
 			return Memory{}, fmt.Errorf("%w: it counts %v prefixes", errDamaged, count)
 		}

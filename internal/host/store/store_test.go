@@ -219,7 +219,7 @@ func BenchmarkSaveMemory(b *testing.B) {
 func TestFormat3KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
-	want.Served, want.Weight, want.ShrunkAt = 3*time.Hour, 2.5, 7
+	want.Served, want.Weight, want.ShrunkAt, want.Live = 3*time.Hour, 2.5, 7, 1.5
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")

@@ -1,6 +1,10 @@
 package netfile
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+)
 
 // A publisher with the fifth release can't sign publishers-at, so any of the later files may lack it.
 func TestWhatANodeHasTakenOutlastsARestartAndReachesALatePeer(t *testing.T) {
@@ -25,4 +29,12 @@ func TestWhatANodeHasTakenOutlastsARestartAndReachesALatePeer(t *testing.T) {
 			t.Fatalf("choices %08b: serial %d, %d after a restart, and %d at a late peer", choices, running.Newest().Serial, restarted.Newest().Serial, late.Newest().Serial)
 		}
 	}
+}
+
+// The fifth release keeps only the files that change the publishers, and the newest.
+func TestAChangeThatTheFifthReleaseSignedFollowsOneWithPublishersAt(t *testing.T) {
+	local, change := signedBy(t, meant(2, 100, 1, alice, carol), alice), unsealed(t, plain(4, 100, 1, alice, bob), alice)
+	upgraded, newcomer := NewChain(parsed(t, local), false, [][]byte{[]byte(local), []byte(change)}), chainOf(t, local)
+	err := newcomer.Take([]byte(change))
+	knownbug.Shows(t, "upgrade-undoes-key-change", err != nil && upgraded.Newest().Serial == 2, "an upgraded node has serial %d, and a newcomer the error %v", upgraded.Newest().Serial, err)
 }

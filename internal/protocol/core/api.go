@@ -101,8 +101,8 @@ type Snapshot struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
-	// Weight is that of reach.Usual.
-	Weight float64
+	// Live is how many of the hosts' prefixes last answered.
+	Live float64
 }
 
 // Outbox takes the packets that the core sends.

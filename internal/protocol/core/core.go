@@ -18,6 +18,9 @@ import (
 
 // Core is one node. It only wires its parts together, and each owns its state.
 type Core struct {
+	// savedLive is the Live of the snapshot that it was started with.
+	savedLive float64
+
 	x      *exchange.Exchange
 	memory *memory.Memory
 	gate   *reach.Gate
@@ -57,7 +60,8 @@ func New(cfg Config, now Instant) *Core {
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
 	floors := Floors{All: cfg.MinPrefixes, ShrunkAt: cfg.ShrunkAt}
-	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served, Weight: cfg.Saved.Weight}
+	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served}
+	c.savedLive = cfg.Saved.Live
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
@@ -45,7 +46,7 @@ func (c *Core) SetFamilies(families prefix.Family) {
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
 	// The usual size is of these hosts, which the memory lacks after a start and in a cut.
-	_, hosts, _ := c.Keep()
+	kept, hosts, _ := c.Keep()
 	before, after := c.x.Rules.Weigh(hosts), rules.Weigh(hosts)
 	c.x.Rules = rules
 	c.regroup()
@@ -53,7 +54,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}
-	c.gate.Size.Convert(before, after)
+	c.gate.Size.Begin(reach.Convert(kept.Usual, kept.Live, before, after))
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -19,7 +19,10 @@ func (c *Core) Snapshot() Snapshot {
 // Keep is Snapshot for a caller that copies the hosts itself, before it uses the core again. Most bounds their number.
 func (c *Core) Keep() (s Snapshot, hosts iter.Seq[prefix.Host], most int) {
 	usual := c.gate.Size.Lasting()
-	s = Snapshot{Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Weight: usual.Weight}
+	s = Snapshot{Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Live: c.gate.Meter.Live()}
+	if len(c.learn.Saved()) > 0 {
+		s.Live = max(s.Live, c.savedLive)
+	}
 	if c.past.whole != nil {
 		all := c.withMissing(c.Known())
 		return s, slices.Values(all), len(all)

@@ -34,29 +34,16 @@ type Usual struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
-	// Weight is what the remembered hosts weighed when All was converted to a finer unit, if that was lately.
-	Weight float64
 }
 
-// Unit returns the weight that All goes with, given what the remembered hosts weigh now. Under a finer unit the
-// memory takes in hosts that it had no room for. Those were never in All, so they must not lower it on the way back.
-func (u Usual) Unit(weight float64) float64 {
-	if u.Weight > 0 {
-		return min(weight, u.Weight)
+// Convert returns a usual size in another unit, given what the remembered hosts weigh in each, and the live prefixes.
+//
+// What is live beyond the size, as a crowd that has just come, may be all that a coarser unit merges. So that must not lower it.
+func Convert(usual, live, before, after float64) float64 {
+	if before == 0 {
+		return usual
 	}
-	return weight
-}
-
-// Convert returns the size in another unit, given what the remembered hosts weigh in each.
-func (u Usual) Convert(before, after float64) Usual {
-	if before = u.Unit(before); before == 0 {
-		return u
-	}
-	u.All, u.Weight = u.All*after/before, 0
-	if after > before {
-		u.Weight = after
-	}
-	return u
+	return max(usual*after/before, min(usual, min(live, before)*after/before))
 }
 
 // Size says how many live prefixes are required: the floor, or a share of the usual
@@ -70,8 +57,6 @@ type Size struct {
 	floors Floors
 	share  float64
 	usual  float64
-	// weight is Usual.Weight.
-	weight float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
 	// accepted is set if only a reset can have left the node without a usual size.
@@ -94,7 +79,7 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 	s.served = min(max(saved.Served, 0), mostCarried)
 	s.began = s.served
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
-		s.usual, s.weight = saved.All, saved.Weight
+		s.usual = saved.All
 	}
 	s.rest(max(ago, 0))
 	return s
@@ -106,7 +91,10 @@ func (s *Size) SetFloors(f Floors) {
 		s.shrunkAt = f.ShrunkAt // a new local file has undone a thief's
 	}
 	if s.floors = f; f.ShrunkAt > s.shrunkAt {
+		// To a newcomer the word may be old, and says nothing of what it now reaches.
+		accepted := s.accepted || s.usual > 0
 		s.Reset()
+		s.accepted = accepted
 	}
 }
 
@@ -118,15 +106,12 @@ func (s *Size) Floor() int { return s.floors.All }
 func (s *Size) Reset() {
 	s.shrunkAt = s.floors.ShrunkAt
 	s.accepted = true
-	s.begin(Usual{})
+	s.Begin(0)
 }
 
-// Convert takes the usual size to another unit, as when prefixes are regrouped.
-func (s *Size) Convert(before, after float64) { s.begin(s.Lasting().Convert(before, after)) }
-
-// begin starts the spans afresh from a size.
-func (s *Size) begin(u Usual) {
-	s.usual, s.weight = u.All, u.Weight
+// Begin starts the spans afresh from a size, as when prefixes are regrouped.
+func (s *Size) Begin(usual float64) {
+	s.usual = usual
 	s.served = min(s.served, mostCarried)
 	s.means, s.present, s.began = [spans]float64{}, 0, s.served
 }
@@ -145,7 +130,7 @@ func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.
 
 // Lasting returns what to keep across a restart.
 func (s *Size) Lasting() Usual {
-	u := Usual{s.usual, s.shrunkAt, s.served, s.weight}
+	u := Usual{s.usual, s.shrunkAt, s.served}
 	if s.accepted && s.usual == 0 {
 		u.Served = max(u.Served, firstSize)
 	}
@@ -180,7 +165,5 @@ func (s *Size) see(elapsed time.Duration, live float64) {
 	}
 	copy(s.means[1:], s.means[:])
 	s.means[0], s.present, s.began = mean, 0, s.served
-	if lasting := slices.Min(s.means[:]); lasting > 0 {
-		s.usual, s.weight = max(s.usual, lasting), 0
-	}
+	s.usual = max(s.usual, slices.Min(s.means[:]))
 }

@@ -33,3 +33,14 @@ func TestAThiefsWordDoesNotOutlastAReload(t *testing.T) {
 		t.Errorf("a cure leaves the usual size %v", s.Usual())
 	}
 }
+
+func TestOldWordOfALossLeavesANewcomerNew(t *testing.T) {
+	for saved, isNew := range map[Usual]bool{{}: true, {All: 100}: false, {Served: firstSize}: false} {
+		s := NewSize(Floors{All: 8}, 0.8, saved, 0)
+		for shrunkAt := range uint32(3) {
+			if s.SetFloors(Floors{All: 8, ShrunkAt: shrunkAt}); s.isNew() != isNew {
+				t.Errorf("after %+v and word %d it is new: %v", saved, shrunkAt, !isNew)
+			}
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -159,5 +160,30 @@ func TestProcessesOfOneParentDoNotShareAUserWhileTheyStream(t *testing.T) {
 	client.Close()
 	if _, third := stream("third"); third != second {
 		t.Error("a script's next stream does not carry on from the one that has ended")
+	}
+}
+
+func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {
+	for _, interval := range []time.Duration{peersample.MinInterval, time.Second, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(epoch.Round(0)) + time.Hour) // the bubble's clock starts before the server's
+			ready := make(chan []byte)
+			c := &call{ready: ready}
+			c.conn = new(conn)
+			go c.awaitReady(t.Context(), interval)
+			for _, step := range []struct {
+				after   time.Duration
+				stalled bool
+			}{{interval + peersample.MaxAhead, false}, {hungAfter, true}} {
+				time.Sleep(step.after)
+				if synctest.Wait(); (c.waitingSince.Load() != 0) != step.stalled {
+					t.Errorf("at an interval of %v, stalled is %v", interval, !step.stalled)
+				}
+			}
+			ready <- nil
+			if synctest.Wait(); c.waitingSince.Load() != 0 {
+				t.Error("it is still stalled once it wants more")
+			}
+		})
 	}
 }

@@ -104,7 +104,7 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 		return err
 	}
 	if c.ready != nil && !isVote {
-		c.awaitReady(ctx)
+		c.awaitReady(ctx, s.schedule.Interval)
 	} else {
 		c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) || c.lag.stuck(readerSlack) })
 	}

@@ -85,7 +85,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			return err
 		}
 		if c.ready != nil {
-			unseen.Of(ctx).AddBytes(c.awaitReady(ctx))
+			unseen.Of(ctx).AddBytes(c.awaitReady(ctx, interval))
 		} else if early := request.Early(event.Number + 1); !c.more && len(c.lag.unread) > 0 {
 			sleep(ctx, began+time.Duration(event.Number)*interval-early-clock.Now())
 			c.awaitReader(ctx, min(interval/2, readerCheck), func() bool { return c.behind(early) })

@@ -19,7 +19,11 @@ const (
 	// the draws are then six standard deviations short of most.
 	votingDraws = 64
 	// A network votes from when that share passes votesFrom, until it falls to votesUntil. The gap outlasts chance.
-	votesFrom, votesUntil = 1.0 / 2, 1.0 / 3
+	// Short of votesClearly it must also pass over lastingDraws, or chance would let attackers tip a network in which a third votes.
+	votesFrom, votesUntil, votesClearly = 1.0 / 2, 1.0 / 3, 2.0 / 3
+	lastingDraws                        = 512
+	// That share starts at undecided, so that a node which joins a voting network need not wait for so many.
+	undecided = 0.45
 	// That on standby is only shown, so it can be slow and steady.
 	standbyDraws = 512
 	// withdrawnTime is how long a node that serves remembers that a peer has withdrawn.
@@ -60,15 +64,15 @@ type standing struct {
 	offered, standby lease
 	// answering is until when the application answers polls.
 	answering time.Duration
-	// votingShare and standbyShare are those of the latest draws.
-	votingShare, standbyShare float64
-	networkVotes              bool
+	// These shares are of the latest draws.
+	votingShare, lastingShare, standbyShare float64
+	networkVotes                            bool
 	// withdrawn has when each prefix last said that it is not serving.
 	withdrawn map[prefix.Key]time.Duration
 }
 
 func newStanding() standing {
-	return standing{offered: newLease(true, 0), standby: newLease(false, 0), answering: longAgo, withdrawn: map[prefix.Key]time.Duration{}}
+	return standing{offered: newLease(true, 0), standby: newLease(false, 0), answering: longAgo, lastingShare: undecided, withdrawn: map[prefix.Key]time.Duration{}}
 }
 
 // SetOffered sets whether the node may be returned as a sample. At until that
@@ -131,7 +135,9 @@ func (p *Presence) NoteDraw(flags wire.Flags) {
 	if p.fair {
 		average(&p.votingShare, wire.Votes, votingDraws)
 		average(&p.standbyShare, wire.Standby, standbyDraws)
-		p.networkVotes = p.votingShare > votesFrom || p.networkVotes && p.votingShare > votesUntil
+		average(&p.lastingShare, wire.Votes, lastingDraws)
+		most := p.votingShare > votesClearly || min(p.votingShare, p.lastingShare) > votesFrom
+		p.networkVotes = most || p.networkVotes && p.votingShare > votesUntil
 	}
 }
 

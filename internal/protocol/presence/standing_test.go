@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -80,4 +81,24 @@ func TestStandbyDoesNotFlapWhereJustOverHalfVote(t *testing.T) {
 			t.Fatalf("it has left standby at draw %d", draw)
 		}
 	}
+}
+
+// Attackers in a tenth of the prefixes say that they vote.
+func TestAttackersCannotTipANetworkInWhichAThirdVotes(t *testing.T) {
+	for _, honest := range []float64{0.25, 0.3, 0.35} {
+		l := newLine(t, 30, none)
+		l.run(time.Second)
+		if l.drawVoters(20*3600, 0.1+0.9*honest) {
+			t.Errorf("they can where %v of the others vote", honest)
+		}
+	}
+}
+
+func TestAttackersCannotTipANetworkInWhichNearlyHalfVote(t *testing.T) {
+	tips := func(share float64) bool {
+		l := newLine(t, 30, none)
+		l.run(time.Second)
+		return l.drawVoters(20*300, share)
+	}
+	knownbug.Shows(t, "k7-tipped-standby", !tips(0.9*0.47) && tips(0.1+0.9*0.47), "whether attackers say that they vote decides")
 }

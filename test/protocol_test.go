@@ -227,7 +227,7 @@ func TestProtocolSizes(t *testing.T) {
 	for name, bit := range map[string]wire.Flags{
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Beg": wire.Beg, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
-		"Sector": wire.Sector, "Votes": wire.Votes, "Standby": wire.Standby,
+		"Sector": wire.Sector, "Votes": wire.Votes, "Standby": wire.Standby, "Warning": wire.Warning,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}

@@ -12,7 +12,7 @@ The node took the word for a `reset-reach`, after which it heeds no warning.
 
 ## Fix
 
-Word of a loss leaves a newcomer new. A real cure ends its peers' warnings anyway.
+Word of a loss that comes in a node's first 45 s leaves a newcomer new. A real cure ends its peers' warnings anyway.
 
 ## Test
 
@@ -20,4 +20,8 @@ Word of a loss leaves a newcomer new. A real cure ends its peers' warnings anywa
 
 ## Cost
 
-None.
+A newcomer that reaches no peer with the file for 45 s can still take old word for news.
+
+## What did not work
+
+Leaving it new whenever the word comes. An operator's word at that one node then did nothing, and `TestAnOperatorsWordOutranksWarnings` failed.

@@ -2,13 +2,23 @@ package core
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
+// oldWordTime is far longer than a newcomer takes to fetch the file that its peers have.
+const oldWordTime = 45 * time.Second
+
 // SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
-func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
+// Only word that is news to its peers too makes a newcomer ignore their warnings.
+func (c *Core) SetFloors(now Instant, floors Floors) {
+	news := floors.ShrunkAt > c.gate.Size.Lasting().ShrunkAt && now-c.started >= oldWordTime
+	if c.gate.Size.SetFloors(floors); news {
+		c.gate.Size.Reset()
+	}
+}
 
 // ResetReach forgets the usual size, so that only the floor is required.
 func (c *Core) ResetReach(Instant) { c.gate.Size.Reset() }

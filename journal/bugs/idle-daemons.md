@@ -4,11 +4,11 @@ Open. Known from earlier work, and shown on real daemons by a tester of the poll
 
 ## How it shows
 
-Nine of 40 daemons have no application. The voters still miss 3 to 5% of their votes after two minutes.
+Nine of 40 daemons have no application. The voters still miss 3 to 5% of their votes after two minutes. In the modelled network, once the usual size is known, the idle get 8% of the samples.
 
 ## Cause
 
-Peers pass over at most a fifth of the network, whatever the floor could spare. The rest of those on standby are sampled, and give no vote.
+Peers pass over at most a fifth of the network, and no more than the required prefixes can spare. The rest of those on standby are sampled, and give no vote.
 
 ## Why it is open
 

@@ -55,6 +55,7 @@ func pollRounds(t *testing.T, p *plan.Plan, rounds []dealt) {
 	nodes, places := n.newNodes(len(p.Nodes)), map[prefix.Host]int{}
 	for i := range p.Nodes {
 		places[p.Nodes[i].Addr] = i
+		nodes[i].joiner.Launch = true // a network of this size begins its chain only on that word
 	}
 	smaller := slices.IndexFunc(p.Nodes, func(planned plan.Node) bool { return p.Network.Windows[0].Picks(planned.Link) })
 	var loser *node

@@ -18,6 +18,13 @@ A client took 20 peers four times a second from a daemon, for 90 or 120 s. The t
 
 Under 210 live prefixes, `view/fill.go` fills a round with a random seat, out of turn. Its prefix is as good as a fresh draw, but its holder is not: the client also gets that holder at the seat's own turn. The fix was measured by prefixes only.
 
+## What did not work
+
+The figures are those of the test, whose view never changes, for 60 and 120 prefixes of four nodes. It gives 13.2% and 13.8% as the code is.
+
+- Taking the picked prefix's seat whose turn is soonest, and using that turn. That gave 8.3% and 5.0%, but small rounds between large ones were 15.6% hostile among peers on standby.
+- Filling up only when the line is used up. That gave 12.5% and 7.0%, and 2.3% with one node in a prefix, and `TestHostsOnStandbyKeepNoNeighbourOut` failed.
+
 ## Test
 
 `TestFillingUpRepeatsTheNodesOfSharedPrefixes`.

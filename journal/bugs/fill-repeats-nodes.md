@@ -23,7 +23,9 @@ Under 210 live prefixes, `view/fill.go` fills a round with a random seat, out of
 The figures are those of the test, whose view never changes, for 60 and 120 prefixes of four nodes. It gives 13.2% and 13.8% as the code is.
 
 - Taking the picked prefix's seat whose turn is soonest, and using that turn. That gave 8.3% and 5.0%, but small rounds between large ones were 15.6% hostile among peers on standby.
-- Filling up only when the line is used up. That gave 12.5% and 7.0%, and 2.3% with one node in a prefix, and `TestHostsOnStandbyKeepNoNeighbourOut` failed.
+- Filling up only when the line is used up. That gave 12.5% and 7.0%, and 2.3% with one node in a prefix, and `TestHostsOnStandbyKeepNoNeighbourOut` failed. Daemons still had 8 to 18%.
+
+So the fill is not the whole cause. The rest is probably that a seat whose prefix the round already has loses its turn. That rule stays, since it mends [a worse bug](standby-tilts-small-rounds.md).
 
 ## Test
 

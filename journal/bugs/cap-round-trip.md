@@ -24,4 +24,6 @@ None was seen. The way up still counts too few where the cap grows severalfold, 
 
 ## What did not work
 
+Taking the live count as it is. It has the buckets that hosts happen to fill, and a weight those that they fill on average, so the test once gave 12 for 13.
+
 Keeping what the hosts weighed at the way up, and converting from that ("Keep the usual size through a cap that goes up and back, and hear of a loss at an upgrade"). It [counted visitors](new-map-counts-visit.md).

@@ -20,6 +20,10 @@ func (c *Core) Snapshot() Snapshot {
 func (c *Core) Keep() (s Snapshot, hosts iter.Seq[prefix.Host], most int) {
 	usual := c.gate.Size.Lasting()
 	s = Snapshot{Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Live: c.gate.Meter.Live()}
+	if held := c.memory.Len(); c.x.Rules.AS != nil && held > 0 {
+		// A weight counts the buckets that hosts fill on average, and the meter those that they happen to fill.
+		s.Live *= c.x.Rules.Weigh(c.hosts) / float64(held)
+	}
 	if len(c.learn.Saved()) > 0 {
 		s.Live = max(s.Live, c.savedLive)
 	}

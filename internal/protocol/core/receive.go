@@ -75,6 +75,9 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 		c.self.Introduce(from)
 	}
 	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
+		if from.AnyPort() == p.Host.AnyPort() {
+			c.learn.Vouched(p.Host)
+		}
 		c.learn.Introduced(p.Host)
 	}
 }

@@ -80,3 +80,7 @@ func (l *Learner) Introduced(host prefix.Host) {
 		}
 	})
 }
+
+// Vouched forgets a host's silence, since a proved caller at its own IP address has named it. That is
+// no hearsay, and a node whose packets leave by another port has no other way to say that it is back.
+func (l *Learner) Vouched(host prefix.Host) { l.silent.heard(host) }

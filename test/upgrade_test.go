@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -24,8 +25,15 @@ type loopback struct {
 
 const loopbackNodes = 15
 
+// Tails count up, so that no two of a process are alike. They start at random, for other processes.
+var (
+	firstTail = rand.Int64N(254 * 254)
+	tails     atomic.Int64
+)
+
 func newLoopback(t *testing.T, program string) *loopback {
-	l := &loopback{t: t, host: rig.Loopback(t), tail: fmt.Sprintf("%d.%d", 1+rand.IntN(254), 1+rand.IntN(254))}
+	n := firstTail + tails.Add(1)
+	l := &loopback{t: t, host: rig.Loopback(t), tail: fmt.Sprintf("%d.%d", 1+n/254%254, 1+n%254)}
 	for range loopbackNodes {
 		l.add(program)
 	}

@@ -30,6 +30,12 @@ func (p *swampedPort) Separate(shapes ...udp.Shape) error {
 	return nil
 }
 
+func (p *swampedPort) Merge() error {
+	p.shapes, p.expected = nil, nil
+	p.queues.Store(0)
+	return nil
+}
+
 func (p *swampedPort) Inspect() float64 {
 	if !p.flooded.Load() {
 		return 0
@@ -48,7 +54,7 @@ func (p *swampedPort) Expect(peers []netip.AddrPort) error {
 		next[peer] = p.expected[peer]
 	}
 	p.expected = next
-	p.queues.Store(int32(len(next)))
+	p.queues.Store(int32(1 + len(next)))
 	return nil
 }
 
@@ -102,5 +108,8 @@ func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
 		if rate := wakeups(10 * time.Second); rate > 10 || port.queues.Load() > 0 {
 			t.Errorf("%d wake-ups a second and %d queues long after the flood", rate, port.queues.Load())
 		}
+
+		port.flooded.Store(true)
+		during(time.Minute, func() { sample(t, n) })
 	})
 }

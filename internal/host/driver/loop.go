@@ -90,7 +90,7 @@ func (l *loop) step(now core.Instant) int {
 	samplerDue := !hurried || l.overflow.strained || now-l.lastStep >= l.longest-poll.GatherTime
 	l.prepare(now, samplerDue)
 	full, received := 0.0, 0
-	if samplerDue || l.busy || l.overflow.separated {
+	if samplerDue || l.busy {
 		full = l.inspectSocket(now)
 	}
 	for tended := now; received < maxDrain; {

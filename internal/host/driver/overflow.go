@@ -15,6 +15,7 @@ type queues interface {
 	Inspect() (full float64)
 	Separate(shapes ...udp.Shape) error
 	Expect(peers []netip.AddrPort) error
+	Merge() error
 }
 
 // overflow keeps a flood that fills the socket from displacing the replies that
@@ -24,10 +25,8 @@ type overflow struct {
 	queues queues
 	// strained is set from an overflow until the last queue is given up.
 	strained bool
-	// separated is set from the first overflow on.
-	separated bool
-	hosts     []prefix.Host
-	peers     []netip.AddrPort
+	hosts    []prefix.Host
+	peers    []netip.AddrPort
 }
 
 // inspectSocket returns how full the socket is, from 1 on if it has overflowed.
@@ -42,13 +41,13 @@ func (l *loop) inspectSocket(now core.Instant) float64 {
 	now = l.lockLast(now)
 	l.core.Overflowed(now)
 	l.mu.Unlock()
-	if !l.overflow.separated {
+	if !l.overflow.strained {
 		ping, challenge := udp.Shape{Size: wire.PingSize, Second: byte(wire.Ping)}, udp.Shape{Size: wire.ChallengeSize, Second: byte(wire.Challenge)}
 		if err := l.overflow.queues.Separate(ping, challenge); err != nil {
 			l.TransportErrors.Add(1)
 		}
 	}
-	l.overflow.strained, l.overflow.separated = true, true
+	l.overflow.strained = true
 	return full
 }
 
@@ -58,6 +57,12 @@ func (l *loop) expectReplies() {
 	l.mu.Lock()
 	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
 	l.mu.Unlock()
+	if !s.strained {
+		if err := s.queues.Merge(); err != nil {
+			l.TransportErrors.Add(1)
+		}
+		return
+	}
 	s.peers = s.peers[:0]
 	for _, host := range s.hosts {
 		s.peers = append(s.peers, host.AddrPort())

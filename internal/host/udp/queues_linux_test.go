@@ -195,22 +195,53 @@ func TestLinesKeepThePortTakenAndAreClosed(t *testing.T) {
 	}
 }
 
-func TestAPortThatHasHadAQueueCanBeBoundByItsUser(t *testing.T) {
-	s := listen(t, "127.0.0.1:0")
-	intrude := func() error {
-		fd, err := s.newSocket()
-		if err != nil {
-			t.Fatal(err)
+// intrude binds the port as another process of the same user would.
+func intrude(t *testing.T, s *Socket) error {
+	fd, err := s.newSocket()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return errors.Join(s.bind(fd, option{unix.SOL_SOCKET, unix.SO_REUSEPORT, 1}), unix.Close(fd))
+}
+
+func TestAPortIsItsOwnersAloneAfterEachOverflow(t *testing.T) {
+	for addr, contacted := range map[string]string{"127.3.0.1:0": "127.3.0.1", "0.0.0.0:0": "127.0.0.1", "[::]:0": "::1"} {
+		s, at := cramped(t, addr, contacted)
+		peers := netip.AddrPortFrom(at.Addr(), 0).String()
+		honest, flooder, stranger := listen(t, peers), listen(t, peers), listen(t, peers)
+		for overflow := range 3 {
+			if err := intrude(t, s); !errors.Is(err, unix.EADDRINUSE) {
+				t.Fatalf("a bind of %s after %d overflows: %v", addr, overflow, err)
+			}
+			if err := s.Separate(Shape{216, 0}); err != nil {
+				t.Fatal(err)
+			}
+			expect(t, s, honest.LocalAddr())
+			send(t, flooder, at, 2000, 35)
+			send(t, honest, at, 4, 1200)
+			send(t, stranger, at, 100, 216)
+			s.Inspect()
+			if got := drain(t, s, at); got[honest.LocalAddr()] != 4 || got[stranger.LocalAddr()] != 100 {
+				t.Errorf("at %s after %d overflows: %v", addr, overflow, got)
+			}
+			if err := s.Merge(); err != nil {
+				t.Fatal(err)
+			}
+			send(t, honest, at, 1, 1200)
+			send(t, stranger, at, 1, 216)
+			if got := drain(t, s, at); len(got) != 2 {
+				t.Errorf("the common queue of %s got %v", addr, got)
+			}
 		}
-		return errors.Join(s.bind(fd, option{unix.SOL_SOCKET, unix.SO_REUSEPORT, 1}), unix.Close(fd))
 	}
-	if err := intrude(); !errors.Is(err, unix.EADDRINUSE) {
-		t.Fatalf("a bind before any queue: %v", err)
-	}
+}
+
+func TestAPortWithQueuesCanBeBoundByItsUser(t *testing.T) {
+	s := listen(t, "127.0.0.1:0")
 	if err := s.Separate(Shape{51, 1}); err != nil {
 		t.Fatal(err)
 	}
-	err := intrude()
+	err := intrude(t, s)
 	knownbug.Shows(t, "k27-port-shared", err == nil, "a bind with SO_REUSEPORT has the error %v", err)
 }
 

@@ -26,7 +26,6 @@ type Socket struct {
 
 	queues peerQueues
 	gauges []gauge
-	sorter sorter
 }
 
 // Listen binds a socket. Either wildcard address serves both IPv4 and IPv6

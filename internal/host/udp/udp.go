@@ -6,8 +6,8 @@
 // move in one recvmmsg or sendmmsg call. Other systems (and Linux, with the
 // build tag portableudp) get the same interface on top of package net.
 //
-// One goroutine may read while another writes. Inspect, Separate and Expect count as reading,
-// and Close must not overlap either.
+// One goroutine may read while another writes. Inspect, Separate, Expect and Merge count as
+// reading, and Close must not overlap either.
 package udp
 
 import "net/netip"

@@ -63,7 +63,7 @@ type Status struct {
 	Observed netip.AddrPort `json:"observedAddress"`
 	// Reachability is whether strangers can reach that address.
 	Reachability Reachability `json:"reachability"`
-	// PortRewritten says that a NAT gives the node a new port for each peer.
+	// PortRewritten says that peers see the node's packets come from another address or port than its own.
 	PortRewritten bool `json:"portRewritten"`
 	// Seated says whether a peer has ever verified this node in order to return
 	// it, and LastSeated how long ago one last did.

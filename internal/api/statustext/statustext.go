@@ -127,13 +127,10 @@ func describeSeed(seed *pb.Seed) string {
 }
 
 func describeReachability(s *pb.StatusResponse) string {
-	reachability := peersample.Reachability(s.GetReachability())
-	switch {
-	case reachability == peersample.Reachable:
+	switch peersample.Reachability(s.GetReachability()) {
+	case peersample.Reachable:
 		return "others can reach it"
-	case s.GetPortRewritten():
-		return "others cannot reach it: a NAT rewrites its port"
-	case reachability == peersample.Unreachable:
+	case peersample.Unreachable:
 		return "others cannot reach it"
 	}
 	return "not known yet whether others can reach it"

@@ -25,3 +25,13 @@ func TestStatusShowsEachWarning(t *testing.T) {
 		}
 	}
 }
+
+// Packets also leave by another address than the node's if its advertise is wrong, or is right and still on trial.
+func TestTheAddressLineSaysOnlyWhatTheTrialHasShown(t *testing.T) {
+	for _, reachability := range []string{"unknown", "reachable", "unreachable"} {
+		plain := Text(&pb.StatusResponse{Reachability: reachability})
+		if text := Text(&pb.StatusResponse{Reachability: reachability, PortRewritten: true}); text != plain {
+			t.Errorf("%s:\n%s", reachability, text)
+		}
+	}
+}

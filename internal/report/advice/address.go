@@ -43,7 +43,7 @@ func (s *Facts) callersFault() string {
 		return s.whyUnreachable()
 	case s.Reachability == presence.Unknown && s.PortRewritten && !proposed:
 		// Few people forward a port before they are told to, so this does not wait for the trial.
-		return s.whyUnreachable()
+		return "No caller has confirmed this node's address yet, and a NAT rewrites its port: " + forwardTo(port)
 	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:
 		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)
 	}
@@ -60,9 +60,13 @@ func (s *Facts) whyUnreachable() string {
 	case !mapped.IsZero():
 		return fmt.Sprintf("Others cannot reach this node although the router forwards its port: open UDP port %d in this host's firewall.", port)
 	case s.PortRewritten || !s.Observed.IsZero() && s.Observed.Port != port:
-		return fmt.Sprintf("Others cannot reach this node because a NAT rewrites its port: to be sampled, forward UDP port %d to it and give the outside address with --advertise, or turn on port-mapping.", port)
+		return "Others cannot reach this node because a NAT rewrites its port: " + forwardTo(port)
 	}
 	return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
+}
+
+func forwardTo(port uint16) string {
+	return fmt.Sprintf("to be sampled, forward UDP port %d to it and give the outside address with --advertise, or turn on port-mapping.", port)
 }
 
 func (s *Facts) seenAt() string {

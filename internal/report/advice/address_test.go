@@ -34,3 +34,13 @@ func TestASeedIsToldWhatKeepsCallersOut(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeBehindARewritingNATIsCalledUnreachableOnlyAfterItsTrial(t *testing.T) {
+	for reachability, failed := range map[presence.Reachability]bool{presence.Unknown: false, presence.Unreachable: true} {
+		s := settled()
+		s.Reachability, s.PortRewritten = reachability, true
+		if got := s.whyUnsampled(); strings.Contains(got, "cannot reach") != failed || !strings.Contains(got, "forward UDP port") {
+			t.Errorf("%v: %q", reachability, got)
+		}
+	}
+}

@@ -31,7 +31,7 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 
 The first counts rest on a few tries, some from before the cut, and can err either way. The refusal itself is right.
 
-The census was not changed. In the first 20 s of a split only three fifths of its intervals hold the truth. About 4 minutes in, single censuses gave 4 ± 2 and 1 ± 2 for 9, from a handful of draws, before the fix and after it. That was not traced, and has no test.
+The census was not changed. In the first 20 s of a split only three fifths of its intervals hold the truth, and in a model one count was firm at 11 for 10, 11 s after the loss. The manual promises a right count after 3 minutes. About 4 minutes in, single censuses gave 4 ± 2 and 1 ± 2 for 9, from a handful of draws, before the fix and after it. That was not traced, and has no test.
 
 ## Tests
 

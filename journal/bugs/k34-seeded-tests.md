@@ -8,7 +8,5 @@ Readers of the changed tests named three, and a developer found three more, whic
 | OnlyADiskThatIsNotFreshIsRenewedByACrawl | By calculation, 64 pings reject a disk with a fifth dead once in eight, and the node then crawls | The test's | 100 starts for each case. Every fresh disk and 72 stale ones must be taken, and at most 5 misjudged |
 | CallerOverItsQuotaIsStillToldOfSomePeers | 9 of 60 had a list of 15 tips, and the rest 16 | The test's: lists are cut by bytes | 21 seeds. The median's shortest list must have 16 tips and **each 15, which is one fewer** |
 | NewcomersGetWholeListsUnderAFloodOfPulls | 45 to 50 of 50 in 40 seeds, against 45 | The test's: too few newcomers | The same nine tenths, of 500 |
-| StatedErrorsCoverTheTruthThroughGhosts | Of 500 intervals, 23 to 36 missed. In 600 runs one error was just over half of its value | The test's: too few runs | 200 runs. A seventh may still miss, and **2 errors may be that wide, where none of 60 could** |
+| StatedErrorsCoverTheTruthThroughGhosts | Of 1,000 intervals, 45 to 59 missed, and one error was just over half of its value | The test's: too few runs | 300 runs, of which a tenth may miss, where a seventh of 60 could. No error may be that wide |
 | NoNodeServesWhileClearlyUnderItsFloor | All of 1,000 passed | None shows | None |
-
-The interval for the largest holder's share covered 93% of the 500, not 95%. That is two standard errors out, and was not followed up.

@@ -169,11 +169,11 @@ func TestChurnDoesNotDiluteAHolderThatStays(t *testing.T) {
 }
 
 func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
-	runs := 200
+	runs, mostMissed := 300, 30
 	if testing.Short() {
-		runs = 60
+		runs, mostMissed = 60, 8
 	}
-	missed, vague := map[string]int{}, 0
+	missed := map[string]int{}
 	for seed := range uint64(runs) {
 		w, ghosts := newIdeal(seed, cloud, append(scattered(0, 9600), ipv6(0, 1200)...)), 10_000
 		haunt := func() {
@@ -192,9 +192,7 @@ func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 			"share":    {0.135, r.TopAS[0].Share, r.TopAS[0].ShareError},
 		} {
 			if c[2] > c[0]/2 {
-				if vague++; vague > runs/100 {
-					t.Fatalf("%s: an error of %v says nothing of %v", name, c[2], c[0])
-				}
+				t.Fatalf("%s: an error of %v says nothing of %v", name, c[2], c[0])
 			}
 			if math.Abs(c[1]-c[0]) > c[2] {
 				missed[name]++
@@ -202,7 +200,7 @@ func TestStatedErrorsCoverTheTruthThroughGhosts(t *testing.T) {
 		}
 	}
 	for name, n := range missed {
-		if n > runs/7 {
+		if n > mostMissed {
 			t.Errorf("%s: %d of %d intervals miss the truth, want about 1 in 20", name, n, runs)
 		}
 	}

@@ -1,6 +1,6 @@
 # One challenge takes an open node out of the samples
 
-Fixed. Found by a tester of the core, in the fix of [one-rewritten-port](one-rewritten-port.md). No release had it.
+Fixed. Found by a tester of the core, in the fix of [one-rewritten-port](one-rewritten-port.md). No release had it. The rule below has since given way to that of [stranger-picks-port](stranger-picks-port.md), and the test still holds.
 
 ## How it showed
 

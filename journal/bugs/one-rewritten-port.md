@@ -1,6 +1,6 @@
 # A forwarded port is never found if the NAT uses one other source port
 
-Fixed. Found by a tester of hosts and routers.
+Fixed. Found by a tester of hosts and routers. The rule below has since given way to that of [stranger-picks-port](stranger-picks-port.md), and the test still holds.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A stranger keeps a new home out of the samples by naming its closed port
 
-Open where the forwarded port is not the one that packets leave by, and fixed for the other. Found by a tester of the core. It is what the fix of [guess-takes-address](guess-takes-address.md) left.
+Fixed. Found by a tester of the core. It is what the fix of [guess-takes-address](guess-takes-address.md) left.
 
 ## How it showed
 
@@ -20,23 +20,29 @@ That breaks two promises: nobody can make a node sign for a false address, and a
 
 ## Cause
 
-The node chooses between the voted port and its guess by the targets of challenges, in `presence.NoteChallenge` and `triesGuess`. Anybody can write a target, and a packet does not say at which outside port it came in. So the first port to be named wins for as long as it is named.
+The node chose between the voted port and its guess by the targets of challenges. Anybody can write a target, and a packet does not say at which outside port it came in. So the first port to be named won for as long as it was named.
 
-## Fix so far
+## Fix
 
-The node signs for its guess only while it has itself asked peers to try it, which it does only while no stranger has come in. The voted port has the first turn. So in the second case the stranger's challenges are dropped, as in b4fec10.
+The node no longer goes by what callers say. It asks one drawn peer at a time to ping its guess, and counts who comes. It moves there, and signs for it, once twelve more have come than have stayed away, and moves back when that lead is gone. Attackers are a tenth of the draws, and can't build such a lead.
 
-## Still open
+These pings announce nothing, so the two ports no longer take turns.
 
-In the first case the stranger's packets make the voted port look open, and the guess is never tried. Two ways were worked out, and not built:
-
-- Trying the guess always, and signing for both ports. Every such home would then sign for a false address on request.
-- Counting the pings of the peers that were asked to try the guess, whom attackers can't choose. In a small network those peers ping the node anyway, by the other port, so chance would move it.
-
-## Cost
-
-The guess is first tried 20 s after the vote, where that was 0 to 30 s.
+| Open | Named | Before | Now |
+|---|---|---|---|
+| 7946 | 41000 | Not within 150 s, in 3 of 3 homes | After 26 to 27 s |
+| 41000 | 7946 | After 15 to 16 s | After 15 to 17 s |
 
 ## Tests
 
-`TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome` for the fix. `TestAStrangerWhoNamesTheClosedPortKeepsANewHomeOut` shows the first case.
+`TestNobodyKeepsAHomeFromItsOpenPort` has the stranger, and one peer in seven who pings the wrong port, with each port open in turn. `TestAGuessIsTestedWhileNoDrawIsFair` and `TestAClosedGuessCostsAPacketInFiveSeconds` cover the rest of the rule.
+
+## Cost
+
+A home whose router changes its port has one peer ping the guess every 5 s, for as long as it runs. Until the test has passed, a stranger can still make it announce the port that its packets leave by.
+
+A node that reaches under half of its required prefixes asks whoever replied last, since a network of such homes has few holders until they have moved. Attackers can then move it, until about 30 s after the cut has ended. A ping is not signed, so one who keeps forging pings from over half of a network's addresses could too.
+
+## What did not work
+
+Signing for the guess only while the node had it tried, which it did only while no stranger had come in. That mended the second case. In the first, the stranger's packets made the voted port look open, so the guess was never tried.

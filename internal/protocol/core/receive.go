@@ -19,6 +19,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	switch p.Kind {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
+			c.self.NotePing(from)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
 	case wire.Challenge:
@@ -75,9 +76,6 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 		c.self.Introduce(from)
 	}
 	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
-		if from.AnyPort() == p.Host.AnyPort() {
-			c.learn.Vouched(p.Host)
-		}
-		c.learn.Introduced(p.Host)
+		c.learn.Introduced(from, p.Host)
 	}
 }

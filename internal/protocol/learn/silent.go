@@ -64,8 +64,9 @@ func (s *silent) heard(host prefix.Host) {
 }
 
 // Introduced pings the subject of a caller's Introduce.
-func (l *Learner) Introduced(host prefix.Host) {
-	if l.rests(host) {
+func (l *Learner) Introduced(caller, host prefix.Host) {
+	// A caller's own IP address is no hearsay. A node whose packets leave by another port has no other way to say that it is back.
+	if caller.AnyPort() != host.AnyPort() && l.rests(host) {
 		return
 	}
 	l.silent.pinged(l.x.Now(), host)
@@ -80,7 +81,3 @@ func (l *Learner) Introduced(host prefix.Host) {
 		}
 	})
 }
-
-// Vouched forgets a host's silence, since a proved caller at its own IP address has named it. That is
-// no hearsay, and a node whose packets leave by another port has no other way to say that it is back.
-func (l *Learner) Vouched(host prefix.Host) { l.silent.heard(host) }

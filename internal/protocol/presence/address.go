@@ -23,14 +23,12 @@ type address struct {
 	voted prefix.Host
 	// scattered is where one holder of the last vote saw the node, if most did not agree.
 	scattered prefix.Host
-	// votedAt is when voted last changed, and guessed when the node last had a peer try the guess.
-	votedAt, guessed time.Duration
-	// forwarded says that peers have lately challenged the guess.
-	forwarded bool
 	// translated says that some peer has seen the node at another IPv4 address than a local one.
 	translated bool
 	// fairSince is the time from which draws have been fair enough for a vote.
 	fairSince, nextVote time.Duration
+
+	guessing
 }
 
 // The positions of the address families in an array, and their number.
@@ -50,7 +48,7 @@ func familyOf(h prefix.Host) int {
 func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
 
 func newAddress(now time.Duration, config Config) address {
-	return address{advertised: config.Advertise, port: config.Port, guessed: longAgo, fairSince: never, nextVote: now}
+	return address{advertised: config.Advertise, port: config.Port, fairSince: never, nextVote: now}
 }
 
 // candidate returns the one outside address that the node stands for, or zero.
@@ -69,33 +67,16 @@ func (a *address) candidate() prefix.Host {
 	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
 }
 
-// guess returns where a router may forward the socket's port, if it gives the node's own packets another.
-func (a *address) guess() prefix.Host {
-	if a.voted.IsZero() || a.port == 0 || a.voted.Port == a.port || !a.advertised.IsZero() || !a.mapped.IsZero() {
-		return prefix.Host{}
-	}
-	return withPort(a.voted, a.port)
-}
-
 func withPort(h prefix.Host, port uint16) prefix.Host {
 	return prefix.Host{Hi: h.Hi, Lo: h.Lo, Port: port}
 }
 
 // claim returns the address to tell a peer. In a canvass that is the one that the peer itself sees, at the socket's port.
 func (p *Presence) claim(peer exchange.Contact) prefix.Host {
-	switch {
-	case p.waitsForVote() && peer.Observed.Is4() && p.port != 0:
+	if p.waitsForVote() && peer.Observed.Is4() && p.port != 0 {
 		return withPort(peer.Observed, p.port)
-	case !p.guess().IsZero() && !p.isOpen(p.voted):
-		return p.guess()
 	}
 	return p.candidate()
-}
-
-// triesGuess reports whether h is the guess, while the node has it tried and no peer challenges the
-// voted address. Anybody can name a port in a challenge, so that alone must not move the node.
-func (p *Presence) triesGuess(h prefix.Host) bool {
-	return h == p.guess() && p.stands(p.guessed) && !p.stands(p.visited.of(p.voted))
 }
 
 // hasVoted reports whether a vote has been counted, with or without a winner.
@@ -124,7 +105,7 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == p.candidate() || p.triesGuess(h) || p.forwarded && h == p.voted)
+	return !h.IsZero() && (h == local || h == p.candidate() || p.forwarded && h == p.voted)
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not
@@ -160,6 +141,7 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
+	p.latest = peer
 	// Anyone can guess a home's inside address, but no peer of the network can have seen it.
 	if peer.Direct && p.x.Rules.Admits(peer.Observed) {
 		family := familyOf(peer.Observed)

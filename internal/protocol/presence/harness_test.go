@@ -50,6 +50,8 @@ type line struct {
 	forwarded prefix.Host
 	// drawnFrom is when peers begin to challenge it.
 	drawnFrom time.Duration
+	// meddle, if set, returns where a peer sends the ping that it was asked for.
+	meddle func(peer, subject prefix.Host) prefix.Host
 
 	// holes holds when each peer last exchanged a packet with the node.
 	holes   map[prefix.Host]time.Duration
@@ -151,6 +153,7 @@ func (l *line) visit(peer, subject prefix.Host) {
 		return
 	}
 	l.NoteCaller(peer)
+	l.NotePing(peer)
 	if l.PingFlags()&wire.Announce != 0 {
 		l.known[subject] = true
 	}
@@ -169,7 +172,11 @@ func (l *line) obey(p push) {
 	}
 	if p.Flags&wire.Introduce != 0 {
 		l.named[p.Host] = true
-		l.visit(p.to, p.Host)
+		subject := p.Host
+		if l.meddle != nil {
+			subject = l.meddle(p.to, subject)
+		}
+		l.visit(p.to, subject)
 	}
 }
 

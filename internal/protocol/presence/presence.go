@@ -96,8 +96,8 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.SetOffered(!p.offered.value, 0)
 	}
 	p.remembered, p.fair = remembered, fair
-	p.forwarded = p.forwarded && p.stands(p.visited.of(p.guess()))
 	p.vote(fair)
+	p.testGuess()
 }
 
 // Renew makes the node announce itself as a new one would, and puts its address on trial again.
@@ -151,9 +151,6 @@ func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 		push.Flags |= wire.Introduce
 		push.Host = p.claim(peer)
 		p.claimed = p.x.Now() + claimTime
-		if push.Host == p.guess() {
-			p.guessed = p.x.Now()
-		}
 	}
 	if push.Flags != 0 {
 		p.x.Call(peer.Host, &push)

@@ -28,11 +28,6 @@ const (
 	eagerBurst = 8
 	idleOdds   = 100
 
-	// A ping does not say at which outside port it came in, so a node that tries two takes turns, and
-	// asks for strangers only in the first strangersTime of each turnsTime.
-	turnsTime     = 50 * time.Second
-	strangersTime = 15 * time.Second
-
 	// A node soon contacts everyone in a network under smallNetwork prefixes, so there
 	// the lack of strangers means nothing.
 	smallNetwork = 4096
@@ -136,7 +131,11 @@ func (p *Presence) leavesElsewhere() bool {
 func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 	undecided := p.advertised.IsZero() && !p.hasVoted()
 	entered := p.doors[familyOf(peer.Observed)].entered
-	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) && entered != longAgo || !p.strangersTurn(peer) {
+	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) && entered != longAgo {
+		return false
+	}
+	// A ping does not say at which outside port it came in, so none is sent for while another port is claimed.
+	if claim := p.claim(peer); claim != p.candidate() && claim != peer.Observed {
 		return false
 	}
 	// To a node without a NAT they mostly come unasked, so it waits for half of the trial.
@@ -144,25 +143,6 @@ func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 		return false
 	}
 	return p.mayAsk(entered)
-}
-
-// strangersTurn reports whether a ping that a peer sends for would come outside every claim of another port.
-func (p *Presence) strangersTurn(peer exchange.Contact) bool {
-	claim := p.claim(peer)
-	if claim == p.candidate() || claim == peer.Observed || !peer.Observed.Is4() {
-		return true
-	}
-	return !p.waitsForVote() && p.inTurns() < strangersTime && p.x.Now() >= p.claimed
-}
-
-// inTurns returns how far the node is in a pair of turns. The voted address has the first.
-func (p *Presence) inTurns() time.Duration { return (p.x.Now() - p.votedAt) % turnsTime }
-
-// guessesTurn reports whether the guess may be claimed.
-func (p *Presence) guessesTurn() bool {
-	const lastPing = 5 * time.Second
-	at := p.inTurns()
-	return at >= strangersTime+lastPing && at < turnsTime-claimTime
 }
 
 // wantsVisit reports whether to ask a peer to ping the candidate. Wanted says that
@@ -174,8 +154,6 @@ func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 		return false
 	case p.advertised.IsZero() && !sameIP(candidate, peer.Observed):
 		// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
-		return false
-	case candidate == p.guess() && !p.forwarded && !p.guessesTurn():
 		return false
 	case p.leavesElsewhere() || candidate != p.candidate():
 		return wanted || p.mayAsk(p.visited.of(candidate))
@@ -212,10 +190,6 @@ func (p *Presence) NoteCaller(from prefix.Host) {
 
 // NoteChallenge notes the address that a challenge names.
 func (p *Presence) NoteChallenge(target prefix.Host) {
-	if !p.forwarded && p.triesGuess(target) {
-		p.forwarded = true
-		p.Renew()
-	}
 	if target != p.candidate() {
 		return
 	}

@@ -136,7 +136,7 @@ func TestALiarWhoNamesTheInsideAddressStopsNoCanvass(t *testing.T) {
 
 func TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome(t *testing.T) {
 	for _, peers := range sizes {
-		for late := time.Duration(0); late < turnsTime; late += 7 * time.Second {
+		for late := time.Duration(0); late < 50*time.Second; late += 7 * time.Second {
 			l, open := newLine(t, peers, none), withPort(home, 41_000)
 			l.outside, l.forwarded, l.fair = open, open, false
 			l.drawnFrom = l.now + late + time.Minute

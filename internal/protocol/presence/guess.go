@@ -1,0 +1,84 @@
+package presence
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// A router may give the node's packets one outside port, and forward another. A packet does not say at
+// which it came in, and anybody can name either. So the node has peers of its own choice ping its
+// guess, one at a time, and counts who comes. Until then it neither announces the guess nor signs for it.
+
+const (
+	// The guess works once sureLead more have come than have stayed away, and until that lead is gone.
+	// Attackers in 15% of the draws reach it once in a billion tries.
+	sureLead = 12
+	// A peer has comeTime to come. While the lead is none or full, one is asked in each guessPeriod.
+	comeTime    = 2 * time.Second
+	guessPeriod = 5 * time.Second
+)
+
+// guessing is the test of the guess.
+type guessing struct {
+	lead int
+	// forwarded says that the guess works.
+	forwarded bool
+	// awaited is the peer that was asked at askedAt, until it has come or is given up.
+	awaited prefix.Host
+	askedAt time.Duration
+	// latest is the last peer to reply, until it is asked.
+	latest exchange.Contact
+}
+
+// guess returns where a router may forward the socket's port, if it gives the node's own packets another.
+func (a *address) guess() prefix.Host {
+	if a.voted.IsZero() || a.port == 0 || a.voted.Port == a.port || !a.advertised.IsZero() || !a.mapped.IsZero() {
+		return prefix.Host{}
+	}
+	return withPort(a.voted, a.port)
+}
+
+// testGuess asks the next peer, when that is due.
+func (p *Presence) testGuess() {
+	now, guess := p.x.Now(), p.guess()
+	if guess.IsZero() {
+		p.guessing = guessing{}
+		return
+	}
+	if !p.awaited.IsZero() && now-p.askedAt >= comeTime {
+		p.scoreGuess(-1)
+	}
+	decided := p.lead == 0 || p.lead == sureLead
+	if !p.awaited.IsZero() || decided && now-p.askedAt < guessPeriod || !p.Offered() {
+		return
+	}
+	// Where most nodes wait for this test, there are few holders until it has passed.
+	peer := p.latest
+	if p.fair {
+		peer, _ = p.view.RandomHolder()
+	}
+	// A peer that sees another IP address is not told this one: a VPN may be hiding it.
+	if sameIP(peer.Observed, guess) {
+		p.awaited, p.askedAt, p.latest = peer.Host, now, exchange.Contact{}
+		p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: peer.Cookie, Host: guess})
+	}
+}
+
+// NotePing notes the source of a ping. A peer's own router may change its port.
+func (p *Presence) NotePing(from prefix.Host) {
+	if !p.awaited.IsZero() && sameIP(from, p.awaited) {
+		p.scoreGuess(1)
+	}
+}
+
+func (p *Presence) scoreGuess(points int) {
+	p.awaited, p.lead = prefix.Host{}, min(max(p.lead+points, 0), sureLead)
+	if forwarded := p.lead == sureLead || p.forwarded && p.lead > 0; forwarded != p.forwarded {
+		// Strangers and claims so far may have been for the other port.
+		p.forwarded, p.doors[ipv4], p.claimed = forwarded, door{entered: longAgo}, p.x.Now()
+		p.Renew()
+	}
+}

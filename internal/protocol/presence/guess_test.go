@@ -1,0 +1,70 @@
+package presence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// meddlers has one peer in seven ping the open port when it is asked to ping the closed one, and the reverse.
+func meddlers(open, closed prefix.Host) func(peer, subject prefix.Host) prefix.Host {
+	return func(peer, subject prefix.Host) prefix.Host {
+		switch {
+		case peer.Lo>>16%7 != 0:
+			return subject
+		case subject == open:
+			return none
+		case subject == closed:
+			return open
+		}
+		return subject
+	}
+}
+
+func TestNobodyKeepsAHomeFromItsOpenPort(t *testing.T) {
+	source := withPort(home, 41_000)
+	for open, closed := range map[prefix.Host]prefix.Host{home: source, source: home} {
+		for _, peers := range sizes {
+			l := newLine(t, peers, none)
+			l.outside, l.forwarded, l.meddle = source, open, meddlers(open, closed)
+			for age := time.Duration(0); age < 30*time.Minute; age += step {
+				// A stranger comes in at the open port, and names the closed one.
+				l.visit(other, open)
+				if l.Owns(closed, none) {
+					if closed == home {
+						t.Fatalf("among %d it signs for a port that it has no evidence of", peers)
+					}
+					l.NoteChallenge(closed)
+				}
+				if l.run(step); age >= time.Minute {
+					l.wantSampled(open)
+				}
+			}
+		}
+	}
+}
+
+func TestAGuessIsTestedWhileNoDrawIsFair(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.outside = withPort(home, 41_000)
+	l.run(time.Minute)
+	l.fair, l.forwarded = false, home
+	l.run(30 * time.Second)
+	l.wantSampled(home)
+}
+
+func TestAClosedGuessCostsAPacketInFiveSeconds(t *testing.T) {
+	l := newLine(t, 100, none)
+	l.outside = withPort(home, 41_000)
+	l.forwarded = l.outside
+	l.run(promised)
+	asked := 0
+	l.meddle = func(_, subject prefix.Host) prefix.Host {
+		asked++
+		return subject
+	}
+	if l.run(10 * time.Minute); asked < 100 || asked > 120 || l.known[home] {
+		t.Errorf("it asked %d peers, and they know %v", asked, l.known)
+	}
+}

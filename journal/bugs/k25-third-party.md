@@ -21,6 +21,8 @@ A table of 256 hosts counts the pings that were sent on hearsay since each was l
 
 Either way it is one small ping for each list that the node asks for.
 
+A node can't tell a third party from an honest host beside which liars name dead ports, until it has pinged the true port. So any limit for each IP address is one that liars can use up, and they write a tenth of every node's lists. That would keep a chosen newcomer out of all gossip. Sparing the usual port would only move the harm to nodes on other ports. Shunning a prefix whose list has failed does not help either: attackers have hundreds, and a node pulls from one of them only every 10 s.
+
 ## Tests
 
 `TestAnAddressThatLiarsKeepNamingGetsOnlyARarePing` saw 1,500 to 4,800 packets in ten minutes without the table. `TestLiarsWhoVaryThePortOrFeedANewcomerGetOnlyARarePingToo` shows what is left.

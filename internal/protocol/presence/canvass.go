@@ -32,8 +32,6 @@ const (
 
 // canvass holds the ballots of a node that can't have the holders' vote.
 type canvass struct {
-	// began is when the node started.
-	began time.Duration
 	// required is the number of prefixes that it requires.
 	required float64
 	// secret picks the part. It is drawn when a canvass begins, and witnesses is nil until then.
@@ -77,7 +75,7 @@ func (p *Presence) Canvassing(required float64) bool {
 
 // waitsForVote reports whether peers see the node behind a NAT, and it has long had no word of its address.
 func (p *Presence) waitsForVote() bool {
-	return !p.fair && p.translated && p.candidate().IsZero() && p.bound[ipv4].IsZero() && p.x.Now()-p.canvass.began >= canvassAfter
+	return !p.fair && p.translated && p.candidate().IsZero() && p.bound[ipv4].IsZero() && p.x.Now()-p.started >= canvassAfter
 }
 
 // WantsWitness reports whether to ping a host, so that Greet hears where it sees the node.

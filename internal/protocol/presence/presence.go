@@ -52,9 +52,9 @@ type Presence struct {
 	x    *exchange.Exchange
 	view View
 
-	// renewed is when it last became new, and news paces its saying so.
-	renewed time.Duration
-	news    limit.Bucket
+	// started is when the node did, renewed when it last became new, and news paces its saying so.
+	started, renewed time.Duration
+	news             limit.Bucket
 	// claimed is until when a ping may be one that the node has asked for.
 	claimed time.Duration
 	// seated is when a peer last challenged the node in order to seat it.
@@ -77,13 +77,13 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		x:          x,
 		view:       view,
 		standing:   newStanding(),
+		started:    now,
 		renewed:    now,
 		news:       limit.NewBucket(now, newsRate, newsBurst),
 		claimed:    now,
 		seated:     never,
 		address:    newAddress(now, config),
 		trial:      newTrial(now),
-		canvass:    canvass{began: now},
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config.Knock),
 	}

@@ -113,6 +113,18 @@ func (p *Presence) isExempt(h prefix.Host) bool {
 	return p.remembered < smallNetwork && (p.isVouched(h) || provedOnce)
 }
 
+// isEarly reports whether a stranger who came at this time may have been a contact of the last run,
+// in a network where nobody knocks and one visit counts for good.
+func (p *Presence) isEarly(came time.Duration) bool {
+	return p.remembered >= tinyNetwork && p.remembered < smallNetwork && came < p.started+contactPeriod/2
+}
+
+// hasHadStranger reports whether one has surely come in by an address that packets leave by.
+func (p *Presence) hasHadStranger(h prefix.Host) bool {
+	entered := p.doors[familyOf(h)].entered
+	return entered != longAgo && !p.isEarly(entered)
+}
+
 // isOpen reports whether to announce an address that packets leave by. Only one that is
 // vouched for, or has worked before, has the benefit of the doubt during a trial.
 func (p *Presence) isOpen(h prefix.Host) bool {
@@ -175,9 +187,12 @@ func (p *Presence) NoteCaller(from prefix.Host) {
 	now := p.x.Now()
 	stranger := !p.contacts.has(now, from.AnyPort())
 	knock := !stranger && p.remembered < tinyNetwork && !p.contacts.has(now, from)
-	if !stranger && !knock {
-		// The reply keeps the hole open. Strangers are not recorded, or a flood would fill the filters.
+	contact := !stranger && !knock
+	if contact || p.isEarly(now) {
+		// The reply keeps the hole open. Other strangers are not recorded, or a flood would fill the filters.
 		p.NoteCall(from)
+	}
+	if contact {
 		return
 	}
 	door := &p.doors[familyOf(from)]

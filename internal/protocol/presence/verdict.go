@@ -60,12 +60,11 @@ func (p *Presence) judgeCandidate() (prefix.Host, Reachability) {
 // one that the vote has yet to find, which is IPv4.
 func (p *Presence) judgeSource(h prefix.Host) Reachability {
 	h = cmp.Or(h, prefix.V4(0, 0))
-	entered := p.doors[familyOf(h)].entered != longAgo
 	verdict := p.judgeUnconfirmed()
 	switch {
 	case !p.isOpen(h):
 		return verdict
-	case entered || verdict != Unknown && h == p.mapped:
+	case p.hasHadStranger(h) || verdict != Unknown && h == p.mapped:
 		return Reachable
 	}
 	// It is announced, but a firewall may let in only the peers that it has called.

@@ -94,14 +94,37 @@ func TestAHelperThatKnocksSendsNoContactInAStrangersPlace(t *testing.T) {
 	}
 }
 
-func TestAContactOfTheLastRunIsNotTakenForAStranger(t *testing.T) {
-	l := newLine(t, 2*tinyNetwork, none)
+// restarted returns a node whose router still lets in all the peers of its last run.
+func restarted(t *testing.T, peers int) *line {
+	l := newLine(t, peers, none)
 	for i := range l.peers {
 		l.holes[peerAt(i)] = l.now
 	}
+	return l
+}
+
+func TestAContactOfTheLastRunDoesNotMakeANodeCallItselfReachable(t *testing.T) {
+	for _, peers := range []int{tinyNetwork, 2 * tinyNetwork, smallNetwork - 1} {
+		l := restarted(t, peers)
+		for range 900 {
+			l.run(time.Second)
+			if _, verdict := l.Verdict(); verdict == Reachable {
+				t.Fatalf("among %d it is reachable", peers)
+			}
+		}
+		l.forwarded = home
+		l.visit(other, home)
+		l.wantVerdict(home, Reachable)
+	}
+}
+
+func TestAContactOfTheLastRunMakesANodeAnnounceItself(t *testing.T) {
+	l := restarted(t, 2*tinyNetwork)
 	l.run(10 * time.Minute)
-	_, verdict := l.Verdict()
-	knownbug.Shows(t, "restart-opens-closed-nat", verdict == Reachable, "ten minutes after a restart behind a closed NAT it is %v", verdict)
+	clear(l.known)
+	l.Renew()
+	l.run(time.Minute)
+	knownbug.Shows(t, "restart-opens-closed-nat", l.known[home], "ten minutes after a restart behind a closed NAT it announces %v", l.known)
 }
 
 func TestAChallengeOfTheGuessDoesNotTakeAnOpenAddress(t *testing.T) {

@@ -12,7 +12,7 @@ A chain took any higher edition that the list in force approved. Two publishers 
 
 ## Fix
 
-One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no other publishers, unless the file in force changed none: so a change can win a tie and never lose one. A later serial has [a rule of its own](old-draft-revives-key.md).
+One function, `Chain.admit`, judges a file from a peer, from `publish` and from the disk. At the serial in force it takes no list that a change has replaced: so a change can win a tie, and lose only to [another change](k29-rival-publishers.md). A later serial has [a rule of its own](old-draft-revives-key.md).
 
 ## Test
 

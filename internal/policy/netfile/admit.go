@@ -8,7 +8,7 @@ import (
 
 // admit refuses a later file that would do lasting harm, though the publishers in force have signed it.
 func (c *Chain) admit(f *File) error {
-	return cmp.Or(c.admitKept(f), c.admitList(f))
+	return cmp.Or(c.admitKept(f), c.admitList(f, false))
 }
 
 // admitKept is the part of admit that holds for a file from the node's own disk too.
@@ -18,23 +18,35 @@ func (c *Chain) admitKept(f *File) error {
 }
 
 // admitList is the other part, which judges the file's list of publishers.
-func (c *Chain) admitList(f *File) error {
-	return cmp.Or(c.checkRival(f), c.checkMeant(f, c.undone(f, true)))
+//
+// Two kinds of file can't show by publishers-at that they are no old draft: one of a rival change, and one that the fifth
+// release has signed. They pass if they undo no change. To tell that, the chain must know the earlier lists, or the
+// node must have taken the file already.
+func (c *Chain) admitList(f *File, taken bool) error {
+	first, newest := c.files[0], c.Newest()
+	tie := f.Serial == newest.Serial && !c.newestKeptPublishers()
+	switch {
+	case f.signers.equal(newest.signers):
+	case f.PublishersAt != 0 && f.PublishersAt == newest.PublishersAt && (taken || first.Serial < f.PublishersAt) && c.spares(f):
+	case tie && newest.PublishersAt == 0 && first.Serial < f.Serial && c.spares(f):
+	case tie:
+		return fmt.Errorf("it names other publishers than the file of serial %d that is in force", f.Serial)
+	case !f.sealed && f.PublishersAt == 0 && (taken || first.PublishersAt == 0) && c.undone(f, true) == 0:
+	default:
+		return c.checkMeant(f, c.undone(f, true))
+	}
+	return nil
+}
+
+// spares reports whether a rival's list brings back no earlier list, no dropped key and no lower number of signatures.
+func (c *Chain) spares(f *File) bool {
+	return c.undone(f, false) == 0 && f.Needed() >= c.Newest().Needed()
 }
 
 // checkPublic keeps what was signed for a rehearsal out of the real network.
 func (c *Chain) checkPublic(f *File) error {
 	if f.Private && !c.private {
 		return errors.New("it says private = true, and this node's network is public")
-	}
-	return nil
-}
-
-// checkRival lets no toss of a coin undo a change of publishers.
-func (c *Chain) checkRival(f *File) error {
-	newest := c.Newest()
-	if f.Serial == newest.Serial && !f.signers.equal(newest.signers) && !c.newestKeptPublishers() {
-		return fmt.Errorf("it names other publishers than the file of serial %d that is in force", f.Serial)
 	}
 	return nil
 }
@@ -58,7 +70,7 @@ func (c *Chain) checkMeant(f *File, change int64) error {
 func (c *Chain) undone(f *File, onlySealed bool) int64 {
 	added := f.signers.without(c.Newest().signers)
 	for i := len(c.files) - 1; i > 0; i-- {
-		before, change := c.files[i-1].signers, c.files[i]
+		before, change := c.replacedBy(i).signers, c.files[i]
 		if before.equal(change.signers) || onlySealed && !change.sealed {
 			continue
 		}
@@ -68,6 +80,15 @@ func (c *Chain) undone(f *File, onlySealed bool) int64 {
 		}
 	}
 	return 0
+}
+
+// replacedBy returns the file whose list the ith was written to replace. Its authors knew of no rival of its serial.
+func (c *Chain) replacedBy(i int) *File {
+	before := i - 1
+	for before > 0 && c.files[before].Serial == c.files[i].Serial {
+		before--
+	}
+	return c.files[before]
 }
 
 // DoubtList is what a publisher's own node asks of a file's list. It is stricter than any peer: it

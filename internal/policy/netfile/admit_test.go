@@ -37,7 +37,7 @@ func wantArrival(t *testing.T, want bool, local string, taken []string, text str
 }
 
 func TestNoFileWithTheOldListUndoesAChange(t *testing.T) {
-	dave, old := keyOf(5), []key{alice, bob, carol}
+	old := []key{alice, bob, carol}
 	local := plain(1, 100, 1, old...)
 	for name, list := range map[string][]key{"replaced": {alice, bob, dave}, "removed": {alice, bob}, "added": {alice, bob, carol, dave}} {
 		t.Run(name, func(t *testing.T) {

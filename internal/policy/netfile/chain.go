@@ -20,7 +20,7 @@ const MaxChain = wire.MaxChain
 // is higher than the newest's, enough of the publishers whom the newest names have signed it, and it is
 // none of the accidents that admit lists, of which a kept file is spared some. So replaced keys have no power left.
 // Nor can they settle rival changes of publishers: a rival by a thief of those keys would
-// look just like an honest one. A later file that both lists have signed does that.
+// look just like an honest one. Keys that stay can, and so does a later file that both lists have signed.
 type Chain struct {
 	// files is in order of edition. Besides the newest, it needs only those that change the
 	// publishers, and those without which a peer could not take the next.
@@ -34,10 +34,15 @@ type Chain struct {
 // their serials. So installing a file with other publishers undoes all that a thief has signed.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	var earlier, later []*File
+	// followed says that the node has had the local file's publishers in force, and took the later files from there.
+	var followed bool
 	for _, signed := range kept {
 		f, err := Parse(signed)
+		if err != nil || f.Signed == nil || f.Network != local.Network {
+			continue
+		}
+		followed = followed || len(later) == 0 && f.PublishersAt == local.PublishersAt && f.signers.equal(local.signers)
 		switch {
-		case err != nil || f.Signed == nil || f.Network != local.Network:
 		case local.Edition.After(f.Edition):
 			earlier = append(earlier, f)
 		case f.copies(local), f.Edition == local.Edition && len(f.Signed) > len(local.Signed):
@@ -60,7 +65,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		// has seen replaced. So only a file that follows the local one is judged for its publishers.
 		newest := c.Newest()
 		follows := f.Edition.After(newest.Edition) && newest.signers.approve(f.Signed) == nil && c.admitKept(f) == nil
-		if follows && (newest != local || c.admitList(f) == nil) {
+		if follows && (newest != local || c.admitList(f, followed) == nil) {
 			c.push(f)
 		}
 	}
@@ -85,10 +90,10 @@ func (c *Chain) push(f *File) {
 	c.files = append(c.files, f)
 }
 
-// followsWithoutNewest reports whether a node that has missed the newest file would take f.
+// followsWithoutNewest reports whether a node that has missed the newest file would take f, even if it knows no earlier list.
 func (c *Chain) followsWithoutNewest(f *File) bool {
 	shorter := Chain{c.files[:len(c.files)-1], c.private}
-	return f.checkStep(shorter.Newest()) == nil && shorter.admitList(f) == nil
+	return f.checkStep(shorter.Newest()) == nil && shorter.admitList(f, false) == nil && shorter.checkMeant(f, 0) == nil
 }
 
 // newestKeptPublishers is false if the chain does not know the file before.

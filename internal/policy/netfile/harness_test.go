@@ -9,7 +9,7 @@ import (
 
 type key struct{ secret, public string }
 
-var alice, bob, carol, mallory = keyOf(1), keyOf(2), keyOf(3), keyOf(4)
+var alice, bob, carol, mallory, dave, erin = keyOf(1), keyOf(2), keyOf(3), keyOf(4), keyOf(5), keyOf(6)
 
 func keyOf(seed byte) key {
 	secret, public, err := NewKey(rand.NewChaCha8([32]byte{seed}))

@@ -8,7 +8,6 @@ import (
 
 // histories were each taken whole by releases up to b4fec10. A key comes back in them, and then carol's is replaced.
 func histories(t *testing.T) (local string, all map[string][][]byte) {
-	dave := keyOf(5)
 	removed := unsealed(t, plain(2, 100, 1, alice, carol), alice)
 	last := []byte(unsealed(t, plain(4, 100, 1, alice, bob, dave), bob))
 	return plain(1, 100, 1, alice, bob, carol), map[string][][]byte{
@@ -70,14 +69,20 @@ func TestAnOldDraftUnderALaterSerialUndoesNoChange(t *testing.T) {
 	}{"replaced": {1, []key{alice, carol}}, "removed": {1, []key{alice}}, "added": {1, []key{alice, bob, carol}}, "more must sign": {2, []key{alice, bob}}} {
 		t.Run(name, func(t *testing.T) {
 			draft := plain(9, 100, 1, alice, bob)
-			for _, stale := range []string{signedBy(t, draft, alice, bob, carol), unsealed(t, draft, alice, bob)} {
+			sealed := signedBy(t, draft, alice, bob, carol)
+			for _, stale := range []string{sealed, unsealed(t, draft, alice, bob)} {
 				silent, everyday := signedBy(t, plain(2, 100, c.needed, c.list...), alice), signedBy(t, plain(3, 100, c.needed, c.list...), alice, bob)
 				wantArrival(t, false, first, []string{silent}, stale)
 				wantArrival(t, false, first, []string{silent, everyday}, stale)
 				// With publishers-at, a node needs no history.
 				said := meant(2, 100, c.needed, c.list...)
 				wantTaken(t, false, said, nil, stale)
-				wantTaken(t, false, signedBy(t, said, alice), nil, stale)
+				wantArrival(t, false, signedBy(t, said, alice), nil, stale)
+				wantTaken(t, false, signedBy(t, said, alice), nil, sealed)
+				// A disk on which the fifth release has put the draft also has the list that shows it for one.
+				kept := [][]byte{[]byte(signedBy(t, first, alice)), []byte(signedBy(t, said, alice)), []byte(stale)}
+				wantSerial(t, NewChain(parsed(t, string(kept[1])), false, kept), 2)
+				wantArrival(t, false, first, []string{signedBy(t, said, alice)}, stale)
 			}
 		})
 	}
@@ -85,12 +90,12 @@ func TestAnOldDraftUnderALaterSerialUndoesNoChange(t *testing.T) {
 
 func TestADraftOfAnEarlierChangeUndoesNoLaterOne(t *testing.T) {
 	first, second := plain(1, 100, 1, alice, bob), signedBy(t, meant(2, 100, 1, alice, carol), alice)
-	third := signedBy(t, meant(3, 100, 1, alice, keyOf(5)), alice)
+	third := signedBy(t, meant(3, 100, 1, alice, dave), alice)
 	for _, draft := range []string{"publishers-at = 2\n" + plain(4, 100, 1, alice, carol), plain(4, 100, 1, alice, bob, mallory)} {
 		wantArrival(t, false, first, []string{second, third}, signedBy(t, draft, alice))
 		wantTaken(t, false, third, nil, signedBy(t, draft, alice))
 	}
-	forgetful := signedBy(t, plain(4, 100, 1, alice, keyOf(5)), alice)
+	forgetful := signedBy(t, plain(4, 100, 1, alice, dave), alice)
 	wantError(t, chainOf(t, third).DoubtList(parsed(t, forgetful)), "lacks publishers-at = 3")
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // maxBacklog is more events than any valid stream has under way.
@@ -13,19 +14,22 @@ const maxBacklog = int(peersample.MaxAhead/peersample.MinInterval) + 2
 // backlog holds the events that have come, until the application takes them or
 // they are of no more use.
 type backlog struct {
-	added chan struct{}
+	added   chan struct{}
+	dropped *unseen.List
 
 	mu       sync.Mutex
 	arrivals []arrival
 }
 
-func newBacklog() *backlog { return &backlog{added: make(chan struct{}, 1)} }
+func newBacklog(dropped *unseen.List) *backlog {
+	return &backlog{added: make(chan struct{}, 1), dropped: dropped}
+}
 
 func (b *backlog) add(a arrival) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if a.Refusal != nil {
-		b.arrivals = nil
+	for a.Refusal != nil && len(b.arrivals) > 0 {
+		b.dropOldest()
 	}
 	b.arrivals = append(b.arrivals, a)
 	b.dropOvertaken()
@@ -63,6 +67,13 @@ func (b *backlog) take() (a arrival, ok bool) {
 // the rounds that it withdrew, and no reader holds them any more.
 func (b *backlog) dropOvertaken() {
 	for len(b.arrivals) > maxBacklog || len(b.arrivals) > 1 && b.arrivals[1].due <= clock.Now() {
-		b.arrivals = b.arrivals[1:]
+		b.dropOldest()
 	}
+}
+
+func (b *backlog) dropOldest() {
+	if peers := b.arrivals[0].Peers; len(peers) > 0 {
+		b.dropped.Add(peers[0].ID)
+	}
+	b.arrivals = b.arrivals[1:]
 }

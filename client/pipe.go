@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -57,6 +59,8 @@ type pipeEnd struct {
 	buffer []byte
 	// paced says that the daemon draws nothing more for a stream until it is told that the reader is ready.
 	paced bool
+	// trip is how long the upgrade took.
+	trip time.Duration
 }
 
 // piped returns a method that goes through a pipe if it can, and else is overHTTP.
@@ -111,11 +115,10 @@ func (p *pipes) call(ctx context.Context, request, reply any) error {
 }
 
 // streamed passes each message of a stream to use until that returns false, and then returns nil.
-// Otherwise it returns why the stream has ended. If ready is not nil, the daemon waits for it
-// after each message but a single vote. Any goroutine may call it.
+// Otherwise it returns why the stream has ended. Each message but a single vote must take a turn of pace.
 func streamed[Request, Reply any](
 	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
-	request Request, use func(_ *Reply, ready func()) bool,
+	request Request, pace *pace, use func(*Reply) bool,
 ) error {
 	ctx, cancel := p.client.untilClosed(ctx)
 	defer cancel()
@@ -129,7 +132,7 @@ func streamed[Request, Reply any](
 		defer stream.Close()
 		defer cancel()
 		for stream.Receive() {
-			if !use(stream.Msg(), nil) {
+			if !use(stream.Msg()) {
 				return nil
 			}
 		}
@@ -141,14 +144,14 @@ func streamed[Request, Reply any](
 	// The daemon must see this stream end before the caller's next one begins, to carry its rounds on.
 	defer end.hangUp()
 	context.AfterFunc(ctx, end.hangUp)
-	var ready func()
 	if end.paced {
-		dropped := unseen.Of(ctx)
-		ready = func() { _, _ = end.Write(pipe.Frame(dropped.TakeBytes())) } // the next read finds any failure
+		pace.ask = func(events int) { end.ask(events, unseen.Of(ctx)) }
 	}
-	for err = end.send(request); err == nil && ctx.Err() == nil; {
+	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
+	err = end.send(request)
+	for pace.start(end.trip, p.client.at.Network == "tcp"); err == nil && ctx.Err() == nil; {
 		reply := new(Reply)
-		if err = end.receive(reply); err == nil && !use(reply, ready) {
+		if err = end.receive(reply); err == nil && !use(reply) {
 			return nil
 		}
 	}
@@ -156,6 +159,16 @@ func streamed[Request, Reply any](
 		return err
 	}
 	return broken(ctx, err)
+}
+
+// measure returns the round trip to the daemon, or zero. A stream's own pipe can't tell: replies wait there for the reader.
+func (p *pipes) measure(ctx context.Context) time.Duration {
+	end, err := p.open(ctx, "")
+	if err != nil {
+		return 0
+	}
+	end.hangUp()
+	return end.trip
 }
 
 // broken returns the error of a call that got no answer, with the code that Connect would give it.
@@ -180,12 +193,13 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	end := &pipeEnd{Conn: rawconn.New(socket)}
 	end.in = bufio.NewReaderSize(end.Conn, 16<<10)
 	defer context.AfterFunc(ctx, end.hangUp)()
+	began := time.Now()
 	// The read finds any failure of the write.
 	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n%s: %s\r\n%s\r\n",
 		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name, lineage.Header, ownLineage(), headers)
 	response, err := http.ReadResponse(end.in, nil) //nolint:bodyclose // it ends with the socket
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
-		end.paced = response.Header.Get(pipe.PacedHeader) != ""
+		end.paced, end.trip = response.Header.Get(pipe.PacedHeader) != "", time.Since(began)
 		return end, nil
 	}
 	end.hangUp()
@@ -229,6 +243,12 @@ func (e *pipeEnd) send(request any) (err error) {
 		_, err = e.Write(e.buffer)
 	}
 	return err
+}
+
+// ask lets the daemon send so many more events of a paced stream, and gives back the rounds that were dropped.
+func (e *pipeEnd) ask(events int, dropped *unseen.List) {
+	frames := append(pipe.Frame(dropped.TakeBytes()), bytes.Repeat(pipe.Frame(nil), events-1)...)
+	_, _ = e.Write(frames) // the next read finds any failure
 }
 
 // receive returns a wire error if the daemon has failed the call.

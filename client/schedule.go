@@ -20,7 +20,7 @@ import (
 )
 
 // Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
-// handed one over a second after its timeout. No poll starts while it is busy with a result.
+// handed one over a second after its timeout. No poll starts while it is busy with a result, once the daemon can know of that.
 // An error ends the sequence, as when ctx ends or the daemon stops.
 //
 // NextQuery is called a moment before each poll starts. If its answer reaches the
@@ -76,11 +76,11 @@ type pollStream struct {
 	putOff map[uint64]time.Duration
 }
 
-// pollMessage has come at a reading of clock.Now. Unless ready is nil, the daemon waits for that if this is an outcome.
+// pollMessage has come at a reading of clock.Now. Only an outcome has a turn.
 type pollMessage struct {
 	*pb.StreamPollsResponse
-	at    time.Duration
-	ready func()
+	at   time.Duration
+	turn turn
 }
 
 // run returns nil once the reader has stopped or an event is too old.
@@ -130,7 +130,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if fresh, err := s.deliver(m.StreamPollsResponse, m.at-idleSince > noBacklog); !fresh || s.stopped {
 				return c.explain(err)
 			}
-			if m.ready == nil || m.GetArrived() != nil {
+			if m.GetArrived() != nil {
 				continue
 			}
 			select {
@@ -149,26 +149,31 @@ func (s *pollStream) run(ctx context.Context) error {
 	}
 }
 
-// resume lets the daemon go on after an outcome. A poll that has fallen due since that came starts no sooner than now.
+// resume lets the daemon go on after an outcome. If it has waited, a poll that has fallen due since that came starts no sooner than now.
 func (s *pollStream) resume(outcome pollMessage) {
 	maps.DeleteFunc(s.putOff, func(number uint64, _ time.Duration) bool { return number <= outcome.GetNumber() })
 	now := clock.Now()
-	if present := uint64((now-s.asked)/s.schedule.Interval) + 1; s.due(present) > outcome.at {
+	present := uint64((now-s.asked)/s.schedule.Interval) + 1
+	if awaited := outcome.turn.done(now-outcome.at < s.schedule.Interval); awaited && s.due(present) > outcome.at {
 		s.putOff[present] = now
 	}
-	outcome.ready()
 }
 
 // receive passes the daemon's messages on. It hangs up and returns nil if one goes stale before it is
 // taken, since a daemon that is not paced may be unable to tell that the reader is away, and would go on polling.
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
-	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, func(m *pb.StreamPollsResponse, ready func()) bool {
+	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
+	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
+		message := pollMessage{StreamPollsResponse: m, at: clock.Now()}
+		if m.GetArrived() == nil {
+			message.turn = pace.arrived(m.GetNumber(), false)
+		}
 		var stale <-chan time.Time
-		if ready == nil {
+		if pace.ask == nil {
 			stale = time.After(staleAt(s.schedule.PollRequest, s.due(m.GetNumber())) - clock.Now())
 		}
 		select {
-		case messages <- pollMessage{m, clock.Now(), ready}:
+		case messages <- message:
 		case <-ctx.Done():
 		case <-stale:
 			return false

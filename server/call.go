@@ -38,8 +38,9 @@ type call struct {
 	// header is that of the reply.
 	header http.Header
 	lag    lag
-	// ready, in a paced pipe, has a frame each time that the reader wants more.
-	ready <-chan []byte
+	// frames has what the reader of a paced pipe sends. During a stream, ready has a token for each event that it has asked for.
+	frames <-chan []byte
+	ready  chan struct{}
 }
 
 type callKey struct{}

@@ -2,7 +2,10 @@ package server
 
 import (
 	"context"
+	"sync"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // A caller's rounds are independent only as they follow each other in its hand, so it must see each
@@ -14,17 +17,46 @@ const (
 	readerCheck = 50 * time.Millisecond
 	// A paced reader has stalled once it is hungAfter late for its next event. That is more than any looks ahead.
 	hungAfter = 5 * time.Second
+	// mostAhead is more events than any reader needs to ask for at once.
+	mostAhead = 1024
 )
 
-// awaitReady returns once the reader of a paced pipe wants more, or ctx has ended. It gives the rounds that the reader has dropped.
-func (c *call) awaitReady(ctx context.Context, interval time.Duration) (dropped []byte) {
+// listen takes the frames of a paced pipe as they come, until stop is called. A far reader sends several
+// ahead, and neither the rounds that it gives back nor its hanging up must wait behind those.
+func (c *call) listen(dropped *unseen.List) (stop func()) {
+	if c.frames == nil {
+		return func() {}
+	}
+	c.ready = make(chan struct{}, mostAhead)
+	stopping := make(chan struct{})
+	var listener sync.WaitGroup
+	listener.Go(func() {
+		for {
+			select {
+			case frame, open := <-c.frames:
+				if !open {
+					return
+				}
+				if dropped.AddBytes(frame); len(c.ready) < cap(c.ready) {
+					c.ready <- struct{}{}
+				}
+			case <-stopping:
+				return
+			}
+		}
+	})
+	return func() { close(stopping); listener.Wait() }
+}
+
+// awaitReady returns once the reader of a paced pipe wants more, or ctx has ended.
+func (c *call) awaitReady(ctx context.Context, interval time.Duration) {
 	defer c.waiting(time.Time{})
 	for hung := time.Now().Add(interval + hungAfter); ; {
 		select {
-		case dropped = <-c.ready:
-			return dropped
+		case <-c.ready:
+			return
 		case <-ctx.Done():
-			return nil
+			return
 		case <-time.After(watchEvery):
 			// A reader may take its time. One that leaves its socket unread, or has hung, can be displaced.
 			if !c.behind(0) && time.Now().After(hung) {

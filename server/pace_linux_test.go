@@ -167,7 +167,7 @@ func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {
 	for _, interval := range []time.Duration{peersample.MinInterval, time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
 			time.Sleep(time.Until(epoch.Round(0)) + time.Hour) // the bubble's clock starts before the server's
-			ready := make(chan []byte)
+			ready := make(chan struct{})
 			c := &call{ready: ready}
 			c.conn = new(conn)
 			go c.awaitReady(t.Context(), interval)
@@ -180,7 +180,7 @@ func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {
 					t.Errorf("at an interval of %v, stalled is %v", interval, !step.stalled)
 				}
 			}
-			ready <- nil
+			ready <- struct{}{}
 			if synctest.Wait(); c.waitingSince.Load() != 0 {
 				t.Error("it is still stalled once it wants more")
 			}

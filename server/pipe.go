@@ -74,7 +74,7 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 	defer p.conn.Close()
 	requests, granted := make(chan []byte), ""
 	if r.Header.Get(pipe.PacedHeader) != "" {
-		p.ready, granted = requests, pipe.PacedHeader+": 1\r\n"
+		p.frames, granted = requests, pipe.PacedHeader+": 1\r\n"
 	}
 	if _, err := fmt.Fprintf(p.conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: %s\r\n%s\r\n", protocol, granted); err != nil {
 		return

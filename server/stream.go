@@ -56,9 +56,10 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	c.grace.Store(int64(request.Ahead))
 	defer c.grace.Store(0)
 
-	if c.ready != nil {
+	if c.frames != nil {
 		ctx, _ = unseen.With(ctx)
 	}
+	defer c.listen(unseen.Of(ctx))()
 	var sent uint64
 	began, interval := clock.Now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)
@@ -85,7 +86,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			return err
 		}
 		if c.ready != nil {
-			unseen.Of(ctx).AddBytes(c.awaitReady(ctx, interval))
+			c.awaitReady(ctx, interval)
 		} else if early := request.Early(event.Number + 1); !c.more && len(c.lag.unread) > 0 {
 			sleep(ctx, began+time.Duration(event.Number)*interval-early-clock.Now())
 			c.awaitReader(ctx, min(interval/2, readerCheck), func() bool { return c.behind(early) })

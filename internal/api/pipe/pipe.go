@@ -12,8 +12,8 @@
 // A stream has many replies to its request, and ends with a Failure. Hanging up cancels a call.
 //
 // A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
-// stream: after each reply but a single vote, nothing more is drawn until it sends a frame.
-// That is empty, or has the 32 bytes of the first ID of each earlier round that it has dropped unused.
+// stream: after each reply but a single vote, nothing more is drawn until it has sent a frame for that reply, which
+// it may do ahead. The frame is empty, or has the 32 bytes of the first ID of each earlier round that it has dropped unused.
 package pipe
 
 import (

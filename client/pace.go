@@ -1,0 +1,151 @@
+package client
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/clock"
+)
+
+// The daemon sends one event of a paced stream for each that the client has asked for, so that none is
+// drawn for a reader that is busy. But a far daemon hears of that late. For a reader that keeps up, the
+// client therefore asks for as many events as fall due in a round trip. A slow one gets one at a time.
+
+const (
+	// A daemon is near if the round trip takes less than nearTrip, or than an interval divided by nearPart.
+	nearTrip, nearPart = 2 * time.Millisecond, 8
+	// The round trip is measured again while events come late, and now and then while the daemon seems far.
+	measureWhileLate, measureWhileFar = time.Second, 10 * time.Second
+)
+
+// pace asks for the events of one of the daemon's streams. It is safe for concurrent use.
+type pace struct {
+	interval time.Duration
+	// overlap is how far the daemon may hold an event back, and then send it together with later ones.
+	overlap time.Duration
+	// ask lets the daemon send so many more events. It is nil if the daemon does not wait.
+	ask func(events int)
+	// measure starts a measurement of the round trip, which ends in a call of measured.
+	measure func()
+
+	mu sync.Mutex
+	// trips are the last two measurements. Any delay adds to one, so the shorter counts.
+	trips     [2]time.Duration
+	measuring bool
+	// measuredAt is a reading of clock.Now.
+	measuredAt time.Duration
+	// came counts the events that have come, and number is the latest's.
+	came, number uint64
+	// asked has a reading of clock.Now for each event that has been asked for and has not come.
+	asked []time.Duration
+	// late says that an event has been lost, or nearly, since the last measurement.
+	late bool
+}
+
+// turn is an event's place in its stream.
+type turn struct {
+	pace  *pace
+	place uint64
+	// asked is a reading of clock.Now from before the daemon could send it, or zero.
+	asked time.Duration
+}
+
+// start follows the request, which asks for the first event. The upgrade took trip. If remote is false
+// a long one is more likely a busy machine, so the reader must first show that it keeps up.
+func (p *pace) start(trip time.Duration, remote bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.trips, p.measuredAt, p.asked = [2]time.Duration{trip, trip}, clock.Now(), []time.Duration{0}
+	if p.trip() > 0 {
+		p.remeasure()
+	}
+	if remote {
+		p.askUpTo(p.window())
+	}
+}
+
+func (p *pace) remeasure() {
+	p.measuring, p.late = true, false
+	p.measure()
+}
+
+// measured takes a round trip, or zero if the measurement has failed.
+func (p *pace) measured(trip time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.measuring, p.measuredAt = false, clock.Now()
+	if trip > 0 {
+		p.trips = [2]time.Duration{p.trips[1], trip}
+	}
+}
+
+// trip returns the round trip with a margin, or zero if the daemon is near.
+func (p *pace) trip() time.Duration {
+	trip := min(p.trips[0], p.trips[1], peersample.MaxAhead)
+	if trip < max(nearTrip, p.interval/nearPart) {
+		return 0
+	}
+	return trip + trip/4
+}
+
+// distance is trip, for callers that do not hold the lock.
+func (p *pace) distance() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.trip()
+}
+
+// window returns how many events a reader that keeps up must have asked for, to lose none.
+func (p *pace) window() uint64 {
+	underWay := float64(p.trip()) / float64(p.interval)
+	together := max(1, float64(p.overlap)/float64(p.interval))
+	return 1 + uint64(math.Ceil(underWay+(together-1)*min(underWay, 1)))
+}
+
+// arrived notes an event, which is late if it has used up much of the time that it had.
+func (p *pace) arrived(number uint64, late bool) turn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.late = p.late || late || number > p.number+1
+	p.came, p.number = p.came+1, number
+	t := turn{pace: p, place: p.came}
+	if len(p.asked) > 0 {
+		t.asked, p.asked = p.asked[0], p.asked[1:]
+	}
+	return t
+}
+
+// done says that the reader has finished with an event and all before it, and whether that was in time for the next.
+// It reports whether the daemon has had to wait for that.
+func (t turn) done(keptUp bool) (awaited bool) {
+	p := t.pace
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ask == nil {
+		return false
+	}
+	awaited = p.came+uint64(len(p.asked)) == t.place
+	window := uint64(1)
+	if keptUp {
+		window = p.window()
+	} else {
+		p.late = false // that is the reader's doing
+	}
+	p.askUpTo(t.place + window)
+	if age := clock.Now() - p.measuredAt; !p.measuring && (p.late && age > measureWhileLate || p.trip() > 0 && age > measureWhileFar) {
+		p.remeasure()
+	}
+	return awaited
+}
+
+func (p *pace) askUpTo(place uint64) {
+	before := len(p.asked)
+	for now := clock.Now(); p.ask != nil && p.came+uint64(len(p.asked)) < place; {
+		p.asked = append(p.asked, now)
+	}
+	if more := len(p.asked) - before; more > 0 {
+		p.ask(more)
+	}
+}

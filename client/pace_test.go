@@ -1,0 +1,76 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/clock"
+)
+
+// startedPace returns a pace at the usual interval, and how many events it has asked for, with the first.
+func startedPace(trip, overlap time.Duration, remote bool) (p *pace, asked *int) {
+	asked = new(1)
+	p = &pace{interval: peersample.DefaultInterval, overlap: overlap, ask: func(events int) { *asked += events }, measure: func() {}}
+	p.start(trip, remote)
+	return p, asked
+}
+
+func TestOnlyAFarReaderThatKeepsUpAsksAhead(t *testing.T) {
+	const far = 300 * time.Millisecond
+	for name, c := range map[string]struct {
+		trip, overlap  time.Duration
+		remote, keptUp bool
+		atStart, later int
+	}{
+		"near":              {20 * time.Millisecond, 0, true, true, 1, 1},
+		"near, with polls":  {20 * time.Millisecond, peersample.MaxPollTimeout, true, true, 1, 1},
+		"far":               {far, 0, true, true, 3, 3},
+		"far, with polls":   {far, peersample.DefaultPollTimeout, true, true, 5, 5},
+		"far and slow":      {far, 0, true, false, 3, 1},
+		"far, by a tunnel":  {far, 0, false, true, 1, 3},
+		"paused at opening": {time.Hour, 0, false, true, 1, 16},
+	} {
+		p, asked := startedPace(c.trip, c.overlap, c.remote)
+		atStart := *asked
+		const events = 20
+		for number := range uint64(events) {
+			p.arrived(number+1, false).done(c.keptUp)
+		}
+		if atStart != c.atStart || *asked-events != c.later {
+			t.Errorf("%s: it asks for %d at the start and %d later, want %d and %d", name, atStart, *asked-events, c.atStart, c.later)
+		}
+	}
+}
+
+func TestOneSlowUpgradeDoesNotMakeADaemonFar(t *testing.T) {
+	p, asked := startedPace(time.Second, 0, false)
+	if !p.measuring {
+		t.Error("it does not measure again")
+	}
+	for number, trip := range []time.Duration{time.Millisecond, time.Second} {
+		p.measured(trip)
+		if p.arrived(uint64(number+1), false).done(true); *asked != number+2 {
+			t.Errorf("after %d events it has asked for %d", number+1, *asked)
+		}
+	}
+}
+
+// An event that was asked for ahead may be older than the reader's last word.
+func TestEventsAgeCountsFromWhenItWasAskedFor(t *testing.T) {
+	p, _ := startedPace(300*time.Millisecond, 0, true)
+	first := p.arrived(1, false)
+	before := clock.Now()
+	if first.done(true) {
+		t.Error("the daemon counts as having waited")
+	}
+	for number := uint64(2); number <= 4; number++ {
+		turn := p.arrived(number, false)
+		if ahead := number < 4; ahead && turn.asked > before || !ahead && turn.asked < before {
+			t.Errorf("event %d was asked for %v after the first was done", number, turn.asked-before)
+		}
+		if awaited := turn.done(false); awaited != (number == 4) {
+			t.Errorf("after event %d, awaited is %v", number, awaited)
+		}
+	}
+}

@@ -269,3 +269,6 @@ func await(t testing.TB, what string, done func() bool) {
 func (*fakeNode) PublishContext(context.Context, []byte, peersample.PublishOptions) error {
 	return peersample.ErrFileRefused
 }
+
+// afterEpoch moves a bubble's clock, which starts before the server's.
+func afterEpoch() { time.Sleep(time.Until(epoch.Round(0)) + time.Hour) }

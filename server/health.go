@@ -85,11 +85,7 @@ func (s *service) serveMonitoring(ctx context.Context, listener net.Listener, lo
 	mux.Handle("GET /metrics", metricsHandler(s))
 	mux.Handle("GET /healthz", probeHandler(health{s.node}.live))
 	mux.Handle("GET /readyz", probeHandler(health{s.node}.ready))
-	// Strangers may reach this port, so it has a room of its own.
-	scrapers := min(maxScrapers, spareFiles()/8)
-	room := newRoom(scrapers, scrapers, 250*time.Millisecond)
-	room.haste = scraperHaste
-	return serveHTTP(ctx, mux, newDoor(listener, room, spareFiles()/16), false, log, failed)
+	return serveHTTP(ctx, mux, newDoor(listener, newScraperRoom(), spareFiles()/16), false, log, failed)
 }
 
 func probeHandler(probe func() error) http.HandlerFunc {

@@ -60,6 +60,14 @@ func newRooms() rooms {
 	}
 }
 
+// newScraperRoom is for the metrics port. Strangers may reach that, so it has a room of its own.
+func newScraperRoom() *room {
+	scrapers := min(maxScrapers, spareFiles()/8)
+	r := newRoom(scrapers, scrapers, 250*time.Millisecond)
+	r.haste = scraperHaste
+	return r
+}
+
 func (r rooms) evictions() (sum uint64) {
 	for _, each := range []*room{r.connections, r.multiplexed, r.refused, r.streams, r.polls, r.takes, r.large} {
 		_, evictions := each.usage()

@@ -166,7 +166,7 @@ func TestProcessesOfOneParentDoNotShareAUserWhileTheyStream(t *testing.T) {
 func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {
 	for _, interval := range []time.Duration{peersample.MinInterval, time.Second, time.Minute} {
 		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(epoch.Round(0)) + time.Hour) // the bubble's clock starts before the server's
+			afterEpoch()
 			ready := make(chan struct{})
 			c := &call{ready: ready}
 			c.conn = new(conn)

@@ -3,8 +3,11 @@ package server
 import (
 	"io"
 	"net"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample/internal/api/rawconn"
@@ -44,7 +47,7 @@ func TestProbeIsAnsweredBesideStalledConnectionsOfSeveralAddresses(t *testing.T)
 
 func TestHasteSparesALoneConnectionAndOneThatAwaitsItsReply(t *testing.T) {
 	r := newRoom(6, 6, time.Hour)
-	r.haste = time.Millisecond
+	r.haste, r.jam = time.Millisecond, jam{lasted: 2 * r.patience, at: time.Now()}
 	guests := map[string]*guest{}
 	for _, name := range strings.Fields("lone/ a/asked a/idle b/idle b/answered b/fresh") {
 		host, state, _ := strings.Cut(name, "/")
@@ -66,6 +69,37 @@ func TestHasteSparesALoneConnectionAndOneThatAwaitsItsReply(t *testing.T) {
 		if want := strings.HasSuffix(name, "idle") || name == "b/answered"; g.conn.closed.Load() != want {
 			t.Errorf("%s: closed is %v", name, !want)
 		}
+	}
+}
+
+// Each client sends its request some time after it has connected, and then leaves.
+func TestBurstsOfSlowProbesAreNotHurried(t *testing.T) {
+	for _, c := range []struct {
+		probes, hosts int
+		gap           time.Duration
+	}{{50, 50, 30 * time.Millisecond}, {50, 4, 100 * time.Millisecond}, {200, 200, 200 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			afterEpoch()
+			r := newScraperRoom()
+			for range 5 {
+				var probes sync.WaitGroup
+				sent := time.Now().Add(c.gap)
+				for n := range c.probes {
+					g := guestOf(t, strconv.Itoa(n%c.hosts), 0)
+					r.await(t.Context(), g, 1)
+					g.waitingSince.Store(int64(time.Since(epoch)))
+					probes.Go(func() {
+						time.Sleep(time.Until(sent))
+						r.leave(g)
+					})
+				}
+				probes.Wait()
+				time.Sleep(300 * time.Millisecond)
+			}
+			if _, cut := r.usage(); cut > 0 {
+				t.Errorf("%+v: %d were hung up on", c, cut)
+			}
+		})
 	}
 }
 

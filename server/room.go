@@ -19,6 +19,7 @@ type room struct {
 	// reserve is how many places a process that holds over half must leave free.
 	reserve int
 	// haste, unless it is zero, replaces patience when a few strangers' connections would keep another's waiting.
+	// That takes a crowd that has lasted: a burst of sound clients is through within patience.
 	haste time.Duration
 
 	mu sync.Mutex
@@ -31,6 +32,32 @@ type room struct {
 	evictions uint64
 	// freed, unless it is nil, is closed when a guest next leaves.
 	freed chan struct{}
+	jam   jam
+}
+
+// jam is how long guests have lately waited for places. It grows while any does, and shrinks as fast while none does.
+type jam struct {
+	waiting int
+	lasted  time.Duration
+	at      time.Time
+}
+
+// jammed changes the count of waiting guests, and reports whether the jam has outlasted patience. The caller holds the lock.
+func (r *room) jammed(change int) bool {
+	j, now := &r.jam, time.Now()
+	if j.waiting > 0 {
+		j.lasted = min(j.lasted+now.Sub(j.at), 2*r.patience)
+	} else {
+		j.lasted = max(j.lasted-now.Sub(j.at), 0)
+	}
+	j.waiting, j.at = j.waiting+change, now
+	return j.lasted > r.patience
+}
+
+func (r *room) noteWaiting(change int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.jammed(change)
 }
 
 func newRoom(size, share int, patience time.Duration) *room {
@@ -94,7 +121,7 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 	}
 	// A process that holds most places would otherwise close others' connections between their calls.
 	ownOnly := hasShare || hasMost
-	oldest := int64(time.Since(epoch) - r.patience)
+	oldest, hasty := int64(time.Since(epoch)-r.patience), !ownOnly && r.haste > 0 && r.jammed(0)
 	for other := range r.guests {
 		since, own := other.waitingSince.Load(), other.conn.process == process
 		// To hang up on the guest's own connection would make room for nobody.
@@ -104,7 +131,7 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 		if own && g.grace.Load() > 0 {
 			since += other.grace.Load()
 		}
-		if !ownOnly && r.hurries(other) {
+		if hasty && r.hurries(other) {
 			since -= int64(r.patience - r.haste)
 		}
 		if since < oldest && !other.conn.unheard() {
@@ -121,7 +148,7 @@ func (r *room) admit(g *guest, places int) (victim *guest, admitted bool) {
 // hurries reports whether a guest must give way after haste. The only connection of a host is
 // spared while the hosts that have several hold most places, and so is one that is owed its reply.
 func (r *room) hurries(g *guest) bool {
-	return r.haste > 0 && (r.held[g.conn.process] > 1 || len(r.held) > r.size/2) &&
+	return (r.held[g.conn.process] > 1 || len(r.held) > r.size/2) &&
 		(!g.conn.asked.Load() || g.conn.written.Load() > 0)
 }
 
@@ -141,6 +168,8 @@ func (r *room) await(ctx context.Context, g *guest, places int) bool {
 		g.conn.mark(1, 0)
 		return false
 	}
+	r.noteWaiting(1)
+	defer r.noteWaiting(-1)
 	for freed := r.nextFreed(); r.givesWay(in) || !r.take(g, places); freed = r.nextFreed() {
 		select {
 		case <-freed:

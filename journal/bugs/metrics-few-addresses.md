@@ -12,7 +12,7 @@ Only an address that holds over half of the 32 places has a line of its own. The
 
 ## Fix
 
-On this port a connection gives way after 10 ms, unless the server owes it a reply. An address's only connection keeps its 250 ms while no more than 16 addresses hold places.
+Once a crowd [has lasted](slow-probes-cut-off.md), a connection to this port gives way after 10 ms, unless the server owes it a reply. An address's only connection keeps its 250 ms while no more than 16 addresses hold places.
 
 ## Test
 
@@ -20,4 +20,4 @@ On this port a connection gives way after 10 ms, unless the server owes it a rep
 
 ## Cost
 
-While over 16 addresses fill the port, a scraper that is silent for 10 ms after it was let in can be hung up on. The door still takes only 2,240 connections a second in the long run, so a full queue of 4,096 delays a probe by about 2 s.
+While over 16 addresses keep the port full, a scraper that is silent for 10 ms after it was let in can be hung up on. The door still takes only 2,240 connections a second in the long run, so a full queue of 4,096 delays a probe by about 2 s.

@@ -228,13 +228,14 @@ func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t)
 			const excess = 128
-			began := time.Now()
+			request := asking(2, "be slow")
+			request.Timeout = peersample.MaxPollTimeout // the test holds the polls open, and no result may come long after that
 			outcomes := make(chan error, endpoint.MaxOpenPolls+excess)
 			for range clients {
 				r.client = newClient(t, "unix:"+r.path)
 				for range cap(outcomes) / clients {
 					go func(c *client.Client) {
-						_, err := c.Poll(t.Context(), asking(2, "be slow"))
+						_, err := c.Poll(t.Context(), request)
 						outcomes <- err
 					}(r.client)
 				}
@@ -247,10 +248,7 @@ func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
 			check(t, r.client.SetReply(t.Context(), nil, 0))
 			close(r.fake.release)
 			for range endpoint.MaxOpenPolls {
-				// A slow machine can hold them for so long that the client must refuse their results.
-				if err := <-outcomes; !errors.Is(err, peersample.ErrExpired) || time.Since(began) < peersample.DefaultPollTimeout+staleAfter {
-					check(t, err)
-				}
+				check(t, <-outcomes)
 			}
 		})
 	}

@@ -1,14 +1,18 @@
 package server
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
 )
 
@@ -37,22 +41,29 @@ func (r *rig) unbufferedPipe(t *testing.T, method, request string) (receive func
 	}
 }
 
-// watchForStandstill returns a function that reports whether this process has not run for so long at any time since.
-func watchForStandstill(t *testing.T, limit time.Duration) func() bool {
-	var mu sync.Mutex
-	last, stood := time.Now(), false
-	look := func() bool {
-		mu.Lock()
-		defer mu.Unlock()
-		stood, last = stood || time.Since(last) > limit, time.Now()
-		return stood
+// streamInBubble serves a pipe's stream on a bubble's clock, through a real socket. That clock stands still
+// during a read, so next sleeps until there is a message, and gives its number.
+func streamInBubble(t *testing.T, method, request string) (r *rig, next func() uint64) {
+	afterEpoch()
+	r = &rig{fake: new(fakeNode)}
+	r.service = newService(r.fake, r.fake.newClient)
+	r.now = func() time.Duration { return time.Since(epoch) }
+	client, socket := socketPair(t)
+	c := &call{rooms: &r.rooms}
+	c.conn = &conn{Conn: socket, room: r.rooms.connections}
+	ctx, cancel := context.WithCancel(context.WithValue(t.Context(), callKey{}, c))
+	var serving sync.WaitGroup
+	t.Cleanup(func() { cancel(); serving.Wait() })
+	serve := r.pipedMethods()["/peersample.v1.SamplerService/"+method]
+	serving.Go(func() { _ = serve(ctx, &pipeEnd{call: c, codec: apiconv.JSON("json")}, []byte(request)) }) // next finds any failure
+	return r, func() uint64 {
+		await(t, "a message is sent", func() bool { return socket.Queued() > 0 })
+		return numberOf(t, func() (string, bool) {
+			message, failed, err := pipe.Read(client, nil, 1<<20)
+			check(t, err)
+			return string(message), failed
+		})
 	}
-	go func() {
-		for ctx := t.Context(); ctx.Err() == nil && !look(); {
-			sleep(ctx, limit/20)
-		}
-	}()
-	return look
 }
 
 func TestReaderThatNeverEmptiesItsSocketLosesNothing(t *testing.T) {
@@ -60,17 +71,35 @@ func TestReaderThatNeverEmptiesItsSocketLosesNothing(t *testing.T) {
 		"StreamRounds": `{"round":{"count":1},"interval":"0.02s","ahead":"1s"}`,
 		"StreamPolls":  `{"poll":{"count":1},"interval":"0.02s"}`,
 	} {
-		t.Run(method, func(t *testing.T) {
-			t.Parallel()
-			r, stoodStill := newRig(t), watchForStandstill(t, readerSlack/2)
-			receive := r.unbufferedPipe(t, method, request)
-			for want := uint64(1); want < 80; want++ {
-				await(t, "the reader is three behind", func() bool { return r.fake.drawn() > int(want)+3 || stoodStill() })
-				if got := numberOf(t, receive); stoodStill() {
-					t.Skip("the machine has stood still, so the reader may have fallen far behind")
-				} else if got != want {
-					t.Fatalf("got %d, want %d", got, want)
+		synctest.Test(t, func(t *testing.T) {
+			r, next := streamInBubble(t, method, request)
+			began := time.Now()
+			for want := uint64(1); want < 400; want++ {
+				await(t, method+": the reader is three behind", func() bool { return r.fake.drawn() > int(want)+3 })
+				if got := next(); got != want || time.Since(began) > time.Duration(want+4)*20*time.Millisecond {
+					t.Fatalf("%s: got %d after %v, want %d", method, got, time.Since(began), want)
 				}
+			}
+		})
+	}
+}
+
+func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
+	const stall = 32
+	for ahead, c := range map[string]struct{ queued, then uint64 }{"0s": {1, stall + 1}, "0.1s": {11, stall + 1 - 10}, "3s": {stall + 1, stall + 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			r, next := streamInBubble(t, "StreamRounds", `{"round":{"count":1},"interval":"0.01s","ahead":"`+ahead+`"}`)
+			time.Sleep(stall*peersample.MinInterval + time.Millisecond)
+			if drawn := uint64(r.fake.drawn()); drawn != c.queued {
+				t.Fatalf("ahead %s: %d rounds were drawn, want %d", ahead, drawn, c.queued)
+			}
+			for want := uint64(1); want <= c.queued; want++ {
+				if got := next(); got != want {
+					t.Fatalf("ahead %s: round %d was queued in place of %d", ahead, got, want)
+				}
+			}
+			if got, dropped := next(), r.droppedRounds.Load(); got != c.then || dropped != c.then-c.queued-1 {
+				t.Errorf("ahead %s: then came round %d, want %d, and %d count as dropped", ahead, got, c.then, dropped)
 			}
 		})
 	}

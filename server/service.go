@@ -13,6 +13,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // node is the part of a *peersample.Node that the API serves.
@@ -33,10 +34,12 @@ type service struct {
 	node      node
 	version   string
 	wallClock func() time.Time
-	users     users
-	rooms     rooms
-	reloader  reloader
-	subjects  subjects
+	// now is the clock by which the node counts a stream's intervals.
+	now      func() time.Duration
+	users    users
+	rooms    rooms
+	reloader reloader
+	subjects subjects
 	// idleTimeout is for pipes.
 	idleTimeout time.Duration
 	// queries has an *atomic.Pointer[[]byte] under the name of each named stream of polls.
@@ -45,7 +48,7 @@ type service struct {
 }
 
 func newService(node node, newUser func() user) *service {
-	return &service{node: node, wallClock: time.Now, users: users{create: newUser}, rooms: newRooms(), subjects: newSubjects(), idleTimeout: idleTimeout}
+	return &service{node: node, wallClock: time.Now, now: clock.Now, users: users{create: newUser}, rooms: newRooms(), subjects: newSubjects(), idleTimeout: idleTimeout}
 }
 
 // peerBuffers spare the collector a large round's peers, which live only until they are encoded.

@@ -12,7 +12,6 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
@@ -61,7 +60,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	}
 	defer c.listen(unseen.Of(ctx))()
 	var sent uint64
-	began, interval := clock.Now(), cmp.Or(request.Interval, peersample.DefaultInterval)
+	began, interval := s.now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)
 	for event, err := range s.users.of(c, "StreamRounds", true).StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
 		if err != nil {
@@ -88,7 +87,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		if c.ready != nil {
 			c.awaitReady(ctx, interval)
 		} else if early := request.Early(event.Number + 1); !c.more && len(c.lag.unread) > 0 {
-			sleep(ctx, began+time.Duration(event.Number)*interval-early-clock.Now())
+			sleep(ctx, began+time.Duration(event.Number)*interval-early-s.now())
 			c.awaitReader(ctx, min(interval/2, readerCheck), func() bool { return c.behind(early) })
 		}
 	}

@@ -121,18 +121,15 @@ func (r *rig) hasSent() bool {
 	return false
 }
 
-func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
+func TestStalledReaderOverHTTPFindsOneRoundOrAllThatItLooksAhead(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux says whether a socket has been read")
 	}
-	// After 32 intervals of 10 ms round 21 is overdue with a look-ahead of 0.1 s, and not with 3 s unless this machine stands still.
-	for ahead, want := range map[string][2]uint64{"0s": {1, 1}, "0.1s": {1, 11}, "3s": {21, 21}} {
-		r, opened := newRig(t), time.Now()
+	// After 32 intervals of 10 ms round 21 is overdue without look-ahead, and not with 3 s unless this machine stands still.
+	for ahead, want := range map[string]uint64{"0s": 1, "3s": 21} {
+		r := newRig(t)
 		conn := r.openStream(t, `{"round":{"count":1},"interval":"0.01s","ahead":"`+ahead+`"}`)
 		await(t, "the first round is sent", r.hasSent)
-		if ahead != "0s" { // the reader's time runs from then, and the rounds' from the request
-			want[1] += uint64(time.Since(opened) / peersample.MinInterval)
-		}
 		time.Sleep(32 * peersample.MinInterval)
 		drawn := uint64(r.fake.drawn())
 		next, queued := messages(t, conn), uint64(0)
@@ -146,7 +143,7 @@ func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
 				break
 			}
 		}
-		if dropped := r.droppedRounds.Load(); queued < want[0] || queued > want[1] || queued+dropped < 21 {
+		if dropped := r.droppedRounds.Load(); queued != want || queued+dropped < 21 {
 			t.Errorf("ahead %s: %d rounds were queued, and %d dropped", ahead, queued, dropped)
 		}
 		if queued < 21 && drawn > queued {

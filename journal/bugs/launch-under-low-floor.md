@@ -1,0 +1,22 @@
+# Joiners launch another chain if the floor is under four fifths
+
+Open. Found by a tester of the connectors, in the fix of [launch-without-word](launch-without-word.md).
+
+## How it showed
+
+On real processes, with default settings, no liar and no `-launch`. The founders' validators were killed at five final blocks, and their daemons ran on. Then 48 validators joined. They finalised another block 1, and every founder exited on its return.
+
+- With 21 founders and a floor of 55, which is 79.7% of the 69 prefixes. That is four fifths of the 68 that a census counts, and the census said that it suited. Under a floor of 56 the joiners waited.
+- With 22 founders and their own floor of 18, which nobody had raised yet.
+
+## Cause
+
+`awaitsChain` takes the network to be five fourths of the required prefixes. Under any lower floor it misses some of those who have not voted, and 20 are no reason to wait. A floor draws no warning down to seven tenths. The node's status had the live prefixes right in both runs.
+
+## Fix
+
+None yet.
+
+## Test
+
+`TestJoinersLaunchAChainUnderAFloorBelowFourFifths`.

@@ -97,6 +97,10 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 		for _, gone := range append(nodes[11:], n) {
 			closeNode(t, gone.Node)
 		}
+		// Their warnings would stop a node that has been off for long, whatever its own size.
+		for _, left := range nodes[:11] {
+			wantNoError(t, left.ResetReach())
+		}
 		// The day behind stands for a wall clock that was set back.
 		for _, down := range []time.Duration{-24 * time.Hour, time.Hour} {
 			n = m.startSkewed(testAddress(24), config, down)

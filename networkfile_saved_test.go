@@ -2,11 +2,14 @@ package peersample
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/store"
 )
 
 // obstruct makes each write of one file of the state fail, until the result is called.
@@ -104,5 +107,28 @@ func TestAnEditedHandoverNeitherStartsNorReloads(t *testing.T) {
 		wantText(t, err, "edited")
 		config.NetworkFile = handover
 		wantInForce(t, m.start(testAddress(0), config), 2, FileLocal, 9, 1)
+	})
+}
+
+func TestTheResetOfAYoungNodeIsSavedAsSuch(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.cluster(10)
+		config := member()
+		config.StateDir = t.TempDir()
+		n := m.start(testAddress(10), config)
+		waitReady(t, n.Node, time.Minute)
+		wantNoError(t, n.ResetReach())
+		wantSaved := func(dir string) {
+			disk, err := store.Open(dir, slog.New(slog.DiscardHandler))
+			wantNoError(t, err)
+			if saved, _ := disk.LoadMemory("test"); !saved.Accepted || saved.Served > 10*time.Second {
+				t.Errorf("it has served for %v, and was reset: %v", saved.Served, saved.Accepted)
+			}
+			wantNoError(t, disk.Close())
+		}
+		wantSaved(crashCopy(t, config.StateDir))
+		closeNode(t, n.Node)
+		closeNode(t, m.start(testAddress(10), config).Node)
+		wantSaved(config.StateDir)
 	})
 }

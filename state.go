@@ -11,33 +11,38 @@ import (
 // state copies what is to be saved.
 func (n *Node) state(withMemory bool) (s store.State) {
 	var rules prefix.Rules
+	var kept core.Kept
+	var hosts store.Hosts
 	n.driver.Do(func(c *core.Core, _ core.Instant) {
 		s.Files, rules = n.policy.Kept(), n.policy.Rules
 		if !withMemory {
 			return
 		}
-		kept, hosts, most := c.Keep()
-		s.Memory = store.Memory{Hosts: store.NewHosts(most), Usual: kept.Usual, Live: kept.Live, ShrunkAt: kept.ShrunkAt, Served: kept.Served}
-		for host := range hosts {
-			s.Memory.Hosts = s.Memory.Hosts.Append(host)
+		kept = c.Keep()
+		hosts = store.NewHosts(kept.Most)
+		for host := range kept.Hosts {
+			hosts = hosts.Append(host)
 		}
 	})
-	s.Memory.Network, s.Memory.SavedAt = n.config.Network, n.config.WallClock()
-	s.Memory.Weight = rules.Weigh(s.Memory.Hosts.All)
+	usual, weight := kept.Usual, rules.Weigh(hosts.All)
+	s.Memory = store.Memory{
+		Network: n.config.Network, SavedAt: n.config.WallClock(), Hosts: hosts, Weight: weight, Live: kept.Live(weight),
+		Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Accepted: usual.Accepted,
+	}
 	return s
 }
 
 // restored returns a saved memory with its usual size in the unit of the rules in force, which may have changed since.
 func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
 	usual := reach.Convert(saved.Usual, saved.Live, saved.Weight, p.Rules.Weigh(saved.Hosts.All))
-	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: saved.Served}
+	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: saved.Served, Accepted: saved.Accepted}
 }
 
 // heardOf returns the latest loss that a saved usual size has allowed for.
 func heardOf(p *keeper.Keeper, saved *store.Memory) uint32 {
 	switch {
-	case saved.Floor > p.Floors.All:
-		// Format 2 does not say. But a loss is cured with a lower floor, so that one was off at the time.
+	case saved.Floor > p.Floors.All, 0 < saved.Serial && saved.Serial < p.Floors.ShrunkAt:
+		// Format 2 does not say. But this one was off during the cure, which has a later serial and mostly a lower floor.
 		return 0
 	case saved.Weight == 0:
 		// Otherwise the cautious reading of formats before 3 is that it is no older than the file in force.

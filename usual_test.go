@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func TestAFileThatIsFetchedAgainKeepsTheUsualSize(t *testing.T) {
@@ -47,13 +48,17 @@ func TestAnUpgradeKeepsTheUsualSizeWhateverLossTheFileTellsOf(t *testing.T) {
 	})
 }
 
-// usualAfterUpgrade starts a node from a memory of format 2, which was saved under a floor of 7,000.
-func usualAfterUpgrade(t *testing.T, m *memNet, floor, shrunkAt int) int {
+// usualAfterUpgrade starts a node from a memory of format 2, which was saved under a floor of 7,000 and a file of some serial.
+func usualAfterUpgrade(t *testing.T, m *memNet, serial uint32, floor, shrunkAt int) int {
 	memory, err := os.ReadFile("internal/host/store/testdata/format2/memory")
 	wantNoError(t, err)
 	file := fmt.Sprintf("network = 'fixture'\nprivate = true\nserial = 2\nshrunk-at = %d\nmin-prefixes = %d\n", shrunkAt, floor)
 	config := Config{Network: "fixture", NetworkFile: []byte(file), StateDir: t.TempDir()}
 	wantNoError(t, os.WriteFile(filepath.Join(config.StateDir, "memory"), memory, 0o600))
+	disk, err := store.Open(config.StateDir, slog.New(slog.DiscardHandler))
+	wantNoError(t, err)
+	wantNoError(t, disk.SaveNetworkFiles(store.NetworkFiles{InForce: wire.Edition{Serial: serial}}))
+	wantNoError(t, disk.Close())
 	return m.start(testAddress(0), config).Status().UsualPrefixes
 }
 
@@ -64,8 +69,24 @@ func TestAnUpgradeTakesWordOfALossThatCameWithALowerFloor(t *testing.T) {
 	}{{5000, 2, false}, {6999, 2, false}, {5000, 0, true}, {7100, 2, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
-				if usual := usualAfterUpgrade(t, m, c.floor, c.shrunkAt); usual > 0 != c.kept {
+				if usual := usualAfterUpgrade(t, m, 0, c.floor, c.shrunkAt); usual > 0 != c.kept {
 					t.Errorf("%+v: its usual size is %d", c, usual)
+				}
+			})
+		})
+	}
+}
+
+func TestAnUpgradeTakesWordOfALossThatCameWhileTheNodeWasOff(t *testing.T) {
+	for _, c := range []struct {
+		serial uint32
+		floor  int
+		kept   bool
+	}{{1, 7000, false}, {1, 7100, false}, {0, 7000, true}, {2, 7100, true}, {3, 7100, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, m *memNet) {
+				if usual := usualAfterUpgrade(t, m, c.serial, c.floor, 2); usual > 0 != c.kept {
+					t.Errorf("its usual size is %d", usual)
 				}
 			})
 		})
@@ -74,7 +95,7 @@ func TestAnUpgradeTakesWordOfALossThatCameWithALowerFloor(t *testing.T) {
 
 func TestAnUpgradeTakesWordOfALossThatKeptTheFloor(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		usual := usualAfterUpgrade(t, m, 7000, 2)
+		usual := usualAfterUpgrade(t, m, 2, 7000, 2)
 		knownbug.Shows(t, "upgrade-ignores-same-floor-cure", usual > 0, "its usual size is %d", usual)
 	})
 }

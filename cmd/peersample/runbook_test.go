@@ -106,6 +106,20 @@ func TestTheRunbookCuresALossThatLeavesTheFloorAsItIs(t *testing.T) {
 	d.awaitServing()
 }
 
+// Nodes of the fifth release forget their usual size only at a new floor.
+func TestTheRunbooksCureMovesTheFloorWhereItCan(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	d.launch(1, 8, "alice")
+	const stubs = `peersample() { echo '{"nodes": [{"minPrefixes": %d}]%s}'; }; edit() { echo "$1 is $2."; }; release() { :; }` + "\n"
+	for _, c := range []struct{ inForce, suggested, want int }{{800, 800, 799}, {9, 9, 8}, {8, 8, 8}, {800, 500, 500}, {100, 500, 500}} {
+		script := fmt.Sprintf(stubs, c.inForce, fmt.Sprintf(`, "suggestedMinPrefixes": %d`, c.suggested)) + runbook(t, "comparison=")
+		d.shell(d.nodes[0], script).expect(t, 0, fmt.Sprintf("min-prefixes is %d.", c.want))
+	}
+	split := fmt.Sprintf(stubs, 800, "") + "edit() { exit 3; }\n" + runbook(t, "comparison=")
+	d.shell(d.nodes[0], split).expect(t, 0)
+}
+
 func TestTheTimerStepsOnlyFromThePublishedFloorAndOnAFirmCount(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for a firm census")

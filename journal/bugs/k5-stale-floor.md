@@ -20,9 +20,13 @@ Attackers hold at most an eighth of a right floor, so their warnings stop nobody
 
 It costs this: while over a third of a network refuse after [a passing crowd](k19-passing-crowd.md), newcomers wait with them, and attackers can make up a tenth of that third.
 
+A node that came back with a usual size as stale as its floor used to heed no warning, and served in that cut. One that has been off for about two hours, or for less after a short run, now heeds them until it has served for 50 s. If it falls short of its own size, it still gives partial rounds and warns others.
+
+A reset was saved as 49.5 s of service without a size, and read back as 49 s, so a young node that restarted heeded warnings again. Memory format 4 has a byte for it. An earlier release ignores that memory after a downgrade.
+
 ## What is left
 
-A newcomer still serves if two thirds of the peers in its reach are hostile, new, of an earlier release, or have yet to notice the cut. A node whose saved usual size is as stale as its floor heeds no warning, nor does one that fetches word of some past loss in its first minute.
+A newcomer still serves if two thirds of the peers in its reach are hostile, new, of an earlier release, or have yet to notice the cut. A node that has only just restarted with a stale size heeds no warning, nor does one that fetches word of some past loss over 45 s after its start.
 
 With only hostile seeds it draws 100%, and no rule in the node can mend that. Take a small, honest network whose size makes the floor right. Its newcomers must serve within a minute. Attackers with as many prefixes can run honest nodes there, and hide the rest. The newcomer then gets the same packets in both worlds, and has the same file, so it serves in both. Only outside knowledge helps: a fresh floor, or an honest seed. A date in the file would halt every newcomer of a healthy network whose publishers are late.
 
@@ -30,4 +34,4 @@ A cut that deepens over days, slowly enough for the node to go on serving, still
 
 ## Test
 
-`TestANewcomerWithAStaleFloorServesInACut` shows what is open, among peers that send no warning. `TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor`, `TestAttackersWarningsStopNoNewcomer`, `TestAnOperatorsWordOutranksWarnings`, `TestStaleFloorFailsNoNodeInASplit`, `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.
+`TestANewcomerWithAStaleFloorServesInACut` shows what is open, among peers that send no warning. `TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor`, `TestPeersWarnANodeThatReturnsWithAStaleSize`, `TestTheResetOfAYoungNodeIsSavedAsSuch`, `TestAttackersWarningsStopNoNewcomer`, `TestAnOperatorsWordOutranksWarnings`, `TestStaleFloorFailsNoNodeInASplit`, `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.

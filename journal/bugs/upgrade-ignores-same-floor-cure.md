@@ -1,6 +1,6 @@
 # An upgraded node ignores a cure that kept the floor
 
-Open. Found by a tester of the signed files. It is what remains of [upgrade-ignores-cure](upgrade-ignores-cure.md).
+Open for a node of the fifth release that took a cure which was written by hand, or under a floor of 8. Mended for the runbook's cure, and for a node that was off. Found by a tester of the signed files. It is what remains of [upgrade-ignores-cure](upgrade-ignores-cure.md).
 
 ## How it showed
 
@@ -8,8 +8,21 @@ A crowd had left, and the cure raised `shrunk-at` and kept the floor. Nodes of b
 
 ## Cause
 
-Their memory does not say whether its size is from before that word or after. Taking it for before would let [any upgrade in a cut serve](old-word-drops-usual-size.md), so the node refuses. `reset-reach` or a later word ends it, as the upgrade steps say.
+b4fec10 forgets its usual size only at a new floor. Its memory does not say whether that size is from before the word or after.
 
-## Test
+## What is mended
 
-`TestAnUpgradeTakesWordOfALossThatKeptTheFloor`.
+The runbook's commands take one off a floor that would stay, unless it is 8. By its code b4fec10 then forgets its size, and needs no upgrade. A node whose saved file has a lower serial than the word can't have heard it, and takes it for news whatever the floor.
+
+## What is left
+
+Take two nodes with the same word. One has refused since before it. The other has since served in a network that grew again, and is now cut off. b4fec10 saves the same size, floor and files for both, and not when either last served. [The second must refuse](old-word-drops-usual-size.md), so both do. `reset-reach` or a later word ends it. At b4fec10 the size would have faded in some days, and now it does not.
+
+Two ways were worked out and not built:
+
+- The date of the state file `network` tells when the word came. That proves the size old only while no new one can have been learnt, which is under an hour. A file that was fetched again looks just as new.
+- Peers that serve could say so in the last free flag of an Answer. Their claims would then lower what a node requires, which no claim can today.
+
+## Tests
+
+`TestAnUpgradeTakesWordOfALossThatKeptTheFloor` shows what is left. `TestAnUpgradeTakesWordOfALossThatCameWhileTheNodeWasOff` and `TestTheRunbooksCureMovesTheFloorWhereItCan` hold the rest.

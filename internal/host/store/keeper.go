@@ -83,6 +83,9 @@ func (k *Keeper) Recall(network string) (Memory, NetworkFiles) {
 	if !ok {
 		return Memory{}, k.files
 	}
+	if memory.Floor > 0 {
+		memory.Serial = k.files.InForce.Serial
+	}
 	k.worthy.Store(true)
 	return memory, k.files
 }

@@ -16,15 +16,19 @@ import (
 //
 //	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
 //	weight, a float(8) shrunk at(4) live, a float(8) time served, in seconds(4)
+//	accepted, 0 or 1(1)
 //	hosts
 //
-// Format 1 lacks the second line. Format 2 has 20 other bytes before the time served, of which only the floor(4), after the first 8, is used.
+// Format 3 lacks the third line, and format 1 the second too. Format 2 has 20 other bytes before the time served, of which only the floor(4), after the first 8, is used.
 const (
 	memoryFile    = "memory"
 	head1         = sha256.Size + 8 + 8
 	head2         = head1 + 20 + 4
-	memoryHead    = head1 + 8 + 4 + 8 + 4
-	maxMemoryFile = int64(frameSize + head2 + maxHosts*host6Size)
+	head3         = head1 + 8 + 4 + 8 + 4
+	memoryHead    = head3 + 1
+	maxMemoryFile = int64(frameSize + memoryHead + maxHosts*host6Size)
+	// acceptedAfter is the time served by which format 3 tells of a reset, if it has no usual size.
+	acceptedAfter = 49 * time.Second
 )
 
 var errOtherNetwork = errors.New("it was saved for another network")
@@ -44,8 +48,12 @@ type Memory struct {
 	Live float64
 	// Floor is the one under which Usual was seen. Only format 2 has it, and it is never written.
 	Floor int
+	// Serial is that of the network's file which the node had then. Recall sets it for format 2, if that was saved.
+	Serial uint32
 	// Served is for how long Usual was seen, to the second. It is zero in format 1.
 	Served time.Duration
+	// Accepted says that an operator's word has left the node without a usual size.
+	Accepted bool
 	// Hosts keep their order.
 	Hosts Hosts
 }
@@ -84,12 +92,17 @@ func memoryParts(m Memory) [][]byte {
 	b = order.AppendUint32(b, m.ShrunkAt)
 	b = order.AppendUint64(b, math.Float64bits(m.Live))
 	b = order.AppendUint32(b, uint32(m.Served/time.Second))
+	var accepted byte
+	if m.Accepted {
+		accepted = 1
+	}
+	b = append(b, accepted)
 	return [][]byte{b, m.Hosts, checksum(b, m.Hosts)}
 }
 
 func decodeMemory(file []byte, network string) (Memory, error) {
 	b, format, err := openFrame(memoryMagic, memoryFormat, file)
-	head := [...]int{1: head1, 2: head2, memoryFormat: memoryHead}[format]
+	head := [...]int{1: head1, 2: head2, 3: head3, memoryFormat: memoryHead}[format]
 	switch {
 	case err != nil:
 		return Memory{}, err
@@ -104,7 +117,7 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 		Usual:   math.Float64frombits(order.Uint64(b[sha256.Size+8:])),
 	}
 	if format > 1 {
-		m.Served = time.Duration(order.Uint32(b[head-4:])) * time.Second
+		m.Served = time.Duration(order.Uint32(b[min(head, head3)-4:])) * time.Second
 	}
 	if format == 2 {
 		m.Floor = int(int32(order.Uint32(b[head1+8:])))
@@ -112,6 +125,10 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	if format > 2 {
 		m.Weight, m.ShrunkAt = math.Float64frombits(order.Uint64(b[head1:])), order.Uint32(b[head1+8:])
 		m.Live = math.Float64frombits(order.Uint64(b[head1+12:]))
+	}
+	m.Accepted = m.Usual == 0 && m.Served >= acceptedAfter
+	if format > 3 {
+		m.Accepted = b[head3] != 0
 	}
 	for _, count := range []float64{m.Usual, m.Weight, m.Live} {
 		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {

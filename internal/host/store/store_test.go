@@ -187,7 +187,7 @@ func FuzzSavedState(f *testing.F) {
 		framed := func(magic string, format byte) []byte {
 			return endFrame(append(startFrame(magic, format, len(data)), data...))
 		}
-		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2)} {
+		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4)} {
 			if key, err := decodeKey(file); err == nil && !bytes.Equal(encodeKey(key), file) {
 				t.Fatalf("key %x is not what its file holds", key)
 			}
@@ -195,6 +195,7 @@ func FuzzSavedState(f *testing.F) {
 			if err != nil {
 				continue
 			}
+			m.Floor = 0 // only format 2 has it
 			if again, err := decodeMemory(encodeMemory(m), "fixture"); err != nil || m.Usual < 0 || !reflect.DeepEqual(again, m) {
 				t.Fatalf("%+v came back as %+v, error %v", m, again, err)
 			}
@@ -216,19 +217,40 @@ func BenchmarkSaveMemory(b *testing.B) {
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
 
-func TestFormat3KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
+func TestFormat4KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
-	want.Served, want.Weight, want.ShrunkAt, want.Live = 3*time.Hour, 2.5, 7, 1.5
+	want.Served, want.Weight, want.ShrunkAt, want.Live, want.Accepted = 3*time.Hour, 2.5, 7, 1.5, true
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format3/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format4/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
+		}
+	}
+}
+
+func TestFormat3OpensWhole(t *testing.T) {
+	want := sampleMemory
+	want.Served, want.Weight, want.ShrunkAt, want.Live = 3*time.Hour, 2.5, 7, 1.5
+	if m, err := decodeMemory(must(os.ReadFile("testdata/format3/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
+		t.Errorf("memory %+v, error %v", m, err)
+	}
+}
+
+// Format 3 told of a reset by 49.5 s served, of which it saved 49.
+func TestFormat3TellsOfAResetByTheTimeServed(t *testing.T) {
+	for served, accepted := range map[uint32]bool{0: false, 48: false, 49: true, 3000: true} {
+		file := must(os.ReadFile("testdata/format3/memory"))
+		body := file[len(memoryMagic)+1:]
+		clear(body[head1-8 : head1])
+		order.PutUint32(body[head3-4:], served)
+		if m, err := decodeMemory(endFrame(file[:len(file)-4]), "fixture"); err != nil || m.Accepted != accepted {
+			t.Errorf("after %d s: memory %+v, error %v", served, m, err)
 		}
 	}
 }

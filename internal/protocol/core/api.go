@@ -101,6 +101,8 @@ type Snapshot struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
+	// Accepted says that an operator's word has left the node without a usual size.
+	Accepted bool
 	// Live is how many of the hosts' prefixes last answered.
 	Live float64
 }

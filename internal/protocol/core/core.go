@@ -60,7 +60,7 @@ func New(cfg Config, now Instant) *Core {
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
 	floors := Floors{All: cfg.MinPrefixes, ShrunkAt: cfg.ShrunkAt}
-	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served}
+	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served, Accepted: cfg.Saved.Accepted}
 	c.savedLive = cfg.Saved.Live
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // acceptLoss gives the victim a floor and word of a loss, as a signed file does.
@@ -242,30 +241,4 @@ func TestTheLargestExitThatTheDefaultsBearIsNotACutOnALossyLink(t *testing.T) {
 			s.passWhile(true, 3*time.Minute)
 		}
 	})
-}
-
-// This is TestLiarsCannotWipeOutWhomACutOffNodeHasLost at the defaults. The far side goes in two
-// steps, of which the node bears and forgets the first, and it must find both again.
-func TestLiarsCannotWipeOutWhomANodeWithTheDefaultsHasLost(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(3) {
-		s := newSiege(t, 200, seed)
-		s.answerPulls(func(prefix.Host) []prefix.Host { return strangers(2000)[s.random.IntN(1900):][:100] })
-		s.settle(Config{MinPrefixes: 100})
-		s.victim.SetSeeds(s.now, nil)
-		s.blocked, s.hidden = 25, 70
-		s.passWhile(true, 5*time.Minute)
-		s.blocked = 50
-		s.victim.SetFloors(s.now, Floors{All: 185})
-		s.passUntil(false, notice)
-		s.passWhile(false, 10*time.Minute)
-		s.blocked = 0
-		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
-			if i < s.hidden && request.Kind == wire.Pull {
-				reply.Flags, reply.Tips = 0, wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
-			}
-			return 0
-		}
-		s.passUntil(true, time.Minute)
-	}
 }

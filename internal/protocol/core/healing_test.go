@@ -119,26 +119,33 @@ func TestNetworkThatGrewDuringALongSplitIsLearntBeforeServing(t *testing.T) {
 	}
 }
 
-// The other side is forgotten before the node refuses, and liars then keep naming hosts that are dead.
+// The other side is forgotten before the node refuses, and liars then keep naming hosts that are dead. At the
+// defaults it goes in two steps, of which the node bears and forgets the first, and it must find both again.
 func TestLiarsCannotWipeOutWhomACutOffNodeHasLost(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		s := newSiege(t, 200, seed)
-		s.answerPulls(func(prefix.Host) []prefix.Host { return strangers(2000)[s.random.IntN(1900):][:100] })
-		s.settle(Config{MinPrefixes: 100, MinReach: 2.0 / 3})
-		s.victim.SetSeeds(s.now, nil)
-		s.blocked, s.hidden = 50, 70
-		s.passWhile(true, 5*time.Minute)
-		s.victim.SetFloors(s.now, Floors{All: 175})
-		s.passUntil(false, notice)
-		s.passWhile(false, 10*time.Minute)
-		s.blocked = 0
-		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
-			if i < s.hidden && request.Kind == wire.Pull {
-				reply.Flags, reply.Tips = 0, wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
+	for _, c := range []struct {
+		minReach     float64
+		borne, floor int
+	}{{2.0 / 3, 50, 175}, {DefaultMinReach, 25, 185}} {
+		for seed := range uint64(3) {
+			s := newSiege(t, 200, seed)
+			s.answerPulls(func(prefix.Host) []prefix.Host { return strangers(2000)[s.random.IntN(1900):][:100] })
+			s.settle(Config{MinPrefixes: 100, MinReach: c.minReach})
+			s.victim.SetSeeds(s.now, nil)
+			s.blocked, s.hidden = c.borne, 70
+			s.passWhile(true, 5*time.Minute)
+			s.blocked = 50
+			s.victim.SetFloors(s.now, Floors{All: c.floor})
+			s.passUntil(false, notice)
+			s.passWhile(false, 10*time.Minute)
+			s.blocked = 0
+			s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+				if i < s.hidden && request.Kind == wire.Pull {
+					reply.Flags, reply.Tips = 0, wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
+				}
+				return 0
 			}
-			return 0
+			s.passUntil(true, time.Minute)
 		}
-		s.passUntil(true, time.Minute)
 	}
 }

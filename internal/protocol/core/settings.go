@@ -14,8 +14,7 @@ const oldWordTime = 45 * time.Second
 // SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
 // Only word that is news to its peers too makes a newcomer ignore their warnings.
 func (c *Core) SetFloors(now Instant, floors Floors) {
-	news := floors.ShrunkAt > c.gate.Size.Lasting().ShrunkAt && now-c.started >= oldWordTime
-	if c.gate.Size.SetFloors(floors); news {
+	if c.gate.Size.SetFloors(floors) && now-c.started >= oldWordTime {
 		c.gate.Size.Reset()
 	}
 }
@@ -56,15 +55,15 @@ func (c *Core) SetFamilies(families prefix.Family) {
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
 	// The usual size is of these hosts, which the memory lacks after a start and in a cut.
-	kept, hosts, _ := c.Keep()
-	before, after := c.x.Rules.Weigh(hosts), rules.Weigh(hosts)
+	kept := c.Keep()
+	before, after := c.x.Rules.Weigh(kept.Hosts), rules.Weigh(kept.Hosts)
 	c.x.Rules = rules
 	c.regroup()
 	c.view.Regroup()
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}
-	c.gate.Size.Begin(reach.Convert(kept.Usual, kept.Live, before, after))
+	c.gate.Size.Begin(reach.Convert(kept.Usual.All, kept.Live(before), before, after))
 }
 
 // Overflowed tells the node that its socket was found full.

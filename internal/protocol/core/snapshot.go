@@ -6,33 +6,59 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // Snapshot returns what is worth keeping across a restart. Until the node has served,
 // that is what it was started with: half a crawl must not replace a whole memory.
 func (c *Core) Snapshot() Snapshot {
-	s, hosts, most := c.Keep()
-	s.Hosts = slices.AppendSeq(make([]prefix.Host, 0, most), hosts)
-	return s
+	k := c.Keep()
+	var weight float64
+	if k.livePerWeight > 0 {
+		weight = c.x.Rules.Weigh(k.Hosts)
+	}
+	return Snapshot{
+		Hosts: slices.AppendSeq(make([]prefix.Host, 0, k.Most), k.Hosts),
+		Usual: k.Usual.All, ShrunkAt: k.Usual.ShrunkAt, Served: k.Usual.Served, Accepted: k.Usual.Accepted,
+		Live: k.Live(weight),
+	}
 }
 
-// Keep is Snapshot for a caller that copies the hosts itself, before it uses the core again. Most bounds their number.
-func (c *Core) Keep() (s Snapshot, hosts iter.Seq[prefix.Host], most int) {
-	usual := c.gate.Size.Lasting()
-	s = Snapshot{Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Live: c.gate.Meter.Live()}
-	if held := c.memory.Len(); c.x.Rules.AS != nil && held > 0 {
-		// A weight counts the buckets that hosts fill on average, and the meter those that they happen to fill.
-		s.Live *= c.x.Rules.Weigh(c.hosts) / float64(held)
-	}
-	if len(c.learn.Saved()) > 0 {
-		s.Live = max(s.Live, c.savedLive)
-	}
+// Kept is a Snapshot whose hosts have yet to be copied and weighed. Only the copying needs the core.
+type Kept struct {
+	Usual reach.Usual
+	// Hosts is good until the core is used again. Most bounds their number.
+	Hosts iter.Seq[prefix.Host]
+	Most  int
+	// One of these two is zero.
+	live, livePerWeight float64
+}
+
+// Live returns how many of the hosts' prefixes last answered, given what the hosts weigh.
+func (k *Kept) Live(weight float64) float64 { return k.live + k.livePerWeight*weight }
+
+// Keep is Snapshot for a caller that copies the hosts itself.
+func (c *Core) Keep() Kept {
+	k := Kept{Usual: c.gate.Size.Lasting(), live: c.gate.Meter.Live()}
+	k.Hosts, k.Most = c.known()
 	if c.past.whole != nil {
 		all := c.withMissing(c.Known())
-		return s, slices.Values(all), len(all)
+		k.Hosts, k.Most = slices.Values(all), len(all)
 	}
-	hosts, most = c.known()
-	return s, hosts, most
+	onDisk := len(c.learn.Saved()) > 0
+	if held := c.memory.Len(); c.x.Rules.AS != nil && held > 0 {
+		// A weight counts the buckets that hosts fill on average, and the meter those that they happen to fill.
+		share := k.live / float64(held)
+		if onDisk || c.past.whole != nil {
+			k.live = share * c.x.Rules.Weigh(c.hosts)
+		} else {
+			k.live, k.livePerWeight = 0, share // the hosts are the memory's
+		}
+	}
+	if onDisk {
+		k.live = max(k.live, c.savedLive)
+	}
+	return k
 }
 
 // Known returns the hosts that the node knows now. Snapshot adds those that it has lost since it had its usual size.

@@ -102,3 +102,29 @@ func TestAttackersWarningsStopNoNewcomer(t *testing.T) {
 		}
 	}
 }
+
+// One saved its size when the network had 45 prefixes, as its floor tells, and the other when it had all 100.
+func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
+	t.Parallel()
+	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
+	back := func(i int, usual float64, shrunkAt uint32) *node {
+		saved := Snapshot{Usual: usual, Served: time.Hour}
+		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: 3 * time.Hour, ShrunkAt: shrunkAt})
+	}
+	stale, withOldWord, informed := back(101, 45, 0), back(102, 100, 1), back(103, 100, 0)
+	w.run(3*time.Minute, func() {
+		for _, n := range []*node{stale, withOldWord, informed} {
+			if n.Serving(w.now) {
+				t.Fatalf("%v serves", n.host)
+			}
+		}
+	})
+	if refusal := stale.status().Refusal; !strings.Contains(refusal.Error(), "say that they are cut off") {
+		t.Errorf("the one with a stale size says %v", refusal)
+	}
+	if round, err := informed.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err != nil || !round.Partial || !informed.gate.Warns() {
+		t.Errorf("the one that knows of the cut gives %+v, %v, and warns: %v", round, err, informed.gate.Warns())
+	}
+	w.filter = nil
+	w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
+}

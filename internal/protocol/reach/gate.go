@@ -96,9 +96,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		mayLack = waryAllowance
 	}
 	m.judge(now, population, needed, mayLack, slow)
-	if g.warned = g.Size.isNew() && m.isWarned(); g.warned {
-		m.verdict, m.barred = undecided, m.newest
-	}
+	g.heedWarnings()
 	if wasOpen {
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
 	}

@@ -12,7 +12,7 @@ const (
 	spans        = 9
 	shortestSpan = 5500 * time.Millisecond
 	longestSpan  = 24 * time.Hour / spans
-	// firstSize is when a newcomer has its usual size. A disk with so much time served and none tells of a reset.
+	// firstSize is when a newcomer has its usual size.
 	firstSize = spans * shortestSpan
 	// Each span is one part in spanParts of the time served at its end, so the earlier ones are shorter.
 	spanParts = 14
@@ -34,6 +34,8 @@ type Usual struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
+	// Accepted says that an operator's word has left the node without a size.
+	Accepted bool
 }
 
 // Convert returns a usual size in another unit, given what the remembered hosts weigh in each, and the live prefixes.
@@ -59,7 +61,7 @@ type Size struct {
 	usual  float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
-	// accepted is set if only a reset can have left the node without a usual size.
+	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again.
 	accepted bool
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
@@ -70,32 +72,33 @@ type Size struct {
 
 // NewSize returns the requirement of a node that saw a size some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{floors: floors, share: share, shrunkAt: max(floors.ShrunkAt, saved.ShrunkAt)}
-	s.accepted = saved.All > 0 || saved.Served >= firstSize
-	// A size from before a loss is of no more use than none.
-	if floors.ShrunkAt > saved.ShrunkAt {
-		return s
-	}
+	s := Size{floors: Floors{ShrunkAt: min(floors.ShrunkAt, saved.ShrunkAt)}, share: share, shrunkAt: saved.ShrunkAt, accepted: saved.Accepted}
 	s.served = min(max(saved.Served, 0), mostCarried)
 	s.began = s.served
 	if saved.All > 0 && saved.All <= math.MaxInt32 {
 		s.usual = saved.All
 	}
 	s.rest(max(ago, 0))
+	// A size from before a loss is of no more use than none.
+	if s.SetFloors(floors) {
+		s.served, s.began = 0, 0
+	}
 	return s
 }
 
-// SetFloors replaces the floors. Only word of a later loss starts the usual size afresh.
-func (s *Size) SetFloors(f Floors) {
+// SetFloors replaces the floors. Only word of a later loss is news, and starts the usual size afresh.
+func (s *Size) SetFloors(f Floors) (news bool) {
 	if f.ShrunkAt < s.floors.ShrunkAt {
 		s.shrunkAt = f.ShrunkAt // a new local file has undone a thief's
 	}
-	if s.floors = f; f.ShrunkAt > s.shrunkAt {
+	s.floors = f
+	if news = f.ShrunkAt > s.shrunkAt; news {
 		// To a newcomer the word may be old, and says nothing of what it now reaches.
-		accepted := s.accepted || s.usual > 0
+		wasNew := s.isNew()
 		s.Reset()
-		s.accepted = accepted
+		s.accepted = !wasNew
 	}
+	return news
 }
 
 // Floor returns the floor in force.
@@ -129,13 +132,7 @@ func (s *Size) Backstop() float64 { return s.share * math.Round(s.usual) }
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.usual) }
 
 // Lasting returns what to keep across a restart.
-func (s *Size) Lasting() Usual {
-	u := Usual{s.usual, s.shrunkAt, s.served}
-	if s.accepted && s.usual == 0 {
-		u.Served = max(u.Served, firstSize)
-	}
-	return u
-}
+func (s *Size) Lasting() Usual { return Usual{s.usual, s.shrunkAt, s.served, s.accepted} }
 
 // left returns the share of something that outlasts a time.
 func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elapsed) / float64(half)) }
@@ -166,4 +163,5 @@ func (s *Size) see(elapsed time.Duration, live float64) {
 	copy(s.means[1:], s.means[:])
 	s.means[0], s.present, s.began = mean, 0, s.served
 	s.usual = max(s.usual, slices.Min(s.means[:]))
+	s.accepted = s.accepted && s.usual == 0
 }

@@ -17,8 +17,21 @@ func (g *Gate) Warns() bool { return g.cutOff && g.Size.Backstop() > float64(g.S
 // Warned reports whether the node refuses for its peers' warnings.
 func (g *Gate) Warned() bool { return g.warned }
 
-// isNew reports whether the node has only its floor to go by, and nobody has told it that that will do.
-func (s *Size) isNew() bool { return s.usual == 0 && !s.accepted }
+// heedWarnings bars a proof while peers warn. A node that falls short of its own usual size is cut off all the same, and says so.
+func (g *Gate) heedWarnings() {
+	m := &g.Meter
+	if g.warned = g.Size.isNew() && m.isWarned(); !g.warned {
+		return
+	}
+	m.barred = m.newest
+	if g.warned = g.Size.usual == 0 || m.Live() >= g.Needed(); g.warned || g.Open() {
+		m.verdict = undecided
+	}
+}
+
+// isNew reports whether the node has no size to go by, or one from before a long rest, which may be as stale as its floor.
+// Nor has anybody told it that what it reaches will do.
+func (s *Size) isNew() bool { return !s.accepted && (s.usual == 0 || s.served < firstSize) }
 
 // Warned records that a try's answer held a warning.
 func (m *Meter) Warned(try Try) {

@@ -1,6 +1,9 @@
 package reach
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestWordOfALossThatComesAgainIsNoNews(t *testing.T) {
 	saved := Usual{All: 1000, ShrunkAt: 5}
@@ -35,12 +38,31 @@ func TestAThiefsWordDoesNotOutlastAReload(t *testing.T) {
 }
 
 func TestOldWordOfALossLeavesANewcomerNew(t *testing.T) {
-	for saved, isNew := range map[Usual]bool{{}: true, {All: 100}: false, {Served: firstSize}: false} {
+	for saved, isNew := range map[Usual]bool{{}: true, {All: 100}: true, {Served: firstSize}: true, {All: 100, Served: firstSize}: false, {Accepted: true}: false} {
 		s := NewSize(Floors{All: 8}, 0.8, saved, 0)
 		for shrunkAt := range uint32(3) {
 			if s.SetFloors(Floors{All: 8, ShrunkAt: shrunkAt}); s.isNew() != isNew {
 				t.Errorf("after %+v and word %d it is new: %v", saved, shrunkAt, !isNew)
 			}
+		}
+	}
+}
+
+func TestAResetIsKeptAsSuchUntilThereIsAUsualSize(t *testing.T) {
+	floors := Floors{All: 8}
+	s := NewSize(floors, 0.8, Usual{}, 0)
+	s.watch(10*time.Second, 100)
+	if s.Reset(); s.Lasting() != (Usual{Served: 10 * time.Second, Accepted: true}) {
+		t.Errorf("it keeps %+v", s.Lasting())
+	}
+	s.watch(time.Hour, 100)
+	for off, isNew := range map[time.Duration]bool{time.Hour: false, 3 * time.Hour: true} {
+		back := NewSize(floors, 0.8, s.Lasting(), off)
+		if back.isNew() != isNew {
+			t.Errorf("after %v off it is new: %v", off, !isNew)
+		}
+		if back.watch(firstSize+time.Second, 100); back.isNew() {
+			t.Errorf("after %v off it stays new", off)
 		}
 	}
 }

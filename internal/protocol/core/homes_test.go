@@ -15,12 +15,21 @@ type homes struct {
 	*world
 	// scattering gives a home's own requests another source port for each peer.
 	scattering bool
+	// lease is the last byte of the routers' outside addresses, and down cuts their lines.
+	lease uint64
+	down  bool
+}
+
+func (h *homes) outside(i int) prefix.Host {
+	at := public(i)
+	at.Lo = at.Lo&^0xff | h.lease
+	return at
 }
 
 func inside(i int) prefix.Host { return prefix.V4(192<<24|168<<16|uint32(i), 7946) }
 
 func newHomes(t *testing.T, floor int, scattering bool) *homes {
-	h := &homes{world: newWorld(t), scattering: scattering}
+	h := &homes{world: newWorld(t), scattering: scattering, lease: 1}
 	h.floor = floor
 	type flow struct {
 		home  prefix.Host
@@ -30,12 +39,18 @@ func newHomes(t *testing.T, floor int, scattering bool) *homes {
 	h.filter = func(d *datagram) bool {
 		p := d.parse()
 		if d.from.Scope() == prefix.Private {
+			if h.down {
+				return false
+			}
 			home := d.from
-			if d.from = public(int(uint16(home.Lo))); h.scattering && !forwarded[flow{home, p.Nonce}] {
+			if d.from = h.outside(int(uint16(home.Lo))); h.scattering && !forwarded[flow{home, p.Nonce}] {
 				d.from.Port = 20_000 + uint16(d.to.Lo>>16)%20_000
 			}
 		}
 		if home := inside(int(uint16(d.to.Lo>>16)) - 20<<8); h.at[home] != nil {
+			if h.down || d.to.Lo&0xff != h.lease {
+				return false
+			}
 			if d.to.Port == home.Port && p.Kind != wire.Push {
 				forwarded[flow{home, p.Nonce}] = true
 			}
@@ -53,7 +68,10 @@ func (h *homes) add(i int, open bool, cfg Config) *node {
 		at = public(i)
 	}
 	cfg.Port, cfg.Knock = at.Port, func(to prefix.Host) {
-		from := public(i)
+		from := h.outside(i)
+		if open {
+			from = at
+		}
 		from.Port = 50_000 + uint16(h.random.IntN(10_000))
 		h.inject(from, to, &wire.Packet{Kind: wire.Ping})
 	}
@@ -83,6 +101,32 @@ func TestANetworkOfHomesStartsAndComesBack(t *testing.T) {
 				h.add(i, i < c.open, Config{Saved: n.Snapshot()})
 			}
 			h.await("all serve again", time.Minute, func() bool { return allServe(h.nodes) })
+		})
+	}
+}
+
+func TestANetworkOfHomesComesBackUnderNewAddresses(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		nodes, open int
+		scattering  bool
+		outage      time.Duration
+	}{{20, 6, false, 30 * time.Second}, {10, 1, false, 0}, {36, 1, false, 5 * time.Minute}, {20, 2, true, 30 * time.Second}, {120, 10, false, time.Minute}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			h := newHomes(t, RightFloor(c.nodes-1), c.scattering)
+			for i := range c.nodes {
+				h.add(i, i < c.open, Config{})
+			}
+			h.await("all serve", time.Minute, func() bool { return allServe(h.nodes) })
+			for range 2 {
+				h.run(30*time.Second, nil)
+				h.down = true
+				h.run(c.outage, nil)
+				h.down, h.lease = false, h.lease+1
+				h.run(30*time.Second, nil)
+				h.await("all serve again", 30*time.Second, func() bool { return allServe(h.nodes) })
+			}
 		})
 	}
 }

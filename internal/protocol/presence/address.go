@@ -23,8 +23,8 @@ type address struct {
 	voted prefix.Host
 	// scattered is where one holder of the last vote saw the node, if most did not agree.
 	scattered prefix.Host
-	// translated says that some peer has seen the node at another IPv4 address than a local one.
-	translated bool
+	// disputed is when a peer last saw the node behind a NAT, at another address than the vote has given.
+	disputed time.Duration
 	// fairSince is the time from which draws have been fair enough for a vote.
 	fairSince, nextVote time.Duration
 
@@ -48,7 +48,7 @@ func familyOf(h prefix.Host) int {
 func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
 
 func newAddress(now time.Duration, config Config) address {
-	return address{advertised: config.Advertise, port: config.Port, fairSince: never, nextVote: now}
+	return address{advertised: config.Advertise, port: config.Port, disputed: longAgo, fairSince: never, nextVote: now}
 }
 
 // candidate returns the one outside address that the node stands for, or zero.
@@ -71,10 +71,10 @@ func withPort(h prefix.Host, port uint16) prefix.Host {
 	return prefix.Host{Hi: h.Hi, Lo: h.Lo, Port: port}
 }
 
-// claim returns the address to tell a peer. In a canvass that is the one that the peer itself sees, at the socket's port.
+// claim returns the address to tell a peer. In a canvass that is the one that the peer itself sees, at the port that the router should forward.
 func (p *Presence) claim(peer exchange.Contact) prefix.Host {
 	if p.waitsForVote() && peer.Observed.Is4() && p.port != 0 {
-		return withPort(peer.Observed, p.port)
+		return withPort(peer.Observed, cmp.Or(p.mapped.Port, p.port))
 	}
 	return p.candidate()
 }
@@ -147,7 +147,9 @@ func (p *Presence) noteReply(peer exchange.Contact) {
 		family := familyOf(peer.Observed)
 		p.bound[family], p.boundAt[family] = peer.Observed, p.x.Now()
 	} else if peer.Observed.Is4() {
-		p.translated = true
+		if !sameIP(peer.Observed, p.voted) || p.scattered.IsZero() && peer.Observed != p.voted {
+			p.disputed = p.x.Now()
+		}
 		p.noteWitness(peer)
 	}
 	if !peer.Observed.IsZero() && peer.Observed == p.candidate() {

@@ -10,7 +10,8 @@ import (
 )
 
 // A node behind a NAT signs for no address until it has voted, and the holders' vote needs half of
-// the required prefixes to sign. Where most nodes are behind NATs, each would wait for the others.
+// the required prefixes to sign. Where most nodes are behind NATs, each would wait for the others,
+// at a launch or once their routers have new addresses.
 //
 // So a node that has waited for long canvasses. It has itself remembered where peers see it, which
 // needs no signature, and takes ballots from replies to pings, which need none either. Attackers
@@ -73,9 +74,10 @@ func (p *Presence) Canvassing(required float64) bool {
 	return true
 }
 
-// waitsForVote reports whether peers see the node behind a NAT, and it has long had no word of its address.
+// waitsForVote reports whether peers see the node at an address that no vote has given it, and the holders have long been unable to vote.
 func (p *Presence) waitsForVote() bool {
-	return !p.fair && p.translated && p.candidate().IsZero() && p.bound[ipv4].IsZero() && p.x.Now()-p.started >= canvassAfter
+	now := p.x.Now()
+	return now-p.fairAt >= canvassAfter && now-p.disputed < ballotTime && p.advertised.IsZero() && p.bound[ipv4].IsZero()
 }
 
 // WantsWitness reports whether to ping a host, so that Greet hears where it sees the node.

@@ -59,8 +59,9 @@ type Presence struct {
 	claimed time.Duration
 	// seated is when a peer last challenged the node in order to seat it.
 	seated time.Duration
-	// fair says that attackers can't be most of the draws.
-	fair bool
+	// fair says that attackers can't be most of the draws. It last did at fairAt, which is at first the start.
+	fair   bool
+	fairAt time.Duration
 
 	standing
 	address
@@ -77,6 +78,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		x:          x,
 		view:       view,
 		standing:   newStanding(),
+		fairAt:     now,
 		started:    now,
 		renewed:    now,
 		news:       limit.NewBucket(now, newsRate, newsBurst),
@@ -96,6 +98,9 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.SetOffered(!p.offered.value, 0)
 	}
 	p.remembered, p.fair = remembered, fair
+	if fair {
+		p.fairAt = p.x.Now()
+	}
 	p.vote(fair)
 	p.testGuess()
 }

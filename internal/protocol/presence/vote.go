@@ -67,7 +67,7 @@ func (p *Presence) adopt(winner prefix.Host) {
 	if !p.voted.IsZero() || !announced {
 		p.Renew()
 	}
-	p.voted = winner
+	p.voted, p.disputed = winner, longAgo
 }
 
 // collectBallots appends where each IPv4 holder sees the node, and counts the holders of both families.

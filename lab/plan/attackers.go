@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -72,7 +73,7 @@ func (b *builder) attackerRanges(live []int) ([]scenario.Range, error) {
 	counts := skewed(b.rng, total, len(blocks), 0, 1.5)
 	ranges := make([]scenario.Range, len(blocks))
 	for i, block := range blocks {
-		if attack.Placement == scenario.Even {
+		if attack.Placement == scenario.Even || attack.Placement == scenario.Sectors {
 			counts[i] = (total + i) / len(blocks)
 		}
 		ranges[i] = scenario.Range{Block: block, Identities: counts[i]}
@@ -106,6 +107,10 @@ func (b *builder) attackerBlocks(live []int) ([]netip.Prefix, error) {
 	if b.s.Attack.Placement == scenario.EmptySlash8 {
 		list = &b.space.remote
 	}
+	if b.s.Attack.Placement == scenario.Sectors {
+		crowded := bySector(b.space.free[:min(honest+1, len(b.space.free))])
+		list = &crowded
+	}
 	for len(blocks) == 0 || short() {
 		block, err := b.space.newBlock(list, b.rng.Float64() < b.s.Population.IPv6)
 		if err != nil {
@@ -114,6 +119,12 @@ func (b *builder) attackerBlocks(live []int) ([]netip.Prefix, error) {
 		blocks = append(blocks, block)
 	}
 	return blocks, nil
+}
+
+// bySector returns the blocks in the order of their sectors, however many those are.
+func bySector(blocks []netip.Prefix) []netip.Prefix {
+	place := func(block netip.Prefix) int { return wire.SectorOf(new(prefix.Rules), firstHost(block), math.MaxInt32) }
+	return slices.SortedFunc(slices.Values(blocks), func(x, y netip.Prefix) int { return cmp.Compare(place(x), place(y)) })
 }
 
 func (b *builder) indexFakes(addrs []prefix.Host) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
@@ -274,6 +275,11 @@ func TestPlacements(t *testing.T) {
 	sizes := census(p, p.Duration-1)
 	if !apart(p, prefix.Host.Subnet) || slices.ContainsFunc(p.HostilePrefixes, func(hp plan.HostilePrefix) bool { return sizes[hp.Key] == 0 }) {
 		t.Error("beside: fakes must share every /16 with honest nodes, and no /24")
+	}
+	for _, f := range place("sectors").Fakes {
+		if sector := wire.SectorOf(new(prefix.Rules), f.Addr, 20); sector > 2 {
+			t.Fatalf("sectors: %v is in sector %d of 20", f.Addr, sector)
+		}
 	}
 	p = place("even")
 	if first, last := p.HostilePrefixes[0], p.HostilePrefixes[len(p.HostilePrefixes)-1]; last.Count-first.Count > 1 || first.Count > last.Count || len(p.Fakes) != 4000 {

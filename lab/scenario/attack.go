@@ -10,12 +10,13 @@ import (
 // Placement says where attackers put their prefixes and identities.
 type Placement string
 
-// The placements. All but Even put most identities in a few prefixes.
+// The placements. All but Even and Sectors put most identities in a few prefixes.
 const (
 	Random      Placement = "random"       // prefixes without honest nodes, anywhere
 	EmptySlash8 Placement = "empty-slash8" // spread over /8s that hold no honest node
 	Beside      Placement = "beside"       // in honest nodes' prefixes, in other /24s
 	Even        Placement = "even"         // as Random, with equal numbers in each prefix
+	Sectors     Placement = "sectors"      // as Even, in few sectors, where they match the honest prefixes in number
 )
 
 // Tactic is one way to lie. Without any, attackers answer every request at once
@@ -147,5 +148,5 @@ func (a *Attack) validate() error {
 	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.PollFlood > 0 || a.Uses(Drip) || a.Uses(Flicker) || a.Pumps()) {
 		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, poll_flood, drip, flicker and the pumps would hit nobody")
 	}
-	return oneOf("attack.placement", a.Placement, Random, EmptySlash8, Beside, Even)
+	return oneOf("attack.placement", a.Placement, Random, EmptySlash8, Beside, Even, Sectors)
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -70,7 +69,7 @@ func TestNewcomerReadsEachSectorAboutOnce(t *testing.T) {
 	}
 }
 
-func TestAttackersWhoCrowdASectorHideItFromANewcomer(t *testing.T) {
+func TestAttackersWhoCrowdASectorHideItFromANewcomerForUnderAMinute(t *testing.T) {
 	k := newKeepers(t, keptNetwork)
 	honest, rules := k.sectorWith(host(0, 0)), &k.x.Rules
 	fakes := slices.DeleteFunc(hosts(keptNetwork, firstGhost-keptNetwork-2, 0), func(h prefix.Host) bool {
@@ -85,7 +84,11 @@ func TestAttackersWhoCrowdASectorHideItFromANewcomer(t *testing.T) {
 	}
 	k.SetSeeds(fakes[:1])
 	k.pullsUntilKnown(90, 5*time.Second)
-	knownbug.Shows(t, "k30-crowded-sectors", k.known(honest) < len(honest)/2, "it knows %d of the sector's %d honest prefixes", k.known(honest), len(honest))
+	for began := k.now; k.known(honest) < len(honest)*9/10; k.pass(time.Second) {
+		if k.now-began >= time.Minute {
+			t.Fatalf("it knows %d of the sector's %d honest prefixes", k.known(honest), len(honest))
+		}
+	}
 }
 
 // Nodes of earlier releases ignore the request for a sector, and name random hosts.

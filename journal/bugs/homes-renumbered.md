@@ -19,7 +19,7 @@ A node canvasses whenever the holders have been unable to vote for 10 s, and a p
 
 ## Test
 
-`TestANetworkOfHomesComesBackUnderNewAddresses` renumbers five networks twice, after outages of up to 5 minutes. All five fail without the fix. The tester's script passes.
+`TestANetworkOfHomesComesBackUnderNewAddresses` renumbers five networks twice, after outages of up to 5 minutes. All five fail without the fix. In the tester's script all serve after 20 s.
 
 ## Cost
 

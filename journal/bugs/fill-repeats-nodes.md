@@ -1,32 +1,47 @@
-# Among few prefixes with several nodes each, rounds repeat nodes
+# Among few prefixes with several nodes each, rounds repeated nodes
 
-Open. Found by a tester of the fix for [k9-small-network](k9-small-network.md), which brought it in.
+Fixed. Found by a tester of the fix for [k9-small-network](k9-small-network.md), which brought it in.
 
 ## How it showed
 
-A client took 20 peers four times a second from a daemon, for 90 or 120 s. The table says how many more nodes the pairs among 20 rounds shared than rounds 30 s apart. The manual allows 2%.
+A client took 20 peers four times a second from a daemon, for 90 or 120 s. The table says how many more nodes the pairs among 20 rounds shared than rounds 30 s apart. The manual allows 2%. One such run can be off by a few points.
 
-| Prefixes, and nodes in each | Peers | Last release | Now |
-|---|---|---|---|
-| 60, 4 | stand-ins | 2.0 to 3.6% | 11.4 to 13.0% |
-| 120, 4 | stand-ins | 2.8 to 4.7% | 13.7 to 14.4% |
-| 36, 3 | daemons | 2.9% | 6.0% |
-| 36, 1 | daemons | | -0.1% |
-| 250, 4 | stand-ins | 2.5 to 3.0% | -1.1 to 1.2% |
+| Prefixes, and nodes in each | Peers | Last release | With the bug | Now |
+|---|---|---|---|---|
+| 60, 4 | stand-ins | 1.7 to 8.2% | 11.4 to 13.0% | -0.3 to 2.3% |
+| 120, 4 | stand-ins | 2.0 to 4.7% | 13.7 to 14.4% | -1.8 to -1.3% |
+| 36, 3 | daemons | 2.9% | 6.0% | 0.5% |
 
 ## Cause
 
-Under 210 live prefixes, `view/fill.go` fills a round with a random seat, out of turn. Its prefix is as good as a fresh draw, but its holder is not: the client also gets that holder at the seat's own turn. The fix was measured by prefixes only.
+A seat that is dealt twice within 20 rounds repeats its node, where a fresh draw would repeat only its prefix. Two rules did that. A round was filled up with a random seat, out of turn. And a seat whose prefix the round already had lost its turn, so a client was through the view too soon. That fix had been measured by prefixes only.
+
+## Fix
+
+Under 840 live prefixes a round no longer goes by the line of turns. It picks among the prefixes that have a rested seat (`view/small.go`), so no turn is lost and no seat comes early. That alone leaves an excess of 3 to 4%, since prefixes with many seats are left over for the next rounds. So a prefix's chance falls with its resting seats. Whether a pick is on standby goes by the seats alone, which keeps [small rounds fair](standby-tilts-small-rounds.md).
+
+The excess by nodes, in a model of the dealing alone, with four nodes in each prefix:
+
+| Prefixes | 24 | 36 | 60 | 120 | 400 |
+|---|---|---|---|---|---|
+| The last release's rule, which a full undo brings back | 2.0% | 2.7% | 3.4% | 3.7% | 3.6% |
+| That rule, with a seat put off by up to a whole view | 3.8% | 2.5% | 2.5% | 3.0% | 2.1% |
+| Lost turns, and no filling up | 8.5% | 7.8% | 2.5% | 2.4% | 1.5% |
+| Any rested seat | 1.9% | 3.5% | 3.8% | 4.0% | 3.9% |
+| Any prefix with a rested seat | 1.2% | 2.0% | 2.5% | 3.0% | 2.9% |
+| **Weighted by rested and resting seats** (the real code) | 1.1% | 0.9% | 0.7% | 0.9% | 1.3% |
+
+A full undo would also give attackers 17% of small rounds again. The other rows were only modelled.
+
+## Cost
+
+Two fitted numbers, and a sort of the seated prefixes for each round. Slower clients and smaller rounds can share up to about 5% *fewer* nodes than chance, which does a quorum no harm.
 
 ## What did not work
 
-The figures are those of the test, whose view never changes, for 60 and 120 prefixes of four nodes. It gives 13.2% and 13.8% as the code is.
+- Taking the filled prefix's seat whose turn is soonest gave 8.3% and 5.0%, and small rounds were 15.6% hostile among peers on standby.
+- Giving every prefix with a rested seat the same chance suits rounds of 20. But single samples then repeated up to a third less than chance.
 
-- Taking the picked prefix's seat whose turn is soonest, and using that turn. That gave 8.3% and 5.0%, but small rounds between large ones were 15.6% hostile among peers on standby.
-- Filling up only when the line is used up. That gave 12.5% and 7.0%, and 2.3% with one node in a prefix, and `TestHostsOnStandbyKeepNoNeighbourOut` failed. Daemons still had 8 to 18%.
+## Tests
 
-So the fill is not the whole cause. The rest is probably that a seat whose prefix the round already has loses its turn. That rule stays, since it mends [a worse bug](standby-tilts-small-rounds.md).
-
-## Test
-
-`TestFillingUpRepeatsTheNodesOfSharedPrefixes`.
+`TestRoundsOfASmallNetworkShareAsManyNodesAsIndependentOnes`, in which the old code had up to 68%, and `TestPickingPrefixesFavoursNoMixOfFlags`.

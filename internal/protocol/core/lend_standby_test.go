@@ -57,7 +57,13 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 			t.Errorf("%+v: while nobody votes they get only %.1f%%", c, before.percent())
 		}
 		vote(voters)
-		w.shareOf(idle, w.nodes, 30*time.Second)
+		for began := w.now; slices.ContainsFunc(idle, func(n *node) bool { return !n.status().Standing.Standby }); w.shareOf(idle, w.nodes, Step) {
+			if w.now-began > 10*time.Second {
+				t.Fatalf("%+v: the idle do not go on standby", c)
+			}
+		}
+		// Their earlier seats last this long.
+		w.shareOf(idle, w.nodes, MaxAge)
 		w.shareOf(idle, voters, 30*time.Second).wantAtMost(t, c.most)
 		vote(idle)
 		w.run(30*time.Second, nil)

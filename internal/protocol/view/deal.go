@@ -16,6 +16,7 @@ import (
 //
 // Who holds a slot plays no part in when its turn comes. A seat whose prefix the round already
 // has loses its turn: if it came back sooner, prefixes with many seats would crowd the small rounds.
+// That is rare in a large network. A small one has no line: see small.go.
 
 const (
 	// After quickDeals of one seating a client is asking for more than there is, or
@@ -23,7 +24,7 @@ const (
 	quickDeals = 5
 	// The usual view holds viewRounds rounds of 20. A seating's next turn comes one
 	// of those short of a whole view, and up to one scatterParts of the view later.
-	viewRounds   = usualSlots / 20
+	viewRounds   = usualSlots / usualRound
 	scatterParts = 5
 	// rowSize is near the square root of the slots, which makes lineUp's two searches equally short.
 	rowSize = 16
@@ -57,17 +58,21 @@ func (v *View) Distinct(now time.Duration, limit int) int {
 // Deal returns count peers in buf, and how many of them are distinct. If the
 // view and its spares hold fewer than need distinct prefixes, it returns no peers, and their number.
 func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) (peers []*Peer, distinct int) {
-	c = cmp.Or(c, &v.shared)
-	var r round
-	used := make([]uint16, 0, mostSlots)
-	for i := range v.lineUp(now, c) {
-		used = append(used, i)
-		if r.add(v.slots, i); r.size == count || len(used) >= count && v.isSmall() {
-			break
-		}
+	if c = cmp.Or(c, &v.shared); c.turns == nil {
+		c.turns = make([]turn, len(v.slots))
 	}
-	if r.size < count {
-		v.fillUp(now, &r, count)
+	var r round
+	used, small := make([]uint16, 0, mostSlots), v.isSmall()
+	if small {
+		v.pickPrefixes(now, c, &r, count)
+		used = r.picked[:r.size]
+	} else {
+		for i := range v.lineUp(now, c) {
+			used = append(used, i)
+			if r.add(v.slots, i); r.size == count {
+				break
+			}
+		}
 	}
 	if least := max(need, 1); r.size < least {
 		if held := v.Distinct(now, least); held < least {
@@ -79,12 +84,16 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 		t := &c.turns[i]
 		if t.deals < quickDeals {
 			t.deals++
-			t.due = c.dealt + slots*(viewRounds-1)/viewRounds + v.scatter()
+			t.due = c.dealt + slots*(viewRounds-1)/viewRounds
+			// A small network's picks are random already.
+			if !small {
+				t.due += v.scatter()
+			}
 		} else {
 			t.due = c.dealt + slots/2 + v.x.Random.Uint32N(slots)
 		}
 	}
-	c.dealt += uint32(len(used))
+	c.dealt += uint32(r.size)
 	peers = buf[:0]
 	for _, i := range r.picked[:r.size] {
 		peers = append(peers, &v.slots[i].holder)
@@ -104,7 +113,10 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 	for i := range c.turns {
 		if t := &c.turns[i]; t.deals > 0 && slices.Contains(unseen, &v.slots[i].holder) {
 			t.deals--
-			t.due = c.dealt + v.scatter()
+			t.due = c.dealt
+			if !v.isSmall() {
+				t.due += v.scatter()
+			}
 		}
 	}
 }
@@ -112,26 +124,31 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 // scatter is about four rounds of 20, in the usual view.
 func (v *View) scatter() uint32 { return v.x.Random.Uint32N(uint32(len(v.slots)) / scatterParts) }
 
+// turnAt returns the client's turn at a slot, or nil if that is not held.
+func (v *View) turnAt(now time.Duration, c *Client, i int) *turn {
+	if now >= v.until[i] {
+		if v.seatIfDue(now, i); now >= v.until[i] {
+			return nil
+		}
+	}
+	t := &c.turns[i]
+	if t.seating != v.seatings[i] {
+		*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
+	}
+	return t
+}
+
 // lineUp yields the held slots, by the client's turn at each. It keeps the first of each
 // row of slots, since a round takes few, and a sort or a heap spends its time on wrong branches.
 func (v *View) lineUp(now time.Duration, c *Client) iter.Seq[uint16] {
 	return func(yield func(uint16) bool) {
-		if c.turns == nil {
-			c.turns = make([]turn, len(v.slots))
-		}
 		// A sooner turn has a larger number, which ends in its slot's. Zero is for none.
 		var rows [mostSlots / rowSize][rowSize]uint64
 		var firsts [len(rows)]uint64
 		for i := range v.until {
-			if now >= v.until[i] {
-				v.seatIfDue(now, i)
-			}
-			if now >= v.until[i] {
+			t := v.turnAt(now, c, i)
+			if t == nil {
 				continue
-			}
-			t := &c.turns[i]
-			if t.seating != v.seatings[i] {
-				*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
 			}
 			// The offset puts turns that are overdue before those to come.
 			wait := t.due - c.dealt + math.MaxInt32

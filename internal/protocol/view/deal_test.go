@@ -114,7 +114,7 @@ func TestKeysMoveNoShare(t *testing.T) {
 }
 
 // Thirty prefixes have five seats on standby, thirty have five active ones, and thirty have one active and three on standby.
-func TestFillingUpFavoursNoMixOfFlags(t *testing.T) {
+func TestPickingPrefixesFavoursNoMixOfFlags(t *testing.T) {
 	v, counts := filled(1), [3]float64{}
 	for i := range v.slots {
 		group, nth := i%90, i/90
@@ -122,14 +122,14 @@ func TestFillingUpFavoursNoMixOfFlags(t *testing.T) {
 			v.slots[i].flags = wire.Standby
 		}
 	}
-	const fills = 30_000
-	for range fills {
+	const picks = 30_000
+	for range picks {
 		var r round
-		v.fillUp(0, &r, 1)
+		v.pickPrefixes(0, &Client{turns: make([]turn, usualSlots)}, &r, 1)
 		counts[r.picked[0]%90/30]++
 	}
-	for class, want := range []float64{150, 135, 135} {
-		if got := counts[class] / fills * usualSlots; math.Abs(got-want) > 5 {
+	for class, want := range []float64{150, 150, 120} {
+		if got := counts[class] / picks * usualSlots; math.Abs(got-want) > 5 {
 			t.Errorf("class %d has the chance of %.0f seats, want %.0f", class, got, want)
 		}
 	}

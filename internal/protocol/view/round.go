@@ -29,8 +29,11 @@ func (r *round) add(slots []slot, i uint16) bool {
 	return true
 }
 
-// has reports whether the prefix of slot i has been taken.
-func (r *round) has(slots []slot, i uint16) bool { return *r.place(slots, i) != 0 }
+// first adds slot i, and returns the slot that was taken for its prefix.
+func (r *round) first(slots []slot, i uint16) uint16 {
+	r.add(slots, i)
+	return *r.place(slots, i) - 1
+}
 
 // place returns that of slot i's prefix in the table.
 func (r *round) place(slots []slot, i uint16) *uint16 {

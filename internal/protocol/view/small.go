@@ -1,0 +1,101 @@
+package view
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// In a small network many seats hold one prefix, so a round that went by the line would meet some prefixes
+// twice. To drop those turns would take a client through the view in under 20 rounds, and any seat that is
+// dealt again so soon repeats its node. So a round there picks prefixes, at random among those with a seat
+// that has rested, and no turn is lost.
+
+// A single pick is a fresh draw if it goes by the rested seats. But a round takes a prefix only once, which leaves
+// those with many seats over for the next rounds, and 20 rounds would share 4% more peers than chance. So in a round
+// of 20 a prefix's chance goes by the cube root of its rested seats, and falls by up to restingWeight for each
+// that rests. Both were fitted to rounds of 5 to 20, at up to 80 samples a second.
+const (
+	usualRound    = 20
+	restingWeight = 0.2
+)
+
+// isSmall reports whether a round of 20 from the line would often meet a prefix twice.
+func (v *View) isSmall() bool { return v.gate.Meter.Live() < float64(2*len(v.slots)) }
+
+// holding is what a prefix has in the view.
+type holding struct {
+	// next is the seat whose turn is soonest, and wait how many samples off that is.
+	next           uint16
+	wait           int32
+	seats, resting uint16
+	// active is set unless all of its seats are on standby.
+	active bool
+}
+
+// pickPrefixes adds seated prefixes until a round has count, or all. Those on standby hold fewer seats than the rest,
+// so fewer are rested after a large round. The seats alone therefore decide whether a pick is on standby or not.
+func (v *View) pickPrefixes(now time.Duration, c *Client, r *round, count int) {
+	var seated round
+	var holdings [mostSlots]holding
+	seats, resting := 0, 0
+	for i := range uint16(len(v.slots)) {
+		t := v.turnAt(now, c, int(i))
+		if t == nil {
+			continue
+		}
+		h, wait := &holdings[seated.first(v.slots, i)], int32(t.due-c.dealt)
+		if t.deals == 0 {
+			wait -= int32(len(v.slots))
+		}
+		if h.seats == 0 || wait < h.wait {
+			h.next, h.wait = i, wait
+		}
+		if wait > 0 {
+			h.resting++
+			resting++
+		}
+		h.seats++
+		seats++
+		h.active = h.active || v.slots[i].flags&wire.Standby == 0
+	}
+
+	// A line has each prefix's rank, and then its place in holdings. Those on standby come first.
+	line, standby, standbySeats := make([]uint64, 0, mostSlots), 0, 0
+	size, through := float64(min(count, usualRound)-1)/(usualRound-1), float64(resting)/float64(seats)
+	power, weight := 1/(1+2*size), restingWeight*size*through*through
+	for _, i := range seated.picked[:seated.size] {
+		h := &holdings[i]
+		entry := uint64(math.Float32bits(v.rank(h, power, weight)))<<16 | uint64(i)
+		if h.active {
+			entry |= 1 << 63
+		} else {
+			standby, standbySeats = standby+1, standbySeats+int(h.seats)
+		}
+		line = append(line, entry)
+	}
+	slices.Sort(line)
+	for idle, active := line[:standby], line[standby:]; r.size < count && seats > 0; {
+		var h *holding
+		if v.x.Random.IntN(seats) < standbySeats {
+			h, idle = &holdings[uint16(idle[0])], idle[1:]
+			standbySeats -= int(h.seats)
+		} else {
+			h, active = &holdings[uint16(active[0])], active[1:]
+		}
+		seats -= int(h.seats)
+		r.add(v.slots, h.next)
+	}
+}
+
+// rank is under 1 and random for a prefix with a rested seat. The others follow, by their turns.
+func (v *View) rank(h *holding, power, weight float64) float32 {
+	if h.wait > 0 {
+		return float32(h.wait) + v.x.Random.Float32()
+	}
+	// Of waits that are exponential, each is the shortest in proportion to its rate.
+	wait := v.x.Random.ExpFloat64() * math.Exp(weight*float64(h.resting)-power*math.Log(float64(h.seats-h.resting)))
+	return float32(wait / (1 + wait))
+}

@@ -1,0 +1,73 @@
+package view
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
+
+// smallNetwork is a view of a few prefixes, whose slots are drawn afresh in turn.
+type smallNetwork struct {
+	*View
+	prefixes, hostsEach, draws int
+}
+
+func newSmallNetwork(prefixes, hostsEach int) *smallNetwork {
+	random := rand.New(rand.NewPCG(1, 2))
+	v := New(exchange.New(exchange.Config{}, random, 0), newPool(random), reach.NewGate(0, reach.Size{}), 20, Hooks{})
+	n := &smallNetwork{View: v, prefixes: prefixes, hostsEach: hostsEach}
+	n.draw(usualSlots)
+	return n
+}
+
+func (n *smallNetwork) draw(seats int) {
+	for range seats {
+		i := n.draws % usualSlots
+		n.hold(i, peer(1+n.x.Random.IntN(n.prefixes), n.x.Random.IntN(n.hostsEach)))
+		n.seatings[i]++
+		n.draws++
+	}
+}
+
+// sharedOverChance returns how many more hosts the pairs among 20 rounds share than independent
+// ones would, if so many seats are drawn between two rounds.
+func (n *smallNetwork) sharedOverChance(size, drawsBetween int) float64 {
+	const rounds, run = 10_000, 20
+	client, met, shared := new(Client), map[prefix.Host][]int{}, 0
+	for round := range rounds {
+		n.draw(drawsBetween)
+		peers, _ := n.Deal(0, client, size, size, nil)
+		for _, p := range peers {
+			earlier := met[p.Host]
+			for k := len(earlier) - 1; k >= 0 && round-earlier[k] < run; k-- {
+				shared += run - (round - earlier[k])
+			}
+			met[p.Host] = append(earlier, round)
+		}
+	}
+	const pairs = rounds * run * (run - 1) / 2
+	return float64(shared*n.prefixes*n.hostsEach)/float64(pairs*size*size) - 1
+}
+
+func TestRoundsOfASmallNetworkShareAsManyNodesAsIndependentOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a view has one thread, so the race detector would only slow its simulations")
+	}
+	for _, c := range []struct{ prefixes, hostsEach, size, drawsBetween int }{
+		{60, 1, 20, 5}, {60, 4, 20, 5}, {120, 4, 20, 5}, {36, 3, 20, 5}, {30, 20, 20, 5}, {300, 8, 20, 5},
+		// These clients take less than 80 samples a second.
+		{60, 4, 20, 20}, {120, 4, 20, 80}, {60, 4, 5, 5},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			if excess := newSmallNetwork(c.prefixes, c.hostsEach).sharedOverChance(c.size, c.drawsBetween); math.Abs(excess) > 0.02 {
+				t.Errorf("the pairs among 20 rounds share %+.1f%% against chance", 100*excess)
+			}
+		})
+	}
+}

@@ -1,0 +1,30 @@
+# Rounds of over 20 meet their peers again within 20 rounds
+
+Open. Found by a tester who checked a record against the promises.
+
+## How it showed
+
+1. Start 300 daemons, each in a prefix of its own, under a floor of 240. No fault is needed.
+2. From six of them, stream rounds at 80 samples a second for 45 s.
+
+The manual says that 20 rounds in a row are then as good as independent draws, to within 2%.
+
+| Round | Prefixes in 20 rounds, as a share of the expected | Worst pair of rounds |
+|---|---|---|
+| 20 | 0.995 | 19 apart: 1.2 times the peers in common |
+| 30 | 0.916 | 14 apart: 3.4 times |
+| 40 | 0.886 | 10 apart: 3.1 times |
+
+With `draws-per-second = 40` and 160 samples a second the shares were the same. A larger network hides less by chance: the test gives 0.69 for rounds of 40 among 10,000 prefixes.
+
+## Cause
+
+`view/deal.go` gives a seat its next turn after about 420 samples, which is 20 rounds only if they have 20 peers. Twenty rounds of 40 take 800 samples in 10 s, and the view has only 420 seats and 200 new ones in that time.
+
+## What was considered
+
+No order of dealing can mend it. It takes more slots, and so more draws or older peers. That was not built.
+
+## Test
+
+`TestLargeRoundsMeetTheirPeersAgainSooner`.

@@ -35,8 +35,7 @@ func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	state := snowman.New(preferred)
-	return &ledger{store: s, log: log, state: state, joiner: snowman.NewJoiner(state)}, nil
+	return &ledger{store: s, log: log, state: snowman.New(preferred), joiner: &snowman.Joiner{New: s.New}}, nil
 }
 
 func (l *ledger) final() uint64 {
@@ -59,14 +58,20 @@ func (l *ledger) joined() bool {
 }
 
 // record counts a poll, and returns the blocks to fetch.
-func (l *ledger) record(votes []snowman.Vote, required int) ([]snowman.Want, error) {
+func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	before := l.state.Final()
-	wants := l.joiner.Record(l.state, votes, required, time.Now())
+	before, wasNew := l.state.Final(), l.joiner.New
+	l.joiner.Network = node.network
+	wants := l.joiner.Record(l.state, votes, node.required, time.Now())
 	if doubt := l.joiner.Doubt(); doubt != "" && doubt != l.doubt {
 		l.doubt = doubt
 		l.log.Warn("waiting", "why", string(doubt))
+	}
+	if wasNew && !l.joiner.New {
+		if err := l.store.Joined(); err != nil {
+			return nil, err
+		}
 	}
 	return wants, l.finalise(before, "votes")
 }

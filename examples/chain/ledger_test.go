@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -46,7 +47,7 @@ func quorumFor(t *testing.T, v *validator, b *block.Block) {
 	for i := range votes {
 		votes[i].IDs, votes[i].Peer = []block.ID{block.Genesis, b.ID}, &peersample.Peer{Prefix: peersample.Prefix{AS: uint32(1 + i)}}
 	}
-	_, err := v.ledger.record(votes, len(votes))
+	_, err := v.ledger.record(votes, &facts{required: len(votes)})
 	must(t, err)
 }
 
@@ -94,4 +95,34 @@ func TestASettledRivalReplacesABranchForGood(t *testing.T) {
 		t.Error("a second block at a final height is no error")
 	}
 	expectReply(t, v, query{askPreferred, 1}, 1, winner.ID)
+}
+
+func TestAValidatorIsNewUntilItHasJoinedHoweverManyBlocksItHolds(t *testing.T) {
+	dir := t.TempDir()
+	v := openValidator(t, dir)
+	first := extend(t, v)
+	must(t, v.ledger.settle(snowman.Branch{IDs: []block.ID{block.Genesis, first.ID}}))
+	must(t, v.store.Close())
+
+	if v = openValidator(t, dir); !v.ledger.joiner.New {
+		t.Fatal("a restart with part of the chain has ended a validator's being new")
+	}
+	v.ledger.joiner.Launch = true
+	for range 2 * snowman.Streak {
+		quorumFor(t, v, first)
+	}
+	must(t, v.store.Close())
+	if openValidator(t, dir).ledger.joiner.New {
+		t.Error("a restart has made it new again")
+	}
+}
+
+func TestASeedIsOneNameAndNeverTheNodeItself(t *testing.T) {
+	one, two := netip.MustParseAddrPort("10.1.0.1:1"), netip.MustParseAddrPort("[fd00::1]:1")
+	got := seedAddresses([]peersample.SeedStatus{
+		{Seed: "both", Addr: one}, {Seed: "own", Addr: one, State: peersample.SeedSelf}, {Seed: "own", Addr: two}, {Seed: "both", Addr: two},
+	})
+	if len(got) != 1 || !slices.Equal(got[0], []netip.Addr{one.Addr(), two.Addr()}) {
+		t.Errorf("got %v", got)
+	}
 }

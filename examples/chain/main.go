@@ -2,8 +2,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/hex"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/examples/chain/snowman"
 	"github.com/tessellate/peersample/examples/chain/store"
 )
 
@@ -23,6 +27,7 @@ type options struct {
 	state, networkFile, metrics, daemon string
 	meanGap                             time.Duration
 	launch, verbose                     bool
+	trust                               peersample.ServiceKey
 }
 
 func main() {
@@ -33,7 +38,15 @@ func main() {
 	flag.StringVar(&o.metrics, "metrics", "", "serve the embedded node's metrics and page at `HOST:PORT`")
 	flag.StringVar(&o.daemon, "api", "", "use the daemon at this `address` instead, such as unix:PATH")
 	flag.DurationVar(&o.meanGap, "propose", 30*time.Second, "mean time between this validator's blocks; 0 for none")
-	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed to begin one under a floor of 84 or more, or with 21 of its prefixes not voting")
+	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed to begin one, except in a small network whose seeds and nearly all other nodes vote")
+	flag.Func("trust", "where votes can't show which chain is right, believe the validator with this `key`", func(text string) error {
+		key, err := hex.DecodeString(text)
+		if err != nil || len(key) != ed25519.PublicKeySize {
+			return errors.New("want the 64 hex digits that a validator logs at its start")
+		}
+		o.trust, err = peersample.NewServiceKey(key)
+		return err
+	})
 	flag.BoolVar(&o.verbose, "v", false, "log in JSON, with each change of preference and each missing vote")
 	flag.Parse()
 
@@ -64,13 +77,16 @@ func run(stop context.Context, o options) error {
 	if v.ledger, err = newLedger(v.store, v.log); err != nil {
 		return err
 	}
+	key := v.store.Key.Public().(ed25519.PublicKey)
+	v.log.Info("validator", "key", hex.EncodeToString(key))
 	v.ledger.joiner.Launch = o.launch
+	v.ledger.joiner.Trust = snowman.Trust{Key: o.trust, Self: bytes.Equal(o.trust.Bytes(), key)}
 	blocks, err := net.Listen("tcp", o.listen.String())
 	if err != nil {
 		return err
 	}
 	defer blocks.Close()
-	if v.sampler, err = startSampler(stop, o, v.store.Key.Public().(ed25519.PublicKey), v.log); err != nil {
+	if v.sampler, err = startSampler(stop, o, key, v.log); err != nil {
 		return err
 	}
 	defer v.sampler.Close()

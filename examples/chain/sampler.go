@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/examples/chain/snowman"
 	"github.com/tessellate/peersample/server"
 )
 
@@ -32,8 +36,23 @@ type facts struct {
 	required int
 	offered  bool
 	// port and key, in hex, are the service that the node publishes.
-	port uint16
-	key  string
+	port    uint16
+	key     string
+	network snowman.Network
+}
+
+// seedAddresses groups the addresses of seeds by name, and leaves out the node itself.
+func seedAddresses(seeds []peersample.SeedStatus) [][]netip.Addr {
+	named := map[string][]netip.Addr{}
+	for _, seed := range seeds {
+		named[seed.Seed] = append(named[seed.Seed], seed.Addr.Addr())
+	}
+	for _, seed := range seeds {
+		if seed.State == peersample.SeedSelf {
+			delete(named, seed.Seed)
+		}
+	}
+	return slices.Collect(maps.Values(named))
 }
 
 // watch keeps the facts up to date. A daemon can come back as another node, or with other flags,
@@ -128,7 +147,8 @@ func (e embedded) SetServing(_ context.Context, serving bool, expiry time.Durati
 
 func (e embedded) describe(context.Context) (facts, error) {
 	status := e.Status()
-	return facts{status.ID, status.RequiredPrefixes, status.Offered, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes())}, nil
+	network := snowman.Network{Live: status.LivePrefixes, Seeds: seedAddresses(status.Seeds)}
+	return facts{status.ID, status.RequiredPrefixes, status.Offered, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes()), network}, nil
 }
 
 type daemon struct{ *client.Client }
@@ -138,6 +158,12 @@ func (d daemon) describe(ctx context.Context) (facts, error) {
 	if err != nil {
 		return facts{}, err
 	}
+	var seeds []peersample.SeedStatus
+	for _, seed := range status.GetSeeds() {
+		addr, _ := netip.ParseAddrPort(seed.GetAddress()) // a name that has not resolved has none, and so never votes
+		seeds = append(seeds, peersample.SeedStatus{Seed: seed.GetName(), Addr: addr, State: peersample.SeedState(seed.GetState())})
+	}
+	network := snowman.Network{Live: int(status.GetLivePrefixes()), Seeds: seedAddresses(seeds)}
 	id, err := peersample.ParseID(status.GetId())
-	return facts{id, int(status.GetRequiredPrefixes()), status.GetOffered(), uint16(status.GetServicePort()), status.GetServiceKey()}, err
+	return facts{id, int(status.GetRequiredPrefixes()), status.GetOffered(), uint16(status.GetServicePort()), status.GetServiceKey(), network}, err
 }

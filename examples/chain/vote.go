@@ -26,7 +26,7 @@ func (v *validator) vote(ctx context.Context) error {
 	for event, ended := range v.sampler.Polls(ctx, schedule) {
 		// A refusal or an error comes with no votes, which ends every streak.
 		votes := v.collect(askPreferred, event.Votes)
-		wants, err := v.ledger.record(votes, v.node.Load().required)
+		wants, err := v.ledger.record(votes, v.node.Load())
 		if err != nil {
 			return err
 		}

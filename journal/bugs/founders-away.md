@@ -24,7 +24,7 @@ The word is needed only where the case can arise, which [launch-without-word](la
 
 A launch under a floor of 84 or more needs the flag on most validators. The log says so.
 
-Joiners with a floor far too low, or with the flag left on, can still launch another chain. Those who start with part of the chain while the founders are away are [the case that stays open](joiners-few-founders.md).
+Joiners with the flag left on can still launch another chain. [joiners-few-founders](joiners-few-founders.md) has since narrowed the launch without it.
 
 ## What was not built
 

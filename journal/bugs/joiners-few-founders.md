@@ -1,23 +1,46 @@
-# Joiners can't tell a few founders from liars
+# Joiners can't see a chain whose holders are all away
 
-Open. Found by the developer who fixed joiners-fork.
+Open in two cases, which no rule on votes can end. Found by the developer who fixed joiners-fork, and by a tester of the chain.
 
 ## How it showed
 
-In a test only. A joiner takes those who hold the chain for liars if they have at most a seventh of the required prefixes, or of its tally in a large network. It then makes its own blocks if they send none for 20 s, or for 5 minutes if its disk was empty. After 20 s it also finalises [a pending block of its own](returners-chance-fork.md), even if they send theirs. Joiners also follow liars who have more prefixes than the founders, and another chain. And a crowd that meets the floor by itself builds on what it has, if it has part of the chain and all holders are away from its start.
+Joiners of the example chain finalised other blocks than its holders had. These cases are mended:
+
+- New validators gave up on a few founders who sent no block for 5 minutes, followed liars in 21 prefixes, or built on a part of the chain while the founders were away. Tests showed these.
+- On real processes, 48 joiners launched a second chain while 21 founders were down, under the founders' floor or one a little low.
+- A crowd that came back took a rest for liars if few of it were up. A test showed this.
+
+These stay:
+
+1. The operator lowers the floor, a rest goes on, and the lost crowd comes back while every one of the rest is away.
+2. 21 to 120 new validators start without `-launch` while every holder is away, under a floor that they meet, and their file names no seed but themselves.
 
 ## Cause
 
-A new validator knows only the genesis and its votes. A tenth that calls a block final and does not send it may be founders behind a broken link, or liars at a launch. The votes are the same in both cases.
+A joiner took silence, and claims that were few, for proof that the chain ended at its tip.
 
 ## Fix
 
-None can come from votes alone: a joiner that waited for ever would let one liar stop every launch. [The fix for joiners-fork](joiners-fork.md) mends the rest. So does [that for founders who are away](founders-away.md) from the start. A chain that expects to grow that much at once should ship a recent final block with its program, as the example's README says.
+The store records whether a validator has ever joined. One that has not only follows (`snowman/follow.go`): it opens no height and is first to finalise no block, however long it waits. So new validators can only copy a chain. A launch without the word needs every seed's vote, and goes by the live count as well as the floor (`snowman/launch.go`).
+
+One that has joined before ignores a claim only if those who make it and those who are silent are fewer than the 16 that a Quorum needs.
+
+## Why the rest can't be fixed
+
+A rule is a function of a validator's disk, flags, network file and what it hears.
+
+In case 1 these are the same as at a restart of all in which the 22 of the rest stay down for good. The chain promises to go on there. A rule that waits whenever 16 prefixes are silent would end the fork, and would halt every network of over a few hundred prefixes after each outage, since that many are always silent. To refute this, name something that the crowd can observe and that the rest's going on has changed. The operator does know: with `-trust` the crowd waits for the rest.
+
+In case 2 they are the same as at a launch by the README's commands. Asking for `-launch` at every launch would end it, and would stop those commands. That was weighed, and not kept.
+
+With a floor far under the live count, a validator also can't count the silent whose daemons are down. And a crowd that has joined under such a floor forks in a split like any other.
 
 ## Test
 
-`TestJoinersGiveUpOnFewFoundersWhoSendNothing` shows the first case, and `TestJoinersTakeARestOfATenthForLiars` the second.
+`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
+
+`TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway` and `TestASmallCrowdWhoseSeedsAreAllNewLaunchesWhileTheFoundersAreAway` show what stays.
 
 ## Cost
 
-None.
+[More waits](joiners-wait.md). A launch whose seeds do not all vote needs `-launch`. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.

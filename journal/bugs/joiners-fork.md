@@ -24,7 +24,7 @@ In the tester's case the joiners were level with the founders after 49 s.
 
 ## Cost
 
-The first block after a launch or a restart of all comes 5 to 20 s later. A liar can delay a launch by 5 minutes. One that keeps sending backdated blocks after a restart of all keeps the others from making any, since that looks like a long history; the example lets any key fill the chain anyway. [One case stays open](joiners-few-founders.md).
+The first block after a launch or a restart of all comes 5 to 20 s later. A liar can delay a launch by 5 minutes. One that keeps sending backdated blocks after a restart of all keeps the others from making any, since that looks like a long history; the example lets any key fill the chain anyway. [Two cases stay open](joiners-few-founders.md).
 
 ## What failed, or was not built
 

@@ -1,24 +1,30 @@
-# Joiners wait without end for holders who are too few to prove their block
+# Joiners wait for holders who are too few to prove their block
 
-Open. Found by the developer who fixed [returners-chance-fork](returners-chance-fork.md), as the price of that fix and of [launch-without-word](launch-without-word.md).
+Open: the wait now has a safe cure, but needs the operator. Found by the developer who fixed [returners-chance-fork](returners-chance-fork.md), as the price of that fix and of [joiners-few-founders](joiners-few-founders.md).
 
 ## How it showed
 
-In a test only. The joiners finalise nothing and log why. If they are over a quarter of the network, the chain halts.
+In tests. The joiners finalise nothing and log why. If they are over a quarter of the network, the chain halts.
 
-- Under a floor of 84 or more, 110 joiners with empty disks hear only 12 founders. The wait ends when more founders are up than liars could be, or 21. Founders who are under a fiftieth of a network of over 1,024 prefixes never are enough. Starting the joiners with `-launch` ends it too, which is safe only while the founders serve their blocks.
-- Among 2,000 prefixes, 17% call a rival of the crowd's pending block final. The wait ends when they are over a fifth. Emptying the crowd's disks should end it too, which was not run.
+- New validators hear no more holders than liars could be: 12 founders among 122, or 22 among 272.
+- After an outage, some call a block final that the others lack. They are too few to prove it, and with the silent they are 16 or more. In a large network one liar can do that after each outage of the whole chain. A running chain is not affected.
 
-By the code, a joiner also waits if those who call rivals final are together more than liars hold, while no one rival has that many. An AS counts as one prefix toward a proof, and as all its ranges toward a doubt. So one AS with many ranges can hold joiners, and holders who are all in a few ASes can't prove a block. Nor does a joiner forget a claim whose maker has gone, until it restarts.
+An AS counts as one prefix toward a proof, and as all its ranges toward a doubt. A joiner does not forget a claim whose maker has gone, until it restarts.
 
 ## Cause
 
-Those votes are too many to ignore, or concern the first block, and are too few to be surely honest. A tally holds 1,024 prefixes, and in such a sample liars may have between a seventh and a fifth.
+Votes can't tell. 12 founders among 110 joiners give just the votes of 12 liars among 110 joiners whose founders are away. A rule that follows them in the first network forks the second. Blocks carry no proof of finality, and any key may make one, so their content tells nothing either. The same holds for a part of a rest and liars after a restart. To refute this, name a vote or block that the honest few can give and liars can't.
+
+The last release went on in these cases, and forked in some of them.
 
 ## Fix
 
-None yet. Going on either way could fork the chain, so the joiner waits. A tally without a bound would end the second case after some minutes. A recent final block in the program would end the first.
+`-trust KEY`, which the log names. A joiner then believes that validator in place of a count of prefixes, and waits while it is away. Before, the first case could be ended only by `-launch`, which can fork, and a rival that 17% of a large network called final by nothing that was tried.
 
 ## Test
 
-`TestJoinersWaitForHoldersWhoAreTooFewToProveTheirBlock` shows the first two cases.
+`TestJoinersWaitForHoldersWhoAreTooFewToProveTheirBlock` shows the wait. `TestFewFoundersLeadACrowdThatTrustsOneOfThem` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` end it.
+
+## Cost
+
+A crowd of 250 that joined 22 founders went on by itself, since 21 prefixes counted as proof. Liars can hold as many there, so it now waits. A joiner that trusts one validator of thousands hears it about once in some minutes.

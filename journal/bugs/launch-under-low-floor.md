@@ -1,6 +1,6 @@
 # Joiners launch another chain if the floor is under four fifths
 
-Open. Found by a tester of the connectors, in the fix of [launch-without-word](launch-without-word.md).
+Fixed. Found by a tester of the connectors, in the fix of [launch-without-word](launch-without-word.md).
 
 ## How it showed
 
@@ -11,12 +11,12 @@ On real processes, with default settings, no liar and no `-launch`. The founders
 
 ## Cause
 
-`awaitsChain` takes the network to be five fourths of the required prefixes. Under any lower floor it misses some of those who have not voted, and 20 are no reason to wait. A floor draws no warning down to seven tenths. The node's status had the live prefixes right in both runs.
+A joiner took the network to be five fourths of the required prefixes. Under any lower floor it missed some of those who have not voted, and 20 were no reason to wait. A floor draws no warning down to seven tenths. The node's status had the live prefixes right in both runs.
 
 ## Fix
 
-None yet.
+It goes by the live count too, and waits if 16 are silent, or if a seed has not voted. [joiners-few-founders](joiners-few-founders.md) has the whole rule and its cost.
 
 ## Test
 
-`TestJoinersLaunchAChainUnderAFloorBelowFourFifths`.
+`TestJoinersLaunchNoChainUnderAFloorBelowFourFifths`.

@@ -19,6 +19,8 @@ And the word was needed only under a floor of 84 or more, since joiners were tak
 
 A validator with no final block and no word takes no block and finalises none, while the network has room for an absent chain. It has under a floor of 84 or more, and whenever those who have voted leave 21 prefixes unaccounted for, out of five fourths of the required. The wait ends once a first block is called final by more prefixes than liars hold, or by 21.
 
+[joiners-few-founders](joiners-few-founders.md) has since narrowed the launch without the word, and dropped the proof by 21.
+
 ## Test
 
 `TestAJoinerKeepsOutOfALaunchThatLeavesRoomForAChain` has both cases, liars who call their block final, and two that must not wait. `TestOneValidatorsBlockLaunchesNoCrowdWithoutTheWord` is the tester's.

@@ -34,7 +34,7 @@ Three things go with that:
 
 After a split or another halt of 20 s, new blocks start 5 to 20 s later, as after a restart of all. A liar can make that 20 s.
 
-A rest that is no larger than the liars may be is [the case that stays open](joiners-few-founders.md).
+A rest that is all away is [the case that stays open](joiners-few-founders.md).
 
 ## What failed, or was not built
 

@@ -17,7 +17,7 @@ func calledFinal(votes []Vote, height uint64, id block.ID) []Vote {
 // A crowd that comes back may hold a block that the rest never saw, and have the votes to finalise
 // it. But after a restart of all its block may be final somewhere, and the rival a lie. So a block
 // is final if more prefixes say so than liars hold. Short of that, one vote that calls a rival final
-// holds the block back, until a complete tally has shown such votes to be as few as liars.
+// holds the block back, until a complete tally has shown such votes to be lies.
 func (t *tally) weigh(s *State) (sound int, rival block.ID) {
 	claims := Through(FinalAbove(t.votes, s.height), s.height, s.final)
 	for place, p := range s.pending {
@@ -28,7 +28,7 @@ func (t *tally) weigh(s *State) (sound int, rival block.ID) {
 			return ok && id != p.id
 		})
 		switch {
-		case len(against) == 0, t.proves(own) && !t.proves(against), t.complete() && t.few(against):
+		case len(against) == 0, t.proves(own) && !t.proves(against), t.complete() && t.lies(against):
 			claims = FinalAbove(own, height)
 			continue
 		case t.complete() && !t.proves(own):

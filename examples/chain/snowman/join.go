@@ -1,6 +1,7 @@
 package snowman
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -11,18 +12,14 @@ import (
 const (
 	// A joiner keeps the votes of heardPolls, and takes no block before it has those of firstPolls.
 	heardPolls, firstPolls = 20, 8
-	// Liars who send nothing keep a joiner waiting for longPolls, which are 20 s. One with an empty
-	// disk waits 5 minutes for a block that they call final.
+	// Liars who send nothing keep a joiner waiting for longPolls, which are 20 s. One that is to
+	// launch a chain waits 5 minutes for a block that they call final.
 	longPolls, emptyPolls = 80, 1200
 	// A block under youngAge can't be final anywhere. It takes youngBlocks to show that a node is
 	// level with the chain, since a maker's clock may be wrong.
 	youngAge, youngBlocks = Streak * peersample.DefaultInterval, 10
 	// absence is a time without votes in which the others may have gone on, under a lower floor.
 	absence = 20 * time.Second
-	// fewest is how many validators can run a chain.
-	fewest = PollSize + 1
-	// crowd is the least floor that new validators can meet by themselves, while the fewest are away.
-	crowd = 4 * fewest
 )
 
 // Doubt is why a joiner waits, and what ends the wait.
@@ -30,9 +27,11 @@ type Doubt string
 
 // The doubts.
 const (
-	ChainAway     Doubt = "a chain may exist whose validators are away; only if none does, start the validators with -launch"
-	RivalFinal    Doubt = "peers call a rival of a pending block final; if this lasts, start all validators that hold the chain"
-	BlockWithheld Doubt = "peers call a block final that does not come; if this lasts, check that the chain's holders serve their blocks"
+	ChainAway     Doubt = "a chain may exist whose holders are away; start them, and every seed's validator; only if nobody holds more than those who vote, give the validators -launch"
+	Unproven      Doubt = "too few peers hold the next block to prove it; start all that hold the chain, or give this validator -trust with the key of one"
+	RivalFinal    Doubt = "peers call a rival of a pending block final; start all that hold the chain, or give every validator -trust with the key of one"
+	BlockWithheld Doubt = "peers call a block final that does not come; check that the chain's holders serve their blocks, or give every validator -trust with the key of one"
+	TrustedAway   Doubt = "the validator that -trust names has not voted; start it, or name another"
 )
 
 // Joiner keeps a node from building on an old block, after a start or an absence.
@@ -42,21 +41,30 @@ const (
 // calls a block above its tip final. It takes only the blocks that most such votes name, or that
 // a Majority prefers, and makes none. Any key may make a block, and these still need their streak.
 //
-// It has joined once blocks reach it before they can be final. If none are made, as at a launch or
-// after a restart of all, it has joined once nobody names a block above its tip, or once the
-// prefixes that do are as few as liars and have sent nothing for long. A launch looks like the absence
-// of all who hold the chain, so where there is room for them it takes the operator's word.
+// It has joined once blocks reach it before they can be final. After a restart of all none are made.
+// So a node that has been level before has also joined once nobody names a block above its tip, or
+// once those who do have sent nothing for long and can't be a part of the network that went on alone.
+// A new node never joins that way, and only follows, unless it has the operator's word or launches.
 type Joiner struct {
-	// Launch is the operator's word that no chain exists yet.
+	// New says that the node has neither joined a chain nor begun one.
+	New bool
+	// Launch is the operator's word that nobody holds more of the chain than those who vote.
 	Launch bool
-	// empty says that the node had no final block at its start.
-	empty, joined bool
-	heard         [][]Vote
-	tally         tally
-	doubt         Doubt
+	Trust  Trust
+	// Network is for the caller to keep up to date.
+	Network Network
+
+	joined bool
+	heard  [][]Vote
+	tally  tally
+	doubt  Doubt
 	// polls counts those with votes, and last is the time of the latest.
 	polls int
 	last  time.Time
+	// patience is how many polls it takes to hear of all that is there.
+	patience int
+	// seedsHeard are the seeds that have voted.
+	seedsHeard []netip.Addr
 	// quiet counts the polls in a row that have ended at the tip.
 	quiet int
 	// young counts the blocks that have come before they could be final.
@@ -65,26 +73,11 @@ type Joiner struct {
 	stalled int
 }
 
-// NewJoiner returns the joiner of a node that has started in a state.
-func NewJoiner(s *State) *Joiner { return &Joiner{empty: s.Final() == 0} }
-
 // Joined says whether the node may make blocks.
 func (j *Joiner) Joined() bool { return j.joined }
 
 // Doubt returns why the node waits, if its polls have nothing more to tell it. Otherwise it is empty.
 func (j *Joiner) Doubt() Doubt { return j.doubt }
-
-// awaitsChain says whether the node must keep out of deciding the first block. It must if the network
-// has room for a chain's validators beside those who have voted, until enough call a first block final.
-func (j *Joiner) awaitsChain(s *State, required int) bool {
-	unheard := required*5/4 - j.tally.holders - 1 // a right floor is four fifths of the network
-	if j.Launch || s.Final() > 0 || required < crowd && unheard < fewest {
-		return false
-	}
-	first, _ := commonest(named(FinalAbove(j.tally.votes, 0), 1))
-	callers := calledFinal(j.tally.votes, 1, first)
-	return !j.tally.proves(callers) && holders(callers) < fewest
-}
 
 // Took takes each block that becomes the tip.
 func (j *Joiner) Took(b *block.Block, now time.Time) {
@@ -97,7 +90,7 @@ func (j *Joiner) Took(b *block.Block, now time.Time) {
 // Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
 	if now.Sub(j.last) >= absence {
-		*j = Joiner{Launch: j.Launch, empty: j.empty && !j.joined, tally: tally{votes: j.tally.votes}}
+		*j = Joiner{New: j.New, Launch: j.Launch, Trust: j.Trust, Network: j.Network, tally: tally{votes: j.tally.votes}}
 	}
 	if len(votes) > 0 {
 		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
@@ -108,17 +101,15 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 	}
 	j.polls++
 	j.heard = append(j.heard[max(0, len(j.heard)+1-heardPolls):], votes)
-	j.tally.add(votes, s.Final(), required)
+	j.tally.trust = j.Trust
+	j.tally.add(votes, s.Final(), required, j.Network.Live)
 	j.doubt = ""
-	if j.awaitsChain(s, required) {
-		// It takes no block either: its vote could make that final at a node that does not wait.
-		s.count(nil, required)
-		j.note(ChainAway)
-		return nil
-	}
 	heard := slices.Concat(j.heard...)
 	// Each prefix is asked ten times. In a larger network those who hear of a block have time to spread it.
-	patience := min(max(distinct(heard)/2, Streak), longPolls)
+	j.patience = min(max(distinct(heard)/2, Streak), longPolls)
+	if j.New && j.launches(s, votes, required) {
+		j.New = false
+	}
 
 	wants := j.tally.keepFinal(s, s.count(votes, required))
 	sound, rival := j.tally.weigh(s)
@@ -129,18 +120,21 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 	} else if disputed {
 		j.note(RivalFinal)
 	}
-	if j.polls >= patience {
+	if j.follows() {
+		wants, sound = j.follow(s, wants, votes), min(sound, j.finalElsewhere(s, votes))
+	}
+	if j.polls >= j.patience {
 		s.finalise(sound, required)
 	}
-	if j.joined = j.judge(s, votes, patience) && !disputed; j.joined {
-		j.tally = tally{}
+	if j.joined = j.judge(s, votes) && !disputed; j.joined {
+		j.New, j.tally, j.doubt = false, tally{}, ""
 	}
 	return wants
 }
 
-// note keeps quiet about a doubt that the next polls may end.
+// note keeps the first doubt of a poll, unless the next polls may end it.
 func (j *Joiner) note(doubt Doubt) {
-	if j.tally.complete() {
+	if j.doubt == "" && j.tally.complete() {
 		j.doubt = doubt
 	}
 }
@@ -179,7 +173,7 @@ func wantFinal(votes []Vote, height uint64, id block.ID) Want {
 }
 
 // judge takes the votes of a poll, and says whether the tip is the newest block.
-func (j *Joiner) judge(s *State, votes []Vote, patience int) bool {
+func (j *Joiner) judge(s *State, votes []Vote) bool {
 	tip, id := s.Tip()
 	votes = Through(votes, tip, id)
 	room := len(s.pending) < MaxPending // for a vote to name another block, and for the node to take it
@@ -193,18 +187,40 @@ func (j *Joiner) judge(s *State, votes []Vote, patience int) bool {
 	}
 	// Pending blocks count too: once the node has joined, a crowd's Majority could replace them.
 	claims := FinalAbove(j.tally.votes, s.Final())
-	few, above := j.tally.few(claims), FinalAbove(claims, tip)
-	onTip := len(Through(above, tip, id)) > 0
+	few := j.tally.few(claims)
+	// Nothing can be learned from a peer whose final blocks are others than this node's.
+	ahead := those(FinalAbove(claims, tip), func(vote Vote) bool {
+		theirs, ok := vote.At(s.height)
+		return !ok || theirs == s.final
+	})
 	switch {
-	case few && j.young >= youngBlocks && j.polls >= patience:
+	case few && j.young >= youngBlocks && j.polls >= j.patience:
 		return true
-	case !few, j.empty && j.stalled < emptyPolls && onTip:
-		if j.stalled >= longPolls && len(above) > 0 {
+	case j.Trust.inOther() && !j.Trust.among(j.tally.votes):
+		j.note(TrustedAway)
+	case j.New && !j.Launch:
+		j.noteFollower(s)
+	case !few, !j.tally.lies(ahead), j.New && j.stalled < emptyPolls && len(ahead) > 0:
+		if j.stalled >= longPolls && len(ahead) > 0 {
 			j.note(BlockWithheld)
 		}
-		return false
+	default:
+		return j.quiet >= j.patience && len(ahead) == 0 || j.stalled >= longPolls && j.tally.complete()
 	}
-	return j.quiet >= patience && !onTip || j.stalled >= longPolls && j.tally.complete()
+	return false
+}
+
+// noteFollower says why a new node's final height stands still.
+func (j *Joiner) noteFollower(s *State) {
+	tip, _ := s.Tip()
+	switch claims := FinalAbove(j.tally.votes, s.Final()); {
+	case len(claims) == 0:
+		j.note(ChainAway)
+	case !j.tally.proves(claims):
+		j.note(Unproven)
+	case tip == s.Final():
+		j.note(BlockWithheld)
+	}
 }
 
 func distinct(votes []Vote) int {

@@ -79,7 +79,7 @@ func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
 			n.run(nodes[:rest], nil, near, time.Minute, func(v *node) bool { return int(v.Final()) >= len(chain)+5 })
 			if c.restarted {
 				for _, v := range nodes[rest:] {
-					v.joiner = NewJoiner(v.State)
+					v.restart()
 				}
 			} else { // they were cut off or frozen, and a lowered floor takes the rest a while
 				n.now += absence
@@ -112,7 +112,7 @@ func TestLiarsWhoCallARivalFinalOnlyDelayAJoinersBlock(t *testing.T) {
 	n.blocks[a.ID], n.blocks[b.ID], n.final[1] = a, b, a.ID
 	for _, v := range nodes {
 		v.offer(a)
-		v.joiner.empty = false
+		v.joiner.New = false
 	}
 	lie := func(asker *node) Vote {
 		if asker.Final() == 0 {

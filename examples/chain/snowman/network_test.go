@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // network runs validators on a virtual clock, and fails its test if two finalise differently.
@@ -41,12 +40,16 @@ type node struct {
 
 func (n *network) newNode() *node {
 	s := New(branch())
-	return &node{State: s, joiner: NewJoiner(s), chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
+	return &node{State: s, joiner: &Joiner{New: true}, chain: []block.ID{block.Genesis}, coming: map[block.ID]time.Duration{}}
 }
+
+// restart keeps what the store does.
+func (v *node) restart() { v.joiner = &Joiner{New: v.joiner.New} }
 
 func peerOf(number int) *peersample.Peer {
 	ip := netip.AddrFrom4([4]byte{byte(number >> 8), byte(number), 0, 0})
-	return &peersample.Peer{Prefix: peersample.Prefix{Range: netip.PrefixFrom(ip, 16)}}
+	key, _ := peersample.NewServiceKey(ip.AsSlice()) // it is short enough
+	return &peersample.Peer{Addr: netip.AddrPortFrom(ip, 1), ServiceKey: key, Prefix: peersample.Prefix{Range: netip.PrefixFrom(ip, 16)}}
 }
 
 func (v *node) voteFor(asker *node, as *peersample.Peer) Vote {
@@ -153,6 +156,28 @@ func (n *network) hasNewBlock() func(*node) bool {
 	return func(v *node) bool { return v.newest.After(since) }
 }
 
+// expectWait runs all for a time, in which those who wait must finalise nothing, and must then say why.
+func (n *network) expectWait(waiting, all []*node, lie func(*node) Vote, span time.Duration, doubt Doubt) {
+	n.t.Helper()
+	before, end := map[*node]uint64{}, n.now+span
+	for _, v := range waiting {
+		before[v] = v.Final()
+	}
+	n.run(all, lie, near, 2*span, func(*node) bool { return n.now >= end })
+	said := 0
+	for _, v := range waiting {
+		if v.Final() != before[v] || v.joiner.Joined() {
+			n.t.Fatalf("a joiner has gone on from height %d, and is at %d", before[v], v.Final())
+		}
+		if v.joiner.Doubt() == doubt {
+			said++
+		}
+	}
+	if said < len(waiting)/2 {
+		n.t.Errorf("only %d of %d joiners say %q", said, len(waiting), doubt)
+	}
+}
+
 func skipIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a minute under the race detector, and has only one goroutine")
@@ -180,6 +205,12 @@ func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
 				forger.finaliseNext()
 			}
 			nodes = append(append(nodes, n.newNodes(c.joiners)...), make([]*node, c.liars)...)
+			if c.joiners > 8*founders { // so few could all be liars
+				n.expectWait(nodes[founders:], nodes, nil, 30*time.Second, Unproven)
+				for _, v := range nodes[founders:] {
+					v.joiner.Trust.Key = peerOf(0).ServiceKey
+				}
+			}
 			lie := func(asker *node) Vote { return forger.voteFor(asker, nil) }
 			n.run(nodes, lie, farFrom(founders, c.distance), time.Minute+20*c.distance, n.hasNewBlock())
 		})
@@ -192,7 +223,7 @@ func TestLiarsWhoSendNoBlockDelayARestartOfAllByUnderAMinute(t *testing.T) {
 		nodes := n.newNodes(27)
 		n.run(nodes, nil, near, time.Minute, n.hasNewBlock())
 		for _, v := range nodes {
-			v.joiner = NewJoiner(v.State)
+			v.restart()
 		}
 		lie := func(asker *node) Vote {
 			vote := asker.voteFor(asker, nil)
@@ -203,11 +234,11 @@ func TestLiarsWhoSendNoBlockDelayARestartOfAllByUnderAMinute(t *testing.T) {
 	}
 }
 
-// waitFor returns how many polls a joiner with an empty disk waits for a block that so many votes
+// waitFor returns how many polls a joiner with an empty disk and -launch waits for a block that so many votes
 // of each call final, and that never comes.
 func waitFor(claims int) (polls int) {
 	s := New(branch())
-	j := NewJoiner(s)
+	j := &Joiner{New: true, Launch: true}
 	poll := votes(PollSize)
 	for i := range claims {
 		poll[i].Branch, poll[i].Final = branch(a), 1
@@ -222,10 +253,6 @@ func TestAJoinerWaitsForEverOnlyForMoreFoundersThanLiarsCouldBe(t *testing.T) {
 	if none, few, many := waitFor(0), waitFor(1), waitFor(4); none != Streak || few != emptyPolls || many != 2*emptyPolls {
 		t.Errorf("it has waited %d polls for nobody, %d for a twentieth and %d for a fifth", none, few, many)
 	}
-}
-
-func TestJoinersGiveUpOnFewFoundersWhoSendNothing(t *testing.T) {
-	knownbug.Shows(t, "joiners-few-founders", waitFor(2) < 2*emptyPolls, "joiners make blocks at a height that a tenth of the votes call final")
 }
 
 func TestACrowdWaitsForFoundersWhoAreAway(t *testing.T) {

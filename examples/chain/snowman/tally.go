@@ -22,6 +22,10 @@ type tally struct {
 	votes []Vote
 	// holders is how many the votes have, and liars how many of them may lie.
 	holders, liars int
+	// unheard is how many more the network has.
+	unheard int
+	// trust stands in for the counts, if it is given.
+	trust Trust
 
 	// A vote names only so many blocks above the asker's final height. So asked has the prefixes
 	// that have voted since that became height, and sizes its size after each of the latest polls.
@@ -31,14 +35,14 @@ type tally struct {
 }
 
 // add takes a poll that was made at a final height.
-func (t *tally) add(votes []Vote, height uint64, required int) {
+func (t *tally) add(votes []Vote, height uint64, required, live int) {
 	if t.asked == nil || height != t.height {
 		t.height, t.asked, t.sizes = height, map[peersample.Prefix]bool{}, nil
 	}
 	for _, vote := range votes {
 		prefix := vote.Peer.Prefix
 		if i := slices.IndexFunc(t.votes, func(old Vote) bool { return old.Peer.Prefix == prefix }); i >= 0 {
-			if t.votes[i].Final > vote.Final {
+			if old := t.votes[i]; !t.trust.gave(vote) && (old.Final > vote.Final || t.trust.gave(old)) {
 				vote = t.votes[i]
 			}
 			t.votes = slices.Delete(t.votes, i, i+1)
@@ -53,6 +57,7 @@ func (t *tally) add(votes []Vote, height uint64, required int) {
 	// Liars hold a tenth of the network, and a floor that draws no warning is seven tenths of it.
 	// Under a lower floor those heard are the measure. In a sample, liars stay under a fifth.
 	t.liars = min(max(required/7, t.holders/9), maxTallied/5)
+	t.unheard = max(0, max(live, required*5/4)-1-t.holders) // a right floor is four fifths of the network
 }
 
 // complete says whether the node has asked for longPolls, and further polls would add next to nobody.
@@ -61,10 +66,26 @@ func (t *tally) complete() bool {
 }
 
 // proves says whether some of the tally's votes are too many to be all lies.
-func (t *tally) proves(votes []Vote) bool { return holders(votes) > t.liars }
+func (t *tally) proves(votes []Vote) bool {
+	if t.trust.given() {
+		return t.trust.among(votes)
+	}
+	return holders(votes) > t.liars
+}
 
 // few says whether some of the tally's votes are as few as liars, both in the network and among those heard.
-func (t *tally) few(votes []Vote) bool { return len(votes) <= min(t.liars, len(t.votes)/7) }
+func (t *tally) few(votes []Vote) bool {
+	if t.trust.given() {
+		return t.trust.Self || t.trust.among(t.votes) && !t.trust.among(votes)
+	}
+	return len(votes) <= min(t.liars, len(t.votes)/7)
+}
+
+// lies says whether votes that call a block final, which the other votes lack, must be false. To be few
+// is not enough. With those who are unheard they may have been a Quorum that went on under a lower floor.
+func (t *tally) lies(votes []Vote) bool {
+	return len(votes) == 0 || t.few(votes) && (t.trust.given() || len(votes)+t.unheard <= Quorum)
+}
 
 func holders(votes []Vote) int {
 	all := make(map[peersample.Prefix]bool, len(votes))

@@ -3,6 +3,7 @@ package snowman
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func TestFewerLiarsThanTheRestEndNoDispute(t *testing.T) {
 
 func TestOneValidatorsBlockLaunchesNoCrowdWithoutTheWord(t *testing.T) {
 	s := New(branch())
-	j := NewJoiner(s)
+	j := &Joiner{New: true}
 	for number := range 2 * longPolls {
 		poll := votes(1, a)
 		if tip, _ := s.Tip(); tip > 0 { // the others have done as this one
@@ -85,7 +86,7 @@ func TestOneValidatorsBlockLaunchesNoCrowdWithoutTheWord(t *testing.T) {
 		for i := range poll {
 			poll[i].Peer = peerOf((number*PollSize + i) % 100)
 		}
-		if wantsOnly(j.Record(s, poll, crowd, time.Unix(0, 0)), a) {
+		if wantsOnly(j.Record(s, poll, smallFloor, time.Unix(0, 0)), a) {
 			s.Offer(a)
 		}
 	}
@@ -146,8 +147,6 @@ func TestAJoinerTakesARivalOnlyFromMorePrefixesThanLiarsHold(t *testing.T) {
 		"a large network's rest": {1600, []group{{1500, a, 0, 0}, {500, b, 1, 0}}, b, 0},
 		"liars":                  {106, []group{{119, a, 0, 0}, {13, b, 1, 0}}, a, 1},
 		"liars and a low floor":  {18, []group{{119, a, 0, 0}, {13, b, 1, 0}}, a, 1},
-		"liars, and a fifth out": {106, []group{{93, a, 0, 0}, {13, b, 1, 0}}, a, 1},
-		"a large network's liar": {1600, []group{{1800, a, 0, 0}, {200, b, 1, 0}}, a, 1},
 		"one AS of many ranges":  {106, []group{{119, a, 0, 0}, {30, b, 1, 7}}, a, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -168,31 +167,75 @@ func TestAJoinerKeepsOutOfALaunchThatLeavesRoomForAChain(t *testing.T) {
 		required int
 		groups   []group
 		waits    bool
+		cure     string
 	}{
-		"daemons hold up the floor":  {56, []group{{46, nil, 0, 0}, {1, a, 0, 0}}, true},
-		"liars call a block final":   {98, []group{{88, nil, 0, 0}, {12, a, 1, 0}}, true},
-		"others have no word either": {98, []group{{99, a, 0, 0}}, true},
-		"all are there":              {79, []group{{108, nil, 0, 0}, {1, a, 0, 0}}, false},
-		"the founders are there":     {98, []group{{99, nil, 0, 0}, {18, a, 1, 0}}, false},
+		"daemons hold up the floor":  {56, []group{{46, nil, 0, 0}, {1, a, 0, 0}}, true, "-launch"},
+		"liars call a block final":   {98, []group{{88, nil, 0, 0}, {12, a, 1, 0}}, true, "-trust"},
+		"others have no word either": {98, []group{{99, a, 0, 0}}, true, "-launch"},
+		"all are there":              {79, []group{{108, nil, 0, 0}, {1, a, 0, 0}}, false, ""},
+		"the founders are there":     {98, []group{{99, nil, 0, 0}, {18, a, 1, 0}}, false, ""},
 	} {
-		s, j := New(branch()), new(Joiner)
+		s, j := New(branch()), &Joiner{New: true}
 		j.pollAmong(1, s, c.required, c.groups...)
-		if tip, _ := s.Tip(); (tip == 0) != c.waits || (j.Doubt() == ChainAway) != c.waits {
+		if tip, _ := s.Tip(); (tip == 0) != c.waits || (j.Doubt() != "") != c.waits || !strings.Contains(string(j.Doubt()), c.cure) {
 			t.Errorf("%s: the tip is at %d, and the doubt is %q", name, tip, j.Doubt())
 		}
 	}
 }
 
-func TestJoinersTakeARestOfATenthForLiars(t *testing.T) {
+// The same votes come from a rest of which some are down, and from liars while others are down.
+func TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator(t *testing.T) {
+	skipIfShort(t)
+	for name, c := range map[string]struct {
+		required, live int
+		groups         []group
+	}{
+		"13 and a fifth out":         {106, 0, []group{{93, a, 0, 0}, {13, b, 1, 0}}},
+		"13 of a rest of 22":         {106, 0, []group{{109, a, 0, 0}, {13, b, 1, 0}}},
+		"one of a rest of 22":        {106, 0, []group{{109, a, 0, 0}, {1, b, 1, 0}}},
+		"a low floor, and daemons":   {18, 131, []group{{109, a, 0, 0}, {5, b, 1, 0}}},
+		"a tenth of a large network": {1600, 0, []group{{1800, a, 0, 0}, {200, b, 1, 0}}},
+		"a sixth of a large network": {1600, 0, []group{{1660, a, 0, 0}, {340, b, 1, 0}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			network := Network{Live: c.live}
+			s, j := New(branch(a)), &Joiner{Network: network}
+			if j.pollAmong(1, s, c.required, c.groups...); s.Final() > 0 || j.Joined() || j.Doubt() != RivalFinal {
+				t.Fatalf("height %d is final, and the doubt is %q", s.Final(), j.Doubt())
+			}
+			s, j = New(branch(a)), &Joiner{Network: network, Trust: Trust{Key: peerOf(0).ServiceKey, Self: true}}
+			if j.pollAmong(1, s, c.required, c.groups...); s.Final() != 1 {
+				t.Error("one of the crowd that trusts itself has not gone on")
+			}
+			s, j = New(branch(a)), &Joiner{Network: network, Trust: Trust{Key: peerOf(c.groups[0].prefixes + c.groups[1].prefixes - 1).ServiceKey}}
+			for seed := range uint64(4) { // it takes minutes to hear a given one of 2,000
+				if _, tip := s.Tip(); tip != b.ID {
+					j.pollAmong(seed, s, c.required, c.groups...)
+				}
+			}
+			if _, tip := s.Tip(); tip != b.ID {
+				t.Errorf("it has not taken the block of the validator that it trusts, and height %d is final", s.Final())
+			}
+		})
+	}
+}
+
+// Its votes are those of a restart of all, at which 22 validators stay down.
+func TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway(t *testing.T) {
 	s := New(branch(a))
-	(&Joiner{Launch: true}).pollAmong(1, s, 106, group{119, a, 0, 0}, group{13, b, 1, 0})
-	knownbug.Shows(t, "joiners-few-founders", s.Final() > 0, "a joiner has finalised a rival of a block that a tenth of the prefixes call final")
+	new(Joiner).pollAmong(1, s, 106, group{109, a, 0, 0})
+	knownbug.Shows(t, "joiners-few-founders", s.Final() > 0, "a joiner has finalised a block, though 22 who are away may have finalised another")
+	s, j := New(branch(a)), &Joiner{Trust: Trust{Key: peerOf(120).ServiceKey}}
+	if j.pollAmong(1, s, 106, group{109, a, 0, 0}); s.Final() > 0 || j.Doubt() != TrustedAway {
+		t.Errorf("while the validator that it trusts is away, height %d is final, and the doubt is %q", s.Final(), j.Doubt())
+	}
 }
 
 func TestJoinersWaitForHoldersWhoAreTooFewToProveTheirBlock(t *testing.T) {
 	skipIfShort(t)
-	first, rival := new(Joiner), &Joiner{Launch: true}
+	first, rival := &Joiner{New: true}, new(Joiner)
 	first.pollAmong(1, New(branch()), 106, group{110, nil, 0, 0}, group{12, a, 1, 0})
 	rival.pollAmong(1, New(branch(a)), 1600, group{1660, a, 0, 0}, group{340, b, 1, 0})
-	knownbug.Shows(t, "joiners-wait", first.Doubt() == ChainAway && rival.Doubt() == RivalFinal, "after two minutes joiners still wait, though nobody lies")
+	knownbug.Shows(t, "joiners-wait", first.Doubt() == Unproven && rival.Doubt() == RivalFinal, "after two minutes joiners still wait, though nobody lies")
 }

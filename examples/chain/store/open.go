@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -86,8 +87,14 @@ func open(path string) (*Store, error) {
 				return err
 			}
 		}
-		s.Key = ed25519.NewKeyFromSeed(tx.Bucket(ownBucket).Get(seedEntry))
-		return nil
+		own := tx.Bucket(ownBucket)
+		s.Key = ed25519.NewKeyFromSeed(own.Get(seedEntry))
+		joined := own.Get(joinedEntry)
+		if joined == nil { // the store is new, or of a release that kept no such entry
+			joined = []byte{byte(min(1, finalHeight(tx)))}
+		}
+		s.New = !bytes.Equal(joined, []byte{1})
+		return own.Put(joinedEntry, bytes.Clone(joined))
 	})
 	if err != nil {
 		return nil, errors.Join(err, db.Close())

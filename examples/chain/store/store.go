@@ -24,9 +24,10 @@ var ErrNoBlock = errors.New("no such block")
 var (
 	idsBucket    = []byte("ids")    // height → ID, of final and preferred blocks alike
 	blocksBucket = []byte("blocks") // height → block
-	ownBucket    = []byte("own")    // the two entries below
+	ownBucket    = []byte("own")    // the entries below
 	seedEntry    = []byte("seed")   // of the validator's key
 	finalEntry   = []byte("final")  // the height of the last final block
+	joinedEntry  = []byte("joined") // 1 once the validator has joined or begun a chain, and 0 until then
 )
 
 // Store is safe for concurrent use. Reads do not wait for a write to reach the disk.
@@ -34,6 +35,8 @@ type Store struct {
 	db *bolt.DB
 	// Key is the validator's key, which is made when the store is.
 	Key ed25519.PrivateKey
+	// New says that Joined was not called before Open.
+	New bool
 
 	// writing keeps a commit and the change of synced together.
 	writing sync.Mutex
@@ -86,6 +89,11 @@ func (s *Store) Prefer(b *block.Block) error {
 // Finalise makes the preferred blocks final, up to a height.
 func (s *Store) Finalise(height uint64) error {
 	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(finalEntry, encode(height)) })
+}
+
+// Joined records that the validator has joined or begun a chain.
+func (s *Store) Joined() error {
+	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(joinedEntry, []byte{1}) })
 }
 
 // Read returns the height of the last final block, and up to limit IDs of the chain from a height on.

@@ -75,8 +75,8 @@ func TestAStoreOfTheFirstReleaseOpensWhole(t *testing.T) {
 	s := opened(t, dir)
 	final, chain, err := s.Read(0, 100)
 	must(t, err)
-	if hex.EncodeToString(s.Key[32:]) != key || final != 3 || len(chain.IDs) != 6 || chain.IDs[5].String() != tip {
-		t.Fatalf("key %x, final %d, chain %v", s.Key[32:], final, chain.IDs)
+	if hex.EncodeToString(s.Key[32:]) != key || s.New || final != 3 || len(chain.IDs) != 6 || chain.IDs[5].String() != tip {
+		t.Fatalf("key %x, new %t, final %d, chain %v", s.Key[32:], s.New, final, chain.IDs)
 	}
 	for height := uint64(1); height <= 5; height++ {
 		data, err := s.Block(height, chain.IDs[height])

@@ -20,7 +20,7 @@ func parseSmall(t *testing.T) *Map {
 
 func TestSpans(t *testing.T) {
 	want := map[uint32]int{7: 1, 64500: 255, 33_000_000: 1, 32769: 1}
-	if got, _ := parseSmall(t).holders(prefix.Rules{}); !maps.Equal(got, want) {
+	if got, _ := parseSmall(t).survey(prefix.Rules{}); !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -72,7 +72,7 @@ func BenchmarkCap(b *testing.B) {
 	}
 }
 
-// Each /16 of 10/8 is divided alike among four providers. A provider with three quarters holds it.
+// Each /16 of 10/8 is divided alike among four providers.
 func TestAMapNeverSplitsARange(t *testing.T) {
 	quarters := func(a, b, c, d int) string {
 		code := branch(branch(answer(a), answer(b)), branch(answer(c), answer(d)))
@@ -81,7 +81,7 @@ func TestAMapNeverSplitsARange(t *testing.T) {
 		}
 		return match(addrBits("10.0.0.0")[:104]) + code
 	}
-	for code, want := range map[string]int{quarters(1, 2, 3, 4): 256, quarters(1, 1, 2, 2): 256, quarters(1, 2, 1, 1): Buckets(800)} {
+	for _, code := range []string{quarters(1, 2, 3, 4), quarters(1, 1, 2, 2), quarters(1, 2, 1, 1)} {
 		m, err := Parse(pack(code))
 		if err != nil {
 			t.Fatal(err)
@@ -96,8 +96,55 @@ func TestAMapNeverSplitsARange(t *testing.T) {
 				}
 			}
 		}
-		if len(keys) != want {
+		if want := Buckets(800); len(keys) != want {
 			t.Errorf("10/8 has %d prefixes, want %d", len(keys), want)
+		}
+	}
+}
+
+// The cloud has a quarter of each /16 of 10/8, and another small provider has the rest of each.
+func TestACloudIsCappedInOtherProvidersRanges(t *testing.T) {
+	const cloud = 9999
+	for _, isFirst := range []bool{true, false} {
+		var ranges func(first, count int) string
+		ranges = func(first, count int) string {
+			switch owner := answer(1 + first); {
+			case count > 1:
+				return branch(ranges(first, count/2), ranges(first+count/2, count/2))
+			case isFirst:
+				return branch(branch(answer(cloud), owner), owner)
+			default:
+				return branch(owner, branch(owner, answer(cloud)))
+			}
+		}
+		m, err := Parse(pack(match(addrBits("10.0.0.0")[:104]) + ranges(0, 256)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for floor, want := range map[int]int{800: Buckets(800), 20_000: 256} {
+			rules, keys := m.Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
+			for quarter := range uint32(4 * 256) {
+				keys[rules.Of(prefix.V4(10<<24|quarter<<14, 1))] = true
+			}
+			if len(keys) != want {
+				t.Errorf("under a floor of %d, 10/8 has %d prefixes, want %d", floor, len(keys), want)
+			}
+		}
+	}
+}
+
+func TestAllOfAmazonIsCappedOnTheRealMap(t *testing.T) {
+	const amazon = 16509
+	m := realMap(t)
+	for _, floor := range []int{800, 8000} {
+		rules, keys := m.Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
+		for route, as := range m.Routes() {
+			if as == amazon && route.Addr().Is4() {
+				keys[rules.Of(hostAt(route.Addr()))] = true
+			}
+		}
+		if len(keys) > 2*Buckets(floor) {
+			t.Errorf("under a floor of %d it has %d prefixes", floor, len(keys))
 		}
 	}
 }

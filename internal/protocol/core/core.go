@@ -36,8 +36,7 @@ type Core struct {
 	changed Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
-	// started is when it was made, and savedLive the Live of the snapshot that it was made with.
-	started   Instant
+	// savedLive is the Live of the snapshot that it was made with.
 	savedLive float64
 	// relearnAt is the soonest that the memory may be set aside.
 	relearnAt Instant
@@ -47,7 +46,7 @@ type Core struct {
 
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
-	c := &Core{secrets: rand.NewChaCha8(cfg.Entropy), observer: cfg.Observer, started: now, changed: now, lossyUntil: now, crampedUntil: now}
+	c := &Core{secrets: rand.NewChaCha8(cfg.Entropy), observer: cfg.Observer, changed: now, lossyUntil: now, crampedUntil: now}
 	c.winners = limit.NewRing[prefix.Host](keptWinners)
 	random := rand.New(c.secrets)
 	c.x = exchange.New(exchange.Config{

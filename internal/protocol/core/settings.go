@@ -2,19 +2,15 @@ package core
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
-// oldWordTime is far longer than a newcomer takes to fetch the file that its peers have.
-const oldWordTime = 45 * time.Second
-
 // SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
-// Only word that is news to its peers too makes a newcomer ignore their warnings.
-func (c *Core) SetFloors(now Instant, floors Floors) {
-	if c.gate.Size.SetFloors(floors) && now-c.started >= oldWordTime {
+// Only its own operator's word makes a newcomer ignore warnings. Word from a peer may be old, and if it is news it ends them.
+func (c *Core) SetFloors(_ Instant, floors Floors) {
+	if c.gate.Size.SetFloors(floors) && c.spread.Giver().IsZero() {
 		c.gate.Size.Reset()
 	}
 }

@@ -109,7 +109,7 @@ func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
 	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
 	back := func(i int, usual float64, shrunkAt uint32) *node {
 		saved := Snapshot{Usual: usual, Served: time.Hour}
-		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: 3 * time.Hour, ShrunkAt: shrunkAt})
+		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: time.Minute, ShrunkAt: shrunkAt})
 	}
 	stale, withOldWord, informed := back(101, 45, 0), back(102, 100, 1), back(103, 100, 0)
 	w.run(3*time.Minute, func() {

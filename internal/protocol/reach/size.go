@@ -68,6 +68,8 @@ type Size struct {
 	// present sums live prefixes times seconds, since the node had served for began.
 	present       float64
 	served, began time.Duration
+	// lately is the part of served that is of this run.
+	lately time.Duration
 }
 
 // NewSize returns the requirement of a node that saw a size some time ago.
@@ -141,13 +143,14 @@ func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elaps
 func (s *Size) rest(elapsed time.Duration) {
 	length := s.served - s.began
 	s.served = time.Duration(float64(min(s.served, spanParts*longestSpan)) * left(elapsed, servedHalfLife))
-	s.began = s.served - length
+	s.began, s.lately = s.served-length, min(s.lately, s.served)
 	s.usual *= left(elapsed, halfLife)
 }
 
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live float64) {
 	s.served += elapsed
+	s.lately += elapsed
 	s.present += live * elapsed.Seconds()
 	length := s.served - s.began
 	if length <= 0 {

@@ -29,9 +29,9 @@ func (g *Gate) heedWarnings() {
 	}
 }
 
-// isNew reports whether the node has no size to go by, or one from before a long rest, which may be as stale as its floor.
+// isNew reports whether the node has no size to go by, or one from before a restart or a long pause, which may be as stale as its floor.
 // Nor has anybody told it that what it reaches will do.
-func (s *Size) isNew() bool { return !s.accepted && (s.usual == 0 || s.served < firstSize) }
+func (s *Size) isNew() bool { return !s.accepted && (s.usual == 0 || s.lately < firstSize) }
 
 // Warned records that a try's answer held a warning.
 func (m *Meter) Warned(try Try) {

@@ -38,7 +38,7 @@ func TestAThiefsWordDoesNotOutlastAReload(t *testing.T) {
 }
 
 func TestOldWordOfALossLeavesANewcomerNew(t *testing.T) {
-	for saved, isNew := range map[Usual]bool{{}: true, {All: 100}: true, {Served: firstSize}: true, {All: 100, Served: firstSize}: false, {Accepted: true}: false} {
+	for saved, isNew := range map[Usual]bool{{}: true, {All: 100}: true, {Served: firstSize}: true, {All: 100, Served: time.Hour}: true, {Accepted: true}: false} {
 		s := NewSize(Floors{All: 8}, 0.8, saved, 0)
 		for shrunkAt := range uint32(3) {
 			if s.SetFloors(Floors{All: 8, ShrunkAt: shrunkAt}); s.isNew() != isNew {
@@ -56,13 +56,17 @@ func TestAResetIsKeptAsSuchUntilThereIsAUsualSize(t *testing.T) {
 		t.Errorf("it keeps %+v", s.Lasting())
 	}
 	s.watch(time.Hour, 100)
-	for off, isNew := range map[time.Duration]bool{time.Hour: false, 3 * time.Hour: true} {
-		back := NewSize(floors, 0.8, s.Lasting(), off)
-		if back.isNew() != isNew {
-			t.Errorf("after %v off it is new: %v", off, !isNew)
+	restarted, paused, napped := NewSize(floors, 0.8, s.Lasting(), time.Second), s, s
+	paused.rest(3 * time.Hour)
+	if napped.rest(time.Minute); napped.isNew() {
+		t.Error("a short pause has made it new")
+	}
+	for name, back := range map[string]*Size{"restart": &restarted, "long pause": &paused} {
+		if back.watch(10*time.Second, 100); !back.isNew() {
+			t.Errorf("after a %s it heeds no warning", name)
 		}
-		if back.watch(firstSize+time.Second, 100); back.isNew() {
-			t.Errorf("after %v off it stays new", off)
+		if back.watch(firstSize, 100); back.isNew() {
+			t.Errorf("after a %s it stays new", name)
 		}
 	}
 }

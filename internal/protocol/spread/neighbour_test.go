@@ -10,13 +10,14 @@ import (
 )
 
 // heldUp returns how long a file takes to leave a node that nobody draws, up to a limit. A neighbour with
-// so many addresses in its prefix has been offering junk to all 100 peers since some time before.
-func heldUp(t *testing.T, addresses int, since, limit time.Duration) time.Duration {
+// so many addresses in its prefix has been offering junk to all 100 peers since some time before. They count so many live prefixes.
+func heldUp(t *testing.T, addresses int, live float64, since, limit time.Duration) time.Duration {
 	w := newWorld()
 	w.giveJunk(1)
 	var peers []*node
 	for i := range 100 {
 		peers = append(peers, w.add(t, hostIn(10+i, 0), 1))
+		peers[i].Live = func() float64 { return live }
 	}
 	publisher := w.add(t, hostIn(2, 0), 2)
 	// The neighbour is always first: it offers every 10 s, and the publisher meets every peer in the next step.
@@ -43,11 +44,21 @@ func heldUp(t *testing.T, addresses int, since, limit time.Duration) time.Durati
 
 func TestANeighbourWithAFewAddressesCannotHoldAFileForGood(t *testing.T) {
 	for _, addresses := range []int{1, 4} {
-		if took := heldUp(t, addresses, 10*time.Second, time.Hour); took > offerTime {
+		if took := heldUp(t, addresses, manyPeers-1, 10*time.Second, time.Hour); took > offerTime {
 			t.Errorf("%d addresses that have just begun hold it for %v", addresses, took)
 		}
-		if took := heldUp(t, addresses, 25*time.Minute, time.Hour); took > time.Minute {
+		if took := heldUp(t, addresses, manyPeers-1, 25*time.Minute, time.Hour); took > time.Minute {
 			t.Errorf("%d addresses that are always at it hold it for %v", addresses, took)
+		}
+	}
+}
+
+func TestAmongManyPeersANeighbourWithAFewAddressesHoldsNoFile(t *testing.T) {
+	for _, addresses := range []int{0, 1, 4} {
+		for _, since := range []time.Duration{10 * time.Second, 5 * time.Minute, 25 * time.Minute} {
+			if took := heldUp(t, addresses, 100, since, time.Hour); took > time.Minute {
+				t.Errorf("%d addresses that began %v before hold it for %v", addresses, since, took)
+			}
 		}
 	}
 }

@@ -33,6 +33,8 @@ const (
 	// A prefix whose offer brought nothing has its next ones by lot, for up to lotTime. See winsLot.
 	lotTime  = 24 * time.Hour
 	lotSteps = 5
+	// Among manyPeers even a first offer goes by lot. All of them turn an honest one away once in ten million times.
+	manyPeers = 33
 	// See pick.
 	skipOdds = 3
 	// apartTime is three times as long as a file takes to reach every node.
@@ -78,6 +80,8 @@ type Config struct {
 	Ignore bool
 	// Read, if set, hears of each reading. It must not call back into the core.
 	Read func(now time.Duration, r Reading)
+	// Live, if set, returns how many prefixes answer the node.
+	Live func() float64
 }
 
 // Spreader keeps a node's chain of files up with its peers'.
@@ -226,7 +230,8 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 // onOffer spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
 func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Edition) {
 	now, key := s.x.Now(), uint64(s.x.Rules.Of(caller))
-	if !s.tried.Add(now, key, 1) && !s.winsLot(key, caller) {
+	byLot := !s.tried.Add(now, key, 1) || s.Live != nil && s.Live() >= manyPeers
+	if byLot && !s.winsLot(key, caller) {
 		return
 	}
 	if s.offered.Add(now, key, 0) && s.fromCallers.Take(now) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // The sources of the file in force. The root package documents them.
@@ -38,6 +39,8 @@ type Keeper struct {
 	Chain *netfile.Chain
 	// Disowned says that the local file has undone, at this start, a kept one that told of a later loss.
 	Disowned bool
+	// shelved is the last file that the disk had at the start, if the node ignores publishers.
+	shelved wire.Edition
 	// behind wakes Run.
 	behind clock.Signal
 
@@ -61,10 +64,18 @@ func New(local policy.Local, kept [][]byte) *Keeper {
 	k := &Keeper{local: local, Chain: local.Chain(kept), behind: clock.NewSignal()}
 	k.InForce = policy.Decide(&local, k.Chain.Newest())
 	k.Source = k.sourceOf(k.File, Disk)
-	if len(kept) > 0 && !local.IgnorePublishers && len(local.File.Publishers) > 0 {
-		last, err := netfile.Parse(kept[len(kept)-1])
-		k.Disowned = err == nil && last.ShrunkAt > k.File.ShrunkAt
+	if len(kept) == 0 || len(local.File.Publishers) == 0 {
+		return k
 	}
+	last, err := netfile.Parse(kept[len(kept)-1])
+	if err != nil {
+		return k
+	}
+	vouched := k.File
+	if local.IgnorePublishers {
+		k.shelved, vouched = last.Edition, netfile.NewChain(local.File, local.Rules.Private, kept).Newest()
+	}
+	k.Disowned = last.ShrunkAt > vouched.ShrunkAt
 	return k
 }
 
@@ -76,9 +87,10 @@ func (k *Keeper) Lookup() func(netip.Addr) uint32 {
 	return k.Holders.Lookup
 }
 
-// Kept returns what the disk is to have, or nil for a node that follows no publishers. It needs the driver's Do.
+// Kept returns what the disk is to have, or nil for a node that has no publishers. One that ignores
+// them leaves their later files there too, for when it follows them again. It needs the driver's Do.
 func (k *Keeper) Kept() *store.NetworkFiles {
-	if len(k.File.Publishers) == 0 {
+	if len(k.File.Publishers) == 0 || k.shelved.After(k.File.Edition) {
 		return nil
 	}
 	return new(keptOf(k.Chain))

@@ -7,7 +7,6 @@ package policy
 
 import (
 	"cmp"
-	"net/netip"
 	"slices"
 
 	"github.com/tessellate/peersample/internal/host/names"
@@ -75,15 +74,6 @@ func Decide(local *Local, newest *netfile.File) InForce {
 	}
 	if f.ASMap != nil {
 		f.Rules = f.ASMap.Cap(local.Rules, f.Floors.All)
-	} else if buckets := asmap.Buckets(f.Floors.All); !f.Rules.Private && buckets < 64 {
-		// Without a map, each IPv4 /10 is capped as an AS would be.
-		f.Rules.Buckets, f.Rules.AS = buckets, func(a netip.Addr) uint32 {
-			if !a.Is4() {
-				return 0
-			}
-			b := a.As4()
-			return 1 + uint32(b[0])<<2 + uint32(b[1])>>6
-		}
 	}
 	// The local file's seeds stay. They are how a node that remembers nobody gets the
 	// next file, if the newest has mistyped ones.

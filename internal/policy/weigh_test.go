@@ -68,3 +68,21 @@ func TestNoCapIsFairBothToACloudAndAgainstIt(t *testing.T) {
 		t.Errorf("the best cap leaves one of the two attackers %.1f%%", 100*best)
 	}
 }
+
+// The cap is raised until the map takes no more than a third of the count. Whoever rents enough of the cloud raises it.
+func TestRaisingTheCapGivesALargeCloudBackToItsRenter(t *testing.T) {
+	rules := prefix.Rules{AS: func(a netip.Addr) uint32 { return map[bool]uint32{true: 7}[a.As4()[0] < 40] }}
+	for _, c := range []struct {
+		cloud, others uint32
+		least         float64
+	}{{500, 500, 0.25}, {128, 120, 0.27}, {2875, 1000, 0.61}} {
+		cloud, all := inSlash16s(20<<8, c.cloud, 1), float64(c.cloud+c.others)
+		weight := 0.0
+		for rules.Buckets = 1; 3*(weight+float64(c.others)) < 2*all; rules.Buckets += 1 + rules.Buckets/50 {
+			weight = rules.Weigh(slices.Values(cloud))
+		}
+		if share := weight / (weight + float64(c.others)); share < c.least || share > c.least+0.01 {
+			t.Errorf("%+v: the cloud has %.1f%%", c, 100*share)
+		}
+	}
+}

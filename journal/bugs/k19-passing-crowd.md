@@ -25,6 +25,16 @@ Young nodes halt more often, and the halt does not fade, since a cut would fade 
 
 On the other side, 16 daemons in a cut to 68% went from 4 over 15% to none serving. A restart carries only 48 minutes of service over, since the spans are not saved, and a node that restarted daily would otherwise never learn of growth.
 
+## What else was weighed
+
+Each way back to b4fec10's fewer halts lets a node that has served pass 15% in some cut, so none was built:
+
+- Two thirds of a young size. Attackers then have a mean of 15%, which is the table's other side.
+- A young size that fades while the node refuses. A long cut would wear it down too.
+- Serving when older peers do. They also serve in a cut that follows a real growth, which they learn last.
+
+A crowd outside the clouds also counts at once if [a map comes during its visit](map-after-visit-lowers-size.md): a tester saw six visitors halt daemons that got a map in those 25 s. The memory does not say which hosts the usual size was of.
+
 ## Test
 
 `TestACrowdThatLeavesHaltsAYoungNode` shows it. `TestTheBusyHoursOfADayAreNotLasting` and `TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing` hold the rest.

@@ -16,17 +16,17 @@ A node requires four fifths of its usual size, as a right floor would, and the s
 
 A second reader saw that a newcomer which starts in a cut has more than its floor: its honest peers are refusing. So a node that is cut off, and whose usual size requires more than its floor, sets the flag Warning in its Answers. A node without a usual size refuses with `cut_off`, and gives no partial round either, while over a third of its latest 160 answered draws carry it (`reach/warning.go`). Among 100 modelled nodes cut to 45 under a floor of 40, the newcomer then gave no sample in the cut, where it had served. One that was already serving stopped 9 s after the cut. The lab's `floor-half-cut`, which broke fairness at such nodes, keeps every promise.
 
-Attackers hold at most an eighth of a right floor, so their warnings stop nobody. A warning is never passed on, so none outlasts its cause. `reset-reach`, or a `shrunk-at` that rises while the node runs, makes a node ignore warnings, also after a restart. Earlier releases neither send nor heed them.
+Attackers hold at most an eighth of a right floor, so their warnings stop nobody. A warning is never passed on, so none outlasts its cause. `reset-reach`, or a higher `shrunk-at` that is reloaded or published at that node, makes it ignore warnings until it has a usual size, also after a restart. Earlier releases neither send nor heed them.
 
-It costs this: while over a third of a network refuse after [a passing crowd](k19-passing-crowd.md), newcomers wait with them, and attackers can make up a tenth of that third.
+It costs this: while over a third of a network refuse after [a passing crowd](k19-passing-crowd.md), newcomers and nodes that restart wait with them, and attackers can make up a tenth of that third.
 
-A node that came back with a usual size as stale as its floor used to heed no warning, and served in that cut. One that has been off for about two hours, or for less after a short run, now heeds them until it has served for 50 s. If it falls short of its own size, it still gives partial rounds and warns others.
+A node that came back with a usual size as stale as its floor used to heed no warning, and served in that cut. After a restart or a pause of hours it now heeds them until it has served for 50 s. Two daemons that came back into a split then both refused. If it falls short of its own size, it still gives partial rounds and warns others.
 
 A reset was saved as 49.5 s of service without a size, and read back as 49 s, so a young node that restarted heeded warnings again. Memory format 4 has a byte for it. An earlier release ignores that memory after a downgrade.
 
 ## What is left
 
-A newcomer still serves if two thirds of the peers in its reach are hostile, new, of an earlier release, or have yet to notice the cut. A node that has only just restarted with a stale size heeds no warning, nor does one that fetches word of some past loss over 45 s after its start.
+A newcomer still serves if two thirds of the peers in its reach are hostile, new, of an earlier release, or have yet to notice the cut. A node that is running heeds no warning, though its usual size can lag a day behind a growth.
 
 With only hostile seeds it draws 100%, and no rule in the node can mend that. Take a small, honest network whose size makes the floor right. Its newcomers must serve within a minute. Attackers with as many prefixes can run honest nodes there, and hide the rest. The newcomer then gets the same packets in both worlds, and has the same file, so it serves in both. Only outside knowledge helps: a fresh floor, or an honest seed. A date in the file would halt every newcomer of a healthy network whose publishers are late.
 

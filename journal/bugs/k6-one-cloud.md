@@ -12,19 +12,17 @@ Each /16 is a prefix, and the map is off by default.
 
 ## What was tried
 
-We worked out a cap on each /10, like that on an AS. The Ethereum data has only counts for each /16, and not where they lie. So honest prefixes were placed at random among the routed /16s of the asmap-data map of 2025-12-04, with none or 30% of them in eight clouds' ASes. These are expected counts for one placement, not runs of nodes:
+A cap on each /10, like that on an AS, was built in "Try a cap on each /10 for nodes without a map". Two daemons ran for 2 minutes against each layout. The tester's attacker drew 7.2%. The same 256 addresses, eight to a /10, drew 21.6%, and Amazon alone has that many in more blocks.
 
-| Honest /16s | Their count falls by | Four /10s get | 256 of Amazon's /16s, at random, get |
-|---|---|---|---|
-| 100 | 2 to 2.5% | 7.6% | 59% |
-| 1,000 | 3 to 4% | 7.4% | 20% |
-| 6,125 | 0 | 4.0% | 4.0% |
+The Ethereum data has only counts for each /16, and not where they lie. So networks of its shape were placed at random among the routed /16s of the asmap-data map of 2025-12-04, with none or 30% of them in eight clouds' ASes. These are expected counts for one placement:
 
-It stops the tester's layout, and not the same rent at the same provider. It also takes margin from every floor in use, and nodes of two releases would count differently. So it was not built. Scattered /16s of one provider look like as many providers, so only a map can help, and the `asmap` setting gives 2%.
+| Honest /16s | Their count falls by |
+|---|---|
+| 80 | 1.9 to 6.9% |
+| 400 to 3,089 | 3.0 to 4.3% |
+| 6,125 | 0, since the cap is over a /10's 64 and does nothing |
 
-## Left to try
-
-A second reader holds that this shows a cost, and not that no fix exists: the cap on each /10 does mend the case of a few ranges.
+So wherever the cap acts, it takes a sixth of the margin of every floor in use, honest /16s no longer have equal chances, and nodes of two releases count differently. An attacker evades it at no cost. It was taken out again. Scattered /16s of one provider look like as many providers, so only a map can help.
 
 ## Test
 

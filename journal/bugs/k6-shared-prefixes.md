@@ -12,7 +12,7 @@ A /16 counted once for each capped AS in it, and an AS was capped for touching m
 
 ## Fix
 
-A map only merges. A range goes whole to the AS that has over half of its routed addresses, or to none, and an AS is capped for the ranges that it so holds. The same attackers then got 1.0%.
+A map only merges. A range goes whole to one AS. The same attackers then got 1.0%.
 
 ## Test
 
@@ -20,4 +20,4 @@ A map only merges. A range goes whole to the AS that has over half of its routed
 
 ## Cost
 
-A cloud's scattered /24s escape its cap, as they do without a map. A map's count can differ a little from the last release's. What merging does to everyone else's share is [open](map-raises-other-shares.md).
+Which AS that is [matters](cloud-escapes-cap.md). What merging does to everyone else's share is [open](map-raises-other-shares.md).

@@ -14,12 +14,20 @@ Whatever a cap takes from a cloud goes to everyone else.
 
 Every cap from 1 to 500, on that network, by expected counts. A node sees the same hosts whether the cloud's tenants are honest or are one attacker. If the cloud counts for under 167 prefixes, the attackers outside get over 15%. If it counts for over 88, it does. The best leaves each 16.7%. So no weighting is fair in both cases, and the promised cap of 2.5% of the floor is far from it.
 
-That leaves refusing. A map can't be refused when it is loaded, since it does not say where the nodes will be. A node could refuse to serve while the map takes over a third of its count, or over a sixth to hold in a cut too. Whoever rents in that many /16s of one cloud could then halt every node, which is the attack that a map is for. The operator could end the halt only by dropping the map, and so giving the cloud its whole share. That was not built. With a map, the promise holds for a tenth of the prefixes as capped.
+One way out is to refuse. A map can't be refused when it is loaded, since it does not say where the nodes will be. A node could refuse to serve while the map takes over a third of its count, or over a sixth to hold in a cut too. Whoever rents in that many /16s of one cloud could then halt every node, which is the attack that a map is for. The operator could end the halt only by dropping the map, and so giving the cloud its whole share. That was not built. With a map, the promise holds for a tenth of the prefixes as capped.
 
-## Left to try
+A second reader proposed that the node raise the cap, so that a map never takes over a third of the count. That holds a tenth of the /16s to a mean of 15%. But whoever rents in enough of a cloud then raises its cap. By expected counts:
 
-A second reader found a third way. The node could raise the cap, so that a map never takes over about a third of the count. A very large cloud would then get more than it does today, and less than with no map.
+| The attacker's /16s in one cloud | Honest /16s | It gets today | With the raised cap |
+|---|---|---|---|
+| 500 | 500 | 2% | 25% |
+| 128, as in the lab's `TestAMapCapsAnAttackerInACloud` | 120 | 1.6% | 27% |
+| 2,875, as Amazon has | 1,000 | 2% | 61% |
 
-## Test
+That trades a wrong answer in a network that is mostly in clouds for a worse one that anybody can rent, so it was not built into the node. That lab test also demands that nodes serve while the map takes half of the count. Neither refusing nor raising can pass it.
 
-`TestAMapRaisesTheShareOfATenthOfTheRanges`, and `TestNoCapIsFairBothToACloudAndAgainstIt` for the attempt.
+On the real map, with honest nodes placed at random, a tenth of the /16s has [12.5 to 13%](cloud-escapes-cap.md), and a quarter more in a cut down to the floor.
+
+## Tests
+
+`TestAMapRaisesTheShareOfATenthOfTheRanges`. `TestNoCapIsFairBothToACloudAndAgainstIt` and `TestRaisingTheCapGivesALargeCloudBackToItsRenter` hold the attempts.

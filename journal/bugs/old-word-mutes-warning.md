@@ -12,16 +12,18 @@ The node took the word for a `reset-reach`, after which it heeds no warning.
 
 ## Fix
 
-Word of a loss that comes in a node's first 45 s leaves a newcomer new. A real cure ends its peers' warnings anyway.
+Word of a loss that comes from a peer leaves a newcomer new. A real cure ends its peers' warnings anyway.
 
-## Test
+## Tests
 
-`TestOldWordOfALossLeavesANewcomerNew`.
+`TestOldWordOfALossLeavesANewcomerNew` and `TestWordThatANewcomerFetchesMutesNoWarningButACureEndsThem`.
 
 ## Cost
 
-A newcomer that reaches no peer with the file for 45 s can still take old word for news.
+After a cure, a newcomer waits until most of its latest draws carry no warning.
 
 ## What did not work
+
+Taking only the word of a node's first 45 s for old. A tester of the operator's tools brought a newcomer's link up after 50 s, and it served in the split.
 
 Leaving it new whenever the word comes. An operator's word at that one node then did nothing, and `TestAnOperatorsWordOutranksWarnings` failed.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -147,4 +148,30 @@ func TestAllOfAmazonIsCappedOnTheRealMap(t *testing.T) {
 			t.Errorf("under a floor of %d it has %d prefixes", floor, len(keys))
 		}
 	}
+}
+
+// Each of two providers has half of 10/8. The cloud has half of each of their first 32 /16s.
+func TestACloudInTheRangesOfTwoWiderProvidersHasBothCaps(t *testing.T) {
+	const cloud, floor = 9999, 400
+	half := func(provider int) string {
+		shared := branch(answer(cloud), answer(provider))
+		for range 5 {
+			shared = branch(shared, shared)
+		}
+		return branch(branch(shared, answer(provider)), answer(provider))
+	}
+	m, err := Parse(pack(match(addrBits("10.0.0.0")[:104]) + branch(half(1), half(2))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	rules, keys := m.Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
+	for second := range uint32(256) {
+		if h := prefix.V4(10<<24|second<<16, 1); m.Lookup(h.Addr()) == cloud {
+			keys[rules.Of(h)] = true
+		}
+	}
+	if len(keys) > 2*Buckets(floor) {
+		t.Errorf("it has %d prefixes", len(keys))
+	}
+	knownbug.Shows(t, "cloud-escapes-cap", len(keys) > Buckets(floor), "it has %d prefixes, and the cap is %d", len(keys), Buckets(floor))
 }

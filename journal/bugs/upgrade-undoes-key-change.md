@@ -1,6 +1,6 @@
 # A change of keys that the fifth release signed is lost after one with `publishers-at`
 
-Open for a new node whose first file already has `publishers-at`. Mended for upgraded nodes, and for newcomers that start from an earlier file. Found by a tester of the signed files. It is what remains of [restart-undoes-key-change](restart-undoes-key-change.md), and needs publishers who sign with both releases.
+Open for a new node that starts from a later file than serial 1. Mended for upgraded nodes, and for newcomers that have the whole history. Found by a tester of the signed files. It is what remains of [restart-undoes-key-change](restart-undoes-key-change.md), and needs publishers who sign with both releases.
 
 ## How it showed
 
@@ -12,13 +12,15 @@ b4fec10 can't sign `publishers-at` and does not keep file 3. Straight after file
 
 ## What is mended
 
-A file that the fifth release has signed is judged by what it undoes, where the node can tell that: its chain starts before the first `publishers-at`. A file that the node took after it had the local file's publishers stays, unless the chain shows that it undoes a change. In the tester's case all 13 daemons then had serial 4, and refused the replaced key.
+A file that the fifth release has signed is judged by what it undoes, where the node can tell that: its chain starts at serial 1. A file that the node took after it had the local file's publishers stays, unless the chain shows that it undoes a change. In the tester's case all 13 daemons then had serial 4, and refused the replaced key.
 
 It costs this: a node of b4fec10 that took [an old draft](old-draft-revives-key.md) signed by that release, and has no signed file from before the change, keeps the draft when it is upgraded. Its peers with the first file do too.
 
 ## What is left
 
 A new node that starts from file 2 does not know which list that replaced. The change and an old draft then differ in nothing: each lacks `publishers-at`, names a key that is new to the node, and has the signatures in force. Taking both failed all four cases of `TestAnOldDraftUnderALaterSerialUndoesNoChange`. So it refuses both, and warns that its peers have another file. The next file with a higher `publishers-at` reaches it, if enough of its publishers sign that. b4fec10 can't start from file 2 at all.
+
+A first fix asked only that the chain start before `publishers-at`, and looked only at changes that this release had signed. A tester of the operator's tools then had ten daemons take a draft from before an earlier change: see `TestPublishersAtGuardsAnEarlierChangeToo`.
 
 ## Tests
 

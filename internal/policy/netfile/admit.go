@@ -25,13 +25,14 @@ func (c *Chain) admitKept(f *File) error {
 func (c *Chain) admitList(f *File, taken bool) error {
 	first, newest := c.files[0], c.Newest()
 	tie := f.Serial == newest.Serial && !c.newestKeptPublishers()
+	knowsAll := first.Serial <= 1 && first.Serial < f.Serial
 	switch {
 	case f.signers.equal(newest.signers):
 	case f.PublishersAt != 0 && f.PublishersAt == newest.PublishersAt && (taken || first.Serial < f.PublishersAt) && c.spares(f):
-	case tie && newest.PublishersAt == 0 && first.Serial < f.Serial && c.spares(f):
+	case tie && newest.PublishersAt == 0 && knowsAll && c.spares(f):
 	case tie:
 		return fmt.Errorf("it names other publishers than the file of serial %d that is in force", f.Serial)
-	case !f.sealed && f.PublishersAt == 0 && (taken || first.PublishersAt == 0) && c.undone(f, true) == 0:
+	case !f.sealed && f.PublishersAt == 0 && (taken || knowsAll) && c.undone(f, false) == 0:
 	default:
 		return c.checkMeant(f, c.undone(f, true))
 	}

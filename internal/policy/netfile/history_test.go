@@ -111,3 +111,16 @@ func TestANodeThatTookAnOldDraftIsWonBack(t *testing.T) {
 	catchUp(late, ahead)
 	wantSerial(t, late, 4)
 }
+
+// The fifth release signed the first change and the draft. A node that starts later does not know the first list.
+func TestPublishersAtGuardsAnEarlierChangeToo(t *testing.T) {
+	first, second := plain(1, 100, 1, alice, bob, carol), unsealed(t, plain(2, 100, 1, alice, bob, dave), alice)
+	third := signedBy(t, meant(3, 100, 1, alice, erin, dave), alice)
+	for _, list := range [][]key{{alice, bob, carol}, {alice, carol, dave}, {alice, carol}} {
+		draft := unsealed(t, plain(4, 100, 1, list...), alice)
+		wantArrival(t, false, first, []string{second, third}, draft)
+		wantArrival(t, false, second, []string{third}, draft)
+		silent := signedBy(t, plain(3, 100, 1, alice, bob, dave, erin), alice)
+		wantArrival(t, false, second, []string{silent}, string(outranking(t, silent, plain(3, 100, 1, list...), alice)))
+	}
+}

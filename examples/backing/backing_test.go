@@ -16,13 +16,13 @@ func peer(number int, age time.Duration) peersample.Peer {
 func TestMostOfTheRequiredPrefixesAreEnough(t *testing.T) {
 	var c Count
 	for i := range 90 {
-		if c.Enough(100) {
+		if c.Enough(new(Roll), 100) {
 			t.Fatalf("%d prefixes are enough", i)
 		}
 		c.Add([]peersample.Peer{peer(i, time.Hour), peer(0, time.Hour)})
 	}
-	if !c.Enough(100) || c.Enough(0) {
-		t.Errorf("90 prefixes are enough of 100: %t, and of an unknown number: %t", c.Enough(100), c.Enough(0))
+	if !c.Enough(new(Roll), 100) || c.Enough(new(Roll), 0) {
+		t.Errorf("90 prefixes are enough of 100: %t, and of an unknown number: %t", c.Enough(new(Roll), 100), c.Enough(new(Roll), 0))
 	}
 }
 
@@ -30,7 +30,7 @@ func TestRangesOfACappedSystemCountOnce(t *testing.T) {
 	var c Count
 	a, b := peer(1, 0), peer(2, 0)
 	a.Prefix.AS, b.Prefix.AS = 7, 7
-	if c.Add([]peersample.Peer{a, b}); c.Enough(2) {
+	if c.Add([]peersample.Peer{a, b}); c.Enough(new(Roll), 2) {
 		t.Error("they count twice")
 	}
 }
@@ -40,7 +40,7 @@ func TestEachNewDrawCountsOnceHoweverSlowlyTheyCome(t *testing.T) {
 	for _, prefixes := range []int{30, 5000} {
 		var c Count
 		for poll := range Draws + 1 {
-			if c.Enough(10_000) {
+			if c.Enough(new(Roll), 10_000) {
 				t.Fatalf("among %d prefixes, enough after %d polls", prefixes, poll)
 			}
 			var backers []peersample.Peer
@@ -49,7 +49,7 @@ func TestEachNewDrawCountsOnceHoweverSlowlyTheyCome(t *testing.T) {
 			}
 			c.Add(backers)
 		}
-		if !c.Enough(10_000) {
+		if !c.Enough(new(Roll), 10_000) {
 			t.Errorf("among %d prefixes, %d draws are not enough", prefixes, c.draws)
 		}
 	}

@@ -1,22 +1,103 @@
 package backing
 
 import (
+	"math/rand/v2"
+	"net/netip"
 	"testing"
-	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestBothSidesOfASplitThroughThePrefixesHaveEnough(t *testing.T) {
-	const prefixes, required = 24, 20
-	var sides [2]Count
-	for side := range sides {
-		for number := range prefixes {
-			backer := peer(number, time.Second)
-			backer.ID = peersample.ID{byte(side), byte(number)}
-			sides[side].Add([]peersample.Peer{backer})
+// network has so many hosts in each prefix, except that attackers have a tenth of them, and ever new hosts.
+type network struct {
+	prefixes, hosts int
+	random          *rand.Rand
+	roll            Roll
+}
+
+// backs returns after how many polls a choice has enough, if only some hosts are in reach, or zero for never.
+// Those in reach all back it, as do the attackers if they are helpful.
+func (n *network) backs(inReach func(prefix, host int) bool, helpful bool, polls int) (enough int) {
+	var c Count
+	for poll := range polls {
+		var all, backers []peersample.Peer
+		for len(all) < 5 { // 20 draws a second
+			prefix, host := n.random.IntN(n.prefixes), n.random.IntN(n.hosts)
+			attacker := prefix < n.prefixes/10
+			switch {
+			case attacker && !helpful:
+				host = n.random.IntN(1 << 16)
+			case !attacker && !inReach(prefix, host):
+				continue
+			}
+			p := peer(prefix, 0)
+			p.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{byte(prefix >> 8), byte(prefix), byte(host >> 8), byte(host)}), 1)
+			if all = append(all, p); helpful || !attacker {
+				backers = append(backers, p)
+			}
+		}
+		n.roll.Add(all, n.required())
+		if c.Add(backers); enough == 0 && c.Enough(&n.roll, n.required()) {
+			enough = 1 + poll
 		}
 	}
-	knownbug.Shows(t, "split-through-prefixes", sides[0].Enough(required) && sides[1].Enough(required), "two halves with no node in common each back a choice")
+	return enough
+}
+
+func (n *network) required() int { return n.prefixes * 4 / 5 }
+
+func everyone(int, int) bool { return true }
+
+func newNetwork(prefixes, hosts int) *network {
+	n := &network{prefixes: prefixes, hosts: hosts, random: rand.New(rand.NewPCG(1, 0))}
+	n.backs(everyone, true, 2*callPolls)
+	return n
+}
+
+func TestHalfOfEachPrefixNeverHasEnough(t *testing.T) {
+	for _, size := range [][2]int{{24, 2}, {24, 20}, {110, 4}, {400, 2}} {
+		for name, side := range map[string]func(prefix, host int) bool{
+			"of all prefixes":      func(_, host int) bool { return host%2 == 0 },
+			"of all that it holds": func(prefix, host int) bool { return prefix%10 == 3 || prefix%10 != 4 && host%2 == 0 },
+		} {
+			n := newNetwork(size[0], size[1])
+			if polls := n.backs(side, true, 4*callPolls); polls > 0 {
+				t.Errorf("%v: half %s has enough after %d polls", size, name, polls)
+			}
+			if n.backs(everyone, true, callPolls) == 0 {
+				t.Errorf("%v: after the heal all have not enough", size)
+			}
+		}
+	}
+}
+
+func TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll(t *testing.T) {
+	for _, size := range [][2]int{{24, 1}, {24, 2}, {110, 4}, {200, 50}, {5000, 10}} {
+		n := newNetwork(size[0], size[1])
+		polls := n.backs(everyone, false, callPolls)
+		if t.Logf("%v: enough after %d s", size, polls/4); polls == 0 || n.roll.size > MaxRoll {
+			t.Errorf("%v: enough after %d polls, with %d on the roll", size, polls, n.roll.size)
+		}
+	}
+	n, half := newNetwork(24, 2), func(_, host int) bool { return host == 0 }
+	n.backs(half, false, 10*callPolls)
+	if n.backs(half, true, callPolls) > 0 {
+		t.Error("attackers have pushed the other half off the roll")
+	}
+}
+
+func TestHostsThatGoAFewAtATimeAreStruckOff(t *testing.T) {
+	n := newNetwork(30, 10)
+	for left := 9; left > 3; left-- {
+		if n.backs(func(_, host int) bool { return host < left }, true, 2*callPolls) == 0 {
+			t.Fatalf("%d of 10 hosts in each prefix have not enough", left)
+		}
+	}
+}
+
+func TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest(t *testing.T) {
+	n := &network{prefixes: 24, hosts: 2, random: rand.New(rand.NewPCG(1, 0))}
+	polls := n.backs(func(_, host int) bool { return host == 0 }, true, callPolls)
+	knownbug.Shows(t, "split-through-prefixes", polls > 0, "a program that starts in a split takes its half for the whole")
 }

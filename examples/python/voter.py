@@ -21,6 +21,8 @@ BETA = 20  # wins in a row that decide
 INTERVAL_MS = 250  # between polls
 # A colour also needs votes from this share of the required prefixes, or from so many new draws.
 SHARE, DRAWS = 0.9, 300
+TURNOUT = 0.8  # of the known hosts of their prefixes, for draws to be enough
+MAX_HOSTS = 8  # that are known of one prefix
 FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
 
 
@@ -61,23 +63,53 @@ def set_reply(pipe: Pipe, colour: bytes, expiry: str) -> None:
     pipe.receive()
 
 
+def prefix_of(peer: dict[str, Any]) -> str:
+    return str(peer["prefix"]).split()[0]  # a capped AS counts once
+
+
+def host_of(peer: dict[str, Any]) -> str:
+    return str(peer["address"]).rpartition(":")[0]
+
+
+class Roll:
+    """The hosts that voted last in each prefix, which a split may leave on both sides."""
+
+    def __init__(self) -> None:
+        self.hosts: dict[str, list[str]] = {}
+
+    def add(self, peers: list[dict[str, Any]]) -> None:
+        for peer in peers:
+            others = [
+                h for h in self.hosts.get(prefix_of(peer), []) if h != host_of(peer)
+            ]
+            self.hosts[prefix_of(peer)] = [*others, host_of(peer)][-MAX_HOSTS:]
+
+
 class Backing:
     """Who has voted for a colour while it led. One side of a split can't give enough."""
 
     def __init__(self) -> None:
         self.age_ms = self.draws = 0
         self.counted: dict[str, int] = {}  # when a draw of each prefix last counted
+        self.backers: set[str] = set()
 
     def add(self, peers: list[dict[str, Any]]) -> None:
+        self.backers.update(map(host_of, peers))
         for peer in peers if self.draws < DRAWS else []:
-            prefix = peer["prefix"].split()[0]  # a capped AS counts once
+            prefix = prefix_of(peer)
             if self.age_ms - peer.get("ageMs", 0) > self.counted.setdefault(prefix, 0):
                 self.counted[prefix] = self.age_ms
                 self.draws += 1
         self.age_ms += INTERVAL_MS
 
-    def enough(self, required: int) -> bool:
-        return self.draws >= DRAWS or len(self.counted) >= SHARE * required > 0
+    def enough(self, roll: Roll, required: int) -> bool:
+        """Count each prefix by the share of its known hosts that are backers."""
+        shares = [
+            len(self.backers.intersection(h)) / len(h) for h in roll.hosts.values()
+        ]
+        present, prefixes = sum(shares), sum(share > 0 for share in shares)
+        drawn = self.draws >= DRAWS and present >= TURNOUT * prefixes
+        return drawn or present >= SHARE * required > 0
 
 
 def required_prefixes(path: str) -> int:
@@ -102,10 +134,11 @@ def polls(path: str) -> Iterator[list[tuple[bytes, dict[str, Any]]]]:
 def decide(path: str, preference: bytes) -> bytes:
     wins: Counter[bytes] = Counter()
     latest, streak = b"", 0
-    leader, backing = b"", Backing()
+    leader, backing, roll = b"", Backing(), Roll()
     own_vote = Pipe(path, "SetReply")
     set_reply(own_vote, preference, "10s")
     for replies in polls(path):
+        roll.add([peer for _, peer in replies])
         # ALPHA is out of K, so a missing vote counts against every colour.
         tally = Counter(reply for reply, _ in replies)
         colour, votes = tally.most_common(1)[0] if replies else (b"", 0)
@@ -119,7 +152,7 @@ def decide(path: str, preference: bytes) -> bytes:
             wins[colour] += 1
             latest, streak = colour, streak + 1 if colour == latest else 1
             preference = max(preference, colour, key=wins.__getitem__)
-        if streak >= BETA and backing.enough(required_prefixes(path)):
+        if streak >= BETA and backing.enough(roll, required_prefixes(path)):
             break
         # Were this program to stop, the node would stop voting in 10 s.
         set_reply(own_vote, preference, "10s")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"log/slog"
+	"slices"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/backing"
@@ -53,6 +54,7 @@ func (o *outcome) count(peer peersample.Peer, reply []byte, err error) {
 type decision struct {
 	snowball.State
 	backing [snowball.Colours]backing.Count
+	roll    backing.Roll
 }
 
 // record takes the next poll. It calls required only when a streak is long enough.
@@ -60,6 +62,7 @@ func (d *decision) record(o outcome, required func() int) {
 	if d.Final {
 		return
 	}
+	d.roll.Add(slices.Concat(o.backers[:]...), 0)
 	for colour, backers := range o.backers {
 		if len(backers) > snowball.PollSize/2 {
 			d.backing[colour].Add(backers)
@@ -68,7 +71,7 @@ func (d *decision) record(o outcome, required func() int) {
 		}
 	}
 	d.Record(o.votes)
-	d.Final = d.Final && d.backing[d.Preferred].Enough(required())
+	d.Final = d.Final && d.backing[d.Preferred].Enough(&d.roll, required())
 }
 
 // vote polls, and reports the colour once it is final. It goes on until ctx ends, since the

@@ -1,6 +1,6 @@
 # A split that runs through the prefixes forks the example chain
 
-Open. Found by a tester of the connectors.
+Open for a program that starts during the split, and mended for one that was running. Found by a tester of the connectors.
 
 ## How it showed
 
@@ -8,12 +8,20 @@ On real processes, with default settings, the right floor and no liar. 24 prefix
 
 ## Cause
 
-The floor and `backing.Count` both count prefixes, and each half has all of them. So no node refuses, and nine tenths of the required prefixes vote for each half's block. The argument in `backing` assumes that a prefix is on one side. Snowball and `voter.py` count in the same way, and were not run.
+The floor and `backing.Count` both count prefixes, and each half has all of them. So no node refuses, and nine tenths of the required prefixes vote for each half's block. The argument in `backing` assumes that a prefix is on one side. Snowball and `voter.py` counted in the same way.
 
 ## Fix
 
-None yet.
+`backing.Roll` has the hosts that have lately voted in each prefix, and a prefix counts by the share of them that back a choice. Backing by 300 draws needs a mean share of four fifths. The silent are struck off only once the others are enough without them, so a split gains nothing by lasting. A host is an IP address, since keys cost nothing and all at one address are on one side. Attackers with many addresses weaken only their own prefixes, and a full roll takes room from the fullest prefix.
+
+What stays: a program that has never heard the other side takes its own for the whole. On real processes, Snowball voters that were started in such a split decided both colours. Their samplers serve, since they count prefixes, and a new node could not know better either. And a roll holds 1,024 hosts, so a larger network is not protected.
 
 ## Test
 
-`TestBothSidesOfASplitThroughThePrefixesHaveEnough`.
+`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestHostsThatGoAFewAtATimeAreStruckOff` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
+
+## Cost
+
+None with one host in each prefix. In a model with silent attackers, backing took 4 s among 24 prefixes of two hosts, 34 s among 110 of four, 49 s among 200 of 50, and 16 s among 5,000 of ten. It took at most about 20 s before.
+
+If over 28% of the hosts go at once and their prefixes stay, the chain halts until they return or the floor is lowered. The log says so.

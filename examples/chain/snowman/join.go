@@ -22,7 +22,7 @@ const (
 	absence = 20 * time.Second
 )
 
-// Doubt is why a joiner waits, and what ends the wait.
+// Doubt is why a node waits, and what ends the wait.
 type Doubt string
 
 // The doubts.
@@ -31,6 +31,7 @@ const (
 	Unproven      Doubt = "too few peers hold the next block to prove it; start all that hold the chain, or give this validator -trust with the key of one"
 	RivalFinal    Doubt = "peers call a rival of a pending block final; start all that hold the chain, or give every validator -trust with the key of one"
 	BlockWithheld Doubt = "peers call a block final that does not come; check that the chain's holders serve their blocks, or give every validator -trust with the key of one"
+	HostsAway     Doubt = "too many validators that share prefixes with the others have fallen silent; if they are gone for good, lower the floor"
 	TrustedAway   Doubt = "the validator that -trust names has not voted; start it, or name another"
 )
 
@@ -97,6 +98,11 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 	}
 	if j.joined || len(votes) == 0 {
 		j.heard, j.quiet = nil, 0
+		if j.joined && s.Unbacked() {
+			j.doubt = HostsAway
+		} else if j.joined {
+			j.doubt = ""
+		}
 		return s.Record(votes, required)
 	}
 	j.polls++

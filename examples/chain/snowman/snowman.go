@@ -40,6 +40,7 @@ type State struct {
 	final  block.ID
 	// pending is the preferred branch above it.
 	pending []pending
+	roll    backing.Roll
 }
 
 type pending struct {
@@ -69,6 +70,9 @@ func New(preferred Branch) *State {
 // Final returns the height of the last final block.
 func (s *State) Final() uint64 { return s.height }
 
+// Unbacked says whether a block has had its streak for two minutes, and is still not final.
+func (s *State) Unbacked() bool { return len(s.pending) > 0 && s.pending[0].streak >= 2*holdPolls }
+
 // Tip returns the last block of the preferred branch.
 func (s *State) Tip() (height uint64, id block.ID) {
 	return s.height + uint64(len(s.pending)), s.parentOf(len(s.pending))
@@ -92,6 +96,9 @@ func (s *State) Record(votes []Vote, required int) []Want {
 }
 
 func (s *State) count(votes []Vote, required int) (wants []Want) {
+	if len(votes) > 0 {
+		s.roll.Add(peers(votes), required)
+	}
 	height := s.height
 	votes = Through(votes, height, s.final)
 	for i := range s.pending {
@@ -112,7 +119,7 @@ func (s *State) count(votes []Vote, required int) (wants []Want) {
 		} else {
 			p.streak = 0
 		}
-		if p.streak > 0 && p.backing.Near(required) {
+		if p.streak > 0 && p.backing.Near(&s.roll, required) {
 			p.held = holdPolls
 		}
 	}
@@ -129,7 +136,7 @@ func (s *State) count(votes []Vote, required int) (wants []Want) {
 
 // finalise makes at most so many blocks final, if they have their streak and backing.
 func (s *State) finalise(most, required int) {
-	for ; most > 0 && len(s.pending) > 0 && s.pending[0].streak >= Streak && s.pending[0].backing.Enough(required); most-- {
+	for ; most > 0 && len(s.pending) > 0 && s.pending[0].streak >= Streak && s.pending[0].backing.Enough(&s.roll, required); most-- {
 		s.finaliseNext()
 	}
 }

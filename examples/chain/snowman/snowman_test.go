@@ -2,8 +2,10 @@ package snowman
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
@@ -124,6 +126,27 @@ func TestAStreakFromOneSideOfANetworkIsNotFinal(t *testing.T) {
 	}
 	if s.Final() != 0 {
 		t.Error("20 prefixes of 40 have finalised a block")
+	}
+}
+
+func TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy(t *testing.T) {
+	others := func(blocks ...*block.Block) []Vote {
+		all := votes(PollSize, blocks...)
+		for _, vote := range all {
+			vote.Peer.Addr = netip.AddrPortFrom(vote.Peer.Addr.Addr().Next(), 1)
+		}
+		return all
+	}
+	s, j := New(branch(a)), &Joiner{joined: true, last: time.Unix(0, 0)}
+	j.Record(s, others(), required, j.last)
+	for range 4 * holdPolls {
+		j.Record(s, votes(PollSize, a), required, j.last)
+	}
+	if s.Final() != 0 || j.Doubt() != HostsAway {
+		t.Errorf("height %d is final, and the doubt is %q", s.Final(), j.Doubt())
+	}
+	if j.Record(s, others(a), required, j.last); s.Final() != 1 {
+		t.Error("the block is not final once the others back it")
 	}
 }
 

@@ -29,9 +29,12 @@ var quiet = slog.New(slog.DiscardHandler)
 type script struct {
 	events chan peersample.Event
 	faults chan error
-	// lease is the last term asked for, or -1 after SetServing(false).
+	// lease is the last term for which standby was ended, or -1 after SetServing(false).
 	lease   atomic.Int64
 	standby atomic.Bool
+	// offered says that it is so for good.
+	offered atomic.Bool
+	ipv6    atomic.Bool
 }
 
 func (s *script) Stream(ctx context.Context, _ peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
@@ -54,15 +57,22 @@ func (s *script) Stream(ctx context.Context, _ peersample.StreamRequest) iter.Se
 
 func (s *script) SetServing(_ context.Context, serving bool, expiry time.Duration) error {
 	if !serving {
-		expiry = -1
+		s.lease.Store(-1)
 	}
-	s.lease.Store(int64(expiry))
+	s.offered.Store(serving && expiry == 0)
 	return nil
 }
 
-func (s *script) SetStandby(_ context.Context, standby bool, _ time.Duration) error {
+func (s *script) SetStandby(_ context.Context, standby bool, expiry time.Duration) error {
+	if !standby {
+		s.lease.Store(int64(expiry))
+	}
 	s.standby.Store(standby)
 	return nil
+}
+
+func (s *script) describe(context.Context) (facts, error) {
+	return facts{time.Hour, peersample.Families{IPv4: true, IPv6: s.ipv6.Load()}}, nil
 }
 
 func (*script) close() error { return nil }

@@ -11,20 +11,23 @@ import (
 )
 
 const (
-	// leaseTerm is how long the node of an application that has died is still offered.
+	// leaseTerm is how long the node of an application that has died stays off standby.
 	leaseTerm = 10 * time.Second
 	// renewEvery also bounds how long a daemon that has restarted waits to be told.
 	renewEvery = 2 * time.Second
 )
 
-// lease offers the node to others' samples only while its host listens, and keeps it on
-// standby while the application syncs. Withdrawing it then could halt the network that it syncs from.
+// lease offers the node to others' samples only while its host listens. The node is on standby while
+// the application syncs, and once that has died. Withdrawing it then could halt the network.
 type lease struct {
 	host    host.Host
 	sampler sampler
 	log     *slog.Logger
 	serving atomic.Bool
 	changed chan struct{}
+	// offered is when the node that has been offered was last seen, or zero. Only one that has started
+	// since is offered anew, or each renewal would undo a Leave.
+	offered time.Time
 }
 
 func newLease(h host.Host, s sampler, serving bool, log *slog.Logger) *lease {
@@ -49,7 +52,7 @@ func (l *lease) hold(ctx context.Context) {
 		// A daemon that comes back with the wrong flags has been failing already.
 		wrong := errors.Is(err, errNotPublished)
 		if err != nil && (last == nil || wrong != errors.Is(last, errNotPublished)) {
-			l.log.Warn("cannot renew the serving lease", "error", err)
+			l.log.Warn("peers may get no vote from this host", "error", err)
 		}
 		last = err
 		select {
@@ -65,12 +68,31 @@ func (l *lease) tell(listening bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), renewEvery)
 	defer cancel()
 	if !listening {
-		return l.sampler.SetServing(ctx, false, 0)
+		return l.withdraw(ctx)
 	}
-	syncing := !l.serving.Load()
-	err := l.sampler.SetStandby(ctx, syncing, 0)
-	if err != nil && syncing {
+	node, err := l.sampler.describe(ctx)
+	if errors.Is(err, errNotPublished) { // no peer could get its vote
+		return errors.Join(err, l.withdraw(ctx))
+	}
+	if err != nil {
 		return err
 	}
-	return errors.Join(err, l.sampler.SetServing(ctx, true, leaseTerm))
+	seen, deaf := time.Now(), listenIn(l.host, node.families)
+	if l.serving.Load() {
+		err = l.sampler.SetStandby(ctx, false, leaseTerm)
+	} else {
+		err = l.sampler.SetStandby(ctx, true, 0)
+	}
+	if err == nil && node.uptime < seen.Sub(l.offered) {
+		err = l.sampler.SetServing(ctx, true, 0)
+	}
+	if err == nil {
+		l.offered = seen
+	}
+	return errors.Join(err, deaf)
+}
+
+func (l *lease) withdraw(ctx context.Context) error {
+	l.offered = time.Time{}
+	return l.sampler.SetServing(ctx, false, 0)
 }

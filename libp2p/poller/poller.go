@@ -7,6 +7,7 @@
 //
 // The host's peer ID is the node's service key, and its QUIC port the service
 // port. [Start] embeds a node, and [Attach] uses a daemon. Make the host with [Limits].
+// A host on a wildcard is made to listen in every address family that its node has.
 package poller
 
 import (
@@ -49,6 +50,8 @@ type Options struct {
 	Stream peersample.StreamRequest
 	// Wait is how long a poll waits for votes. The default is DefaultWait.
 	Wait time.Duration
+	// ForwardedPort is the service port, if that is not the host's but is forwarded to it.
+	ForwardedPort uint16
 	// NotServing starts the poller as after SetServing(false).
 	NotServing bool
 	// Logger is told when the lease fails, and when the host's limits cost votes
@@ -153,7 +156,7 @@ type Peer struct {
 }
 
 // Rounds yields each round when it is due. Polls outlast the interval, so run each
-// in a goroutine. A daemon that stops gives refusals until it is back. An error
+// in a goroutine. A daemon that stops or stalls gives refusals until it is back. An error
 // ends the sequence, as when ctx ends or the poller is closed.
 func (p *Poller) Rounds(ctx context.Context) iter.Seq2[Round, error] {
 	return func(yield func(Round, error) bool) {
@@ -161,7 +164,7 @@ func (p *Poller) Rounds(ctx context.Context) iter.Seq2[Round, error] {
 		defer cancel(nil)
 		defer context.AfterFunc(p.open, func() { cancel(peersample.ErrClosed) })()
 		for {
-			for event, err := range peersample.WhenDue(ctx, p.sampler, p.options.Stream, p.pool.expect) {
+			for event, err := range p.whenDue(ctx) {
 				if ctx.Err() != nil || errors.Is(err, peersample.ErrClosed) || errors.Is(err, peersample.ErrInvalidRequest) {
 					yield(Round{}, cmp.Or(context.Cause(ctx), err))
 					return
@@ -176,6 +179,33 @@ func (p *Poller) Rounds(ctx context.Context) iter.Seq2[Round, error] {
 			case <-time.After(peersample.DefaultInterval):
 			case <-ctx.Done():
 			}
+		}
+	}
+}
+
+// maxSilence is how late a round may be before the sampler counts as stalled.
+const maxSilence = 2 * time.Second
+
+var errStalled = errors.New("the sampler has stalled: it sends neither rounds nor refusals")
+
+// whenDue is one stream of rounds, which also ends if the sampler falls silent. A daemon that
+// is paused keeps its connections open.
+func (p *Poller) whenDue(ctx context.Context) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		limit := p.options.Stream.Ahead + cmp.Or(p.options.Stream.Interval, peersample.DefaultInterval) + maxSilence
+		silence := time.AfterFunc(limit, func() { cancel(errStalled) })
+		defer silence.Stop()
+		for event, err := range peersample.WhenDue(ctx, p.sampler, p.options.Stream, p.pool.expect) {
+			silence.Stop() // the caller's time is not the sampler's
+			if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+				err = errStalled
+			}
+			if !yield(event, err) {
+				return
+			}
+			silence.Reset(limit)
 		}
 	}
 }

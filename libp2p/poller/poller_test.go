@@ -56,7 +56,7 @@ func TestTheLeaseFollowsTheApplication(t *testing.T) {
 	expect(a, leaseTerm, "again")
 	a.SetServing(false)
 	eventually(t, "standby during a sync", a.script.standby.Load)
-	expect(a, leaseTerm, "during a sync")
+	eventually(t, "an offer that does not lapse, during a sync too", a.script.offered.Load)
 	a.SetServing(true)
 	eventually(t, "no standby after it", func() bool { return !a.script.standby.Load() })
 	must(t, a.Close())
@@ -183,11 +183,11 @@ func TestTheLeaseIsNotGivenToADaemonThatNoLongerPublishesTheHost(t *testing.T) {
 	must(t, err)
 	defer p.Close()
 	await(true)
-	for _, wrong := range []peersample.Config{{}, {ServicePort: port, ServiceKey: []byte("an old key")}} {
+	for _, wrong := range []peersample.Config{{}, {ServicePort: port, ServiceKey: []byte("an old key")}, {ServicePort: port + 1, ServiceKey: key}} {
 		stop()
 		stop = run(wrong)
 		await(false)
-		if err := p.lease.tell(true); err == nil || !strings.Contains(err.Error(), "--service-key") {
+		if err := newLease(h, p.sampler, true, quiet).tell(true); err == nil || !strings.Contains(err.Error(), "--service-key") {
 			t.Errorf("a renewal gives %v", err)
 		}
 		stop()

@@ -1,11 +1,13 @@
 package poller
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,7 +22,15 @@ type sampler interface {
 	peersample.Streamer
 	SetServing(ctx context.Context, serving bool, expiry time.Duration) error
 	SetStandby(ctx context.Context, standby bool, expiry time.Duration) error
+	// describe fails with errNotPublished if the node's service is not the host.
+	describe(ctx context.Context) (facts, error)
 	close() error
+}
+
+// facts are what the lease needs of a node's status.
+type facts struct {
+	uptime   time.Duration
+	families peersample.Families
 }
 
 // Start embeds a node that publishes h, and closes it with the poller. The node's
@@ -31,9 +41,7 @@ func Start(ctx context.Context, h host.Host, config peersample.Config, options O
 	if err != nil {
 		return nil, err
 	}
-	if config.ServicePort == 0 {
-		config.ServicePort = port
-	}
+	config.ServicePort = cmp.Or(config.ServicePort, options.ForwardedPort, port)
 	options.NotServing = options.NotServing || config.NotServing || config.Standby
 	config.ServiceKey, config.NotServing = key, true // until the host answers polls
 	node, err := peersample.Start(ctx, config)
@@ -65,19 +73,24 @@ func (e embedded) SetStandby(_ context.Context, standby bool, expiry time.Durati
 	return nil
 }
 
+func (e embedded) describe(context.Context) (facts, error) {
+	status := e.Status()
+	return facts{status.Uptime, status.Families}, nil
+}
+
 func (e embedded) close() error { return e.Close() }
 
 // Attach waits for a daemon to answer, until ctx ends, and takes its rounds from
 // it. The daemon must have been started with DaemonFlags. The caller closes c
 // after the poller.
 func Attach(ctx context.Context, h host.Host, c *client.Client, options Options) (*Poller, error) {
-	flags, err := DaemonFlags(h)
+	port, key, err := Service(h)
 	if err != nil {
 		return nil, err
 	}
-	daemon := attached{c, hex.EncodeToString([]byte(h.ID())), strings.Join(flags, " ")}
+	daemon := attached{c, cmp.Or(options.ForwardedPort, port), key}
 	for {
-		err := daemon.check(ctx)
+		_, err := daemon.describe(ctx)
 		switch {
 		case errors.Is(err, peersample.ErrClosed), errors.Is(err, fs.ErrPermission), errors.Is(err, errNotPublished):
 			return nil, err
@@ -94,29 +107,23 @@ func Attach(ctx context.Context, h host.Host, c *client.Client, options Options)
 
 var errNotPublished = errors.New("the daemon does not publish this host")
 
-// attached is a daemon, with the service key that it should publish and the flags that make it.
+// attached is a daemon, with the service that it should publish.
 type attached struct {
 	*client.Client
-	key, flags string
+	port uint16
+	key  []byte
 }
 
-func (a attached) check(ctx context.Context) error {
+func (a attached) describe(ctx context.Context) (facts, error) {
 	status, err := a.Status(ctx)
-	if err == nil && (status.GetServicePort() == 0 || status.GetServiceKey() != a.key) {
-		return fmt.Errorf("%w: start it with %s", errNotPublished, a.flags)
+	if err != nil {
+		return facts{}, err
 	}
-	return err
-}
-
-// SetServing withdraws a daemon that has restarted with other flags, since no peer could get its vote.
-func (a attached) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
-	if !serving {
-		return a.Client.SetServing(ctx, false, expiry)
+	if status.GetServicePort() != uint32(a.port) || status.GetServiceKey() != hex.EncodeToString(a.key) {
+		return facts{}, fmt.Errorf("%w: start it with %s", errNotPublished, strings.Join(daemonFlags(a.port, a.key), " "))
 	}
-	if err := a.check(ctx); errors.Is(err, errNotPublished) {
-		return errors.Join(err, a.Client.SetServing(ctx, false, 0))
-	}
-	return a.Client.SetServing(ctx, true, expiry)
+	families := status.GetFamilies()
+	return facts{status.GetUptime().AsDuration(), peersample.Families{IPv4: slices.Contains(families, "ipv4"), IPv6: slices.Contains(families, "ipv6")}}, nil
 }
 
 func (attached) close() error { return nil }

@@ -51,7 +51,43 @@ func DaemonFlags(h host.Host) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []string{"--service-port", strconv.Itoa(int(port)), "--service-key", fmt.Sprintf("%x", key), "--not-serving"}, nil
+	return daemonFlags(port, key), nil
+}
+
+func daemonFlags(port uint16, key []byte) []string {
+	return []string{"--service-port", strconv.Itoa(int(port)), "--service-key", fmt.Sprintf("%x", key), "--not-serving"}
+}
+
+// listenIn has h take QUIC in each of its node's families, since the node is sampled in them all.
+// It adds a family only to a host that listens on a wildcard.
+func listenIn(h host.Host, families peersample.Families) error {
+	var has peersample.Families
+	port := 0
+	for _, listen := range h.Network().ListenAddresses() {
+		if addr, _, err := quicreuse.FromQuicMultiaddr(listen); isQUIC(listen) && err == nil {
+			has.IPv4, has.IPv6 = has.IPv4 || addr.IP.To4() != nil, has.IPv6 || addr.IP.To4() == nil
+			if addr.IP.IsUnspecified() {
+				port = addr.Port
+			}
+		}
+	}
+	var wildcard string
+	switch {
+	case families.IPv4 && !has.IPv4:
+		wildcard = "/ip4/0.0.0.0"
+	case families.IPv6 && !has.IPv6:
+		wildcard = "/ip6/::"
+	default:
+		return nil
+	}
+	if port == 0 {
+		return fmt.Errorf("the node is sampled in a family that the host lacks: have the host listen on %s too, or bind the node to the host's address", wildcard)
+	}
+	addr, err := ma.NewMultiaddr(fmt.Sprintf("%s/udp/%d/quic-v1", wildcard, port))
+	if err != nil {
+		return err
+	}
+	return h.Network().Listen(addr)
 }
 
 // target is the host that a sampled peer publishes.

@@ -1,0 +1,23 @@
+# The adapter's lease undoes Leave
+
+Fixed. Found by a tester of the connectors.
+
+## How it showed
+
+Two of 14 real voters called `Leave`, one on `Poller.Node()` and one on its daemon's client, and exited when it had returned nil. In the next 35 s peers asked each of them between 591 and 930 times, in two runs of two.
+
+## Cause
+
+The lease called `SetServing(true)` every 2 s. `Close` withdraws the node but stops answering at once, and `SetServing(false)` is only standby.
+
+## Fix
+
+The lease offers a node once, and again only if its uptime shows a restart. Renewals only end standby for 10 s.
+
+## Test
+
+`TestARenewalUndoesNoLeave`, for an embedded node and a daemon.
+
+## Cost
+
+None. A daemon that restarts during a leave is still offered again, as `Client.Leave` says.

@@ -117,12 +117,13 @@ func TestAValidatorIsNewUntilItHasJoinedHoweverManyBlocksItHolds(t *testing.T) {
 	}
 }
 
-func TestASeedIsOneNameAndNeverTheNodeItself(t *testing.T) {
+func TestASeedIsOneNameAndTheNodeItselfHasNoAddress(t *testing.T) {
 	one, two := netip.MustParseAddrPort("10.1.0.1:1"), netip.MustParseAddrPort("[fd00::1]:1")
 	got := seedAddresses([]peersample.SeedStatus{
 		{Seed: "both", Addr: one}, {Seed: "own", Addr: one, State: peersample.SeedSelf}, {Seed: "own", Addr: two}, {Seed: "both", Addr: two},
 	})
-	if len(got) != 1 || !slices.Equal(got[0], []netip.Addr{one.Addr(), two.Addr()}) {
+	slices.SortFunc(got, func(a, b []netip.Addr) int { return len(a) - len(b) })
+	if len(got) != 2 || got[0] != nil || !slices.Equal(got[1], []netip.Addr{one.Addr(), two.Addr()}) {
 		t.Errorf("got %v", got)
 	}
 }

@@ -41,7 +41,7 @@ type facts struct {
 	network snowman.Network
 }
 
-// seedAddresses groups the addresses of seeds by name, and leaves out the node itself.
+// seedAddresses groups the addresses of seeds by name, as snowman.Network has them.
 func seedAddresses(seeds []peersample.SeedStatus) [][]netip.Addr {
 	named := map[string][]netip.Addr{}
 	for _, seed := range seeds {
@@ -49,7 +49,7 @@ func seedAddresses(seeds []peersample.SeedStatus) [][]netip.Addr {
 	}
 	for _, seed := range seeds {
 		if seed.State == peersample.SeedSelf {
-			delete(named, seed.Seed)
+			named[seed.Seed] = nil
 		}
 	}
 	return slices.Collect(maps.Values(named))

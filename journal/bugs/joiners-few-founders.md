@@ -13,7 +13,7 @@ Joiners of the example chain finalised other blocks than its holders had. These 
 These stay:
 
 1. The operator lowers the floor, a rest goes on, and the lost crowd comes back while every one of the rest is away.
-2. 21 to 120 new validators start without `-launch` while every holder is away, under a floor that they meet, and their file names no seed but themselves.
+2. 21 to 120 new validators start without `-launch` while every holder is away, under a floor that they meet, and most of their file's seeds are among them.
 
 ## Cause
 
@@ -21,7 +21,7 @@ A joiner took silence, and claims that were few, for proof that the chain ended 
 
 ## Fix
 
-The store records whether a validator has ever joined. One that has not only follows (`snowman/follow.go`): it opens no height and is first to finalise no block, however long it waits. So new validators can only copy a chain. A launch without the word needs every seed's vote, and goes by the live count as well as the floor (`snowman/launch.go`).
+The store records whether a validator has ever joined. One that has not only follows (`snowman/follow.go`): it opens no height and is first to finalise no block, however long it waits. So new validators can only copy a chain. A launch without the word needs the votes of most seeds, and goes by the live count as well as the floor (`snowman/launch.go`).
 
 One that has joined before ignores a claim only if those who make it and those who are silent are fewer than the 16 that a Quorum needs.
 
@@ -31,7 +31,7 @@ A rule is a function of a validator's disk, flags, network file and what it hear
 
 In case 1 these are the same as at a restart of all in which the 22 of the rest stay down for good. The chain promises to go on there. A rule that waits whenever 16 prefixes are silent would end the fork, and would halt every network of over a few hundred prefixes after each outage, since that many are always silent. To refute this, name something that the crowd can observe and that the rest's going on has changed. The operator does know: with `-trust` the crowd waits for the rest.
 
-In case 2 they are the same as at a launch by the README's commands. Asking for `-launch` at every launch would end it, and would stop those commands. That was weighed, and not kept.
+In case 2 they are the same as at a launch by the README's commands. Asking for `-launch` at every launch would end it, and would stop those commands. That was weighed, and not kept. Asking for every seed's vote was built, and stopped a launch that had one seed down.
 
 With a floor far under the live count, a validator also can't count the silent whose daemons are down. And a crowd that has joined under such a floor forks in a split like any other.
 
@@ -39,8 +39,8 @@ With a floor far under the live count, a validator also can't count the silent w
 
 `TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
 
-`TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway` and `TestASmallCrowdWhoseSeedsAreAllNewLaunchesWhileTheFoundersAreAway` show what stays.
+`TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway` and `TestASmallCrowdWhoseSeedsAreMostlyNewLaunchesWhileTheFoundersAreAway` show what stays.
 
 ## Cost
 
-[More waits](joiners-wait.md). A launch whose seeds do not all vote needs `-launch`. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.
+[More waits](joiners-wait.md). A launch at which half of the seeds do not vote needs `-launch`. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.

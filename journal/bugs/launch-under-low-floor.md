@@ -15,7 +15,7 @@ A joiner took the network to be five fourths of the required prefixes. Under any
 
 ## Fix
 
-It goes by the live count too, and waits if 16 are silent, or if a seed has not voted. [joiners-few-founders](joiners-few-founders.md) has the whole rule and its cost.
+It goes by the live count too, and waits if 16 are silent, or if half of the seeds have not voted. [joiners-few-founders](joiners-few-founders.md) has the whole rule and its cost.
 
 ## Test
 

@@ -77,7 +77,8 @@ func TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord(t *testing.T) {
 		launches         bool
 	}{
 		"all vote":                          {18, 21, Network{22, seedsAt(0, 1, 2)}, true},
-		"a seed is away":                    {18, 21, Network{22, seedsAt(0, 1, 200)}, false},
+		"a seed is away":                    {18, 21, Network{22, append(seedsAt(0, 200), nil)}, true},
+		"half of the seeds are away":        {18, 21, Network{22, seedsAt(0, 1, 200, 201)}, false},
 		"a seed has no address":             {18, 21, Network{22, [][]netip.Addr{{{}}}}, false},
 		"daemons, and the founders' floor":  {18, 47, Network{69, seedsAt(0)}, false},
 		"daemons, and a floor a little low": {55, 47, Network{69, seedsAt(0)}, false},
@@ -90,10 +91,10 @@ func TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord(t *testing.T) {
 	}
 }
 
-func TestASmallCrowdWhoseSeedsAreAllNewLaunchesWhileTheFoundersAreAway(t *testing.T) {
-	j := &Joiner{New: true, Network: Network{22, seedsAt(0, 1, 2)}}
+func TestASmallCrowdWhoseSeedsAreMostlyNewLaunchesWhileTheFoundersAreAway(t *testing.T) {
+	j := &Joiner{New: true, Network: Network{22, seedsAt(0, 1, 200)}}
 	j.pollAmong(1, New(branch()), 18, group{prefixes: 21})
-	knownbug.Shows(t, "joiners-few-founders", j.Joined(), "22 joiners that know of nobody else begin a chain, as 22 founders must")
+	knownbug.Shows(t, "joiners-few-founders", j.Joined(), "22 joiners that are most of their seeds begin a chain, as 22 founders must")
 }
 
 func TestFewFoundersLeadACrowdThatTrustsOneOfThem(t *testing.T) {

@@ -27,7 +27,7 @@ type Doubt string
 
 // The doubts.
 const (
-	ChainAway     Doubt = "a chain may exist whose holders are away; start them, and every seed's validator; only if nobody holds more than those who vote, give the validators -launch"
+	ChainAway     Doubt = "a chain may exist whose holders are away; start them, and the seeds' validators; only if nobody holds more than those who vote, give the validators -launch"
 	Unproven      Doubt = "too few peers hold the next block to prove it; start all that hold the chain, or give this validator -trust with the key of one"
 	RivalFinal    Doubt = "peers call a rival of a pending block final; start all that hold the chain, or give every validator -trust with the key of one"
 	BlockWithheld Doubt = "peers call a block final that does not come; check that the chain's holders serve their blocks, or give every validator -trust with the key of one"

@@ -6,22 +6,21 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestManyHastyClientsUseUpAnothersReserve(t *testing.T) {
+func pollAs(t *testing.T, c *Client, timeout time.Duration) error {
+	_, err := c.Poll(t.Context(), PollRequest{Request: Request{Count: 20}, Timeout: timeout})
+	return err
+}
+
+func TestManyHastyClientsLeaveANewOneItsReserve(t *testing.T) {
 	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
-		ask := func(c *Client, timeout time.Duration) error {
-			_, err := c.Poll(t.Context(), PollRequest{Request: Request{Count: 20}, Timeout: timeout})
-			return err
-		}
 		var polls sync.WaitGroup
 		startHasty := func() {
 			for range 16 {
 				hasty := p.NewClient()
 				for range 10 {
-					polls.Go(func() { _ = ask(hasty, MinPollTimeout) })
+					polls.Go(func() { _ = pollAs(t, hasty, MinPollTimeout) })
 				}
 			}
 		}
@@ -30,7 +29,62 @@ func TestManyHastyClientsUseUpAnothersReserve(t *testing.T) {
 		startHasty() // these draw on the reserves
 		defer polls.Wait()
 		synctest.Wait()
-		err := ask(p.NewClient(), 250*time.Millisecond)
-		knownbug.Shows(t, "reserves-used-up", errors.Is(err, ErrTooManyPolls), "the other client's error is %v", err)
+		if err := pollAs(t, p.NewClient(), 250*time.Millisecond); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestCrowdOfKnownHastyClientsLeavesANewOneItsReserve(t *testing.T) {
+	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
+		var polls sync.WaitGroup
+		var crowd [250]*Client
+		for i := range crowd {
+			crowd[i] = p.NewClient()
+		}
+		for range 2 {
+			polls.Wait()
+			for _, hasty := range crowd {
+				polls.Go(func() { _ = pollAs(t, hasty, MinPollTimeout) })
+			}
+		}
+		defer polls.Wait()
+		synctest.Wait()
+		if err := pollAs(t, p.NewClient(), 250*time.Millisecond); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestEverNewHastyClientsLeaveAVoterItsReserve(t *testing.T) {
+	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
+		const timeout = 300 * time.Millisecond
+		voter := p.NewClient()
+		if err := pollAs(t, voter, timeout); err != nil {
+			t.Fatal(err)
+		}
+		var polls sync.WaitGroup
+		defer polls.Wait()
+		heldBack := 0
+		for beat := range 100 {
+			for range 160 {
+				polls.Go(func() { _ = pollAs(t, p.NewClient(), MinPollTimeout) })
+			}
+			if synctest.Wait(); beat%10 == 5 {
+				if err := pollAs(t, p.NewClient(), MinPollTimeout); errors.Is(err, ErrTooManyPolls) {
+					heldBack++ // now and then all that was given up has just lapsed
+				}
+				polls.Go(func() {
+					if err := pollAs(t, voter, timeout); err != nil {
+						t.Errorf("the voter's poll at beat %d: %v", beat, err)
+					}
+				})
+				synctest.Wait()
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		if heldBack < 5 {
+			t.Errorf("the crowd was held back at %d of the voter's 10 polls", heldBack)
+		}
 	})
 }

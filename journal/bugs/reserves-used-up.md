@@ -1,15 +1,25 @@
-# One process with many clients gets another's short polls refused
+# One process with many clients got another's short polls refused
 
-Open. Found by a tester of the polls. It is what the fix of [short-polls-lockout](short-polls-lockout.md) left.
+Fixed; no release had it. Found by a tester of the polls. It is what the fix of [short-polls-lockout](short-polls-lockout.md) left.
 
-## How it shows
+## How it showed
 
 On a network of 24 daemons, one process polled with a timeout of 1 ms from 64 or 250 goroutines, through 12 to 64 values of the Go client. Another made four polls a second with a timeout of 250 ms. Of each 32, 1 to 5 were refused with `too_many_polls`. None was if the first process had one client, or the second used the default timeout.
 
 ## Cause
 
-Each client has a reserve, but all reserves together are those of eight (`poll/abandoned.go`). The daemon does not count them by process. No fix was tried.
+Each client had a reserve, but all reserves together were those of eight, and went to whoever asked first.
 
-## Test
+## Fix
 
-`TestManyHastyClientsUseUpAnothersReserve`, as an expected failure.
+The bound goes by what each client has done (`poll/abandoned.go`). One whose last poll had half of its replies is patient, and pays only for the queries that it gives up, from an allowance that no other kind can touch. Hasty clients must leave half of the common allowance to new ones. Beside 12, 32, 64 or 250 hasty clients, none of 32 polls was now refused.
+
+Counting by process was not built. Over TCP a whole host is one process, and a program's sound client would share the fate of its hasty one.
+
+## Tests
+
+The three in `reserves_used_up_test.go` fail without the fix. `TestPatientClientsThatTurnHastyAreBoundedToo`.
+
+## Cost
+
+Up to 3,200 more queries a second can be given up. A program that makes a new client for each hasty poll can still get a newcomer's short polls refused, until one has been through. A voter whose last poll lost most of its replies competes with the hasty until then too.

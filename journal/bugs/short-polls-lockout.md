@@ -20,4 +20,4 @@ While such queries leave no room, each client draws on a reserve of its own, of 
 
 ## Cost
 
-A hasty client sends 400 more queries a second. More than eight hasty clients at once use up the reserves, and one process can be that many, by names or by HTTP/2 connections.
+A hasty client sends 400 more queries a second. More than eight could [use up the reserves](reserves-used-up.md).

@@ -16,24 +16,79 @@ const (
 	mostAbandoned = maxPlaces / 4
 	// They are counted by the gathering in which they were sent.
 	abandonedSpans = longestPatience/GatherTime + 2
-	// A client's reserve is reserveRate places a second, five times what a voter needs. All together have those of mostReserves.
+	// A client's reserve is reserveRate places a second, five times what a voter needs. An allowance for all has those of mostReserves.
 	reserveRate, reserveBurst, mostReserves = 400, 100, 8
 )
 
 // Reserve is what one client may ask while queries that were given up leave no room. Its zero value is full.
-type Reserve struct{ places limit.Bucket }
-
-// has reports whether any is left of the reserves of so many clients.
-func (r *Reserve) has(now time.Duration, clients int) bool {
-	if r.places == (limit.Bucket{}) {
-		r.places = limit.NewBucket(now, float64(clients*reserveRate), clients*reserveBurst)
-	}
-	return r.places.Has(now)
+type Reserve struct {
+	places allowance
+	// patient and hasty say that its last poll had the replies to half of its queries, or had not.
+	patient, hasty bool
+	// busyUntil is when it has last drawn on its reserve, plus the time that this takes to fill up again.
+	busyUntil time.Duration
 }
 
-func (r *Reserve) spend(now time.Duration, places int) {
+// allowance is the places of the reserves of some clients.
+type allowance struct{ limit.Bucket }
+
+// of returns the bucket, which is for so many clients.
+func (a *allowance) of(now time.Duration, clients int) *allowance {
+	if a.Bucket == (limit.Bucket{}) {
+		a.Bucket = limit.NewBucket(now, float64(clients*reserveRate), clients*reserveBurst)
+	}
+	return a
+}
+
+func (a *allowance) spend(now time.Duration, places int) {
 	for range places {
-		r.places.Spend(now)
+		a.Spend(now)
+	}
+}
+
+// reserves bounds those of all clients together. One program can be any number of clients, so the bound goes
+// by what each has done: no crowd of hasty or new ones can use up what the patient ones need.
+type reserves struct {
+	// common pays for polls as they start. Hasty and busy clients must leave half of it to new ones.
+	common allowance
+	// patient pays for the queries that patient clients give up.
+	patient allowance
+}
+
+// trusts reports whether a client may start a poll that the common allowance does not pay for.
+func (all *reserves) trusts(now time.Duration, r *Reserve) bool {
+	return r.patient && all.patient.of(now, mostReserves).Has(now)
+}
+
+// has reports whether a client, which may be nil, can draw on its reserve.
+func (all *reserves) has(now time.Duration, r *Reserve) bool {
+	if r == nil || !r.places.of(now, 1).Has(now) {
+		return false
+	}
+	common := all.common.of(now, mostReserves)
+	return all.trusts(now, r) || common.Has(now) && (!r.hasty && now >= r.busyUntil || common.HalfFull(now))
+}
+
+// spend pays for a poll from its client's reserve, and reports whether that is on trust.
+func (all *reserves) spend(now time.Duration, r *Request) (trusted bool) {
+	r.Reserve.places.spend(now, r.Places)
+	r.Reserve.busyUntil = now + time.Duration(r.Places)*time.Second/reserveRate
+	if trusted = all.trusts(now, r.Reserve); !trusted {
+		all.common.spend(now, r.Places)
+	}
+	return trusted
+}
+
+// ended counts the queries of a poll that have had no reply, against the node and against its client.
+func (c *caller) ended(p *Poll) {
+	queries := len(p.Ballots) - len(p.Settled) - len(p.unchecked)
+	c.abandoned.add(p.began, queries)
+	if p.trusted {
+		c.reserves.patient.spend(p.began, queries)
+	}
+	if r := p.request.Reserve; r != nil {
+		r.hasty = 2*queries > len(p.Ballots)
+		r.patient = !r.hasty
 	}
 }
 
@@ -49,14 +104,13 @@ type abandoned [abandonedSpans]struct {
 	queries int
 }
 
-// add counts the queries of a poll that have had no reply.
-func (a *abandoned) add(p *Poll) {
-	cell, from := &a[uint64(p.began/GatherTime)%uint64(len(a))], p.began.Truncate(GatherTime)
+func (a *abandoned) add(sent time.Duration, queries int) {
+	cell, from := &a[uint64(sent/GatherTime)%uint64(len(a))], sent.Truncate(GatherTime)
 	if from > cell.from || cell.queries == 0 {
 		cell.from, cell.queries = from, 0
 	}
 	if from == cell.from {
-		cell.queries += len(p.Ballots) - len(p.Settled) - len(p.unchecked)
+		cell.queries += queries
 	}
 }
 

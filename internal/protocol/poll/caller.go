@@ -77,6 +77,8 @@ type Poll struct {
 	unchecked []*Ballot
 	// reported is the length of Settled at the last call of Changed.
 	reported int
+	// trusted says that it draws on the reserve of a patient client.
+	trusted bool
 }
 
 // Done reports whether every ballot is settled.
@@ -108,8 +110,7 @@ type caller struct {
 	places int
 	// abandoned has the queries that were given up before their replies could come.
 	abandoned abandoned
-	// reserves bounds those of all clients together.
-	reserves Reserve
+	reserves  reserves
 	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
 	trustedUntil time.Duration
 
@@ -119,8 +120,7 @@ type caller struct {
 
 // HasRoom returns ErrBusy unless the poll could start. It need not have its peers yet.
 func (c *Core) HasRoom(now time.Duration, r Request) error {
-	reserved := r.Reserve != nil && r.Reserve.has(now, 1) && c.reserves.has(now, mostReserves)
-	if c.places+r.Places > maxPlaces || !reserved && c.crowded(now, &r) {
+	if c.places+r.Places > maxPlaces || !c.reserves.has(now, r.Reserve) && c.crowded(now, &r) {
 		c.strain.openPolls = now + bottleneckTime
 		return ErrBusy
 	}
@@ -132,11 +132,10 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	if err := c.HasRoom(now, request); err != nil {
 		return nil, err
 	}
-	if c.crowded(now, &request) {
-		request.Reserve.spend(now, request.Places)
-		c.reserves.spend(now, request.Places)
-	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now, due: now + request.patience()}
+	if c.crowded(now, &request) {
+		p.trusted = c.reserves.spend(now, &request)
+	}
 	p.Settled, p.unchecked = make([]int, 0, len(p.Ballots)), make([]*Ballot, 0, len(p.Ballots))
 	for i, peer := range request.Peers {
 		b := &p.Ballots[i]
@@ -160,7 +159,7 @@ func (c *Core) Cancel(p *Poll) {
 	}
 	c.open = slices.Delete(c.open, at, at+1)
 	c.places -= p.request.Places
-	c.abandoned.add(p)
+	c.ended(p)
 	for i := range p.Ballots {
 		delete(c.asked, p.Ballots[i].nonce)
 	}
@@ -276,6 +275,7 @@ func (c *Core) advancePoll(now time.Duration, p *Poll) {
 	}
 	switch {
 	case p.Done():
+		c.ended(p)
 		if now <= p.began+longestPatience {
 			c.trustedUntil = Never
 		}
@@ -295,7 +295,7 @@ func (c *Core) advancePoll(now time.Duration, p *Poll) {
 func (p *Poll) deadline() time.Duration { return p.began + p.request.Timeout }
 
 func (c *Core) giveUp(p *Poll) {
-	c.abandoned.add(p)
+	c.ended(p)
 	for i := range p.Ballots {
 		b := &p.Ballots[i]
 		switch {

@@ -34,8 +34,8 @@ func (n *Node) state(withMemory bool) (s store.State) {
 
 // restored returns a saved memory with its usual size in the unit of the rules in force, which may have changed since.
 func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
-	usual := reach.Convert(saved.Usual, saved.Live, saved.Weight, p.Rules.Weigh(saved.Hosts.All))
-	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: saved.Served, Accepted: saved.Accepted}
+	usual := reach.Usual{All: saved.Usual, Served: saved.Served}.Convert(saved.Live, saved.Weight, p.Rules.Weigh(saved.Hosts.All))
+	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual.All, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: usual.Served, Accepted: saved.Accepted}
 }
 
 // heardOf returns the latest loss that a saved usual size has allowed for.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
@@ -59,7 +58,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}
-	c.gate.Size.Begin(reach.Convert(kept.Usual.All, kept.Live(before), before, after))
+	c.gate.Size.Begin(kept.Usual.Convert(kept.Live(before), before, after))
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -24,6 +24,8 @@ const (
 	// While a node is off, its time served fades far faster than its usual size. So one that
 	// has lost a few percent of that size wins it back at a newcomer's pace.
 	servedHalfLife = 20 * time.Minute
+	// muchFiner is more than an everyday step of the floor adds to a count, by way of the cap on an AS.
+	muchFiner = 1.03
 )
 
 // Usual is the size that a node has lastingly seen.
@@ -41,11 +43,16 @@ type Usual struct {
 // Convert returns a usual size in another unit, given what the remembered hosts weigh in each, and the live prefixes.
 //
 // What is live beyond the size, as a crowd that has just come, may be all that a coarser unit merges. So that must not lower it.
-func Convert(usual, live, before, after float64) float64 {
+// A finer unit may have many more prefixes than the few hosts that the memory holds of each. Those are learnt at a newcomer's pace.
+func (u Usual) Convert(live, before, after float64) Usual {
 	if before == 0 {
-		return usual
+		return u
 	}
-	return max(usual*after/before, min(usual, min(live, before)*after/before))
+	u.All = max(u.All*after/before, min(u.All, min(live, before)*after/before))
+	if after > muchFiner*before {
+		u.Served = 0
+	}
+	return u
 }
 
 // Size says how many live prefixes are required: the floor, or a share of the usual
@@ -111,13 +118,12 @@ func (s *Size) Floor() int { return s.floors.All }
 func (s *Size) Reset() {
 	s.shrunkAt = s.floors.ShrunkAt
 	s.accepted = true
-	s.Begin(0)
+	s.Begin(Usual{Served: s.served})
 }
 
-// Begin starts the spans afresh from a size, as when prefixes are regrouped.
-func (s *Size) Begin(usual float64) {
-	s.usual = usual
-	s.served = min(s.served, mostCarried)
+// Begin starts the spans afresh from a size and its time served, as when prefixes are regrouped.
+func (s *Size) Begin(u Usual) {
+	s.usual, s.served = u.All, min(u.Served, mostCarried)
 	s.means, s.present, s.began = [spans]float64{}, 0, s.served
 }
 

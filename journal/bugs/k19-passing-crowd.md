@@ -33,7 +33,7 @@ Each way back to b4fec10's fewer halts lets a node that has served pass 15% in s
 - A young size that fades while the node refuses. A long cut would wear it down too.
 - Serving when older peers do. They also serve in a cut that follows a real growth, which they learn last.
 
-A crowd outside the clouds also counts at once if [a map comes during its visit](map-after-visit-lowers-size.md): a tester saw six visitors halt daemons that got a map in those 25 s. The memory does not say which hosts the usual size was of.
+A crowd also counts at once if [a map comes during its visit](map-in-a-visit-halts.md).
 
 ## Test
 

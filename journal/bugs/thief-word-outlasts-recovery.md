@@ -12,13 +12,11 @@ Twenty daemons took a thief's file with serial 1000 and `shrunk-at = 1000`. All 
 
 ## Fix
 
-The number gives way when a local file undoes the file that told of it: at a reload, or at a start that drops such a kept file. If the kept files are lost, it stands.
-
-Another tester found that a run with `ignore-publishers` erased those files, so that the number stood. Such a run leaves later files on the disk, which also keeps their changes of keys.
+The number gives way when a local file undoes the file that told of it: at a reload, or at a start that drops such a kept file. If the kept files are lost, it stands. [`ignore-publishers` does not lose them](thiefs-word-outlasts-ignore.md).
 
 ## Tests
 
-`TestAThiefsWordOfALossEndsWithNewKeys`, by a reload and by one or two restarts, `TestARunThatIgnoresPublishersLeavesTheKeptFiles` and `TestAnHonestWordOfALossIsNeverTakenForAThiefs`.
+`TestAThiefsWordOfALossEndsWithNewKeys`, by a reload and by one or two restarts, and `TestAnHonestWordOfALossIsNeverTakenForAThiefs`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ It costs this: a node of b4fec10 that took [an old draft](old-draft-revives-key.
 
 A new node that starts from file 2 does not know which list that replaced. The change and an old draft then differ in nothing: each lacks `publishers-at`, names a key that is new to the node, and has the signatures in force. Taking both failed all four cases of `TestAnOldDraftUnderALaterSerialUndoesNoChange`. So it refuses both, and warns that its peers have another file. The next file with a higher `publishers-at` reaches it, if enough of its publishers sign that. b4fec10 can't start from file 2 at all.
 
-A first fix asked only that the chain start before `publishers-at`, and looked only at changes that this release had signed. A tester of the operator's tools then had ten daemons take a draft from before an earlier change: see `TestPublishersAtGuardsAnEarlierChangeToo`.
+A first fix asked less, and [let an older draft in](older-draft-passes-publishers-at.md).
 
 ## Tests
 

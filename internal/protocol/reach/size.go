@@ -24,6 +24,8 @@ const (
 	// While a node is off, its time served fades far faster than its usual size. So one that
 	// has lost a few percent of that size wins it back at a newcomer's pace.
 	servedHalfLife = 20 * time.Minute
+	// After a rest of wordLasts, word that the network in reach will do no longer outranks warnings.
+	wordLasts = 24 * time.Hour
 	// muchFiner is more than an everyday step of the floor adds to a count, by way of the cap on an AS.
 	muchFiner = 1.03
 )
@@ -151,6 +153,7 @@ func (s *Size) rest(elapsed time.Duration) {
 	s.served = time.Duration(float64(min(s.served, spanParts*longestSpan)) * left(elapsed, servedHalfLife))
 	s.began, s.lately = s.served-length, min(s.lately, s.served)
 	s.usual *= left(elapsed, halfLife)
+	s.accepted = s.accepted && elapsed < wordLasts
 }
 
 // see notes that the node has served for a time, among so many live prefixes.

@@ -55,6 +55,11 @@ func TestAResetIsKeptAsSuchUntilThereIsAUsualSize(t *testing.T) {
 	if s.Reset(); s.Lasting() != (Usual{Served: 10 * time.Second, Accepted: true}) {
 		t.Errorf("it keeps %+v", s.Lasting())
 	}
+	for off, isNew := range map[time.Duration]bool{23 * time.Hour: false, 25 * time.Hour: true} {
+		if back := NewSize(floors, 0.8, s.Lasting(), off); back.isNew() != isNew {
+			t.Errorf("after a reset and %v off it is new: %v", off, !isNew)
+		}
+	}
 	s.watch(time.Hour, 100)
 	restarted, paused, napped := NewSize(floors, 0.8, s.Lasting(), time.Second), s, s
 	paused.rest(3 * time.Hour)

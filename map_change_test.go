@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // Under the map the memory holds only four of the cloud's hosts.
@@ -29,4 +31,18 @@ func TestANodeThatLosesItsMapSoonLearnsTheWholeSize(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAMapThatComesDuringAVisitCountsTheVisitors(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 12)
+		m.crowd(130, 8) // in one AS
+		n := m.start(testAddress(12), member())
+		await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 20 })
+		m.crowd(20, 6)
+		await(t, 40*time.Second, "it counts the visitors", func() bool { return n.Status().LivePrefixes == 26 })
+		wantNoError(t, n.SetASMap(upperLoopback))
+		usual := n.Status().UsualPrefixes
+		knownbug.Shows(t, "map-in-a-visit-halts", usual > 13, "its usual size is %d, and 13 prefixes have lasted", usual)
+	})
 }

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -18,9 +21,9 @@ func damaged(path string, how any) error {
 	return fmt.Errorf("%s is damaged (%v): restore it, or remove it to start afresh with a new key", path, how)
 }
 
-// openSound opens and locks a file, and reads it through. bbolt panics or faults at a page that
-// is missing or wrong, so this finds those while an error can still name the cure.
-func openSound(path string) (db *bolt.DB, err error) {
+// openSound opens and locks a file, reads it through, and makes the first write. bbolt panics or faults
+// at a page that is missing or wrong, so this finds those while an error can still name the cure.
+func openSound(path string, firstWrite func(*bolt.DB) error) (db *bolt.DB, err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if how := recover(); how != nil {
@@ -44,26 +47,47 @@ func openSound(path string) (db *bolt.DB, err error) {
 	if err := db.View(func(tx *bolt.Tx) error { return check(tx, info.Size()) }); err != nil {
 		return db, damaged(path, err)
 	}
-	return db, nil
+	return db, firstWrite(db)
 }
 
-// check visits every entry, and parses the pending blocks. Whoever fetches an older one checks that.
+// check covers all that a vote is made of. It parses the blocks from the last final one on, and each
+// older ID must be the one that its child names. Whoever fetches an older block checks that.
 func check(tx *bolt.Tx, size int64) error {
 	if size < tx.Size() {
 		return errors.New("it is cut short")
 	}
-	if tx.Bucket(ownBucket) == nil {
+	if name, _ := tx.Cursor().First(); name == nil {
 		return nil
 	}
+	// An earlier release keeps no sum, and leaves that of an older commit.
+	if kept := tx.Bucket(ownBucket).Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(tx.ID()))) && !bytes.Equal(kept, sum(tx)) {
+		return errors.New("its key or its final height has changed")
+	}
 	final, blocks := finalHeight(tx), tx.Bucket(blocksBucket)
-	return tx.Bucket(idsBucket).ForEach(func(key, id []byte) error {
-		height, data := binary.BigEndian.Uint64(key), blocks.Get(key)
-		if height <= final {
-			return nil
+	var height uint64
+	var parent []byte
+	err := tx.Bucket(idsBucket).ForEach(func(key, id []byte) error {
+		data := blocks.Get(key)
+		if binary.BigEndian.Uint64(key) != height || height == 0 && block.ID(id) != block.Genesis || !bytes.HasPrefix(data, parent) {
+			return fmt.Errorf("its chain is broken at height %d", height)
 		}
-		if b, err := block.Parse(data); err != nil || b.ID != block.ID(id) {
-			return fmt.Errorf("block %d is not the one that it names", height)
+		if height >= max(final, 1) {
+			if b, err := block.Parse(data); err != nil || b.ID != block.ID(id) {
+				return fmt.Errorf("block %d is not the one that it names", height)
+			}
 		}
+		height, parent = height+1, id
 		return nil
 	})
+	if err == nil && final >= height {
+		return errors.New("it lacks its last final block")
+	}
+	return err
+}
+
+// sum is the number of a commit, and a hash of the entries that no block's ID covers.
+func sum(tx *bolt.Tx) []byte {
+	own := tx.Bucket(ownBucket)
+	hash := sha256.Sum256(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry)))
+	return append(encode(uint64(tx.ID())), hash[:]...)
 }

@@ -75,31 +75,33 @@ func syncDir(path string) error {
 }
 
 func open(path string) (*Store, error) {
-	db, err := openSound(path)
+	s := new(Store)
+	// This commit also syncs what a killed process has written last.
+	_, err := openSound(path, func(db *bolt.DB) error {
+		s.db = db
+		return s.update(s.load)
+	})
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{db: db}
-	// This commit also syncs what a killed process has written last.
-	err = s.update(func(tx *bolt.Tx) error {
-		if tx.Bucket(ownBucket) == nil {
-			if err := create(tx); err != nil {
-				return err
-			}
-		}
-		own := tx.Bucket(ownBucket)
-		s.Key = ed25519.NewKeyFromSeed(own.Get(seedEntry))
-		joined := own.Get(joinedEntry)
-		if joined == nil { // the store is new, or of a release that kept no such entry
-			joined = []byte{byte(min(1, finalHeight(tx)))}
-		}
-		s.New = !bytes.Equal(joined, []byte{1})
-		return own.Put(joinedEntry, bytes.Clone(joined))
-	})
-	if err != nil {
-		return nil, errors.Join(err, db.Close())
-	}
 	return s, nil
+}
+
+func (s *Store) load(tx *bolt.Tx) error {
+	if tx.Bucket(ownBucket) == nil {
+		if err := create(tx); err != nil {
+			return err
+		}
+	}
+	own := tx.Bucket(ownBucket)
+	s.Key = ed25519.NewKeyFromSeed(own.Get(seedEntry))
+	s.Roll = bytes.Clone(own.Get(rollEntry))
+	joined := own.Get(joinedEntry)
+	if joined == nil { // the store is new, or of a release that kept no such entry
+		joined = []byte{byte(min(1, finalHeight(tx)))}
+	}
+	s.New = !bytes.Equal(joined, []byte{1})
+	return own.Put(joinedEntry, bytes.Clone(joined))
 }
 
 func create(tx *bolt.Tx) error {

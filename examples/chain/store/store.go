@@ -28,6 +28,8 @@ var (
 	seedEntry    = []byte("seed")   // of the validator's key
 	finalEntry   = []byte("final")  // the height of the last final block
 	joinedEntry  = []byte("joined") // 1 once the validator has joined or begun a chain, and 0 until then
+	sumEntry     = []byte("sum")    // of those three
+	rollEntry    = []byte("roll")   // who has voted lately
 )
 
 // Store is safe for concurrent use. Reads do not wait for a write to reach the disk.
@@ -37,6 +39,8 @@ type Store struct {
 	Key ed25519.PrivateKey
 	// New says that Joined was not called before Open.
 	New bool
+	// Roll is what KeepRoll was last given before Open.
+	Roll []byte
 
 	// writing keeps a commit and the change of synced together.
 	writing sync.Mutex
@@ -56,7 +60,7 @@ func (s *Store) update(change func(*bolt.Tx) error) error {
 		}
 		head.From = finalHeight(tx)
 		head.IDs = readIDs(tx, head.From, math.MaxInt)
-		return nil
+		return tx.Bucket(ownBucket).Put(sumEntry, sum(tx))
 	})
 	if err == nil {
 		s.synced.Store(&head)
@@ -94,6 +98,11 @@ func (s *Store) Finalise(height uint64) error {
 // Joined records that the validator has joined or begun a chain.
 func (s *Store) Joined() error {
 	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(joinedEntry, []byte{1}) })
+}
+
+// KeepRoll saves who has voted lately.
+func (s *Store) KeepRoll(roll []byte) error {
+	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(rollEntry, roll) })
 }
 
 // Read returns the height of the last final block, and up to limit IDs of the chain from a height on.

@@ -131,3 +131,49 @@ func TestADamagedFileGetsAnErrorWithItsCure(t *testing.T) {
 		}
 	}
 }
+
+func TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure(t *testing.T) {
+	dir := t.TempDir()
+	s, ids := opened(t, dir), []block.ID{block.Genesis}
+	for height := range uint64(6) {
+		b, err := block.Make(s.Key, ids[height], height+1, time.Now(), nil)
+		must(t, err)
+		must(t, s.Prefer(b))
+		ids = append(ids, b.ID)
+	}
+	must(t, s.Finalise(4))
+	must(t, s.Close())
+	whole, err := os.ReadFile(filepath.Join(dir, "chain.db"))
+	must(t, err)
+	entries := [][]byte{slices.Concat(finalEntry, encode(4)), slices.Concat(seedEntry, s.Key.Seed())}
+	for height, id := range ids {
+		entries = append(entries, append(encode(uint64(height)), id[:]...))
+	}
+	for _, entry := range entries {
+		for _, place := range []int{0, len(entry) - 1} {
+			flipped := slices.Clone(entry)
+			flipped[place] ^= 1
+			must(t, os.WriteFile(filepath.Join(dir, "chain.db"), bytes.ReplaceAll(whole, entry, flipped), 0o600))
+			s, err := Open(dir)
+			if err == nil {
+				must(t, s.Close())
+			}
+			if err == nil || !strings.Contains(err.Error(), "remove it") {
+				t.Errorf("byte %d of %x: %v", place, entry, err)
+			}
+		}
+	}
+}
+
+func TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged(t *testing.T) {
+	dir := t.TempDir()
+	s := opened(t, dir)
+	b, err := block.Make(s.Key, block.Genesis, 1, time.Now(), nil)
+	must(t, err)
+	must(t, s.Prefer(b))
+	must(t, s.db.Update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(finalEntry, encode(1)) }))
+	must(t, s.Close())
+	if final, _, err := opened(t, dir).Read(0, 0); err != nil || final != 1 {
+		t.Errorf("final %d, %v", final, err)
+	}
+}

@@ -52,3 +52,30 @@ func TestALeaveOutlastsRestartsOfTheDaemon(t *testing.T) {
 		})
 	}
 }
+
+// downDaemon can't be told to leave until it is back.
+type downDaemon struct {
+	fakeDaemon
+	back time.Time
+}
+
+func (d *downDaemon) Leave(ctx context.Context) error {
+	if time.Now().Before(d.back) {
+		return errors.New("no daemon")
+	}
+	return d.fakeDaemon.Leave(ctx)
+}
+
+func TestALeaveWaitsAWhileForADaemonThatIsDown(t *testing.T) {
+	for down, takes := range map[time.Duration]time.Duration{3 * time.Second: 3*time.Second + peersample.LeaveTime, time.Hour: peersample.LeaveTime} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			v := &validator{sampler: &downDaemon{back: began.Add(down)}, log: slog.New(slog.DiscardHandler)}
+			stop, signal := context.WithCancel(t.Context())
+			signal()
+			if err := v.leave(t.Context(), stop); errors.Is(err, errLeft) == (down == time.Hour) || time.Since(began) != takes {
+				t.Errorf("down for %v: it ends with %q after %v", down, err, time.Since(began))
+			}
+		})
+	}
+}

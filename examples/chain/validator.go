@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/store"
 	"github.com/tessellate/peersample/examples/chain/transfer"
 )
@@ -74,16 +75,21 @@ func (v *validator) leave(ctx, stop context.Context) error {
 	}
 	v.log.Info("leaving; a second signal stops at once")
 	v.leaving.Store(true)
-	for {
+	for gone := time.Now(); ; {
 		attempt, cancel := context.WithCancel(ctx)
 		left := make(chan error, 1)
 		go func() { left <- v.sampler.Leave(attempt) }()
 		select {
 		case err := <-left:
 			cancel()
-			return cmp.Or(err, errLeft)
+			// A daemon that is restarting comes back offered. One that stays down has left by itself.
+			if err == nil || ctx.Err() != nil || time.Since(gone) >= peersample.LeaveTime {
+				return cmp.Or(err, errLeft)
+			}
+			time.Sleep(time.Second)
 		case <-v.undone:
 			cancel()
+			gone = time.Now()
 		}
 	}
 }

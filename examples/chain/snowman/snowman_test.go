@@ -38,7 +38,7 @@ func votes(count int, blocks ...*block.Block) (all []Vote) {
 }
 
 func wantsOnly(wants []Want, b *block.Block) bool {
-	return len(wants) == 1 && wants[0].From == b.Height && wants[0].IDs[0] == b.ID
+	return len(wants) == 1 && wants[0].From == b.Height && slices.Equal(wants[0].IDs, []block.ID{b.ID})
 }
 
 func TestOnlyAWholeStreakOfQuorumsFinalises(t *testing.T) {

@@ -31,17 +31,8 @@ type Roll struct {
 
 // Add takes all who have voted in the next poll, for whatever choice, and what Count.Enough takes.
 func (r *Roll) Add(peers []peersample.Peer, required int) {
-	if r.hosts == nil {
-		r.hosts = map[peersample.Prefix][]netip.Addr{}
-	}
 	for _, peer := range peers {
-		prefix, ip := Holder(peer.Prefix), peer.Addr.Addr()
-		r.strike(prefix, func(host netip.Addr) bool { return host == ip })
-		if r.size == MaxRoll {
-			r.makeRoom()
-		}
-		r.hosts[prefix] = append(r.hosts[prefix], ip)
-		r.size++
+		r.Enter(Host{peer.Prefix.Range, peer.Prefix.AS, peer.Addr.Addr()})
 	}
 	r.call.add(peers)
 	if r.polls++; r.polls < callPolls {
@@ -53,6 +44,37 @@ func (r *Roll) Add(peers []peersample.Peer, required int) {
 		}
 		r.call, r.polls = nil, 0
 	}
+}
+
+// Host is one entry of a roll.
+type Host struct {
+	Range netip.Prefix
+	AS    uint32
+	IP    netip.Addr
+}
+
+// Hosts returns the roll, for a program that must know it after a restart.
+func (r *Roll) Hosts() (all []Host) {
+	for prefix, hosts := range r.hosts {
+		for _, ip := range hosts {
+			all = append(all, Host{prefix.Range, prefix.AS, ip})
+		}
+	}
+	return all
+}
+
+// Enter puts a host on the roll.
+func (r *Roll) Enter(h Host) {
+	if r.hosts == nil {
+		r.hosts = map[peersample.Prefix][]netip.Addr{}
+	}
+	prefix := Holder(peersample.Prefix{Range: h.Range, AS: h.AS})
+	r.strike(prefix, func(host netip.Addr) bool { return host == h.IP })
+	if r.size == MaxRoll {
+		r.makeRoom()
+	}
+	r.hosts[prefix] = append(r.hosts[prefix], h.IP)
+	r.size++
 }
 
 func (r *Roll) strike(prefix peersample.Prefix, goes func(netip.Addr) bool) {

@@ -23,7 +23,8 @@ type ledger struct {
 	state  *snowman.State
 	joiner *snowman.Joiner
 	// doubt is the last that was logged.
-	doubt snowman.Doubt
+	doubt    snowman.Doubt
+	rollKept time.Time
 }
 
 func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
@@ -35,7 +36,9 @@ func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &ledger{store: s, log: log, state: snowman.New(preferred), joiner: &snowman.Joiner{New: s.New}}, nil
+	l := &ledger{store: s, log: log, state: snowman.New(preferred), joiner: &snowman.Joiner{New: s.New}}
+	l.restoreRoll()
+	return l, nil
 }
 
 func (l *ledger) final() uint64 {
@@ -70,6 +73,11 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 	}
 	if wasNew && !l.joiner.New {
 		if err := l.store.Joined(); err != nil {
+			return nil, err
+		}
+	}
+	if l.state.Final() > before {
+		if err := l.keepRoll(); err != nil {
 			return nil, err
 		}
 	}

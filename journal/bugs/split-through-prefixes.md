@@ -1,6 +1,6 @@
 # A split that runs through the prefixes forks the example chain
 
-Open for a program that starts during the split, and mended for one that was running. Found by a tester of the connectors.
+Open for a program that first starts during the split, and mended for one that knew the network. Found by a tester of the connectors.
 
 ## How it showed
 
@@ -12,13 +12,13 @@ The floor and `backing.Count` both count prefixes, and each half has all of them
 
 ## Fix
 
-`backing.Roll` has the hosts that have lately voted in each prefix, and a prefix counts by the share of them that back a choice. Backing by 300 draws needs a mean share of four fifths. The silent are struck off only once the others are enough without them, so a split gains nothing by lasting. A host is an IP address, since keys cost nothing and all at one address are on one side. Attackers with many addresses weaken only their own prefixes, and a full roll takes room from the fullest prefix.
+`backing.Roll` has the hosts that have lately voted in each prefix, and a prefix counts by the share of them that back a choice. Backing by 300 draws needs a mean share of four fifths. The silent are struck off only once the others are enough without them, so a split gains nothing by lasting. A host is an IP address, since keys cost nothing and all at one address are on one side. Attackers with many addresses weaken only their own prefixes, and a full roll takes room from the fullest prefix. The chain saves its roll, and takes it back after a restart within an hour.
 
 What stays: a program that has never heard the other side takes its own for the whole. On real processes, Snowball voters that were started in such a split decided both colours. Their samplers serve, since they count prefixes, and a new node could not know better either. And a roll holds 1,024 hosts, so a larger network is not protected.
 
 ## Test
 
-`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestHostsThatGoAFewAtATimeAreStruckOff` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
+`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestHostsThatGoAFewAtATimeAreStruckOff`, `TestARestartInASplitThroughThePrefixesFinalisesNothing` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
 
 ## Cost
 

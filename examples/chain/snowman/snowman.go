@@ -70,6 +70,9 @@ func New(preferred Branch) *State {
 // Final returns the height of the last final block.
 func (s *State) Final() uint64 { return s.height }
 
+// Roll returns who has voted lately.
+func (s *State) Roll() *backing.Roll { return &s.roll }
+
 // Unbacked says whether a block has had its streak for two minutes, and is still not final.
 func (s *State) Unbacked() bool { return len(s.pending) > 0 && s.pending[0].streak >= 2*holdPolls }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -99,30 +98,34 @@ func TestALinkWhoseDelayVariesHasItsRepliesBackAfterAFault(t *testing.T) {
 	}
 }
 
-func TestALinkWhoseDelayVariesIsSlowToGetOverCongestion(t *testing.T) {
-	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-		p.swingThroughFault(swing{time.Second, 4 * time.Second, 8 * time.Second}, congested, 20*time.Second)
-		time.Sleep(10 * time.Second)
-		share := p.shareIn(20 * time.Second)
-		knownbug.Shows(t, "swings-prolong-holding-back", share < 0.99, "from 10 s after, it gives %.0f%% of its votes", 100*share)
-		time.Sleep(2 * time.Minute)
-		p.wantVotes(time.Minute)
-	})
+func TestALinkWhoseDelayVariesGetsOverCongestion(t *testing.T) {
+	const ms = time.Millisecond
+	for s, recovery := range map[swing]time.Duration{
+		{1000 * ms, 4000 * ms, 8000 * ms}: 10 * time.Second, {500 * ms, 9000 * ms, 10000 * ms}: 20 * time.Second,
+		{600 * ms, 1000 * ms, 3000 * ms}: 20 * time.Second,
+		{300 * ms, 2000 * ms, 3000 * ms}: 20 * time.Second, {400 * ms, 300 * ms, 700 * ms}: 20 * time.Second,
+	} {
+		t.Run(s.String(), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				p.swingThroughFault(s, congested, 20*time.Second)
+				time.Sleep(recovery)
+				p.wantVotes(20 * time.Second)
+				p.wantVotes(time.Minute)
+			})
+		})
+	}
 }
 
-func TestALinkThatIsSlowAndLossyIsTriedOnlyOnce(t *testing.T) {
+func TestALinkThatIsSlowAndLossyHoldsNothingBack(t *testing.T) {
 	for _, roundTrip := range []time.Duration{680 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-				p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return 0, p.random.IntN(20) == 0 } })
+				p.lose(0.05)
 				p.voteFrom(roundTrip)
-				time.Sleep(80 * time.Second)
-				before := p.Status().Counters.Polling.ShedQueries
-				time.Sleep(6 * time.Minute)
-				if shed := p.Status().Counters.Polling.ShedQueries - before; shed > 0 {
-					t.Errorf("it has shed %d more queries", shed)
+				time.Sleep(80*time.Second + 6*time.Minute)
+				if shed := p.Status().Counters.Polling.ShedQueries; shed > 0 {
+					t.Errorf("it has shed %d queries", shed)
 				}
-				t.Logf("it shed %d at first", before)
 			})
 		})
 	}

@@ -44,7 +44,8 @@ type puppets struct {
 	agenda []deed
 	now    time.Time
 	// lag, if set, adds to the time that a puppet takes over a packet of the sampler's.
-	lag func(at prefix.Host) time.Duration
+	// pingLag does so only for a ping.
+	lag, pingLag func(at prefix.Host) time.Duration
 	// distance is added to each packet's way. While down is set, none arrives or leaves.
 	distance time.Duration
 	down     bool
@@ -181,6 +182,9 @@ func (p *puppets) receive(at prefix.Host, data []byte) {
 	switch request.Kind {
 	case wire.Ping:
 		reply.Kind, wait = wire.Cookie, wait/(core.Rest/poll.GatherTime)
+		if p.pingLag != nil {
+			wait += p.pingLag(at)
+		}
 	case wire.Pull:
 		tips := make([]prefix.Host, wire.MaxTips)
 		for i := range tips {

@@ -94,37 +94,56 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 
 // The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
 func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
-	amongPuppets(t, 24, func(t *testing.T, p *puppets) {
-		const span, replysBits = time.Minute, 8 * (97 + 200 + 42)
-		bits := 0.0
-		p.locked(func() {
-			p.uplink = func(size int) (time.Duration, bool) {
-				bits += float64(8 * (size + 42))
-				return 0, false
+	for name, poll := range map[string]func(context.Context, *puppets){
+		// It starts each poll at the instant of the node's step, which is a race that no seed repeats.
+		"a schedule": func(ctx context.Context, p *puppets) {
+			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
+				if err != nil {
+					return // the test has ended
+				}
 			}
-		})
-		setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
-		p.background(func(ctx context.Context) {
-			// A schedule would start its polls at the instant of the node's step, and no seed would repeat that race.
+		},
+		"calls": func(ctx context.Context, p *puppets) {
 			var polls sync.WaitGroup
 			for time.Sleep(7 * time.Nanosecond); ctx.Err() == nil; time.Sleep(DefaultInterval + time.Microsecond) {
 				polls.Go(func() { _, _ = p.Poll(ctx, askTwenty) })
 			}
 			polls.Wait()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongPuppets(t, 24, func(t *testing.T, p *puppets) {
+				used, refusals := p.voteOnAShortLink(poll)
+				if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals); used < 0.7 || refusals > 0 {
+					t.Error("want 70%, and none")
+				}
+				knownbug.Shows(t, "short-uplink-collapses", used < 0.9, "over a tenth of the room is left unused")
+			})
 		})
-		p.ask(24, 80)
-		_, asked := p.votesIn(span)
-		link := &modem{queue: 300 * time.Millisecond}
-		p.locked(func() { link.bitsPerSecond, p.uplink = 0.7*bits/span.Seconds(), link.carry })
-		fits := 1 - link.bitsPerSecond*3/7/(asked*replysBits)
-		refusals := p.countRefusals(20*time.Second + 2*span)
-		time.Sleep(20 * time.Second)
-		used := p.shareIn(2*span) / fits
-		if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals.Load()); used < 0.7 || refusals.Load() > 0 {
-			t.Error("want 70%, and none")
+	}
+}
+
+// voteOnAShortLink returns the share that the node gives of the votes that fit, and how many rounds it refuses.
+func (p *puppets) voteOnAShortLink(poll func(context.Context, *puppets)) (used float64, refused int64) {
+	const span, replysBits = time.Minute, 8 * (97 + 200 + 42)
+	bits := 0.0
+	p.locked(func() {
+		p.uplink = func(size int) (time.Duration, bool) {
+			bits += float64(8 * (size + 42))
+			return 0, false
 		}
-		knownbug.Shows(t, "short-uplink-collapses", used < 0.9, "over a tenth of the room is left unused")
 	})
+	setReply(p.t, p.Node, string(make([]byte, 200)), time.Hour)
+	p.background(func(ctx context.Context) { poll(ctx, p) })
+	p.ask(24, 80)
+	_, asked := p.votesIn(span)
+	link := &modem{queue: 300 * time.Millisecond}
+	p.locked(func() { link.bitsPerSecond, p.uplink = 0.7*bits/span.Seconds(), link.carry })
+	fits := 1 - link.bitsPerSecond*3/7/(asked*replysBits)
+	refusals := p.countRefusals(20*time.Second + 2*span)
+	time.Sleep(20 * time.Second)
+	used = p.shareIn(2*span) / fits
+	return used, refusals.Load()
 }
 
 // wantVotes wants the node to give 99% of its votes for a time.

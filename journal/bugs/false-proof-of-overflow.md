@@ -1,30 +1,43 @@
 # A voter whose uplink has room takes it for full, and withholds votes
 
-Open. Found by a tester of the polls, in the fixes of [varying-delay](varying-delay.md) and [pings-slip-through](pings-slip-through.md).
+Fixed. Found by a tester of the polls, in the fixes of [varying-delay](varying-delay.md) and [pings-slip-through](pings-slip-through.md).
 
-## How it shows
+## How it showed
 
-30 to 40 daemons poll each other over links with no limit on their rate. Without its fault no voter below shed a query.
+30 to 40 daemons poll each other over links with no limit on their rate.
 
-| Fault | Effect |
-|---|---|
-| 25% random loss each way | Two voters of five shed 17% of their queries. b4fec10 shed 31 and 72%. |
-| An outage of 0.4 s about every 2 s | Four of five shed 8 to 46%. b4fec10 shed 69 and 89%. |
-| 40% loss for 20 s, and then 10 to 20% | All shed 11 to 24% in the next 100 s. The milder loss alone made none shed. |
-| 680 or 800 ms added to the round trip, and a tenth of the prefixes ignore pings | It gave 65 to 71% of its votes for the first 30 s. |
-| 800 ms added in 9 s of each 15, and such peers | It gave about 70% in two half minutes of four. With other far peers it did so throughout, also without silent ones. |
-
-In the last two rows the callers wait for 2 s, so each withheld vote would have been in time. Before the fix of pings-slip-through those voters gave all their votes.
+| Fault | Before | Now |
+|---|---|---|
+| 25% random loss each way | Two voters of five shed 17% of their queries | None shed |
+| An outage of 0.4 s about every 2 s | Four of five shed 8 to 46% | None shed |
+| 680 or 800 ms added to the round trip, and a tenth of the prefixes ignore pings | 65 to 71% of the votes for 30 s | 100% |
+| 800 ms added in 9 s of each 15, and such peers | About 70% | 100% |
 
 ## Cause
 
-There are two, both in `poll/gauge.go`. We read them from the code, and did not trace them.
+The node took delay and lost pings for proof that its own replies filled its link. Chance, an outage or a silent peer gives the same signs, and nothing tested whether the replies had a part in them.
 
-1. Chance, or the start of an outage, loses a reading's last five pings, just as an overflow does. Twice in 8 s is proof for up to 5 minutes, and meanwhile each high reading cuts the rate.
-2. Once a delay of 700 ms has stood for twelve readings, one lost ping is an overflow. One silent or very far peer supplies that, so attackers can too.
+## Fix
 
-No fix was tried.
+Only a *trial* proves a link full (`poll/trial.go`). After a high reading the node gathers its replies for 217 ms, and sends them together between two pings to each of 12 peers. Distance, loss and silence treat both pings alike. Only a burst that fills the link makes the second late or lost. Eighteen such pairs are proof, and pairs that fare alike or the other way count against it.
+
+The node holds back exactly while that proof stands, and tries again after half of the time for which it has stood, from 4 to 30 s. The rules for overflows, standing delays, brief proofs, relapses and futile rates are gone.
 
 ## Tests
 
-`TestALinkWithRoomIsTakenForFullAfterHeavyLoss` and `TestASlowLinkWithRoomIsTakenForFullIfATenthOfThePeersAreSilent`, as expected failures.
+`poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and four of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
+
+## Cost
+
+- While readings are high on a link with room, a trial about every 8 s delays 3% of the replies, by up to 217 ms. A vote that is so close to its timeout is lost.
+- If such a link then really fills, the first cut can come 8 s later. Recovery from an upload of a minute took 6 to 17 s.
+- A trial overfills a link that is full. One of 0.2 Mbit/s carries 62 to 76% of what fits, where one seed had 82%. Wider ones carry as much as before.
+- While one address floods a link of 1 Mbit/s, the others got 90 to 98% of the votes in 21 runs of 84, and over 98% in the rest.
+
+## What did not work
+
+1. Trials at the rate that was already cut. They showed room, and the link filled again and again.
+2. A trial every 8 s on a full link. One of 0.2 Mbit/s fell to 40% of what fits.
+3. Three trials for a proof, and 145 ms between a pair. The first cut came too late for the sampler in 3 runs of 60, and a real link with a queue of 100 ms refused 25 rounds.
+4. Answering the repeats that a trial's own delay brings. They made the next trial's burst three times as large, and proved a link full that was a third used.
+5. Trials without a reading between them. A policer that drops the end of a burst then gave a proof, on one seed of 16.

@@ -12,11 +12,13 @@ The node took only the loss of a reading's last five pings for an overflow. A lo
 
 ## Fix
 
+[Trials](false-proof-of-overflow.md) have since replaced the rule for lost pings, and ended its cost.
+
 After twelve high readings in a row, any lost ping shows an overflow, if the reading's first reply took 700 ms. No vote then meets the default timeout, so a mistake costs little. Such a reading is high even if it is the usual one, until holding back has failed to help: after a restart, callers may fill the queue before the first reading.
 
 ## Tests
 
-`TestALinkThatOverflowsOnlyWithRepliesIsFoundFull` gave no votes in four of its six cases. `TestALinkThatIsSlowAndLossyIsTriedOnlyOnce` bounds the cost.
+`TestALinkThatOverflowsOnlyWithRepliesIsFoundFull` gave no votes in four of its six cases.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The link is gauged by pings: see [late-answers](late-answers.md). The node retur
 
 - While its link is strained it draws every 250 ms, not every 750 ms, so that a step's challenges fit in the queue.
 - It ignores a repeat that has crossed its reply even if the queue is too full for a reading to be complete. Repeats had doubled the load just when the link filled.
-- An overflow undoes the latest rise of the usual round trip. One reading of a growing queue could raise that so far that a full queue of 300 ms was never high again.
+- A proof undoes the latest rise of the usual round trip. One reading of a growing queue could raise that so far that a full queue of 300 ms was never high again.
 - The rate grows by only a tenth while a reading shows any queue.
 
 The same voter now gave 39 to 41% in three runs, and refused none of its polls. The tester asks for three quarters of what fits, which is 37%.
@@ -25,7 +25,7 @@ The same voter now gave 39 to 41% in three runs, and refused none of its polls. 
 
 ## Tests
 
-`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. Before these changes one seed of eight refused rounds. Now none of 64 does. Since its polls were made repeatable, none of 16 does, and they give 74 to 84% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
+`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule, and by calls that a seed repeats. Before these changes one seed of eight refused rounds. On 28 seeds none does now, and they give 80 to 87% and 74 to 82% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
 
 ## What failed on the way
 

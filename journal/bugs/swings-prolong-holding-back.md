@@ -1,19 +1,23 @@
 # After real congestion, a swinging delay keeps a voter holding back
 
-Open. Found while fixing [varying-delay](varying-delay.md), in virtual time only.
+Fixed. Found while fixing [varying-delay](varying-delay.md), in virtual time only.
 
-## How it shows
+## How it showed
 
-A voter's link really overflows for 20 s, and then has room again. Its round trip swings by 300 to 1,000 ms throughout. Over seven swings and six seeds it gave all its votes again within 30 s in 35 runs of 42, and within 100 s in the rest. A link that does not swing needs some 5 to 20 s. An outage does not do this.
+A voter's link really overflows for 20 s, and then has room again. Its round trip swings by 300 to 1,000 ms throughout. It gave all its votes again within 30 s in 35 runs of 42, and within 100 s in the rest.
 
 ## Cause
 
-While the node has proof that its link is full, it takes each delay for its own queue. It gives the proof up when delays begin at very different rates, or 15 to 60 s after the link has carried everything. Only the proof's age of 5 minutes ends it for certain.
+While the node had proof that its link was full, it took each delay for its own queue. Only the proof's age of 5 minutes ended it for certain.
 
-## What was tried
+## Fix
 
-Shorter proofs. Each one that ends lets a thin link overflow again, which cost such links up to half of their votes, and some refused rounds.
+A node that holds back repeats the [trial](false-proof-of-overflow.md) with all that it is asked, and stops at once if the link carries that. It does so within 4 s if five cuts in a row have not helped, and otherwise within half of the time for which it has held back, or 30 s.
 
 ## Test
 
-`TestALinkWhoseDelayVariesIsSlowToGetOverCongestion`.
+`TestALinkWhoseDelayVariesGetsOverCongestion` has five swings, and wants 99% of the votes after 10 or 20 s. The first gave 51% without the fix.
+
+## Cost
+
+See [false-proof-of-overflow](false-proof-of-overflow.md). A trial that meets a jump of the delay settles nothing. With a jump of 1 s twice in each 1.1 s, one seed of 14 took over 20 s.

@@ -12,6 +12,8 @@ Fixed. Found by a tester of the core. It came with the uplink's gauge, and b4fec
 
 ## Fix
 
+[Trials](false-proof-of-overflow.md) have since replaced this first fix, and its costs.
+
 A queue that the node overfills grows until it drops the end of each burst. So the node holds back only with *proof* (`poll/proof.go`): two late readings within 8 s whose last five pings are never answered. One such reading that also lost nine of twelve counts for a second. Total silence never counts for longer, since it may be an outage.
 
 With proof, delay steers the rate as before. The proof ends 15 s after the node has stopped holding back, or when delays begin at rates that differ 2.5-fold, or after 5 minutes. The rate then grows until the link overflows again or carries everything.

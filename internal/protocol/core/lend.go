@@ -23,9 +23,14 @@ func (c *Core) TakeBack(client *Client, unseen []*Peer) { c.view.TakeBack(client
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	return poll.New(poll.Config{
 		Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out,
-		Ping: func(now Instant, peers int, answered func(time.Duration)) bool {
+		Witnesses: c.pickWinners,
+		Ping: func(now Instant, to prefix.Host, answered func(time.Duration)) {
 			c.x.Begin(now, out)
-			return c.pingWinners(peers, answered)
+			c.x.Ask(exchange.Request{Kind: wire.Ping, To: to, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
+				if r != nil {
+					answered(r.Took)
+				}
+			}})
 		},
 	}, now)
 }
@@ -33,20 +38,16 @@ func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 // keptWinners are the draws of six seconds. A peer that answers late or in bunches can't be many more of so many.
 const keptWinners = 128
 
-// pingWinners pings so many winners of the latest draws, picked at random.
-func (c *Core) pingWinners(count int, answered func(time.Duration)) bool {
+// pickWinners returns so many winners of the latest draws, at random, or none if there are fewer.
+func (c *Core) pickWinners(count int) []prefix.Host {
 	if c.winners.Len() < count {
-		return false
+		return nil
 	}
-	done := func(r *exchange.Reply) {
-		if r != nil {
-			answered(r.Took)
-		}
+	picked := make([]prefix.Host, count)
+	for i, nth := range c.x.Random.Perm(c.winners.Len())[:count] {
+		picked[i] = c.winners.Latest(nth)
 	}
-	for _, nth := range c.x.Random.Perm(c.winners.Len())[:count] {
-		c.x.Ask(exchange.Request{Kind: wire.Ping, To: c.winners.Latest(nth), Tries: exchange.Once, Aside: true, Done: done})
-	}
-	return true
+	return picked
 }
 
 // KeepCookie replaces the cookie that PollPeer gives for a peer.

@@ -254,14 +254,14 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 	}
 }
 
-// Advance does what is due, and returns when the node's own polls next need it.
+// Advance does what is due, and returns when it is next needed.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
 	for _, p := range c.open {
 		c.advancePoll(now, p)
 	}
 	c.watchUplink(now)
 	c.open = slices.DeleteFunc(c.open, (*Poll).Done)
-	next, c.places = Never, 0
+	next, c.places = c.uplink.trial.due(), 0
 	for _, p := range c.open {
 		next, c.places = min(next, p.due), c.places+p.request.Places
 	}

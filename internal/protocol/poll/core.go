@@ -58,10 +58,6 @@ type Outbox interface {
 	Send(from, to prefix.Host, packet []byte)
 }
 
-// Pinger pings so many of the peers that the sampler has lately drawn, unless it reports that there
-// are too few, and calls answered with each round trip. Pings leave in the order of the calls.
-type Pinger func(now time.Duration, peers int, answered func(took time.Duration)) bool
-
 // Config is who the node is, and what its core is connected to.
 type Config struct {
 	Network string
@@ -71,8 +67,11 @@ type Config struct {
 	Random  *rand.Rand
 	Sampler Sampler
 	Outbox  Outbox
-	// Without Ping the node never holds back for its uplink.
-	Ping Pinger
+	// Witnesses picks so many of the peers that the sampler has lately drawn, or none if there are too few.
+	// Without it the node never holds back for its uplink.
+	Witnesses func(count int) []prefix.Host
+	// Ping sends one through the Outbox, and calls answered with its round trip.
+	Ping func(now time.Duration, to prefix.Host, answered func(took time.Duration))
 }
 
 // Counters count events since the first use of polls.
@@ -139,5 +138,7 @@ func (c *Core) Receive(now time.Duration, from, local prefix.Host, packet []byte
 func (c *Core) send(local, to prefix.Host, p *wire.PollPacket) {
 	c.buffer = c.network.AppendPoll(c.buffer[:0], p)
 	c.Counters.SentBytes += uint64(len(c.buffer))
-	c.config.Outbox.Send(local, to, c.buffer)
+	if p.Kind != wire.Reply || !c.uplink.trial.gather(local, to, c.buffer) {
+		c.config.Outbox.Send(local, to, c.buffer)
+	}
 }

@@ -5,19 +5,11 @@ import "time"
 // The node can't see the queue in its modem, so it pings several peers at once and times the fourth
 // reply. A peer can be late or silent, but never quicker than the queue. So a reading is high only if
 // half or more of twelve peers that the sampler drew are late together, and a tenth of the prefixes can't do that.
-//
-// A delay does not say whose queue it is. But a queue that the node itself overfills does not stand still:
-// it grows until it drops the end of each burst. So a high reading shows an overflow if its last five
-// pings are never answered. No peer knows where in a reading its ping was.
-//
-// A queue with no room for a large reply may still take most pings. So any loss shows an overflow once
-// the delay has stood for long at a length that makes votes late anyway. A mistake then costs little.
+// A reading does not say whose queue it has met. That takes a trial.
 
 const (
 	// Witnesses is how many peers a reading pings. It is the time until quorum of them have replied.
 	Witnesses, quorum = 12, 4
-	// tailPings are its last. A tenth of the prefixes are all of them in one reading of 100,000.
-	tailPings = 5
 	// margin is how far readings of a link stray from its usual.
 	margin = 200 * time.Millisecond
 	// longestReading is the wait of the first reading, which has nothing to go by. One that is complete
@@ -60,29 +52,22 @@ type gauge struct {
 	spread time.Duration
 	// learned is when usual was last moved.
 	learned time.Duration
-	// ripening has the high readings whose last pings may yet be answered, oldest first.
-	ripening []*reading
 }
 
 type reading struct {
-	began time.Duration
-	// replies counts those to all its pings, and tail those to the last tailPings.
-	replies, tail int
+	began   time.Duration
+	replies int
 	// first is the round trip of the first reply, and took that of the one that made the quorum.
 	first, took time.Duration
 }
 
 // begin starts a reading, unless there are too few peers to ping.
-func (g *gauge) begin(now time.Duration, ping Pinger) {
+func (g *gauge) begin(now time.Duration, config *Config) {
 	r := &reading{began: now}
 	g.began = now
-	head := func(took time.Duration) { g.noteReply(r, took) }
-	tail := func(took time.Duration) {
-		r.tail++
-		g.noteReply(r, took)
-	}
-	if ping(now, Witnesses-tailPings, head) && ping(now, tailPings, tail) {
+	for _, witness := range config.Witnesses(Witnesses) {
 		g.open = r
+		config.Ping(now, witness, func(took time.Duration) { g.noteReply(r, took) })
 	}
 }
 
@@ -125,27 +110,8 @@ func (g *gauge) finish(now time.Duration) (high, done bool) {
 	default:
 		return false, false
 	}
-	if g.open = nil; high {
-		g.ripening = append(g.ripening, r)
-	}
+	g.open = nil
 	return high, true
-}
-
-// overflow is a high reading whose last pings were lost.
-type overflow struct {
-	// heavy says that it had no quorum. Silent says that it had no reply, and that there is no sign of a queue longer than the wait.
-	heavy, silent bool
-}
-
-// overflowed reports whether a reading has just turned out to be an overflow. Standing says that readings have long been high.
-func (g *gauge) overflowed(now time.Duration, standing bool) (o overflow, ok bool) {
-	if len(g.ripening) == 0 || now-g.ripening[0].began <= g.usual+lostTime {
-		return o, false
-	}
-	r := g.ripening[0]
-	g.ripening = g.ripening[1:]
-	squeezed := standing && r.replies < Witnesses && r.first >= lateAnyway
-	return overflow{heavy: r.replies < quorum, silent: r.replies == 0 && g.latest.took <= g.usual+lostTime}, r.tail == 0 || squeezed
 }
 
 // down reports whether all pings have lately been lost.

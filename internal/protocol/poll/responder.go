@@ -65,7 +65,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonc
 	a, u := &c.application, &c.uplink
 	sighting, repeated := c.repeats.note(from, nonce)
 	if sighting.served {
-		if u.underWay(now - sighting.servedAt) {
+		if u.underWay(now, sighting.servedAt) {
 			return noClaim
 		}
 		u.span.echoes++

@@ -10,19 +10,22 @@ import (
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks
 // again, which keeps the link full, and the sampler's handshakes are lost with the rest. So a node
-// whose link is proved full finds the rate of replies that it carries, by the delay that its gauge shows.
+// whose link a trial has proved full finds the rate of replies that it carries, by the delay that its gauge shows.
 // Without that proof a delay is somebody else's doing, and holding back would only cost votes.
 //
-// An attacker would like honest nodes to hold back their votes. So only a high reading takes room from
+// An attacker would like honest nodes to hold back their votes. So only a trial takes room from
 // queries within their quotas. What callers do can bring the next reading forward, but never makes it high.
 
 const (
 	// A link is strained while one of the last keptReadings was high.
 	keptReadings = 5
-	// A delay stands once standingReadings in a row were high.
-	standingReadings = 12
 	// After futileCuts in a row the delay is taken for distance. After settledReadings high ones that prove nothing it is no news.
 	futileCuts, settledReadings = 12, 32
+	// A high reading is followed by at most trialsInARow, which is as many as a proof takes.
+	trialsInARow = 2
+	// A trial overfills a link that is full. So such a link gets the next after half of the time for which it has been
+	// full, from shortRetrial to longRetrial, or after shortRetrial if doubtfulCuts in a row have not helped or the last left a doubt.
+	shortRetrial, longRetrial, doubtfulCuts = 4 * time.Second, 30 * time.Second, 5
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
 	quietTime = 500 * time.Millisecond
 
@@ -42,13 +45,13 @@ const (
 	// A clear one raises the rate by usualGrowth, or by mostGrowth while most honest queries are refused.
 	// That undoes the deepest cut in five seconds.
 	usualGrowth, mostGrowth = 0.45, 0.9
-	// A high one that follows the end of a proof raises it by at least trialGrowth.
-	trialGrowth = 0.1
+	// It is queuedGrowth while a reading shows any queue.
+	queuedGrowth = 0.1
 	// What only queries beyond their quotas need shrinks by yielding whenever a reading has met any queue.
 	yielding = 0.2
 	// Once a ceiling is known, the rate returns to resumeShare of it. Its growth is leastGrowth
 	// at safeShare, and more the farther it is from there.
-	resumeShare, safeShare, leastGrowth = 0.8, 0.9, 0.02
+	resumeShare, safeShare, leastGrowth = 0.85, 0.95, 0.04
 
 	// The replies of burstTime may leave at once, since voters often ask on one beat. Queries beyond
 	// their quotas may take only those of spareTime.
@@ -58,7 +61,7 @@ const (
 // uplink decides how many replies the node's link can carry.
 type uplink struct {
 	gauge gauge
-	proof proof
+	trial trial
 	// highs has a bit for each of the last readings, the latest lowest, which is set if it was high.
 	highs uint32
 	// cuts counts those of them in a row that have cut the rate.
@@ -69,6 +72,8 @@ type uplink struct {
 	// rate is how many replies a second may be sent, or zero for all.
 	rate   float64
 	bucket limit.Bucket
+	// heldSince is when the link was proved full.
+	heldSince time.Duration
 	// cleared is the rate before the last clear reading. Ceiling is that when the rate last grew to fill the link, or zero.
 	cleared, ceiling float64
 	// Until tenderUntil an echo needs one of credit, which other replies earn.
@@ -79,14 +84,15 @@ type uplink struct {
 	span, before span
 }
 
-// span counts queries: those served, those refused for the rate, those of them that were within their quotas, and echoes.
+// span counts queries: those served, those refused for the rate, those of them that were within their quotas, and echoes. It counts trials too.
 type span struct {
 	since                           time.Duration
 	served, refused, needed, echoes int
+	trials                          int
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, proof: newProof(now), asked: now - quietTime, tenderUntil: now, span: span{since: now}}
+	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, trial: trial{began: now - scoreTime, heard: now}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
 }
 
 // LinkStrained reports whether a reading has lately been high, or replies are held back.
@@ -103,12 +109,12 @@ func (u *uplink) short() bool { return u.span.needed+u.before.needed > 0 }
 // suffices reports whether the rate has lately had room for all queries.
 func (u *uplink) suffices() bool { return u.span.refused+u.before.refused == 0 }
 
-// admits reports whether there is room for the reply to a query with this claim.
+// admits reports whether there is room for the reply to a query with this claim. A trial is of all that is asked.
 func (u *uplink) admits(now time.Duration, of claim) bool {
 	if of == extra {
 		now -= burstTime - spareTime
 	}
-	if !u.holding() || u.bucket.Has(now) {
+	if !u.holding() || u.trial.gathering || u.bucket.Has(now) {
 		return true
 	}
 	u.span.refused++
@@ -123,7 +129,7 @@ func (u *uplink) takesEcho(now time.Duration) bool { return now >= u.tenderUntil
 
 func (u *uplink) spend(now time.Duration, echo bool) {
 	u.span.served++
-	u.bucket.Spend(now)
+	u.bucket.Take(now)
 	if echo {
 		u.credit = max(u.credit-1, 0)
 	} else {
@@ -133,11 +139,15 @@ func (u *uplink) spend(now time.Duration, echo bool) {
 
 // underWay reports whether a reply that is so old can't have reached its caller before the caller asked again.
 // On a link that is quick and clear the doubt goes to the caller.
-func (u *uplink) underWay(age time.Duration) bool {
+func (u *uplink) underWay(now, servedAt time.Duration) bool {
 	took, high := u.gauge.latest.took, u.highsInARow() > 0
 	if high && !u.gauge.dropped {
 		// The reading may never be complete, and many callers are farther than its quickest peers.
 		took = max(took, u.gauge.longest()+margin)
+	}
+	age := now - servedAt
+	if u.trial.delayed(servedAt) {
+		high, age = true, age-trialTime
 	}
 	return (high || took > slowReading) && age < took
 }
@@ -145,16 +155,18 @@ func (u *uplink) underWay(age time.Duration) bool {
 // watchUplink takes readings while the node is asked, and sets the rate by them.
 func (c *Core) watchUplink(now time.Duration) {
 	u := &c.uplink
+	if now >= u.trial.due() {
+		u.trial.send(now, &c.config)
+	}
 	if quiet := now - u.asked; quiet >= quietTime {
-		u.gauge.open, u.gauge.ripening, u.highs, u.cuts = nil, nil, 0, 0
+		u.gauge.open, u.highs, u.cuts = nil, 0, 0
 		if quiet >= calmPause {
-			u.release(now)
+			u.release()
 		}
 		return
 	}
-	if o, ok := u.gauge.overflowed(now, u.highsInARow() >= standingReadings); ok {
-		u.noteOverflow(now, o)
-	}
+	u.weighTrial(now)
+	u.gauge.heard = max(u.gauge.heard, u.trial.heard)
 	if high, done := u.gauge.finish(now); done {
 		if high {
 			u.noteHigh(now)
@@ -163,8 +175,16 @@ func (c *Core) watchUplink(now time.Duration) {
 		}
 		u.before, u.span = u.span, span{since: now}
 	}
-	if u.gauge.open == nil && now-u.gauge.began >= u.pause(now) && c.config.Ping != nil {
-		u.gauge.begin(now, c.config.Ping)
+	switch {
+	case u.gauge.open != nil, now-max(u.gauge.began, u.trial.began) < u.pause(now), c.config.Witnesses == nil:
+	case u.holding() && u.trial.began > u.heldSince && now-u.trial.began < verdictTime:
+		// A reading would meet the queue that the trial has left.
+	case u.wantsTrial(now):
+		// It takes the place of a reading, which it would disturb.
+		u.trial.begin(now)
+		u.span.trials++
+	default:
+		u.gauge.begin(now, &c.config)
 	}
 }
 
@@ -172,7 +192,7 @@ func (u *uplink) pause(now time.Duration) time.Duration {
 	switch served := u.span.served; {
 	case served >= alertReplies:
 		return alertPause
-	case u.highsInARow() == settledReadings && !u.holding() && !u.proof.fresh(now):
+	case u.highsInARow() == settledReadings && !u.holding() && u.trial.score <= 0:
 		return calmPause
 	case u.ceiling > 0 && u.highsInARow() == 0 && math.Abs(u.growth()) < usualGrowth/4:
 		return steadyPause
@@ -182,39 +202,36 @@ func (u *uplink) pause(now time.Duration) time.Duration {
 	return calmPause
 }
 
-// noteOverflow makes the first cut as soon as there is proof. The next reading would be too late for the sampler.
-func (u *uplink) noteOverflow(now time.Duration, o overflow) {
-	u.gauge.unlearn()
-	u.proof.noteOverflow(now, o, u.holding())
-	if !u.holding() && u.highsInARow() > 0 && u.proof.holds(now) {
+// wantsTrial reports whether it is time to find out what has made readings high, or whether the link is still full.
+func (u *uplink) wantsTrial(now time.Duration) bool {
+	switch since := now - u.trial.began; {
+	case u.cuts >= doubtfulCuts, u.holding() && u.trial.score < keptScore:
+		return since >= shortRetrial
+	case u.holding():
+		return since >= min(max(shortRetrial, (now-u.heldSince)/2), longRetrial) && u.short() && u.highsInARow() == 0
+	default:
+		return since >= u.trial.pause() && u.highsInARow() > 0 && u.span.trials < trialsInARow
+	}
+}
+
+// weighTrial holds back exactly while the link is proved full. For the first cut, the next reading would be too late for the sampler.
+func (u *uplink) weighTrial(now time.Duration) {
+	wasFull := u.trial.full
+	switch u.trial.judge(now); {
+	case u.trial.full == wasFull:
+	case wasFull:
+		u.release()
+	default:
+		u.gauge.unlearn()
 		served := float64(u.before.served+u.span.served) / (now - u.before.since).Seconds()
-		u.setRate(now, max(deepCut*served, leastRate))
+		u.bucket, u.heldSince = limit.NewBucket(now, leastRate, 0), now
+		u.setRate(max(deepCut*served, leastRate))
 	}
 }
 
 func (u *uplink) noteHigh(now time.Duration) {
-	if u.holding() && u.highsInARow() == 0 {
-		u.proof.noteOnset(now, u.rate)
-	}
-	u.highs = u.highs<<1 | 1
-	if u.proof.holds(now) {
+	if u.highs = u.highs<<1 | 1; u.holding() {
 		u.noteFull(now)
-	} else {
-		u.noteLate(now)
-	}
-}
-
-// noteLate takes a high reading of a link that is not proved full. The rate grows until the link overflows, or none is needed.
-func (u *uplink) noteLate(now time.Duration) {
-	u.cuts = 0
-	switch {
-	case !u.holding():
-	case u.suffices():
-		u.release(now)
-	case u.ceiling == 0:
-		u.setRate(now, u.rate*(1+usualGrowth))
-	default:
-		u.setRate(now, u.rate*(1+max(u.growth(), trialGrowth)))
 	}
 }
 
@@ -226,26 +243,25 @@ func (u *uplink) noteFull(now time.Duration) {
 	case u.cuts >= futileCuts:
 		u.gauge.accept()
 		u.gauge.far = true
-		u.proof.doubt(now)
 		u.ceiling = 0
 		return
 	case u.gauge.down(now):
 		// A link that is down says nothing of what the link carries.
 		u.ceiling, tender = 0, 0
-	case u.holding() && u.highsInARow() == 1 && u.gauge.dropped:
+	case u.highsInARow() == 1 && u.gauge.dropped:
 		u.ceiling, share = safeShare*u.cleared, clearCut
 	case u.highsInARow() == 2 && u.ceiling > 0 && u.gauge.dropped:
 		u.ceiling, share = resumeShare*min(u.ceiling, u.cleared), clearCut
-	case u.holding() && u.highs&0b111 == 0b001:
+	case u.highs&0b111 == 0b001:
 		// A lone one that is only late may have met a burst of the node's own, and lowers no ceiling.
 		u.ceiling, share = max(u.cleared, u.ceiling), slightCut
-	case u.holding() && u.highsInARow() == 1:
+	case u.highsInARow() == 1:
 		u.ceiling, share = u.cleared, slightCut
 	case u.highsInARow() == 2 && u.ceiling > 0:
 		u.ceiling, share = u.cleared, clearCut
 	}
 	u.tenderUntil = now + tender
-	u.setRate(now, max(share*u.used(now), leastRate))
+	u.setRate(max(share*u.used(now), leastRate))
 }
 
 func (u *uplink) noteClear(now time.Duration) {
@@ -255,14 +271,14 @@ func (u *uplink) noteClear(now time.Duration) {
 	case !u.holding():
 	case u.suffices():
 		if u.gauge.queue() <= margin/2 {
-			u.release(now)
+			u.release()
 		}
 	default:
 		u.cleared = max(u.used(now), resumeShare*u.ceiling)
 		if resumes := u.highs&2 != 0; resumes && u.rate < resumeShare*u.ceiling {
-			u.setRate(now, resumeShare*u.ceiling)
+			u.setRate(resumeShare * u.ceiling)
 		} else {
-			u.setRate(now, max(u.rate*(1+u.growth()), leastRate))
+			u.setRate(max(u.rate*(1+u.growth()), leastRate))
 		}
 	}
 }
@@ -283,7 +299,7 @@ func (u *uplink) growth() float64 {
 	case u.ceiling > 0 && queue > margin/2:
 		return leastGrowth
 	case queue > margin/2:
-		return trialGrowth
+		return queuedGrowth
 	case u.ceiling == 0 && u.span.needed > u.span.served:
 		return mostGrowth
 	}
@@ -299,15 +315,12 @@ func (u *uplink) used(now time.Duration) float64 {
 	return served
 }
 
-func (u *uplink) setRate(now time.Duration, rate float64) {
-	if !u.holding() {
-		u.bucket = limit.NewBucket(now, rate, 0)
-	}
+func (u *uplink) setRate(rate float64) {
 	u.rate = rate
 	u.bucket.SetRate(rate, 2+int(rate*burstTime.Seconds()))
 }
 
-func (u *uplink) release(now time.Duration) {
-	u.rate, u.ceiling, u.bucket = 0, 0, limit.Bucket{}
-	u.proof.noteRoom(now)
+func (u *uplink) release() {
+	u.rate, u.ceiling, u.cuts, u.bucket = 0, 0, 0, limit.Bucket{}
+	u.trial.acquit()
 }

@@ -1,6 +1,6 @@
 # A shallow cut can take over 20 s to notice
 
-Open where many remembered hosts are dead, and for about one node in 50,000 elsewhere. It was a known limit.
+Open where about half of the remembered hosts or more are dead, and on a link that is slow or full. It was a known limit.
 
 ## How it showed
 
@@ -12,31 +12,33 @@ The gate tells a cut from chance by its draws, with odds that must stop none of 
 
 ## What was done
 
-A node that has been behind for a second makes 80 more tries a second, which it counts and does not seat (`reach/sound.go`). Seconds to notice a cut of 30%, with the real gate and modelled draws:
+A node that has been behind for a second makes 80 more tries a second, which it counts and does not seat (`reach/sound.go`). The dead make each try say less, so among them it makes up to four times as many. Seconds to notice a cut of 30%, with the real gate and modelled draws, as median; slowest:
 
-| Before the cut | Median; slowest of 6,000, before | Median; slowest, now | Over 20 s |
-|---|---|---|---|
-| A twentieth of the memory is dead | 15.25; 31.75 | 11; 21.5 | 1 of 50,000 |
-| And attackers have been silent for 5 minutes | | 11; 20.5 | 1 of 5,000 |
-| A sixth is dead | 19.25; 41.75 | 12.5; 22.5 | 20 of 10,000 |
-| Half is dead | | 16; 31.75 | 225 of 2,000 |
+| Before the cut | Without more tries | With 80 a second | Now | Over 20 s: with 80; now |
+|---|---|---|---|---|
+| A twentieth of the memory is dead | 15.25; 31.75 | 11; 21.5 | 10.75; 18.5 | 1 of 50,000; 0 of 10,000 |
+| And attackers have been silent for 5 minutes | | 11; 20.5 | 10.75; 18.5 | 1 of 5,000; 0 of 2,000 |
+| A sixth is dead | 19.25; 41.75 | 12.75; 21.5 | 11.25; 19.75 | 10; 0 of 6,000 |
+| Half is dead | | 15.75; 32.5 | 12; 22 | 237; 5 of 2,000 |
+| Two thirds are dead | | 19.5; 63.25 | 13.75; 28 | 227; 22 of 500 |
 
 That model has no rests, which can add a second or two. Two tests have their limits of 20 and 15 s back.
 
 ## Cost
 
-Up to 1,600 more tries in a cut, and 2 a second over any long time. Without a cut the first row made under 0.001 a second, and the last 2.
+About 500 more tries in a cut, and 2,000 where half of the memory is dead. Over any long time they are at most 2 a second.
 
 ## What is left
 
-The dead make each try say less. A node whose replies are mostly late makes no more tries, since its link may be full. One that has just been through several cuts has fewer to spend.
+A node that sees a third of its replies come late makes no more tries, since [its link may be full](soundings-fill-thin-link.md). One that has just been through several cuts has fewer to spend. So the judge still allows 40 s.
 
 ## What failed
 
 - Halving the 48 answers that a node may fall behind changed nothing, since the disproof comes first.
 - With a fixed threshold, chance near the floor set off 5 to 20 tries a second, which would leave none for a cut. So the threshold rises as they are spent.
+- Twelve times as many tries still left 6 of 500 over 20 s where two thirds are dead, at twice the traffic.
 - Beginning at once took a few late answers for a cut, in `TestLateAnswersAreNoShortfall`.
 
 ## Tests
 
-`TestCutOfThreeTenthsIsNoticedInTwentySeconds`, `TestShallowestDeepCutsAreNoticedInTime`, `TestSoundingsCostLittleWithoutACut` and `TestSoundingsAskEveryHostOfAPrefix`. `TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeAmongGhosts` shows what is left.
+`TestCutOfThreeTenthsIsNoticedInTwentySeconds`, `TestShallowestDeepCutsAreNoticedInTime`, `TestDeadHostsSeldomDelayTheNoticeOfACut`, `TestSoundingsCostLittleWithoutACut` and `TestSoundingsAskEveryHostOfAPrefix`. `TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeAmongGhosts` shows what is left.

@@ -60,6 +60,8 @@ type siege struct {
 	// each, if set, is called at every step, and sent for every packet of the victim's.
 	each func()
 	sent func(datagram)
+	// passes, if set, says whether the victim's link takes another packet.
+	passes func() bool
 }
 
 func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
@@ -291,7 +293,7 @@ func (s *siege) carry(d datagram) {
 	if s.sent != nil {
 		s.sent(d)
 	}
-	if !s.answers(d.to) {
+	if s.passes != nil && !s.passes() || !s.answers(d.to) {
 		return
 	}
 	i, request := indexOf(d.to), d.parse()

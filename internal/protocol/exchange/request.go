@@ -230,6 +230,10 @@ func (x *Exchange) settle(i int, reply *Reply) {
 // Slow reports whether most replies are late. Requests that insist then stay open for longer.
 func (x *Exchange) Slow() bool { return x.requests.lateness >= 0.5 }
 
+// Repeating reports whether so many replies take a repeat that more requests could fill the link.
+// Attackers in a tenth of the network are too few to make it seem so, short of a deep cut.
+func (x *Exchange) Repeating() bool { return x.requests.lateness >= 1.0/3 }
+
 // retryRequests repeats or ends the requests that are due. Each wait counts
 // from the actual try, so a node that runs late becomes more patient.
 func (x *Exchange) retryRequests() {

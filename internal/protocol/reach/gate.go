@@ -57,7 +57,7 @@ type Gate struct {
 	// soundings are due at this step, and spent is how many have yet to be earned back.
 	soundings int
 	spent     float64
-	// calm is the last step without cause for any.
+	// calm is the last step without cause for any, or the end of a break from them.
 	calm time.Duration
 	// wary is set from the end of a short spell of serving, until a spell has been long.
 	wary    bool
@@ -107,7 +107,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	if begins = !g.Open() && m.seekProof(needed, stock); begins {
 		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
 	}
-	g.planSoundings(elapsed, slow)
+	g.planSoundings(elapsed)
 	m.estimate(needed)
 	g.hopeful = g.Open() || !g.warned && m.seemsEnough(needed)
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)

@@ -8,6 +8,6 @@ import (
 )
 
 func TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeAmongGhosts(t *testing.T) {
-	longest := slowestNotice(t, 4000, 2000, time.Minute)
+	longest := slowestNotice(t, 6000, 2000, time.Minute)
 	knownbug.Shows(t, "k21-late-notice", longest > 20*time.Second, "the slowest of 300 takes %v", longest)
 }

@@ -22,6 +22,9 @@ const (
 // tries that answer estimates the live ones, however many ghosts the memory holds.
 type Meter struct {
 	ticks [history]tally
+	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
+	sounded   [soundedTicks]tally
+	withdrawn int64
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -52,6 +55,13 @@ type count struct{ all, ipv6 float64 }
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
 type tally struct{ tries, tried, answered, answered6, warned float32 }
 
+func (t tally) plus(u tally, times float32) tally {
+	return tally{
+		t.tries + times*u.tries, t.tried + times*u.tried,
+		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.warned + times*u.warned,
+	}
+}
+
 // live is NaN if there are no tries, so that it is neither over nor under anything.
 func (t tally) live() float64 { return float64(t.answered / t.tries) }
 
@@ -67,35 +77,52 @@ func (t tally) share() float64 { return float64(t.answered / t.tried) }
 type Try struct {
 	tick       int64
 	population float32
+	sounding   bool
 }
 
 // Try records a draw from the given number of prefixes.
 func (m *Meter) Try(now time.Duration, population float64) Try {
-	m.moveTo(now)
-	r := m.at(m.newest)
-	r.tries++
-	r.tried += float32(population)
-	return Try{tick: m.newest, population: float32(population)}
+	return m.begin(now, Try{population: float32(population)})
 }
 
 // Sound is Try for a draw whose winner gets no seat. It can be no part of a proof, whose winners are the first view.
 func (m *Meter) Sound(now time.Duration, population float64) Try {
-	try := m.Try(now, population)
+	try := m.begin(now, Try{population: float32(population), sounding: true})
 	m.barred = try.tick
 	return try
 }
 
+func (m *Meter) begin(now time.Duration, try Try) Try {
+	m.moveTo(now)
+	try.tick = m.newest
+	m.enter(try, tally{tries: 1, tried: try.population})
+	return try
+}
+
+// enter adds to the tally of a try's tick.
+func (m *Meter) enter(try Try, t tally) {
+	*m.at(try.tick) = m.at(try.tick).plus(t, 1)
+	if try.sounding && try.tick > m.newest-soundedTicks {
+		*m.soundedAt(try.tick) = m.soundedAt(try.tick).plus(t, 1)
+	}
+}
+
+// counts reports whether a try is still in the tallies.
+func (m *Meter) counts(try Try) bool {
+	return try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
+}
+
 // Answered records that a host in the prefix has answered. Call it once for a try.
 func (m *Meter) Answered(try Try, ipv6 bool) {
-	if try.tick < m.first() {
+	if !m.counts(try) {
 		return
 	}
-	r := m.at(try.tick)
 	m.answers++
-	r.answered += try.population
+	answer := tally{answered: try.population}
 	if ipv6 {
-		r.answered6 += try.population
+		answer.answered6 = try.population
 	}
+	m.enter(try, answer)
 	if m.shortSince <= try.tick && try.tick <= m.settled {
 		// The answer is late, and has been counted as lacking.
 		m.fallBehind(-1)
@@ -116,7 +143,7 @@ func (m *Meter) runs(age int64) iter.Seq2[int64, tally] {
 		var sum tally
 		for first := m.newest - age; first >= m.first(); first-- {
 			r := m.at(first)
-			sum = tally{sum.tries + r.tries, sum.tried + r.tried, sum.answered + r.answered, sum.answered6 + r.answered6, sum.warned + r.warned}
+			sum = sum.plus(*r, 1)
 			if r.tries > 0 && !yield(first, sum) {
 				return
 			}
@@ -139,7 +166,7 @@ func (m *Meter) latest(age, ticks int64) (run tally) {
 func (m *Meter) moveTo(now time.Duration) {
 	newest := int64(now / tick)
 	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
-		*m.at(t) = tally{}
+		*m.at(t), *m.soundedAt(t) = tally{}, tally{}
 	}
 	m.newest = newest
 }

@@ -6,6 +6,8 @@ import "time"
 // more tries, called soundings, which are only counted. To seat their winners would hand the view to attackers sooner.
 const (
 	soundingsPerSecond = 80
+	// Among the dead it makes up to fastestPace times as many, and may be that much further ahead.
+	fastestPace = 4
 	// A node may be mostSoundings ahead of the few that it earns each second. So one that stays
 	// near its floor, or whose own load loses its answers, soon works little harder than usual.
 	mostSoundings   = 1600
@@ -15,19 +17,46 @@ const (
 	leastSuspicion, mostSuspicion = 1.0, 16
 	// A shortfall that ends within suspicionLasts was only a few late answers.
 	suspicionLasts = time.Second
+	// Soundings that may have filled the link are not tried again for soundingBreak.
+	soundingBreak = 30 * time.Second
+	// soundedTicks outlast every try that is open.
+	soundedTicks = 32
 )
 
-func (g *Gate) planSoundings(elapsed time.Duration, slow bool) {
-	g.soundings, g.spent = 0, max(0, g.spent-soundingsEarned*elapsed.Seconds())
-	// Late replies may be the sign of a full link, which more tries would only fill further.
-	if !g.Open() || slow || g.Meter.shortfall <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings {
-		g.calm = g.advanced
+func (g *Gate) planSoundings(elapsed time.Duration) {
+	pace := g.soundingPace()
+	g.soundings, g.spent = 0, max(0, g.spent-soundingsEarned/pace*elapsed.Seconds())
+	if !g.Open() || g.Meter.shortfall <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings {
+		g.calm = max(g.calm, g.advanced)
 	}
 	if g.advanced-g.calm >= suspicionLasts {
-		g.soundings = int(min(soundingsPerSecond*min(elapsed, time.Second).Seconds(), mostSoundings-g.spent))
-		g.spent += float64(g.soundings)
+		g.soundings = int(pace * min(soundingsPerSecond*min(elapsed, time.Second).Seconds(), mostSoundings-g.spent))
+		g.spent += float64(g.soundings) / pace
 	}
+}
+
+// soundingPace is how many tries say as much as one does in a memory without the dead. The variance of a
+// count goes by the odds against an answer, which are then a quarter for a network at its floor.
+func (g *Gate) soundingPace() float64 {
+	return min(max(4*(g.Meter.population/g.Needed()-1), 1), fastestPace)
 }
 
 // Soundings returns how many are to be made at this step.
 func (g *Gate) Soundings() int { return g.soundings }
+
+// CallOffSoundings is for a link that may be full. It makes none at this step, and takes back those that
+// are open, answered or not: their silence may be their own doing. The draws for seats count as ever.
+func (g *Gate) CallOffSoundings() (wereOpen bool) {
+	m := &g.Meter
+	g.spent -= float64(g.soundings) / g.soundingPace()
+	g.soundings, g.calm = 0, max(g.calm, g.advanced)
+	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
+		if sounded := m.soundedAt(t); sounded.tries > 0 {
+			*m.at(t), *sounded = m.at(t).plus(*sounded, -1), tally{}
+			g.calm, m.withdrawn, wereOpen = g.advanced+soundingBreak, m.newest, true
+		}
+	}
+	return wereOpen
+}
+
+func (m *Meter) soundedAt(tick int64) *tally { return &m.sounded[tick&(soundedTicks-1)] }

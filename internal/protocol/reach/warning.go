@@ -35,8 +35,8 @@ func (s *Size) isNew() bool { return !s.accepted && (s.usual == 0 || s.lately < 
 
 // Warned records that a try's answer held a warning.
 func (m *Meter) Warned(try Try) {
-	if try.tick >= m.first() {
-		m.at(try.tick).warned += try.population
+	if m.counts(try) {
+		m.enter(try, tally{warned: try.population})
 	}
 }
 

@@ -81,13 +81,14 @@ func (v *View) Advance() {
 	} else {
 		v.drawForProof(elapsed)
 	}
-	v.sound()
 	v.seatGuests()
 	v.noteThin()
 	// Tries may run out, so a random slot goes first.
 	start := v.x.Random.IntN(len(v.slots))
 	v.attendDue(start, len(v.slots))
 	v.attendDue(0, start)
+	// A full link drops what comes last.
+	v.sound()
 }
 
 func (v *View) attendDue(from, to int) {
@@ -217,7 +218,7 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 // challenge calls done with the verified reply, or with nil if the host is silent
 // or asks not to be returned. It insists until that is moot.
 func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange.Reply)) {
-	flags := v.hooks.Flags()
+	flags, sent := v.hooks.Flags(), v.x.Now()
 	if v.gate.Hopeful() {
 		flags |= wire.Seat
 	}
@@ -227,8 +228,9 @@ func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange
 			return
 		}
 		// While the node lacks prefixes, the fault may be its own link, and it will need these hosts after a heal.
+		// The same goes for a challenge that soundings, or the repeats that they cause, may have crowded out.
 		silent := r == nil
-		keepProven := silent && v.gate.Lacks()
+		keepProven := silent && (v.gate.Lacks() || sent < v.calledOff+notice)
 		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
 		if wasBest && silent {
 			v.hooks.Lost(host)

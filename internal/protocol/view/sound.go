@@ -18,6 +18,9 @@ type sounding struct {
 
 // sound makes the soundings that the gate asks for.
 func (v *View) sound() {
+	if v.x.Repeating() && v.gate.CallOffSoundings() {
+		v.soundings, v.calledOff = nil, v.x.Now()
+	}
 	for n := v.gate.Soundings(); n > 0 && v.memory.Len() > 0; n-- {
 		s, ranking := &sounding{alarm: v.x.Now()}, NewRanking(keyed.New(v.x.Random))
 		_, hosts := ranking.Next(v.memory, s.hosts[:0])
@@ -35,8 +38,8 @@ func (v *View) sound() {
 func (v *View) soundHost(s *sounding) {
 	host, alarm := s.next(v.x.Now())
 	s.alarm = alarm
-	nth := s.asked
-	moot := func() bool { return s.answered || s.asked > nth && !v.gate.Hopeful() }
+	nth, asked := s.asked, v.x.Now()
+	moot := func() bool { return s.answered || asked <= v.calledOff || s.asked > nth && !v.gate.Hopeful() }
 	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 && !s.answered {
 			s.answered = true

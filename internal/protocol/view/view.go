@@ -83,8 +83,9 @@ type View struct {
 	debt float64
 	// passedOver is the share of recent winners that got no seat.
 	passedOver float64
-	// soundings are those with hosts still to ask.
+	// soundings are those with hosts still to ask, and calledOff is when all were last given up.
 	soundings []*sounding
+	calledOff time.Duration
 	// shared is the client of callers that have none.
 	shared Client
 }
@@ -110,7 +111,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws in
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
 		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
-		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, tries: float64(n), partial: x.Now(),
+		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, tries: float64(n), partial: x.Now(), calledOff: x.Now() - notice,
 	}
 	for i := range n {
 		v.vacate(i, x.Now())

@@ -2,6 +2,7 @@ package view
 
 import (
 	"math"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/reach"
@@ -27,18 +28,23 @@ const (
 	slackShare, mostSlack = 1.0 / 40, 0.5
 )
 
+// Most answers have been read usualAnswer after their challenge.
+const usualAnswer = 750 * time.Millisecond
+
 // The share of winners that are passed over is averaged over about passedOverDraws.
 const passedOverDraws = 64
 
 // owe enters a try that has ended. A long shortfall, as in a split, is not made up for afterwards.
-func (v *View) owe() {
+func (v *View) owe() { v.debt = min(v.debt+v.owed(), 2*allowedDebt) }
+
+// owed returns the part of a seat that one try owes.
+func (v *View) owed() float64 {
 	needed := math.Ceil(v.gate.Size.Required())
 	if v.debt < slackDebt {
 		needed -= min(needed*slackShare, mostSlack)
 	}
 	needed = max(needed, reach.FloorShare*v.gate.Meter.Live())
-	owed := min(1, needed/max(1, v.memory.Population()))
-	v.debt = min(v.debt+owed, 2*allowedDebt)
+	return min(1, needed/max(1, v.memory.Population()))
 }
 
 // admits enters a try that was answered, and reports whether to seat its winner.
@@ -48,10 +54,50 @@ func (v *View) admits(r *exchange.Reply) bool {
 	if onStandby(r) && v.debt <= allowedDebt {
 		v.passedOver += 1.0 / passedOverDraws
 		// A silent try is entered seconds after an answered one. So the account lags
-		// through a proof's draws, and going by it would give attackers the first rounds.
+		// through a proof's draws, and going by it would give attackers the first rounds. See sparePart.
 		return !v.gate.Open()
 	}
 	v.debt = max(v.debt-1, 0)
+	return true
+}
+
+// sparePart returns the part of a proof's winners on standby that its first view can do without. It goes by the
+// tries that have had time for an answer, and takes the rest of those for silent, so it does not lag as the account does.
+func (v *View) sparePart(proofFrom time.Duration) float64 {
+	var tries, winners, standby float64
+	for i := range v.slots {
+		if s := &v.slots[i]; s.drawn >= proofFrom && s.drawn <= v.x.Now()-usualAnswer {
+			tries++
+			if r := v.winner(i); r != nil {
+				if winners++; onStandby(r) {
+					standby++
+				}
+			}
+		}
+	}
+	return (winners - max(tries*v.owed(), reach.FloorShare*winners)) / max(standby, 1)
+}
+
+// winner returns the answer that has won a slot's latest draw, or nil.
+func (v *View) winner(i int) *exchange.Reply {
+	s := &v.slots[i]
+	if s.search != nil || v.x.Now() >= v.until[i] {
+		return s.successor()
+	}
+	return s.answer()
+}
+
+// passOver makes a spare of a first view's winner, with a chance, if it is on standby.
+func (v *View) passOver(i int, chance float64) bool {
+	r := v.winner(i)
+	if r == nil || !onStandby(r) || v.x.Random.Float64() >= chance {
+		return false
+	}
+	if s := &v.slots[i]; s.search != nil {
+		v.reserve(r, s.ends, s.ends+s.term)
+	} else {
+		v.reserve(r, v.x.Now(), v.until[i])
+	}
 	return true
 }
 

@@ -82,6 +82,7 @@ func (v *View) drawForProof(seconds float64) {
 // The first tenures are cut to different lengths, so that the reseedings follow on at the usual pace.
 func (v *View) Begin(proofFrom time.Duration) {
 	now, n := v.x.Now(), len(v.slots)
+	spare := v.sparePart(proofFrom)
 	var kept, empty []int
 	for k := range n {
 		i := (v.next + k) % n
@@ -89,7 +90,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 		if s.search != nil || s.holder.Challenged < proofFrom {
 			v.put(i, &exchange.Reply{})
 		}
-		if s.drawn >= proofFrom && (s.search != nil || now < v.until[i]) {
+		if s.drawn >= proofFrom && (s.search != nil || now < v.until[i]) && !v.passOver(i, spare) {
 			kept = append(kept, i)
 		} else {
 			empty = append(empty, i)
@@ -118,7 +119,7 @@ func (v *View) endBy(i int, end time.Duration) {
 		return
 	}
 	s.ends = min(s.ends, end)
-	v.put(i, &exchange.Reply{Peer: s.holder, Contact: s.contact, Flags: s.flags})
+	v.put(i, s.answer())
 	v.awaitContest(i)
 }
 

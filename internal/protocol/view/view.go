@@ -104,6 +104,11 @@ type slot struct {
 	contest
 }
 
+// answer returns the holder's.
+func (s *slot) answer() *exchange.Reply {
+	return &exchange.Reply{Peer: s.holder, Contact: s.contact, Flags: s.flags}
+}
+
 // New returns a view of empty slots, which draws so many a second.
 func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws int, hooks Hooks) *View {
 	tenure := min(max(usualSlots*time.Second/time.Duration(draws), shortestTenure), longestTenure)

@@ -77,15 +77,21 @@ func (v *View) pickPrefixes(now time.Duration, c *Client, r *round, count int) {
 		line = append(line, entry)
 	}
 	slices.Sort(line)
-	for idle, active := line[:standby], line[standby:]; r.size < count && seats > 0; {
+	// A pick takes its prefix's seats out of the odds. But that favours prefixes with few seats, so where
+	// those on standby have the lesser part the odds stay, and they get no more than the account has given them.
+	fixedOdds := 2*standbySeats < seats
+	for idle, active := line[:standby], line[standby:]; r.size < min(count, seated.size); {
 		var h *holding
-		if v.x.Random.IntN(seats) < standbySeats {
+		taken := 0
+		if len(active) == 0 || len(idle) > 0 && v.x.Random.IntN(seats) < standbySeats {
 			h, idle = &holdings[uint16(idle[0])], idle[1:]
-			standbySeats -= int(h.seats)
+			taken = int(h.seats)
 		} else {
 			h, active = &holdings[uint16(active[0])], active[1:]
 		}
-		seats -= int(h.seats)
+		if !fixedOdds {
+			seats, standbySeats = seats-int(h.seats), standbySeats-taken
+		}
 		r.add(v.slots, h.next)
 	}
 }

@@ -1,6 +1,6 @@
 # Among few prefixes with several nodes each, rounds repeated nodes
 
-Fixed. Found by a tester of the fix for [k9-small-network](k9-small-network.md), which brought it in.
+Fixed for a client that keeps to one size of round; [the rest](mixed-sizes-repeat-nodes.md) is open. Found by a tester of the fix for [k9-small-network](k9-small-network.md), which brought it in.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ A seat that is dealt twice within 20 rounds repeats its node, where a fresh draw
 
 ## Fix
 
-Under 840 live prefixes a round no longer goes by the line of turns. It picks among the prefixes that have a rested seat (`view/small.go`), so no turn is lost and no seat comes early. That alone leaves an excess of 3 to 4%, since prefixes with many seats are left over for the next rounds. So a prefix's chance falls with its resting seats. Whether a pick is on standby goes by the seats alone, which keeps [small rounds fair](standby-tilts-small-rounds.md).
+Under 840 live prefixes a round no longer goes by the line of turns. It picks among the prefixes that have a rested seat (`view/small.go`), so no turn is lost and no seat comes early. That alone leaves an excess of 3 to 4%, since prefixes with many seats are left over for the next rounds. So a prefix's chance falls with its resting seats. Whether a pick is on standby goes by the seats alone. A client that mixes sizes [stays with the line](picks-tilt-small-rounds.md).
 
 The excess by nodes, in a model of the dealing alone, with four nodes in each prefix:
 

@@ -4,15 +4,19 @@ Open. Known from earlier work, and shown on real daemons by a tester of the poll
 
 ## How it shows
 
-Nine of 40 daemons have no application. The voters still miss 3 to 5% of their votes after two minutes. In the modelled network, once the usual size is known, the idle get 8% of the samples.
+Nine of 40 daemons have no application. The voters still miss 5.5% of their votes after two minutes, and 5.1% at the last release, in one run each. In the modelled network, once the usual size is known, the idle get 6.4% of the samples.
 
 ## Cause
 
 Peers pass over at most a fifth of the network, and no more than the required prefixes can spare. The rest of those on standby are sampled, and give no vote.
 
+## What was done
+
+They had come to miss 10.6%, and 8.5% in the model. A round takes each prefix once, which favours prefixes with few seats, and so gave the idle more than their seats' share. The odds of a pick on standby now stay the same through a round, where those have the lesser part of the seats.
+
 ## Why it is open
 
-Each honest prefix that is passed over raises the attackers' share, to 12.5% at a fifth. Passing over these nine would give a tenth 13%, and the promise for standby is 12.5%. A missing vote costs only time, so fairness wins. Nothing else was tried.
+Each honest prefix that is passed over raises the attackers' share, to 12.5% at a fifth. Passing over these nine would give a tenth 13%, and the promise for standby is 12.5%. No rule can do better here: a voter has 30 others, of whom the attackers' 4 get 12.5% only if the idle get 6.25%. A missing vote costs only time, so fairness wins.
 
 ## Test
 

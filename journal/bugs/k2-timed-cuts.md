@@ -12,7 +12,19 @@ A node may start just over its floor, where attackers have 12%. A short spell de
 
 ## What is left
 
-No fix can be whole. Whoever cuts decides how few samples a window has, the node can't tell who is hostile, and any random stream passes 15% in some short stretch. Starting only well over the floor would make it rarer, and keep nodes from serving in networks that meet their floor. That was not built. [More tries in a suspected cut](k21-late-notice.md) end a spell sooner, but leave it as few samples.
+No fix can be whole. Whoever cuts decides how few samples a window has, the node can't tell who is hostile, and any random stream passes 15% in some short stretch. [More tries in a suspected cut](k21-late-notice.md) end a spell sooner, but leave it as few samples.
+
+A node could start only well over its floor. These modelled starts show what that would gain, 600 of each:
+
+| In reach at the start | Then | Samples | Mean share | Over 15% |
+|---|---|---|---|---|
+| 83% | 72% | 761 | 12.3% | 23 |
+| 88% | 72% | 797 | 11.9% | 12 |
+| All | 72% | 830 | 10.8% | 5 |
+| 83% | No cut; the client stops after 5 s | 400 | 12.1% | 23 |
+| All | The same | 400 | 10.1% | 1 |
+
+So a node that required the whole network would still pass the bound, and so does one that is never cut. A margin that still bears the loss of an eighth only halves the cases, and keeps nodes from serving in networks that meet their floor. It was not built. Nor does a longer wait before the start help, since whoever cuts can wait too.
 
 ## Test
 

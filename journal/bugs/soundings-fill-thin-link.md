@@ -10,9 +10,9 @@ Daemons served among 1,000 stand-ins under a floor of 800. Their uplinks were th
 |---|---|---|---|---|
 | 12 kB/s | 0 of 3 | 0 of 6 | 5 of 6 | 0 of 6 |
 | 16 kB/s | 0 of 3 | 0 of 6 | 3 of 6 | 0 of 6 |
-| 24 kB/s | | 0 of 6 | 0 of 6 | 0 of 6 |
+| 24 kB/s | | 0 of 6 | 0 of 11 | 1 of 17 |
 
-With 125 silent, none of 6 refused at 12 kB/s. The stand-ins return no token, so each answer costs a ping too, and they send no challenges.
+That one refused for 7 s, on a machine with twice as much load as cores, and was not traced. At 20, 28 and 34 kB/s none of 15 did. With 125 silent, none of 6 refused at 12 kB/s. The stand-ins return no token, so each answer costs a ping too, and they send no challenges.
 
 ## Cause
 

@@ -12,7 +12,7 @@ Attackers never go on standby, so each of their prefixes holds more seats than a
 
 ## Fix
 
-A seat that is passed over has had its turn, so who holds it no longer moves its turns. A small network [picks its rounds in another way](fill-repeats-nodes.md), in which the seats alone decide whether a pick is on standby. The modelled single samples are 11.9 to 13.1% hostile, where 12.5% is due, give or take 0.4. On 27 real daemons they fell from 16.4% to 12.7%, of 9,700.
+A seat that is passed over has had its turn, so who holds it no longer moves its turns. The modelled single samples are 11.9 to 13.1% hostile, where 12.5% is due, give or take 0.4. On 27 real daemons they fell from 16.4% to 12.7%, of 9,700.
 
 ## Test
 

@@ -35,6 +35,7 @@ type Client struct {
 	// dealt counts its samples, and may wrap.
 	dealt uint32
 	turns []turn
+	habit habit
 }
 
 // turn says when a client is next to get a slot's seating, as a count of its samples.
@@ -62,7 +63,7 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 		c.turns = make([]turn, len(v.slots))
 	}
 	var r round
-	used, small := make([]uint16, 0, mostSlots), v.isSmall()
+	used, small := make([]uint16, 0, mostSlots), v.picksFor(c, count)
 	if small {
 		v.pickPrefixes(now, c, &r, count)
 		used = r.picked[:r.size]
@@ -114,7 +115,7 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 		if t := &c.turns[i]; t.deals > 0 && slices.Contains(unseen, &v.slots[i].holder) {
 			t.deals--
 			t.due = c.dealt
-			if !v.isSmall() {
+			if !v.isSmall() || c.habit.mixed > 0 {
 				t.due += v.scatter()
 			}
 		}

@@ -25,6 +25,29 @@ const (
 // isSmall reports whether a round of 20 from the line would often meet a prefix twice.
 func (v *View) isSmall() bool { return v.gate.Meter.Live() < float64(2*len(v.slots)) }
 
+// Picking gives a seat no more turns for being one of many, so attackers get at most their seats' share of a run of
+// like rounds. But their seats are then the ones left over, and a round of another size would take those. So a client
+// whose size changes has its turns drawn afresh, and goes by the line until it has kept to a size for steadyViews.
+const steadyViews = 10
+
+// habit is the size of a client's last round, and how many more samples it must take in such rounds.
+type habit struct{ size, mixed int }
+
+// picksFor notes a client's request, and reports whether to pick its prefixes.
+func (v *View) picksFor(c *Client, count int) bool {
+	h := &c.habit
+	if h.size != count && h.size != 0 {
+		if h.mixed == 0 && v.isSmall() {
+			for i := range c.turns {
+				c.turns[i].due = c.dealt + v.x.Random.Uint32N(uint32(len(v.slots)))
+			}
+		}
+		h.mixed = steadyViews*len(v.slots) + count
+	}
+	h.size, h.mixed = count, max(h.mixed-count, 0)
+	return h.mixed == 0 && v.isSmall()
+}
+
 // holding is what a prefix has in the view.
 type holding struct {
 	// next is the seat whose turn is soonest, and wait how many samples off that is.
@@ -35,8 +58,8 @@ type holding struct {
 	active bool
 }
 
-// pickPrefixes adds seated prefixes until a round has count, or all. Those on standby hold fewer seats than the rest,
-// so fewer are rested after a large round. The seats alone therefore decide whether a pick is on standby or not.
+// pickPrefixes adds seated prefixes until a round has count, or all. Those on standby
+// hold few seats, and would gain by that, so the seats alone decide whether a pick is on standby or not.
 func (v *View) pickPrefixes(now time.Duration, c *Client, r *round, count int) {
 	var seated round
 	var holdings [mostSlots]holding
@@ -94,6 +117,8 @@ func (v *View) pickPrefixes(now time.Duration, c *Client, r *round, count int) {
 		}
 		r.add(v.slots, h.next)
 	}
+	// The first picks are those that were left over.
+	v.x.Random.Shuffle(r.size, func(i, j int) { r.picked[i], r.picked[j] = r.picked[j], r.picked[i] })
 }
 
 // rank is under 1 and random for a prefix with a rested seat. The others follow, by their turns.

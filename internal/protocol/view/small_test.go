@@ -35,12 +35,15 @@ func (n *smallNetwork) draw(seats int) {
 }
 
 // sharedOverChance returns how many more hosts the pairs among 20 rounds share than independent
-// ones would, if so many seats are drawn between two rounds.
-func (n *smallNetwork) sharedOverChance(size, drawsBetween int) float64 {
+// ones would, if so many seats are drawn between two rounds. The client takes rounds of the other sizes there too.
+func (n *smallNetwork) sharedOverChance(size, drawsBetween int, others ...int) float64 {
 	const rounds, run = 10_000, 20
 	client, met, shared := new(Client), map[prefix.Host][]int{}, 0
 	for round := range rounds {
 		n.draw(drawsBetween)
+		for _, other := range others {
+			n.Deal(0, client, other, other, nil)
+		}
 		peers, _ := n.Deal(0, client, size, size, nil)
 		for _, p := range peers {
 			earlier := met[p.Host]
@@ -69,5 +72,32 @@ func TestRoundsOfASmallNetworkShareAsManyNodesAsIndependentOnes(t *testing.T) {
 				t.Errorf("the pairs among 20 rounds share %+.1f%% against chance", 100*excess)
 			}
 		})
+	}
+}
+
+// Three prefixes have 30 seats each, and the rest about 12.
+func TestFirstRoundOfAnotherSizeGoesByTheSeatsAlone(t *testing.T) {
+	const clients, size = 400, 2
+	n, crowded := newSmallNetwork(30, 1), 0
+	for i := range usualSlots {
+		if n.hold(i, peer(4+i%27, 0)); i%14 < 3 {
+			n.hold(i, peer(1+i%14, 0))
+		}
+	}
+	for range clients {
+		client := new(Client)
+		for range 18 {
+			n.Deal(0, client, 20, 20, nil)
+		}
+		peers, _ := n.Deal(0, client, size, size, nil)
+		for _, p := range peers {
+			if p.Host.Lo <= peer(3, 0).Host.Lo {
+				crowded++
+			}
+		}
+	}
+	// Luck moves that share by 1.5 points.
+	if got, due := float64(crowded)/(clients*size), 90.0/usualSlots; math.Abs(got-due) > 0.05 {
+		t.Errorf("they get %.1f%%, for %.1f%% of the seats", 100*got, 100*due)
 	}
 }

@@ -3,6 +3,7 @@ package backing
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample"
 )
@@ -38,11 +39,18 @@ func (r *Roll) Add(peers []peersample.Peer, required int) {
 	if r.polls++; r.polls < callPolls {
 		return
 	}
-	if prefixes, absent := r.weigh(r.call); final.metBy(prefixes, absent, true, required) {
+	if prefixes, absent := r.weigh(r.call, nil); final.metBy(prefixes, absent, true, required) {
 		for prefix := range r.hosts {
 			r.strike(prefix, func(host netip.Addr) bool { return !r.call[host] })
 		}
 		r.call, r.polls = nil, 0
+	}
+}
+
+// Leave strikes off those who have said in the latest poll that they are leaving.
+func (r *Roll) Leave(peers []peersample.Peer) {
+	for _, peer := range peers {
+		r.strike(Holder(peer.Prefix), func(host netip.Addr) bool { return host == peer.Addr.Addr() })
 	}
 }
 
@@ -100,15 +108,16 @@ func (r *Roll) makeRoom() {
 }
 
 // weigh returns in how many prefixes there are voters, and the sum of the shares of those that are absent.
-func (r *Roll) weigh(present voters) (prefixes int, absent float64) {
-	for _, hosts := range r.hosts {
+// A prefix that is counted for a host which has since left the roll is weighed too.
+func (r *Roll) weigh(present voters, counted map[peersample.Prefix]time.Duration) (prefixes int, absent float64) {
+	for prefix, hosts := range r.hosts {
 		missing := 0
 		for _, host := range hosts {
 			if !present[host] {
 				missing++
 			}
 		}
-		if missing < len(hosts) {
+		if _, ok := counted[prefix]; ok || missing < len(hosts) {
 			prefixes++
 			absent += float64(missing) / float64(len(hosts))
 		}

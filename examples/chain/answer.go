@@ -29,5 +29,5 @@ func (v *validator) replyTo(q query) (reply, error) {
 	for q.kind == askFinal && len(branch.IDs) > 0 && q.from+uint64(len(branch.IDs)-1) > final {
 		branch.IDs = branch.IDs[:len(branch.IDs)-1]
 	}
-	return reply{final, branch}, err
+	return reply{final, branch, q.kind == askPreferred && v.leaving.Load()}, err
 }

@@ -17,7 +17,7 @@ func (v *validator) collect(k kind, votes []peersample.Vote) (valid []snowman.Vo
 			v.log.Debug("missing vote", "peer", vote.Peer.Addr, "why", err)
 			continue
 		}
-		valid = append(valid, snowman.Vote{Branch: r.branch, Final: r.final, Peer: &vote.Peer})
+		valid = append(valid, snowman.Vote{Branch: r.branch, Final: r.final, Peer: &vote.Peer, Leaving: r.leaving})
 	}
 	return valid
 }

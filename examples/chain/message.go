@@ -16,6 +16,9 @@ import (
 //	query: kind (1), a height (8)
 //	reply: the query (9), the height of the last final block (8), IDs from that height on (32 each), signature (64)
 //
+// A validator that is leaving ends the IDs of its votes with farewell. To the first release that is
+// a block which can't be fetched, so the rest of the vote counts there too.
+//
 // The node has one handler for all queries, so the first byte says which kind each is.
 type kind byte
 
@@ -32,6 +35,9 @@ const (
 	maxIDs     = 1 + snowman.MaxPending
 	replyLabel = "chain reply\x00"
 )
+
+// farewell is the hash of no block.
+var farewell = block.ID([]byte("no block: the validator leaves.."))
 
 // A full reply must fit a poll, or this does not compile.
 const _ = uint(peersample.MaxPollBytes - headerSize - maxIDs*idSize - ed25519.SignatureSize)
@@ -53,15 +59,20 @@ func parseQuery(data []byte) (q query, ok bool) {
 
 // reply is what one peer says of its chain.
 type reply struct {
-	final  uint64
-	branch snowman.Branch
+	final   uint64
+	branch  snowman.Branch
+	leaving bool
 }
 
 // sign encodes a reply. The library proves that a vote comes from the sampled node, but any node
 // can publish any service key. Signing the node's ID shows that the validator speaks through it.
 func (r reply) sign(k kind, key ed25519.PrivateKey, node peersample.ID) []byte {
 	body := binary.BigEndian.AppendUint64(query{k, r.branch.From}.encode(), r.final)
-	for _, id := range r.branch.IDs {
+	ids := r.branch.IDs
+	if r.leaving {
+		ids = append(slices.Clone(ids[:min(len(ids), maxIDs-1)]), farewell)
+	}
+	for _, id := range ids {
 		body = append(body, id[:]...)
 	}
 	return append(body, ed25519.Sign(key, transcript(node, body))...)
@@ -92,6 +103,9 @@ func parseReply(k kind, vote peersample.Vote) (reply, error) {
 	r := reply{final: binary.BigEndian.Uint64(body[querySize:]), branch: snowman.Branch{From: q.from}}
 	for id := range slices.Chunk(body[headerSize:], idSize) {
 		r.branch.IDs = append(r.branch.IDs, block.ID(id))
+	}
+	if last := len(r.branch.IDs) - 1; last >= 0 && r.branch.IDs[last] == farewell {
+		r.branch.IDs, r.leaving = r.branch.IDs[:last], true
 	}
 	return r, nil
 }

@@ -21,7 +21,7 @@ func testPeer(t testing.TB) peersample.Peer {
 
 func TestAReplyCountsOnlyForItsKindKeyAndNode(t *testing.T) {
 	peer := testPeer(t)
-	sent := reply{8, snowman.Branch{From: 7, IDs: make([]block.ID, maxIDs)}}
+	sent := reply{8, snowman.Branch{From: 7, IDs: make([]block.ID, maxIDs)}, false}
 	signed := sent.sign(askPreferred, testKey, peer.ID)
 	if got, err := parseReply(askPreferred, peersample.Vote{Peer: peer, Reply: signed}); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Fatalf("got %v, %v", got, err)

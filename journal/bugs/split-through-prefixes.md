@@ -24,4 +24,4 @@ What stays: a program that has never heard the other side takes its own for the 
 
 None with one host in each prefix. In a model with silent attackers, backing took 4 s among 24 prefixes of two hosts, 34 s among 110 of four, 49 s among 200 of 50, and 16 s among 5,000 of ten. It took at most about 20 s before.
 
-If over 28% of the hosts go at once and their prefixes stay, the chain halts until they return or the floor is lowered. The log says so.
+If over 28% of the hosts fall silent at once and their prefixes stay, the chain halts until they return or the floor is lowered. The log says so. [Those who leave](leavers-halt.md) say so, and are not missed.

@@ -54,7 +54,7 @@ func peerOf(number int) *peersample.Peer {
 
 func (v *node) voteFor(asker *node, as *peersample.Peer) Vote {
 	from, end := int(asker.Final()), len(v.chain)
-	return Vote{Branch{asker.Final(), v.chain[min(from, end):min(from+1+MaxPending, end)]}, v.Final(), as}
+	return Vote{Branch{asker.Final(), v.chain[min(from, end):min(from+1+MaxPending, end)]}, v.Final(), as, false}
 }
 
 func (v *node) offer(b *block.Block) bool {

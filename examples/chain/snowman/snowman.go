@@ -101,6 +101,7 @@ func (s *State) Record(votes []Vote, required int) []Want {
 func (s *State) count(votes []Vote, required int) (wants []Want) {
 	if len(votes) > 0 {
 		s.roll.Add(peers(votes), required)
+		s.roll.Leave(peers(those(votes, func(vote Vote) bool { return vote.Leaving })))
 	}
 	height := s.height
 	votes = Through(votes, height, s.final)

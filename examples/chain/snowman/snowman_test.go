@@ -129,14 +129,35 @@ func TestAStreakFromOneSideOfANetworkIsNotFinal(t *testing.T) {
 	}
 }
 
-func TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy(t *testing.T) {
-	others := func(blocks ...*block.Block) []Vote {
-		all := votes(PollSize, blocks...)
-		for _, vote := range all {
-			vote.Peer.Addr = netip.AddrPortFrom(vote.Peer.Addr.Addr().Next(), 1)
-		}
-		return all
+// others are the votes of a second validator in each prefix.
+func others(blocks ...*block.Block) []Vote {
+	all := votes(PollSize, blocks...)
+	for _, vote := range all {
+		vote.Peer.Addr = netip.AddrPortFrom(vote.Peer.Addr.Addr().Next(), 1)
 	}
+	return all
+}
+
+func TestValidatorsThatSayTheyLeaveAreNotMissedAndSpeakForNobodyElse(t *testing.T) {
+	leavers := others(a)
+	for i := range leavers {
+		leavers[i].Leaving = true
+	}
+	for side, final := range map[*[]Vote]uint64{new(votes(PollSize, a)): 1, &leavers: 0} {
+		s := New(branch(a))
+		s.Record(slices.Concat(votes(PollSize), others()), required)
+		s.Record(leavers, required)
+		s.Record(nil, required)
+		for range Streak {
+			s.Record(*side, required)
+		}
+		if s.Final() != final {
+			t.Errorf("with those who leave (%t) alone, height %d is final", side == &leavers, s.Final())
+		}
+	}
+}
+
+func TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy(t *testing.T) {
 	s, j := New(branch(a)), &Joiner{joined: true, last: time.Unix(0, 0)}
 	j.Record(s, others(), required, j.last)
 	for range 4 * holdPolls {

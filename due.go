@@ -22,7 +22,8 @@ const maxHeld = int(MaxAhead/MinInterval) + 2
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes
 // so late that the next is due. Its peers then count as not dealt, so the rounds
-// that a slow reader does get are independent too.
+// that a slow reader does get are independent too. For that, a reader that looks over a
+// second ahead and keeps missing rounds is also dealt fewer.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)

@@ -22,8 +22,8 @@ const maxHeld = int(MaxAhead/MinInterval) + 2
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes
 // so late that the next is due. Its peers then count as not dealt, so the rounds
-// that a slow reader does get are independent too. For that, a reader that looks over a
-// second ahead and keeps missing rounds is also dealt fewer.
+// that a slow reader does get are independent too. For that, a reader that has missed
+// over 60 samples also loses those that were drawn before it missed them.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -32,7 +32,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		defer cancel()
 
 		ctx, dropped := unseen.With(ctx)
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), dropped: dropped, changed: make(chan struct{}, 1)}
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), dropped: dropped, places: newPlaces(request), changed: make(chan struct{}, 1)}
 		reader.Go(func() {
 			for event, err := range source.Stream(ctx, request) {
 				if err != nil {
@@ -64,18 +64,25 @@ type held struct {
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
 	refusal Event
-	rounds  []Event
+	rounds  []heldRound
+	places  places
 	err     error
+}
+
+type heldRound struct {
+	Event
+	place int
 }
 
 func (h *held) add(event Event) {
 	h.change(func() {
+		defer h.places.settle()
 		if event.Refusal != nil {
 			h.refusal = event
 			h.dropWhile(func() bool { return true })
 			return
 		}
-		h.rounds = append(h.rounds, event)
+		h.rounds = append(h.rounds, heldRound{event, h.places.next()})
 		h.dropWhile(func() bool { return len(h.rounds) > maxHeld || h.missed(time.Now()) })
 	})
 }
@@ -83,8 +90,9 @@ func (h *held) add(event Event) {
 // dropWhile drops the oldest rounds, and tells their source.
 func (h *held) dropWhile(drop func() bool) {
 	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
+		h.places.giveBack(h.rounds[0].place)
 		if peers := h.rounds[0].Peers; len(peers) > 0 {
-			h.dropped.Add(peers[0].ID)
+			h.dropped.Add(unseen.Name(peers[0].ID, peers[min(max(h.rounds[0].Distinct, 1), len(peers))-1].ID))
 		}
 	}
 }
@@ -97,7 +105,7 @@ func (h *held) missed(now time.Time) bool {
 	}
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(now) || !now.Before(oldest.DueAt.Add(h.interval))
-	return overtaken || len(oldest.Peers) == 0 || oldest.Expired(now)
+	return overtaken || h.places.tooEarly(oldest.place, now) || len(oldest.Peers) == 0 || oldest.Expired(now)
 }
 
 func (h *held) end(err error) { h.change(func() { h.err = err }) }
@@ -142,6 +150,7 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	event, h.rounds = h.rounds[0], h.rounds[1:]
+	event, h.rounds = h.rounds[0].Event, h.rounds[1:]
+	h.places.use(now)
 	return event, 0, nil
 }

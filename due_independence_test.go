@@ -10,42 +10,65 @@ import (
 	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {
-	const peers, window, rounds = 1000, 20, 800
-	want := peers * (1 - math.Pow(1-20.0/peers, window))
-	for _, c := range []struct {
-		ahead, busy time.Duration
-		every       int
-	}{{0, 510 * time.Millisecond, 1}, {time.Second, 350 * time.Millisecond, 1}, {MaxAhead, 510 * time.Millisecond, 1}, {time.Second, 2 * time.Second, 10}} {
-		t.Run(fmt.Sprint(c.ahead, " ahead, ", c.busy, " for one round in ", c.every), func(t *testing.T) {
-			amongPuppets(t, peers, func(t *testing.T, p *puppets) {
-				met, made, seen := 0, 0, map[netip.AddrPort]bool{}
-				for event, err := range WhenDue(t.Context(), p, StreamRequest{Request: Request{Count: 20}, Ahead: c.ahead}, nil) {
-					if err != nil || event.Refusal != nil {
-						t.Fatal(err, event.Refusal)
-					}
-					for _, peer := range event.Peers {
-						seen[peer.Addr] = true
-					}
-					if made++; made%window == 0 {
-						met += len(seen)
-						clear(seen)
-					}
-					if made == rounds {
-						break
-					}
-					if made%c.every == 0 {
-						time.Sleep(c.busy)
-					}
-				}
-				got := float64(met) / (rounds / window)
-				t.Logf("%d rounds meet %.1f peers, and independent ones %.1f", window, got, want)
-				if apart := math.Abs(got/want-1) > 0.02; c.ahead == MaxAhead {
-					knownbug.Shows(t, "slow-whendue-repeats", apart, "%.1f peers", got)
-				} else if apart {
-					t.Error("that is over 2% apart")
-				}
-			})
-		})
+// slowReader is busy for so long after one round in every.
+type slowReader struct {
+	ahead, busy time.Duration
+	every       int
+}
+
+// meets returns the peers in any 20 rounds in a row, as a share of those in independent ones.
+func (r slowReader) meets(t *testing.T, p *puppets) float64 {
+	const window, rounds = 20, 1000
+	met, made, lastMet := 0, 0, map[netip.AddrPort]int{}
+	for event, err := range WhenDue(t.Context(), p, StreamRequest{Request: Request{Count: 20}, Ahead: r.ahead}, nil) {
+		if err != nil || event.Refusal != nil {
+			t.Fatal(err, event.Refusal)
+		}
+		made++
+		for _, peer := range event.Peers {
+			lastMet[peer.Addr] = made
+		}
+		for _, last := range lastMet {
+			if made >= window && made-last < window {
+				met++
+			}
+		}
+		if made == rounds {
+			break
+		}
+		if made%r.every == 0 {
+			time.Sleep(r.busy)
+		}
 	}
+	peers := float64(len(p.hosts))
+	share := float64(met) / (rounds - window + 1) / (peers * (1 - math.Pow(1-20/peers, window)))
+	t.Logf("%+v meets %.3f", r, share)
+	return share
+}
+
+func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {
+	for peers, readers := range map[int][]slowReader{
+		1000: {
+			{0, 510 * time.Millisecond, 1}, {time.Second, 350 * time.Millisecond, 1}, {MaxAhead, 510 * time.Millisecond, 1},
+			{time.Second, 2 * time.Second, 10}, {2 * time.Second, 2 * time.Second, 10}, {MaxAhead, 2 * time.Second, 20}, {MaxAhead, 6 * time.Second, 15},
+		},
+		400: {{MaxAhead, 510 * time.Millisecond, 1}},
+	} {
+		for _, reader := range readers {
+			t.Run(fmt.Sprint(peers, " peers, ", reader.ahead, " ahead, ", reader.busy, " for one round in ", reader.every), func(t *testing.T) {
+				amongPuppets(t, peers, func(t *testing.T, p *puppets) {
+					if math.Abs(reader.meets(t, p)-1) > 0.02 {
+						t.Error("that is over 2% apart")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestStallingReaderOfWhenDueMeetsTooFewPeersOfAMiddlingNetwork(t *testing.T) {
+	amongPuppets(t, 750, func(t *testing.T, p *puppets) {
+		least := min(slowReader{2 * time.Second, 2 * time.Second, 10}.meets(t, p), slowReader{MaxAhead, 2 * time.Second, 20}.meets(t, p))
+		knownbug.Shows(t, "slow-whendue-repeats", least < 0.98, "it meets %.3f", least)
+	})
 }

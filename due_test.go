@@ -86,6 +86,62 @@ func TestRoundsAreHeldUntilDue(t *testing.T) {
 	}
 }
 
+// steady is a stream of rounds of 20 at the usual interval. It refuses once, unless refusal is zero.
+type steady struct{ refusal uint64 }
+
+func (s steady) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Event, error] {
+	return func(yield func(Event, error) bool) {
+		for number := uint64(1); ctx.Err() == nil; number++ {
+			event := Event{Number: number, Round: Round{DueAt: time.Now().Add(request.Ahead), Peers: []Peer{{ExpiresAt: time.Now().Add(time.Minute)}}}}
+			if number == s.refusal {
+				event.Peers, event.Refusal = nil, ErrCutOff
+			}
+			if !yield(event, nil) {
+				return
+			}
+			time.Sleep(DefaultInterval)
+		}
+		yield(Event{}, ctx.Err())
+	}
+}
+
+func TestWhatAStallOrARefusalCostsAReaderOfWhenDue(t *testing.T) {
+	for name, c := range map[string]struct {
+		source steady
+		count  int
+		// stall follows round 10.
+		stall time.Duration
+		lost  uint64
+	}{
+		"a short stall costs only the missed": {steady{}, 20, 1100 * time.Millisecond, 3},
+		"a longer one costs those under way":  {steady{}, 20, 1600 * time.Millisecond, 14},
+		"unless they are too many to matter":  {steady{}, 40, 1600 * time.Millisecond, 5},
+		"a refusal costs only those held":     {steady{refusal: 30}, 20, 0, 12},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			const last = 200
+			got := uint64(0)
+			for event, err := range WhenDue(t.Context(), c.source, StreamRequest{Request: Request{Count: c.count}, Ahead: MaxAhead - time.Millisecond}, nil) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				if event.Number > last {
+					break
+				}
+				if event.Refusal == nil {
+					got++
+				}
+				if event.Number == 10 {
+					time.Sleep(c.stall)
+				}
+			}
+			if last-got != c.lost {
+				t.Errorf("%s: it lost %d rounds, want %d", name, last-got, c.lost)
+			}
+		})
+	}
+}
+
 // The bubble fails if the goroutine that reads the stream outlives the loop.
 func TestLeavingTheLoopEndsTheStream(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {

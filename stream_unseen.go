@@ -16,14 +16,8 @@ const maxRecent = 512
 type recentRounds struct {
 	dropped *unseen.List
 	// rounds are oldest first, and have so many peers together.
-	rounds   []recentRound
-	peers    int
-	thinning thinning
-}
-
-type recentRound struct {
-	deal  uint64
-	seats []seated
+	rounds [][]seated
+	peers  int
 }
 
 // seated is who held a seat when it was dealt.
@@ -41,34 +35,33 @@ func (r *recentRounds) keep(peers []*core.Peer) {
 	for i, p := range peers {
 		round[i] = seated{p, ID(p.Key)}
 	}
-	r.rounds, r.peers = append(r.rounds, recentRound{r.thinning.dealt(), round}), r.peers+len(round)
+	r.rounds, r.peers = append(r.rounds, round), r.peers+len(round)
 	for r.peers > maxRecent {
 		r.remove(0)
 	}
 }
 
 func (r *recentRounds) remove(i int) {
-	r.peers -= len(r.rounds[i].seats)
+	r.peers -= len(r.rounds[i])
 	r.rounds = slices.Delete(r.rounds, i, i+1)
 }
 
 // takeBack undoes the deals of the rounds that have been dropped since its last call.
 func (r *recentRounds) takeBack(d *driver.Driver, hand *core.Client) {
-	for _, first := range r.dropped.Take() {
-		i := slices.IndexFunc(r.rounds, func(round recentRound) bool { return round.seats[0].id == first })
+	for _, name := range r.dropped.Take() {
+		i := slices.IndexFunc(r.rounds, func(round []seated) bool { return unseen.Name(round[0].id, round[len(round)-1].id) == name })
 		if i < 0 {
 			continue
 		}
 		d.Do(func(c *core.Core, _ core.Instant) {
-			seats := make([]*core.Peer, len(r.rounds[i].seats))
-			for j, s := range r.rounds[i].seats {
+			seats := make([]*core.Peer, len(r.rounds[i]))
+			for j, s := range r.rounds[i] {
 				if ID(s.seat.Key) == s.id { // a later holder may have been seen
 					seats[j] = s.seat
 				}
 			}
 			c.TakeBack(hand, seats)
 		})
-		r.thinning.miss(r.rounds[i].deal)
 		r.remove(i)
 	}
 }

@@ -72,8 +72,8 @@ func (b *backlog) dropOvertaken() {
 }
 
 func (b *backlog) dropOldest() {
-	if peers := b.arrivals[0].Peers; len(peers) > 0 {
-		b.dropped.Add(peers[0].ID)
+	if r := b.arrivals[0].Round; r.Distinct > 0 && r.Distinct <= len(r.Peers) {
+		b.dropped.Add(unseen.Name(r.Peers[0].ID, r.Peers[r.Distinct-1].ID))
 	}
 	b.arrivals = b.arrivals[1:]
 }

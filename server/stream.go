@@ -21,7 +21,7 @@ func (c *call) openStream(request interface{ Validate() error }) error {
 		return apiconv.EncodeError(err)
 	}
 	if !c.rooms.streams.enter(&c.guest) {
-		return full(fmt.Sprintf("too many streams are open: a process may have %d", maxStreams))
+		return full(fmt.Sprintf("too many streams are open: a process may have %d, and all together %d", maxStreams, c.rooms.streams.size))
 	}
 	c.streams = true
 	return nil

@@ -11,8 +11,15 @@ import (
 // maxRounds bounds a list. A source remembers only its latest rounds anyway.
 const maxRounds = 256
 
-// Round is known by the ID of its first peer, since its number can change on the way.
+// Round is known by its peers, since its number can change on the way.
 type Round = [32]byte
+
+// Name joins halves of the IDs of a round's first and last distinct peers.
+// One ID would not do, since it begins one of the recent rounds by chance too often.
+func Name(first, last [32]byte) Round {
+	copy(first[len(first)/2:], last[len(last)/2:])
+	return first
+}
 
 // List is safe for concurrent use.
 type List struct {

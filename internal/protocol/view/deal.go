@@ -40,10 +40,18 @@ type Client struct {
 
 // turn says when a client is next to get a slot's seating, as a count of its samples.
 type turn struct {
-	due     uint32
+	due uint32
+	// last is the low half of the count at its latest deal, and early how far off its turn was then.
+	last    uint16
+	early   int16
 	seating uint16
 	deals   uint8
+	// counts says that the turn was set by a deal that has not been taken back.
+	counts bool
 }
+
+// since returns how many samples the client has been dealt from the seat's latest round on.
+func (t *turn) since(c *Client) uint32 { return uint32(uint16(c.dealt) - t.last) }
 
 // Distinct counts the prefixes that a round could hold, up to limit.
 func (v *View) Distinct(now time.Duration, limit int) int {
@@ -83,6 +91,7 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 	slots := uint32(len(v.slots))
 	for _, i := range used {
 		t := &c.turns[i]
+		t.last, t.early, t.counts = uint16(c.dealt), int16(min(max(int32(t.due-c.dealt), math.MinInt16), math.MaxInt16)), true
 		if t.deals < quickDeals {
 			t.deals++
 			t.due = c.dealt + slots*(viewRounds-1)/viewRounds
@@ -110,14 +119,34 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 // TakeBack undoes the deal of some distinct peers that the client never saw. Otherwise it
 // would go through the view, and meet its peers again, in fewer of the rounds that it sees.
 func (v *View) TakeBack(c *Client, unseen []*Peer) {
-	c.dealt -= uint32(len(unseen))
+	size, since := uint32(len(unseen)), uint32(0)
+	picks := v.isSmall() && c.habit.mixed == 0
+	var undone []*turn
 	for i := range c.turns {
 		if t := &c.turns[i]; t.deals > 0 && slices.Contains(unseen, &v.slots[i].holder) {
-			t.deals--
-			t.due = c.dealt
-			if !v.isSmall() || c.habit.mixed > 0 {
-				t.due += v.scatter()
+			t.deals, t.counts, t.due = t.deals-1, false, c.dealt-t.since(c)+uint32(t.early)
+			since, undone = max(since, t.since(c)), append(undone, t)
+		}
+	}
+	if since > size {
+		// Later rounds are under way. Its seats have their old turns, and those that had counted it wait so much longer.
+		for i := range c.turns {
+			switch t := &c.turns[i]; {
+			case !t.counts:
+			case t.since(c) > since:
+				t.due += size
+			case picks:
+				// Here any rested seat may be picked, and some of the rounds that it counts will be taken back only after that.
+				t.due += size / 2
 			}
+		}
+		return
+	}
+	// It was the latest. A caller that has given it up, for a silent peer say, must not get the same again.
+	c.dealt -= size
+	for _, t := range undone {
+		if t.due = c.dealt; !picks {
+			t.due += v.scatter()
 		}
 	}
 }

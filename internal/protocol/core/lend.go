@@ -61,7 +61,7 @@ func (c *Core) Vet(from, local prefix.Host, query *wire.PollPacket) poll.Source 
 	source := poll.Source{
 		Admitted:     c.x.Rules.Admits(from),
 		Proven:       c.x.Proves(query.Cookie, from),
-		Misaddressed: !unknown && !c.self.Owns(query.Target, local),
+		Misaddressed: !unknown && !c.self.VotesAt(query.Target, local),
 	}
 	if source.Admitted {
 		c.x.NoteReply(from)

@@ -105,7 +105,12 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == p.candidate() || p.forwarded && h == p.voted)
+	return !h.IsZero() && (h == local || h == p.candidate())
+}
+
+// VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess.
+func (p *Presence) VotesAt(h, local prefix.Host) bool {
+	return p.Owns(h, local) || p.forwarded && h == p.voted
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not

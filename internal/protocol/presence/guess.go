@@ -45,7 +45,8 @@ func (a *address) guess() prefix.Host {
 func (p *Presence) testGuess() {
 	now, guess := p.x.Now(), p.guess()
 	if guess.IsZero() {
-		p.guessing = guessing{}
+		// The lead stays: peers that have come by the forwarded port can win it the vote for a while.
+		p.awaited = prefix.Host{}
 		return
 	}
 	if !p.awaited.IsZero() && now-p.askedAt >= comeTime {

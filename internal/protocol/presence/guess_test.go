@@ -68,3 +68,22 @@ func TestAClosedGuessCostsAPacketInFiveSeconds(t *testing.T) {
 		t.Errorf("it asked %d peers, and they know %v", asked, l.known)
 	}
 }
+
+// Peers that have come by the forwarded port then see the node there, and others at its source port.
+func TestAHomeKeepsItsForwardedPortAloneWhileTheVoteSwings(t *testing.T) {
+	for _, peers := range sizes {
+		l, source := newLine(t, peers, none), withPort(home, 41_000)
+		l.outside, l.forwarded = source, home
+		l.run(promised)
+		if !l.VotesAt(source, none) {
+			t.Errorf("among %d a seat from before the move gets no vote", peers)
+		}
+		for _, l.outside = range []prefix.Host{home, source, home, source} {
+			for range time.Minute / step {
+				if l.run(step); !l.Owns(home, none) || l.Owns(source, none) {
+					t.Fatalf("among %d it signs for its open port: %v, and for the other: %v", peers, l.Owns(home, none), l.Owns(source, none))
+				}
+			}
+		}
+	}
+}

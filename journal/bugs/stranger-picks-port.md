@@ -33,9 +33,11 @@ These pings announce nothing, so the two ports no longer take turns.
 | 7946 | 41000 | Not within 150 s, in 3 of 3 homes | After 26 to 27 s |
 | 41000 | 7946 | After 15 to 16 s | After 15 to 17 s |
 
+A tester saw by reading that busy voters in a small network ping every peer anyway, to time their links. In a model that moved an open home to its closed port. Those pings now carry a flag, and don't count. Those of 0fcc0b2 lack it.
+
 ## Tests
 
-`TestNobodyKeepsAHomeFromItsOpenPort` has the stranger, and one peer in seven who pings the wrong port, with each port open in turn. `TestAGuessIsTestedWhileNoDrawIsFair` and `TestAClosedGuessCostsAPacketInFiveSeconds` cover the rest of the rule.
+`TestThePingsOfBusyVotersDoNotMoveAHomeToAClosedPort` is for that. `TestNobodyKeepsAHomeFromItsOpenPort` has the stranger, and one peer in seven who pings the wrong port, with each port open in turn. `TestAGuessIsTestedWhileNoDrawIsFair` and `TestAClosedGuessCostsAPacketInFiveSeconds` cover the rest of the rule.
 
 ## Cost
 

@@ -26,13 +26,18 @@ func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 		Witnesses: c.pickWinners,
 		Ping: func(now Instant, to prefix.Host, answered func(time.Duration)) {
 			c.x.Begin(now, out)
-			c.x.Ask(exchange.Request{Kind: wire.Ping, To: to, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
-				if r != nil {
-					answered(r.Took)
-				}
-			}})
+			c.pingWinner(to, answered)
 		},
 	}, now)
+}
+
+// pingWinner times a round trip. The flag keeps the peer from taking it for a ping that it has asked for.
+func (c *Core) pingWinner(to prefix.Host, answered func(time.Duration)) {
+	c.x.Ask(exchange.Request{Kind: wire.Ping, To: to, Flags: wire.Seat, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
+		if r != nil {
+			answered(r.Took)
+		}
+	}})
 }
 
 // keptWinners are the draws of six seconds. A peer that answers late or in bunches can't be many more of so many.

@@ -391,3 +391,23 @@ func TestOnlyANodeThatHasSettledAsksNewcomersToAnnounceThemselves(t *testing.T) 
 		}
 	}
 }
+
+func TestThePingsOfBusyVotersDoNotMoveAHomeToAClosedPort(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{9, 20} {
+		w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+		r.outside.Port = 41_000
+		voters := w.found(size)
+		home := w.behind(r, Config{Port: 7946})
+		w.awaitSampled(r.outside, voters)
+		w.run(3*time.Minute, func() {
+			for _, voter := range voters {
+				voter.x.Begin(w.now, voter)
+				voter.pingWinner(r.outside, func(time.Duration) {})
+			}
+			if at := home.self.Address(); at != r.outside {
+				t.Fatalf("among %d it has moved to %v", size, at)
+			}
+		})
+	}
+}

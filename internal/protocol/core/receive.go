@@ -19,7 +19,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	switch p.Kind {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
-			c.self.NotePing(from)
+			c.self.NotePing(from, p.Flags)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
 	case wire.Challenge:

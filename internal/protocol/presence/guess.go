@@ -68,9 +68,9 @@ func (p *Presence) testGuess() {
 	}
 }
 
-// NotePing notes the source of a ping. A peer's own router may change its port.
-func (p *Presence) NotePing(from prefix.Host) {
-	if !p.awaited.IsZero() && sameIP(from, p.awaited) {
+// NotePing notes a ping. A peer's own router may change its port. One with Seat is a voter's, who sends many unasked.
+func (p *Presence) NotePing(from prefix.Host, flags wire.Flags) {
+	if flags&wire.Seat == 0 && !p.awaited.IsZero() && sameIP(from, p.awaited) {
 		p.scoreGuess(1)
 	}
 }

@@ -153,7 +153,7 @@ func (l *line) visit(peer, subject prefix.Host) {
 		return
 	}
 	l.NoteCaller(peer)
-	l.NotePing(peer)
+	l.NotePing(peer, 0)
 	if l.PingFlags()&wire.Announce != 0 {
 		l.known[subject] = true
 	}

@@ -88,7 +88,7 @@ const (
 	// relay the sender's address. In a Challenge it says that the sender is new.
 	Announce Flags = 0x08
 
-	// Seat (Challenge): the sender means to return the receiver to its clients.
+	// Seat (Challenge): the sender means to return the receiver to its clients. (Ping): it has, and times its own link.
 	Seat Flags = 0x01
 
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.

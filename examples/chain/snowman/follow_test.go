@@ -12,6 +12,7 @@ import (
 // The crowd meets its floor by itself. Liars offer it a block, which they call final or pending.
 func TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for seed, c := range []struct {
 		joiners, liars int
 		final          bool
@@ -99,6 +100,7 @@ func TestASmallCrowdWhoseSeedsAreMostlyNewLaunchesWhileTheFoundersAreAway(t *tes
 
 func TestFewFoundersLeadACrowdThatTrustsOneOfThem(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	n := newNetwork(t, 1)
 	founders, crowd := n.newNodes(22), n.newNodes(110)
 	n.run(founders, nil, near, time.Minute, func(v *node) bool { return v.Final() >= 2 })

@@ -22,6 +22,7 @@ func farFrom(first int, distance time.Duration) func(int, Vote) time.Duration {
 
 func TestJoinersThatStartedLongBeforeTheyGotThroughKeepTheChain(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	const founders = 22
 	for seed, c := range []struct {
 		joiners int
@@ -49,6 +50,7 @@ func TestJoinersThatStartedLongBeforeTheyGotThroughKeepTheChain(t *testing.T) {
 
 func TestACrowdThatComesBackGivesUpBlocksThatTheRestNeverSaw(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	const rest = 22
 	for seed, c := range []struct {
 		lost, stale int
@@ -134,6 +136,7 @@ func TestLiarsWhoSendNoBlockKeepNobodyFromJoiningALiveChain(t *testing.T) {
 // A sixth is more than liars get, but among many joiners chance gives some a smaller share.
 func TestChanceMakesNoJoinerTakeASixthForLiars(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 0))
 	for name, held := range map[string][]*block.Block{"with a block of its own": {a}, "at an old tip": nil} {
 		for range 40 {

@@ -186,6 +186,7 @@ func skipIfShort(t *testing.T) {
 
 func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	const founders = 22
 	for seed, c := range []struct {
 		joiners, liars int
@@ -194,6 +195,7 @@ func TestACrowdOfJoinersKeepsTheFoundersChain(t *testing.T) {
 		{44, 0, time.Second}, {98, 0, time.Second}, {60, 0, 25 * time.Second}, {98, 3, time.Second}, {250, 0, time.Second},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			t.Parallel()
 			n := newNetwork(t, uint64(seed))
 			nodes := n.newNodes(founders)
 			n.run(nodes, nil, near, time.Minute, func(v *node) bool { return v.Final() >= 2 })
@@ -257,6 +259,7 @@ func TestAJoinerWaitsForEverOnlyForMoreFoundersThanLiarsCouldBe(t *testing.T) {
 
 func TestACrowdWaitsForFoundersWhoAreAway(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for seed, joiners := range []int{105, 130} {
 		n := newNetwork(t, uint64(seed))
 		founders := n.newNodes(22)
@@ -269,6 +272,7 @@ func TestACrowdWaitsForFoundersWhoAreAway(t *testing.T) {
 
 func TestACrowdLaunchesAChainOnItsOperatorsWord(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	n := newNetwork(t, 1)
 	nodes := n.newNodes(110)
 	for _, v := range nodes[:95] {

@@ -30,6 +30,7 @@ const splitAt, healAt, recoverBy = 40 * time.Second, 70 * time.Second, 130 * tim
 // whoever asks, and afterwards they back the smaller side.
 func TestNoSplitForksTheChain(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for i := range *splits {
 		s := scenario.Default()
 		s.Seed, s.Nodes, s.Population.Prefixes, s.Churn = uint64(1+i), *splitNodes, *splitNodes, 0

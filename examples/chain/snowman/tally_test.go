@@ -28,6 +28,7 @@ func forksAmong(joiners, polls int, newPolls func() func(number int) []Vote) (fo
 // A seat gives about four samples, some 20 polls apart, so 80 polls are far from 1,600 draws.
 func TestNoJoinerTakesARestOfOverFifteenPercentForLiars(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	const rest, deals = 0.155, 4
 	random := rand.New(rand.NewPCG(1, 0))
 	forks := forksAmong(110, 2*longPolls, func() func(int) []Vote {
@@ -52,6 +53,7 @@ func TestNoJoinerTakesARestOfOverFifteenPercentForLiars(t *testing.T) {
 
 func TestFewerLiarsThanTheRestEndNoDispute(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	const rest, liars = 0.17, 0.1
 	random := rand.New(rand.NewPCG(1, 0))
 	forks := forksAmong(97, 2*longPolls, func() func(int) []Vote {
@@ -136,6 +138,7 @@ func (j *Joiner) pollAmong(seed uint64, s *State, required int, groups ...group)
 
 func TestAJoinerTakesARivalOnlyFromMorePrefixesThanLiarsHold(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		required int
 		groups   []group
@@ -186,6 +189,7 @@ func TestAJoinerKeepsOutOfALaunchThatLeavesRoomForAChain(t *testing.T) {
 // The same votes come from a rest of which some are down, and from liars while others are down.
 func TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	for name, c := range map[string]struct {
 		required, live int
 		groups         []group
@@ -234,6 +238,7 @@ func TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway(t *testing.T) {
 
 func TestJoinersWaitForHoldersWhoAreTooFewToProveTheirBlock(t *testing.T) {
 	skipIfShort(t)
+	t.Parallel()
 	first, rival := &Joiner{New: true}, new(Joiner)
 	first.pollAmong(1, New(branch()), 106, group{110, nil, 0, 0}, group{12, a, 1, 0})
 	rival.pollAmong(1, New(branch(a)), 1600, group{1660, a, 0, 0}, group{340, b, 1, 0})

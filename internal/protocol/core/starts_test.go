@@ -239,3 +239,30 @@ func TestDeadHostsGetFewRepeats(t *testing.T) {
 		t.Errorf("a host gets %.2f challenges while the node serves, and %.2f while it is cut off", serving, cutOff)
 	}
 }
+
+// One start says little, so this takes the mean of many.
+func TestFirstTwentyRoundsAreWithinTwoPercentOfIndependentOnes(t *testing.T) {
+	t.Parallel()
+	const restarts = 40
+	for _, c := range []struct {
+		prefixes, dead int
+		lag            time.Duration
+	}{{240, 0, Step}, {240, 24, 0}, {2000, 0, 0}, {2000, 200, 0}} {
+		var variety float64
+		for seed := range uint64(restarts) {
+			s, client := newSiege(t, c.prefixes, seed), new(Client)
+			s.lag, s.blocked = c.lag, c.dead
+			starts["restart"](s)
+			s.passUntil(true, time.Minute)
+			var h history
+			for range 20 {
+				h.take(s, client, 20)
+				s.step()
+			}
+			variety += h.variety(0, s.live()) / restarts
+		}
+		if variety < 0.98 {
+			t.Errorf("%+v: they hold %.1f%% as many prefixes", c, 100*variety)
+		}
+	}
+}

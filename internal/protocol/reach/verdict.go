@@ -90,6 +90,8 @@ func (m *Meter) proveAt(age int64, needed float64, stock Stock) (found bool) {
 	}
 	// The very latest tries count toward the stock, as if they had answered like the others.
 	latest, fresh := m.latest(0, usualAnswer).tries, m.latest(age, int64(stock.Keeps/tick)-age).tries
+	// A proof that has waited for settled tries has seconds of open ones too, and half a second more of those counts toward its winners.
+	earlier := float64(m.latest(0, min(age, usualAnswer+2)).tries - latest)
 	for first, run := range m.runs(age) {
 		if first <= m.barred || m.at(first).population() < max(needed, upToDate*m.population) {
 			break
@@ -99,7 +101,7 @@ func (m *Meter) proveAt(age int64, needed float64, stock Stock) (found bool) {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
 			tries = float64(fresh + max(latest, m.latest(0, age).tries))
 		}
-		stocked := tries >= float64(stock.Slots) || tries*run.share() >= float64(stock.Winners)
+		stocked := tries >= float64(stock.Slots) || (tries+earlier)*run.share() >= float64(stock.Winners)
 		if stocked && run.proves(needed) {
 			m.decide(enough, first)
 			return true

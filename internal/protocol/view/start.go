@@ -19,8 +19,8 @@ const (
 	fillTime = 7 * time.Second
 	// A node may begin once firstShare of its view is drawn. A client of usualSamples
 	// needs all but a round of the rest to be drawn within restTime.
-	firstShare = 0.65
-	restTime   = 2300 * time.Millisecond
+	firstShare = 0.7
+	restTime   = 1600 * time.Millisecond
 	// Those numbers count on seats that start within lead of their draws. They
 	// start later, so a node that has its proof waits for the difference.
 	lead = 2500 * time.Millisecond

@@ -14,7 +14,6 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 const (
@@ -106,7 +105,8 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		stream.share.await(ctx)
 		return *query.Load()
 	}
-	defer c.listen(new(unseen.List))()
+	ctx, stop := c.listen(ctx)
+	defer stop()
 	return stream.run(ctx, s.users.of(c, "StreamPolls", true))
 }
 

@@ -13,6 +13,9 @@ import (
 // maxHeld is more rounds than any valid stream has under way.
 const maxHeld = int(MaxAhead/MinInterval) + 2
 
+// hungAfter is how long beyond an interval a loop may be busy before its stream is no longer read.
+const hungAfter = 5 * time.Second
+
 // WhenDue reads a stream ahead, and yields each round when it is due.
 //
 // It calls early, unless that is nil, with each round as soon as it is known, so
@@ -24,6 +27,7 @@ const maxHeld = int(MaxAhead/MinInterval) + 2
 // so late that the next is due. Its peers then count as not dealt, so the rounds
 // that a slow reader does get are independent too. For that, a reader that has missed
 // over 60 samples also loses those that were drawn before it missed them.
+// While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -43,10 +47,12 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 					early(event.Round)
 				}
 				h.add(event)
+				h.restWhileHung(ctx)
 			}
 			h.end(ErrClosed)
 		})
 		for {
+			h.comeBack()
 			event, err := h.await()
 			if !yield(event, err) || err != nil {
 				return
@@ -66,7 +72,12 @@ type held struct {
 	refusal Event
 	rounds  []heldRound
 	places  places
-	err     error
+	// busySince is when the loop was given its last event, or zero while it waits.
+	busySince time.Time
+	// back, unless it is nil, is closed when it next does. The stream has not been read since restingSince.
+	back         chan struct{}
+	restingSince time.Time
+	err          error
 }
 
 type heldRound struct {
@@ -108,6 +119,34 @@ func (h *held) missed(now time.Time) bool {
 	return overtaken || h.places.tooEarly(oldest.place, now) || len(oldest.Peers) == 0 || oldest.Expired(now)
 }
 
+// restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
+func (h *held) restWhileHung(ctx context.Context) {
+	h.mu.Lock()
+	if !h.busySince.IsZero() && time.Since(h.busySince) > h.interval+hungAfter {
+		h.back, h.restingSince = make(chan struct{}), time.Now()
+	}
+	back := h.back
+	h.mu.Unlock()
+	if back != nil {
+		select {
+		case <-back:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// comeBack has the stream read again. An event that was not read meanwhile may have withdrawn the rounds that are held.
+func (h *held) comeBack() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.busySince = (time.Time{}); h.back != nil {
+		h.dropWhile(func() bool { return time.Since(h.restingSince) >= h.interval })
+		h.places.settle()
+		close(h.back)
+		h.back = nil
+	}
+}
+
 func (h *held) end(err error) { h.change(func() { h.err = err }) }
 
 func (h *held) change(edit func()) {
@@ -141,7 +180,7 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	case h.err != nil:
 		return Event{}, 0, h.err
 	case h.refusal.Refusal != nil:
-		event, h.refusal = h.refusal, Event{}
+		event, h.refusal, h.busySince = h.refusal, Event{}, now
 		return event, 0, nil
 	}
 	if h.dropWhile(func() bool { return h.missed(now) }); len(h.rounds) == 0 {
@@ -150,7 +189,7 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	event, h.rounds = h.rounds[0].Event, h.rounds[1:]
+	event, h.rounds, h.busySince = h.rounds[0].Event, h.rounds[1:], now
 	h.places.use(now)
 	return event, 0, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -138,6 +139,33 @@ func TestWhatAStallOrARefusalCostsAReaderOfWhenDue(t *testing.T) {
 			if last-got != c.lost {
 				t.Errorf("%s: it lost %d rounds, want %d", name, last-got, c.lost)
 			}
+		})
+	}
+}
+
+func TestStreamOfALoopThatHangsIsNotRead(t *testing.T) {
+	for _, hang := range []time.Duration{hungAfter + time.Second, time.Minute} {
+		t.Run(hang.String(), func(t *testing.T) {
+			inBubble(t, func(t *testing.T, m *memNet) {
+				var drawn atomic.Int64
+				var back time.Time
+				for event, err := range WhenDue(t.Context(), m.cluster(10)[1], StreamRequest{Request: Request{Count: 20}, Ahead: MaxAhead}, func(Round) { drawn.Add(1) }) {
+					if err != nil || event.Refusal != nil {
+						t.Fatal(err, event.Refusal)
+					}
+					if !back.IsZero() {
+						if event.Expired(time.Now()) || time.Since(back) > MaxAhead+DefaultInterval {
+							t.Errorf("after a hang of %v, it got %+v after %v", hang, event, time.Since(back))
+						}
+						break
+					}
+					time.Sleep(hang)
+					if most := int64((MaxAhead+hungAfter)/DefaultInterval) + 3; drawn.Load() > most {
+						t.Errorf("%d rounds were drawn for it, want at most %d", drawn.Load(), most)
+					}
+					back = time.Now()
+				}
+			})
 		})
 	}
 }

@@ -127,6 +127,9 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 	for i := range c.turns {
 		if t := &c.turns[i]; t.deals > 0 && slices.Contains(unseen, &v.slots[i].holder) {
 			t.deals, t.counts, t.due = t.deals-1, false, c.dealt-t.since(c)+uint32(t.early)
+			if t.deals == 0 {
+				t.due -= uint32(len(v.slots)) // it can't come too soon, and holds back those that can
+			}
 			since, undone = max(since, t.since(c)), append(undone, t)
 		}
 	}

@@ -28,7 +28,7 @@ On a simulated clock among 1,000 nodes, for 1,200 rounds, with the first alone a
 | 3 s | 1.5 s for every fifth | 0.99 | 1.00 | 2.00 | 1.05 |
 | 3 s | 2.5 s for every 15th | 0.91 | 1.00 | 2.50 | 2.07 |
 
-Of 37 such readers the worst met 0.985 among 1,000 nodes, and 0.983 among 400.
+Of 37 such readers the worst met 0.980 among 1,000 nodes, and 0.983 among 400.
 
 ## What failed
 

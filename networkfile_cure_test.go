@@ -24,8 +24,9 @@ func (m *memNet) split(n int) {
 
 // Publishers give any node files with any floor, mistyped seeds, new keys and leaping serials,
 // among restarts, empty disks and splits. Then they sign one right file with the keys in force.
+// In the first half of the histories every file has publishers-at, and in the second only some.
 func TestTheNextSerialCuresAnyHistory(t *testing.T) {
-	for seed := range uint64(*histories) {
+	for seed := range uint64(2 * *histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
 				const count, nowhere = 10, 200
@@ -60,8 +61,15 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 					default:
 						signer, serial := inForceAt(nodes[i])
 						serial += []int{1, 1, 2, 1 << 24}[random.IntN(4)]
-						file := keys[random.IntN(len(keys))].change(serial, []int{1, 8, 9000, math.MaxInt32}[random.IntN(4)], nowhere)
-						wantNoError(t, nodes[i].Publish(signer.sign(t, file), PublishOptions{Force: true}))
+						named, floor := keys[random.IntN(len(keys))], []int{1, 8, 9000, math.MaxInt32}[random.IntN(4)]
+						publish := func(file []byte) error { return nodes[i].Publish(signer.sign(t, file), PublishOptions{Force: true}) }
+						if seed < uint64(*histories) || random.IntN(3) == 0 {
+							wantNoError(t, publish(named.change(serial, floor, nowhere)))
+						} else if err := publish(named.file(serial, floor, nowhere)); err != nil {
+							// Only other publishers may be taken for an old draft's.
+							wantText(t, err, "old draft")
+							wantNoError(t, publish(signer.file(serial, floor, nowhere)))
+						}
 					}
 					time.Sleep([]time.Duration{0, time.Second, 20 * time.Second}[random.IntN(3)])
 				}

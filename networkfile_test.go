@@ -304,7 +304,9 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 		}
 		nodes := m.following(mapped(1, 59), 72)
 		time.Sleep(30 * time.Second)
-		wantNoError(t, nodes[0].Publish(alice.sign(t, mapped(2, 60)), PublishOptions{}))
+		const changed = `cap on an AS changed" prefixes=2`
+		signed := alice.sign(t, mapped(2, 60))
+		wantNoError(t, nodes[0].Publish(signed, PublishOptions{}))
 		during(time.Minute, func() {
 			for _, n := range nodes {
 				if s := n.Status(); !s.Serving {
@@ -313,8 +315,12 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 			}
 		})
 		for _, n := range nodes {
-			wantText(t, &n.logs, `cap on an AS changed" prefixes=2`)
+			wantText(t, &n.logs, changed)
 		}
+
+		joining := m.start(testAddress(80), Config{NetworkFile: mapped(1, 59)})
+		wantNoError(t, joining.Publish(signed, PublishOptions{Force: true}))
+		await(t, time.Second, "a node that refuses has it at once", func() bool { return strings.Contains(joining.logs.String(), changed) })
 	})
 }
 

@@ -20,6 +20,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/devnet"
@@ -195,6 +197,43 @@ func TestNoProcessOutlivesARun(t *testing.T) {
 			await(t, "the children to end", func() bool { return l.states() == "" })
 		})
 	}
+}
+
+// At the lowest priority a node can wait a second for its turn, which is too long for a client that calls.
+func TestCalledNodesOutrankTheOthersOfAGatheringHost(t *testing.T) {
+	own := nicenessOf("/proc/thread-self/stat")
+	if policy, err := unix.SchedGetAttr(0, 0); err != nil || policy.Policy == unix.SCHED_IDLE || own >= 9 {
+		t.Skip("the test's own priority is too low to tell them apart")
+	}
+	const nodes, called = 40, 4
+	dir := dirWith(t, "hosts.txt", testbed.Loopback(1)[0].String(), "s.toml", fmt.Sprintf("nodes = %d\nstart_within = \"0s\"\nattack = {flood = 0}", nodes))
+	startAt := time.Now().Add(2 * time.Second).Format(time.RFC3339)
+	l := labCommand(t, dir, "host", "s.toml", "--hosts", "hosts.txt", "--index", "0", "--start-at", startAt, "--state", "state", "--gather", "100ms").start()
+	defer func() {
+		l.signalGroup(syscall.SIGKILL)
+		l.wait()
+		await(t, "the children to end", func() bool { return l.states() == "" })
+	}()
+	var at map[int]int
+	await(t, "every node to stand back", func() bool {
+		at = map[int]int{}
+		for child := range strings.FieldsSeq(readAll(fmt.Sprintf("/proc/%d/task/*/children", l.Process.Pid))) {
+			at[nicenessOf("/proc/"+child+"/stat")]++
+		}
+		return at[own+10]+at[min(19, own+19)] >= nodes
+	})
+	if at[own+10] != called {
+		t.Errorf("the children have the nice values %v, want %d at %d", at, called, own+10)
+	}
+}
+
+func nicenessOf(statFile string) (nice int) {
+	const field = 16
+	stat := readAll(statFile)
+	if fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:]); len(fields) > field {
+		nice, _ = strconv.Atoi(fields[field])
+	}
+	return nice
 }
 
 func hostsPausedKilledAndMissing(t *testing.T, transport []string) {

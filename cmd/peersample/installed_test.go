@@ -20,6 +20,7 @@ func TestRootChecksOnlyWhatTheServiceCanRead(t *testing.T) {
 		root := newRoot()
 		root.SetArgs([]string{"check", "--quiet"})
 		check(t, root.Execute())
+		wantGroupsOf(t, serviceUser)
 		return
 	}
 	dir, err := os.MkdirTemp("/tmp", "service") //nolint:usetesting // the parents of t.TempDir are closed to others
@@ -35,6 +36,20 @@ func TestRootChecksOnlyWhatTheServiceCanRead(t *testing.T) {
 	}
 	checkAt(0o644).expect(t, 0)
 	checkAt(0o640).expect(t, 1, "network.toml: permission denied")
+}
+
+// wantGroupsOf wants this process in the groups that systemd would give an account's service, and no others.
+func wantGroupsOf(t *testing.T, name string) {
+	account, err := user.Lookup(name)
+	check(t, err)
+	want, err := groupsOf(account)
+	check(t, err)
+	got, err := os.Getgroups()
+	check(t, err)
+	slices.Sort(want)
+	if slices.Sort(got); len(got) == 0 || !slices.Equal(got, want) {
+		t.Errorf("it checks with the groups %v, and %s has %v", got, name, want)
+	}
 }
 
 func TestCheckKeepsTheGroupsOfTheAccount(t *testing.T) {

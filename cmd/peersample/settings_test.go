@@ -155,18 +155,25 @@ func TestAZeroFlagOverridesANumberedFile(t *testing.T) {
 	if _, err := load(t, nil, "--network-file", file, "--private=false", "--advertise=10.0.0.1:7946"); err == nil {
 		t.Error("with --private=false the node still admits private addresses")
 	}
-	options, err := load(t, nil, "--network-file", file, "--listen=127.0.0.1:0")
+	options, err := load(t, nil, "--network-file", file, "--min-prefixes=0", "--listen=127.0.0.1:0")
 	check(t, err)
 	options.Node.StateDir, options.Node.Logger = "", slog.New(slog.DiscardHandler)
 	node, err := peersample.Start(t.Context(), options.Node)
 	check(t, err)
 	defer node.Close()
-	check(t, node.SetNetworkFile(options.Node.NetworkFile, peersample.Floors{All: 601}))
-	for node.Status().Counters.Wakeups < 2 {
-		time.Sleep(10 * time.Millisecond)
+	wantFloor := func(when string, want int) {
+		for began := node.Status().Counters.Wakeups; node.Status().Counters.Wakeups < began+2; {
+			time.Sleep(10 * time.Millisecond)
+		}
+		if floor := node.Status().Floor; floor != want {
+			t.Errorf("%s the floor in force is %d, want %d", when, floor, want)
+		}
 	}
-	if floor := node.Status().Floor; floor != 601 {
-		t.Errorf("the floor in force is %d", floor)
+	// In a private network a floor of zero stands for the least.
+	wantFloor("with --min-prefixes=0", peersample.MinPeers)
+	for _, floor := range []int{601, 0} {
+		check(t, node.SetNetworkFile(options.Node.NetworkFile, peersample.Floors{All: floor}))
+		wantFloor(fmt.Sprint("after a reload with ", floor), cmp.Or(floor, peersample.MinPeers))
 	}
 }
 

@@ -318,16 +318,32 @@ func TestStaleFloorFailsNoNodeInASplit(t *testing.T) {
 func TestExodusGivesAttackersOnlyTheirNewShare(t *testing.T) {
 	skipIfQuick(t)
 	onTwoSeedsOfThree(t, func(t *testing.T, laterSeed uint64) bool {
-		v := exodusOfAQuarter(t, laterSeed).Verdicts[0]
+		exodus := builtin(t, "exodus", gateNodes, 0).Scenario
+		exodus.Seed += laterSeed
+		exodus.Node.Floor, exodus.Node.MinReach, exodus.Faults[0].Share = oldFloor, 2.0/3, 0.25
+		v := bearExodus(t, exodus).Verdicts[0]
 		t.Logf("fairness %s: %s", v.Outcome, v.Detail)
 		return v.Outcome == check.Held
 	})
 }
 
-func exodusOfAQuarter(t *testing.T, laterSeed uint64) *check.Summary {
-	exodus := builtin(t, "exodus", gateNodes, 0).Scenario
-	exodus.Seed += laterSeed
-	exodus.Node.Floor, exodus.Node.MinReach, exodus.Faults[0].Share = oldFloor, 2.0/3, 0.25
+// The default min-reach bears the loss of an eighth. Under the lower floor it alone decides.
+func TestExodusAtTheDefaultMinReachGivesAttackersOnlyTheirNewShare(t *testing.T) {
+	skipIfQuick(t)
+	for name, floor := range map[string]float64{"right floor": 1, "lower floor": oldFloor} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			exodus := builtin(t, "exodus", gateNodes, 0).Scenario
+			exodus.Node.Floor = floor
+			if v := bearExodus(t, exodus).Verdicts[0]; v.Outcome != check.Held {
+				t.Errorf("fairness %s: %s", v.Outcome, v.Detail)
+			}
+		})
+	}
+}
+
+// bearExodus wants every promise but fairness held, nobody to refuse, and attackers to get what they hold.
+func bearExodus(t *testing.T, exodus *scenario.Scenario) *check.Summary {
 	s := simulate(t, planOf(t, exodus), Options{})
 	for _, v := range s.Verdicts[1:] {
 		if v.Outcome != check.Held {

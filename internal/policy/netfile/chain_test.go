@@ -154,6 +154,37 @@ func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 	})
 }
 
+// A change never gives way to an everyday file, so with one among the rivals the order counts until the next serial.
+func TestAChangeAmongFilesOfOneSerialStaysAndTheNextSerialUnitesAll(t *testing.T) {
+	local := plain(1, 100, 1, alice, bob)
+	var rivals []string
+	for i := range 8 {
+		text := plain(2, 200+i, 1, [][]key{{alice, bob}, {alice, bob, carol}}[i%2]...)
+		rivals = append(rivals, signedBy(t, text, alice), signedBy(t, text, bob))
+	}
+	next := signedBy(t, plain(3, 300, 1, alice, bob, carol), bob)
+	rapid.Check(t, func(rt *rapid.T) {
+		some := rapid.SliceOfN(rapid.SampledFrom(rivals), 2, 5).Draw(rt, "files")
+		winner, chain := parsed(t, local), chainOf(t, local)
+		for _, text := range some {
+			if f := parsed(t, text); f.Edition.After(winner.Edition) && len(f.Publishers) >= len(winner.Publishers) {
+				winner = f
+			}
+			_ = chain.Take([]byte(text)) // a loser is refused
+		}
+		restarted, behind := NewChain(parsed(t, local), false, chain.Signed()), chainOf(t, local)
+		catchUp(behind, chain)
+		for i, c := range []*Chain{chain, restarted, behind} {
+			if c.Newest().Edition != winner.Edition {
+				rt.Fatalf("chain %d does not end with the floor %d", i, winner.MinPrefixes)
+			}
+			if err := c.Take([]byte(next)); err != nil {
+				rt.Fatalf("chain %d refuses the next serial: %v", i, err)
+			}
+		}
+	})
+}
+
 func TestAFileThatBothSidesSignHealsAFork(t *testing.T) {
 	local, cure := plain(1, 100, 1, alice), signedBy(t, plain(4, 100, 1, bob), bob, carol)
 	for serial, named := range map[int]key{2: bob, 3: carol} {

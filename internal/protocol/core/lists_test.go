@@ -32,22 +32,24 @@ func TestOnlyALongPullGetsAPackedList(t *testing.T) {
 // Hosts of one prefix share a quota, and a crowd of them may have just one seed.
 func TestCallerOverItsQuotaIsStillToldOfSomePeers(t *testing.T) {
 	t.Parallel()
-	// A list is cut by its bytes. Those hold 16 tips, or 15 if their addresses pack badly.
+	// A list is cut by its bytes. Those hold 16 tips, and a host at another port takes the place of two.
 	var least []int
 	for seed := range uint64(21) {
 		s := newSiege(t, 2000, seed)
 		s.settle(Config{})
-		lists, shortest := 0, wire.MaxPacked
+		lists, shortest, places := 0, wire.MaxPacked, wire.MaxPacked
 		for i := range 800 {
 			if i%40 == 0 {
 				s.step()
 			}
 			if reply := s.victim.pull(public(3000), wire.Crawl|wire.Long); reply != nil {
-				lists, shortest = lists+1, min(shortest, len(reply.Tips.AppendHosts(nil)))
+				tips := reply.Tips.AppendHosts(nil)
+				packed := slices.DeleteFunc(slices.Clone(tips), func(h prefix.Host) bool { return h.Port != public(0).Port })
+				lists, shortest, places = lists+1, min(shortest, len(tips)), min(places, 2*len(tips)-len(packed))
 			}
 		}
-		if lists != 800 || shortest < 15 || shortest > 64 {
-			t.Errorf("siege %d: %d of 800 pulls got a list, the shortest of %d tips", seed, lists, shortest)
+		if lists != 800 || places < 16 || shortest < 15 || shortest > 64 {
+			t.Errorf("siege %d: %d of 800 pulls got a list, the shortest of %d tips and %d places", seed, lists, shortest, places)
 		}
 		least = append(least, shortest)
 	}

@@ -36,7 +36,7 @@ func TestUsualSizeRisesInHoursAndFadesInDays(t *testing.T) {
 	s.watch(20*time.Minute, 2400)
 	s.watch(time.Hour, 1200)
 	wantRequired(t, s, "after a visit", 790, 830)
-	s.watch(6*time.Hour, 2400)
+	s.watch(5*time.Hour, 2400) // a little over half of the time served by then
 	wantRequired(t, s, "after lasting growth", 1500, 1600)
 	s.watch(3*time.Hour, 1600)
 	wantRequired(t, s, "after hours of less", 1480, 1600)

@@ -456,3 +456,37 @@ A model reader that wrote none of the earlier changes went through what was stil
 | `TestCensusOfAHaltedNetwork` may go back to waiting once | It could do so any number of times. |
 
 These gaps remain. `TestVisitStopsNobody` lacks the two cases of [k19-passing-crowd](bugs/k19-passing-crowd.md), and the tests of cuts keep the 40 s of [k21-late-notice](bugs/k21-late-notice.md). The other items under [What is still weaker](#what-is-still-weaker) were not looked at again, but for the last, which is mended.
+
+## A second reading, from b4fec10 to a57fc92
+
+A model reader that wrote none of these read the diffs of the files below. Its own changes only add checks or shorten a time.
+
+| File | Verdict |
+|---|---|
+| reach/size_test.go | Rightly changed: floors for one family went, and only word of a loss drops the usual size. **Growth takes longer in the product too,** up to a day for 48 minutes ([k19](bugs/k19-passing-crowd.md)), so the old 2 hours can't hold. The test allowed 6, and now 5. Spans that are a sixth longer fail it. |
+| reach/floor_test.go, core/families_test.go, census/family_test.go, policy_test.go | Rightly changed or gone with the floors for one family. A negative floor is still refused in two tests. |
+| exchange/answer_test.go, wire/wire_test.go | Rightly changed: no signature is shared. The bounds on bytes stand, and fixed vectors hold the paths that older peers send. |
+| netfile/chain_test.go | **Weaker:** the one change of publishers had left `TestFilesOfOneSerialEndTheSameInAnyOrder`. With it that test fails, at [a known cost](bugs/rival-undoes-key-change.md) within the manual. `TestAChangeAmongFilesOfOneSerialStaysAndTheNextSerialUnitesAll` now says what each order must end in. The rest follows `publishers-at` and the bound on leaps. |
+| sim/scenarios_test.go | Stricter for `floor-tenth`, `floor-half-cut` and silent liars. The slow launch and the exodus are as strict: one seed of three may miss a limit that no promise asks for, and the other limits hold on all. None missed: 26.2 to 31.6 s against 35, and 13.9 to 14.4% against 15. |
+| sim/flows_test.go | Rightly changed, with [fewer draws](bugs/k3-few-draws.md). The other limits stand. |
+| networkfile_test.go | **Weaker:** it no longer gave a new cap to a node that refuses. Restored. The rest is stricter, or follows `shrunk-at`. |
+| settings_test.go | Rightly changed: a floor alone no longer drops the usual size, and is not saved. |
+| poll_overload_test.go | As strict or stricter, in poll_uplink_test.go. Recovery is judged against the queries asked, and passes against the old 333 too. |
+| poll_puppets_test.go | **Puppets answer a ping sooner,** as a voter does. With the old wait, the old cases keep their old limits. But six cases miss the new ones: a link of 0.92 Mbit/s is then used to 38%, not 70%. So those figures hold only among peers that vote. |
+
+| Test that asked for less | Now |
+|---|---|
+| TheNextSerialCuresAnyHistory | Six more histories mix files with and without `publishers-at`. Only other publishers may be refused. It passed 40 of each kind. |
+| AZeroFlagOverridesANumberedFile | A floor of zero, at the start and at a reload. It fails if either takes the file's. |
+| CallerOverItsQuotaIsStillToldOfSomePeers | 16 on each of 21 seeds. A host at another port counts as two, since it takes twice the bytes. It fails with 3% fewer bytes. |
+| The three with a min-reach of two thirds | The core's two already had a case at the default, and both fail at 0.9. `TestExodusAtTheDefaultMinReach…` is new, and fails at 0.95 but not at 0.9. |
+| TheCountInAHaltCoversTheTruth | Rightly changed: it pins the suggestion at every time, and demands a right one by 200 s. At 180 s a run has none yet. |
+| The model of k17-slow-callers | It passed with every node at nice 19. `TestCalledNodesOutrankTheOthersOfAGatheringHost` reads the priorities of 40 real processes, and fails. No test shows the slow rounds themselves. |
+
+| Fix that was undone | Its test |
+|---|---|
+| check-drops-groups | **Passed.** `TestRootChecksOnlyWhatTheServiceCanRead` now reads the groups of the process, and fails. |
+| seed-hides-unreachable, upgrade-ignores-cure | Fail. |
+| old-word-mutes-warning | Fails with either half undone. |
+| map-after-visit-lowers-size | Fails, also if only the disk lacks the live count. |
+| new-map-counts-visit | Fails at the commit before its fix, with 22 for 14. |

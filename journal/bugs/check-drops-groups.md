@@ -16,7 +16,7 @@ It takes the account's groups.
 
 ## Test
 
-`TestCheckKeepsTheGroupsOfTheAccount` covers their look-up. No test adds an account to a group, which would change the machine.
+`TestCheckKeepsTheGroupsOfTheAccount` covers their look-up, and `TestRootChecksOnlyWhatTheServiceCanRead` that the process has them. No test adds an account to a group, which would change the machine.
 
 ## Cost
 

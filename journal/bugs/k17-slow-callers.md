@@ -18,7 +18,7 @@ Side by side on a busy machine, the tester's case had five slow nodes before, do
 
 ## Test
 
-`TestPrioritiesLeaveCallsAndTheHostTheirTurns` works out, from the priorities that a host gives, a call's wait and the host process's share. It does not show slow rounds, which take minutes of a real core. `TestQueueGivesTheLongestWaitOfOneThreadSinceTheLastReading` and `TestFailuresOnSoundHostsAreCountedApart` cover the new figure.
+`TestPrioritiesLeaveCallsAndTheHostTheirTurns` works out, from the priorities that a host gives, a call's wait and the host process's share. `TestCalledNodesOutrankTheOthersOfAGatheringHost` reads those priorities from real processes. Neither shows slow rounds, which take minutes of a real core. `TestQueueGivesTheLongestWaitOfOneThreadSinceTheLastReading` and `TestFailuresOnSoundHostsAreCountedApart` cover the new figure.
 
 ## Cost
 

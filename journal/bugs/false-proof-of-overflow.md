@@ -25,14 +25,15 @@ The node holds back exactly while that proof stands, and tries again after half 
 
 ## Tests
 
-`poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and four of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
+`poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and five of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
 
 ## Cost
 
 - While readings are high on a link with room, a trial about every 8 s delays 3% of the replies, by up to 217 ms. A vote that is so close to its timeout is lost.
-- If such a link then really fills, the first cut can come 8 s later. Recovery from an upload of a minute took 6 to 17 s.
-- A trial overfills a link that is full. One of 0.2 Mbit/s carries 62 to 76% of what fits, where one seed had 82%. Wider ones carry as much as before.
-- While one address floods a link of 1 Mbit/s, the others got 90 to 98% of the votes in 21 runs of 84, and over 98% in the rest.
+- If such a link then really fills, the first cut can come 8 s later. Recovery from an upload of a minute took 6 to 23 s.
+- A trial overfills a link that is full. One of 0.2 Mbit/s with a queue of 1 s carries 51 to 76% of what fits, where it carried 73 to 89%. The others in the tests lose a few points at most.
+- A delay that jumps between the two pings of two trials in a row is still a false proof, until the next trial. With a jump of 1 s twice in each 1.1 s, that cost 2% of the votes on one seed of 30. The old rule had none there.
+- While one address floods a link of 1 Mbit/s, the others got 90 to 98% of the votes in about a quarter of the runs, and more in the rest.
 
 ## What did not work
 
@@ -41,3 +42,4 @@ The node holds back exactly while that proof stands, and tries again after half 
 3. Three trials for a proof, and 145 ms between a pair. The first cut came too late for the sampler in 3 runs of 60, and a real link with a queue of 100 ms refused 25 rounds.
 4. Answering the repeats that a trial's own delay brings. They made the next trial's burst three times as large, and proved a link full that was a third used.
 5. Trials without a reading between them. A policer that drops the end of a burst then gave a proof, on one seed of 16.
+6. A trial every 4 s while the ceiling is very low. Its own queue kept the ceiling there.

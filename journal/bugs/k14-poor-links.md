@@ -20,6 +20,18 @@ A round that is mostly silent keeps its repeats until most peers have replied, u
 
 `TestACallerOnAPoorLinkGetsItsVotesIfItWaitsLongEnough` fails without the fix. `TestACallerOnAPoorLinkGetsMostlyHostileVotesAtAShortTimeout` shows the rest, as an expected failure.
 
+## Not chosen
+
+Sending each query twice at once. With 10% loss each way and round trips of 470 to 750 ms it gave:
+
+| Timeout | Votes | Hostile points too many |
+|---|---|---|
+| 500 ms | 19%, from 18% | 41, from 46 |
+| 700 ms | 81%, from 69% | 2.3, from 4.5 |
+| 1 s | 97%, from 82% | 0.4, from 2.2 |
+
+It does not mend the short timeout, and it doubles the queries and replies. A caller could do it only when its rounds are late and incomplete, but a full link looks the same, and must get no more packets.
+
 ## Cost
 
 On such a link 40 to 50% of the queries are repeated. At timeouts over 1 s the second repeat comes later than before.

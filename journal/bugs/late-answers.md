@@ -14,7 +14,7 @@ Ten late draws in a row, in the order in which their answers *arrived*, counted 
 
 Draws no longer tell anything about the link. A node that is being asked takes *readings* (`poll/gauge.go`): it pings 12 winners of its latest 128 draws at once, and times the fourth reply. The node chooses when and whom, and a peer can be late but never quicker than the queue. A reading is high if it takes 200 ms longer than is usual for this node, or if even its first reply is 50 ms late and half are missing. Attackers in a tenth of the prefixes are nine of twelve once in six million readings, and six of twelve once in 1,800. A cut also needs [proof that the replies fill the link](false-proof-of-overflow.md).
 
-A voter reads its socket every 31 ms, so a ping is far sharper than a draw was. That allows a quick controller (`poll/uplink.go`), in which a false cut is over in seconds. Nothing is measured while nobody asks, so an outage in both directions cuts nothing. After twelve cuts in a row, the delay is taken for distance.
+A voter reads its socket every 31 ms, so a ping is far sharper than a draw was. That allows a quick controller (`poll/uplink.go`), in which a false cut is over in seconds. Nothing is measured while nobody asks, so an outage in both directions cuts nothing. After sixteen cuts in a row, the delay is taken for distance.
 
 The same daemons now give 100% of their votes, and none blames its uplink.
 

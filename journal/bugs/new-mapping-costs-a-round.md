@@ -29,3 +29,5 @@ When a link falls silent, the polls of the first third of a second are each sent
 Asking one or two peers first. That adds a round trip, which the default timeout does not have even at 100 ms.
 
 Taking a cookie from any port of its address. One repeat would then do, but whoever shares a carrier's address could aim long replies at a neighbour's port.
+
+Answering, without a cookie, a repeat that is padded to the longest reply. That would save the Retry's round trip, and was not built. A Query has no room for padding, so it needs a new kind of packet, which earlier releases drop. Each such repeat would have over 1,100 bytes, on a link that has just fallen silent. And forged sources would get signatures, outside the quotas.

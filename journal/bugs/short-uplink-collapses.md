@@ -23,9 +23,11 @@ The same voter now gave 39 to 41% in three runs, and refused none of its polls. 
 
 **What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
+Far thinner links fare worse. In virtual time, a voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s, and one that nobody asks after 10 to 21 s. Its pings take a seventh of that link. Behind a queue of 1 s it can also take its own queue for distance, and then gives no vote in time. On 10 or 12 kB/s even a node that nobody asks often refuses.
+
 ## Tests
 
-`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule, and by calls that a seed repeats. Before these changes one seed of eight refused rounds. On 28 seeds none does now, and they give 80 to 87% and 74 to 82% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
+`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule, and by calls that a seed repeats. Before these changes one seed of eight refused rounds. Now none does by calls on 30 seeds, or by a schedule on 6, and they give 74 to 86% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
 
 ## What failed on the way
 

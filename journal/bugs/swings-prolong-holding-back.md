@@ -12,7 +12,7 @@ While the node had proof that its link was full, it took each delay for its own 
 
 ## Fix
 
-A node that holds back repeats the [trial](false-proof-of-overflow.md) with all that it is asked, and stops at once if the link carries that. It does so within 4 s if five cuts in a row have not helped, and otherwise within half of the time for which it has held back, or 30 s.
+A node that holds back repeats the [trial](false-proof-of-overflow.md) with all that it is asked, and stops at once if the link carries that. It does so within 4 s if seven cuts in a row have not helped, and otherwise within half of the time for which it has held back, or 30 s.
 
 ## Test
 
@@ -20,4 +20,4 @@ A node that holds back repeats the [trial](false-proof-of-overflow.md) with all 
 
 ## Cost
 
-See [false-proof-of-overflow](false-proof-of-overflow.md). A trial that meets a jump of the delay settles nothing. With a jump of 1 s twice in each 1.1 s, one seed of 14 took over 20 s.
+See [false-proof-of-overflow](false-proof-of-overflow.md). A trial that meets a jump of the delay settles nothing. The next can be 30 s later: 2 of 120 runs of the test took over its 20 s. So did 1 of 14 with a jump of 1 s twice in each 1.1 s.

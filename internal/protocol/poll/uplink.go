@@ -20,12 +20,14 @@ const (
 	// A link is strained while one of the last keptReadings was high.
 	keptReadings = 5
 	// After futileCuts in a row the delay is taken for distance. After settledReadings high ones that prove nothing it is no news.
-	futileCuts, settledReadings = 12, 32
+	futileCuts, settledReadings = 16, 32
 	// A high reading is followed by at most trialsInARow, which is as many as a proof takes.
 	trialsInARow = 2
 	// A trial overfills a link that is full. So such a link gets the next after half of the time for which it has been
 	// full, from shortRetrial to longRetrial, or after shortRetrial if doubtfulCuts in a row have not helped or the last left a doubt.
-	shortRetrial, longRetrial, doubtfulCuts = 4 * time.Second, 30 * time.Second, 5
+	shortRetrial, longRetrial, doubtfulCuts = 4 * time.Second, 30 * time.Second, 7
+	// The last drainingCuts have no trial, so that its queue is not taken for distance.
+	drainingCuts = 7
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
 	quietTime = 500 * time.Millisecond
 
@@ -51,7 +53,7 @@ const (
 	yielding = 0.2
 	// Once a ceiling is known, the rate returns to resumeShare of it. Its growth is leastGrowth
 	// at safeShare, and more the farther it is from there.
-	resumeShare, safeShare, leastGrowth = 0.85, 0.95, 0.04
+	resumeShare, safeShare, leastGrowth = 0.85, 0.95, 0.02
 
 	// The replies of burstTime may leave at once, since voters often ask on one beat. Queries beyond
 	// their quotas may take only those of spareTime.
@@ -205,12 +207,17 @@ func (u *uplink) pause(now time.Duration) time.Duration {
 // wantsTrial reports whether it is time to find out what has made readings high, or whether the link is still full.
 func (u *uplink) wantsTrial(now time.Duration) bool {
 	switch since := now - u.trial.began; {
+	case u.cuts >= futileCuts-drainingCuts:
+		return false
 	case u.cuts >= doubtfulCuts, u.holding() && u.trial.score < keptScore:
 		return since >= shortRetrial
 	case u.holding():
-		return since >= min(max(shortRetrial, (now-u.heldSince)/2), longRetrial) && u.short() && u.highsInARow() == 0
+		pause := min(max(shortRetrial, (now-u.heldSince)/2), longRetrial)
+		return since >= pause && u.short() && u.highsInARow() == 0
 	default:
-		return since >= u.trial.pause() && u.highsInARow() > 0 && u.span.trials < trialsInARow
+		// A link that completes no reading may have been too full for the last trial to tell.
+		starved := now-u.gauge.latest.began > shortRetrial
+		return (since >= u.trial.pause() || starved && since >= verdictTime) && u.highsInARow() > 0 && u.span.trials < trialsInARow
 	}
 }
 
@@ -248,6 +255,8 @@ func (u *uplink) noteFull(now time.Duration) {
 	case u.gauge.down(now):
 		// A link that is down says nothing of what the link carries.
 		u.ceiling, tender = 0, 0
+	case now-u.trial.began < 2*verdictTime && u.trial.began > u.heldSince:
+		// Nor does the queue that a trial has left.
 	case u.highsInARow() == 1 && u.gauge.dropped:
 		u.ceiling, share = safeShare*u.cleared, clearCut
 	case u.highsInARow() == 2 && u.ceiling > 0 && u.gauge.dropped:

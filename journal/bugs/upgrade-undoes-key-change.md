@@ -12,9 +12,9 @@ b4fec10 can't sign `publishers-at` and does not keep file 3. Straight after file
 
 ## What is mended
 
-A file that the fifth release has signed is judged by what it undoes, where the node can tell that: its chain starts at serial 1. A file that the node took after it had the local file's publishers stays, unless the chain shows that it undoes a change. In the tester's case all 13 daemons then had serial 4, and refused the replaced key.
+A file that the fifth release has signed is judged by what it undoes, where the node can tell that: its chain starts at serial 1, and has [no gap before a change](draft-passes-gap.md). A file that the node took after it had the local file's publishers stays, unless the chain shows that it undoes a change. In the tester's case all 13 daemons then had serial 4, and refused the replaced key.
 
-It costs this: a node of b4fec10 that took [an old draft](old-draft-revives-key.md) signed by that release, and has no signed file from before the change, keeps the draft when it is upgraded. Its peers with the first file do too.
+It costs this: a node of b4fec10 that took [an old draft](old-draft-revives-key.md) signed by that release, and has no signed file from before the change, keeps the draft when it is upgraded. Its peers with the first file do too. A tester showed that on daemons. The disk is the same in both cases, so one must lose, and b4fec10 had that draft in force already. `TestAnUpgradedNodeWithoutHistoryKeepsAnOldDraftThatItHadTaken` shows it, and is the case that `TestAnOldDraftUnderALaterSerialUndoesNoChange` gave up.
 
 ## What is left
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // admit refuses a later file that would do lasting harm, though the publishers in force have signed it.
@@ -23,12 +24,12 @@ func (c *Chain) admitKept(f *File) error {
 // release has signed. They pass if they undo no change. To tell that, the chain must know the earlier lists, or the
 // node must have taken the file already.
 func (c *Chain) admitList(f *File, taken bool) error {
-	first, newest := c.files[0], c.Newest()
+	newest := c.Newest()
 	tie := f.Serial == newest.Serial && !c.newestKeptPublishers()
-	knowsAll := first.Serial <= 1 && first.Serial < f.Serial
+	knowsAll := c.files[0].Serial < f.Serial && c.knowsEveryChange()
 	switch {
 	case f.signers.equal(newest.signers):
-	case f.PublishersAt != 0 && f.PublishersAt == newest.PublishersAt && (taken || first.Serial < f.PublishersAt) && c.spares(f):
+	case f.PublishersAt != 0 && f.PublishersAt == newest.PublishersAt && (taken || c.knowsBefore(f.PublishersAt)) && c.spares(f):
 	case tie && newest.PublishersAt == 0 && knowsAll && c.spares(f):
 	case tie:
 		return fmt.Errorf("it names other publishers than the file of serial %d that is in force", f.Serial)
@@ -37,6 +38,23 @@ func (c *Chain) admitList(f *File, taken bool) error {
 		return c.checkMeant(f, c.undone(f, true))
 	}
 	return nil
+}
+
+// knowsBefore reports whether the chain has had the file that came just before a serial. If it has only
+// an earlier one, the node may have missed a list between them.
+func (c *Chain) knowsBefore(serial int64) bool {
+	return slices.Contains(c.replaced, serial-1) || slices.ContainsFunc(c.files, func(f *File) bool { return f.Serial == serial-1 })
+}
+
+// knowsEveryChange reports whether the chain starts at the network's first list, and has what each change that it tells of replaced.
+func (c *Chain) knowsEveryChange() bool {
+	for i, f := range c.files {
+		changes := i > 0 && !f.signers.equal(c.files[i-1].signers)
+		if changes && !c.knowsBefore(f.Serial) || f.PublishersAt != 0 && !c.knowsBefore(f.PublishersAt) {
+			return false
+		}
+	}
+	return c.files[0].Serial <= 1
 }
 
 // spares reports whether a rival's list brings back no earlier list, no dropped key and no lower number of signatures.

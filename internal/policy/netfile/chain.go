@@ -27,6 +27,8 @@ type Chain struct {
 	files []*File
 	// private says that the node admits private addresses.
 	private bool
+	// replaced has the serial of the file that each change has displaced in this run. Its list is still in files.
+	replaced []int64
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
@@ -85,6 +87,9 @@ func (f *File) leadsTo(next *File) bool {
 func (c *Chain) push(f *File) {
 	n := len(c.files)
 	if f.Signed != nil && c.newestKeptPublishers() && (c.followsWithoutNewest(f) || n >= MaxChain) {
+		if !f.signers.equal(c.Newest().signers) {
+			c.replaced = append(c.replaced, c.Newest().Serial)
+		}
 		c.files = c.files[:n-1]
 	}
 	c.files = append(c.files, f)
@@ -92,7 +97,7 @@ func (c *Chain) push(f *File) {
 
 // followsWithoutNewest reports whether a node that has missed the newest file would take f, even if it knows no earlier list.
 func (c *Chain) followsWithoutNewest(f *File) bool {
-	shorter := Chain{c.files[:len(c.files)-1], c.private}
+	shorter := Chain{c.files[:len(c.files)-1], c.private, c.replaced}
 	return f.checkStep(shorter.Newest()) == nil && shorter.admitList(f, false) == nil && shorter.checkMeant(f, 0) == nil
 }
 
@@ -103,7 +108,9 @@ func (c *Chain) newestKeptPublishers() bool {
 }
 
 // Clone returns a chain that can be added to without changing this one.
-func (c *Chain) Clone() *Chain { return &Chain{slices.Clone(c.files), c.private} }
+func (c *Chain) Clone() *Chain {
+	return &Chain{slices.Clone(c.files), c.private, slices.Clone(c.replaced)}
+}
 
 // Newest returns the file in force.
 func (c *Chain) Newest() *File { return c.files[len(c.files)-1] }

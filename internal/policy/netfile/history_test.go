@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/knownbug"
@@ -122,5 +123,37 @@ func TestPublishersAtGuardsAnEarlierChangeToo(t *testing.T) {
 		wantArrival(t, false, second, []string{third}, draft)
 		silent := signedBy(t, plain(3, 100, 1, alice, bob, dave, erin), alice)
 		wantArrival(t, false, second, []string{silent}, string(outranking(t, silent, plain(3, 100, 1, list...), alice)))
+	}
+}
+
+// The node was off while dave's key was added and replaced, and got the later file from a peer or as its local one.
+func TestANodeThatMissedAKeyDoesNotTakeItBack(t *testing.T) {
+	first := plain(1, 100, 1, alice, carol)
+	for _, at := range []int{3, 7} {
+		change := signedBy(t, meant(at, 100, 1, alice, carol, erin), alice)
+		installed := func() *Chain {
+			return NewChain(parsed(t, change), false, [][]byte{[]byte(signedBy(t, first, alice))})
+		}
+		for _, stale := range []string{
+			unsealed(t, plain(at+1, 100, 1, alice, carol, dave), alice),
+			signedBy(t, fmt.Sprintf("publishers-at = %d\n", at)+plain(at+1, 100, 1, alice, mallory, dave), alice),
+			string(outranking(t, change, meant(at, 100, 1, alice, mallory, dave), alice)),
+		} {
+			wantArrival(t, false, first, []string{change}, stale)
+			if installed().Take([]byte(stale)) == nil {
+				t.Errorf("with the change at %d as its local file it takes:\n%s", at, stale)
+			}
+		}
+	}
+	// The file before serial 1 had none.
+	wantArrival(t, false, signedBy(t, meant(1, 100, 1, alice, erin), alice), nil, unsealed(t, plain(2, 100, 1, alice, dave), alice))
+}
+
+func TestRivalsSettleAfterEverydayFiles(t *testing.T) {
+	first, everyday := plain(1, 100, 1, alice, carol), []string{signedBy(t, plain(2, 100, 1, alice, carol), alice), signedBy(t, plain(3, 100, 1, alice, carol), alice)}
+	loser := signedBy(t, meant(4, 100, 1, alice, dave), alice)
+	winner := outranking(t, loser, meant(4, 100, 1, alice, erin), alice)
+	if err := chainOf(t, first, append(everyday, loser)...).Clone().Take(winner); err != nil {
+		t.Error(err)
 	}
 }

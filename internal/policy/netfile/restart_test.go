@@ -72,3 +72,10 @@ func TestANewcomerWithoutHistoryMissesAChangeThatTheFifthReleaseSigned(t *testin
 		t.Error(err)
 	}
 }
+
+// The disk is that of a node on which the fifth release has signed a real change.
+func TestAnUpgradedNodeWithoutHistoryKeepsAnOldDraftThatItHadTaken(t *testing.T) {
+	change, draft := signedBy(t, meant(2, 100, 1, alice, dave), alice), unsealed(t, plain(3, 100, 1, alice, carol), alice)
+	serial := NewChain(parsed(t, change), false, [][]byte{[]byte(change), []byte(draft)}).Newest().Serial
+	knownbug.Shows(t, "upgrade-undoes-key-change", serial == 3, "it has serial %d", serial)
+}

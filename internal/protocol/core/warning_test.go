@@ -128,3 +128,19 @@ func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
 	w.filter = nil
 	w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
 }
+
+func TestAResetOutlastsRestartsWhilePeersWarn(t *testing.T) {
+	t.Parallel()
+	w, n := cutUnderAStaleFloor(t, -time.Minute)
+	n.ResetReach(w.now)
+	for _, served := range []time.Duration{70 * time.Second, 10 * time.Second, 3 * time.Minute} {
+		w.run(served, nil)
+		n.down, n.cfg.Saved, n.cfg.Downtime = true, n.Snapshot(), time.Second
+		n = w.start(n.host, n.cfg)
+		w.await("it serves again", time.Minute, func() bool { return n.Serving(w.now) })
+	}
+	w.filter = nil
+	if w.run(2*time.Minute, nil); n.gate.Size.Lasting().Accepted {
+		t.Error("the word outlasts the warnings")
+	}
+}

@@ -38,7 +38,7 @@ type Usual struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
-	// Accepted says that an operator's word has left the node without a size.
+	// Accepted says that an operator's word still outranks warnings.
 	Accepted bool
 }
 
@@ -70,8 +70,9 @@ type Size struct {
 	usual  float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
-	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again.
-	accepted bool
+	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again
+	// and its peers' warnings, which disputed tells of, have ended.
+	accepted, disputed bool
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
 	// present sums live prefixes times seconds, since the node had served for began.
@@ -175,5 +176,5 @@ func (s *Size) see(elapsed time.Duration, live float64) {
 	copy(s.means[1:], s.means[:])
 	s.means[0], s.present, s.began = mean, 0, s.served
 	s.usual = max(s.usual, slices.Min(s.means[:]))
-	s.accepted = s.accepted && s.usual == 0
+	s.accepted = s.accepted && (s.usual == 0 || s.disputed)
 }

@@ -20,6 +20,7 @@ func (g *Gate) Warned() bool { return g.warned }
 // heedWarnings bars a proof while peers warn. A node that falls short of its own usual size is cut off all the same, and says so.
 func (g *Gate) heedWarnings() {
 	m := &g.Meter
+	g.Size.disputed = g.Size.accepted && m.isWarned()
 	if g.warned = g.Size.isNew() && m.isWarned(); !g.warned {
 		return
 	}

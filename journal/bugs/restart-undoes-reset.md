@@ -1,0 +1,23 @@
+# A restart undoes `reset-reach` once the node has served for a minute
+
+Fixed; no release had it. Found by a tester of the fix of k5-stale-floor.
+
+## How it showed
+
+Of 26 daemons under a floor of 9, 12 left, and the rest halted. After `reset-reach` two served. They restarted 70 s later, and still refused after 100 s, for their peers' warnings. Nodes of 0fcc0b2 and b4fec10 served, as did one that restarted 10 s after the reset.
+
+## Cause
+
+`Size.see` cleared the reset once there was a usual size, and every restarted node without a reset heeds warnings.
+
+## Fix
+
+The reset is kept until the warnings have ended too.
+
+## Test
+
+`TestAResetOutlastsRestartsWhilePeersWarn`.
+
+## Cost
+
+Such a node heeds no warning of a second cut that comes before the first's have ended. It has its usual size then.

@@ -1,6 +1,6 @@
 # A voter whose uplink has room takes it for full, and withholds votes
 
-Fixed. Found by a tester of the polls, in the fixes of [varying-delay](varying-delay.md) and [pings-slip-through](pings-slip-through.md).
+Open for links with a very short queue, and otherwise fixed. Found by a tester of the polls, in the fixes of [varying-delay](varying-delay.md) and [pings-slip-through](pings-slip-through.md).
 
 ## How it showed
 
@@ -23,9 +23,11 @@ Only a *trial* proves a link full (`poll/trial.go`). After a high reading the no
 
 The node holds back exactly while that proof stands, and tries again after half of the time for which it has stood, from 4 to 30 s. The rules for overflows, standing delays, brief proofs, relapses and futile rates are gone.
 
+**What stays open.** A second tester found that the trial's own burst overflows a queue of under about 6 kB, whatever the load. With 1 Mbit/s, a queue of 30 ms, a fifth of the link in use and a round trip that swings by 350 to 500 ms, voters gave 72 to 92% of their votes. Before trials they gave 94 to 99%. A queue of 50 ms, or a steady round trip, shed nothing. Spreading the burst over several steps was not tried.
+
 ## Tests
 
-`poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and five of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
+`TestALinkWithRoomAndAShortQueueIsTakenForFull` shows what is open, as an expected failure. `poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and five of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
 
 ## Cost
 

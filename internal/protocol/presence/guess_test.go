@@ -87,3 +87,30 @@ func TestAHomeKeepsItsForwardedPortAloneWhileTheVoteSwings(t *testing.T) {
 		}
 	}
 }
+
+func TestLoudCallersLeaveAHomeThePingsOfItsGuess(t *testing.T) {
+	for _, peers := range []int{14, 100, 1000} {
+		l := newLine(t, peers, none)
+		asked, granted := 0, 0
+		for at := range int(2 * time.Hour / step) {
+			l.now += step
+			l.x.Begin(l.now, l)
+			l.remembered = peers
+			// An eighth of the prefixes ask for knocks and visits without a pause.
+			for range 2 {
+				loud := peerAt(l.random.IntN(peers/8 + 1))
+				l.Introduce(loud)
+				l.MayVisit(loud, withPort(loud, 1))
+			}
+			// A home that asks a random peer each second comes to this one so often.
+			if at%(peers*int(time.Second/step)) == 0 {
+				if asked++; l.MayVisit(withPort(other, 41_000), other) {
+					granted++
+				}
+			}
+		}
+		if granted < asked*3/4 {
+			t.Errorf("among %d it got %d of %d", peers, granted, asked)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -18,6 +19,9 @@ const (
 	// that goes only to the caller's own IP address ownRate times.
 	thirdPartyRate = 0.1
 	ownRate        = 3
+	// For help of the second kind a prefix has first call again after turnPerPrefix for each that is remembered,
+	// or up to twice that. Attackers in an eighth of them then get at most half of the reserve.
+	turnPerPrefix = 100 * time.Millisecond
 	// reservedShare of a ration is kept for prefixes that have not asked lately.
 	reservedShare = 0.8
 	// strangersSent is how many slot holders are asked to ping a caller, since one may be its contact.
@@ -65,7 +69,11 @@ func newIntroducer(x *exchange.Exchange, knock func(prefix.Host)) introducer {
 // grant takes one help for a caller from a ration, if any is left.
 func (p *Presence) grant(r *ration, caller prefix.Host) bool {
 	now := p.x.Now()
-	first := p.introducer.helped.Add(now, uint64(p.x.Rules.Of(caller)), r.id)
+	var turn uint64
+	if r == &p.introducer.own {
+		turn = uint64(now / (turnPerPrefix << bits.Len(uint(p.remembered))))
+	}
+	first := p.introducer.helped.Add(now, uint64(p.x.Rules.Of(caller)), turn<<8|r.id)
 	if first && r.reserved.Has(now) {
 		r.reserved.Spend(now)
 		return true

@@ -18,7 +18,7 @@ From Linux 6.9 the daemon tells such processes apart by `SO_PEERPIDFD`, so each 
 
 Two scripts that run `curl` for each round, without `Peersample-Client`, still share a history. The kernel gives no ancestors across namespaces, so they look like one script that calls twice as often. That is the case of [two unnamed pollers](k9-unnamed-pollers.md), with the same failed attempt. Before Linux 6.9 a user's processes still have one share.
 
-A second reader tried the one other source of a parent or a control group, `PIDFD_GET_INFO` on the peer's pidfd. From inside a PID namespace, on Linux 7.3, it fails with `EREMOTE`. What was mended for two pollers that strictly take turns applies here too, but scripts that sleep between rounds drift, and it was not measured with them.
+A second reader tried the one other source of a parent or a control group, `PIDFD_GET_INFO` on the peer's pidfd. From inside a PID namespace, on Linux 7.3, it fails with `EREMOTE`.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Two unnamed pollers of one process share a dealing history
 
-Open, and mended for two that strictly take turns at rounds of 20, among over 840 prefixes. It was a caveat in the manual.
+Open. It was a caveat in the manual.
 
 ## How it shows
 
@@ -27,9 +27,9 @@ It mends one case in three, and breaks the promise for callers who have it now.
 
 No way of dealing makes the shared history harmless if the callers' order is chance. Two callers take 800 samples in 5 s, in which the node has about 500 seatings. So at least 300 samples repeat a seating, and half of those go to the caller that has had it. A fix needs a view twice as large, and twice the draws, whenever callers may be sharing.
 
-## What was mended
+## A second attempt
 
-A second reader tried to refute that. It holds for a chance order, but two callers with the same rhythm take turns. A history that is dealt 6 to 10 rounds of 20 a second now gives a seat again only after an odd number of rounds, so to the other caller (`view/pairs.go`). That goes by no holder, and splits no history.
+A second reader tried to refute that. It holds for a chance order, but two callers with the same rhythm take turns. In 7ea3693 a history that is dealt 6 to 10 rounds of 20 a second gave a seat again only after an odd number of rounds, so to the other caller. That goes by no holder, and splits no history.
 
 | Callers | Before | With odd gaps |
 |---|---|---|
@@ -39,8 +39,8 @@ A second reader tried to refute that. It holds for a chance order, but two calle
 | Three that take turns | 0.77 | 0.78 |
 | One | 1.00 | 1.00 |
 
-These are of a throwaway form that acted at any rate. The present one gives 0.99 in the first row. Under 840 prefixes rounds are picked another way, which it does not touch.
+These are of a throwaway form that acted at any rate. The one that was committed gave 0.99 in the first row, and did nothing under 840 prefixes. It was taken out again: beside a caller that takes rounds of 400, successive rounds of 20 shared 14.8 peers, where `TestAnotherClientDoesNotMakeRoundsRepeat` allows 2.
 
 ## Test
 
-`TestTwoCallersThatTakeTurnsAtOneClientEachHaveIndependentRounds`. `TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn` shows what is left.
+`TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn` shows what is left.

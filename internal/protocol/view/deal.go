@@ -33,10 +33,9 @@ const (
 // Client is what one caller has been dealt. The zero value is ready for use.
 type Client struct {
 	// dealt counts its samples, and may wrap.
-	dealt  uint32
-	turns  []turn
-	habit  habit
-	rhythm rhythm
+	dealt uint32
+	turns []turn
+	habit habit
 }
 
 // turn says when a client is next to get a slot's seating, as a count of its samples.
@@ -71,7 +70,6 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 	if c = cmp.Or(c, &v.shared); c.turns == nil {
 		c.turns = make([]turn, len(v.slots))
 	}
-	c.rhythm.note(now)
 	var r round
 	used, small := make([]uint16, 0, mostSlots), v.picksFor(c, count)
 	if small {
@@ -187,9 +185,6 @@ func (v *View) lineUp(now time.Duration, c *Client) iter.Seq[uint16] {
 			}
 			// The offset puts turns that are overdue before those to come.
 			wait := t.due - c.dealt + math.MaxInt32
-			if c.outOfTurn(t) {
-				wait += uint32(len(v.slots))
-			}
 			number := ^(uint64(wait)<<16 | uint64(i))
 			rows[i/rowSize][i%rowSize] = number
 			firsts[i/rowSize] = max(firsts[i/rowSize], number)

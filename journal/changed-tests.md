@@ -478,7 +478,7 @@ A model reader that wrote none of these read the diffs of the files below. Its o
 |---|---|
 | TheNextSerialCuresAnyHistory | Six more histories mix files with and without `publishers-at`. Only other publishers may be refused. It passed 40 of each kind. |
 | AZeroFlagOverridesANumberedFile | A floor of zero, at the start and at a reload. It fails if either takes the file's. |
-| CallerOverItsQuotaIsStillToldOfSomePeers | 16 on each of 21 seeds. A host at another port counts as two, since it takes twice the bytes. It fails with 3% fewer bytes. |
+| CallerOverItsQuotaIsStillToldOfSomePeers | Asking for 16 on each of 21 seeds, with a host at another port counted as two, failed after an unrelated change. A list of 15 ends there if such a host comes next. So it is 15 on each, and 16 on the median. |
 | The three with a min-reach of two thirds | The core's two already had a case at the default, and both fail at 0.9. `TestExodusAtTheDefaultMinReach…` is new, and fails at 0.95 but not at 0.9. |
 | TheCountInAHaltCoversTheTruth | Rightly changed: it pins the suggestion at every time, and demands a right one by 200 s. At 180 s a run has none yet. |
 | The model of k17-slow-callers | It passed with every node at nice 19. `TestCalledNodesOutrankTheOthersOfAGatheringHost` reads the priorities of 40 real processes, and fails. No test shows the slow rounds themselves. |

@@ -33,6 +33,7 @@ func TestOnlyALongPullGetsAPackedList(t *testing.T) {
 func TestCallerOverItsQuotaIsStillToldOfSomePeers(t *testing.T) {
 	t.Parallel()
 	// A list is cut by its bytes. Those hold 16 tips, and a host at another port takes the place of two.
+	// If such a host comes after 15 others, the list ends there.
 	var least []int
 	for seed := range uint64(21) {
 		s := newSiege(t, 2000, seed)
@@ -48,7 +49,7 @@ func TestCallerOverItsQuotaIsStillToldOfSomePeers(t *testing.T) {
 				lists, shortest, places = lists+1, min(shortest, len(tips)), min(places, 2*len(tips)-len(packed))
 			}
 		}
-		if lists != 800 || places < 16 || shortest < 15 || shortest > 64 {
+		if lists != 800 || places < 15 || shortest < 15 || shortest > 64 {
 			t.Errorf("siege %d: %d of 800 pulls got a list, the shortest of %d tips and %d places", seed, lists, shortest, places)
 		}
 		least = append(least, shortest)

@@ -98,6 +98,6 @@ func (c *Count) reaches(b bar, roll *Roll, required int) bool {
 	if !b.metBy(len(c.counted), 0, drawn, required) {
 		return false
 	}
-	prefixes, absent := roll.weigh(c.backers, c.counted)
+	prefixes, absent := roll.weigh(func(h Host) bool { return c.backers[h.IP] }, c.counted)
 	return b.metBy(max(prefixes, len(c.counted)), absent, drawn, required)
 }

@@ -11,47 +11,27 @@ import (
 const (
 	// MaxRoll bounds a roll.
 	MaxRoll = 1024
-	// callPolls are the two minutes within which every node is sampled.
+	// A call takes callPolls, the two minutes within which every node is sampled.
 	callPolls = 480
+	// A host is struck off when it has missed maxMissed calls in a row.
+	maxMissed = 10
+	// leavePolls are as long as a leave takes.
+	leavePolls = int(peersample.LeaveTime / peersample.DefaultInterval)
 )
 
 // Roll has the hosts that have lately voted in each prefix. A split can leave every prefix on both
 // sides, and then no node refuses. So a prefix backs a choice only by the share of its roll that does.
 // Attackers with many hosts thereby weaken only the prefixes that they are in.
 //
-// Time alone strikes nobody off, or a split would only have to last. The silent go once the others
-// are enough by themselves. The zero value is empty. Keep one for as long as the program runs.
+// Time alone strikes nobody off, or a split would only have to last. A call ends only once those who
+// have voted in it are enough by themselves, so a clean split ends at most one at its start and one at its heal.
+// The zero value is empty. Keep one for as long as the program runs.
 type Roll struct {
 	// hosts has the host that was heard last at the end.
-	hosts map[peersample.Prefix][]netip.Addr
+	hosts map[peersample.Prefix][]Host
 	size  int
-	// call has those who have voted in the polls since the silent last went.
-	call  voters
-	polls int
-}
-
-// Add takes all who have voted in the next poll, for whatever choice, and what Count.Enough takes.
-func (r *Roll) Add(peers []peersample.Peer, required int) {
-	for _, peer := range peers {
-		r.Enter(Host{peer.Prefix.Range, peer.Prefix.AS, peer.Addr.Addr()})
-	}
-	r.call.add(peers)
-	if r.polls++; r.polls < callPolls {
-		return
-	}
-	if prefixes, absent := r.weigh(r.call, nil); final.metBy(prefixes, absent, true, required) {
-		for prefix := range r.hosts {
-			r.strike(prefix, func(host netip.Addr) bool { return !r.call[host] })
-		}
-		r.call, r.polls = nil, 0
-	}
-}
-
-// Leave strikes off those who have said in the latest poll that they are leaving.
-func (r *Roll) Leave(peers []peersample.Peer) {
-	for _, peer := range peers {
-		r.strike(Holder(peer.Prefix), func(host netip.Addr) bool { return host == peer.Addr.Addr() })
-	}
+	// polls counts them all, and the present call began after called.
+	polls, called int
 }
 
 // Host is one entry of a roll.
@@ -59,13 +39,58 @@ type Host struct {
 	Range netip.Prefix
 	AS    uint32
 	IP    netip.Addr
+	// Node was the last to vote from there. If it moves within its prefix, it takes the entry along.
+	Node peersample.ID
+	// Calls is how many have ended since that vote.
+	Calls int
+	// gone is the poll by which it will have left, or zero if it stays.
+	gone int
 }
+
+func hostOf(peer peersample.Peer) Host {
+	return Host{Range: peer.Prefix.Range, AS: peer.Prefix.AS, IP: peer.Addr.Addr(), Node: peer.ID}
+}
+
+// Add takes all who have voted in the next poll, for whatever choice, and what Count.Enough takes.
+func (r *Roll) Add(peers []peersample.Peer, required int) {
+	for _, peer := range peers {
+		r.Enter(hostOf(peer))
+	}
+	if r.polls++; r.polls-r.called < callPolls {
+		return
+	}
+	if prefixes, absent := r.weigh(func(h Host) bool { return h.Calls == 0 }, nil); !final.metBy(prefixes, absent, true, required) {
+		return
+	}
+	r.called = r.polls
+	for prefix, hosts := range r.hosts {
+		for i := range hosts {
+			hosts[i].Calls++
+		}
+		r.strike(prefix, func(h Host) bool { return h.Calls > maxMissed || r.hasLeft(h) })
+	}
+}
+
+// Leave excuses those who have said in the latest poll that they are leaving. They are not missed
+// from now on. But Hosts has them until they have left, since all may be leaving, and then come back.
+func (r *Roll) Leave(peers []peersample.Peer) {
+	for _, peer := range peers {
+		h := hostOf(peer)
+		h.gone = r.polls + leavePolls
+		r.Enter(h)
+	}
+}
+
+func (r *Roll) hasLeft(h Host) bool { return h.gone > 0 && h.gone < r.polls }
 
 // Hosts returns the roll, for a program that must know it after a restart.
 func (r *Roll) Hosts() (all []Host) {
-	for prefix, hosts := range r.hosts {
-		for _, ip := range hosts {
-			all = append(all, Host{prefix.Range, prefix.AS, ip})
+	for _, hosts := range r.hosts {
+		for _, h := range hosts {
+			if !r.hasLeft(h) {
+				h.Calls, h.gone = max(h.Calls, 1), 0 // none has voted in the first call of the next run
+				all = append(all, h)
+			}
 		}
 	}
 	return all
@@ -74,18 +99,18 @@ func (r *Roll) Hosts() (all []Host) {
 // Enter puts a host on the roll.
 func (r *Roll) Enter(h Host) {
 	if r.hosts == nil {
-		r.hosts = map[peersample.Prefix][]netip.Addr{}
+		r.hosts = map[peersample.Prefix][]Host{}
 	}
 	prefix := Holder(peersample.Prefix{Range: h.Range, AS: h.AS})
-	r.strike(prefix, func(host netip.Addr) bool { return host == h.IP })
+	r.strike(prefix, func(old Host) bool { return old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{} })
 	if r.size == MaxRoll {
 		r.makeRoom()
 	}
-	r.hosts[prefix] = append(r.hosts[prefix], h.IP)
+	r.hosts[prefix] = append(r.hosts[prefix], h)
 	r.size++
 }
 
-func (r *Roll) strike(prefix peersample.Prefix, goes func(netip.Addr) bool) {
+func (r *Roll) strike(prefix peersample.Prefix, goes func(Host) bool) {
 	r.size -= len(r.hosts[prefix])
 	r.hosts[prefix] = slices.DeleteFunc(r.hosts[prefix], goes)
 	r.size += len(r.hosts[prefix])
@@ -104,22 +129,26 @@ func (r *Roll) makeRoom() {
 		}
 	}
 	oldest := r.hosts[fullest][0]
-	r.strike(fullest, func(host netip.Addr) bool { return host == oldest })
+	r.strike(fullest, func(h Host) bool { return h == oldest })
 }
 
 // weigh returns in how many prefixes there are voters, and the sum of the shares of those that are absent.
-// A prefix that is counted for a host which has since left the roll is weighed too.
-func (r *Roll) weigh(present voters, counted map[peersample.Prefix]time.Duration) (prefixes int, absent float64) {
+// A prefix that is counted for a host which is leaving, or has lost its place, is weighed too.
+func (r *Roll) weigh(present func(Host) bool, counted map[peersample.Prefix]time.Duration) (prefixes int, absent float64) {
 	for prefix, hosts := range r.hosts {
-		missing := 0
-		for _, host := range hosts {
-			if !present[host] {
+		here, missing := 0, 0
+		for _, h := range hosts {
+			switch {
+			case h.gone > 0:
+			case present(h):
+				here++
+			default:
 				missing++
 			}
 		}
-		if _, ok := counted[prefix]; ok || missing < len(hosts) {
+		if _, ok := counted[prefix]; here > 0 || ok && missing > 0 {
 			prefixes++
-			absent += float64(missing) / float64(len(hosts))
+			absent += float64(missing) / float64(here+missing)
 		}
 	}
 	return prefixes, absent

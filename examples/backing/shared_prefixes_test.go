@@ -90,10 +90,44 @@ func TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll(t *testing.T
 func TestHostsThatGoAFewAtATimeAreStruckOff(t *testing.T) {
 	n := newNetwork(30, 10)
 	for left := 9; left > 3; left-- {
-		if n.backs(func(_, host int) bool { return host < left }, true, 2*callPolls) == 0 {
+		if n.backs(func(_, host int) bool { return host < left }, true, (maxMissed+1)*callPolls) == 0 {
 			t.Fatalf("%d of 10 hosts in each prefix have not enough", left)
 		}
 	}
+}
+
+func firstHost(_, host int) bool { return host == 0 }
+
+func TestNoMomentOfASplitOrOfItsHealStrikesTheOtherHalfOff(t *testing.T) {
+	for into := range 40 {
+		n := newNetwork(25, 2)
+		n.backs(everyone, true, into)
+		for flap := range 3 {
+			if n.backs(firstHost, true, 2*callPolls) > 0 {
+				t.Fatalf("%d polls into a call, half has enough after %d short heals", into, flap)
+			}
+			n.backs(everyone, true, into)
+		}
+	}
+}
+
+// halfAfterStage says whether a half has enough, after it has heard half of the other half for so many calls.
+func halfAfterStage(calls int) bool {
+	n := newNetwork(30, 2)
+	n.backs(func(prefix, host int) bool { return host == 0 || prefix%3 != 0 && prefix < 24 }, true, calls*callPolls)
+	return n.backs(firstHost, true, 4*callPolls) > 0
+}
+
+func TestASplitThatComesInStagesLeavesHalfWithTooLittle(t *testing.T) {
+	for _, calls := range []int{1, 2, 7} {
+		if halfAfterStage(calls) {
+			t.Errorf("after a first stage of %d calls, half has enough", calls)
+		}
+	}
+}
+
+func TestHalfHasEnoughAfterAFirstStageOfTwentyMinutes(t *testing.T) {
+	knownbug.Shows(t, "split-in-stages", halfAfterStage(maxMissed), "a half has struck off enough of the other half to finalise alone")
 }
 
 func TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest(t *testing.T) {

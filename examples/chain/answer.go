@@ -4,9 +4,10 @@ import (
 	"context"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/examples/chain/snowman"
 )
 
-// answer replies to both kinds of query. It does so from the start, even while the node is
+// answer replies to every kind of query. It does so from the start, even while the node is
 // refused or behind: if nodes waited for each other, a network that restarts would never vote.
 func (v *validator) answer(ctx context.Context) error {
 	err := peersample.AnswerQueries(ctx, v.sampler, func(asked peersample.Query) ([]byte, bool) {
@@ -25,6 +26,9 @@ func (v *validator) answer(ctx context.Context) error {
 }
 
 func (v *validator) replyTo(q query) (reply, error) {
+	if q.kind == askJoined && !v.ledger.joined.Load() {
+		return reply{branch: snowman.Branch{From: q.from}}, nil
+	}
 	final, branch, err := v.store.Read(q.from, maxIDs)
 	for q.kind == askFinal && len(branch.IDs) > 0 && q.from+uint64(len(branch.IDs)-1) > final {
 		branch.IDs = branch.IDs[:len(branch.IDs)-1]

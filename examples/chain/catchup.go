@@ -2,10 +2,14 @@ package main
 
 import (
 	"context"
+	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/snowman"
 )
+
+// compareEvery is how often a new validator that is not behind asks whether it is level.
+const compareEvery = 2 * time.Second
 
 // catchUp finalises a stretch of blocks each time that the votes show the node to be behind.
 // It believes no single peer: polls say which blocks are final. The votes bring the blocks, as ever.
@@ -13,6 +17,9 @@ func (v *validator) catchUp(ctx context.Context) error {
 	for {
 		select {
 		case <-v.behind:
+		case <-time.After(compareEvery):
+			v.compare(ctx)
+			continue
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -39,4 +46,17 @@ func (v *validator) askWitnesses(ctx context.Context) (snowman.Branch, error) {
 		polls[i] = v.collect(askFinal, result.Votes)
 	}
 	return snowman.Witness(q.from, polls), nil
+}
+
+// compare lets a new validator join a chain that stands still, as one does whose only maker is new.
+func (v *validator) compare(ctx context.Context) {
+	if !v.ledger.follows() {
+		return
+	}
+	result, err := v.sampler.Poll(ctx, peersample.PollRequest{Request: round, Query: query{askJoined, v.ledger.final()}.encode()})
+	if err != nil {
+		v.log.Debug("cannot compare yet", "why", err)
+		return
+	}
+	v.ledger.compare(v.collect(askJoined, result.Votes))
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample/examples/chain/block"
@@ -18,6 +19,8 @@ import (
 type ledger struct {
 	store *store.Store
 	log   *slog.Logger
+	// joined says whether the node has shown since its start that its tip is the network's.
+	joined atomic.Bool
 
 	mu     sync.Mutex
 	state  *snowman.State
@@ -53,11 +56,18 @@ func (l *ledger) tip() (height uint64, id block.ID) {
 	return l.state.Tip()
 }
 
-// joined says whether the node has shown since its start that its tip is the network's.
-func (l *ledger) joined() bool {
+// follows says whether the node is new, and has some of a chain.
+func (l *ledger) follows() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.joiner.Joined()
+	return l.joiner.New && l.state.Final() > 0
+}
+
+// compare takes the votes of validators that have joined.
+func (l *ledger) compare(votes []snowman.Vote) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.joiner.Compare(l.state, votes)
 }
 
 // record counts a poll, and returns the blocks to fetch.
@@ -76,6 +86,7 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 			return nil, err
 		}
 	}
+	l.joined.Store(l.joiner.Joined())
 	if l.state.Final() > before {
 		if err := l.keepRoll(); err != nil {
 			return nil, err

@@ -25,6 +25,7 @@ type kind byte
 const (
 	askPreferred kind = 1 + iota // a vote: final blocks, and then those that the peer prefers
 	askFinal                     // for catching up: final blocks only
+	askJoined                    // for a new validator: a vote from one that has joined, and no IDs from any other
 )
 
 const (
@@ -54,7 +55,7 @@ func parseQuery(data []byte) (q query, ok bool) {
 		return q, false
 	}
 	q = query{kind(data[0]), binary.BigEndian.Uint64(data[1:])}
-	return q, q.kind == askPreferred || q.kind == askFinal
+	return q, askPreferred <= q.kind && q.kind <= askJoined
 }
 
 // reply is what one peer says of its chain.

@@ -19,7 +19,7 @@ func (v *validator) propose(ctx context.Context, meanGap time.Duration) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !v.current.Load() || !v.ledger.joined() {
+		if !v.current.Load() || !v.ledger.joined.Load() {
 			continue
 		}
 		payload := make([]byte, mathrand.IntN(block.MaxPayload+1))

@@ -12,7 +12,7 @@ Joiners of the example chain finalised other blocks than its holders had. These 
 
 These stay:
 
-1. The operator lowers the floor, a rest goes on, and the lost crowd comes back while every one of the rest is away.
+1. A rest goes on, and a crowd that meets the floor comes back while every one of the rest is away. The operator may have lowered the floor for the rest, or replaced the crowd by it. On real processes, 24 validators were replaced by 24 in other prefixes. When those were killed and the old ones started, the old ones finalised other blocks.
 2. 21 to 120 new validators start without `-launch` while every holder is away, under a floor that they meet, and most of their file's seeds are among them.
 
 ## Cause

@@ -15,7 +15,7 @@ An AS counts as one prefix toward a proof, and as all its ranges toward a doubt.
 
 Votes can't tell. 12 founders among 110 joiners give just the votes of 12 liars among 110 joiners whose founders are away. A rule that follows them in the first network forks the second. Blocks carry no proof of finality, and any key may make one, so their content tells nothing either. The same holds for a part of a rest and liars after a restart. To refute this, name a vote or block that the honest few can give and liars can't.
 
-The last release went on in these cases, and forked in some of them.
+The liar's halt is new in this release. b4fec10 had no joiners, and 0fcc0b2 ignored claims that were as few as liars. Both went on, and so forked where the claim was true. One honest survivor of a rest gives just the liar's vote, so no rule waits for the one and not for the other. Giving up on a block that does not come would not help, since a liar can make a rival and send it.
 
 ## Fix
 

@@ -12,7 +12,7 @@ They stayed on the roll, so their silence looked like a split.
 
 ## Fix
 
-A validator that is leaving ends its votes with a mark, and whoever gets one strikes it off. The mark has the form of a block's ID, so the last release takes it for a block that can't be fetched, and counts the rest of the vote. A leaver's prefix still weighs only by those who stay, so leavers lend no side of a split their prefixes.
+A validator that is leaving ends its votes with a mark, and whoever gets one [no longer misses it](farewell-fork.md). The mark has the form of a block's ID, so the last release takes it for a block that can't be fetched, and counts the rest of the vote. A leaver's prefix still weighs only by those who stay, so leavers lend no side of a split their prefixes.
 
 ## Test
 

@@ -11,6 +11,19 @@ func (j *Joiner) follows() bool {
 	return j.New && !j.Launch || j.Trust.inOther()
 }
 
+// Compare takes the votes of a poll that only those who have joined answer. If an honest one of them
+// has the same tip, the node has been level with the chain, and is new no longer from its next poll on.
+func (j *Joiner) Compare(s *State, joined []Vote) {
+	tip, id := s.Tip()
+	same := those(Through(joined, tip, id), func(vote Vote) bool {
+		_, more := vote.At(tip + 1)
+		return !more && len(vote.IDs) <= MaxPending // a full vote may be cut short
+	})
+	if s.Final() > 0 && (len(same) >= Quorum || j.polls > 0 && j.polls >= j.patience && j.tally.proves(same)) {
+		j.level = true
+	}
+}
+
 // vouched says whether those who pass a test can't all be liars, by the tally or by the latest poll.
 func (j *Joiner) vouched(poll []Vote, test func(Vote) bool) bool {
 	return len(those(poll, test)) >= Quorum || j.polls >= j.patience && j.tally.proves(those(j.tally.votes, test))

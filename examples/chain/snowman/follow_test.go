@@ -111,3 +111,24 @@ func TestFewFoundersLeadACrowdThatTrustsOneOfThem(t *testing.T) {
 	}
 	n.run(all, nil, near, time.Minute, n.hasNewBlock())
 }
+
+func TestANewValidatorJoinsAChainThatStandsStillOnlyOnTheVotesOfThoseWhoHaveJoined(t *testing.T) {
+	for name, c := range map[string]struct {
+		joined []Vote
+		joins  bool
+	}{
+		"all have joined":      {votes(PollSize, a), true},
+		"more than liars have": {votes(4, a), true},
+		"as many as liars":     {votes(2, a), false},
+		"nobody has":           {nil, false},
+		"they hold more":       {votes(PollSize, a, a2), false},
+		"they hold another":    {votes(PollSize, b), false},
+	} {
+		s, j, all := New(Branch{1, branch(a).IDs[1:]}), &Joiner{New: true}, group{23, a, 1, 0}
+		j.pollAmong(1, s, 20, all)
+		j.Compare(s, c.joined)
+		if j.pollAmong(2, s, 20, all); j.Joined() != c.joins || j.New == c.joins {
+			t.Errorf("%s: joined is %t, and new is %t", name, j.Joined(), j.New)
+		}
+	}
+}

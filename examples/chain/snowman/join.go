@@ -45,7 +45,7 @@ const (
 // It has joined once blocks reach it before they can be final. After a restart of all none are made.
 // So a node that has been level before has also joined once nobody names a block above its tip, or
 // once those who do have sent nothing for long and can't be a part of the network that went on alone.
-// A new node never joins that way, and only follows, unless it has the operator's word or launches.
+// A new node only follows, unless it has the operator's word, launches, or is level by Compare.
 type Joiner struct {
 	// New says that the node has neither joined a chain nor begun one.
 	New bool
@@ -56,9 +56,11 @@ type Joiner struct {
 	Network Network
 
 	joined bool
-	heard  [][]Vote
-	tally  tally
-	doubt  Doubt
+	// level says that Compare has found the node level with those who have joined.
+	level bool
+	heard [][]Vote
+	tally tally
+	doubt Doubt
 	// polls counts those with votes, and last is the time of the latest.
 	polls int
 	last  time.Time
@@ -113,7 +115,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 	heard := slices.Concat(j.heard...)
 	// Each prefix is asked ten times. In a larger network those who hear of a block have time to spread it.
 	j.patience = min(max(distinct(heard)/2, Streak), longPolls)
-	if j.New && j.launches(s, votes, required) {
+	if j.New && (j.level || j.launches(s, votes, required)) {
 		j.New = false
 	}
 

@@ -13,8 +13,9 @@ const (
 	MaxRoll = 1024
 	// A call takes callPolls, the two minutes within which every node is sampled.
 	callPolls = 480
-	// A host is struck off when it has missed maxMissed calls in a row.
-	maxMissed = 10
+	// A host is struck off when it has missed maxMissed calls in a row. With more, a churn of 3%
+	// a minute would leave so many dead hosts on the roll that the living are not enough.
+	maxMissed = 3
 	// leavePolls are as long as a leave takes.
 	leavePolls = int(peersample.LeaveTime / peersample.DefaultInterval)
 )
@@ -23,15 +24,15 @@ const (
 // sides, and then no node refuses. So a prefix backs a choice only by the share of its roll that does.
 // Attackers with many hosts thereby weaken only the prefixes that they are in.
 //
-// Time alone strikes nobody off, or a split would only have to last. A call ends only once those who
-// have voted in it are enough by themselves, so a clean split ends at most one at its start and one at its heal.
+// Time alone strikes nobody off, or a split would only have to last. A call stops halfway until those who
+// have voted in it are enough by themselves. So at most one ends in a split, and none in the first minute of its heal.
 // The zero value is empty. Keep one for as long as the program runs.
 type Roll struct {
 	// hosts has the host that was heard last at the end.
 	hosts map[peersample.Prefix][]Host
 	size  int
-	// polls counts them all, and the present call began after called.
-	polls, called int
+	// polls counts them all, and call those of the present call.
+	polls, call int
 }
 
 // Host is one entry of a roll.
@@ -56,13 +57,15 @@ func (r *Roll) Add(peers []peersample.Peer, required int) {
 	for _, peer := range peers {
 		r.Enter(hostOf(peer))
 	}
-	if r.polls++; r.polls-r.called < callPolls {
+	r.polls++
+	if r.call == callPolls/2 {
+		if prefixes, absent := r.weigh(func(h Host) bool { return h.Calls == 0 }, nil); !final.metBy(prefixes, absent, true, required) {
+			return
+		}
+	}
+	if r.call = (r.call + 1) % callPolls; r.call > 0 {
 		return
 	}
-	if prefixes, absent := r.weigh(func(h Host) bool { return h.Calls == 0 }, nil); !final.metBy(prefixes, absent, true, required) {
-		return
-	}
-	r.called = r.polls
 	for prefix, hosts := range r.hosts {
 		for i := range hosts {
 			hosts[i].Calls++

@@ -14,6 +14,8 @@ type network struct {
 	prefixes, hosts int
 	random          *rand.Rand
 	roll            Roll
+	// replaced says how often each host of each prefix has been killed for another.
+	replaced map[[2]int]int
 }
 
 // backs returns after how many polls a choice has enough, if only some hosts are in reach, or zero for never.
@@ -31,6 +33,7 @@ func (n *network) backs(inReach func(prefix, host int) bool, helpful bool, polls
 			case !attacker && !inReach(prefix, host):
 				continue
 			}
+			host += n.hosts * n.replaced[[2]int{prefix, host}]
 			p := peer(prefix, 0)
 			p.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{byte(prefix >> 8), byte(prefix), byte(host >> 8), byte(host)}), 1)
 			if all = append(all, p); helpful || !attacker {
@@ -90,7 +93,7 @@ func TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll(t *testing.T
 func TestHostsThatGoAFewAtATimeAreStruckOff(t *testing.T) {
 	n := newNetwork(30, 10)
 	for left := 9; left > 3; left-- {
-		if n.backs(func(_, host int) bool { return host < left }, true, (maxMissed+1)*callPolls) == 0 {
+		if n.backs(func(_, host int) bool { return host < left }, true, maxMissed*callPolls) == 0 {
 			t.Fatalf("%d of 10 hosts in each prefix have not enough", left)
 		}
 	}
@@ -111,22 +114,50 @@ func TestNoMomentOfASplitOrOfItsHealStrikesTheOtherHalfOff(t *testing.T) {
 	}
 }
 
-// halfAfterStage says whether a half has enough, after it has heard half of the other half for so many calls.
+// firstStage leaves a half about half of the other half.
+func firstStage(prefix, host int) bool { return host == 0 || prefix%3 != 0 && prefix < 24 }
+
+// halfAfterStage says whether a half has enough, after a first stage of so many calls.
 func halfAfterStage(calls int) bool {
 	n := newNetwork(30, 2)
-	n.backs(func(prefix, host int) bool { return host == 0 || prefix%3 != 0 && prefix < 24 }, true, calls*callPolls)
+	n.backs(firstStage, true, calls*callPolls)
 	return n.backs(firstHost, true, 4*callPolls) > 0
 }
 
 func TestASplitThatComesInStagesLeavesHalfWithTooLittle(t *testing.T) {
-	for _, calls := range []int{1, 2, 7} {
+	for _, calls := range []int{1, 2} {
 		if halfAfterStage(calls) {
 			t.Errorf("after a first stage of %d calls, half has enough", calls)
 		}
 	}
 }
 
-func TestHalfHasEnoughAfterAFirstStageOfTwentyMinutes(t *testing.T) {
+// The stage has left some hosts one call short of going, and the heal brings the others back first.
+func TestAHealGivesEveryHostTimeToBeHeard(t *testing.T) {
+	n := newNetwork(30, 2)
+	n.backs(firstStage, true, (maxMissed-1)*callPolls)
+	n.backs(firstHost, true, 2*callPolls)
+	if n.backs(firstStage, true, callPolls/2-1); n.roll.size != 60 {
+		t.Errorf("in the first minute of the heal, %d of 60 hosts are on the roll", n.roll.size)
+	}
+}
+
+func TestAChurnOfThreePercentAMinuteHaltsNoChoice(t *testing.T) {
+	for _, size := range [][2]int{{24, 1}, {24, 4}, {110, 4}} {
+		n := newNetwork(size[0], size[1])
+		n.replaced = map[[2]int]int{}
+		for minute := 0; minute < 60; minute += 2 {
+			for range (n.prefixes*n.hosts*6 + 50) / 100 {
+				n.replaced[[2]int{n.random.IntN(n.prefixes), n.random.IntN(n.hosts)}]++
+			}
+			if n.backs(everyone, true, callPolls) == 0 {
+				t.Fatalf("%v: after %d minutes the living are not enough", size, minute)
+			}
+		}
+	}
+}
+
+func TestHalfHasEnoughAfterAFirstStageOfSixMinutes(t *testing.T) {
 	knownbug.Shows(t, "split-in-stages", halfAfterStage(maxMissed), "a half has struck off enough of the other half to finalise alone")
 }
 

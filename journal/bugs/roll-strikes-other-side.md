@@ -16,12 +16,14 @@ A call struck off all who had missed it, as soon as 72% had voted in it. Those c
 
 ## Fix
 
-A host goes only when it has missed ten calls in a row, which take 20 minutes or more. A call still ends only once its voters are enough by themselves, so a clean split of any length costs the other side two at most. The count is saved with the roll.
+A host goes only when it has missed three calls in a row, which take six minutes or more. A call stops halfway until its voters are enough by themselves. So a clean split of any length costs the other side one call at most, and a heal gives every host a minute more to be heard. The count is saved with the roll.
+
+Ten calls were tried first, in "Have the roll forget slowly, and let a new maker join a still chain". The tester saw that a churn of 3% a minute then fills the roll with dead hosts, and a test of that halted.
 
 ## Test
 
-`TestNoMomentOfASplitOrOfItsHealStrikesTheOtherHalfOff`, `TestASplitThatComesInStagesLeavesHalfWithTooLittle` and `TestRestartsDoNotKeepASilentHostOnTheRoll`.
+`TestNoMomentOfASplitOrOfItsHealStrikesTheOtherHalfOff`, `TestASplitThatComesInStagesLeavesHalfWithTooLittle`, `TestAHealGivesEveryHostTimeToBeHeard`, `TestAChurnOfThreePercentAMinuteHaltsNoChoice` and `TestRestartsDoNotKeepASilentHostOnTheRoll`.
 
 ## Cost
 
-Hosts that crash for good are missed for 20 minutes, and not for 2 to 4. `TestHostsThatGoAFewAtATimeAreStruckOff` now takes that long between its steps. [A slower split](split-in-stages.md) still forks.
+Hosts that crash for good are missed for 6 to 8 minutes, and not for 2 to 4. `TestHostsThatGoAFewAtATimeAreStruckOff` now has 6 minutes between its steps. With the 4 that it had, its last step halts, since a third of the hosts are then gone within 8 minutes. [A slower split](split-in-stages.md) still forks.

@@ -490,3 +490,25 @@ A model reader that wrote none of these read the diffs of the files below. Its o
 | old-word-mutes-warning | Fails with either half undone. |
 | map-after-visit-lowers-size | Fails, also if only the disk lacks the live count. |
 | new-map-counts-visit | Fails at the commit before its fix, with 22 for 14. |
+
+### Later changes, by reading only
+
+| Test | Verdict |
+|---|---|
+| NodesThatCannotVote… | Rightly changed. It waits up to 10 s longer, since the 30 s count from when a node goes on standby. Its limits stand. |
+| PickingPrefixesFavoursNoMixOfFlags, ReaderThatNeverEmptiesItsSocket…, HasteSpares… | Sound as they stand. Their earlier forms were not compared. |
+| The expected failure of k21, with 6,000 for 4,000 | A harder case, so that it shows. Nothing in that file now tries the easier one. |
+| StalledReaderFindsOnlyWhatCanBeInTime | Stricter: exact counts. Two of its three cases also stay in real time. |
+| PollsBeyondTheLimit… | The same assertions. Its polls have the longest timeout, since the client now refuses old results. |
+| SlowReaderOfWhenDue…, ManyHastyClients…, ALinkThatIsSlowAndLossy…, ALinkWhoseDelayVariesGetsOverCongestion | Stricter. |
+| WhereVotesCannotTell… | **Follows the product,** which now waits where it went on. Each case demands the wait and its cure. |
+| TheLeaseFollowsTheApplication | Rightly changed: a sync means standby. |
+| HostsThatGoAFewAtATimeAreStruckOff, 6 minutes a step for 4 | **Weaker, and the product is too:** the roll forgets more slowly. |
+
+### Other seeds
+
+| Test | Streams that fail | Why |
+|---|---|---|
+| ForgottenSideIsFoundAgainWithoutASeed | 11 of 37 | **The test was wrong** once min-reach became four fifths: its cut left exactly what is required. It now makes that cut at two thirds, as it used to, and one of an eighth at the default. It passed 100 streams. This needs another reader. |
+| SmallNetworkCountsWhatACutHasLeft | 11 of 37, of 60 cuts each | The product counts 15 for 9, or 31 to 32 for 20, from 5 s into a refusal. The limits are 14 and 30. That is the tail of an open bug, so they were left. |
+| HostsOnStandbyKeepNoNeighbourOut | 2 of 100 | Three voters among 250 hosts on standby get 0.1% of the samples, where a whole prefix gets 1%. They seldom keep a place in the memory, so one can go unsampled for 20 minutes. Left as it is. |

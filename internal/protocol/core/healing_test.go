@@ -43,24 +43,26 @@ func TestHourLongSplitHealsWithAllSeedsOnOneSide(t *testing.T) {
 // A split that is not refused lets the node forget the other side, and its seeds are gone.
 func TestForgottenSideIsFoundAgainWithoutASeed(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 200, 1)
-	s.hostile = 0
-	s.settle(Config{MinPrefixes: 133})
-	s.victim.SetSeeds(s.now, nil)
-	s.blocked, s.hidden = 40, 40
-	s.passWhile(true, 5*time.Minute)
-	if s.known() > 160 {
-		t.Fatalf("it still knows %d prefixes", s.known())
-	}
-	s.blocked = 0
-	s.honest = func(i int, request, reply *wire.Packet) time.Duration {
-		if i < s.hidden && request.Kind == wire.Pull {
-			reply.Tips = wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
+	for minReach, lost := range map[float64]int{2.0 / 3: 40, DefaultMinReach: 25} {
+		s := newSiege(t, 200, 1)
+		s.hostile = 0
+		s.settle(Config{MinPrefixes: 133, MinReach: minReach})
+		s.victim.SetSeeds(s.now, nil)
+		s.blocked, s.hidden = lost, lost
+		s.passWhile(true, 5*time.Minute)
+		if s.known() > 200-lost {
+			t.Fatalf("with %d lost it still knows %d prefixes", lost, s.known())
 		}
-		return 0
-	}
-	if s.pass(3 * time.Minute); s.known() <= 160 {
-		t.Error("it has not found the other side")
+		s.blocked = 0
+		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+			if i < s.hidden && request.Kind == wire.Pull {
+				reply.Tips = wire.AppendTips(nil, s.decayedDisk(1).Hosts[:s.hidden])
+			}
+			return 0
+		}
+		if s.pass(3 * time.Minute); s.known() <= 200-lost {
+			t.Errorf("it has not found the other side of %d", lost)
+		}
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/unseen"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
@@ -72,7 +71,6 @@ func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) i
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		s := newScheduler(n, hands, hands.take(ctx, n.driver), schedule)
-		s.sent.dropped = unseen.Of(ctx)
 		defer s.stop()
 		for {
 			event, err := s.next(ctx)
@@ -98,7 +96,6 @@ type scheduler struct {
 	open []*scheduledPoll
 	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
 	slowQuery bool
-	sent      sentPolls
 }
 
 // scheduledPoll is a poll, or the refusal of one.
@@ -130,7 +127,6 @@ func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *sch
 
 func (s *scheduler) stop() {
 	_ = s.node.driver.SetAlarm(s.changed, poll.Never) // a closed node has none
-	s.sent.takeBack()
 	for len(s.open) > 0 {
 		s.dropOldest()
 	}
@@ -148,7 +144,6 @@ func (s *scheduler) dropOldest() {
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	for waited := false; ctx.Err() == nil; waited = true {
-		s.sent.takeBack()
 		s.dropStale()
 		held := s.behind()
 		if !held {
@@ -227,7 +222,6 @@ func (s *scheduler) start(number uint64) *scheduledPoll {
 }
 
 // dropStale drops the polls that are too old. One of which the reader has seen a vote is left, as a refusal.
-// Its round counts as not dealt all the same, since it is the results that must be independent.
 func (s *scheduler) dropStale() {
 	now := s.node.driver.Now()
 	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
@@ -235,7 +229,7 @@ func (s *scheduler) dropStale() {
 			return false
 		}
 		if p.refusal == nil {
-			p.end(false)
+			p.end(p.shown)
 			p.refusal, p.arrived = ErrExpired, nil
 		}
 		return !p.shown
@@ -260,7 +254,6 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 		case i == 0 && p.done:
 			s.show(p)
 			s.dropOldest()
-			s.sent.keep(p.openPoll)
 			return PollEvent{Number: p.number, PollResult: p.result}, true
 		}
 	}

@@ -65,31 +65,3 @@ func (r *recentRounds) takeBack(d *driver.Driver, hand *core.Client) {
 		r.remove(i)
 	}
 }
-
-// maxSentVotes is those of the usual results that can be on their way to a far reader.
-const maxSentVotes = 100
-
-// sentPolls takes back the polls of a schedule whose results have reached a remote reader too late.
-type sentPolls struct {
-	dropped *unseen.List
-	// polls are oldest first.
-	polls []*openPoll
-}
-
-func (s *sentPolls) keep(p *openPoll) {
-	if s.dropped != nil {
-		s.polls = append(s.polls, p)
-		s.polls = slices.Delete(s.polls, 0, max(0, len(s.polls)-maxSentVotes/len(p.result.Votes)))
-	}
-}
-
-func (s *sentPolls) takeBack() {
-	for _, name := range s.dropped.Take() {
-		if i := slices.IndexFunc(s.polls, func(p *openPoll) bool {
-			return unseen.Name(p.result.Votes[0].Peer.ID, p.result.Votes[p.result.Distinct-1].Peer.ID) == name
-		}); i >= 0 {
-			s.polls[i].running.TakeBack()
-			s.polls = slices.Delete(s.polls, i, i+1)
-		}
-	}
-}

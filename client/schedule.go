@@ -17,7 +17,6 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
@@ -75,16 +74,13 @@ type pollStream struct {
 	timely bool
 	// putOff has the times until which the reader has held up the starts of polls that have had no outcome.
 	putOff map[uint64]time.Duration
-	// dropped has the results that came too late, which a paced daemon takes back.
-	dropped *unseen.List
 }
 
 // pollMessage has come at a reading of clock.Now. Only an outcome has a turn.
 type pollMessage struct {
 	*pb.StreamPollsResponse
-	at    time.Duration
-	turn  turn
-	paced bool
+	at   time.Duration
+	turn turn
 }
 
 // run returns nil once the reader has stopped or an event is too old.
@@ -97,7 +93,6 @@ func (s *pollStream) run(ctx context.Context) error {
 	known := request.GetPoll().GetQuery()
 	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
 	s.putOff, s.timely = map[uint64]time.Duration{}, false
-	ctx, s.dropped = unseen.With(ctx)
 	ctx, cancel := c.untilClosed(ctx)
 	var reader sync.WaitGroup
 	defer reader.Wait()
@@ -132,7 +127,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if fresh, err := s.deliver(m, m.at-idleSince > noBacklog); !fresh || s.stopped {
+			if fresh, err := s.deliver(m.StreamPollsResponse, m.at-idleSince > noBacklog); !fresh || s.stopped {
 				return c.explain(err)
 			}
 			if m.GetArrived() != nil {
@@ -169,7 +164,7 @@ func (s *pollStream) resume(outcome pollMessage) {
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
 	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
 	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
-		message := pollMessage{StreamPollsResponse: m, at: clock.Now(), paced: pace.ask != nil}
+		message := pollMessage{StreamPollsResponse: m, at: clock.Now()}
 		if m.GetArrived() == nil {
 			message.turn = pace.arrived(m.GetNumber(), false)
 		}
@@ -216,9 +211,9 @@ func (s *pollStream) untilNextQuery() time.Duration {
 	return interval - (clock.Now()-s.asked+lead)%interval
 }
 
-// deliver yields a message if it is of use, and reports whether the stream can go on. If the reader has waited for it, awaited is set.
-func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) {
-	event, err := apiconv.DecodePollEvent(m.StreamPollsResponse)
+// deliver yields a message if it is of use, and reports whether it was fresh. If the reader has waited for it, awaited is set.
+func (s *pollStream) deliver(m *pb.StreamPollsResponse, awaited bool) (fresh bool, _ error) {
+	event, err := apiconv.DecodePollEvent(m)
 	if err != nil {
 		return false, err
 	}
@@ -228,17 +223,7 @@ func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) 
 		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
 	}
 	if s.timeLeft(number) < 0 {
-		if !m.paced || !s.timely || awaited {
-			return false, nil
-		}
-		// It is the reader that is late, and the daemon has waited for it.
-		if event.Distinct > 0 && event.Distinct <= len(event.Votes) {
-			s.dropped.Add(unseen.Name(event.Votes[0].Peer.ID, event.Votes[event.Distinct-1].Peer.ID))
-		}
-		if event.Arrived == nil {
-			s.giveUp(number + 1)
-		}
-		return true, nil
+		return false, nil
 	}
 	if !s.client.admit(votersOf(event.Votes, event.Arrived), s.started(number)) {
 		s.open[number] = true

@@ -23,12 +23,10 @@ const (
 
 // listen takes the frames of a paced pipe as they come, until stop is called. A far reader sends several
 // ahead, and neither the rounds that it gives back nor its hanging up must wait behind those.
-// The context that it returns has those rounds.
-func (c *call) listen(ctx context.Context) (_ context.Context, stop func()) {
+func (c *call) listen(dropped *unseen.List) (stop func()) {
 	if c.frames == nil {
-		return ctx, func() {}
+		return func() {}
 	}
-	ctx, dropped := unseen.With(ctx)
 	c.ready = make(chan struct{}, mostAhead)
 	stopping := make(chan struct{})
 	var listener sync.WaitGroup
@@ -47,7 +45,7 @@ func (c *call) listen(ctx context.Context) (_ context.Context, stop func()) {
 			}
 		}
 	})
-	return ctx, func() { close(stopping); listener.Wait() }
+	return func() { close(stopping); listener.Wait() }
 }
 
 // awaitReady returns once the reader of a paced pipe wants more, or ctx has ended.

@@ -103,51 +103,16 @@ type heeding struct {
 func (h heeding) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
 		for event, err := range h.user.StreamInto(ctx, buffer, request) {
-			if h.pass(ctx); !yield(event, err) {
+			for _, round := range unseen.Of(ctx).Take() {
+				select {
+				case h.dropped <- round:
+				default:
+				}
+			}
+			if !yield(event, err) {
 				return
 			}
 		}
-	}
-}
-
-func (h heeding) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
-	schedule.NextQuery = func() []byte {
-		h.pass(ctx)
-		return nil
-	}
-	return h.user.Polls(ctx, schedule)
-}
-
-func (h heeding) pass(ctx context.Context) {
-	for _, round := range unseen.Of(ctx).Take() {
-		select {
-		case h.dropped <- round:
-		default:
-		}
-	}
-}
-
-func TestResultThatComesTooLateIsGivenBackToTheDaemonsNode(t *testing.T) {
-	t.Parallel()
-	dropped := make(chan unseen.Round, 1)
-	r := newRig(t, func(s *service) {
-		create := s.users.create
-		s.users.create = func() user { return heeding{create(), dropped} }
-	})
-	schedule := peersample.PollSchedule{PollRequest: asking(20, ""), EachVote: true}
-	schedule.Timeout = peersample.MinPollTimeout
-	stalls := 0 // on a busy machine the first may not do
-	for event, err := range r.client.Polls(t.Context(), schedule) {
-		if check(t, err); len(dropped) > 0 {
-			return
-		}
-		if event.Arrived == nil {
-			continue
-		}
-		if stalls++; stalls > 10 {
-			t.Fatal("no result was given back")
-		}
-		time.Sleep(staleAfter + readerCheck)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 const (
@@ -105,8 +106,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		stream.share.await(ctx)
 		return *query.Load()
 	}
-	ctx, stop := c.listen(ctx)
-	defer stop()
+	defer c.listen(new(unseen.List))()
 	return stream.run(ctx, s.users.of(c, "StreamPolls", true))
 }
 

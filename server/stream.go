@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // openStream checks a request, and takes a place among the streams. The caller must leave it.
@@ -54,8 +55,10 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	c.grace.Store(int64(request.Ahead))
 	defer c.grace.Store(0)
 
-	ctx, stop := c.listen(ctx)
-	defer stop()
+	if c.frames != nil {
+		ctx, _ = unseen.With(ctx)
+	}
+	defer c.listen(unseen.Of(ctx))()
 	var sent uint64
 	began, interval := s.now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)

@@ -32,4 +32,4 @@ Asking for the whole look-ahead was not built. It would not help `Polls`, and wo
 
 ## Cost
 
-A far daemon learns late that a reader has stalled, and starts up to four more of the usual polls at a round trip of 300 ms. Those whose results go stale are taken back. A round trip that grows takes two measurements, a second apart, and rounds can be lost meanwhile. So can those of a first round trip through a tunnel that ends in a Unix socket, without look-ahead.
+A far daemon learns late that a reader has stalled, and starts up to four more of the usual polls at a round trip of 300 ms. Their results can go stale unseen, and are not taken back. A round trip that grows takes two measurements, a second apart, and rounds can be lost meanwhile. So can those of a first round trip through a tunnel that ends in a Unix socket, without look-ahead.

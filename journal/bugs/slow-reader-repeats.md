@@ -27,14 +27,12 @@ A stream waits for its reader before it takes the node's next event, so the node
 
 With only that, five sibling processes that each stalled for 2 s at every tenth result met 0.78. They had one user between them, since an open stream did not count as a caller that stays. And after a stall the daemon replaced each one's schedule, which then carried on from a sibling's. Now a user is not lent while its stream is open, and only a schedule that could hold over 256 votes is replaced. All five meet 1.01.
 
-A poll whose result came too late still counted as seen once a single vote had been sent. So the results of a reader of `EachVote` that stalled for 2 s at a vote of every third, fourth or tenth poll met 0.97, 0.96 and 0.96. Now a poll that expires is taken back, and the Go client gives back a result that is stale, and keeps its stream. They meet 1.00.
-
 A daemon of an earlier release does not grant the pace, and the client then reads it as before, with the old figures.
 
 ## Test
 
-`TestNoRoundsAreDealtInVainForASlowReaderOfTheGoClient`, `TestStalledReaderFindsOnlyWhatCanBeInTime`, `TestProcessesOfOneParentDoNotShareAUserWhileTheyStream`, `TestUsualScheduleOutlastsItsReadersStall`, `TestResultsAreIndependentThoughSomeComeTooLate`, `TestResultThatComesTooLateIsGivenBackToTheDaemonsNode`.
+`TestNoRoundsAreDealtInVainForASlowReaderOfTheGoClient`, `TestStalledReaderFindsOnlyWhatCanBeInTime`, `TestProcessesOfOneParentDoNotShareAUserWhileTheyStream`, `TestUsualScheduleOutlastsItsReadersStall`.
 
 ## Cost
 
-One more write, and one more wake-up of the daemon, for each round of the Go client, whatever its bunch. A [far client](far-client-loses-rounds.md) must ask ahead. Single votes are not paced, since each would take a round trip. The peers whose single votes a reader saw before `ErrExpired` can come again soon.
+One more write, and one more wake-up of the daemon, for each round of the Go client, whatever its bunch. A [far client](far-client-loses-rounds.md) must ask ahead. Single votes are not paced, since each would take a round trip. With `EachVote`, the results of a reader that took 30 ms a vote met 1.00, and those of one that stalled for 2 s at every tenth or fourth poll met 0.98 and 0.97. That leaves out the polls of which it saw votes and then `ErrExpired`, which count as seen.

@@ -13,7 +13,7 @@
 //
 // A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
 // stream: after each reply but a single vote, nothing more is drawn until it has sent a frame for that reply, which
-// it may do ahead. The frame is empty, or has the unseen.Name of each round or result that it has dropped unused.
+// it may do ahead. The frame is empty, or has the 32 bytes of the first ID of each earlier round that it has dropped unused.
 package pipe
 
 import (

@@ -26,50 +26,68 @@ func shareMet(rounds [][]netip.AddrPort, peers int) float64 {
 	return float64(met) / float64(len(rounds)-window+1) / ideal
 }
 
-// stallingReader is busy for 2 s in every other poll, once it has read so many single votes. It returns
-// those votes' peers, and the peers of the results that it got.
-func stallingReader(t *testing.T, p *puppets, votes int) (singles, results [][]netip.AddrPort) {
+var eachOfTwenty = PollSchedule{PollRequest: askTwenty, EachVote: true}
+
+// earlyQuorums returns the first 15 voters of many polls. Its reader stalls after every other.
+func earlyQuorums(t *testing.T, p *puppets, stall time.Duration) (quorums [][]netip.AddrPort) {
 	arrived := map[uint64][]netip.AddrPort{}
-	for event, err := range p.Polls(t.Context(), PollSchedule{PollRequest: askTwenty, EachVote: true}) {
-		switch {
-		case err != nil:
+	for event, err := range p.Polls(t.Context(), eachOfTwenty) {
+		if err != nil {
 			t.Fatal(err)
-		case event.Arrived != nil:
-			read := append(arrived[event.Number], event.Arrived.Peer.Addr)
-			if arrived[event.Number] = read; len(read) != votes {
-				continue
-			}
-			if singles = append(singles, read); len(singles)%2 == 0 {
-				time.Sleep(2 * time.Second)
-			}
-		case event.Votes != nil:
-			var round []netip.AddrPort
-			for _, vote := range event.Votes {
-				round = append(round, vote.Peer.Addr)
-			}
-			results = append(results, round)
 		}
-		if len(singles) == 600 {
+		if event.Arrived == nil {
+			continue
+		}
+		if arrived[event.Number] = append(arrived[event.Number], event.Arrived.Peer.Addr); len(arrived[event.Number]) != 15 {
+			continue
+		}
+		if quorums = append(quorums, arrived[event.Number]); len(quorums) == 1200 {
 			break
 		}
+		if len(quorums)%2 == 0 {
+			time.Sleep(stall)
+		}
 	}
-	return singles, results
+	return quorums
 }
 
+// The first voters are the quickest peers, so they are measured against those of a reader that never stalls.
 func TestAReaderThatActsOnAnEarlyQuorumAndThenStallsHasIndependentVoters(t *testing.T) {
 	const peers = 1000
 	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
-		singles, _ := stallingReader(t, p, 15)
-		if share := shareMet(singles, peers); share < 0.98 {
-			t.Errorf("its quorums meet %.3f of the peers of independent ones", share)
+		prompt, stalling := shareMet(earlyQuorums(t, p, 0), peers), shareMet(earlyQuorums(t, p, 2*time.Second), peers)
+		if t.Logf("its quorums meet %.3f, and a prompt reader's %.3f", stalling, prompt); stalling < 0.98*prompt {
+			t.Error("that is over 2% fewer")
 		}
 	})
 }
 
 func TestAReaderThatStallsAtASingleVoteHasResultsThatRepeat(t *testing.T) {
-	const peers = 1000
+	if testing.Short() {
+		t.Skip("needs thousands of polls")
+	}
+	const peers = 2500
 	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
-		_, results := stallingReader(t, p, 1)
+		var results [][]netip.AddrPort
+		stalledAt := 0
+		for event, err := range p.Polls(t.Context(), eachOfTwenty) {
+			switch {
+			case err != nil:
+				t.Fatal(err)
+			case event.Arrived != nil && len(results)%2 == 0 && len(results) != stalledAt:
+				stalledAt = len(results)
+				time.Sleep(2 * time.Second)
+			case event.Votes != nil:
+				var round []netip.AddrPort
+				for _, vote := range event.Votes {
+					round = append(round, vote.Peer.Addr)
+				}
+				results = append(results, round)
+			}
+			if len(results) == 2400 {
+				break
+			}
+		}
 		share := shareMet(results, peers)
 		knownbug.Shows(t, "each-vote-stalls-repeat", share < 0.98, "its results meet %.3f of the peers of independent ones", share)
 	})

@@ -22,9 +22,11 @@ A shared range goes whole to the AS that is in the most ranges, and an AS is cap
 
 ## Cost
 
-A cloud's neighbours in a /16 share its cap. So a network with a map counts 7 to 10% fewer prefixes, and its floor should follow. Everybody else gains that weight: attackers in a tenth of the /16s drew a mean of 12.6% where they had 11.7%, and 15.0% at the worst node in 2 minutes where they had 13.8%.
+A cloud's neighbours in a /16 share its cap. So a network with a map counts fewer prefixes, and halts at the upgrade unless its floor has followed. That is 2 to 10% fewer if its nodes are at random addresses, and up to a third if they are in random routes: a tester's 40 daemons counted 28 where b4fec10 had 39, and all halted. Everybody else gains that weight: attackers in a tenth of the /16s drew a mean of 12.6% where they had 11.7%, and 15.0% at the worst node in 2 minutes where they had 13.8%.
 
 ## What is left
+
+A tester showed this on daemons with the real map: among 40 honest nodes, 25 addresses at OVH drew 16 to 18%, where nodes of b4fec10 gave 2.7%. So it is a regression, and the price of [k6-shared-prefixes](k6-shared-prefixes.md), which gave 40%.
 
 A smaller cloud's addresses lie in the ranges of several wider ASes, and in each one's buckets. Sending them to its own would split those ranges again. Letting only ASes that hold many ranges by majority take shared ones, or only those with very many shared ones, changed the last column by under 0.2 points and left OVH at 13 to 15%.
 

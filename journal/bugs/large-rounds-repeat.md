@@ -25,6 +25,8 @@ With `draws-per-second = 40` and 160 samples a second the shares were the same. 
 
 No order of dealing can mend it. It takes more slots, and so more draws or older peers. That was not built.
 
+A second reader found that the count of seats rules out only rounds of over 28 at the default rate. Rounds of 24 measured 0.957 all the same, so a fix for those is left to try.
+
 ## Test
 
 `TestLargeRoundsMeetTheirPeersAgainSooner`.

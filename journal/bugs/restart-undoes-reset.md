@@ -12,11 +12,13 @@ Of 26 daemons under a floor of 9, 12 left, and the rest halted. After `reset-rea
 
 ## Fix
 
-The reset is kept until the warnings have ended too.
+The reset is kept until the warnings have ended too, which is once under a fifth of the draws warn.
 
-## Test
+A first form took the third at which a newcomer waits. A second tester had 38% of the peers warn: chance soon put that under a third, and 4 of 9 nodes refused after a restart.
 
-`TestAResetOutlastsRestartsWhilePeersWarn`.
+## Tests
+
+`TestAResetOutlastsRestartsWhilePeersWarn` and `TestAResetOutlastsWarningsThatAreNearAThird`.
 
 ## Cost
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -241,4 +242,28 @@ func TestTheLargestExitThatTheDefaultsBearIsNotACutOnALossyLink(t *testing.T) {
 			s.passWhile(true, 3*time.Minute)
 		}
 	})
+}
+
+func TestAStepOfTheCapKeepsTheTimeServed(t *testing.T) {
+	t.Parallel()
+	for _, buckets := range []int{1, 2, 3} {
+		// Ten providers have half of the network.
+		rules := prefix.Rules{Buckets: buckets, AS: func(a netip.Addr) uint32 {
+			if n := uint32(a.As4()[1]); n%2 == 0 {
+				return 1 + n/2%10
+			}
+			return 0
+		}}
+		s := newSiege(t, 200, 1)
+		s.settle(Config{Rules: rules, MinPrefixes: 80})
+		s.pass(5 * time.Minute)
+		rules.Buckets++
+		s.victim.SetRules(s.now, rules)
+		s.pass(10 * time.Second)
+		s.prefixes = 400
+		s.pass(90 * time.Second)
+		s.prefixes = 200
+		s.pass(time.Minute)
+		s.passWhile(true, 30*time.Second)
+	}
 }

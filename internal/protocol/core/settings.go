@@ -52,13 +52,18 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	// The usual size is of these hosts, which the memory lacks after a start and in a cut.
 	kept := c.Keep()
 	before, after := c.x.Rules.Weigh(kept.Hosts), rules.Weigh(kept.Hosts)
+	usual := kept.Usual.Convert(kept.Live(before), before, after)
+	// A step of the cap splits few buckets, so the memory has their hosts. And it comes to all nodes at once.
+	if old := c.x.Rules; old.AS != nil && rules.AS != nil && old.Buckets < rules.Buckets && rules.Buckets <= 2*old.Buckets {
+		usual.Served = kept.Usual.Served
+	}
 	c.x.Rules = rules
 	c.regroup()
 	c.view.Regroup()
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}
-	c.gate.Size.Begin(kept.Usual.Convert(kept.Live(before), before, after))
+	c.gate.Size.Begin(usual)
 }
 
 // Overflowed tells the node that its socket was found full.

@@ -144,3 +144,19 @@ func TestAResetOutlastsRestartsWhilePeersWarn(t *testing.T) {
 		t.Error("the word outlasts the warnings")
 	}
 }
+
+func TestAResetOutlastsWarningsThatAreNearAThird(t *testing.T) {
+	t.Parallel()
+	w, first := cutUnderAStaleFloor(t, -time.Minute)
+	// Of the 46 on this side, 18 go on warning.
+	reset := append(w.nodes[28:45:45], first)
+	for _, n := range reset {
+		n.ResetReach(w.now)
+	}
+	w.run(10*time.Minute, nil)
+	for _, n := range reset {
+		if !n.gate.Size.Lasting().Accepted {
+			t.Fatalf("%v has dropped its operator's word", n.host)
+		}
+	}
+}

@@ -26,7 +26,7 @@ const (
 	servedHalfLife = 20 * time.Minute
 	// After a rest of wordLasts, word that the network in reach will do no longer outranks warnings.
 	wordLasts = 24 * time.Hour
-	// muchFiner is more than an everyday step of the floor adds to a count, by way of the cap on an AS.
+	// muchFiner is more than a newer map of the same providers adds to a count.
 	muchFiner = 1.03
 )
 

@@ -7,6 +7,8 @@ package reach
 // warns only of what it has counted itself, so a warning is never passed on, and ends with the cut.
 const (
 	warningShare = 1.0 / 3
+	// Warnings have ended under calmShare, which lies between that and the attackers' share, by more than chance.
+	calmShare = 0.2
 	// warningAnswers are fewer than a proof takes, and enough that an eighth never looks like a third.
 	warningAnswers = 160
 )
@@ -20,8 +22,8 @@ func (g *Gate) Warned() bool { return g.warned }
 // heedWarnings bars a proof while peers warn. A node that falls short of its own usual size is cut off all the same, and says so.
 func (g *Gate) heedWarnings() {
 	m := &g.Meter
-	g.Size.disputed = g.Size.accepted && m.isWarned()
-	if g.warned = g.Size.isNew() && m.isWarned(); !g.warned {
+	g.Size.disputed = g.Size.accepted && m.isWarned(calmShare)
+	if g.warned = g.Size.isNew() && m.isWarned(warningShare); !g.warned {
 		return
 	}
 	m.barred = m.newest
@@ -42,10 +44,10 @@ func (m *Meter) Warned(try Try) {
 }
 
 // isWarned goes by when the tries were made, so that answers which are held back and sent together count for no more.
-func (m *Meter) isWarned() bool {
+func (m *Meter) isWarned(share float32) bool {
 	for _, run := range m.runs(usualAnswer) {
 		if run.share()*float64(run.tries) >= warningAnswers {
-			return run.warned > warningShare*run.answered
+			return run.warned > share*run.answered
 		}
 	}
 	return false

@@ -2,10 +2,12 @@ package core
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -76,8 +78,9 @@ func TestStandbyCausesNoRefusal(t *testing.T) {
 }
 
 // Hosts on standby have the prefix's places, and the others call once in a while.
-func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
-	t.Parallel()
+// waitsOfVotersAmongStandby runs a node for 20 minutes. It returns the longest wait to be sampled of each of
+// three voters, whose prefix has 250 hosts on standby. One that is never sampled is left out.
+func waitsOfVotersAmongStandby(t *testing.T) map[prefix.Host]time.Duration {
 	s, hosts := newSiege(t, 100, 1), inPrefix(0, 250)
 	voters := []prefix.Host{beside(hosts[0], 0), beside(hosts[1], 0), beside(hosts[2], 0)}
 	s.tactic = func(host prefix.Host, _, reply *wire.Packet) time.Duration {
@@ -87,19 +90,33 @@ func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
 		return 0
 	}
 	s.settle(Config{Saved: Snapshot{Hosts: hosts}})
-	sampled := map[prefix.Host]bool{}
+	began, last, waits := s.now, map[prefix.Host]time.Duration{}, map[prefix.Host]time.Duration{}
 	for range 20 * time.Minute / Step {
 		s.step()
 		for _, caller := range append(voters, hosts[s.random.IntN(len(hosts))]) {
 			s.victim.push(caller, wire.Announce, caller)
 		}
 		for _, p := range s.victim.sample() {
-			sampled[p.Host] = true
+			if slices.Contains(voters, p.Host) {
+				waits[p.Host], last[p.Host] = max(waits[p.Host], s.now-max(began, last[p.Host])), s.now
+			}
 		}
 	}
-	if slices.ContainsFunc(voters, func(h prefix.Host) bool { return !sampled[h] }) {
+	return waits
+}
+
+func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
+	t.Parallel()
+	if len(waitsOfVotersAmongStandby(t)) < 3 {
 		t.Error("a voter is never sampled")
 	}
+}
+
+func TestAVoterAmongManyOnStandbyWaitsLongToBeSampled(t *testing.T) {
+	t.Parallel()
+	waits := waitsOfVotersAmongStandby(t)
+	longest := slices.Max(slices.Collect(maps.Values(waits)))
+	knownbug.Shows(t, "voter-among-standby", longest > 2*time.Minute, "their longest waits are %v", waits)
 }
 
 // The client takes the usual 80 samples a second, and every host of the crowded prefixes calls.

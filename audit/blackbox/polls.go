@@ -57,7 +57,7 @@ func setReplies(stops, resumes float64) app {
 			}
 			reply := fmt.Sprintf("%s says at %.6f", c.node, now)
 			// Both are written first, since a daemon may take the reply and die before it says so.
-			c.trace.Write(record.Event{Kind: record.Offer, Node: c.node, For: term, Reason: record.Standby})
+			c.trace.Write(record.Event{Kind: record.Offer, Node: c.node, For: term})
 			c.trace.Write(record.Event{Kind: record.Voice, Node: c.node, Reply: reply, For: term})
 			c.mustCall(ctx, "SetReply", asJSON(map[string][]byte{"reply": []byte(reply)}))
 		}

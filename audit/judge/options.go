@@ -83,7 +83,7 @@ func (r *run) distinct(peers []string) int {
 // allowPartial checks that the option lifts cut_off, marks the round, and changes nothing else.
 func (r *run) allowPartial() *Verdict {
 	v := newVerdict("allowPartial")
-	returnable, partial := r.returnable(), 0
+	offered, partial := r.offered(), 0
 	r.eachProbe(func(n *node, e *record.Event, asked options, around []*record.Event) {
 		if !asked.AllowPartial {
 			return
@@ -96,7 +96,7 @@ func (r *run) allowPartial() *Verdict {
 		switch {
 		case served && (len(e.Peers) != asked.Count || r.distinct(e.Peers) < minDistinct):
 			v.fail(n, e.T, "gave %d peers in %d prefixes", len(e.Peers), r.distinct(e.Peers))
-		case slices.ContainsFunc(e.Peers, func(p string) bool { return absence(returnable(n, e.T)[p], e.T) > maxAge && !r.hostile(p) }):
+		case slices.ContainsFunc(e.Peers, func(p string) bool { return absence(offered[p], e.T) > maxAge && !r.hostile(p) }):
 			v.fail(n, e.T, "gave a peer that left over 30 s ago")
 		case around == nil:
 		case around[0].Reason == "cut_off":

@@ -18,10 +18,10 @@ const (
 // polls checks that a poll is a round, with no peer twice, and is refused when Sample is.
 func (r *run) polls() *Verdict {
 	v := newVerdict("a poll is a round")
-	returnable := r.returnable()
+	offered := r.offered()
 	r.each(record.Poll, func(n *node, e *record.Event) {
 		v.Checked++
-		votes, offered := e.Call.Answer.Votes, returnable(n, e.T)
+		votes := e.Call.Answer.Votes
 		var peers []string
 		for _, vote := range votes {
 			peers = append(peers, vote.Peer.Address)

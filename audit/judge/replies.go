@@ -20,7 +20,7 @@ const (
 // and against when the peer and the returning process really ran.
 func (r *run) ages() *Verdict {
 	v := newVerdict("ages and expiry")
-	returnable := r.returnable()
+	offered := r.offered()
 	oldest, caught := 0.0, 0
 	for _, n := range r.nodes {
 		started := 0.0
@@ -38,7 +38,6 @@ func (r *run) ages() *Verdict {
 			frozen := slices.ContainsFunc(n.pauses, func(p span) bool { return drawnAfter < p.to && p.to <= e.T })
 			lastReply[e.Call.Stream] = e.T
 			drawnAfter = max(drawnAfter-1, e.Call.Asked) // a stream's next message may have been queued
-			offered := returnable(n, e.T)
 			for _, p := range e.Call.Answer.Peers {
 				v.Checked++
 				age := p.AgeMs / 1000

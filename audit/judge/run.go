@@ -89,8 +89,6 @@ type node struct {
 	bars       []span            // the times at which it must refuse
 	severed    map[string][]span // the times at which no packet passed between it and an address
 	conditions map[string][]span
-	standsBy   bool   // it is hidden only by a reply that has lapsed, which puts it on standby
-	firstViews []span // from a start or a refusal until 30 s after the next round
 }
 
 func (n *node) addresses() []string {
@@ -222,7 +220,6 @@ func (n *node) add(e *record.Event) error {
 		}
 		n.overloads[len(n.overloads)-1].to = e.T
 	case record.Offer:
-		n.standsBy = e.Reason == record.Standby
 		if n.unhide(e.T); e.For > 0 {
 			n.hidden = append(n.hidden, span{e.T + e.For, forever})
 		}
@@ -281,7 +278,6 @@ func newRun(events []record.Event, attackers []netip.Prefix) (*run, error) {
 		for _, address := range n.addresses() {
 			r.byAddress[address] = n
 		}
-		n.findFirstViews()
 		// Just past the end, so that the last event lies inside a life.
 		last := n.lives[len(n.lives)-1]
 		last.to = min(last.to, r.end+0.001)

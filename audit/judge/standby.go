@@ -2,7 +2,6 @@ package judge
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -16,40 +15,6 @@ const (
 	// A node that is not on standby is returned at least this often, against the mean.
 	leastOfMean = 2.0 / 3
 )
-
-func (n *node) findFirstViews() {
-	waiting := false
-	for _, e := range n.events {
-		switch {
-		case !waiting && (e.Kind == record.Up || e.Kind == record.Refusal):
-			n.firstViews, waiting = append(n.firstViews, span{e.T, forever}), true
-		case waiting && e.Kind == record.Round:
-			closeLast(n.firstViews, e.T+maxAge)
-			waiting = false
-		}
-	}
-}
-
-func (n *node) inFirstView(t float64) bool {
-	return slices.ContainsFunc(n.firstViews, func(s span) bool { return s.has(t) })
-}
-
-// returnable says when each address was on offer to the view that a node has at some time.
-// A node that has just begun to serve returns peers on standby, but no dead or withdrawn one.
-func (r *run) returnable() func(n *node, t float64) map[string][]span {
-	offered, withStandby := r.offered(), r.offered()
-	for address, n := range r.byAddress {
-		if n.standsBy {
-			withStandby[address] = n.running()
-		}
-	}
-	return func(n *node, t float64) map[string][]span {
-		if n.inFirstView(t) {
-			return withStandby
-		}
-		return offered
-	}
-}
 
 // passedOver checks, over the whole network and every 30 s, that peers which have been on
 // standby for 30 s are returned only as far as the others fall short of the floor.

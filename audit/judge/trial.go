@@ -136,12 +136,11 @@ func (r *run) outlivesSeed() *Verdict {
 }
 
 // returned gives, for each node, the sorted times at which another node returned it.
-// For one whose reply can lapse it leaves out first views, which would return it even then.
 func (r *run) returned() map[string][]float64 {
 	times := map[string][]float64{}
 	r.each(record.Round, func(n *node, e *record.Event) {
 		for _, p := range e.Peers {
-			if peer := r.byAddress[p]; p != n.address && peer != nil && !(peer.standsBy && n.inFirstView(e.T)) {
+			if p != n.address && r.byAddress[p] != nil {
 				times[p] = append(times[p], e.T)
 			}
 		}

@@ -65,10 +65,9 @@ func (r *run) offered() map[string][]span {
 // withdrawn 30 s ago cannot have been verified since.
 func (r *run) departed() *Verdict {
 	v := newVerdict("no departed peer")
-	returnable := r.returnable()
+	offered := r.offered()
 	longest, stale := 0.0, 0
 	r.each(record.Round, func(n *node, e *record.Event) {
-		offered := returnable(n, e.T)
 		for _, p := range e.Peers {
 			v.Checked++
 			spans, honest := offered[p]

@@ -29,7 +29,7 @@ const (
 	Identity = "identity" // the ID that the daemon's status gives
 	Exit     = "exit"     // an exit that was not asked for, or not clean
 	Withdraw = "withdraw" // set to not serving
-	Offer    = "offer"    // set to serving: for good, or as a lease; with the reason Standby, a reply that lapses into that
+	Offer    = "offer"    // set to serving: for good, or as a lease
 )
 
 // The kinds that only a trial writes.

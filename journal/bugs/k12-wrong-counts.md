@@ -1,6 +1,6 @@
 # After a split, `status` and refusals quoted twice the true count
 
-Open. The lag of 25 s is fixed; the first few seconds of a refusal can still quote too many. Found by the project's own readings, and confirmed by a tester of stress on 30 daemons, who saw 20 for 9.
+Open. The lag of 25 s and the bias of the first counts are fixed; those can still be far out by chance. Found by the project's own readings, and confirmed by a tester of stress on 30 daemons, who saw 20 for 9.
 
 ## Cause
 
@@ -19,17 +19,17 @@ The first try began exactly at the shortfall, which begins with bad luck, and fa
 | **Half a second earlier** | 12; 14 | 10; 11 | 0 |
 | A second earlier | 13; 16 | 11; 12 | 0 |
 
-The very first refusal still quoted the estimate, which rests on settled tries and allows for their bad luck. On a usual link it now quotes the open tries too, which are several times as many. In 150 modelled cuts each:
+The very first refusal still quoted the estimate, which rests on settled tries and allows for their bad luck. On a usual link it now quotes the tries that were still open at the verdict, and later ones. Those were made after the cut, and were not picked for their luck. In 150 modelled cuts each:
 
-| Left | Before: least; median; most | Now |
-|---|---|---|
-| 9 of 29 | 16; 20; 23 | 9; 12; 16 |
-| 20 of 60 | 18; 35; 43 | 14; 25; 34 |
-| 100 of 300 | 85; 120; 161 | 60; 96; 137 |
+| Left | The estimate: least; median; most | With the open tries (not kept) | **The open tries alone** |
+|---|---|---|---|
+| 9 of 29 | 16; 20; 23 | 9; 12; 16 | 5; 9; 14 |
+| 20 of 60 | 18; 35; 43 | 18; 25; 32 | 11; 20; 29 |
+| 100 of 300 | 85; 120; 161 | 52; 96; 133 | 60; 95; 132 |
 
 ## What is left
 
-The first counts rest on a few tries, some from before the cut, and can err either way. The refusal itself is right.
+The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. The live count in `status`, and any count on a slow link, still include some tries from before the cut.
 
 The census was not changed. In the first 20 s of a split only three fifths of its intervals hold the truth, and in a model one count was firm at 11 for 10, 11 s after the loss. The manual promises a right count after 3 minutes. About 4 minutes in, single censuses gave 4 ± 2 and 1 ± 2 for 9, from a handful of draws, before the fix and after it. That was not traced, and has no test.
 

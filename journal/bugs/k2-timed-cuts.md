@@ -26,6 +26,21 @@ A node could start only well over its floor. These modelled starts show what tha
 
 So a node that required the whole network would still pass the bound, and so does one that is never cut. A margin that still bears the loss of an eighth only halves the cases, and keeps nodes from serving in networks that meet their floor. It was not built. Nor does a longer wait before the start help, since whoever cuts can wait too.
 
+## A second reading
+
+A reader who had not written this tried to refute it, and could not. The case still showed on real daemons: 15 of 150, at worst 17.0% of 400 samples, with a mean of 12.2%.
+
+The best that any sampler can do against attackers who pick their prefixes at random is to repeat no prefix. These are its exact chances of passing 15% in one window:
+
+| In reach, of 2,000 | 20 samples | 400 | 800 |
+|---|---|---|---|
+| 83% | 21% | 1.6% | 0.013% |
+| All | 13% | 0.013% | Under one in a billion |
+
+So even that sampler would show the bug on one of 150 daemons in nine runs of ten. A node could wait until it had a stock for a long spell, and deal it through the cut. But the window that ends 5 s into that spell has 400 samples however long the node has waited, and the stock's peers would be out of reach.
+
+Draws that repeat no prefix would make it rarer. They were not built: the count of live prefixes rests on independent draws.
+
 ## Test
 
 `TestShortSpellOfServingCanPassTheBoundByChance` shows it.

@@ -101,9 +101,9 @@ func firstCounts(t *testing.T, prefixes, left int) (counts []int) {
 
 func TestFirstRefusalOfACutUsuallyQuotesAboutWhatIsLeft(t *testing.T) {
 	t.Parallel()
-	for prefixes, left := range map[int]int{60: 20, 300: 100} {
+	for prefixes, left := range map[int]int{29: 9, 60: 20, 300: 100} {
 		counts := firstCounts(t, prefixes, left)
-		if median := counts[len(counts)/2]; median < left-prefixes/10 || median > left+prefixes/8 {
+		if median := counts[len(counts)/2]; median < left-prefixes/20 || median > left+prefixes/20 {
 			t.Errorf("the median count is %d, where %d of %d are left", median, left, prefixes)
 		}
 	}

@@ -57,7 +57,7 @@ func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 	knownbug.Shows(t, "k15-crowd", starved > 0, "%d of %d hosts are never sampled", starved, crowd)
 }
 
-// The first counts rest on a few tries, some from before the cut.
+// The first counts rest on a few tries.
 func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
 	t.Parallel()
 	const prefixes, left = 60, 20

@@ -50,8 +50,10 @@ func (m *Meter) estimate(needed float64) {
 	if m.sampled > 0 && m.Live() < needed {
 		m.short = m.Live()
 	}
-	// Just after a cut few tries are settled, and the estimate allows for their bad luck. On a usual link the open ones say more.
-	if fresh := m.steady(hopeAge); m.verdict == tooFew && m.patience == patience && settled.tries < leastTries && fresh.tries >= fewestTries {
+	// Just after a cut few tries are settled, and some of those are from before it. On a usual link
+	// the ones that were open at the verdict say more: they are all later, and were not picked for their luck.
+	fresh := m.latest(hopeAge, m.newest-hopeAge-m.judged)
+	if m.verdict == tooFew && m.patience == patience && settled.tries < leastTries && fresh.tries >= fewestTries {
 		m.short = min(m.short, fresh.live())
 	}
 }

@@ -39,6 +39,8 @@ type Meter struct {
 	answers uint64
 
 	verdict verdict
+	// judged is the latest tick that was settled at the verdict.
+	judged int64
 	// shortfall is how many answers the tries from the tick shortSince on have lacked.
 	shortfall  float64
 	shortSince int64

@@ -112,7 +112,7 @@ func (m *Meter) proveAt(age int64, needed float64, stock Stock) (found bool) {
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
 func (m *Meter) decide(v verdict, first int64) {
-	m.verdict, m.oldest = v, first
+	m.verdict, m.oldest, m.judged = v, first, m.settled
 	m.shortfall, m.shortSince = 0, max(first, m.settled+1)
 }
 

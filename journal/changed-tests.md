@@ -441,7 +441,7 @@ A model reader that wrote none of these read each diff. It planted no faults. Th
 | `cures` is 25 s longer; the second shift starts at 380 s | Stricter; as strict, since b3da1c1 started it at 390. |
 
 **This reader changed one check before its run, and that needs another.** A node that has just begun to serve now returns peers on standby, as the manual says. In `polls` one application stops for 70 s while others restart,
-so five checks would have taken that peer for one that had left. They now let a node return it while refusing and for 30 s after its first round. A dead, frozen or not-serving peer is excused nothing, and a test shows each edge.
+so five checks would have taken that peer for one that had left. They now let a node return it while refusing and for 30 s after its first round. A dead, frozen or not-serving peer is excused nothing, and a test shows each edge. [That excuse has since been removed](bugs/k33-audit-checks.md#first-views).
 
 ## The weakened checks, restored
 

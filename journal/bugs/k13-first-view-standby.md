@@ -1,6 +1,6 @@
 # A node that had just begun to serve returned peers on standby
 
-Fixed. It was a known limit, for which five black-box checks were loosened: see [k33-audit-checks](k33-audit-checks.md).
+Fixed. It was a known limit, for which five black-box checks had been loosened: see [k33-audit-checks](k33-audit-checks.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The black-box check failed by its own errors, and was loosened
 
-Fixed, except that first views are still excused. Runs of the check and its readers found these.
+Fixed. Runs of the check and its readers found these.
 
 ## `/healthz`
 
@@ -16,6 +16,8 @@ It came to allow 4% over chance, because of [k9-small-network](k9-small-network.
 
 ## First views
 
-`no departed peer`, `ages and expiry`, `a poll is a round`, `allowPartial` and the lease's check let a first view return a running peer that is on standby. A second reader checked the five. They excuse no peer that is dead, frozen or not serving, and nothing from 30 s after a node's first round. The bug behind that, [k13-first-view-standby](k13-first-view-standby.md), is fixed, and its tests are strict. The excuse stays, since a proof with bad luck can still seat a few.
+`no departed peer`, `ages and expiry`, `a poll is a round`, `allowPartial` and the lease's check had come to let a first view return a running peer that is on standby. The bug behind that, [k13-first-view-standby](k13-first-view-standby.md), is fixed, so the excuse is gone. `TestAFirstViewMayNotReturnPeersOnStandby` holds two of the five to that.
+
+Only the trials `polls` and `rolling` have replies that can lapse. Each held every check without the excuse, in one run. Where nearly a fifth of the network is on standby, a proof with bad luck can still seat a few, but in those trials far fewer are.
 
 [The latest whole run](../../audit/README.md) did not hold every check.

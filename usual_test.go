@@ -3,6 +3,7 @@ package peersample
 import (
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/policy/keeper"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -98,4 +101,21 @@ func TestAnUpgradeTakesWordOfALossThatKeptTheFloor(t *testing.T) {
 		usual := usualAfterUpgrade(t, m, 2, 7000, 2)
 		knownbug.Shows(t, "upgrade-ignores-same-floor-cure", usual > 0, "its usual size is %d", usual)
 	})
+}
+
+// A memory of the fifth release has no weight, so its usual size stays in a unit that has gone.
+func TestAnUpgradeKeepsAUsualSizeThatTheSameHostsCanNoLongerMeet(t *testing.T) {
+	var p keeper.Keeper
+	p.Rules = prefix.Rules{Buckets: 1, AS: func(a netip.Addr) uint32 {
+		if a.As4()[1] >= 27 {
+			return 1
+		}
+		return 0
+	}}
+	saved := store.Memory{Usual: 39}
+	for i := range uint32(39) {
+		saved.Hosts = saved.Hosts.Append(prefix.V4(20<<24|i<<16|1, 7946))
+	}
+	usual, weight := restored(&p, &saved).Usual, p.Rules.Weigh(saved.Hosts.All)
+	knownbug.Shows(t, "upgrade-with-map-halts", weight < 0.8*usual, "its usual size is %v, and all its hosts count for %v", usual, weight)
 }

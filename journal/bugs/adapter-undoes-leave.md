@@ -20,4 +20,4 @@ The lease offers a node once, and again only if its uptime shows a restart. Rene
 
 ## Cost
 
-None. A daemon that restarts during a leave is still offered again, as `Client.Leave` says.
+[A second poller no longer undoes the first's `Close`](old-poller-withdraws.md). A daemon that restarts during a leave is still offered again, as `Client.Leave` says.

@@ -12,14 +12,14 @@ Of 26 daemons under a floor of 9, 12 left, and the rest halted. After `reset-rea
 
 ## Fix
 
-The reset is kept until the warnings have ended too, which is once under a fifth of the draws warn.
+The reset is kept until the warnings have ended too, which is once under a fifth of the draws have warned for 30 minutes.
 
-A first form took the third at which a newcomer waits. A second tester had 38% of the peers warn: chance soon put that under a third, and 4 of 9 nodes refused after a restart.
+A first form took the third at which a newcomer waits. A second tester had 38% of the peers warn: chance soon put that under a third, and 4 of 9 nodes refused after a restart. A second form took a fifth, at any moment. A third tester stopped the five that warn for 30 s, and 8 of 9 refused. An absence of over 30 minutes would still do that.
 
 ## Tests
 
-`TestAResetOutlastsRestartsWhilePeersWarn` and `TestAResetOutlastsWarningsThatAreNearAThird`.
+`TestAResetOutlastsRestartsWhilePeersWarn`, `TestAResetOutlastsWarningsThatAreNearAThird` and `TestAResetIsKeptWhileThoseWhoWarnAreAway`. That the word ends is now left to reach's `TestAResetIsKeptAsSuchUntilThereIsAUsualSize`; the first of those had wanted it within 2 minutes.
 
 ## Cost
 
-Such a node heeds no warning of a second cut that comes before the first's have ended. It has its usual size then.
+Such a node heeds no warning of a second cut, if it restarts within 30 minutes of the first's. It has its usual size then.

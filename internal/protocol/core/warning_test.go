@@ -139,13 +139,12 @@ func TestAResetOutlastsRestartsWhilePeersWarn(t *testing.T) {
 		n = w.start(n.host, n.cfg)
 		w.await("it serves again", time.Minute, func() bool { return n.Serving(w.now) })
 	}
-	w.filter = nil
-	if w.run(2*time.Minute, nil); n.gate.Size.Lasting().Accepted {
-		t.Error("the word outlasts the warnings")
-	}
 }
 
 func TestAResetOutlastsWarningsThatAreNearAThird(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs 46 nodes for over half an hour of virtual time")
+	}
 	t.Parallel()
 	w, first := cutUnderAStaleFloor(t, -time.Minute)
 	// Of the 46 on this side, 18 go on warning.
@@ -153,10 +152,38 @@ func TestAResetOutlastsWarningsThatAreNearAThird(t *testing.T) {
 	for _, n := range reset {
 		n.ResetReach(w.now)
 	}
-	w.run(10*time.Minute, nil)
+	// Nothing but the warnings keeps the word for so long. The far side is of no more use.
+	for _, far := range w.nodes[45:100] {
+		far.down = true
+	}
+	w.run(35*time.Minute, nil)
 	for _, n := range reset {
 		if !n.gate.Size.Lasting().Accepted {
 			t.Fatalf("%v has dropped its operator's word", n.host)
 		}
 	}
+}
+
+func TestAResetIsKeptWhileThoseWhoWarnAreAway(t *testing.T) {
+	t.Parallel()
+	w, n := cutUnderAStaleFloor(t, -time.Minute)
+	// Of the 46 on this side, 21 go on warning, and the floor is met without them.
+	warners := w.nodes[10:31]
+	for _, other := range append(w.nodes[31:45:45], n) {
+		other.SetFloors(w.now, Floors{All: 20})
+		other.ResetReach(w.now)
+	}
+	w.run(20*time.Second, nil)
+	for _, away := range []bool{true, false} {
+		for _, warner := range warners {
+			warner.down = away
+		}
+		w.run(time.Minute, nil)
+	}
+	if !n.Serving(w.now) {
+		t.Fatal("it does not serve before its restart")
+	}
+	n.down, n.cfg.Saved, n.cfg.Downtime = true, n.Snapshot(), time.Second
+	n = w.start(n.host, n.cfg)
+	w.await("it serves again", time.Minute, func() bool { return n.Serving(w.now) })
 }

@@ -26,6 +26,8 @@ const (
 	servedHalfLife = 20 * time.Minute
 	// After a rest of wordLasts, word that the network in reach will do no longer outranks warnings.
 	wordLasts = 24 * time.Hour
+	// Nor does it once the node has served for calmTime unwarned. Peers that warn can be away for a while.
+	calmTime = 30 * time.Minute
 	// muchFiner is more than a newer map of the same providers adds to a count.
 	muchFiner = 1.03
 )
@@ -71,8 +73,9 @@ type Size struct {
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
 	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again
-	// and its peers' warnings, which disputed tells of, have ended.
-	accepted, disputed bool
+	// and its peers' warnings have ended. It has served for calm since the word, or since they last warned.
+	accepted bool
+	calm     time.Duration
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
 	// present sums live prefixes times seconds, since the node had served for began.
@@ -120,7 +123,7 @@ func (s *Size) Floor() int { return s.floors.All }
 // at about the same time, and if all then judged by their first minute, a short visit would halt the network.
 func (s *Size) Reset() {
 	s.shrunkAt = s.floors.ShrunkAt
-	s.accepted = true
+	s.accepted, s.calm = true, 0
 	s.Begin(Usual{Served: s.served})
 }
 
@@ -161,6 +164,7 @@ func (s *Size) rest(elapsed time.Duration) {
 func (s *Size) see(elapsed time.Duration, live float64) {
 	s.served += elapsed
 	s.lately += elapsed
+	s.calm += elapsed
 	s.present += live * elapsed.Seconds()
 	length := s.served - s.began
 	if length <= 0 {
@@ -176,5 +180,5 @@ func (s *Size) see(elapsed time.Duration, live float64) {
 	copy(s.means[1:], s.means[:])
 	s.means[0], s.present, s.began = mean, 0, s.served
 	s.usual = max(s.usual, slices.Min(s.means[:]))
-	s.accepted = s.accepted && (s.usual == 0 || s.disputed)
+	s.accepted = s.accepted && (s.usual == 0 || s.calm < calmTime)
 }

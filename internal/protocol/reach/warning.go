@@ -22,7 +22,9 @@ func (g *Gate) Warned() bool { return g.warned }
 // heedWarnings bars a proof while peers warn. A node that falls short of its own usual size is cut off all the same, and says so.
 func (g *Gate) heedWarnings() {
 	m := &g.Meter
-	g.Size.disputed = g.Size.accepted && m.isWarned(calmShare)
+	if g.Size.accepted && m.isWarned(calmShare) {
+		g.Size.calm = 0
+	}
 	if g.warned = g.Size.isNew() && m.isWarned(warningShare); !g.warned {
 		return
 	}

@@ -35,6 +35,8 @@ A full undo would also give attackers 17% of small rounds again. The other rows 
 
 ## Cost
 
+Among 32 prefixes, neighbouring rounds now share about 3% more prefixes than distant ones, where they shared as many. A tester's checker, which allows 2%, flags that. Over all pairs of 20 rounds, which is what the manual states, a second tester measured 0.9%.
+
 Two fitted numbers, and a sort of the seated prefixes for each round. Slower clients and smaller rounds can share up to about 5% *fewer* nodes than chance, which does a quorum no harm.
 
 ## What did not work

@@ -60,7 +60,8 @@ type Prefix struct {
 	// Range is the peer's /16 or /28, unless the Config gives other lengths.
 	Range netip.Prefix
 	// AS is set if an AS map caps the range's autonomous system. Several of
-	// that system's ranges may then have counted as one.
+	// that system's ranges may then have counted as one. It is 4294967295 for
+	// all capped systems where they have the lesser part of a range.
 	AS uint32
 }
 

@@ -3,7 +3,6 @@ package peersample
 import (
 	"fmt"
 	"log/slog"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -11,7 +10,10 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/keeper"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -103,19 +105,32 @@ func TestAnUpgradeTakesWordOfALossThatKeptTheFloor(t *testing.T) {
 	})
 }
 
-// A memory of the fifth release has no weight, so its usual size stays in a unit that has gone.
-func TestAnUpgradeKeepsAUsualSizeThatTheSameHostsCanNoLongerMeet(t *testing.T) {
-	var p keeper.Keeper
-	p.Rules = prefix.Rules{Buckets: 1, AS: func(a netip.Addr) uint32 {
-		if a.As4()[1] >= 27 {
-			return 1
-		}
-		return 0
-	}}
-	saved := store.Memory{Usual: 39}
-	for i := range uint32(39) {
-		saved.Hosts = saved.Hosts.Append(prefix.V4(20<<24|i<<16|1, 7946))
+// withGuests returns what is in force under a floor, with a map of 20.0.0.0/11. Each /16 has a provider of its own, but for
+// its first quarter, which is that of one of eight others in turn. The hosts are at those eight, and in twelve further /16s.
+func withGuests(t *testing.T, floor int) (p *keeper.Keeper, hosts store.Hosts) {
+	t.Helper()
+	m, err := asmap.Load("testdata/guests.asmap")
+	wantNoError(t, err)
+	for i := range uint32(20) {
+		hosts = hosts.Append(prefix.V4(20<<24|i<<16|min(i/8, 1)<<15|1, 7946))
 	}
-	usual, weight := restored(&p, &saved).Usual, p.Rules.Weigh(saved.Hosts.All)
-	knownbug.Shows(t, "upgrade-with-map-halts", weight < 0.8*usual, "its usual size is %v, and all its hosts count for %v", usual, weight)
+	return keeper.New(policy.Local{File: &netfile.File{}, Floor: floor, ASMap: m}, nil), hosts
+}
+
+// The fifth release counted those hosts as 20 prefixes, and this one counts 13.
+func TestAnUpgradeConvertsTheUsualSizeOfANodeWithAMap(t *testing.T) {
+	p, hosts := withGuests(t, 10)
+	for name, c := range map[string]struct{ saved, want float64 }{
+		"a whole network": {20, 13}, "half of one in a cut": {40, 26}, "with a crowd of 5": {15, 13}, "with a crowd of 8": {12, 12}, "no size": {0, 0},
+	} {
+		if got := restored(p, &store.Memory{Usual: c.saved, Floor: 10, Hosts: hosts}).Usual; got != c.want {
+			t.Errorf("%s: a usual size of %v becomes %v, want %v", name, c.saved, got, c.want)
+		}
+	}
+}
+
+func TestAnUpgradeKeepsAFloorThatTheSameHostsCanNoLongerMeet(t *testing.T) {
+	p, hosts := withGuests(t, 16)
+	weight := p.Rules.Weigh(hosts.All)
+	knownbug.Shows(t, "upgrade-with-map-halts", weight < float64(p.Floors.All), "the floor is %d, and all the hosts count for %v", p.Floors.All, weight)
 }

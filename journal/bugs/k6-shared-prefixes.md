@@ -12,12 +12,12 @@ A /16 counted once for each capped AS in it, and an AS was capped for touching m
 
 ## Fix
 
-A map only merges. A range goes whole to one AS. The same attackers then got 1.0%.
+A range goes to one AS. The other capped ASes in it share a few buckets with all such guests, so splitting any number of ranges gains 0.5% of the network at most, or one prefix.
 
 ## Test
 
-`TestAMapNeverSplitsARange`.
+`TestSplitRangesGainOnlyAQuarterOfACap`.
 
 ## Cost
 
-Which AS that is [matters](cloud-escapes-cap.md). What merging does to everyone else's share is [open](map-raises-other-shares.md).
+The first fix never split a range, and [let clouds escape their cap](cloud-escapes-cap.md). What merging does to everyone else's share is [open](map-raises-other-shares.md).

@@ -26,7 +26,7 @@ A second reader proposed that the node raise the cap, so that a map never takes 
 
 That trades a wrong answer in a network that is mostly in clouds for a worse one that anybody can rent, so it was not built into the node. That lab test also demands that nodes serve while the map takes half of the count. Neither refusing nor raising can pass it.
 
-On the real map, with honest nodes placed at random, a tenth of the /16s has [12.5 to 13%](cloud-escapes-cap.md), and a quarter more in a cut down to the floor.
+On the real map, with honest nodes placed at random, a tenth of the /16s has [12.7 to 13.4%](cloud-escapes-cap.md), and a quarter more in a cut down to the floor. Among 200 or fewer nodes in random routes it has 18%.
 
 ## Tests
 

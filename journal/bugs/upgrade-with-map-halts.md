@@ -1,6 +1,6 @@
 # The upgrade halts a network that has a map and many small providers
 
-Open. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md), whose old bug was worse.
+Open for a floor that has not been lowered first. Mended for the usual size. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md), whose old bug was worse.
 
 ## How it showed
 
@@ -8,10 +8,16 @@ Open. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md),
 
 ## Cause
 
-A shared range now goes to its widest AS, and small providers mostly lie in such ranges. The usual size that b4fec10 saved has no weight, so it is not converted.
+b4fec10 split a range among its providers, and so counted more prefixes. Both the floor and the usual size that it saved are in that unit. Its memory has no weight, so the size was not converted.
 
-No fix was tried. Converting it needs what b4fec10 counted for the saved hosts, and whether it had the map, which its memory does not say. The changelog gives the cure: a lower floor first, and `reset-reach` after each upgrade.
+## What is mended
 
-## Test
+A node with a map works out what b4fec10 counted for the saved hosts, under the saved floor, and converts the size as at a new map. The memory does not say whether the node had the map, or which hosts were live. It takes both for true, which errs high. The tester's daemons now count 19. With a floor of 15 published first, all 40 served after the upgrade, with a usual size of 18 or 19.
 
-`TestAnUpgradeKeepsAUsualSizeThatTheSameHostsCanNoLongerMeet`.
+## What is left
+
+The floor is the publishers' word, and a new node has no hosts to convert it by. A node that lowered it by the hosts that it hears of would let liars choose its floor. Counting as b4fec10 did [gives ten /16s 40%](k6-shared-prefixes.md). So the floor must be published first, as the changelog says. A node that gets its first map with the upgrade, or whose memory is over a fifth dead, can still need `reset-reach`.
+
+## Tests
+
+`TestAnUpgradeKeepsAFloorThatTheSameHostsCanNoLongerMeet` shows what is left. `TestAnUpgradeConvertsTheUsualSizeOfANodeWithAMap` holds the rest.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/knownbug"
@@ -21,7 +22,7 @@ func parseSmall(t *testing.T) *Map {
 
 func TestSpans(t *testing.T) {
 	want := map[uint32]int{7: 1, 64500: 255, 33_000_000: 1, 32769: 1}
-	if got, _ := parseSmall(t).survey(prefix.Rules{}); !maps.Equal(got, want) {
+	if got := parseSmall(t).survey(prefix.Rules{}).spans; !maps.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
@@ -73,105 +74,149 @@ func BenchmarkCap(b *testing.B) {
 	}
 }
 
-// Each /16 of 10/8 is divided alike among four providers.
-func TestAMapNeverSplitsARange(t *testing.T) {
-	quarters := func(a, b, c, d int) string {
-		code := branch(branch(answer(a), answer(b)), branch(answer(c), answer(d)))
-		for range 8 {
-			code = branch(code, code)
+// prefixes counts what one address in each route makes, of the routes that pass a test.
+func prefixes(m *Map, rules prefix.Rules, wanted func(route netip.Prefix, as uint32) bool) int {
+	keys := map[prefix.Key]bool{}
+	for route, as := range m.Routes() {
+		if wanted(route, as) {
+			keys[rules.Of(hostAt(route.Addr()))] = true
 		}
-		return match(addrBits("10.0.0.0")[:104]) + code
 	}
-	for _, code := range []string{quarters(1, 2, 3, 4), quarters(1, 1, 2, 2), quarters(1, 2, 1, 1)} {
-		m, err := Parse(pack(code))
-		if err != nil {
-			t.Fatal(err)
-		}
-		rules, keys := m.Cap(prefix.Rules{}, 800), map[prefix.Key]bool{}
-		for second := range uint32(256) {
-			first := prefix.V4(10<<24|second<<16, 1)
-			keys[rules.Of(first)] = true
-			for quarter := range uint32(4) {
-				if other := prefix.V4(10<<24|second<<16|quarter<<14, 1); rules.Of(other) != rules.Of(first) {
-					t.Fatalf("%v and %v are in different prefixes", first, other)
-				}
+	return len(keys)
+}
+
+func inAS(wanted uint32) func(netip.Prefix, uint32) bool {
+	return func(_ netip.Prefix, as uint32) bool { return as == wanted }
+}
+
+// Each /16 of 10/8 is divided alike among up to 64 providers.
+func TestSplitRangesGainOnlyAQuarterOfACap(t *testing.T) {
+	const floor = 800
+	for _, providers := range []int{2, 4, 64} {
+		code := each(0, providers, func(i int) string { return answer(1 + i) })
+		m := inTen(t, each(0, 256, func(int) string { return code }))
+		rules := m.Cap(prefix.Rules{}, floor)
+		for _, ranges := range []int{1, 2, 10, 256} {
+			got := prefixes(m, rules, func(route netip.Prefix, _ uint32) bool { return int(route.Addr().As4()[1]) < ranges })
+			if most := min(2*ranges, ranges+Buckets(floor)/4, Buckets(floor)*5/4); got > most {
+				t.Errorf("%d /16s of %d providers make %d prefixes, want at most %d", ranges, providers, got, most)
 			}
 		}
-		if want := Buckets(800); len(keys) != want {
-			t.Errorf("10/8 has %d prefixes, want %d", len(keys), want)
-		}
 	}
+}
+
+// each divides a block evenly into so many parts, which must be a power of two.
+func each(first, count int, part func(int) string) string {
+	if count == 1 {
+		return part(first)
+	}
+	return branch(each(first, count/2, part), each(first+count/2, count/2, part))
+}
+
+func inTen(t *testing.T, code string) *Map {
+	t.Helper()
+	m, err := Parse(pack(match(addrBits("10.0.0.0")[:104]) + code))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
 }
 
 // The cloud has a quarter of each /16 of 10/8, and another small provider has the rest of each.
 func TestACloudIsCappedInOtherProvidersRanges(t *testing.T) {
 	const cloud = 9999
 	for _, isFirst := range []bool{true, false} {
-		var ranges func(first, count int) string
-		ranges = func(first, count int) string {
-			switch owner := answer(1 + first); {
-			case count > 1:
-				return branch(ranges(first, count/2), ranges(first+count/2, count/2))
-			case isFirst:
+		m := inTen(t, each(0, 256, func(i int) string {
+			owner := answer(1 + i)
+			if isFirst {
 				return branch(branch(answer(cloud), owner), owner)
-			default:
-				return branch(owner, branch(owner, answer(cloud)))
 			}
-		}
-		m, err := Parse(pack(match(addrBits("10.0.0.0")[:104]) + ranges(0, 256)))
-		if err != nil {
-			t.Fatal(err)
-		}
-		for floor, want := range map[int]int{800: Buckets(800), 20_000: 256} {
-			rules, keys := m.Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
-			for quarter := range uint32(4 * 256) {
-				keys[rules.Of(prefix.V4(10<<24|quarter<<14, 1))] = true
-			}
-			if len(keys) != want {
-				t.Errorf("under a floor of %d, 10/8 has %d prefixes, want %d", floor, len(keys), want)
+			return branch(owner, branch(owner, answer(cloud)))
+		}))
+		for floor, want := range map[int]int{800: Buckets(800) / 4, 20_000: 256} {
+			rules := m.Cap(prefix.Rules{}, floor)
+			its, others := prefixes(m, rules, inAS(cloud)), prefixes(m, rules, func(_ netip.Prefix, as uint32) bool { return as != cloud })
+			if its != want || others != 256 {
+				t.Errorf("under a floor of %d it has %d prefixes, want %d, and its 256 neighbours have %d", floor, its, want, others)
 			}
 		}
 	}
 }
 
-func TestAllOfAmazonIsCappedOnTheRealMap(t *testing.T) {
-	const amazon = 16509
+// Each of eight providers has 16 /16s, of which the cloud has a quarter of each. It has 128 more to itself.
+func cloudAmongProviders(t *testing.T, cloud int) *Map {
+	t.Helper()
+	return inTen(t, each(0, 256, func(i int) string {
+		if i >= 128 {
+			return answer(cloud)
+		}
+		provider := answer(1 + i/16)
+		return branch(branch(answer(cloud), provider), provider)
+	}))
+}
+
+func TestACloudInTheRangesOfOtherLargeProvidersHasOneCap(t *testing.T) {
+	const cloud = 9999
+	m := cloudAmongProviders(t, cloud)
+	for floor := 60; floor < 1000; floor += 30 {
+		if got := prefixes(m, m.Cap(prefix.Rules{}, floor), inAS(cloud)); got > Buckets(floor) || got < Buckets(floor)*9/10 {
+			t.Errorf("under a floor of %d it has %d prefixes, and the cap is %d", floor, got, Buckets(floor))
+		}
+	}
+}
+
+func TestACloudHasTwoPrefixesWhereTheCapIsOne(t *testing.T) {
+	const cloud, floor = 9999, 59
+	m := cloudAmongProviders(t, cloud)
+	got := prefixes(m, m.Cap(prefix.Rules{}, floor), inAS(cloud))
+	if got > 2 {
+		t.Errorf("it has %d prefixes", got)
+	}
+	knownbug.Shows(t, "cloud-escapes-cap", got > Buckets(floor), "it has %d prefixes, and the cap is %d", got, Buckets(floor))
+}
+
+func TestNoASPassesItsCapAndNoRangesGainMuchOnTheRealMap(t *testing.T) {
 	m := realMap(t)
-	for _, floor := range []int{800, 8000} {
-		rules, keys := m.Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
+	for _, floor := range []int{28, 160, 800, 8000} {
+		rules, plain := m.Cap(prefix.Rules{}, floor), prefix.Rules{}
+		type place struct {
+			as  uint32
+			key prefix.Key
+		}
+		seen, counts := map[place]bool{}, map[uint32]int{}
+		// Apart from the guests' buckets, each range must be in one prefix.
+		homes, shared := map[prefix.Key]prefix.Key{}, map[prefix.Key]bool{}
 		for route, as := range m.Routes() {
-			if as == amazon && route.Addr().Is4() {
-				keys[rules.Of(hostAt(route.Addr()))] = true
+			h := hostAt(route.Addr())
+			key := rules.Of(h)
+			if !seen[place{as, key}] {
+				seen[place{as, key}] = true
+				counts[as]++
+			}
+			switch home, known := homes[plain.Of(h)]; {
+			case key.AS() == prefix.Guests:
+				shared[key] = true
+			case known && home != key:
+				t.Fatalf("floor %d: %v is split", floor, plain.Range(h))
+			default:
+				homes[plain.Of(h)] = key
 			}
 		}
-		if len(keys) > 2*Buckets(floor) {
-			t.Errorf("under a floor of %d it has %d prefixes", floor, len(keys))
+		if most := slices.Max(slices.Collect(maps.Values(counts))); most > max(2, Buckets(floor)) || len(shared) > max(1, Buckets(floor)/4) {
+			t.Errorf("floor %d: an AS has %d prefixes, guests have %d, and the cap is %d", floor, most, len(shared), Buckets(floor))
 		}
 	}
 }
 
-// Each of two providers has half of 10/8. The cloud has half of each of their first 32 /16s.
-func TestACloudInTheRangesOfTwoWiderProvidersHasBothCaps(t *testing.T) {
-	const cloud, floor = 9999, 400
-	half := func(provider int) string {
-		shared := branch(answer(cloud), answer(provider))
-		for range 5 {
-			shared = branch(shared, shared)
-		}
-		return branch(branch(shared, answer(provider)), answer(provider))
+func TestGuestsWeighWhatTheyCountFor(t *testing.T) {
+	m := cloudAmongProviders(t, 9999)
+	rules := m.Cap(prefix.Rules{}, 160)
+	var hosts []prefix.Host
+	for route := range m.Routes() {
+		hosts = append(hosts, hostAt(route.Addr()))
 	}
-	m, err := Parse(pack(match(addrBits("10.0.0.0")[:104]) + branch(half(1), half(2))))
-	if err != nil {
-		t.Fatal(err)
+	// Each provider has four buckets, the cloud three, and its other addresses one.
+	if got := rules.Weigh(slices.Values(hosts)); got < 35.5 || got > 36 {
+		t.Errorf("they weigh %v, want nearly 36", got)
 	}
-	rules, keys := m.Cap(prefix.Rules{}, floor), map[prefix.Key]bool{}
-	for second := range uint32(256) {
-		if h := prefix.V4(10<<24|second<<16, 1); m.Lookup(h.Addr()) == cloud {
-			keys[rules.Of(h)] = true
-		}
-	}
-	if len(keys) > 2*Buckets(floor) {
-		t.Errorf("it has %d prefixes", len(keys))
-	}
-	knownbug.Shows(t, "cloud-escapes-cap", len(keys) > Buckets(floor), "it has %d prefixes, and the cap is %d", len(keys), Buckets(floor))
 }

@@ -1,6 +1,8 @@
 package prefix
 
 import (
+	"cmp"
+	"math"
 	"net/netip"
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
@@ -28,6 +30,9 @@ const (
 	kindAS    = 3 << kindShift
 )
 
+// Guests stands for all capped ASes where they have the lesser part of a range. No real AS has this number.
+const Guests = math.MaxUint32
+
 // Rules say which addresses a network admits and how it groups them. The zero
 // value suits a public network.
 type Rules struct {
@@ -39,6 +44,8 @@ type Rules struct {
 	// A capped AS's ranges are hashed into Buckets prefixes; zero means one.
 	AS      func(netip.Addr) uint32
 	Buckets int
+	// Fewer has the buckets of each AS that does not get that many.
+	Fewer map[uint32]int
 	// Secret keys that hash, and is each node's own. Whoever knew it could fill
 	// every bucket with one address each, or crowd a chosen tenant's.
 	Secret keyed.Hash
@@ -48,12 +55,14 @@ type Rules struct {
 func (r *Rules) Of(h Host) Key {
 	if r.AS != nil {
 		if as := r.AS(h.Addr()); as != 0 {
-			bucket := keyed.Below(r.Secret.Sum(uint64(r.byLength(h)), uint64(as), 0), r.Buckets)
+			bucket := keyed.Below(r.Secret.Sum(uint64(r.byLength(h)), uint64(as), 0), r.buckets(as))
 			return kindAS | Key(bucket)<<32 | Key(as)
 		}
 	}
 	return r.byLength(h)
 }
+
+func (r *Rules) buckets(as uint32) int { return cmp.Or(r.Fewer[as], r.Buckets, 1) }
 
 func (r *Rules) byLength(h Host) Key {
 	bits := r.bits(h)

@@ -24,8 +24,8 @@ A node judges a file by what it undoes only if it has had the file of the serial
 
 ## Cost
 
-Where publishers skip serials, or a node has restarted since a change that followed an everyday file, [rivals stay apart](k29-rival-publishers.md) and [a change that the fifth release signed is missed](upgrade-undoes-key-change.md) again. A node that missed both the adding and the dropping of a key, and no `publishers-at` tells of that, still can't know a draft with that key for one.
+Where a node's history has a gap, [rivals stay apart](k29-rival-publishers.md) and [a change that the fifth release signed is missed](upgrade-undoes-key-change.md) again. A gap that no `publishers-at` tells of is [an open bug](unseen-change-old-draft.md).
 
 ## What did not work
 
-Keeping the file before each change would outlast a restart, but every late node would then fetch twice as many. `TestANodeCatchesUpFromAnyFile` forbids that.
+Keeping the file before every change. Each late node would fetch twice as many, which `TestANodeCatchesUpFromAnyFile` forbids. It is kept only before a change with `publishers-at`.

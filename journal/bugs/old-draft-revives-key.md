@@ -24,7 +24,7 @@ Of 13 daemons, the nine of this release that had taken a change refused the draf
 
 ## Cost
 
-Going back to an earlier list needs `publishers-at`, and the refusal says so. Some nodes can't know a draft for an old one: those that missed the change, those of earlier releases, and, if the change had no `publishers-at`, those that started from it. They take the draft, and stay apart until both lists sign a later file. To them it is an everyday file with a higher serial, and leaving it for a lower one would let anyone replay old files. Earlier releases take a file with the new key from peers, but not as their local one.
+Going back to an earlier list needs `publishers-at`, and the refusal says so. A node that never saw the change [still takes the draft](unseen-change-old-draft.md), as do those of earlier releases. Earlier releases take a file with the new key from peers, but not as their local one.
 
 ## What did not work
 

@@ -126,7 +126,7 @@ func (c *Chain) DoubtList(f *File) error {
 // checkRoom always has room for a file that keeps the publishers, so a full chain can still be cured.
 func (c *Chain) checkRoom(f *File) error {
 	if len(c.files) >= MaxChain && !f.signers.equal(c.Newest().signers) {
-		return fmt.Errorf("the publishers have changed %d times; install a newer local file", MaxChain)
+		return fmt.Errorf("changes of publishers have taken %d files; install a newer local file", MaxChain)
 	}
 	return nil
 }

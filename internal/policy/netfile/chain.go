@@ -9,7 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// MaxChain bounds the changes of publishers that a node keeps.
+// MaxChain bounds the files that a node keeps for changes of publishers.
 const MaxChain = wire.MaxChain
 
 // Chain is the newest file for which the publishers of a node's local file vouch, directly
@@ -23,7 +23,7 @@ const MaxChain = wire.MaxChain
 // look just like an honest one. Keys that stay can, and so does a later file that both lists have signed.
 type Chain struct {
 	// files is in order of edition. Besides the newest, it needs only those that change the
-	// publishers, and those without which a peer could not take the next.
+	// publishers, and those without which a node could not judge a later one.
 	files []*File
 	// private says that the node admits private addresses.
 	private bool
@@ -83,16 +83,22 @@ func (f *File) leadsTo(next *File) bool {
 	return f.signers.equal(next.signers) || f.signers.approve(next.Signed) == nil
 }
 
-// push adds a file. A signed one takes the place of the last, unless a peer may need that to take it.
+// push adds a file. A signed one takes the place of the last, unless a node may need that to take it or a later one.
 func (c *Chain) push(f *File) {
 	n := len(c.files)
-	if f.Signed != nil && c.newestKeptPublishers() && (c.followsWithoutNewest(f) || n >= MaxChain) {
+	if f.Signed != nil && c.newestKeptPublishers() && (!f.guards(c.Newest()) && c.followsWithoutNewest(f) || n >= MaxChain) {
 		if !f.signers.equal(c.Newest().signers) {
 			c.replaced = append(c.replaced, c.Newest().Serial)
 		}
 		c.files = c.files[:n-1]
 	}
 	c.files = append(c.files, f)
+}
+
+// guards reports whether f has publishers-at, and replaces the list of the very file before. From then on a node
+// needs that file to know that it has missed no list, after a restart too.
+func (f *File) guards(before *File) bool {
+	return f.PublishersAt == before.Serial+1 && !f.signers.equal(before.signers)
 }
 
 // followsWithoutNewest reports whether a node that has missed the newest file would take f, even if it knows no earlier list.

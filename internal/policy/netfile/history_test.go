@@ -157,3 +157,47 @@ func TestRivalsSettleAfterEverydayFiles(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+// The change with publishers-at follows an everyday file. Then a publisher with the fifth release replaces carol's key.
+func TestAChangeThatTheFifthReleaseSignedReachesNodesThatRestartedOrAreNew(t *testing.T) {
+	first, everyday := plain(1, 100, 1, alice, carol, dave), signedBy(t, plain(2, 100, 1, alice, carol, dave), alice)
+	change := signedBy(t, meant(3, 100, 1, alice, carol, erin), alice)
+	for _, later := range [][]string{nil, {signedBy(t, "publishers-at = 3\n"+plain(4, 100, 1, alice, carol, erin), alice)}} {
+		for _, local := range []string{first, everyday, change} {
+			ahead := chainOf(t, signedBy(t, first, alice), append([]string{everyday, change}, later...)...)
+			restarted, newcomer := NewChain(parsed(t, local), false, ahead.Signed()), chainOf(t, first)
+			catchUp(newcomer, restarted)
+			for _, chain := range []*Chain{restarted, NewChain(parsed(t, local), false, restarted.Signed()), newcomer} {
+				wantError(t, chain.Take([]byte(unsealed(t, plain(5, 100, 1, alice, carol, dave), alice))), "old draft")
+				if err := chain.Take([]byte(unsealed(t, plain(5, 100, 1, alice, bob, erin), alice))); err != nil {
+					t.Error(err)
+				}
+			}
+		}
+	}
+}
+
+func TestRivalsSettleAtANodeThatRestartedAfterEverydayFiles(t *testing.T) {
+	first, loser := plain(1, 100, 1, alice, carol), signedBy(t, meant(4, 100, 1, alice, dave), alice)
+	ran := chainOf(t, first, signedBy(t, plain(2, 100, 1, alice, carol), alice), signedBy(t, plain(3, 100, 1, alice, carol), alice), loser)
+	if err := NewChain(parsed(t, first), false, ran.Signed()).Take(outranking(t, loser, meant(4, 100, 1, alice, erin), alice)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAChangeWithPublishersAtCostsALateNodeOneMoreFile(t *testing.T) {
+	first := plain(1, 100, 1, alice)
+	ahead, late := chainOf(t, first), chainOf(t, first)
+	for serial, list, at := 2, []key{alice}, ""; serial <= 20; serial++ {
+		if serial%8 == 0 {
+			list, at = append(list, keyOf(byte(serial))), fmt.Sprintf("publishers-at = %d\n", serial)
+		}
+		if err := ahead.Take([]byte(signedBy(t, at+plain(serial, 100, 1, list...), alice))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if files := catchUp(late, ahead); files != 5 {
+		t.Errorf("%d files for two changes of publishers and the newest", files)
+	}
+	wantSerial(t, late, 20)
+}

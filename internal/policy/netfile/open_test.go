@@ -22,3 +22,26 @@ func TestAThiefOfAReplacedKeyCapturesANodeThatMissedTheChange(t *testing.T) {
 	catchUp(late, honest)
 	knownbug.Shows(t, "k29-late-node-captured", late.Edition() != honest.Edition(), "it has the floor %d", late.Newest().MinPrefixes)
 }
+
+// Publishers replace bob's key by carol's, and later release a file with the old list.
+func TestANodeThatNeverSawAChangeTakesAnOldDraft(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	for name, local := range map[string]string{"it missed the change": first, "it started from the change": signedBy(t, plain(2, 100, 1, alice, carol), alice)} {
+		err := chainOf(t, local).Take([]byte(signedBy(t, plain(3, 100, 1, alice, bob), alice)))
+		knownbug.Shows(t, "unseen-change-old-draft", err == nil, "%s, and takes the draft", name)
+	}
+}
+
+// File 2 added dave's key and file 3 dropped it, neither with publishers-at.
+func TestANodeThatMissedAKeyAltogetherTakesADraftWithIt(t *testing.T) {
+	late := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(3, 100, 1, alice), alice))
+	err := late.Take([]byte(signedBy(t, plain(4, 100, 1, alice, dave), alice)))
+	knownbug.Shows(t, "unseen-change-old-draft", err == nil, "it takes the draft")
+}
+
+// A peer of the fifth release leaves the same gap, since it keeps no everyday file.
+func TestAChangeThatTheFifthReleaseSignedIsMissedAfterASkippedSerial(t *testing.T) {
+	chain := chainOf(t, plain(1, 100, 1, alice, bob), signedBy(t, meant(5, 100, 1, alice, carol), alice))
+	err := chain.Take([]byte(unsealed(t, plain(6, 100, 1, alice, dave), alice)))
+	knownbug.Shows(t, "upgrade-undoes-key-change", err != nil, "%v", err)
+}

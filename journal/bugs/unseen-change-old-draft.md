@@ -1,0 +1,25 @@
+# A node that never saw a change of keys takes an old draft
+
+Open. It is what remains of [old-draft-revives-key](old-draft-revives-key.md) and [draft-passes-gap](draft-passes-gap.md), and was found while mending those. b4fec10 takes such a draft at every node.
+
+## How it showed
+
+Publishers replace a key, and by mistake later sign a file with the old list. Nodes that saw the change refuse it. These take it, and obey the replaced key until both lists sign a later file:
+
+- a node that was off during the change, and is offered the draft first;
+- a node whose first file is the change, if that has no `publishers-at`;
+- a node that missed both the adding and the dropping of a key, if no `publishers-at` tells of that.
+
+## Cause
+
+The draft has the signatures that the node demands and a higher serial, and undoes nothing that the node knows of.
+
+## Why no fix seems possible
+
+To the first node the draft is an everyday file. Leaving it for the change, which has a lower serial, is what [a thief of replaced keys](k29-late-node-captured.md#why-no-fix-seems-possible) would ask too.
+
+To the others it is an honest change by b4fec10's steps for a stolen key. Refusing every change without `publishers-at` would leave the stolen key in force at those nodes instead. The runbook sets `publishers-at`, which ends both cases.
+
+## Tests
+
+`TestANodeThatNeverSawAChangeTakesAnOldDraft` and `TestANodeThatMissedAKeyAltogetherTakesADraftWithIt`.

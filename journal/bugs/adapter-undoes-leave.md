@@ -20,4 +20,4 @@ The lease offers a node once, and again only if its uptime shows a restart. Rene
 
 ## Cost
 
-[A second poller no longer undoes the first's `Close`](old-poller-withdraws.md). A daemon that restarts during a leave is still offered again, as `Client.Leave` says.
+[Two processes that share a daemon](old-poller-withdraws.md) must offer it again after one closes. A daemon that restarts during a leave is still offered again, as `Client.Leave` says.

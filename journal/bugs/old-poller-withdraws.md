@@ -1,19 +1,25 @@
-# Closing one poller withdraws the daemon of another for good
+# Closing one poller withdrew the daemon of another for good
 
-Open. Found by a tester of the adapter, in the fix of [adapter-undoes-leave](adapter-undoes-leave.md). b4fec10 recovers.
+Fixed. Found by a tester of the adapter, in the fix of [adapter-undoes-leave](adapter-undoes-leave.md).
 
-## How it shows
+## How it showed
 
-Each of 14 real applications attached two pollers to its daemon, for two versions of a protocol. Four closed the old one. Their daemons stayed `not-serving`, and all 14 refused samples for the 130 s that were watched, in two runs of two. With no poller closed all served. Under b4fec10 the four were offered again within 5 s, and all served at the next look, 55 s later.
+Each of 14 real applications attached two pollers to its daemon, for two versions of a protocol. Four closed the old one. Their daemons stayed `not-serving`, and all 14 refused samples for the 130 s that were watched, in two runs of two. b4fec10 recovered.
 
 ## Cause
 
-`Close` calls `SetServing(false)`. The other poller's lease offers a daemon only once in each of its runs, so that it undoes no `Leave`. It can't tell a `Leave` from another poller's `Close`.
+`Close` called `SetServing(false)`. The other poller's lease offers a daemon only once in each of its runs, so that it undoes no `Leave`. It can't tell a `Leave` from another poller's `Close`.
 
-By the code, `SetServing(true)` on the client or a restart of either program ends it.
+## Fix
 
-No fix was tried. `Close` could leave a mark that `Leave` does not, such as standby, for the other poller to see. The old bug cost votes at every leave, and this one needs two pollers on one daemon, so its fix stays.
+A daemon publishes one host, so its pollers are in one process. They know of each other by the node's ID, and only the last withdraws the node.
+
+Standby as a mark of `Close` was not built. A poller that syncs sets the same mark, and so does a node that answers no polls of its own, so a `Leave` would be undone again.
 
 ## Test
 
-`TestClosingOnePollerWithdrawsTheNodeOfAnother`.
+`TestOnlyTheLastPollerOfANodeWithdrawsIt`, `TestClosingOnePollerUndoesNoLeave` and `TestAPollerThatAttachesWhileTheLastClosesKeepsTheNode`.
+
+## Cost
+
+Two processes can share a daemon only with one key and a forwarded port. If the old one closes after the new one has attached, the new one must call `SetServing(true)` on its client.

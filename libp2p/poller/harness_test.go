@@ -2,6 +2,7 @@ package poller
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"iter"
 	"log/slog"
@@ -36,6 +37,8 @@ type script struct {
 	offered atomic.Bool
 	ipv6    atomic.Bool
 }
+
+func (s *script) id() peersample.ID { return sha256.Sum256(fmt.Appendf(nil, "%p", s)) }
 
 func (s *script) Stream(ctx context.Context, _ peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
@@ -72,7 +75,7 @@ func (s *script) SetStandby(_ context.Context, standby bool, expiry time.Duratio
 }
 
 func (s *script) describe(context.Context) (facts, error) {
-	return facts{time.Hour, peersample.Families{IPv4: true, IPv6: s.ipv6.Load()}}, nil
+	return facts{s.id(), time.Hour, peersample.Families{IPv4: true, IPv6: s.ipv6.Load()}}, nil
 }
 
 func (*script) close() error { return nil }

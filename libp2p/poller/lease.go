@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
+
+	"github.com/tessellate/peersample"
 )
 
 const (
@@ -28,6 +30,8 @@ type lease struct {
 	// offered is when the node that has been offered was last seen, or zero. Only one that has started
 	// since is offered anew, or each renewal would undo a Leave.
 	offered time.Time
+	// node is the last that was seen.
+	node peersample.ID
 }
 
 func newLease(h host.Host, s sampler, serving bool, log *slog.Logger) *lease {
@@ -77,6 +81,8 @@ func (l *lease) tell(listening bool) error {
 	if err != nil {
 		return err
 	}
+	l.node = node.id
+	holders.enter(l, l.node)
 	seen, deaf := time.Now(), listenIn(l.host, node.families)
 	if l.serving.Load() {
 		err = l.sampler.SetStandby(ctx, false, leaseTerm)
@@ -92,7 +98,15 @@ func (l *lease) tell(listening bool) error {
 	return errors.Join(err, deaf)
 }
 
+// withdraw takes the node out of samples, unless another poller holds it.
 func (l *lease) withdraw(ctx context.Context) error {
 	l.offered = time.Time{}
-	return l.sampler.SetServing(ctx, false, 0)
+	if holders.remove(l); holders.has(l.node) {
+		return nil
+	}
+	err := l.sampler.SetServing(ctx, false, 0)
+	if holders.has(l.node) { // one has attached meanwhile, and its offer may have come first
+		return l.sampler.SetServing(ctx, true, 0)
+	}
+	return err
 }

@@ -120,8 +120,8 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 	return p, nil
 }
 
-// Close takes the node out of others' samples, and closes the connections that the
-// poller opened and the node that Start embedded. The host keeps running.
+// Close takes the node out of others' samples, unless another poller of this process uses it. It closes
+// the connections that the poller opened and the node that Start embedded. The host keeps running.
 func (p *Poller) Close() error { return p.close() }
 
 // SetServing says whether the application can vote. Say no during a sync: the node is then on

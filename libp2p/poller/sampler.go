@@ -29,6 +29,7 @@ type sampler interface {
 
 // facts are what the lease needs of a node's status.
 type facts struct {
+	id       peersample.ID
 	uptime   time.Duration
 	families peersample.Families
 }
@@ -75,7 +76,7 @@ func (e embedded) SetStandby(_ context.Context, standby bool, expiry time.Durati
 
 func (e embedded) describe(context.Context) (facts, error) {
 	status := e.Status()
-	return facts{status.Uptime, status.Families}, nil
+	return facts{status.ID, status.Uptime, status.Families}, nil
 }
 
 func (e embedded) close() error { return e.Close() }
@@ -123,7 +124,8 @@ func (a attached) describe(ctx context.Context) (facts, error) {
 		return facts{}, fmt.Errorf("%w: start it with %s", errNotPublished, strings.Join(daemonFlags(a.port, a.key), " "))
 	}
 	families := status.GetFamilies()
-	return facts{status.GetUptime().AsDuration(), peersample.Families{IPv4: slices.Contains(families, "ipv4"), IPv6: slices.Contains(families, "ipv6")}}, nil
+	id, err := peersample.ParseID(status.GetId())
+	return facts{id, status.GetUptime().AsDuration(), peersample.Families{IPv4: slices.Contains(families, "ipv4"), IPv6: slices.Contains(families, "ipv6")}}, err
 }
 
 func (attached) close() error { return nil }

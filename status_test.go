@@ -15,19 +15,17 @@ import (
 
 func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		n := m.cluster(12)[3]
+		n := m.cluster(11)[3]
+		// Only a stranger's call shows that the node is reachable, and it may have been the first to call each of the others.
+		m.start(testAddress(11), Config{Private: true, Seeds: []string{n.addr.String()}})
 		time.Sleep(30 * time.Second)
 		before := n.logs.String()
 		time.Sleep(2 * time.Minute)
-		// In a network too small to have strangers, this one line comes only after a minute.
-		const reachable = "others can reach this node"
 		after := n.logs.String()
-		for line := range strings.Lines(after[len(before):]) {
-			if !strings.Contains(line, reachable) {
-				t.Errorf("a settled node logged: %s", line)
-			}
+		if after != before {
+			t.Errorf("a settled node logged: %s", after[len(before):])
 		}
-		if strings.Count(after, reachable) != 1 || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
+		if strings.Count(after, "others can reach this node") != 1 || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
 			t.Errorf("log:\n%s", after)
 		}
 		s := n.Status()

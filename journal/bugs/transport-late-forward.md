@@ -10,9 +10,13 @@ Among 20 embedded nodes on a custom `Transport`, three homes forwarded their por
 
 A home announces itself once a stranger has got in. In a small network it has soon called every peer, so only a knock from another port can be a stranger. A `Transport` has one port. The home then gets the same packets whether its port is open or not.
 
-## What was considered
+The same holds for a home whose seeds can't send it a stranger [as it starts](transport-home-calls-first.md): they are down, or have no peers yet.
 
-Not calling some peer for five minutes would make it a stranger, but would also take it out of the home's draws. Announcing without proof would announce every closed home. Neither was built. `advertise` or `port-mapping` at the home avoids it.
+## Why no fix is left
+
+A stranger is a peer that the home has not called for five minutes, and a fair draw calls each of 20 peers about once a second.
+
+Not calling some peer for five minutes would make it a stranger, but would also take it out of the home's draws. Announcing without proof would announce every closed home. The first biases samples and the second breaks the promise that a closed home is not announced, so neither was built. `advertise` or `port-mapping` at the home avoids it.
 
 ## Test
 

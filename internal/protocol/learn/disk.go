@@ -75,7 +75,7 @@ func (l *Learner) readDisk() {
 	if l.settled() || d.taken && l.hasServed {
 		d.firsts, d.further = nil, nil
 	}
-	if d.taken || len(d.firsts) == 0 || l.x.Now() < d.due {
+	if d.taken || len(d.firsts) == 0 || l.x.Now() < d.due || l.self.SparesStrangers(l.need.Prefixes) {
 		return
 	}
 	d.due = l.x.Now() + diskRetry

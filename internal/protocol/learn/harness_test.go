@@ -55,7 +55,8 @@ func newRigAt(t *testing.T, address prefix.Host, saved ...prefix.Host) *rig {
 	x.Begin(r.now, r)
 	memory := memory.New(memory.Capacity, random)
 	v := view.New(x, memory, nil, 20, view.Hooks{})
-	r.Learner = New(x, memory, v, presence.New(x, v, presence.Config{Advertise: address}), Config{Saved: saved, Appeared: func(prefix.Host) {}})
+	self := presence.New(x, v, presence.Config{Advertise: address, Knock: func(prefix.Host) {}})
+	r.Learner = New(x, memory, v, self, Config{Saved: saved, Appeared: func(prefix.Host) {}})
 	r.needs = Need{Prefixes: 1000, Answering: 1}
 	return r
 }

@@ -32,6 +32,10 @@ type list struct {
 // pull asks a peer for the hosts that it has just heard from. Report hears
 // SeedCrawling if a list comes, and in any case one other state.
 func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(SeedState)) {
+	if l.self.SparesStrangers(l.need.Prefixes) {
+		report(SeedSilent)
+		return
+	}
 	flags := wire.Long | l.self.PullFlags(peer)
 	// After the crawl, gossip brings the last prefixes six times as fast with a crawl's lists.
 	if l.wantsLongLists() {

@@ -139,7 +139,9 @@ func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
 // that the peer has asked for the node's address.
 func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	p.noteReply(peer)
-	p.answered = true
+	if !p.answered {
+		p.answered, p.began = true, p.x.Now()
+	}
 	if !p.Offered() {
 		return
 	}

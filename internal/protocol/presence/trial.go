@@ -35,6 +35,8 @@ const (
 	// in for a stranger. Some NATs let that in too, but with every peer called about once
 	// a minute, those NATs let in everyone.
 	tinyNetwork = 1024
+	// spareTime is enough for a seed to have a stranger sent over far links.
+	spareTime = 1500 * time.Millisecond
 )
 
 // trial holds what peers have shown of the node's addresses.
@@ -46,8 +48,9 @@ type trial struct {
 	// echoed is the last reply to say that a packet came from the candidate,
 	// and visited the last challenge to name it.
 	echoed, visited sighting
-	// answered says that some peer has replied.
+	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
+	began    time.Duration
 	// asking paces the node's requests for help.
 	asking limit.Bucket
 }
@@ -77,6 +80,7 @@ func (s sighting) of(h prefix.Host) time.Duration {
 
 func newTrial(now time.Duration) trial {
 	return trial{
+		began:  now,
 		doors:  [families]door{{entered: longAgo}, {entered: longAgo}},
 		asking: limit.NewBucket(now, eagerRate, eagerBurst),
 	}
@@ -155,6 +159,13 @@ func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 		return false
 	}
 	return p.mayAsk(entered)
+}
+
+// SparesStrangers reports whether the node should call nobody but its seeds for now. The peers of a node that
+// can't knock seldom can. In a tiny network it has soon called them all, and none is left to be its stranger.
+func (p *Presence) SparesStrangers(required float64) bool {
+	needsOne := p.advertised.IsZero() && p.bound == [families]prefix.Host{} && p.doors[ipv4].entered == longAgo
+	return needsOne && p.introducer.knock == nil && required < tinyNetwork && p.x.Now() < p.began+spareTime
 }
 
 // wantsVisit reports whether to ask a peer to ping the candidate. Wanted says that

@@ -34,14 +34,14 @@ func (n *Node) state(withMemory bool) (s store.State) {
 
 // restored returns a saved memory with its usual size in the unit of the rules in force, which may have changed since.
 func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
-	live, weight := saved.Live, saved.Weight
+	change := reach.Regrouping{Live: saved.Live, Before: saved.Weight, After: p.Rules.Weigh(saved.Hosts.All)}
 	if saved.Floor > 0 && p.ASMap != nil {
-		// Format 2 tells neither. The cautious reading is that the node had this map, and that all its hosts were live.
+		// Format 2 has no weight. The cautious reading is that the node had this map, and that all its hosts were live.
 		former := p.ASMap.FormerCap(p.Rules, saved.Floor)
-		weight = former.Weigh(saved.Hosts.All)
-		live = weight
+		change.Before = former.Weigh(saved.Hosts.All)
+		change.Live = change.Before
 	}
-	usual := reach.Usual{All: saved.Usual, Served: saved.Served}.Convert(live, weight, p.Rules.Weigh(saved.Hosts.All))
+	usual := reach.Usual{All: saved.Usual, Served: saved.Served}.Convert(change)
 	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual.All, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: usual.Served, Accepted: saved.Accepted}
 }
 

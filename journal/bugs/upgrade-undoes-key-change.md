@@ -22,7 +22,7 @@ It also costs this: a node of b4fec10 that took [an old draft](old-draft-revives
 
 A new node that starts from file 2 does not know which list that replaced. The change and an old draft then differ in nothing: each lacks `publishers-at`, names a key that is new to the node, and has the signatures in force. Taking both failed all four cases of `TestAnOldDraftUnderALaterSerialUndoesNoChange`. So it refuses both, and warns that its peers have another file. The next file with a higher `publishers-at` reaches it, if enough of its publishers sign that. b4fec10 can't start from file 2 at all.
 
-The same goes for every node if publishers have skipped the serial before a change. It goes for new and restarted nodes if a change without `publishers-at` followed an everyday file, since b4fec10 has not kept that file. And it goes for a newcomer that fetches the change from a peer of b4fec10, for the same reason. In the tester's mixed network one of two newcomers still missed the key change, and neither node that had reloaded did.
+The same goes for every node if publishers have skipped the serial before a change. It goes for new and restarted nodes if a change without `publishers-at` followed an everyday file, since b4fec10 has not kept that file. And it goes for a newcomer that fetches the change from a peer of b4fec10, for the same reason. In the tester's mixed network one of two newcomers still missed the key change, and neither node that had reloaded did. With the peer of b4fec10 stopped, none did.
 
 A first fix asked less, and [let an older draft in](older-draft-passes-publishers-at.md).
 

@@ -52,7 +52,7 @@ type Memory struct {
 	Serial uint32
 	// Served is for how long Usual was seen, to the second. It is zero in format 1.
 	Served time.Duration
-	// Accepted says that an operator's word has left the node without a usual size.
+	// Accepted says that an operator's word that the network in reach will do still outranks warnings.
 	Accepted bool
 	// Hosts keep their order.
 	Hosts Hosts

@@ -101,7 +101,7 @@ type Snapshot struct {
 	ShrunkAt uint32
 	// Served is for how long it was seen.
 	Served time.Duration
-	// Accepted says that an operator's word has left the node without a usual size.
+	// Accepted says that an operator's word that the network in reach will do still outranks warnings.
 	Accepted bool
 	// Live is how many of the hosts' prefixes last answered.
 	Live float64

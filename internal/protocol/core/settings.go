@@ -4,13 +4,14 @@ import (
 	"cmp"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
 // Only its own operator's word makes a newcomer ignore warnings. Word from a peer may be old, and if it is news it ends them.
 func (c *Core) SetFloors(_ Instant, floors Floors) {
 	if c.gate.Size.SetFloors(floors) && c.spread.Giver().IsZero() {
-		c.gate.Size.Reset()
+		c.gate.Size.Accept()
 	}
 }
 
@@ -50,13 +51,13 @@ func (c *Core) SetFamilies(families prefix.Family) {
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
 	// The usual size is of these hosts, which the memory lacks after a start and in a cut.
-	kept := c.Keep()
-	before, after := c.x.Rules.Weigh(kept.Hosts), rules.Weigh(kept.Hosts)
-	usual := kept.Usual.Convert(kept.Live(before), before, after)
-	// A step of the cap splits few buckets, so the memory has their hosts. And it comes to all nodes at once.
-	if old := c.x.Rules; old.AS != nil && rules.AS != nil && old.Buckets < rules.Buckets && rules.Buckets <= 2*old.Buckets {
-		usual.Served = kept.Usual.Served
-	}
+	kept, old := c.Keep(), c.x.Rules
+	before := old.Weigh(kept.Hosts)
+	usual := kept.Usual.Convert(reach.Regrouping{
+		Live: kept.Live(before), Before: before, After: rules.Weigh(kept.Hosts),
+		// A step of the cap comes to all nodes at once, and must not make them all young.
+		Step: old.AS != nil && rules.AS != nil && old.Buckets < rules.Buckets && rules.Buckets <= 2*old.Buckets,
+	})
 	c.x.Rules = rules
 	c.regroup()
 	c.view.Regroup()

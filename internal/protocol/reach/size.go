@@ -44,16 +44,24 @@ type Usual struct {
 	Accepted bool
 }
 
-// Convert returns a usual size in another unit, given what the remembered hosts weigh in each, and the live prefixes.
+// Regrouping is a change of the unit in which prefixes are counted.
+type Regrouping struct {
+	// Before and After are what the remembered hosts weigh in each unit. Live is how many of Before answer.
+	Live, Before, After float64
+	// Step says that each prefix is split so little that the memory has hosts of all its parts.
+	Step bool
+}
+
+// Convert returns a usual size in another unit.
 //
 // What is live beyond the size, as a crowd that has just come, may be all that a coarser unit merges. So that must not lower it.
 // A finer unit may have many more prefixes than the few hosts that the memory holds of each. Those are learnt at a newcomer's pace.
-func (u Usual) Convert(live, before, after float64) Usual {
-	if before == 0 {
+func (u Usual) Convert(r Regrouping) Usual {
+	if r.Before == 0 {
 		return u
 	}
-	u.All = max(u.All*after/before, min(u.All, min(live, before)*after/before))
-	if after > muchFiner*before {
+	u.All = max(u.All*r.After/r.Before, min(u.All, min(r.Live, r.Before)*r.After/r.Before))
+	if !r.Step && r.After > muchFiner*r.Before {
 		u.Served = 0
 	}
 	return u
@@ -123,9 +131,12 @@ func (s *Size) Floor() int { return s.floors.All }
 // at about the same time, and if all then judged by their first minute, a short visit would halt the network.
 func (s *Size) Reset() {
 	s.shrunkAt = s.floors.ShrunkAt
-	s.accepted, s.calm = true, 0
+	s.Accept()
 	s.Begin(Usual{Served: s.served})
 }
+
+// Accept notes an operator's word that the network in reach will do, whatever its peers warn of.
+func (s *Size) Accept() { s.accepted, s.calm = true, 0 }
 
 // Begin starts the spans afresh from a size and its time served, as when prefixes are regrouped.
 func (s *Size) Begin(u Usual) {

@@ -36,7 +36,7 @@ Honest guests share those few buckets too. So a network with a map counts fewer 
 
 In the two small networks of the last column a tenth of the /16s gets 18%, where it got 12 to 14%. But there one AS could get 42 to 61%, and now gets 4 to 10%.
 
-An attacker in many /24s of guests can keep honest guests from being sampled, as it can a cloud's tenants. A guest's `Prefix.AS` is 4294967295.
+An attacker in many /24s of guests can keep honest guests from being sampled, as it can a cloud's tenants. Among 500 simulated nodes in 400 /16s, one in each /24 of OVH drew 2.1%, and left the least sampled node 6 samples in 2 minutes, where the median had 8,573. A tenth of the /16s drew a mean of 13.0%, and 15.0% at the worst node in 2 minutes. A guest's `Prefix.AS` is 4294967295.
 
 ## What is left
 

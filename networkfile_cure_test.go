@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 var histories = flag.Int("file-histories", 6, "how many random histories of signed files to try")
@@ -20,6 +22,16 @@ var histories = flag.Int("file-histories", 6, "how many random histories of sign
 func (m *memNet) split(n int) {
 	left := func(a *netip.AddrPort) bool { return a.Compare(testAddress(n)) < 0 }
 	m.setMeddler(func(from, to *netip.AddrPort, _ []byte) bool { return left(from) == left(to) })
+}
+
+// awaitFileInForce returns at an instant when the status tells of the node's newest file. One from a peer waits for the sampler's next step.
+func awaitFileInForce(t *testing.T, n *testNode) {
+	t.Helper()
+	await(t, 2*time.Second, "the newest file is in force", func() (inForce bool) {
+		synctest.Wait()
+		n.driver.Do(func(*core.Core, core.Instant) { inForce = n.policy.Chain.Newest() == n.policy.File })
+		return inForce
+	})
 }
 
 // Publishers give any node files with any floor, mistyped seeds, new keys and leaping serials,
@@ -33,7 +45,7 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 				random := rand.New(rand.NewPCG(seed, 0))
 				keys := []publisher{newPublisher(t, 1), newPublisher(t, 2), newPublisher(t, 3), newPublisher(t, 4)}
 				inForceAt := func(n *testNode) (publisher, int) {
-					synctest.Wait() // for files that are on their way
+					awaitFileInForce(t, n)
 					file := n.Status().NetworkFile
 					return keys[slices.IndexFunc(keys, func(k publisher) bool { return k.public == file.Publishers[0] })], int(file.Serial)
 				}

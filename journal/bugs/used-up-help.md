@@ -8,7 +8,7 @@ Among 14 public daemons, one address asked each for a knock ten times a second. 
 
 ## Cause
 
-Knocks and the pings of a guess share one ration at each peer, and a peer that has none left counts as one that stayed away. A prefix had first call on that ration once an hour, and in a small network a home comes to each peer far more often.
+Knocks and the pings of a guess shared one ration at each peer ([they no longer do](knocks-use-up-guesses.md)), and a peer that has none left counts as one that stayed away. A prefix had first call on that ration once an hour, and in a small network a home comes to each peer far more often.
 
 ## Fix
 

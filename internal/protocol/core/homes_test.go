@@ -15,6 +15,8 @@ type homes struct {
 	*world
 	// scattering gives a home's own requests another source port for each peer.
 	scattering bool
+	// rewriting gives them all one other port, which lets in only those who were called from it, unless it is exposed.
+	rewriting, exposed bool
 	// lease is the last byte of the routers' outside addresses, and down cuts their lines.
 	lease uint64
 	down  bool
@@ -36,6 +38,8 @@ func newHomes(t *testing.T, floor int, scattering bool) *homes {
 		nonce wire.Nonce
 	}
 	forwarded := map[flow]bool{}
+	const otherPort = 41_000
+	holes := map[[2]prefix.Host]bool{}
 	h.filter = func(d *datagram) bool {
 		p := d.parse()
 		if d.from.Scope() == prefix.Private {
@@ -45,10 +49,12 @@ func newHomes(t *testing.T, floor int, scattering bool) *homes {
 			home := d.from
 			if d.from = h.outside(int(uint16(home.Lo))); h.scattering && !forwarded[flow{home, p.Nonce}] {
 				d.from.Port = 20_000 + uint16(d.to.Lo>>16)%20_000
+			} else if h.rewriting && !forwarded[flow{home, p.Nonce}] {
+				d.from.Port, holes[[2]prefix.Host{home, d.to}] = otherPort, true
 			}
 		}
 		if home := inside(int(uint16(d.to.Lo>>16)) - 20<<8); h.at[home] != nil {
-			if h.down || d.to.Lo&0xff != h.lease {
+			if h.down || d.to.Lo&0xff != h.lease || d.to.Port == otherPort && !h.exposed && !holes[[2]prefix.Host{home, d.from}] {
 				return false
 			}
 			if d.to.Port == home.Port && p.Kind != wire.Push {
@@ -101,6 +107,53 @@ func TestANetworkOfHomesStartsAndComesBack(t *testing.T) {
 				h.add(i, i < c.open, Config{Saved: n.Snapshot()})
 			}
 			h.await("all serve again", time.Minute, func() bool { return allServe(h.nodes) })
+		})
+	}
+}
+
+func TestANetworkStartsWhereHomesLeaveByOneOtherPort(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ nodes, open int }{{9, 5}, {12, 6}, {16, 8}, {20, 2}, {40, 20}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			h := newHomes(t, RightFloor(c.nodes-1), false)
+			h.rewriting = true
+			for i := range c.nodes {
+				h.add(i, i < c.open, Config{})
+			}
+			h.await("all serve", time.Minute, func() bool { return allServe(h.nodes) })
+		})
+	}
+}
+
+func TestHomesThatMoveToTheirForwardedPortsStopNobody(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ nodes, open int }{{12, 6}, {24, 12}, {40, 20}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			h := newHomes(t, RightFloor(c.nodes-1), false)
+			h.rewriting, h.exposed = true, true
+			for i := range c.nodes {
+				h.add(i, i < c.open, Config{})
+			}
+			routers, forwarding := h.filter, false
+			h.filter = func(d *datagram) bool {
+				passes := forwarding || d.to.Port != inside(0).Port || h.at[d.to] != nil
+				return passes && routers(d)
+			}
+			h.await("all serve", 2*time.Minute, func() bool { return allServe(h.nodes) })
+			h.run(time.Minute, nil)
+			forwarding = true
+			h.run(3*time.Minute, func() {
+				if !allServe(h.nodes) {
+					t.Fatal("a node refuses")
+				}
+			})
+			for host := range h.tally(time.Minute, h.nodes) {
+				if host.Port != inside(0).Port {
+					t.Errorf("%v is still sampled", host)
+				}
+			}
 		})
 	}
 }

@@ -105,12 +105,13 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == p.candidate())
+	return !h.IsZero() && (h == local || h == p.candidate() || h == p.voted && p.x.Now() < p.leaving)
 }
 
-// VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess.
+// VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess,
+// or at the guess from the node's last run.
 func (p *Presence) VotesAt(h, local prefix.Host) bool {
-	return p.Owns(h, local) || p.forwarded && h == p.voted
+	return p.Owns(h, local) || !h.IsZero() && (h == p.guess() || p.forwarded && h == p.voted)
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not

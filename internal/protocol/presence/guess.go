@@ -19,6 +19,8 @@ const (
 	// A peer has comeTime to come. While the lead is none or full, one is asked in each guessPeriod.
 	comeTime    = 2 * time.Second
 	guessPeriod = 5 * time.Second
+	// A node that moves to its guess signs for the old port too for leaveTime, by when its peers know the new one.
+	leaveTime = 30 * time.Second
 )
 
 // guessing is the test of the guess.
@@ -26,6 +28,8 @@ type guessing struct {
 	lead int
 	// forwarded says that the guess works.
 	forwarded bool
+	// leaving is until when the node still signs for the voted port.
+	leaving time.Duration
 	// awaited is the peer that was asked at askedAt, until it has come or is given up.
 	awaited prefix.Host
 	askedAt time.Duration
@@ -80,6 +84,7 @@ func (p *Presence) scoreGuess(points int) {
 	if forwarded := p.lead == sureLead || p.forwarded && p.lead > 0; forwarded != p.forwarded {
 		// Strangers and claims so far may have been for the other port.
 		p.forwarded, p.doors[ipv4], p.claimed = forwarded, door{entered: longAgo}, p.x.Now()
+		p.leaving = p.x.Now() + leaveTime
 		p.Renew()
 	}
 }

@@ -88,6 +88,18 @@ func TestAHomeKeepsItsForwardedPortAloneWhileTheVoteSwings(t *testing.T) {
 	}
 }
 
+func TestAHomeVotesAtItsForwardedPortWhileItTestsThat(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.outside = withPort(home, 41_000)
+		l.run(promised)
+		// Peers hold seats there from its last run.
+		if l.Owns(home, none) || !l.VotesAt(home, none) || l.VotesAt(withPort(home, 1), none) || l.VotesAt(other, none) {
+			t.Errorf("among %d it signs for its guess: %v, and votes there: %v", peers, l.Owns(home, none), l.VotesAt(home, none))
+		}
+	}
+}
+
 func TestLoudCallersLeaveAHomeThePingsOfItsGuess(t *testing.T) {
 	for _, peers := range []int{14, 100, 1000} {
 		l := newLine(t, peers, none)

@@ -16,7 +16,8 @@ const (
 	priorityPeriod = time.Hour
 	priorityBytes  = 4 << 10
 	// Help that involves a third party is given thirdPartyRate times a second, and help
-	// that goes only to the caller's own IP address ownRate times.
+	// that goes only to the caller's own IP address ownRate times. Knocks have a ration of their own,
+	// since a closed port asks for them without end, and a ping that is not sent counts against a guess.
 	thirdPartyRate = 0.1
 	ownRate        = 3
 	// For help of the second kind a prefix has first call again after turnPerPrefix for each that is remembered,
@@ -31,9 +32,9 @@ const (
 // introducer helps other nodes to test and announce their addresses. Attackers want
 // to aim its pings at a third party, so it sends very few.
 type introducer struct {
-	knock                      func(prefix.Host)
-	helped                     limit.Recent
-	introductions, visits, own ration
+	knock                              func(prefix.Host)
+	helped                             limit.Recent
+	introductions, visits, own, knocks ration
 }
 
 // ration bounds something that a node does for its callers: a little for anyone,
@@ -63,16 +64,18 @@ func newIntroducer(x *exchange.Exchange, knock func(prefix.Host)) introducer {
 		introductions: newRation(now, 0, thirdPartyRate, thirdPartyBurst),
 		visits:        newRation(now, 1, thirdPartyRate, thirdPartyBurst),
 		own:           newRation(now, 2, ownRate, ownBurst),
+		knocks:        newRation(now, 3, ownRate, ownBurst),
 	}
 }
 
-// grant takes one help for a caller from a ration, if any is left.
-func (p *Presence) grant(r *ration, caller prefix.Host) bool {
+// turn numbers the spans in which a prefix has first call on help for its own address.
+func (p *Presence) turn() uint64 {
+	return uint64(p.x.Now() / (turnPerPrefix << bits.Len(uint(p.remembered))))
+}
+
+// grant takes one help for a caller from a ration, if any is left. Its prefix has first call once in each turn.
+func (p *Presence) grant(r *ration, caller prefix.Host, turn uint64) bool {
 	now := p.x.Now()
-	var turn uint64
-	if r == &p.introducer.own {
-		turn = uint64(now / (turnPerPrefix << bits.Len(uint(p.remembered))))
-	}
 	first := p.introducer.helped.Add(now, uint64(p.x.Rules.Of(caller)), turn<<8|r.id)
 	if first && r.reserved.Has(now) {
 		r.reserved.Spend(now)
@@ -87,12 +90,12 @@ func (p *Presence) grant(r *ration, caller prefix.Host) bool {
 func (p *Presence) Introduce(caller prefix.Host) {
 	in := &p.introducer
 	if in.knock != nil && p.remembered < tinyNetwork {
-		if p.grant(&in.own, caller) {
+		if p.grant(&in.knocks, caller, p.turn()) {
 			in.knock(caller)
 		}
 		return
 	}
-	if !p.grant(&in.introductions, caller) {
+	if !p.grant(&in.introductions, caller, 0) {
 		return
 	}
 	for range strangersSent {
@@ -110,7 +113,7 @@ func (p *Presence) MayVisit(by, subject prefix.Host) bool {
 		return false
 	}
 	if sameIP(subject, by) {
-		return p.grant(&p.introducer.own, by)
+		return p.grant(&p.introducer.own, by, p.turn())
 	}
-	return p.grant(&p.introducer.visits, by)
+	return p.grant(&p.introducer.visits, by, 0)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -114,6 +115,24 @@ func TestALinkWhoseDelayVariesGetsOverCongestion(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The longer that a link has been full, the later is its next trial.
+func TestALinkWhoseDelayVariesIsSlowToGetOverLongCongestion(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		p.voteFrom(0)
+		p.swingBy(swing{600 * time.Millisecond, time.Second, 3 * time.Second})
+		sound, share := p.uplink, 1.0
+		for lasts := 60 * time.Second; lasts < 100*time.Second && share >= 0.99; lasts += 4 * time.Second {
+			link := congested
+			p.locked(func() { p.uplink = link.carry })
+			time.Sleep(lasts)
+			p.locked(func() { p.uplink = sound })
+			time.Sleep(10 * time.Second)
+			share = p.shareIn(20 * time.Second)
+		}
+		knownbug.Shows(t, "swings-prolong-holding-back", share < 0.99, "it gives %.0f%% of its votes from 10 s after", 100*share)
+	})
 }
 
 func TestALinkThatIsSlowAndLossyHoldsNothingBack(t *testing.T) {

@@ -58,6 +58,8 @@ type puppets struct {
 	timeout               time.Duration
 	counted, countedUntil time.Time
 	asked, inTime         int
+	// lastRepeat is when they ask for the third time.
+	lastRepeat time.Duration
 	// flooder is a caller whose queries are not counted.
 	flooder prefix.Host
 }
@@ -80,7 +82,7 @@ func amongPuppets(t *testing.T, count int, test func(t *testing.T, p *puppets)) 
 	synctest.Test(t, func(t *testing.T) {
 		p := &puppets{
 			t: t, network: wire.NewNetwork("test"), signers: map[prefix.Host]sign.Signer{}, random: rand.New(rand.NewPCG(*puppetSeed, 2)),
-			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{}, timeout: DefaultPollTimeout,
+			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{}, timeout: DefaultPollTimeout, lastRepeat: 600 * time.Millisecond,
 			uplink: func(int) (time.Duration, bool) { return 0, false },
 		}
 		for i := range count {
@@ -243,7 +245,7 @@ func (p *puppets) askFrom(callers []prefix.Host, rate float64) {
 		if from != p.flooder && p.now.Before(p.countedUntil) {
 			p.asked++
 		}
-		for _, at := range []time.Duration{0, 300 * time.Millisecond, 600 * time.Millisecond} {
+		for _, at := range []time.Duration{0, 300 * time.Millisecond, p.lastRepeat} {
 			p.after(at, func() { p.query(from, nonce) })
 		}
 		p.after(time.Duration(p.random.ExpFloat64()/rate*float64(time.Second)), ask)

@@ -1,6 +1,6 @@
 # A voter whose uplink has room takes it for full, and withholds votes
 
-Open for links with a very short queue, and otherwise fixed. Found by a tester of the polls, in the fixes of [varying-delay](varying-delay.md) and [pings-slip-through](pings-slip-through.md).
+Fixed, but for [jumps-mislead-trials](jumps-mislead-trials.md). Found by a tester of the polls, in the fixes of [varying-delay](varying-delay.md) and [pings-slip-through](pings-slip-through.md).
 
 ## How it showed
 
@@ -23,18 +23,19 @@ Only a *trial* proves a link full (`poll/trial.go`). After a high reading the no
 
 The node holds back exactly while that proof stands, and tries again after half of the time for which it has stood, from 4 to 30 s. The rules for overflows, standing delays, brief proofs, relapses and futile rates are gone.
 
-**What stays open.** A second tester found that the trial's own burst overflows a queue of under about 6 kB, whatever the load. With 1 Mbit/s, a queue of 30 ms, a fifth of the link in use and a round trip that swings by 350 to 500 ms, voters gave 72 to 92% of their votes. Before trials they gave 94 to 99%. A queue of 50 ms, or a steady round trip, shed nothing. Spreading the burst over several steps was not tried.
+A second tester found that the trial's own burst overflows a queue of under about 6 kB, whatever the load. With 1 Mbit/s, a queue of 30 ms, a fifth of the link in use and a round trip that swings by 350 to 500 ms, voters gave 72 to 92% of their votes. A policer's burst of 20 packets did the same. So a third ping follows 62 ms after the burst, and a probe counts as proof only if that one too is lost or late (`poll/probe.go`). A short queue with room has drained by then. The same voters now shed nothing, and give 98 to 99% at the default timeout.
 
 ## Tests
 
-`TestALinkWithRoomAndAShortQueueIsTakenForFull` shows what is open, as an expected failure. `poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and five of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
+`poll_queue_test.go` has short queues and a policer. `poll_false_proof_test.go` has heavy loss, frequent outages, slow links and liars. Those of loss and outages, and five of the slow links, shed thousands of queries without the fix. `TestALinkThatIsSlowAndLossyHoldsNothingBack` replaces a test that allowed one spell of holding back.
 
 ## Cost
 
 - While readings are high on a link with room, a trial about every 8 s delays 3% of the replies, by up to 217 ms. A vote that is so close to its timeout is lost.
 - If such a link then really fills, the first cut can come 8 s later. Recovery from an upload of a minute took 6 to 23 s.
 - A trial overfills a link that is full. One of 0.2 Mbit/s with a queue of 1 s carries 51 to 76% of what fits, where it carried 73 to 89%. The others in the tests lose a few points at most.
-- A delay that jumps between the two pings of two trials in a row is still a false proof, until the next trial. With a jump of 1 s twice in each 1.1 s, that cost 2% of the votes on one seed of 30. The old rule had none there.
+- A short queue still drops the end of a trial's burst. With callers whose repeats all come within the round trip, trials cost 0.4 to 1.5% of the votes.
+- A trial has 36 pings, not 24. Behind a queue of 30 to 70 ms, a link that is really full is proved so up to 2.4 s later, on average. One that is a tenth short behind 50 ms is not proved full at all, and its queue drops the excess. From 100 ms the proof is under 0.1 s later.
 - While one address floods a link of 1 Mbit/s, the others got 90 to 98% of the votes in about a quarter of the runs, and more in the rest.
 
 ## What did not work
@@ -45,3 +46,5 @@ The node holds back exactly while that proof stands, and tries again after half 
 4. Answering the repeats that a trial's own delay brings. They made the next trial's burst three times as large, and proved a link full that was a third used.
 5. Trials without a reading between them. A policer that drops the end of a burst then gave a proof, on one seed of 16.
 6. A trial every 4 s while the ceiling is very low. Its own queue kept the ceiling there.
+7. A third ping after 31 ms. It found short queues full sooner, and gave false proofs in 4 runs of 8 on a link half used, where 62 ms gave 1.
+8. Asking the third ping to be 130 ms late, as the second. A queue of 300 ms then took four trials, and 1 seed of 24 refused rounds.

@@ -1,6 +1,6 @@
 # After real congestion, a swinging delay keeps a voter holding back
 
-Fixed. Found while fixing [varying-delay](varying-delay.md), in virtual time only.
+Open, but bounded to about 30 s. Found while fixing [varying-delay](varying-delay.md), in virtual time only.
 
 ## How it showed
 
@@ -12,12 +12,14 @@ While the node had proof that its link was full, it took each delay for its own 
 
 ## Fix
 
-A node that holds back repeats the [trial](false-proof-of-overflow.md) with all that it is asked, and stops at once if the link carries that. It does so within 4 s if seven cuts in a row have not helped, and otherwise within half of the time for which it has held back, or 30 s.
+A node that holds back repeats the [trial](false-proof-of-overflow.md) with all that it is asked, and stops at once if the link carries that. It does so within 4 s if five cuts in a row have not helped, or if the last trial timed the link differently from the one before, as a jump of the delay makes it do, and otherwise within half of the time for which it has held back, or 30 s.
 
-## Test
+**What stays open.** After a trial that rightly found the link full, the next comes after half of the time for which it has been full. If the congestion ends just then, and the delay is never high for five readings in a row, the node holds back until that trial. The test's swing of 1 s so takes 14 s, not 10, on 1 seed of 100. With seven cuts and no regard to the timing it was 2 of 40. A trial every 8 s was tried, and left a thin link 40% of what fits.
 
-`TestALinkWhoseDelayVariesGetsOverCongestion` has five swings, and wants 99% of the votes after 10 or 20 s. The first gave 51% without the fix.
+## Tests
+
+`TestALinkWhoseDelayVariesIsSlowToGetOverLongCongestion` shows what is open, as an expected failure. `TestALinkWhoseDelayVariesGetsOverCongestion` has five swings, and wants 99% of the votes after 10 or 20 s. The first gave 51% without the fix.
 
 ## Cost
 
-See [false-proof-of-overflow](false-proof-of-overflow.md). A trial that meets a jump of the delay settles nothing. The next can be 30 s later: 2 of 120 runs of the test took over its 20 s. So did 1 of 14 with a jump of 1 s twice in each 1.1 s.
+See [false-proof-of-overflow](false-proof-of-overflow.md).

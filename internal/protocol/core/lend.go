@@ -24,16 +24,16 @@ func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	return poll.New(poll.Config{
 		Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out,
 		Witnesses: c.pickWinners,
-		Ping: func(now Instant, to prefix.Host, answered func(time.Duration)) {
+		Ping: func(now Instant, to prefix.Host, patience time.Duration, answered func(time.Duration)) {
 			c.x.Begin(now, out)
-			c.pingWinner(to, answered)
+			c.pingWinner(to, patience, answered)
 		},
 	}, now)
 }
 
 // pingWinner times a round trip. The flag keeps the peer from taking it for a ping that it has asked for.
-func (c *Core) pingWinner(to prefix.Host, answered func(time.Duration)) {
-	c.x.Ask(exchange.Request{Kind: wire.Ping, To: to, Flags: wire.Seat, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
+func (c *Core) pingWinner(to prefix.Host, patience time.Duration, answered func(time.Duration)) {
+	c.x.Ask(exchange.Request{Kind: wire.Ping, To: to, Flags: wire.Seat, Tries: exchange.Once, Aside: true, Patience: patience, Done: func(r *exchange.Reply) {
 		if r != nil {
 			answered(r.Took)
 		}

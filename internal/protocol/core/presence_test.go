@@ -403,7 +403,7 @@ func TestThePingsOfBusyVotersDoNotMoveAHomeToAClosedPort(t *testing.T) {
 		w.run(3*time.Minute, func() {
 			for _, voter := range voters {
 				voter.x.Begin(w.now, voter)
-				voter.pingWinner(r.outside, func(time.Duration) {})
+				voter.pingWinner(r.outside, 0, func(time.Duration) {})
 			}
 			if at := home.self.Address(); at != r.outside {
 				t.Fatalf("among %d it has moved to %v", size, at)

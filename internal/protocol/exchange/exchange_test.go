@@ -20,6 +20,19 @@ func TestSilenceEndsARequestOnce(t *testing.T) {
 	}
 }
 
+func TestAPatientRequestTakesALateReplyAndStillEnds(t *testing.T) {
+	asker, peer := newEnd(1), newEnd(2)
+	ping := Request{Kind: wire.Ping, To: peer.host, Tries: Once, Patience: 30 * time.Second}
+	late := asker.ask(ping)
+	asker.pass(25 * time.Second)
+	asker.receive(peer.receive(asker.take()...)...)
+	unanswered := asker.ask(ping)
+	asker.pass(31 * time.Second)
+	if late.reply == nil || unanswered.calls != 1 || len(asker.sent) != 1 {
+		t.Errorf("got %+v and %+v, and %d packets for the second", late, unanswered, len(asker.sent))
+	}
+}
+
 func TestSlowRepliesMakeANodeRepeatLessAndWaitLonger(t *testing.T) {
 	asker, peer := newEnd(1), newEnd(2)
 	silence := func() (sent int, waited time.Duration) {

@@ -49,6 +49,8 @@ type Request struct {
 	// Body is that of a Fetch.
 	Body  []byte
 	Tries Tries
+	// Patience keeps the request open for so long, if its tries end sooner.
+	Patience time.Duration
 	// Aside keeps the request from counting toward Slow. Many quick ones would hide that the others are late.
 	Aside bool
 	// Moot, if set, reports that a reply is no longer worth a repeat.
@@ -244,6 +246,8 @@ func (x *Exchange) retryRequests() {
 		r := &q.open[i]
 		switch {
 		case r.answered || x.now < r.due:
+		case int(r.tries) == len(waits) && x.now < r.sent+r.Patience:
+			r.due = r.sent + r.Patience
 		case int(r.tries) == len(waits):
 			if r.Kind == wire.Pull {
 				x.Counters.PullsLost++

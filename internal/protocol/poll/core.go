@@ -70,8 +70,8 @@ type Config struct {
 	// Witnesses picks so many of the peers that the sampler has lately drawn, or none if there are too few.
 	// Without it the node never holds back for its uplink.
 	Witnesses func(count int) []prefix.Host
-	// Ping sends one through the Outbox, and calls answered with its round trip.
-	Ping func(now time.Duration, to prefix.Host, answered func(took time.Duration))
+	// Ping sends one through the Outbox, and calls answered with its round trip. It waits for a few seconds, or for patience if that is longer.
+	Ping func(now time.Duration, to prefix.Host, patience time.Duration, answered func(took time.Duration))
 }
 
 // Counters count events since the first use of polls.

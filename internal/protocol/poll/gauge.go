@@ -67,7 +67,7 @@ func (g *gauge) begin(now time.Duration, config *Config) {
 	g.began = now
 	for _, witness := range config.Witnesses(Witnesses) {
 		g.open = r
-		config.Ping(now, witness, func(took time.Duration) { g.noteReply(r, took) })
+		config.Ping(now, witness, 0, func(took time.Duration) { g.noteReply(r, took) })
 	}
 }
 

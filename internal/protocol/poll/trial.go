@@ -8,24 +8,19 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-// Neither delay nor loss says that the node's own replies fill its link. A trial does, and costs no reply. The node
-// gathers its replies for a moment and sends them together, between two pings to each of its witnesses. A link with
-// room carries the second ping as it did the first, however far or lossy it is. On a full link the second
-// is lost, or waits about as long as the replies were gathered for.
+// Neither delay nor loss says that the node's own replies fill its link. A trial does, and sheds no query. The node
+// gathers its replies for a moment and sends them together, and probes what they do to its pings.
 //
-// Chance favours either ping alike, and a peer that is silent has no say. One that lies has one pair's.
+// Chance does not favour a proof, and a peer that is silent has no say. One that lies has one probe's.
 
 const (
 	// trialTime is how long replies are gathered for, or mostGathered are. That is more than the quotas let in meanwhile.
 	trialTime, mostGathered = 7 * GatherTime, 8192
-	// A ping fares worse than its pair if it is answered apartTime later, or never. Both ends' reading
-	// and the node's own spacing of its packets part them by less.
-	apartTime = trialTime * 3 / 5
-	// pairTime is longer than a ping is waited for.
-	pairTime = 5 * time.Second
+	// A link that has been timed is tried with no more replies than it carries in fillTime. A deep queue would keep all the rest.
+	fillTime = 2 * trialTime
+	// A timing is in doubt if it differs from the last by a factor of over steadyTiming. It may have met a jump of the delay.
+	steadyTiming = 1.5
 
-	// Each pair adds to the score, by how its second ping has fared.
-	faredWorse, faredAlike, faredBetter = 2, -1, -4
 	// The link is full from when the score reaches provingScore, which takes two trials, until it is back
 	// at zero. Meanwhile it is at most keptScore, so that one trial can show that there is room again.
 	provingScore, keptScore = 3 * Witnesses, 2 * Witnesses / 3
@@ -41,14 +36,19 @@ const (
 type trial struct {
 	full  bool
 	score int
-	// began is when the last trial did, which is gathering until its replies have been sent.
+	// began is when the last trial did, which is gathering until its replies have been sent. It has served so many queries.
 	began     time.Duration
 	gathering bool
 	gathered  []letter
+	served    int
 	// heard is when a first ping was last answered.
 	heard time.Duration
-	// pairs are those that have yet to be scored.
-	pairs []*pair
+	// probes are those that have yet to be scored, and draining those whose third pings have yet to be sent.
+	probes, draining []*probe
+	// carried is how many replies a second the link took away when it was last timed, or zero. It is too high if some were dropped.
+	carried float64
+	// surprised says that the last trial's timing is in doubt.
+	surprised bool
 }
 
 type letter struct {
@@ -56,18 +56,23 @@ type letter struct {
 	packet   []byte
 }
 
-// pair has when the two pings to a witness were sent, and when each was answered, or Never.
-type pair struct{ sent, first, second time.Duration }
-
 // pause is how long the score puts off the next trial.
 func (t *trial) pause() time.Duration { return time.Duration(-t.score) * alertPause }
+
+// leftDoubt reports whether the last trial of a full link should soon be repeated.
+func (t *trial) leftDoubt() bool { return t.score < keptScore || t.surprised }
 
 // begin starts to gather.
 func (t *trial) begin(now time.Duration) {
 	if now-t.began > scoreTime && !t.full {
-		t.score = 0
+		t.score, t.carried = 0, 0
 	}
-	t.began, t.gathering = now, true
+	t.began, t.gathering, t.served, t.surprised = now, true, 0, false
+}
+
+// admits reports whether a trial is under way that wants one more reply.
+func (t *trial) admits() bool {
+	return t.due() != Never && (t.carried == 0 || float64(t.served) < t.carried*fillTime.Seconds())
 }
 
 // gather keeps a reply if a trial wants it.
@@ -83,47 +88,69 @@ func (t *trial) delayed(at time.Duration) bool {
 	return t.began-alertPause <= at && at < t.began+trialTime
 }
 
-// due returns when the gathered replies must leave, or Never.
+// due returns when the gathered replies or the third pings must leave, or Never.
 func (t *trial) due() time.Duration {
-	if !t.gathering {
-		return Never
+	switch {
+	case t.gathering:
+		return t.began + trialTime
+	case len(t.draining) > 0:
+		return t.draining[0].sent + drainTime
 	}
-	return t.began + trialTime
+	return Never
 }
 
-// send lets the gathered replies go, between the pings.
-func (t *trial) send(now time.Duration, config *Config) {
-	witnesses := config.Witnesses(Witnesses)
-	pairs := make([]*pair, len(witnesses))
-	for i, witness := range witnesses {
-		pairs[i] = &pair{now, Never, Never}
-		config.Ping(now, witness, func(took time.Duration) { pairs[i].first, t.heard = now+took, now+took })
+// advance sends what is due.
+func (t *trial) advance(now time.Duration, config *Config) {
+	switch {
+	case now < t.due():
+	case t.gathering:
+		t.sendBurst(now, config)
+	default:
+		for _, p := range t.draining {
+			p.lag = now - p.sent
+			config.Ping(now, p.witness, probeTime, func(took time.Duration) { p.third = took })
+		}
+		t.draining = nil
+	}
+}
+
+// sendBurst lets the gathered replies go, between the first and the second pings.
+func (t *trial) sendBurst(now time.Duration, config *Config) {
+	var probes []*probe
+	for _, witness := range config.Witnesses(Witnesses) {
+		p := newProbe(now, witness)
+		probes = append(probes, p)
+		config.Ping(now, witness, probeTime, func(took time.Duration) { p.first, t.heard = took, now+took })
 	}
 	for _, l := range t.gathered {
 		config.Outbox.Send(l.from, l.to, l.packet)
 	}
-	for i, witness := range witnesses {
-		config.Ping(now, witness, func(took time.Duration) { pairs[i].second = now + took })
+	untimed := len(t.gathered)
+	for _, p := range probes {
+		config.Ping(now, p.witness, probeTime, func(took time.Duration) {
+			p.second = took
+			if burst := burstTook(probes); burst > 0 && untimed > 0 {
+				t.noteTiming(float64(untimed) / burst.Seconds())
+				untimed = 0
+			}
+		})
 	}
-	t.gathering, t.gathered, t.pairs = false, nil, append(t.pairs, pairs...)
+	t.gathering, t.gathered, t.draining, t.probes = false, nil, probes, append(t.probes, probes...)
 }
 
-// judge scores the pairs whose outcome is known.
+func (t *trial) noteTiming(carried float64) {
+	t.surprised = max(carried, t.carried) > steadyTiming*min(carried, t.carried)
+	t.carried = carried
+}
+
+// judge scores the probes whose outcome is known.
 func (t *trial) judge(now time.Duration) {
-	t.pairs = slices.DeleteFunc(t.pairs, func(p *pair) bool {
-		switch early, late := min(p.first, p.second), max(p.first, p.second); {
-		case early == Never:
-			return now-p.sent > pairTime
-		case late-early < apartTime:
-			t.add(faredAlike)
-		case now-early < apartTime:
-			return false
-		case early == p.first:
-			t.add(faredWorse)
-		default:
-			t.add(faredBetter)
+	t.probes = slices.DeleteFunc(t.probes, func(p *probe) bool {
+		points, known := p.outcome(now)
+		if known {
+			t.add(points)
 		}
-		return true
+		return known
 	})
 	t.full = t.full && (t.score > 0 || now-t.began < verdictTime)
 }
@@ -137,7 +164,7 @@ func (t *trial) add(points int) {
 
 // acquit ends the proof. One more trial can renew it.
 func (t *trial) acquit() {
-	if t.full {
+	if t.carried = 0; t.full {
 		t.full, t.score = false, provingScore/2
 	}
 }

@@ -19,13 +19,14 @@ import (
 const (
 	// A link is strained while one of the last keptReadings was high.
 	keptReadings = 5
-	// After futileCuts in a row the delay is taken for distance. After settledReadings high ones that prove nothing it is no news.
+	// After futileCuts in a row the delay is taken for distance, if readings still come back in time for a vote.
+	// After settledReadings high ones that prove nothing it is no news.
 	futileCuts, settledReadings = 16, 32
 	// A high reading is followed by at most trialsInARow, which is as many as a proof takes.
 	trialsInARow = 2
 	// A trial overfills a link that is full. So such a link gets the next after half of the time for which it has been
 	// full, from shortRetrial to longRetrial, or after shortRetrial if doubtfulCuts in a row have not helped or the last left a doubt.
-	shortRetrial, longRetrial, doubtfulCuts = 4 * time.Second, 30 * time.Second, 7
+	shortRetrial, longRetrial, doubtfulCuts = 4 * time.Second, 30 * time.Second, 5
 	// The last drainingCuts have no trial, so that its queue is not taken for distance.
 	drainingCuts = 7
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
@@ -111,12 +112,12 @@ func (u *uplink) short() bool { return u.span.needed+u.before.needed > 0 }
 // suffices reports whether the rate has lately had room for all queries.
 func (u *uplink) suffices() bool { return u.span.refused+u.before.refused == 0 }
 
-// admits reports whether there is room for the reply to a query with this claim. A trial is of all that is asked.
+// admits reports whether there is room for the reply to a query with this claim. A trial goes beyond the rate.
 func (u *uplink) admits(now time.Duration, of claim) bool {
 	if of == extra {
 		now -= burstTime - spareTime
 	}
-	if !u.holding() || u.trial.gathering || u.bucket.Has(now) {
+	if !u.holding() || u.trial.admits() || u.bucket.Has(now) {
 		return true
 	}
 	u.span.refused++
@@ -131,6 +132,7 @@ func (u *uplink) takesEcho(now time.Duration) bool { return now >= u.tenderUntil
 
 func (u *uplink) spend(now time.Duration, echo bool) {
 	u.span.served++
+	u.trial.served++
 	u.bucket.Take(now)
 	if echo {
 		u.credit = max(u.credit-1, 0)
@@ -157,9 +159,7 @@ func (u *uplink) underWay(now, servedAt time.Duration) bool {
 // watchUplink takes readings while the node is asked, and sets the rate by them.
 func (c *Core) watchUplink(now time.Duration) {
 	u := &c.uplink
-	if now >= u.trial.due() {
-		u.trial.send(now, &c.config)
-	}
+	u.trial.advance(now, &c.config)
 	if quiet := now - u.asked; quiet >= quietTime {
 		u.gauge.open, u.highs, u.cuts = nil, 0, 0
 		if quiet >= calmPause {
@@ -209,7 +209,7 @@ func (u *uplink) wantsTrial(now time.Duration) bool {
 	switch since := now - u.trial.began; {
 	case u.cuts >= futileCuts-drainingCuts:
 		return false
-	case u.cuts >= doubtfulCuts, u.holding() && u.trial.score < keptScore:
+	case u.cuts >= doubtfulCuts, u.holding() && u.trial.leftDoubt():
 		return since >= shortRetrial
 	case u.holding():
 		pause := min(max(shortRetrial, (now-u.heldSince)/2), longRetrial)
@@ -247,7 +247,7 @@ func (u *uplink) noteFull(now time.Duration) {
 	u.cuts++
 	share, tender := deepCut, tenderTime
 	switch {
-	case u.cuts >= futileCuts:
+	case u.cuts >= futileCuts && now-u.gauge.latest.began < MaxTimeout:
 		u.gauge.accept()
 		u.gauge.far = true
 		u.ceiling = 0
@@ -288,6 +288,11 @@ func (u *uplink) noteClear(now time.Duration) {
 			u.setRate(resumeShare * u.ceiling)
 		} else {
 			u.setRate(max(u.rate*(1+u.growth()), leastRate))
+		}
+		// A deep queue shows so late that the rate would grow to twice what fits.
+		if most := u.trial.carried; u.ceiling == 0 && most > 0 && u.rate > resumeShare*most {
+			u.ceiling = most
+			u.setRate(max(resumeShare*most, leastRate))
 		}
 	}
 }

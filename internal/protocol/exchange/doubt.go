@@ -15,7 +15,7 @@ import (
 // host gives in reply to a Ping, whose nonce is the token. That takes a second round trip, within
 // the time that the request has anyway.
 
-// lateDoubtTime is how long one late Answer in doubt makes challenges bring their Ping along.
+// lateDoubtTime is how long one late Answer without the token makes challenges bring their Ping along.
 const lateDoubtTime = 20 * time.Second
 
 // doubt is what a challenge has learned of a host that does not return the token.
@@ -30,15 +30,16 @@ type doubt struct {
 // onAnswer passes an Answer on to have its signature checked, once it is known to be the host's.
 func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) Fate {
 	d := &r.doubt
-	if bytes.Equal(p.Path, r.token[:]) || d.known && p.Cookie == d.cookie {
+	hasToken := bytes.Equal(p.Path, r.token[:])
+	if !hasToken && reply.Took >= waits[0] {
+		x.requests.pingsAlongUntil = x.now + lateDoubtTime
+	}
+	if hasToken || d.known && p.Cookie == d.cookie {
 		x.queueAnswer(r, x.readAnswer(r, reply, p))
 		return Taken
 	}
 	if d.held != nil {
 		return Unrequested
-	}
-	if reply.Took >= waits[0] {
-		x.requests.pingsAlongUntil = x.now + lateDoubtTime
 	}
 	d.held = new(x.readAnswer(r, reply, p))
 	// A cookie that is known and differs may have been renewed. Only a repeat asks again, or forgeries would draw Pings.
@@ -49,7 +50,7 @@ func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) Fate {
 }
 
 func (x *Exchange) askCookie(r *request) {
-	x.Call(r.To, &wire.Packet{Kind: wire.Ping, Nonce: r.token})
+	x.Call(r.To, &wire.Packet{Kind: wire.Ping, Flags: wire.Seat, Nonce: r.token})
 }
 
 // onCookie takes the host's reply to the Ping.

@@ -79,11 +79,18 @@ func TestWhoeverLearnsANonceCanSetNothing(t *testing.T) {
 
 // converse runs a challenge of a peer that knows no token, over a link with a round trip.
 func converse(t *testing.T, asker, peer *end, roundTrip time.Duration) *outcome {
+	return converseInOrder(t, asker, peer, roundTrip, func([]letter) {})
+}
+
+// converseInOrder lets the peer reorder the replies of one step.
+func converseInOrder(t *testing.T, asker, peer *end, roundTrip time.Duration, reorder func([]letter)) *outcome {
 	var mail []letter
 	got := asker.ask(Request{Kind: wire.Challenge, To: peer.host, Tries: Insist})
 	for got.calls == 0 {
 		peer.Begin(asker.Now(), outbox{peer})
-		mail = append(mail, asBatcher(t, peer, asker.take())...)
+		replies := asBatcher(t, peer, asker.take())
+		reorder(replies)
+		mail = append(mail, replies...)
 		asker.Begin(asker.Now()+step, outbox{asker})
 		for ; len(mail) > 0 && mail[0].at+roundTrip <= asker.Now(); mail = mail[1:] {
 			asker.read(mail[0])
@@ -105,6 +112,19 @@ func TestAPeerWithoutTokensIsVerifiedOverASlowLink(t *testing.T) {
 	converse(t, asker, peer, 2250*time.Millisecond)
 	if got := converse(t, asker, peer, 2250*time.Millisecond); got.reply == nil {
 		t.Error("the second challenge failed too")
+	}
+}
+
+// The fifth release replies to a Ping at once, and signs at the end of its step.
+func TestASlowLinkKeepsVerifyingPeersWhoseCookieComesFirst(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2250 * time.Millisecond, 3 * time.Second} {
+		asker, peer := newEnd(1), newEnd(2)
+		converse(t, asker, peer, roundTrip)
+		for began := asker.Now(); asker.Now()-began < 4*lateDoubtTime; {
+			if got := converseInOrder(t, asker, peer, roundTrip, slices.Reverse); got.reply == nil {
+				t.Errorf("over %v a challenge failed after %v", roundTrip, asker.Now()-began)
+			}
+		}
 	}
 }
 

@@ -72,7 +72,7 @@ func (p *Presence) testGuess() {
 	}
 }
 
-// NotePing notes a ping. A peer's own router may change its port. One with Seat is a voter's, who sends many unasked.
+// NotePing notes a ping. A peer's own router may change its port. One with Seat was not asked for.
 func (p *Presence) NotePing(from prefix.Host, flags wire.Flags) {
 	if flags&wire.Seat == 0 && !p.awaited.IsZero() && sameIP(from, p.awaited) {
 		p.scoreGuess(1)

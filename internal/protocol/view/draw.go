@@ -126,9 +126,12 @@ func (v *View) reseed(i int) {
 	s := &v.slots[i]
 	s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
 	// A seat that has to start late still ends on time, or a pause would bunch the draws for good.
+	// If it would be too short for that, the next seats make up the rest.
 	if late := v.x.Now() + v.notice() - s.ends; late > stepLag {
-		s.ends, s.term = s.ends+late, max(s.term-late, min(s.term, notice))
+		s.ends, s.behind = s.ends+late, (s.behind+late)%v.tenure
 	}
+	madeUp := min(s.behind, max(s.term-notice, 0))
+	s.term, s.behind = s.term-madeUp, s.behind-madeUp
 	v.tryPrefix(i)
 }
 

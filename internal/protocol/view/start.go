@@ -104,23 +104,37 @@ func (v *View) Begin(proofFrom time.Duration) {
 		v.vacate(i, seated)
 		seated += gap
 	}
-	for k, i := range append(kept, empty...) {
-		v.endBy(i, seated+notice-firstNotice+usual*time.Duration(k+1))
-	}
+	v.stagger(append(kept, empty...), seated+notice-firstNotice)
 	v.tries, v.firstDrawn, v.thin = float64(n), seated-firstNotice+stepLag, true
 	v.ready = now + v.notice() - lead
 }
 
-// endBy shortens a slot's present tenure, or its coming one if it has no holder.
-func (v *View) endBy(i int, end time.Duration) {
+// stagger has the slots' first tenures end one after another from a time on. Winners that were drawn before
+// a pause can't last until their place in that row, so the row moves up, and the others catch up in later tenures.
+func (v *View) stagger(slots []int, from time.Duration) {
+	usual, mostEarly := v.tenure/time.Duration(len(slots)), time.Duration(0)
+	early := make([]time.Duration, len(slots))
+	for k, i := range slots {
+		end := from + usual*time.Duration(k+1)
+		early[k] = end - v.endBy(i, end)
+		mostEarly = max(mostEarly, early[k])
+	}
+	for k, i := range slots {
+		v.slots[i].behind = mostEarly - early[k]
+	}
+}
+
+// endBy shortens a slot's present tenure, or its coming one if it has no holder, and returns when that ends.
+func (v *View) endBy(i int, end time.Duration) time.Duration {
 	s := &v.slots[i]
 	if s.search != nil || s.holder.Prefix == 0 {
 		s.term = min(s.term, end-s.ends)
-		return
+		return s.ends + s.term
 	}
 	s.ends = min(s.ends, end)
 	v.put(i, s.answer())
 	v.awaitContest(i)
+	return s.ends
 }
 
 // vacate empties a slot, whose next holder is to sit from a time.

@@ -99,6 +99,8 @@ type slot struct {
 	ranking Ranking
 	// drawn is when it last tried a prefix, ends when the tenure is over, and term the length of the next.
 	drawn, ends, term time.Duration
+	// behind is by how much pauses have put its seats off.
+	behind time.Duration
 	// search is nil while the slot only holds, as most do.
 	search *search
 	contest

@@ -101,10 +101,9 @@ func (h *held) add(event Event) {
 // dropWhile drops the oldest rounds, and tells their source.
 func (h *held) dropWhile(drop func() bool) {
 	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
-		h.places.giveBack(h.rounds[0].place)
-		if peers := h.rounds[0].Peers; len(peers) > 0 {
-			h.dropped.Add(unseen.Name(peers[0].ID, peers[min(max(h.rounds[0].Distinct, 1), len(peers))-1].ID))
-		}
+		r := h.rounds[0]
+		h.places.giveBack(r.place)
+		h.dropped.Add(unseen.Name(r.Peers, r.Distinct, func(p Peer) [32]byte { return p.ID }))
 	}
 }
 

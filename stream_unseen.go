@@ -49,7 +49,9 @@ func (r *recentRounds) remove(i int) {
 // takeBack undoes the deals of the rounds that have been dropped since its last call.
 func (r *recentRounds) takeBack(d *driver.Driver, hand *core.Client) {
 	for _, name := range r.dropped.Take() {
-		i := slices.IndexFunc(r.rounds, func(round []seated) bool { return unseen.Name(round[0].id, round[len(round)-1].id) == name })
+		i := slices.IndexFunc(r.rounds, func(round []seated) bool {
+			return unseen.Name(round, len(round), func(s seated) [32]byte { return s.id }) == name
+		})
 		if i < 0 {
 			continue
 		}

@@ -72,8 +72,7 @@ func (b *backlog) dropOvertaken() {
 }
 
 func (b *backlog) dropOldest() {
-	if r := b.arrivals[0].Round; r.Distinct > 0 && r.Distinct <= len(r.Peers) {
-		b.dropped.Add(unseen.Name(r.Peers[0].ID, r.Peers[r.Distinct-1].ID))
-	}
+	r := b.arrivals[0].Round
+	b.dropped.Add(unseen.Name(r.Peers, r.Distinct, func(p peersample.Peer) [32]byte { return p.ID }))
 	b.arrivals = b.arrivals[1:]
 }

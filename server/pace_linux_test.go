@@ -125,7 +125,7 @@ func TestRoundsThatWhenDueDropsAreGivenBackToTheDaemonsNode(t *testing.T) {
 	for event, err := range peersample.WhenDue(t.Context(), r.client, peersample.StreamRequest{Request: twenty, Interval: 50 * time.Millisecond}, nil) {
 		check(t, err)
 		await(t, "a round is given back", func() bool { return len(dropped) > 0 })
-		if got := <-dropped; got != unseen.Name(event.Peers[0].ID, event.Peers[19].ID) { // the fake's rounds are all alike
+		if got := <-dropped; got != unseen.Name(event.Peers, 20, func(p peersample.Peer) [32]byte { return p.ID }) { // the fake's rounds are all alike
 			t.Errorf("got %x", got)
 		}
 		break

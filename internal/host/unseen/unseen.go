@@ -14,9 +14,13 @@ const maxRounds = 256
 // Round is known by its peers, since its number can change on the way.
 type Round = [32]byte
 
-// Name joins halves of the IDs of a round's first and last distinct peers.
+// Name joins halves of the IDs of a round's first and last distinct peers, or is zero if it has none.
 // One ID would not do, since it begins one of the recent rounds by chance too often.
-func Name(first, last [32]byte) Round {
+func Name[Peer any](peers []Peer, distinct int, id func(Peer) [32]byte) Round {
+	if distinct < 1 || distinct > len(peers) {
+		return Round{}
+	}
+	first, last := id(peers[0]), id(peers[distinct-1])
 	copy(first[len(first)/2:], last[len(last)/2:])
 	return first
 }
@@ -41,8 +45,11 @@ func Of(ctx context.Context) *List {
 	return l
 }
 
-// Add notes a round that has been dropped.
+// Add notes a round that has been dropped, unless it has no name.
 func (l *List) Add(round Round) {
+	if round == (Round{}) {
+		return
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.rounds = append(l.rounds[max(0, len(l.rounds)+1-maxRounds):], round)

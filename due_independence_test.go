@@ -6,8 +6,6 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // slowReader is busy for so long after one round in every.
@@ -52,6 +50,7 @@ func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) 
 			{0, 510 * time.Millisecond, 1}, {time.Second, 350 * time.Millisecond, 1}, {MaxAhead, 510 * time.Millisecond, 1},
 			{time.Second, 2 * time.Second, 10}, {2 * time.Second, 2 * time.Second, 10}, {MaxAhead, 2 * time.Second, 20}, {MaxAhead, 6 * time.Second, 15},
 		},
+		750: {{2 * time.Second, 2 * time.Second, 10}, {MaxAhead, 2 * time.Second, 20}},
 		400: {{MaxAhead, 510 * time.Millisecond, 1}},
 	} {
 		for _, reader := range readers {
@@ -64,11 +63,4 @@ func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) 
 			})
 		}
 	}
-}
-
-func TestStallingReaderOfWhenDueMeetsTooFewPeersOfAMiddlingNetwork(t *testing.T) {
-	amongPuppets(t, 750, func(t *testing.T, p *puppets) {
-		least := min(slowReader{2 * time.Second, 2 * time.Second, 10}.meets(t, p), slowReader{MaxAhead, 2 * time.Second, 20}.meets(t, p))
-		knownbug.Shows(t, "slow-whendue-repeats", least < 0.98, "it meets %.3f", least)
-	})
 }

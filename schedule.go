@@ -229,7 +229,9 @@ func (s *scheduler) dropStale() {
 			return false
 		}
 		if p.refusal == nil {
-			p.end(p.shown)
+			if p.end(p.shown); p.shown {
+				p.running.Discount() // its reader may have acted on those votes, or have waited for the result
+			}
 			p.refusal, p.arrived = ErrExpired, nil
 		}
 		return !p.shown

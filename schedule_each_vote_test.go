@@ -5,8 +5,6 @@ import (
 	"net/netip"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // shareMet returns how many peers each 20 rounds in a row hold, as a share of what independent rounds of that size would.
@@ -28,8 +26,8 @@ func shareMet(rounds [][]netip.AddrPort, peers int) float64 {
 
 var eachOfTwenty = PollSchedule{PollRequest: askTwenty, EachVote: true}
 
-// earlyQuorums returns the first 15 voters of many polls. Its reader stalls after every other.
-func earlyQuorums(t *testing.T, p *puppets, stall time.Duration) (quorums [][]netip.AddrPort) {
+// earlyQuorums returns so many first voters of many polls. Its reader stalls after every other.
+func earlyQuorums(t *testing.T, p *puppets, votes int, stall time.Duration) (quorums [][]netip.AddrPort) {
 	arrived := map[uint64][]netip.AddrPort{}
 	for event, err := range p.Polls(t.Context(), eachOfTwenty) {
 		if err != nil {
@@ -38,7 +36,7 @@ func earlyQuorums(t *testing.T, p *puppets, stall time.Duration) (quorums [][]ne
 		if event.Arrived == nil {
 			continue
 		}
-		if arrived[event.Number] = append(arrived[event.Number], event.Arrived.Peer.Addr); len(arrived[event.Number]) != 15 {
+		if arrived[event.Number] = append(arrived[event.Number], event.Arrived.Peer.Addr); len(arrived[event.Number]) != votes {
 			continue
 		}
 		if quorums = append(quorums, arrived[event.Number]); len(quorums) == 1200 {
@@ -54,27 +52,37 @@ func earlyQuorums(t *testing.T, p *puppets, stall time.Duration) (quorums [][]ne
 // The first voters are the quickest peers, so they are measured against those of a reader that never stalls.
 func TestAReaderThatActsOnAnEarlyQuorumAndThenStallsHasIndependentVoters(t *testing.T) {
 	const peers = 1000
-	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
-		prompt, stalling := shareMet(earlyQuorums(t, p, 0), peers), shareMet(earlyQuorums(t, p, 2*time.Second), peers)
-		if t.Logf("its quorums meet %.3f, and a prompt reader's %.3f", stalling, prompt); stalling < 0.98*prompt {
-			t.Error("that is over 2% fewer")
-		}
-	})
+	for name, votes := range map[string]int{"15 carry a poll": 15, "6 defeat it": 6} {
+		t.Run(name, func(t *testing.T) {
+			amongPuppets(t, peers, func(t *testing.T, p *puppets) {
+				prompt, stalling := shareMet(earlyQuorums(t, p, votes, 0), peers), shareMet(earlyQuorums(t, p, votes, 2*time.Second), peers)
+				if t.Logf("its quorums meet %.3f, and a prompt reader's %.3f", stalling, prompt); stalling < 0.98*prompt {
+					t.Error("that is over 2% fewer")
+				}
+			})
+		})
+	}
 }
 
-func TestAReaderThatStallsAtASingleVoteHasResultsThatRepeat(t *testing.T) {
+func TestAReaderThatStallsAtASingleVoteHasIndependentResults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("needs thousands of polls")
 	}
+	t.Run("the first", func(t *testing.T) { stallAtVote(t, 1) })
+	t.Run("a late one", func(t *testing.T) { stallAtVote(t, 12) })
+}
+
+func stallAtVote(t *testing.T, nth int) {
 	const peers = 2500
 	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
 		var results [][]netip.AddrPort
-		stalledAt := 0
+		stalledAt, arrived := 0, map[uint64]int{}
 		for event, err := range p.Polls(t.Context(), eachOfTwenty) {
+			arrived[event.Number]++
 			switch {
 			case err != nil:
 				t.Fatal(err)
-			case event.Arrived != nil && len(results)%2 == 0 && len(results) != stalledAt:
+			case event.Arrived != nil && arrived[event.Number] >= nth && len(results)%2 == 0 && len(results) != stalledAt:
 				stalledAt = len(results)
 				time.Sleep(2 * time.Second)
 			case event.Votes != nil:
@@ -88,7 +96,8 @@ func TestAReaderThatStallsAtASingleVoteHasResultsThatRepeat(t *testing.T) {
 				break
 			}
 		}
-		share := shareMet(results, peers)
-		knownbug.Shows(t, "each-vote-stalls-repeat", share < 0.98, "its results meet %.3f of the peers of independent ones", share)
+		if share := shareMet(results, peers); share < 0.98 {
+			t.Errorf("its results meet %.3f of the peers of independent ones", share)
+		}
 	})
 }

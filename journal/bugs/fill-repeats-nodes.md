@@ -18,7 +18,7 @@ A seat that is dealt twice within 20 rounds repeats its node, where a fresh draw
 
 ## Fix
 
-Under 840 live prefixes a round no longer goes by the line of turns. It picks among the prefixes that have a rested seat (`view/small.go`), so no turn is lost and no seat comes early. That alone leaves an excess of 3 to 4%, since prefixes with many seats are left over for the next rounds. So a prefix's chance falls with its resting seats. Whether a pick is on standby goes by the seats alone. A client that mixes sizes [stays with the line](picks-tilt-small-rounds.md).
+Under 100 prefixes ([at first 840](mixed-sizes-repeat-nodes.md)) a round no longer goes by the line of turns. It picks among the prefixes that have a rested seat (`view/small.go`), so no turn is lost and no seat comes early. That alone leaves an excess of 3 to 4%, since prefixes with many seats are left over for the next rounds. So a prefix's chance falls with its resting seats. Whether a pick is on standby goes by the seats alone. A client that mixes sizes [stays with the line](picks-tilt-small-rounds.md).
 
 The excess by nodes, in a model of the dealing alone, with four nodes in each prefix:
 
@@ -35,15 +35,14 @@ A full undo would also give attackers 17% of small rounds again. The other rows 
 
 ## Cost
 
-Among 32 prefixes, neighbouring rounds now share about 3% more prefixes than distant ones, where they shared as many. A tester's checker, which allows 2%, flags that. Over all pairs of 20 rounds, which is what the manual states, a second tester measured 0.9%.
-
 Two fitted numbers, and a sort of the seated prefixes for each round. Slower clients and smaller rounds can share up to about 5% *fewer* nodes than chance, which does a quorum no harm.
 
 ## What did not work
 
+- Counting all resting seats alike. Among 32 prefixes, neighbouring rounds shared 2.9% more prefixes than chance, which a tester's checker flagged. Now a seat counts up to double while its deal is recent. In the model they share 2.0% more, and those up to three apart 1.4%.
 - Taking the filled prefix's seat whose turn is soonest gave 8.3% and 5.0%, and small rounds were 15.6% hostile among peers on standby.
 - Giving every prefix with a rested seat the same chance suits rounds of 20. But single samples then repeated up to a third less than chance.
 
 ## Tests
 
-`TestRoundsOfASmallNetworkShareAsManyNodesAsIndependentOnes`, in which the old code had up to 68%, and `TestPickingPrefixesFavoursNoMixOfFlags`.
+`TestRoundsOfASmallNetworkShareAsManyNodesAsIndependentOnes`, in which the old code had up to 68%, `TestNeighbouringRoundsOfASmallNetworkShareAsManyPrefixesAsIndependentOnes`, and `TestPickingPrefixesFavoursNoMixOfFlags`.

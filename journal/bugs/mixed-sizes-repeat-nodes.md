@@ -1,19 +1,48 @@
 # In a small network, a client that mixes sizes of rounds meets nodes again too soon
 
-Open. It is what the fix for [picks-tilt-small-rounds](picks-tilt-small-rounds.md) leaves of [fill-repeats-nodes](fill-repeats-nodes.md).
+Open under 100 prefixes that have four nodes or more each, and mended for the rest. It is what the fix for [picks-tilt-small-rounds](picks-tilt-small-rounds.md) left of [fill-repeats-nodes](fill-repeats-nodes.md).
 
 ## How it shows
 
-A modelled client takes a single sample between its rounds of 20, among prefixes of four nodes. The pairs among 20 of those rounds share 7 to 8% more nodes than chance among 24, 36, 60 or 400 prefixes, and 2.5% among 120. The manual allows 2%.
+A modelled client takes a single sample between its rounds of 20, at 80 samples a second. The table says how many more nodes the pairs among 20 of those rounds share than chance. The manual allows 2%. Luck moves a figure by half a point, and by a point or two among 400 prefixes or with 20 nodes in each.
+
+| Prefixes | 24 | 36 | 60 | 120 | 400 |
+|---|---|---|---|---|---|
+| Four nodes each, before | 8.0% | 7.4% | 3.9% | 5.6% | 9.5% |
+| Now | 1.3% | 2.3% | 2.6% | 0.8% | 0.6% |
+| 20 nodes each, now | 5.6% | 8.5% | 11% | | |
+
+Without the second rule below, 24 and 36 prefixes of 20 nodes gave 52% and 44%.
 
 ## Cause
 
 Such a client goes by the line of turns, in which a seat whose prefix the round already has loses its turn. So it is through the view in under 20 rounds.
 
-## Why it is open
+## What was mended
 
-Each rule that kept those turns left attackers' seats over for the small rounds, which is worse. An application can give each size a client or stream of its own.
+- Under 840 prefixes, the seats that have rested for 20 rounds go first in the line. There are enough of those from about 60 prefixes on. So picking is now only for under 100.
+- Under 100, a prefix's turn goes to whichever of its seats has been in no round for longest (`passTurns`).
 
-## Test
+Neither lets a holder move its prefix's turns, so nothing is left over for small rounds.
 
-`TestRoundsOfMixedSizesRepeatTheNodesOfSharedPrefixes`.
+## What is left, and what failed
+
+By chance a prefix gets more turns than it has seats, and must then repeat a node. Picking avoids that, but favours attackers in a round of another size. An application can give each size a client or stream of its own.
+
+These were modelled among 30 prefixes of 20 nodes, for rounds of one size, where picking gives under 1%:
+
+| Rule | Excess |
+|---|---|
+| The two rules above for every client, and no picking, which is 100 lines less | 5.7% |
+| And the seat first that would otherwise end with a sample unused | 4.2% |
+| And passing over a prefix with no rested seat, once for each lost turn | 2.6%, but 6.5% among 60 |
+
+The first rule was also tried in large networks. It failed `TestRoundIsNoCopyOfAnEarlierOne`.
+
+## Cost
+
+Among 100 to 300 prefixes, rounds exactly 20 apart share more than picking gave them: 9.7 peers for 7.3 among 110, and 6.2 for 5.4 among 300. A client's history takes 7 KB, not 5.
+
+## Tests
+
+`TestRoundsOfMixedSizesShareAsManyNodesAsIndependentOnes` and `TestLostTurnsBringNoSeatBackWithinTwentyRounds`. `TestRoundsOfMixedSizesRepeatTheNodesOfCrowdedPrefixes` shows what is left.

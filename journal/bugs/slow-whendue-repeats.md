@@ -1,6 +1,6 @@
-# A slow reader of WhenDue meets the same peers too often
+# A slow reader of WhenDue met the same peers too often
 
-Open for a reader that looks 2 s or more ahead and stalls often, in a network of about 750 prefixes: it meets 97% as many peers as it should. Mended for the rest. Found while fixing [slow-reader-repeats](slow-reader-repeats.md). It breaks the promise that 20 rounds in a row are as good as independent draws.
+Fixed. Found while fixing [slow-reader-repeats](slow-reader-repeats.md). It broke the promise that 20 rounds in a row are as good as independent draws.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ Among 1,000 nodes, a loop over `WhenDue` with a look-ahead of 1 s took 350, 500 
 
 `WhenDue` must read its source ahead, and drops the rounds that its reader is too late for. They counted as dealt, so the reader went through the view in fewer of the rounds that it saw. And the rounds under way behind a missed one were dealt as if that would be seen, so each miss brings them a round too soon after their peers' last.
 
-## What was mended
+## Fix
 
 - `WhenDue` lists the rounds that it drops, in its stream's context, and the node takes them back before its next deal. The Go client sends the list with the frames of a paced pipe. A round is named by two IDs, since one was another recent round's too often.
 - `WhenDue` also drops a round that is over 60 samples ahead of its place in the order of dealing (`due_places.go`). That goes by counts alone, never by peers.
@@ -30,18 +30,16 @@ On a simulated clock among 1,000 nodes, for 1,200 rounds, with the first alone a
 
 Of 37 such readers the worst met 0.980 among 1,000 nodes, and 0.983 among 400.
 
+Among 750 nodes three still met 0.97, since a round was picked at random among the rested seats, and those taken back did not come first. From 100 prefixes on a round now [goes by the line](mixed-sizes-repeat-nodes.md). Seven readers among 90, 150, 300 and 750 nodes then met 0.987 at worst.
+
 ## What failed
 
 Dealing first the seats that are soon to end, or those dealt least, left the reader of 510 ms at 0.95. Leaving intervals out in proportion to the misses mended steady readers, but left those that stall at 0.94: see the commit "Leave intervals out for a reader of WhenDue that keeps missing rounds". Handing a missed round over later was not built, since its peers may have expired by then.
 
-## What is left
-
-Among 750 nodes three of the 37 readers meet 0.97, where they met 0.95. Under 840 prefixes a round is picked at random among the rested seats, so those taken back do not come first. A limit of 20 samples did not help. Ranking them first was not tried.
-
 ## Test
 
-`TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo`, `TestWhatAStallOrARefusalCostsAReaderOfWhenDue`, `TestRoundsThatWhenDueDropsAreGivenBackToTheDaemonsNode`. `TestStallingReaderOfWhenDueMeetsTooFewPeersOfAMiddlingNetwork` shows what is left.
+`TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo`, `TestWhatAStallOrARefusalCostsAReaderOfWhenDue`, `TestRoundsThatWhenDueDropsAreGivenBackToTheDaemonsNode`.
 
 ## Cost
 
-A reader that misses four usual rounds or more also loses those under way, so a stall can cost it a look-ahead more. One that is always slow gets up to half as many rounds. With a daemon of an earlier release, which takes nothing back, it pays that for no gain. Each dealing history takes 5 KB, not 3.4.
+A reader that misses four usual rounds or more also loses those under way, so a stall can cost it a look-ahead more. One that is always slow gets up to half as many rounds. With a daemon of an earlier release, which takes nothing back, it pays that for no gain. Each dealing history takes 7 KB, not 3.4.

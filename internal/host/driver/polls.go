@@ -120,6 +120,12 @@ func (p *Poll) TakeBack() {
 	p.driver.core.TakeBack(p.client, p.dealt)
 }
 
+// Discount is TakeBack for a round that may have been used: it does not count, but its peers do not come again sooner.
+func (p *Poll) Discount() {
+	clear(p.dealt)
+	p.TakeBack()
+}
+
 // SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.
 func (d *Driver) SetAlarm(signal clock.Signal, at core.Instant) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {

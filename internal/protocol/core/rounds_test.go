@@ -84,18 +84,21 @@ func TestAnyTwentyRoundsAreAsVariedAsIndependentDraws(t *testing.T) {
 func TestRoundsOfASmallNetworkShareAsManyPeersAsIndependentOnes(t *testing.T) {
 	t.Parallel()
 	const size, rounds = 20, 20
-	for _, prefixes := range []int{30, 60, 100, 400} {
-		s, client := newSiege(t, prefixes, 1), new(Client)
-		s.settle(Config{})
-		var h history
-		for range 15 * time.Minute / Step {
-			h.take(s, client, size)
-			s.step()
-		}
+	// Among 400 prefixes luck moves one run by a point, so several are pooled. About 103 are dealt by both rules in turn.
+	for prefixes, runs := range map[int]uint64{30: 1, 60: 1, 100: 1, 103: 1, 400: 8} {
 		shared, pairs := 0, 0
-		for i := rounds; i < len(h); i++ {
-			for apart := 1; apart < rounds; apart++ {
-				shared, pairs = shared+(rounds-apart)*common(h[i], h[i-apart]), pairs+rounds-apart
+		for run := range runs {
+			s, client := newSiege(t, prefixes, 1+run), new(Client)
+			s.settle(Config{})
+			var h history
+			for range 15 * time.Minute / Step {
+				h.take(s, client, size)
+				s.step()
+			}
+			for i := rounds; i < len(h); i++ {
+				for apart := 1; apart < rounds; apart++ {
+					shared, pairs = shared+(rounds-apart)*common(h[i], h[i-apart]), pairs+rounds-apart
+				}
 			}
 		}
 		if excess := float64(shared*prefixes)/float64(pairs*size*size) - 1; math.Abs(excess) > 0.015 {

@@ -16,14 +16,15 @@ import (
 //
 // Who holds a slot plays no part in when its turn comes. A seat whose prefix the round already
 // has loses its turn: if it came back sooner, prefixes with many seats would crowd the small rounds.
-// That is rare in a large network. A small one has no line: see small.go.
+// That is rare with twice as many prefixes as slots. With fewer it takes a client through the line too soon, so there
+// the seats that have rested go first, at some cost in scatter. In a small network too few have: see small.go.
 
 const (
 	// After quickDeals of one seating a client is asking for more than there is, or
 	// is several clients. Its turns then scatter widely, so that no rhythm can form.
 	quickDeals = 5
-	// The usual view holds viewRounds rounds of 20. A seating's next turn comes one
-	// of those short of a whole view, and up to one scatterParts of the view later.
+	// The usual view holds viewRounds rounds of 20. A seating's next turn comes after its
+	// rest, and up to one scatterParts of the view later.
 	viewRounds   = usualSlots / usualRound
 	scatterParts = 5
 	// rowSize is near the square root of the slots, which makes lineUp's two searches equally short.
@@ -38,20 +39,32 @@ type Client struct {
 	habit habit
 }
 
-// turn says when a client is next to get a slot's seating, as a count of its samples.
+// turn is what a client knows of a slot's seating.
 type turn struct {
+	schedule
+	seating uint16
+	// given is the low half of the client's count when the holder was last in a round.
+	given uint16
+}
+
+// schedule says when a seat's next turn comes, as a count of the client's samples.
+type schedule struct {
 	due uint32
 	// last is the low half of the count at its latest deal, and early how far off its turn was then.
-	last    uint16
-	early   int16
-	seating uint16
-	deals   uint8
+	last  uint16
+	early int16
+	deals uint8
+	// slack is how much of the wait is scatter. The seat rests for the remainder.
+	slack uint8
 	// counts says that the turn was set by a deal that has not been taken back.
 	counts bool
 }
 
 // since returns how many samples the client has been dealt from the seat's latest round on.
 func (t *turn) since(c *Client) uint32 { return uint32(uint16(c.dealt) - t.last) }
+
+// rests reports whether the seat was dealt under 20 rounds ago.
+func (t *turn) rests(c *Client) bool { return t.deals > 0 && int32(t.due-c.dealt) > int32(t.slack) }
 
 // Distinct counts the prefixes that a round could hold, up to limit.
 func (v *View) Distinct(now time.Duration, limit int) int {
@@ -71,8 +84,8 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 		c.turns = make([]turn, len(v.slots))
 	}
 	var r round
-	used, small := make([]uint16, 0, mostSlots), v.picksFor(c, count)
-	if small {
+	used, picks := make([]uint16, 0, mostSlots), v.picksFor(c, count)
+	if picks {
 		v.pickPrefixes(now, c, &r, count)
 		used = r.picked[:r.size]
 	} else {
@@ -92,22 +105,26 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 	for _, i := range used {
 		t := &c.turns[i]
 		t.last, t.early, t.counts = uint16(c.dealt), int16(min(max(int32(t.due-c.dealt), math.MinInt16), math.MaxInt16)), true
-		if t.deals < quickDeals {
-			t.deals++
-			t.due = c.dealt + slots*(viewRounds-1)/viewRounds
-			// A small network's picks are random already.
-			if !small {
-				t.due += v.scatter()
-			}
-		} else {
-			t.due = c.dealt + slots/2 + v.x.Random.Uint32N(slots)
+		switch {
+		case t.deals == quickDeals:
+			t.due, t.slack = c.dealt+slots/2+v.x.Random.Uint32N(slots), 0
+		case picks: // those are random already
+			t.due, t.slack = c.dealt+v.rest(usualRound), 0
+		default:
+			t.slack = uint8(v.scatter())
+			t.due = c.dealt + v.rest(r.size) + uint32(t.slack)
 		}
+		t.deals = min(t.deals+1, quickDeals)
 	}
-	c.dealt += uint32(r.size)
+	if !picks && v.isSmall() {
+		v.passTurns(now, c, &r)
+	}
 	peers = buf[:0]
 	for _, i := range r.picked[:r.size] {
+		c.turns[i].given = uint16(c.dealt)
 		peers = append(peers, &v.slots[i].holder)
 	}
+	c.dealt += uint32(r.size)
 	peers = append(peers, v.sparesFor(now, &r, min(count, need))...)
 	distinct = len(peers)
 	for i := distinct; i < count; i++ {
@@ -118,6 +135,7 @@ func (v *View) Deal(now time.Duration, c *Client, count, need int, buf []*Peer) 
 
 // TakeBack undoes the deal of some distinct peers that the client never saw. Otherwise it
 // would go through the view, and meet its peers again, in fewer of the rounds that it sees.
+// Nil stands for a peer whose seat is to go on resting.
 func (v *View) TakeBack(c *Client, unseen []*Peer) {
 	size, since := uint32(len(unseen)), uint32(0)
 	picks := v.isSmall() && c.habit.mixed == 0
@@ -125,14 +143,15 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 	for i := range c.turns {
 		if t := &c.turns[i]; t.deals > 0 && slices.Contains(unseen, &v.slots[i].holder) {
 			t.deals, t.counts, t.due = t.deals-1, false, c.dealt-t.since(c)+uint32(t.early)
+			t.given -= uint16(len(v.slots))
 			if t.deals == 0 {
 				t.due -= uint32(len(v.slots)) // it can't come too soon, and holds back those that can
 			}
 			since, undone = max(since, t.since(c)), append(undone, t)
 		}
 	}
-	if since > size {
-		// Later rounds are under way. Its seats have their old turns, and those that had counted it wait so much longer.
+	if since > size || len(undone) == 0 {
+		// Later rounds may be under way. Its seats have their old turns, and those that had counted it wait so much longer.
 		for i := range c.turns {
 			switch t := &c.turns[i]; {
 			case !t.counts:
@@ -149,9 +168,16 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 	c.dealt -= size
 	for _, t := range undone {
 		if t.due = c.dealt; !picks {
-			t.due += v.scatter()
+			t.slack = uint8(v.scatter())
+			t.due += uint32(t.slack)
 		}
 	}
+}
+
+// rest is a round of 20 short of the view, or 20 larger rounds as far as a tenure has room for four of those.
+func (v *View) rest(size int) uint32 {
+	slots := len(v.slots)
+	return uint32(min(max(slots*(viewRounds-1)/viewRounds, (viewRounds-1)*size), slots+slots/scatterParts))
 }
 
 // scatter is about four rounds of 20, in the usual view.
@@ -166,7 +192,7 @@ func (v *View) turnAt(now time.Duration, c *Client, i int) *turn {
 	}
 	t := &c.turns[i]
 	if t.seating != v.seatings[i] {
-		*t = turn{due: c.dealt + v.scatter(), seating: v.seatings[i]}
+		*t = turn{schedule: schedule{due: c.dealt + v.scatter()}, seating: v.seatings[i], given: uint16(c.dealt) - math.MaxInt16}
 	}
 	return t
 }
@@ -178,13 +204,17 @@ func (v *View) lineUp(now time.Duration, c *Client) iter.Seq[uint16] {
 		// A sooner turn has a larger number, which ends in its slot's. Zero is for none.
 		var rows [mostSlots / rowSize][rowSize]uint64
 		var firsts [len(rows)]uint64
+		losesTurns := v.gate.Meter.Live() < float64(2*len(v.slots))
 		for i := range v.until {
 			t := v.turnAt(now, c, i)
 			if t == nil {
 				continue
 			}
-			// The offset puts turns that are overdue before those to come.
+			// The offsets put turns that are overdue before those to come, and resting seats last.
 			wait := t.due - c.dealt + math.MaxInt32
+			if losesTurns && t.rests(c) {
+				wait += math.MaxUint16
+			}
 			number := ^(uint64(wait)<<16 | uint64(i))
 			rows[i/rowSize][i%rowSize] = number
 			firsts[i/rowSize] = max(firsts[i/rowSize], number)

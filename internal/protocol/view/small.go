@@ -15,15 +15,17 @@ import (
 
 // A single pick is a fresh draw if it goes by the rested seats. But a round takes a prefix only once, which leaves
 // those with many seats over for the next rounds, and 20 rounds would share 4% more peers than chance. So in a round
-// of 20 a prefix's chance goes by the cube root of its rested seats, and falls by up to restingWeight for each
-// that rests. Both were fitted to rounds of 5 to 20, at up to 80 samples a second.
+// of 20 a prefix's chance goes by the cube root of its rested seats, and falls by up to restingWeight for each that
+// rests, or twice that if it has just been dealt. These were fitted to rounds of 5 to 20, at up to 80 samples a second.
 const (
 	usualRound    = 20
-	restingWeight = 0.2
+	restingWeight = 0.15
 )
 
-// isSmall reports whether a round of 20 from the line would often meet a prefix twice.
-func (v *View) isSmall() bool { return v.gate.Meter.Live() < float64(2*len(v.slots)) }
+// Among fewPrefixes, rounds of 20 lose a tenth of their turns. The line runs out of rested seats at a fifth.
+const fewPrefixes = 100
+
+func (v *View) isSmall() bool { return len(v.seated) < fewPrefixes }
 
 // Picking gives a seat no more turns for being one of many, so attackers get at most their seats' share of a run of
 // like rounds. But their seats are then the ones left over, and a round of another size would take those. So a client
@@ -31,21 +33,46 @@ func (v *View) isSmall() bool { return v.gate.Meter.Live() < float64(2*len(v.slo
 const steadyViews = 10
 
 // habit is the size of a client's last round, and how many more samples it must take in such rounds.
-type habit struct{ size, mixed int }
+// After a round that was picked, seats can be left over for so many more samples.
+type habit struct{ size, mixed, leftOver int }
 
 // picksFor notes a client's request, and reports whether to pick its prefixes.
 func (v *View) picksFor(c *Client, count int) bool {
 	h := &c.habit
 	if h.size != count && h.size != 0 {
-		if h.mixed == 0 && v.isSmall() {
+		if h.leftOver > 0 {
+			h.leftOver = 0
 			for i := range c.turns {
-				c.turns[i].due = c.dealt + v.x.Random.Uint32N(uint32(len(v.slots)))
+				c.turns[i].schedule = schedule{due: c.dealt + v.x.Random.Uint32N(uint32(len(v.slots)))}
 			}
 		}
 		h.mixed = steadyViews*len(v.slots) + count
 	}
-	h.size, h.mixed = count, max(h.mixed-count, 0)
-	return h.mixed == 0 && v.isSmall()
+	h.size, h.mixed, h.leftOver = count, max(h.mixed-count, 0), max(h.leftOver-count, 0)
+	picks := h.mixed == 0 && v.isSmall()
+	if picks {
+		h.leftOver = len(v.slots)
+	}
+	return picks
+}
+
+// passTurns has each seat of a round that went by the line trade turns with the seat of its prefix whose holder has
+// been in no round for longest. So a lost turn is not wasted, and every prefix has its turns when it would have had them.
+func (v *View) passTurns(now time.Duration, c *Client, r *round) {
+	var longest [mostSlots]uint16
+	for _, i := range r.picked[:r.size] {
+		longest[i] = i
+	}
+	unused := func(i uint16) uint16 { return uint16(c.dealt) - c.turns[i].given }
+	for i := range uint16(len(v.slots)) {
+		if taken := *r.place(v.slots, i); taken != 0 && now < v.until[i] && unused(i) > unused(longest[taken-1]) {
+			longest[taken-1] = i
+		}
+	}
+	for k, i := range r.picked[:r.size] {
+		from, to := &c.turns[i], &c.turns[longest[i]]
+		from.schedule, to.schedule, r.picked[k] = to.schedule, from.schedule, longest[i]
+	}
 }
 
 // holding is what a prefix has in the view.
@@ -54,6 +81,8 @@ type holding struct {
 	next           uint16
 	wait           int32
 	seats, resting uint16
+	// restLeft is the sum of the resting seats' waits, in views.
+	restLeft float32
 	// active is set unless all of its seats are on standby.
 	active bool
 }
@@ -78,6 +107,7 @@ func (v *View) pickPrefixes(now time.Duration, c *Client, r *round, count int) {
 		}
 		if wait > 0 {
 			h.resting++
+			h.restLeft += float32(wait) / float32(len(v.slots))
 			resting++
 		}
 		h.seats++
@@ -127,6 +157,6 @@ func (v *View) rank(h *holding, power, weight float64) float32 {
 		return float32(h.wait) + v.x.Random.Float32()
 	}
 	// Of waits that are exponential, each is the shortest in proportion to its rate.
-	wait := v.x.Random.ExpFloat64() * math.Exp(weight*float64(h.resting)-power*math.Log(float64(h.seats-h.resting)))
+	wait := v.x.Random.ExpFloat64() * math.Exp(weight*(float64(h.resting)+float64(h.restLeft))-power*math.Log(float64(h.seats-h.resting)))
 	return float32(wait / (1 + wait))
 }

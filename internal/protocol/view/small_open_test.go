@@ -6,7 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestRoundsOfMixedSizesRepeatTheNodesOfSharedPrefixes(t *testing.T) {
-	excess := newSmallNetwork(36, 4).sharedOverChance(20, 6, 1)
+func TestRoundsOfMixedSizesRepeatTheNodesOfCrowdedPrefixes(t *testing.T) {
+	excess := newSmallNetwork(30, 20).sharedOverChance(20, 6, 1)
 	knownbug.Shows(t, "mixed-sizes-repeat-nodes", excess > 0.02, "the pairs among 20 rounds share %.1f%% more than chance", 100*excess)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -34,11 +35,12 @@ func (n *smallNetwork) draw(seats int) {
 	}
 }
 
-// sharedOverChance returns how many more hosts the pairs among 20 rounds share than independent
-// ones would, if so many seats are drawn between two rounds. The client takes rounds of the other sizes there too.
-func (n *smallNetwork) sharedOverChance(size, drawsBetween int, others ...int) float64 {
-	const rounds, run = 10_000, 20
-	client, met, shared := new(Client), map[prefix.Host][]int{}, 0
+const rounds, run = 10_000, 20
+
+// sharedByLag returns how many hosts two rounds so far apart share, as a multiple of chance, if so
+// many seats are drawn between two rounds. The client takes rounds of the other sizes there too.
+func (n *smallNetwork) sharedByLag(size, drawsBetween int, others ...int) (shared [run]float64) {
+	client, met := new(Client), map[prefix.Host][]int{}
 	for round := range rounds {
 		n.draw(drawsBetween)
 		for _, other := range others {
@@ -48,13 +50,65 @@ func (n *smallNetwork) sharedOverChance(size, drawsBetween int, others ...int) f
 		for _, p := range peers {
 			earlier := met[p.Host]
 			for k := len(earlier) - 1; k >= 0 && round-earlier[k] < run; k-- {
-				shared += run - (round - earlier[k])
+				shared[round-earlier[k]] += float64(n.prefixes*n.hostsEach) / float64(rounds*size*size)
 			}
 			met[p.Host] = append(earlier, round)
 		}
 	}
-	const pairs = rounds * run * (run - 1) / 2
-	return float64(shared*n.prefixes*n.hostsEach)/float64(pairs*size*size) - 1
+	return shared
+}
+
+// sharedOverChance returns how many more hosts the pairs among 20 such rounds share than independent ones would.
+func (n *smallNetwork) sharedOverChance(size, drawsBetween int, others ...int) float64 {
+	sum := 0.0
+	for lag, shared := range n.sharedByLag(size, drawsBetween, others...) {
+		sum += shared * float64(run-lag)
+	}
+	return sum/(run*(run-1)/2) - 1
+}
+
+func TestNeighbouringRoundsOfASmallNetworkShareAsManyPrefixesAsIndependentOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a view has one thread, so the race detector would only slow its simulations")
+	}
+	for _, prefixes := range []int{28, 32, 45, 60, 120} {
+		shared := newSmallNetwork(prefixes, 1).sharedByLag(20, 5)
+		if excess := (shared[1]+shared[2]+shared[3])/3 - 1; math.Abs(excess) > 0.02 {
+			t.Errorf("among %d prefixes, rounds up to three apart share %+.1f%% against chance", prefixes, 100*excess)
+		}
+	}
+}
+
+// The client takes a single sample, or a few, between its rounds of 20.
+func TestRoundsOfMixedSizesShareAsManyNodesAsIndependentOnes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a view has one thread, so the race detector would only slow its simulations")
+	}
+	for _, c := range []struct{ prefixes, hostsEach, other int }{{24, 4, 1}, {36, 4, 1}, {30, 2, 4}, {60, 4, 1}, {120, 4, 1}, {400, 4, 1}} {
+		if excess := newSmallNetwork(c.prefixes, c.hostsEach).sharedOverChance(20, 6, c.other); math.Abs(excess) > 0.02 {
+			t.Errorf("%v: the pairs among 20 rounds share %+.1f%% against chance", c, 100*excess)
+		}
+	}
+}
+
+func TestLostTurnsBringNoSeatBackWithinTwentyRounds(t *testing.T) {
+	for _, prefixes := range []int{120, 400, 3000} {
+		n, client, last := newSmallNetwork(prefixes, 1), new(Client), map[[2]int]int{}
+		for round := range 500 {
+			n.draw(5)
+			peers, _ := n.Deal(0, client, 20, 20, nil)
+			for i := range n.slots {
+				if !slices.Contains(peers, &n.slots[i].holder) {
+					continue
+				}
+				seat := [2]int{i, int(n.seatings[i])}
+				if before, met := last[seat]; met && round-before < run {
+					t.Fatalf("among %d prefixes a seat comes in rounds %d and %d", prefixes, before, round)
+				}
+				last[seat] = round
+			}
+		}
+	}
 }
 
 func TestRoundsOfASmallNetworkShareAsManyNodesAsIndependentOnes(t *testing.T) {

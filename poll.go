@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/process"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -133,7 +134,7 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 	}
 	changed := clock.NewSignal()
 	staleAt := n.driver.Now() + cmp.Or(request.Timeout, DefaultPollTimeout) + staleAfter
-	p, err := n.startPoll(&hands.calls, &hands.reserve, request, false, changed)
+	p, err := n.startPoll(ctx, &hands.calls, &hands.reserve, request, false, changed)
 	if err != nil {
 		return PollResult{}, err
 	}
@@ -162,11 +163,12 @@ type openPoll struct {
 }
 
 // startPoll signals on changed when the poll is done and, if it is eager, at each vote.
-func (n *Node) startPoll(client *core.Client, reserve *poll.Reserve, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
+func (n *Node) startPoll(ctx context.Context, client *core.Client, reserve *poll.Reserve, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
 	asked := poll.Request{
 		Query:   bytes.Clone(request.Query),
 		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
 		Reserve: reserve,
+		Process: process.Reserve(ctx),
 		Eager:   eager,
 		Changed: changed.Raise,
 	}

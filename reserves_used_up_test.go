@@ -1,16 +1,28 @@
 package peersample
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/process"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
-func pollAs(t *testing.T, c *Client, timeout time.Duration) error {
-	_, err := c.Poll(t.Context(), PollRequest{Request: Request{Count: 20}, Timeout: timeout})
+func pollIn(ctx context.Context, c *Client, timeout time.Duration) error {
+	_, err := c.Poll(ctx, PollRequest{Request: Request{Count: 20}, Timeout: timeout})
 	return err
+}
+
+func pollAs(t *testing.T, c *Client, timeout time.Duration) error {
+	return pollIn(t.Context(), c, timeout)
+}
+
+func newProcess(t *testing.T) context.Context {
+	return process.WithReserve(t.Context(), new(poll.Reserve))
 }
 
 func TestManyHastyClientsLeaveANewOneItsReserve(t *testing.T) {
@@ -87,4 +99,49 @@ func TestEverNewHastyClientsLeaveAVoterItsReserve(t *testing.T) {
 			t.Errorf("the crowd was held back at %d of the voter's 10 polls", heldBack)
 		}
 	})
+}
+
+func TestEverNewHastyClientsOfOneProcessLeaveAnotherItsPolls(t *testing.T) {
+	const timeout = 300 * time.Millisecond
+	// Each returns the next poll of a process.
+	for name, sound := range map[string]func(*testing.T, *puppets) func() error{
+		"newcomers": func(t *testing.T, p *puppets) func() error {
+			return func() error { return pollIn(newProcess(t), p.NewClient(), timeout) }
+		},
+		"new schedules": func(t *testing.T, p *puppets) func() error {
+			return func() (refusal error) {
+				for event, err := range p.NewClient().Polls(newProcess(t), PollSchedule{PollRequest: PollRequest{Request: Request{Count: 20}, Timeout: timeout}}) {
+					refusal = errors.Join(err, event.Refusal)
+					break
+				}
+				return refusal
+			}
+		},
+		"a voter that gets no replies": func(t *testing.T, p *puppets) func() error {
+			ctx, voter := newProcess(t), p.NewClient()
+			return func() error { return pollIn(ctx, voter, MinPollTimeout) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongPuppets(t, 100, func(t *testing.T, p *puppets) {
+				var polls sync.WaitGroup
+				defer polls.Wait()
+				hasty, next := newProcess(t), sound(t, p)
+				for beat := range 100 {
+					for range 160 {
+						polls.Go(func() { _ = pollIn(hasty, p.NewClient(), MinPollTimeout) })
+					}
+					if synctest.Wait(); beat%10 == 5 {
+						polls.Go(func() {
+							if err := next(); err != nil {
+								t.Errorf("at beat %d: %v", beat, err)
+							}
+						})
+						synctest.Wait()
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		})
+	}
 }

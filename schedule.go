@@ -147,7 +147,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		s.dropStale()
 		held := s.behind()
 		if !held {
-			if err := s.startDue(waited); err != nil {
+			if err := s.startDue(ctx, waited); err != nil {
 				return PollEvent{}, err
 			}
 		}
@@ -182,7 +182,7 @@ func (s *scheduler) behind() bool {
 
 // startDue starts the poll of the present interval, unless it has been started. If the reader
 // has been waiting, it is the node that has missed any before it, and the last few are made up for.
-func (s *scheduler) startDue(waited bool) error {
+func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 	present := uint64((s.node.driver.Now()-s.began)/s.schedule.Interval) + 1
 	if present == s.started {
 		return nil
@@ -192,7 +192,7 @@ func (s *scheduler) startDue(waited bool) error {
 		count = min(present-s.started, 1+mostMadeUp)
 	}
 	for number := present - count + 1; number <= present; number++ {
-		p := s.start(number)
+		p := s.start(ctx, number)
 		if errors.Is(p.refusal, ErrClosed) {
 			return p.refusal
 		}
@@ -205,7 +205,7 @@ func (s *scheduler) startDue(waited bool) error {
 	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(present)*s.schedule.Interval)
 }
 
-func (s *scheduler) start(number uint64) *scheduledPoll {
+func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	request := s.schedule.PollRequest
 	if s.schedule.NextQuery != nil {
 		called := s.node.driver.Now()
@@ -216,7 +216,7 @@ func (s *scheduler) start(number uint64) *scheduledPoll {
 	if p.refusal == nil {
 		var dealt *core.Client
 		dealt, p.event = s.hands.next(s.hand)
-		p.openPoll, p.refusal = s.node.startPoll(dealt, &s.hands.reserve, request, s.schedule.EachVote, s.changed)
+		p.openPoll, p.refusal = s.node.startPoll(ctx, dealt, &s.hands.reserve, request, s.schedule.EachVote, s.changed)
 	}
 	return p
 }

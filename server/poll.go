@@ -33,7 +33,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	defer cancel()
 	if c.placePoll(wait) {
 		if s.rooms.polled.take(&c.guest, min(max(int(m.GetCount()), 1), peersample.MaxCount)) {
-			event.PollResult, err = s.users.of(c, "Poll", true).Poll(ctx, apiconv.DecodePollRequest(m))
+			event.PollResult, err = s.users.of(c, "Poll", true).Poll(s.reserves.with(ctx, c), apiconv.DecodePollRequest(m))
 			s.rooms.polled.leave(&c.guest)
 		}
 		s.rooms.polls.leave(&c.guest)
@@ -107,7 +107,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		return *query.Load()
 	}
 	defer c.listen(new(unseen.List))()
-	return stream.run(ctx, s.users.of(c, "StreamPolls", true))
+	return stream.run(s.reserves.with(ctx, c), s.users.of(c, "StreamPolls", true))
 }
 
 func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {

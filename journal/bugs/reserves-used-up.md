@@ -1,6 +1,6 @@
 # One process with many clients got another's short polls refused
 
-Fixed; no release had it. Found by a tester of the polls. It is what the fix of [short-polls-lockout](short-polls-lockout.md) left.
+Fixed, but for [a crowd of processes](many-hasty-processes.md); no release had it. Found by a tester of the polls. It is what the fix of [short-polls-lockout](short-polls-lockout.md) left.
 
 ## How it showed
 
@@ -14,12 +14,14 @@ Each client had a reserve, but all reserves together were those of eight, and we
 
 The bound goes by what each client has done (`poll/abandoned.go`). One whose last poll had half of its replies is patient, and pays only for the queries that it gives up, from an allowance that no other kind can touch. Hasty clients must leave half of the common allowance to new ones. Beside 12, 32, 64 or 250 hasty clients, none of 32 polls was now refused.
 
-Counting by process was not built. Over TCP a whole host is one process, and a program's sound client would share the fate of its hasty one.
+A program that made a new client for each hasty poll still used up the newcomers' half. So each of a daemon's calling processes has a reserve too, under the same rule and a bound of its own. A poll draws on it when its client's fails. Beside such a program, a daemon refused 12 of 32 polls of a process that got no replies, and now none.
+
+Counting by process alone was not built. Over TCP a whole host is one process, and a program's sound client would share the fate of its hasty one.
 
 ## Tests
 
-The three in `reserves_used_up_test.go` fail without the fix. `TestPatientClientsThatTurnHastyAreBoundedToo`.
+Those in `reserves_used_up_test.go` fail without the fix. `TestPatientClientsThatTurnHastyAreBoundedToo`, `TestEverNewProcessesAreBoundedToo` and `TestPollsReachTheNodeWithTheReserveOfTheirProcess`.
 
 ## Cost
 
-Up to 3,200 more queries a second can be given up. A program that makes a new client for each hasty poll can still get a newcomer's short polls refused, until one has been through. A voter whose last poll lost most of its replies competes with the hasty until then too.
+Up to 3,200 more queries a second can be given up by patient clients. Each hasty process can give up 400 more, and all of them 3,200.

@@ -10,6 +10,7 @@ import (
 // starts the next at once could so fill the socket, and cost the node its draws. So a query that is
 // given up keeps its place for a round trip, and polls that are too short to wait for one get fewer such.
 // One client can use all those up, so beyond them each has a small reserve that no other can touch.
+// One process can be a crowd of new clients and use up what all of those may have, so each process has a reserve too.
 
 const (
 	// mostAbandoned is how many of those there may be when a short poll starts.
@@ -20,7 +21,7 @@ const (
 	reserveRate, reserveBurst, mostReserves = 400, 100, 8
 )
 
-// Reserve is what one client may ask while queries that were given up leave no room. Its zero value is full.
+// Reserve is what one client or process may ask while queries that were given up leave no room. Its zero value is full.
 type Reserve struct {
 	places allowance
 	// patient and hasty say that its last poll had the replies to half of its queries, or had not.
@@ -69,26 +70,40 @@ func (all *reserves) has(now time.Duration, r *Reserve) bool {
 	return all.trusts(now, r) || common.Has(now) && (!r.hasty && now >= r.busyUntil || common.HalfFull(now))
 }
 
-// spend pays for a poll from its client's reserve, and reports whether that is on trust.
-func (all *reserves) spend(now time.Duration, r *Request) (trusted bool) {
-	r.Reserve.places.spend(now, r.Places)
-	r.Reserve.busyUntil = now + time.Duration(r.Places)*time.Second/reserveRate
-	if trusted = all.trusts(now, r.Reserve); !trusted {
-		all.common.spend(now, r.Places)
+// spend pays for a poll from a reserve. If that is on trust, it returns what is to pay for the queries that are given up.
+func (all *reserves) spend(now time.Duration, r *Reserve, places int) (trust *allowance) {
+	r.places.spend(now, places)
+	r.busyUntil = now + time.Duration(places)*time.Second/reserveRate
+	if all.trusts(now, r) {
+		return &all.patient
 	}
-	return trusted
+	all.common.spend(now, places)
+	return nil
 }
 
-// ended counts the queries of a poll that have had no reply, against the node and against its client.
+func (c *caller) hasReserve(now time.Duration, r *Request) bool {
+	return c.clients.has(now, r.Reserve) || c.processes.has(now, r.Process)
+}
+
+func (c *caller) spendReserve(now time.Duration, r *Request) (trust *allowance) {
+	if c.clients.has(now, r.Reserve) {
+		return c.clients.spend(now, r.Reserve, r.Places)
+	}
+	return c.processes.spend(now, r.Process, r.Places)
+}
+
+// ended counts the queries of a poll that have had no reply, against the node and against who asked.
 func (c *caller) ended(p *Poll) {
 	queries := len(p.Ballots) - len(p.Settled) - len(p.unchecked)
 	c.abandoned.add(p.began, queries)
-	if p.trusted {
-		c.reserves.patient.spend(p.began, queries)
+	if p.trust != nil {
+		p.trust.spend(p.began, queries)
 	}
-	if r := p.request.Reserve; r != nil {
-		r.hasty = 2*queries > len(p.Ballots)
-		r.patient = !r.hasty
+	for _, r := range [...]*Reserve{p.request.Reserve, p.request.Process} {
+		if r != nil {
+			r.hasty = 2*queries > len(p.Ballots)
+			r.patient = !r.hasty
+		}
 	}
 }
 

@@ -50,8 +50,8 @@ type Request struct {
 	// Query has up to wire.MaxPollData bytes, and must not change.
 	Query   []byte
 	Timeout time.Duration
-	// Reserve is that of the client who asks, or nil for none.
-	Reserve *Reserve
+	// Reserve is that of the client who asks, and Process that of its process. Either may be nil.
+	Reserve, Process *Reserve
 	// Eager has each reply checked when it comes. Otherwise replies wait to be checked
 	// together, which takes little over half the work.
 	Eager bool
@@ -77,8 +77,8 @@ type Poll struct {
 	unchecked []*Ballot
 	// reported is the length of Settled at the last call of Changed.
 	reported int
-	// trusted says that it draws on the reserve of a patient client.
-	trusted bool
+	// trust pays for the queries that it gives up, if it draws on a patient reserve.
+	trust *allowance
 }
 
 // Done reports whether every ballot is settled.
@@ -110,7 +110,8 @@ type caller struct {
 	places int
 	// abandoned has the queries that were given up before their replies could come.
 	abandoned abandoned
-	reserves  reserves
+	// clients and processes bound the reserves of those.
+	clients, processes reserves
 	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
 	trustedUntil time.Duration
 
@@ -120,7 +121,7 @@ type caller struct {
 
 // HasRoom returns ErrBusy unless the poll could start. It need not have its peers yet.
 func (c *Core) HasRoom(now time.Duration, r Request) error {
-	if c.places+r.Places > maxPlaces || !c.reserves.has(now, r.Reserve) && c.crowded(now, &r) {
+	if c.places+r.Places > maxPlaces || !c.hasReserve(now, &r) && c.crowded(now, &r) {
 		c.strain.openPolls = now + bottleneckTime
 		return ErrBusy
 	}
@@ -134,7 +135,7 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now, due: now + request.patience()}
 	if c.crowded(now, &request) {
-		p.trusted = c.reserves.spend(now, &request)
+		p.trust = c.spendReserve(now, &request)
 	}
 	p.Settled, p.unchecked = make([]int, 0, len(p.Ballots)), make([]*Ballot, 0, len(p.Ballots))
 	for i, peer := range request.Peers {

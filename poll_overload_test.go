@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -133,12 +134,15 @@ func TestAPollThatWasOpenInAPauseGivesNoOldPeers(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		nodes := m.cluster(10)
 		replyWithAddresses(t, nodes)
-		pause := func() { nodes[0].wallOffset.Add(int64(30 * time.Second)) }
-		time.AfterFunc(time.Millisecond, pause)
+		pauseSoon := func() {
+			synctest.Wait() // a voter that stepped at this instant could reply before the pause
+			time.AfterFunc(time.Nanosecond, func() { nodes[0].wallOffset.Add(int64(30 * time.Second)) })
+		}
+		pauseSoon()
 		if _, err := nodes[0].Poll(t.Context(), askTwenty); !errors.Is(err, ErrExpired) {
 			t.Errorf("Poll gave %v", err)
 		}
-		time.AfterFunc(time.Millisecond, pause)
+		pauseSoon()
 		event, err := pullPolls(t, nodes[0].Polls(t.Context(), PollSchedule{PollRequest: askTwenty, EachVote: true}))()
 		if err != nil || !errors.Is(event.Refusal, ErrExpired) || event.Arrived != nil {
 			t.Errorf("Polls gave %+v, error %v", event, err)

@@ -58,6 +58,7 @@ func newVoters(m *memNet, oneWay time.Duration) *voters {
 		v.nodes = append(v.nodes, v.startVoter(testAddress(i), member()))
 	}
 	converge(m.t, v.nodes)
+	time.Sleep(5 * time.Second) // a query would wait for its turn behind the last bursts of the join
 	replyWithAddresses(m.t, v.nodes)
 	return v
 }

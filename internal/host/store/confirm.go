@@ -33,10 +33,11 @@ func (k *Keeper) ConfirmFiles(ctx context.Context, plan func() (NetworkFiles, er
 // ConfirmMemory is ConfirmFiles for an edit of the memory.
 func (k *Keeper) ConfirmMemory(ctx context.Context, edit func(*Memory), apply func() error) error {
 	return k.confirm(ctx, k.memory, func() (*change, error) {
+		// This waits for the node's step to end. The caller may have seen it serve before Watch has.
+		m := k.collect(true).Memory
 		if !k.worthy.Load() {
 			return nil, nil //nolint:nilnil // the disk has no memory to correct
 		}
-		m := k.collect(true).Memory
 		before := memoryParts(m)
 		edit(&m)
 		return &change{before, memoryParts(m)}, nil

@@ -1,0 +1,23 @@
+package store
+
+import (
+	"log/slog"
+	"testing"
+)
+
+// A caller can learn that the node serves in the middle of a step, before Watch has.
+func TestAChangeInTheFirstStepThatServesIsSaved(t *testing.T) {
+	for _, serves := range []bool{true, false} {
+		var k *Keeper
+		k, err := Keep(t.TempDir(), slog.New(slog.DiscardHandler), func(bool) State {
+			k.Watch(0, serves, 0) // the step ends before the state can be copied
+			return State{Memory: Memory{Network: "test", Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}}
+		})
+		check(t, err)
+		check(t, k.ConfirmMemory(t.Context(), func(m *Memory) { m.Accepted = true }, func() error { return nil }))
+		if m, saved := k.store.LoadMemory("test"); saved != serves || m.Accepted != serves {
+			t.Errorf("serving %v: saved %v, with the change %v", serves, saved, m.Accepted)
+		}
+		check(t, k.Close())
+	}
+}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/net/http2"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // serveAfter is a daemon that was paused while a client made its calls.
@@ -88,6 +90,19 @@ func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The first call's packet is lost, and its sender's kernel repeats it after the close. The close itself follows a round trip later.
+func TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne(t *testing.T) {
+	var lost, later net.Conn
+	r := serveAfter(t, "tcp", func(dial func() net.Conn) { lost, later = dial(), dial() })
+	for _, conn := range []net.Conn{later, lost} {
+		write(t, conn, rawCall("SetServing", "application/json", fmt.Sprintf(`{"serving":%v}`, conn == lost), "Connection: close"))
+		_, err := io.Copy(io.Discard, conn)
+		check(t, err)
+	}
+	told := r.fake.told()
+	knownbug.Shows(t, "resent-call-wins", told.offered, "the node was told %+v", told)
 }
 
 // TCP does not tell such a caller from one that has left.

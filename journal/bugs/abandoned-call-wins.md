@@ -26,4 +26,4 @@ A system call for each change and each `TakeQueries`, and one more over HTTP/2; 
 
 ## What failed, or was not built
 
-The server can order only what it can see. A caller that stops waiting but neither hangs up nor resets has two calls under way, in no order. So has one whose hang-up a proxy or a network delays beyond its next call. Outside Linux the kernel is not asked. Sequence numbers would end all three, but only for clients that send them, and were not built.
+The server can order only what it can see. A caller that stops waiting but neither hangs up nor resets has two calls under way, in no order. So has one whose hang-up a proxy or a network delays beyond its next call ([resent-call-wins](resent-call-wins.md)). Outside Linux the kernel is not asked. Sequence numbers would end all three, but only for clients that send them, and were not built.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -126,6 +127,17 @@ func TestASlowLinkKeepsVerifyingPeersWhoseCookieComesFirst(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAVeryFarPeerWithoutTokensFailsIfItIsSeldomDrawn(t *testing.T) {
+	asker, peer, failed := newEnd(1), newEnd(2), 0
+	for range 10 {
+		if converse(t, asker, peer, 2250*time.Millisecond).reply == nil {
+			failed++
+		}
+		asker.pass(lateDoubtTime)
+	}
+	knownbug.Shows(t, "far-peer-without-token", failed > 0, "%d of 10 challenges failed", failed)
 }
 
 func TestACookieThatIsRenewedMidwayCostsOnlyTime(t *testing.T) {

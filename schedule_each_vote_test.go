@@ -3,6 +3,7 @@ package peersample
 import (
 	"math"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -26,8 +27,8 @@ func shareMet(rounds [][]netip.AddrPort, peers int) float64 {
 
 var eachOfTwenty = PollSchedule{PollRequest: askTwenty, EachVote: true}
 
-// earlyQuorums returns so many first voters of many polls. Its reader stalls after every other.
-func earlyQuorums(t *testing.T, p *puppets, votes int, stall time.Duration) (quorums [][]netip.AddrPort) {
+// earlyQuorums returns so many first voters of many polls. Its reader stalls after one in every.
+func earlyQuorums(t *testing.T, p *puppets, votes, every int, stall time.Duration) (quorums [][]netip.AddrPort) {
 	arrived := map[uint64][]netip.AddrPort{}
 	for event, err := range p.Polls(t.Context(), eachOfTwenty) {
 		if err != nil {
@@ -42,7 +43,7 @@ func earlyQuorums(t *testing.T, p *puppets, votes int, stall time.Duration) (quo
 		if quorums = append(quorums, arrived[event.Number]); len(quorums) == 1200 {
 			break
 		}
-		if len(quorums)%2 == 0 {
+		if len(quorums)%every == 0 {
 			time.Sleep(stall)
 		}
 	}
@@ -52,16 +53,31 @@ func earlyQuorums(t *testing.T, p *puppets, votes int, stall time.Duration) (quo
 // The first voters are the quickest peers, so they are measured against those of a reader that never stalls.
 func TestAReaderThatActsOnAnEarlyQuorumAndThenStallsHasIndependentVoters(t *testing.T) {
 	const peers = 1000
-	for name, votes := range map[string]int{"15 carry a poll": 15, "6 defeat it": 6} {
-		t.Run(name, func(t *testing.T) {
-			amongPuppets(t, peers, func(t *testing.T, p *puppets) {
-				prompt, stalling := shareMet(earlyQuorums(t, p, votes, 0), peers), shareMet(earlyQuorums(t, p, votes, 2*time.Second), peers)
-				if t.Logf("its quorums meet %.3f, and a prompt reader's %.3f", stalling, prompt); stalling < 0.98*prompt {
-					t.Error("that is over 2% fewer")
+	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
+		prompt, stalling := shareMet(earlyQuorums(t, p, 15, 2, 0), peers), shareMet(earlyQuorums(t, p, 15, 2, 2*time.Second), peers)
+		if t.Logf("its quorums meet %.3f, and a prompt reader's %.3f", stalling, prompt); stalling < 0.98*prompt {
+			t.Error("that is over 2% fewer")
+		}
+	})
+}
+
+// Six votes defeat a poll. Of the quickest six, 27% are among those of the next 19 polls by chance, give or take 1.
+func TestVotersWhoDefeatAPollBeforeAStallDoNotComeAgainAtOnce(t *testing.T) {
+	const votes, every, next = 6, 5, 19
+	amongPuppets(t, 1000, func(t *testing.T, p *puppets) {
+		quorums, again, all := earlyQuorums(t, p, votes, every, 2*time.Second), 0, 0
+		for i := every - 1; i+next < len(quorums); i += every {
+			later := slices.Concat(quorums[i+1 : i+1+next]...)
+			for _, voter := range quorums[i] {
+				if all++; slices.Contains(later, voter) {
+					again++
 				}
-			})
-		})
-	}
+			}
+		}
+		if t.Logf("%d of %d come again", again, all); again > all/3 {
+			t.Error("that is over a third")
+		}
+	})
 }
 
 func TestAReaderThatStallsAtASingleVoteHasIndependentResults(t *testing.T) {

@@ -21,4 +21,4 @@ The node can't see whether a reader has acted on the votes or waited for the res
 
 ## Tests
 
-`TestAReaderThatStallsAtASingleVoteHasIndependentResults` and `TestAReaderThatActsOnAnEarlyQuorumAndThenStallsHasIndependentVoters`.
+`TestAReaderThatStallsAtASingleVoteHasIndependentResults`, `TestVotersWhoDefeatAPollBeforeAStallDoNotComeAgainAtOnce` and `TestAReaderThatActsOnAnEarlyQuorumAndThenStallsHasIndependentVoters`.

@@ -39,6 +39,8 @@ These were modelled among 30 prefixes of 20 nodes, for rounds of one size, where
 
 The first rule was also tried in large networks. It failed `TestRoundIsNoCopyOfAnEarlierOne`.
 
+On daemons in 32 prefixes, a tester's checker compares near rounds with far ones, in bands of five distances. All kinds of caller were within 2% for neighbouring rounds. But two kinds of Go stream shared 2.6% and 3.8% more prefixes at 11 to 15 rounds apart. That is where the line comes round, so they had probably carried on from a stream of another size. It was not traced.
+
 ## Cost
 
 Among 100 to 300 prefixes, rounds exactly 20 apart share more than picking gave them: 9.7 peers for 7.3 among 110, and 6.2 for 5.4 among 300. A client's history takes 7 KB, not 5.

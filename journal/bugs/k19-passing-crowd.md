@@ -35,6 +35,8 @@ Each way back to b4fec10's fewer halts lets a node that has served pass 15% in s
 
 A crowd also counts at once if [a map comes during its visit](map-in-a-visit-halts.md).
 
+A second reader could not refute this. A young node gets the same packets whether a quarter of its network has left or is cut off, so a rule can only move the age at which it trusts a size.
+
 ## Test
 
 `TestACrowdThatLeavesHaltsAYoungNode` shows it. `TestTheBusyHoursOfADayAreNotLasting` and `TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing` hold the rest.

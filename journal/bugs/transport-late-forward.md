@@ -18,6 +18,8 @@ A stranger is a peer that the home has not called for five minutes, and a fair d
 
 Not calling some peer for five minutes would make it a stranger, but would also take it out of the home's draws. Announcing without proof would announce every closed home. The first biases samples and the second breaks the promise that a closed home is not announced, so neither was built. `advertise` or `port-mapping` at the home avoids it.
 
+A second reader agrees for a lone home, but not for the three of this case. Nobody calls a home that is not announced, so such homes are strangers to each other, and a peer that hears from two could have one ping the other. That was only reasoned, and would be a new kind of help.
+
 ## Test
 
 `TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks`.

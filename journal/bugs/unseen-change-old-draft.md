@@ -20,6 +20,8 @@ To the first node the draft is an everyday file. Leaving it for the change, whic
 
 To the others it is an honest change by b4fec10's steps for a stolen key. Refusing every change without `publishers-at` would leave the stolen key in force at those nodes instead. The runbook sets `publishers-at`, which ends both cases.
 
+A second reader agrees for the last two nodes, but not for the first: it still obeys the old list, so a thief of those keys can already capture it with a higher serial. It could therefore leave the draft for a change that this list signed, with a higher `publishers-at` than the draft's. That was only reasoned: it needs a way to fetch a lower serial, and would let anyone replay a change that was signed and then abandoned.
+
 ## Tests
 
 `TestANodeThatNeverSawAChangeTakesAnOldDraft` and `TestANodeThatMissedAKeyAltogetherTakesADraftWithIt`.

@@ -23,6 +23,8 @@ Two ways were worked out and not built:
 - The date of the state file `network` tells when the word came. That proves the size old only while no new one can have been learnt, which is under an hour. A file that was fetched again looks just as new.
 - Peers that serve could say so in the last free flag of an Answer. Their claims would then lower what a node requires, which no claim can today.
 
+A second reader could not refute this. The two nodes have the same state and hear the same, so only a word from outside can part them, and `reset-reach` is that word.
+
 ## Tests
 
 `TestAnUpgradeTakesWordOfALossThatKeptTheFloor` shows what is left. `TestAnUpgradeTakesWordOfALossThatCameWhileTheNodeWasOff` and `TestTheRunbooksCureMovesTheFloorWhereItCan` hold the rest.

@@ -59,6 +59,8 @@ type reading struct {
 	replies int
 	// first is the round trip of the first reply, and took that of the one that made the quorum.
 	first, took time.Duration
+	// stalled is how long the node itself has stood still meanwhile.
+	stalled time.Duration
 }
 
 // begin starts a reading, unless there are too few peers to ping.
@@ -89,6 +91,12 @@ func (g *gauge) noteReply(r *reading, took time.Duration) {
 	}
 }
 
+func (g *gauge) noteStall(lasted time.Duration) {
+	if g.open != nil {
+		g.open.stalled += lasted
+	}
+}
+
 // longest returns the longest reading that is not high.
 func (g *gauge) longest() time.Duration {
 	if g.usual == 0 {
@@ -98,14 +106,18 @@ func (g *gauge) longest() time.Duration {
 }
 
 // finish ends the open reading if its outcome is known, and reports whether it is high.
+// One that is late by no more than the node has stood still ends without an outcome.
 func (g *gauge) finish(now time.Duration) (high, done bool) {
 	longest, r := g.longest(), g.open
 	switch {
 	case r == nil:
 		return false, false
+	case r.stalled > 0 && r.replies >= quorum && r.took > longest && r.took-r.stalled <= longest:
+		g.open = nil
+		return false, false
 	case r.replies > Witnesses/2, r.replies >= quorum && r.first <= g.usualFirst+shortMargin:
 		high, g.dropped = r.took > longest || r.first >= lateAnyway && !g.far, false
-	case now-g.began > longest:
+	case now-g.began-r.stalled > longest:
 		high, g.dropped = true, r.replies > 0 && r.first <= g.usual
 	default:
 		return false, false

@@ -122,10 +122,8 @@ func (t *trial) sendBurst(now time.Duration, config *Config) {
 		probes = append(probes, p)
 		config.Ping(now, witness, probeTime, func(took time.Duration) { p.first, t.heard = took, now+took })
 	}
-	for _, l := range t.gathered {
-		config.Outbox.Send(l.from, l.to, l.packet)
-	}
 	untimed := len(t.gathered)
+	t.sendGathered(config)
 	for _, p := range probes {
 		config.Ping(now, p.witness, probeTime, func(took time.Duration) {
 			p.second = took
@@ -135,7 +133,21 @@ func (t *trial) sendBurst(now time.Duration, config *Config) {
 			}
 		})
 	}
-	t.gathering, t.gathered, t.draining, t.probes = false, nil, probes, append(t.probes, probes...)
+	t.draining, t.probes = probes, append(t.probes, probes...)
+}
+
+func (t *trial) sendGathered(config *Config) {
+	for _, l := range t.gathered {
+		config.Outbox.Send(l.from, l.to, l.packet)
+	}
+	t.gathering, t.gathered = false, nil
+}
+
+// noteStall drops what the node's own standing still has spoiled: a burst that it has swollen, and probes whose answers it has parted or joined.
+func (t *trial) noteStall(config *Config) {
+	t.sendGathered(config)
+	t.probes = slices.DeleteFunc(t.probes, func(p *probe) bool { return min(p.first, p.second) != Never || p.lag == Never })
+	t.draining = nil
 }
 
 func (t *trial) noteTiming(carried float64) {

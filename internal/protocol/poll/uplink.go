@@ -31,6 +31,8 @@ const (
 	drainingCuts = 7
 	// A node that nobody has asked for quietTime fills no link, and its own may be down. It takes no readings.
 	quietTime = 500 * time.Millisecond
+	// A voter that takes no step for stallTime has stood still, as on a busy machine. That delay is not the link's.
+	stallTime = 4 * GatherTime
 
 	// Readings are taken once in calmPause, or in alertPause while there is cause to. Near a known ceiling
 	// steadyPause does, which leaves a thin link more room.
@@ -69,8 +71,8 @@ type uplink struct {
 	highs uint32
 	// cuts counts those of them in a row that have cut the rate.
 	cuts int
-	// asked is when a query last came.
-	asked time.Duration
+	// asked is when a query last came, and watched when the node last took a step.
+	asked, watched time.Duration
 
 	// rate is how many replies a second may be sent, or zero for all.
 	rate   float64
@@ -95,7 +97,7 @@ type span struct {
 }
 
 func newUplink(now time.Duration) uplink {
-	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, trial: trial{began: now - scoreTime, heard: now}, asked: now - quietTime, tenderUntil: now, span: span{since: now}}
+	return uplink{gauge: gauge{began: now - calmPause, heard: now, learned: now}, trial: trial{began: now - scoreTime, heard: now}, asked: now - quietTime, watched: now, tenderUntil: now, span: span{since: now}}
 }
 
 // LinkStrained reports whether a reading has lately been high, or replies are held back.
@@ -159,6 +161,11 @@ func (u *uplink) underWay(now, servedAt time.Duration) bool {
 // watchUplink takes readings while the node is asked, and sets the rate by them.
 func (c *Core) watchUplink(now time.Duration) {
 	u := &c.uplink
+	if gap := now - u.watched; gap >= stallTime {
+		u.gauge.noteStall(gap)
+		u.trial.noteStall(&c.config)
+	}
+	u.watched = now
 	u.trial.advance(now, &c.config)
 	if quiet := now - u.asked; quiet >= quietTime {
 		u.gauge.open, u.highs, u.cuts = nil, 0, 0

@@ -77,11 +77,10 @@ func TestStandbyCausesNoRefusal(t *testing.T) {
 	}
 }
 
-// Hosts on standby have the prefix's places, and the others call once in a while.
-// waitsOfVotersAmongStandby runs a node for 20 minutes. It returns the longest wait to be sampled of each of
-// three voters, whose prefix has 250 hosts on standby. One that is never sampled is left out.
-func waitsOfVotersAmongStandby(t *testing.T) map[prefix.Host]time.Duration {
-	s, hosts := newSiege(t, 100, 1), inPrefix(0, 250)
+// waitsOfVotersAmongStandby runs a node for 20 minutes. It returns each wait to be sampled of three voters,
+// whose prefix has 250 hosts on standby. Those have its places, and call once in a while.
+func waitsOfVotersAmongStandby(t *testing.T, seed uint64) map[prefix.Host][]time.Duration {
+	s, hosts := newSiege(t, 100, seed), inPrefix(0, 250)
 	voters := []prefix.Host{beside(hosts[0], 0), beside(hosts[1], 0), beside(hosts[2], 0)}
 	s.tactic = func(host prefix.Host, _, reply *wire.Packet) time.Duration {
 		if reply.Kind == wire.Answer && indexOf(host) == 0 && !slices.Contains(voters, host) {
@@ -90,7 +89,7 @@ func waitsOfVotersAmongStandby(t *testing.T) map[prefix.Host]time.Duration {
 		return 0
 	}
 	s.settle(Config{Saved: Snapshot{Hosts: hosts}})
-	began, last, waits := s.now, map[prefix.Host]time.Duration{}, map[prefix.Host]time.Duration{}
+	began, last, waits := s.now, map[prefix.Host]time.Duration{}, map[prefix.Host][]time.Duration{}
 	for range 20 * time.Minute / Step {
 		s.step()
 		for _, caller := range append(voters, hosts[s.random.IntN(len(hosts))]) {
@@ -98,25 +97,41 @@ func waitsOfVotersAmongStandby(t *testing.T) map[prefix.Host]time.Duration {
 		}
 		for _, p := range s.victim.sample() {
 			if slices.Contains(voters, p.Host) {
-				waits[p.Host], last[p.Host] = max(waits[p.Host], s.now-max(began, last[p.Host])), s.now
+				waits[p.Host], last[p.Host] = append(waits[p.Host], s.now-max(began, last[p.Host])), s.now
 			}
 		}
 	}
 	return waits
 }
 
+// One node misses a given voter for 20 minutes about once in fifteen, so this takes eight.
 func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
 	t.Parallel()
-	if len(waitsOfVotersAmongStandby(t)) < 3 {
+	const nodes = 8
+	seenBy, samples := map[prefix.Host]int{}, map[prefix.Host]int{}
+	for seed := range uint64(nodes) {
+		for voter, waits := range waitsOfVotersAmongStandby(t, seed+1) {
+			seenBy[voter]++
+			samples[voter] += len(waits)
+		}
+	}
+	if len(seenBy) < 3 {
 		t.Error("a voter is never sampled")
+	}
+	// That is a voter's even part of its prefix's share, were all of its neighbours to vote.
+	const evenPart = nodes * 20 * 60 * 80 / 100 / 253
+	for voter, count := range seenBy {
+		if count < nodes/2 || samples[voter] < evenPart {
+			t.Errorf("%d nodes sample %v, %d times", count, voter, samples[voter])
+		}
 	}
 }
 
 func TestAVoterAmongManyOnStandbyWaitsLongToBeSampled(t *testing.T) {
 	t.Parallel()
-	waits := waitsOfVotersAmongStandby(t)
-	longest := slices.Max(slices.Collect(maps.Values(waits)))
-	knownbug.Shows(t, "voter-among-standby", longest > 2*time.Minute, "their longest waits are %v", waits)
+	waits := slices.Concat(slices.Collect(maps.Values(waitsOfVotersAmongStandby(t, 1)))...)
+	longest := slices.Max(waits)
+	knownbug.Shows(t, "voter-among-standby", longest > 2*time.Minute, "their longest wait is %v", longest)
 }
 
 // The client takes the usual 80 samples a second, and every host of the crowded prefixes calls.

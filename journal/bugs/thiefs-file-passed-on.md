@@ -1,0 +1,19 @@
+# Nodes pass a thief's last file on after its key was replaced
+
+Open. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
+
+## How it showed
+
+Of 18 daemons, two were switched off. A thief of a key signed file 2, with `shrunk-at`. File 3 replaced the key and, by `--force`, dropped that word. The two came back with 12 of the 18 in reach. Honest peers gave them file 2, and 1.5 s later file 3. They had lost their usual size and served, in two runs of two. Among peers of bb82af6 they got only file 3, and refused.
+
+Late nodes of b4fec10 did the same when file 2 only had another floor, and file 3 needed no `--force`.
+
+## Cause
+
+A node keeps the file just before a change with `publishers-at`, as proof that no list is missing. After a theft that is likely to be the thief's. A late node puts each file in force on its way to the newest.
+
+No fix was tried.
+
+## Test
+
+`TestAThiefsLastFileIsPassedOnAfterItsKeyWasReplaced`.

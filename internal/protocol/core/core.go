@@ -54,7 +54,7 @@ func New(cfg Config, now Instant) *Core {
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
 		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
-		Settled: func(r *exchange.Reply) { c.self.NoteSettled(r) },
+		Settled: c.noteSettled,
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)

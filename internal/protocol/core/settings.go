@@ -43,7 +43,7 @@ func (c *Core) SetMapped(now Instant, host prefix.Host) {
 // SetFamilies changes the address families that the node can send to, as when
 // an interface comes up after the start. Zero means both.
 func (c *Core) SetFamilies(families prefix.Family) {
-	c.x.Routed = cmp.Or(families, prefix.IPv4|prefix.IPv6)
+	c.x.Routed = cmp.Or(families, bothFamilies)
 }
 
 // SetRules regroups the memory and the view. A node that serves goes on until its draws show too few prefixes,

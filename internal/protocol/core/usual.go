@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // lostTime is longer than a node takes to notice a cut, during which it already forgets hosts.
@@ -21,6 +23,27 @@ type past struct {
 	lostSince     Instant
 	// met is the highest floor that the node is known to have met.
 	met float64
+	// families are those in which a host has replied to the node, or was named to it, in this run.
+	families prefix.Family
+}
+
+const bothFamilies = prefix.IPv4 | prefix.IPv6
+
+// noteSettled hears of each reply to a request.
+func (c *Core) noteSettled(r *exchange.Reply) {
+	c.self.NoteSettled(r)
+	if c.past.families |= r.Host.Family(); c.past.families != bothFamilies && len(r.Tips) > 0 {
+		c.noteListed(r.Tips)
+	}
+}
+
+func (c *Core) noteListed(list wire.Tips) {
+	var room [wire.MaxPacked]prefix.Host
+	for _, host := range list.AppendHosts(room[:0]) {
+		if family := host.Family(); c.past.families&family == 0 && c.x.Rules.Admits(host) {
+			c.past.families |= family
+		}
+	}
 }
 
 func (c *Core) noteLost(host prefix.Host) {
@@ -68,15 +91,18 @@ func (c *Core) withMissing(hosts []prefix.Host) []prefix.Host {
 }
 
 // OneFamily reports whether the network may have a part in an address family that the node can't count, under a floor.
-// Any public network may. Most private ones have only one family, which shows in that it has met the floor alone.
+// It has one if the node knows of hosts in a family that gives no replies, whatever its routes say. Any public network may
+// have one where there is no route. Most private ones have only one family, which shows in that it has met the floor alone.
 func (c *Core) OneFamily(floor int) bool {
-	const both = prefix.IPv4 | prefix.IPv6
-	if !c.x.Rules.Private {
-		return c.x.Routed != both
+	switch {
+	case c.past.families&^c.x.Replying() != 0:
+		return true
+	case !c.x.Rules.Private:
+		return c.x.Routed != bothFamilies
 	}
 	var drawn prefix.Family
 	for nth := range c.winners.Len() {
 		drawn |= c.winners.Latest(nth).Family()
 	}
-	return drawn != both && c.past.met < float64(floor)
+	return drawn != bothFamilies && c.past.met < float64(floor)
 }

@@ -43,7 +43,8 @@ type Report struct {
 	// Appeared estimates the live prefixes that were unknown 10 minutes ago.
 	Appeared      int `json:"appeared"`
 	AppearedError int `json:"appearedError"`
-	// OneFamily says that the node can count only one family. In a private network it is set only if that family has never met the floor.
+	// OneFamily says that the node can count only one family, since the other has no route, or has hosts and gives no replies.
+	// In a private network a missing route counts only if the one family has never met the floor.
 	OneFamily bool `json:"oneFamily"`
 	// MinPrefixes is the floor of the publishers' file in force, or else the node's own. SuggestedMinPrefixes is
 	// the one to publish: four fifths of the live prefixes, without any sudden growth. It is MinPrefixes

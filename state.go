@@ -27,7 +27,7 @@ func (n *Node) state(withMemory bool) (s store.State) {
 	usual, weight := kept.Usual, rules.Weigh(hosts.All)
 	s.Memory = store.Memory{
 		Network: n.config.Network, SavedAt: n.config.WallClock(), Hosts: hosts, Weight: weight, Live: kept.Live(weight),
-		Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Accepted: usual.Accepted,
+		Usual: usual.All, ShrunkAt: usual.ShrunkAt, Served: usual.Served, Accepted: usual.Accepted, Met: kept.Met,
 	}
 	return s
 }
@@ -42,7 +42,13 @@ func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
 		change.Live = change.Before
 	}
 	usual := reach.Usual{All: saved.Usual, Served: saved.Served}.Convert(change)
-	return core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: usual.All, Live: saved.Live, ShrunkAt: heardOf(p, saved), Served: usual.Served, Accepted: saved.Accepted}
+	// Word that the operator has installed since the last run counts as it does at a reload. To a newcomer any word may be old.
+	heard := heardOf(p, saved)
+	installed := p.Source == keeper.Local && len(saved.Hosts) > 0 && heard < p.Floors.ShrunkAt
+	return core.Snapshot{
+		Hosts: saved.Hosts.Unpack(), Usual: usual.All, Live: saved.Live, Met: saved.Met,
+		ShrunkAt: heard, Served: usual.Served, Accepted: saved.Accepted || installed,
+	}
 }
 
 // heardOf returns the latest loss that a saved usual size has allowed for.

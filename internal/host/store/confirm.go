@@ -33,11 +33,7 @@ func (k *Keeper) ConfirmFiles(ctx context.Context, plan func() (NetworkFiles, er
 // ConfirmMemory is ConfirmFiles for an edit of the memory.
 func (k *Keeper) ConfirmMemory(ctx context.Context, edit func(*Memory), apply func() error) error {
 	return k.confirm(ctx, k.memory, func() (*change, error) {
-		// This waits for the node's step to end. The caller may have seen it serve before Watch has.
-		m := k.collect(true).Memory
-		if !k.worthy.Load() {
-			return nil, nil //nolint:nilnil // the disk has no memory to correct
-		}
+		m, _ := k.memoryToSave()
 		before := memoryParts(m)
 		edit(&m)
 		return &change{before, memoryParts(m)}, nil
@@ -58,7 +54,7 @@ func (k *Keeper) confirm(ctx context.Context, s slot, plan func() (*change, erro
 		return notSaved(err)
 	}
 	c, err := plan()
-	if err != nil || c == nil || k.store == nil || k.closed.Load() {
+	if err != nil || k.store == nil || k.closed.Load() {
 		defer s.release()
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err

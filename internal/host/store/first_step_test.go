@@ -15,9 +15,24 @@ func TestAChangeInTheFirstStepThatServesIsSaved(t *testing.T) {
 		})
 		check(t, err)
 		check(t, k.ConfirmMemory(t.Context(), func(m *Memory) { m.Accepted = true }, func() error { return nil }))
-		if m, saved := k.store.LoadMemory("test"); saved != serves || m.Accepted != serves {
-			t.Errorf("serving %v: saved %v, with the change %v", serves, saved, m.Accepted)
+		if m, saved := k.store.LoadMemory("test"); !saved || !m.Accepted || len(m.Hosts) > 0 != serves {
+			t.Errorf("serving %v: saved %v, with the change %v and the hosts %v", serves, saved, m.Accepted, m.Hosts)
 		}
+		check(t, k.Close())
+	}
+}
+
+func TestAWordWithoutHostsLetsNoLaterRunSaveHalfACrawl(t *testing.T) {
+	dir := t.TempDir()
+	for run := range 3 {
+		k, err := Keep(dir, slog.New(slog.DiscardHandler), func(bool) State {
+			return State{Memory: Memory{Network: "test", Accepted: true, Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}}
+		})
+		check(t, err)
+		if m, _ := k.Recall("test"); len(m.Hosts) > 0 || m.Accepted != (run > 0) {
+			t.Errorf("run %d recalls %+v", run, m)
+		}
+		k.Save(t.Context())
 		check(t, k.Close())
 	}
 }

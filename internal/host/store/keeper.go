@@ -24,7 +24,7 @@ const (
 
 // State is what a node keeps between runs, beside its key.
 type State struct {
-	// Memory is not written if it has no hosts, nor Files if it is nil.
+	// Memory is written only if it has hosts or an operator's word, and Files only if it is not nil.
 	Memory Memory
 	Files  *NetworkFiles
 }
@@ -86,7 +86,7 @@ func (k *Keeper) Recall(network string) (Memory, NetworkFiles) {
 	if memory.Floor > 0 {
 		memory.Serial = k.files.InForce.Serial
 	}
-	k.worthy.Store(true)
+	k.worthy.Store(len(memory.Hosts) > 0)
 	return memory, k.files
 }
 
@@ -132,13 +132,24 @@ func (k *Keeper) Save(ctx context.Context) {
 }
 
 func (k *Keeper) writeMemory() error {
-	if !k.worthy.Load() || k.closed.Load() {
+	if k.closed.Load() {
 		return nil
 	}
-	if m := k.collect(true).Memory; len(m.Hosts) > 0 {
+	if m, worth := k.memoryToSave(); worth {
 		return k.store.SaveMemory(m)
 	}
 	return nil
+}
+
+// memoryToSave leaves out the hosts of half a crawl. What is left is worth saving only for an operator's word.
+func (k *Keeper) memoryToSave() (m Memory, worth bool) {
+	// This waits for the node's step to end. The caller may have seen it serve before Watch has.
+	m = k.collect(true).Memory
+	if k.worthy.Load() {
+		return m, len(m.Hosts) > 0
+	}
+	m.Hosts, m.Weight, m.Live = nil, 0, 0
+	return m, m.Accepted
 }
 
 func (k *Keeper) writeFiles() error {

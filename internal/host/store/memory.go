@@ -17,15 +17,18 @@ import (
 //	SHA-256 of the network's name(32) saved at, in Unix seconds(8) usual, a float(8)
 //	weight, a float(8) shrunk at(4) live, a float(8) time served, in seconds(4)
 //	accepted, 0 or 1(1)
+//	the highest floor met(4)
 //	hosts
 //
-// Format 3 lacks the third line, and format 1 the second too. Format 2 has 20 other bytes before the time served, of which only the floor(4), after the first 8, is used.
+// Format 4 lacks the fourth line, format 3 the third too, and format 1 the second as well.
+// Format 2 has 20 other bytes before the time served, of which only the floor(4), after the first 8, is used.
 const (
 	memoryFile    = "memory"
 	head1         = sha256.Size + 8 + 8
 	head2         = head1 + 20 + 4
 	head3         = head1 + 8 + 4 + 8 + 4
-	memoryHead    = head3 + 1
+	head4         = head3 + 1
+	memoryHead    = head4 + 4
 	maxMemoryFile = int64(frameSize + memoryHead + maxHosts*host6Size)
 	// acceptedAfter is the time served by which format 3 tells of a reset, if it has no usual size.
 	acceptedAfter = 49 * time.Second
@@ -54,6 +57,8 @@ type Memory struct {
 	Served time.Duration
 	// Accepted says that an operator's word that the network in reach will do still outranks warnings.
 	Accepted bool
+	// Met is the highest floor that the node is known to have met. It is zero before format 5.
+	Met uint32
 	// Hosts keep their order.
 	Hosts Hosts
 }
@@ -96,13 +101,13 @@ func memoryParts(m Memory) [][]byte {
 	if m.Accepted {
 		accepted = 1
 	}
-	b = append(b, accepted)
+	b = order.AppendUint32(append(b, accepted), m.Met)
 	return [][]byte{b, m.Hosts, checksum(b, m.Hosts)}
 }
 
 func decodeMemory(file []byte, network string) (Memory, error) {
 	b, format, err := openFrame(memoryMagic, memoryFormat, file)
-	head := [...]int{1: head1, 2: head2, 3: head3, memoryFormat: memoryHead}[format]
+	head := [...]int{1: head1, 2: head2, 3: head3, 4: head4, memoryFormat: memoryHead}[format]
 	switch {
 	case err != nil:
 		return Memory{}, err
@@ -129,6 +134,9 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	m.Accepted = m.Usual == 0 && m.Served >= acceptedAfter
 	if format > 3 {
 		m.Accepted = b[head3] != 0
+	}
+	if format > 4 {
+		m.Met = order.Uint32(b[head4:])
 	}
 	for _, count := range []float64{m.Usual, m.Weight, m.Live} {
 		if math.IsNaN(count) || count < 0 || count > math.MaxInt32 {

@@ -21,7 +21,7 @@ type Schedule struct {
 // Due is called at each step, and reports whether to save now. A node that is
 // cut off saves at once, so that a crash can't make it forget what it reached.
 //
-// A node that has neither served nor been given a memory should skip the save:
+// A node that has neither served nor been given a memory should save no hosts:
 // half a crawl may be all attackers, who would have a head start in the next run.
 func (s *Schedule) Due(now time.Duration, serving bool) bool {
 	if s.next == 0 {

@@ -187,7 +187,7 @@ func FuzzSavedState(f *testing.F) {
 		framed := func(magic string, format byte) []byte {
 			return endFrame(append(startFrame(magic, format, len(data)), data...))
 		}
-		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4)} {
+		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4), framed(memoryMagic, 5)} {
 			if key, err := decodeKey(file); err == nil && !bytes.Equal(encodeKey(key), file) {
 				t.Fatalf("key %x is not what its file holds", key)
 			}
@@ -217,20 +217,28 @@ func BenchmarkSaveMemory(b *testing.B) {
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
 
-func TestFormat4KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
+func TestFormat5KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
-	want.Served, want.Weight, want.ShrunkAt, want.Live, want.Accepted = 3*time.Hour, 2.5, 7, 1.5, true
+	want.Served, want.Weight, want.ShrunkAt, want.Live, want.Accepted, want.Met = 3*time.Hour, 2.5, 7, 1.5, true, 9000
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format4/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format5/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
 		}
+	}
+}
+
+func TestFormat4OpensWhole(t *testing.T) {
+	want := sampleMemory
+	want.Served, want.Weight, want.ShrunkAt, want.Live, want.Accepted = 3*time.Hour, 2.5, 7, 1.5, true
+	if m, err := decodeMemory(must(os.ReadFile("testdata/format4/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
+		t.Errorf("memory %+v, error %v", m, err)
 	}
 }
 

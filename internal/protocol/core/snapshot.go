@@ -20,13 +20,14 @@ func (c *Core) Snapshot() Snapshot {
 	return Snapshot{
 		Hosts: slices.AppendSeq(make([]prefix.Host, 0, k.Most), k.Hosts),
 		Usual: k.Usual.All, ShrunkAt: k.Usual.ShrunkAt, Served: k.Usual.Served, Accepted: k.Usual.Accepted,
-		Live: k.Live(weight),
+		Live: k.Live(weight), Met: k.Met,
 	}
 }
 
 // Kept is a Snapshot whose hosts have yet to be copied and weighed. Only the copying needs the core.
 type Kept struct {
 	Usual reach.Usual
+	Met   uint32
 	// Hosts is good until the core is used again. Most bounds their number.
 	Hosts iter.Seq[prefix.Host]
 	Most  int
@@ -39,7 +40,7 @@ func (k *Kept) Live(weight float64) float64 { return k.live + k.livePerWeight*we
 
 // Keep is Snapshot for a caller that copies the hosts itself.
 func (c *Core) Keep() Kept {
-	k := Kept{Usual: c.gate.Size.Lasting(), live: c.gate.Meter.Live()}
+	k := Kept{Usual: c.gate.Size.Lasting(), Met: uint32(c.past.met), live: c.gate.Meter.Live()}
 	k.Hosts, k.Most = c.known()
 	if c.past.whole != nil {
 		all := c.withMissing(c.Known())

@@ -46,6 +46,9 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 	case verdict.Action == floor.Keep && len(r.Files) > 0 && own.Share+own.ShareError < spreadShare:
 		return fmt.Sprintf("The floor is right, but only %.0f%% of the prefixes say that they have serial %d: if it is over two minutes old, ask volunteers to upgrade and to install it.",
 			100*own.Share, node.Edition.Serial)
+	case verdict.Action == floor.Keep && node.Required > node.Floor && floor.Judge(node.Required, r.LivePrefixes, r.LivePrefixes).TooHigh:
+		return fmt.Sprintf("The floor is right, but for its usual size this node requires %d of the %d live prefixes, so a small loss would halt it: that fades within a day, or raise shrunk-at if nodes in other places count the same.",
+			node.Required, r.LivePrefixes)
 	}
 	return floorAdvice(verdict)
 }
@@ -73,7 +76,7 @@ func floorAdvice(v floor.Verdict) string {
 	case floor.Hold:
 		return fmt.Sprintf("Do not raise the floor for this sudden growth until you know who holds the new prefixes, since they could halt the network by leaving; meanwhile %s.", v.Finding())
 	case floor.Lower:
-		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, since %s.", v.Suggested, v.Finding())
+		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, and then raise shrunk-at too, since %s.", v.Suggested, v.Finding())
 	case floor.Recruit:
 		return fmt.Sprintf("Start nodes in more prefixes, since %s, and there is no lower floor.", v.Finding())
 	}

@@ -46,7 +46,7 @@ func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
 	heard := heardOf(p, saved)
 	installed := p.Source == keeper.Local && len(saved.Hosts) > 0 && heard < p.Floors.ShrunkAt
 	return core.Snapshot{
-		Hosts: saved.Hosts.Unpack(), Usual: usual.All, Live: saved.Live, Met: saved.Met,
+		Hosts: saved.Hosts.Unpack(), Usual: usual.All, Live: saved.Live, Met: max(saved.Met, uint32(saved.Usual)),
 		ShrunkAt: heard, Served: usual.Served, Accepted: saved.Accepted || installed,
 	}
 }

@@ -134,3 +134,11 @@ func TestAnUpgradeKeepsAFloorThatTheSameHostsCanNoLongerMeet(t *testing.T) {
 	weight := p.Rules.Weigh(hosts.All)
 	knownbug.Shows(t, "upgrade-with-map-halts", weight < float64(p.Floors.All), "the floor is %d, and all the hosts count for %v", p.Floors.All, weight)
 }
+
+// Otherwise the census of a private network would suggest no lower floor, just when the new count needs one.
+func TestANodeHasStillMetItsFloorOnceItsUsualSizeIsConverted(t *testing.T) {
+	p, hosts := withGuests(t, 16)
+	if got := restored(p, &store.Memory{Usual: 20, Floor: 16, Hosts: hosts}); got.Usual >= 16 || got.Met != 20 {
+		t.Errorf("its usual size is %v, and it has met %d", got.Usual, got.Met)
+	}
+}

@@ -12,11 +12,11 @@ The node must have met the floor once. Across a restart only the usual size show
 
 ## Fix
 
-The memory holds the highest floor that the node has met, which counts at a start if there is no usual size. Taking a reset or any time served as proof needs no new format. But a node with one family can have both without having met the floor, so that was not built.
+The memory holds the highest floor that the node has met. In an older memory the usual size stands for it, as saved: converted for an AS map it can be under the floor. Taking a reset or any time served as proof needs no new format. But a node with one family can have both without having met the floor, so that was not built.
 
 ## Tests
 
-`TestAResetAndARestartDoNotBlockTheCureOfAPrivateNetwork`, `TestFormat5KeepsTheUnitAndLeavesTheKeyAsItWas` and `TestFormat4OpensWhole`.
+`TestAResetAndARestartDoNotBlockTheCureOfAPrivateNetwork`, `TestANodeHasStillMetItsFloorOnceItsUsualSizeIsConverted`, `TestFormat5KeepsTheUnitAndLeavesTheKeyAsItWas` and `TestFormat4OpensWhole`.
 
 ## Cost
 

@@ -105,7 +105,7 @@ type Snapshot struct {
 	Accepted bool
 	// Live is how many of the hosts' prefixes last answered.
 	Live float64
-	// Met is the highest floor that the node is known to have met. It counts only if there is no usual size to tell that.
+	// Met is the highest floor that the node is known to have met.
 	Met uint32
 }
 

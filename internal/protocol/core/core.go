@@ -60,10 +60,7 @@ func New(cfg Config, now Instant) *Core {
 	c.memory = memory.New(memory.Capacity, random)
 	floors := Floors{All: cfg.MinPrefixes, ShrunkAt: cfg.ShrunkAt}
 	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served, Accepted: cfg.Saved.Accepted}
-	c.savedLive = cfg.Saved.Live
-	if usual.All == 0 {
-		c.past.met = float64(cfg.Saved.Met)
-	}
+	c.savedLive, c.past.met = cfg.Saved.Live, float64(cfg.Saved.Met)
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },

@@ -2211,7 +2211,7 @@ type CensusResponse struct {
 	DrawnPrefixes []string `protobuf:"bytes,25,rep,name=drawn_prefixes,json=drawnPrefixes,proto3" json:"drawn_prefixes,omitempty"`
 	// The AS of each prefix that answered inside a capped one.
 	DrawnAses []uint32 `protobuf:"varint,26,rep,packed,name=drawn_ases,json=drawnAses,proto3" json:"drawn_ases,omitempty"`
-	// The node has routes in only one address family, so it can't count all of a public network.
+	// The node can't count one address family, for want of a route or of replies, so it may miss part of the network.
 	OneFamily     bool `protobuf:"varint,27,opt,name=one_family,json=oneFamily,proto3" json:"one_family,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -13,7 +13,7 @@ const (
 	MaxRoll = 1024
 	// A call takes callPolls, the two minutes within which every node is sampled.
 	callPolls = 480
-	// A host is struck off when it has missed maxMissed calls in a row. With more, a churn of 3%
+	// A host that has an heir is struck off when it has missed maxMissed calls in a row. With more, a churn of 3%
 	// a minute would leave so many dead hosts on the roll that the living are not enough.
 	maxMissed = 3
 	// leavePolls are as long as a leave takes.
@@ -24,8 +24,11 @@ const (
 // sides, and then no node refuses. So a prefix backs a choice only by the share of its roll that does.
 // Attackers with many hosts thereby weaken only the prefixes that they are in.
 //
-// Time alone strikes nobody off, or a split would only have to last. A call stops halfway until those who
-// have voted in it are enough by themselves. So at most one ends in a split, and none in the first minute of its heal.
+// Silence alone strikes nobody off, or a split would only have to come slowly. A host goes if it says
+// that it leaves, or if it has long been silent and a newcomer to its prefix, its heir, takes its place.
+// A call stops halfway until those who have voted in it are enough by themselves. So at most one ends
+// in a split, and none in the first minute of its heal.
+//
 // The zero value is empty. Keep one for as long as the program runs.
 type Roll struct {
 	// hosts has the host that was heard last at the end.
@@ -44,6 +47,9 @@ type Host struct {
 	Node peersample.ID
 	// Calls is how many have ended since that vote.
 	Calls int
+	// Heirs is how many more have come to the prefix than have left it since that vote, less those
+	// who have taken another's place.
+	Heirs int
 	// gone is the poll by which it will have left, or zero if it stays.
 	gone int
 }
@@ -55,7 +61,7 @@ func hostOf(peer peersample.Peer) Host {
 // Add takes all who have voted in the next poll, for whatever choice, and what Count.Enough takes.
 func (r *Roll) Add(peers []peersample.Peer, required int) {
 	for _, peer := range peers {
-		r.Enter(hostOf(peer))
+		r.enter(hostOf(peer))
 	}
 	r.polls++
 	if r.call == callPolls/2 {
@@ -70,7 +76,26 @@ func (r *Roll) Add(peers []peersample.Peer, required int) {
 		for i := range hosts {
 			hosts[i].Calls++
 		}
-		r.strike(prefix, func(h Host) bool { return h.Calls > maxMissed || r.hasLeft(h) })
+		r.strike(prefix, r.hasLeft)
+		r.succeed(prefix)
+	}
+}
+
+func (h Host) overdue() bool { return h.Calls > maxMissed }
+
+// succeed strikes off the overdue hosts of a prefix that have an heir. The longest silent takes the earliest.
+func (r *Roll) succeed(prefix peersample.Prefix) {
+	for {
+		hosts := r.hosts[prefix]
+		i := slices.IndexFunc(hosts, func(h Host) bool { return h.overdue() && h.Heirs > 0 })
+		if i < 0 {
+			return
+		}
+		gone := hosts[i]
+		r.strike(prefix, func(h Host) bool { return h == gone })
+		for i, h := range r.hosts[prefix] {
+			r.hosts[prefix][i].Heirs = min(h.Heirs, gone.Heirs-1)
+		}
 	}
 }
 
@@ -80,7 +105,7 @@ func (r *Roll) Leave(peers []peersample.Peer) {
 	for _, peer := range peers {
 		h := hostOf(peer)
 		h.gone = r.polls + leavePolls
-		r.Enter(h)
+		r.enter(h)
 	}
 }
 
@@ -89,23 +114,50 @@ func (r *Roll) hasLeft(h Host) bool { return h.gone > 0 && h.gone < r.polls }
 // Hosts returns the roll, for a program that must know it after a restart.
 func (r *Roll) Hosts() (all []Host) {
 	for _, hosts := range r.hosts {
-		for _, h := range hosts {
-			if !r.hasLeft(h) {
-				h.Calls, h.gone = max(h.Calls, 1), 0 // none has voted in the first call of the next run
-				all = append(all, h)
-			}
+		back := 0 // those who were leaving after this one's vote, and stay after all
+		kept := slices.DeleteFunc(slices.Clone(hosts), r.hasLeft)
+		for i, h := range slices.Backward(kept) {
+			// None has voted in the first call of the next run.
+			kept[i].Calls, kept[i].Heirs, kept[i].gone = max(h.Calls, 1), h.Heirs+back, 0
+			back += 1 - h.stays()
 		}
+		all = append(all, kept...)
 	}
 	return all
 }
 
-// Enter puts a host on the roll.
+// stays is 1, or 0 for a host that is leaving.
+func (h Host) stays() int {
+	if h.gone > 0 {
+		return 0
+	}
+	return 1
+}
+
+func (h Host) prefix() peersample.Prefix { return Holder(peersample.Prefix{Range: h.Range, AS: h.AS}) }
+
+// enter puts a host that has just voted in the place of its last entry.
+func (r *Roll) enter(h Host) {
+	prefix, gain := h.prefix(), h.stays()
+	r.strike(prefix, func(old Host) bool {
+		same := old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{}
+		if same {
+			gain -= old.stays()
+		}
+		return same
+	})
+	for i := range r.hosts[prefix] {
+		r.hosts[prefix][i].Heirs += gain
+	}
+	r.Enter(h)
+}
+
+// Enter puts a host that Hosts has returned on a new roll.
 func (r *Roll) Enter(h Host) {
 	if r.hosts == nil {
 		r.hosts = map[peersample.Prefix][]Host{}
 	}
-	prefix := Holder(peersample.Prefix{Range: h.Range, AS: h.AS})
-	r.strike(prefix, func(old Host) bool { return old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{} })
+	prefix := h.prefix()
 	if r.size == MaxRoll {
 		r.makeRoom()
 	}
@@ -114,19 +166,25 @@ func (r *Roll) Enter(h Host) {
 }
 
 func (r *Roll) strike(prefix peersample.Prefix, goes func(Host) bool) {
-	r.size -= len(r.hosts[prefix])
-	r.hosts[prefix] = slices.DeleteFunc(r.hosts[prefix], goes)
-	r.size += len(r.hosts[prefix])
-	if len(r.hosts[prefix]) == 0 {
+	rest := slices.DeleteFunc(r.hosts[prefix], goes)
+	r.size -= len(r.hosts[prefix]) - len(rest)
+	if len(rest) == 0 {
 		delete(r.hosts, prefix)
+	} else {
+		r.hosts[prefix] = rest
 	}
 }
 
-// makeRoom takes a place from the prefix that has the most, so that no crowd pushes the others out.
+// makeRoom takes a place from a prefix whose hosts are all overdue, or else from the one that has
+// the most, so that no crowd pushes the others out.
 func (r *Roll) makeRoom() {
 	var fullest peersample.Prefix
 	most := 0
 	for prefix, hosts := range r.hosts {
+		if hosts[len(hosts)-1].overdue() {
+			fullest = prefix
+			break
+		}
 		if len(hosts) > most {
 			fullest, most = prefix, len(hosts)
 		}

@@ -2,6 +2,7 @@ package backing
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/tessellate/peersample"
@@ -77,5 +78,53 @@ func TestRestartsDoNotKeepASilentHostOnTheRoll(t *testing.T) {
 	}
 	if r.size != 20 {
 		t.Errorf("the roll has %d hosts", r.size)
+	}
+}
+
+// pass has some vote for so many calls, under a floor that lets the calls end.
+func pass(r *Roll, calls int, voters ...[]peersample.Peer) {
+	for range calls * callPolls {
+		r.Add(slices.Concat(voters...), 1)
+	}
+}
+
+// Of three hosts in each prefix, two fall silent.
+func TestASilentHostGivesItsPlaceOnlyToANewcomerWhoStays(t *testing.T) {
+	stay, next, last := fleet(1, 1), fleet(4, 4), fleet(5, 5)
+	for name, c := range map[string]struct {
+		then   func(r *Roll)
+		voters []peersample.Peer
+		missed int
+	}{
+		"nobody comes":       {func(*Roll) {}, stay, 2},
+		"one comes":          {func(*Roll) {}, slices.Concat(stay, next), 1},
+		"two come":           {func(*Roll) {}, slices.Concat(stay, next, last), 0},
+		"one moves":          {func(*Roll) {}, fleet(9, 1), 2},
+		"one comes and goes": {func(r *Roll) { r.Add(next, 1); r.Leave(next) }, stay, 2},
+		"one goes and comes": {func(r *Roll) { r.Leave(stay); pass(r, 1, []peersample.Peer{peer(99, 0)}) }, append(fleet(1, 1), peer(99, 0)), 2},
+		"all restart":        {func(r *Roll) { *r = *restarted(r) }, stay, 2},
+		"one comes, and all leave and restart": {
+			func(r *Roll) { r.Add(next, 1); r.Leave(slices.Concat(stay, next)); *r = *restarted(r) }, slices.Concat(stay, next), 1,
+		},
+	} {
+		r := new(Roll)
+		r.Add(slices.Concat(fleet(2, 2), fleet(3, 3), stay), 1)
+		r.Add(slices.Concat(fleet(2, 2), fleet(3, 3)), 1)
+		c.then(r)
+		if pass(r, 2*maxMissed, c.voters); r.size != len(c.voters)+20*c.missed {
+			t.Errorf("%s: %d vote, and the roll has %d", name, len(c.voters), r.size)
+		}
+	}
+}
+
+func TestAFullRollDropsDeadPrefixesBeforeItThinsLiveOnes(t *testing.T) {
+	r, live := new(Roll), slices.Concat(fleet(1, 1), fleet(2, 2))
+	for i := range 2 * MaxRoll {
+		if r.Add([]peersample.Peer{peer(100+i, 0)}, 1); i%(MaxRoll/2) == 0 {
+			pass(r, maxMissed+1, live)
+		}
+	}
+	if r.size != MaxRoll || areEnough(r, fleet(1, 1)) {
+		t.Errorf("the roll has %d hosts, and has lost the other half", r.size)
 	}
 }

@@ -90,11 +90,12 @@ func TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll(t *testing.T
 	}
 }
 
-func TestHostsThatGoAFewAtATimeAreStruckOff(t *testing.T) {
+// To those who stay, hosts that crash a few at a time look just like the stages of a split.
+func TestHostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo(t *testing.T) {
 	n := newNetwork(30, 10)
 	for left := 9; left > 3; left-- {
-		if n.backs(func(_, host int) bool { return host < left }, true, maxMissed*callPolls) == 0 {
-			t.Fatalf("%d of 10 hosts in each prefix have not enough", left)
+		if enough := n.backs(func(_, host int) bool { return host < left }, true, 2*maxMissed*callPolls) > 0; enough != (left > 6) {
+			t.Fatalf("%d of 10 hosts in each prefix have enough: %t", left, enough)
 		}
 	}
 }
@@ -125,7 +126,7 @@ func halfAfterStage(calls int) bool {
 }
 
 func TestASplitThatComesInStagesLeavesHalfWithTooLittle(t *testing.T) {
-	for _, calls := range []int{1, 2} {
+	for _, calls := range []int{1, 2, maxMissed, 2 * maxMissed, 60} {
 		if halfAfterStage(calls) {
 			t.Errorf("after a first stage of %d calls, half has enough", calls)
 		}
@@ -157,12 +158,26 @@ func TestAChurnOfThreePercentAMinuteHaltsNoChoice(t *testing.T) {
 	}
 }
 
-func TestHalfHasEnoughAfterAFirstStageOfSixMinutes(t *testing.T) {
-	knownbug.Shows(t, "split-in-stages", halfAfterStage(maxMissed), "a half has struck off enough of the other half to finalise alone")
+// In a first stage each half takes newcomers for the heirs of those that it misses.
+func TestHalfHasEnoughIfTheNetworkGrowsInAFirstStage(t *testing.T) {
+	n := newNetwork(30, 2)
+	n.hosts = 3
+	n.backs(func(prefix, host int) bool { return firstStage(prefix, host) != (host == 2) }, true, 2*maxMissed*callPolls)
+	polls := n.backs(func(prefix, host int) bool { return host == 0 || host == 2 && !firstStage(prefix, 1) }, true, callPolls)
+	knownbug.Shows(t, "split-in-stages", polls > 0, "a half has struck off enough of the other half to finalise alone")
 }
 
 func TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest(t *testing.T) {
 	n := &network{prefixes: 24, hosts: 2, random: rand.New(rand.NewPCG(1, 0))}
 	polls := n.backs(func(_, host int) bool { return host == 0 }, true, callPolls)
 	knownbug.Shows(t, "split-through-prefixes", polls > 0, "a program that starts in a split takes its half for the whole")
+}
+
+// Each ten minutes a host of another prefix crashes.
+func TestCrashesHaltAChoiceIfNoNewcomersComeToTheirPrefixes(t *testing.T) {
+	n, halted := newNetwork(24, 2), false
+	for gone := 3; gone < 23 && !halted; gone++ {
+		halted = n.backs(func(prefix, host int) bool { return host == 0 || prefix > gone }, true, 5*callPolls) == 0
+	}
+	knownbug.Shows(t, "split-in-stages", halted, "those who crashed hours ago are still missed")
 }

@@ -74,12 +74,18 @@ func (l *ledger) compare(votes []snowman.Vote) {
 func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	before, wasNew := l.state.Final(), l.joiner.New
+	before, wasNew, wasStranger := l.state.Final(), l.joiner.New, l.joiner.Stranger
 	l.joiner.Network = node.network
 	wants := l.joiner.Record(l.state, votes, node.required, time.Now())
 	if doubt := l.joiner.Doubt(); doubt != "" && doubt != l.doubt {
 		l.doubt = doubt
 		l.log.Warn("waiting", "why", string(doubt))
+	}
+	// The roll comes first, so that no crash leaves a stranger's store that does not say so.
+	if l.joiner.Stranger != wasStranger || l.state.Final() > before && time.Since(l.rollKept) >= rollEvery {
+		if err := l.keepRoll(); err != nil {
+			return nil, err
+		}
 	}
 	if wasNew && !l.joiner.New {
 		if err := l.store.Joined(); err != nil {
@@ -87,11 +93,6 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 		}
 	}
 	l.joined.Store(l.joiner.Joined())
-	if l.state.Final() > before {
-		if err := l.keepRoll(); err != nil {
-			return nil, err
-		}
-	}
 	return wants, l.finalise(before, "votes")
 }
 

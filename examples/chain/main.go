@@ -26,7 +26,7 @@ type options struct {
 	listen                              netip.AddrPort
 	state, networkFile, metrics, daemon string
 	meanGap                             time.Duration
-	launch, verbose                     bool
+	launch, forget, verbose             bool
 	trust                               peersample.ServiceKey
 }
 
@@ -39,6 +39,7 @@ func main() {
 	flag.StringVar(&o.daemon, "api", "", "use the daemon at this `address` instead, such as unix:PATH")
 	flag.DurationVar(&o.meanGap, "propose", 30*time.Second, "mean time between this validator's blocks; 0 for none")
 	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed to begin one, except in a small network whose seeds and nearly all other nodes vote")
+	flag.BoolVar(&o.forget, "forget", false, "say that the validators which are silent now are gone for good, and not cut off")
 	flag.Func("trust", "where votes can't show which chain is right, believe the validator with this `key`", func(text string) error {
 		key, err := hex.DecodeString(text)
 		if err != nil || len(key) != ed25519.PublicKeySize {
@@ -74,6 +75,9 @@ func run(stop context.Context, o options) error {
 		return err
 	}
 	defer v.store.Close()
+	if o.forget {
+		v.store.Roll = nil
+	}
 	if v.ledger, err = newLedger(v.store, v.log); err != nil {
 		return err
 	}

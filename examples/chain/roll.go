@@ -7,32 +7,30 @@ import (
 	"github.com/tessellate/peersample/examples/backing"
 )
 
-// The roll is saved once in rollEvery. After rollLasts too many of its hosts may have gone for good.
-const rollEvery, rollLasts = 30 * time.Second, time.Hour
+// The roll is saved once in rollEvery.
+const rollEvery = 30 * time.Second
 
 // savedRoll keeps a validator that restarts in a split from taking its side for the whole.
 type savedRoll struct {
-	At    time.Time
 	Hosts []backing.Host
+	// Stranger is as in snowman.Joiner.
+	Stranger bool
 }
 
 func (l *ledger) restoreRoll() {
 	var saved savedRoll
-	if json.Unmarshal(l.store.Roll, &saved) != nil || time.Since(saved.At) > rollLasts {
+	if json.Unmarshal(l.store.Roll, &saved) != nil {
 		return
 	}
+	l.joiner.Stranger = saved.Stranger
 	for _, host := range saved.Hosts {
 		l.state.Roll().Enter(host)
 	}
 }
 
-// keepRoll is for when the roll has backed a block, and so is not out of date.
 func (l *ledger) keepRoll() error {
-	if time.Since(l.rollKept) < rollEvery {
-		return nil
-	}
 	l.rollKept = time.Now()
-	data, err := json.Marshal(savedRoll{l.rollKept, l.state.Roll().Hosts()})
+	data, err := json.Marshal(savedRoll{l.state.Roll().Hosts(), l.joiner.Stranger})
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func TestARestartInASplitThroughThePrefixesFinalisesNothing(t *testing.T) {
 			must(t, err)
 		}
 	}
-	for down, final := range map[time.Duration]uint64{time.Minute: 1, 2 * rollLasts: 2} {
+	for _, down := range []time.Duration{time.Minute, 30 * 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			dir := t.TempDir()
 			v := openValidator(t, dir)
@@ -36,9 +36,29 @@ func TestARestartInASplitThroughThePrefixesFinalisesNothing(t *testing.T) {
 			time.Sleep(down)
 			v = openValidator(t, dir)
 			extend(t, v)
-			if poll(t, v, 1); v.ledger.final() != final {
+			if poll(t, v, 1); v.ledger.final() != 1 {
 				t.Errorf("after %v down, height %d is final", down, v.ledger.final())
 			}
 		})
+	}
+}
+
+func TestAStrangerIsOneAfterARestart(t *testing.T) {
+	dir := t.TempDir()
+	v := openValidator(t, dir)
+	_, err := v.ledger.record(nil, new(facts))
+	must(t, err)
+	must(t, v.store.Joined())
+	must(t, v.store.Close())
+
+	if v = openValidator(t, dir); v.ledger.joiner.New || !v.ledger.joiner.Stranger {
+		t.Fatalf("after a restart the joiner is %+v", v.ledger.joiner)
+	}
+	v.ledger.joiner.Launch = true
+	_, err = v.ledger.record(nil, new(facts))
+	must(t, err)
+	must(t, v.store.Close())
+	if openValidator(t, dir).ledger.joiner.Stranger {
+		t.Error("a restart has made it a stranger again")
 	}
 }

@@ -31,7 +31,7 @@ const (
 	Unproven      Doubt = "too few peers hold the next block to prove it; start all that hold the chain, or give this validator -trust with the key of one"
 	RivalFinal    Doubt = "peers call a rival of a pending block final; start all that hold the chain, or give every validator -trust with the key of one"
 	BlockWithheld Doubt = "peers call a block final that does not come; check that the chain's holders serve their blocks, or give every validator -trust with the key of one"
-	HostsAway     Doubt = "too many validators that share prefixes with the others have fallen silent; if they are gone for good, lower the floor"
+	HostsAway     Doubt = "too many validators that share prefixes with the others have fallen silent; start them; only if they are gone for good, and not cut off, restart the validators once with -forget"
 	TrustedAway   Doubt = "the validator that -trust names has not voted; start it, or name another"
 )
 
@@ -49,6 +49,8 @@ const (
 type Joiner struct {
 	// New says that the node has neither joined a chain nor begun one.
 	New bool
+	// Stranger says that the node's roll may have only one side of a split. A new node is one.
+	Stranger bool
 	// Launch is the operator's word that nobody holds more of the chain than those who vote.
 	Launch bool
 	Trust  Trust
@@ -56,6 +58,8 @@ type Joiner struct {
 	Network Network
 
 	joined bool
+	// joinedAt is the height of the tip when it joined.
+	joinedAt uint64
 	// level says that Compare has found the node level with those who have joined.
 	level bool
 	heard [][]Vote
@@ -93,13 +97,17 @@ func (j *Joiner) Took(b *block.Block, now time.Time) {
 // Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
 	if now.Sub(j.last) >= absence {
-		*j = Joiner{New: j.New, Launch: j.Launch, Trust: j.Trust, Network: j.Network, tally: tally{votes: j.tally.votes}}
+		*j = Joiner{New: j.New, Stranger: j.Stranger, Launch: j.Launch, Trust: j.Trust, Network: j.Network, tally: tally{votes: j.tally.votes}}
 	}
 	if len(votes) > 0 {
 		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
 	}
+	j.Stranger = (j.Stranger || j.New) && !j.Launch
 	if j.joined || len(votes) == 0 {
 		j.heard, j.quiet = nil, 0
+		if j.joined && j.Stranger {
+			return j.recordAsStranger(s, votes, required)
+		}
 		if j.joined && s.Unbacked() {
 			j.doubt = HostsAway
 		} else if j.joined {
@@ -115,9 +123,10 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 	heard := slices.Concat(j.heard...)
 	// Each prefix is asked ten times. In a larger network those who hear of a block have time to spread it.
 	j.patience = min(max(distinct(heard)/2, Streak), longPolls)
-	if j.New && (j.level || j.launches(s, votes, required)) {
-		j.New = false
+	if j.New && j.launches(s, votes, required) {
+		j.New, j.Stranger = false, false
 	}
+	j.New = j.New && !j.level
 
 	wants := j.tally.keepFinal(s, s.count(votes, required))
 	sound, rival := j.tally.weigh(s)
@@ -129,13 +138,19 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		j.note(RivalFinal)
 	}
 	if j.follows() {
-		wants, sound = j.follow(s, wants, votes), min(sound, j.finalElsewhere(s, votes))
+		wants = j.follow(s, wants, votes)
+	}
+	if j.follows() || j.Stranger {
+		sound = min(sound, j.finalElsewhere(s, votes))
 	}
 	if j.polls >= j.patience {
 		s.finalise(sound, required)
 	}
 	if j.joined = j.judge(s, votes) && !disputed; j.joined {
-		j.New, j.tally, j.doubt = false, tally{}, ""
+		j.New, j.doubt = false, ""
+		if j.joinedAt, _ = s.Tip(); !j.Stranger {
+			j.tally = tally{}
+		}
 	}
 	return wants
 }

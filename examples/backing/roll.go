@@ -36,10 +36,6 @@ type Roll struct {
 	size  int
 	// polls counts them all, and call those of the present call.
 	polls, call int
-	// recalled has the hosts that only Recall knows of, with their draws in the latest census.
-	recalled map[netip.Addr]int
-	// settled is the poll after which a census shows only draws that are newer than the first.
-	settled int
 }
 
 // Host is one entry of a roll.
@@ -142,7 +138,6 @@ func (h Host) prefix() peersample.Prefix { return Holder(peersample.Prefix{Range
 
 // enter puts a host that has just voted in the place of its last entry.
 func (r *Roll) enter(h Host) {
-	delete(r.recalled, sighting(h.IP))
 	prefix, gain := h.prefix(), h.stays()
 	r.strike(prefix, func(old Host) bool {
 		same := old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{}
@@ -202,7 +197,7 @@ func (r *Roll) makeRoom() {
 // A prefix that is counted for a host which is leaving, or has lost its place, is weighed too.
 func (r *Roll) weigh(present func(Host) bool, counted map[peersample.Prefix]time.Duration) (prefixes int, absent float64) {
 	for prefix, hosts := range r.hosts {
-		here, missing := 0, r.recalledBeside(hosts)
+		here, missing := 0, 0
 		for _, h := range hosts {
 			switch {
 			case h.gone > 0:

@@ -13,7 +13,6 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import closing
 from http.client import HTTPConnection
-from ipaddress import ip_address, ip_network
 from typing import Any
 
 K = 20  # peers in a poll
@@ -24,8 +23,6 @@ INTERVAL_MS = 250  # between polls
 SHARE, DRAWS = 0.9, 300
 TURNOUT = 0.8  # of the known hosts of their prefixes, for draws to be enough
 MAX_HOSTS = 8  # that are known of one prefix
-MAX_RECALLED, RECALL_EVERY = 1024, 8  # hosts of a census, and polls between two
-SETTLE = 40  # polls for which a census may still show draws from before the first
 FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
 
 
@@ -77,33 +74,11 @@ def host_of(peer: dict[str, Any]) -> str:
 class Roll:
     """The hosts that voted last in each prefix, which a split may leave on both sides."""
 
-    def __init__(self, drawn: dict[str, int]) -> None:
+    def __init__(self) -> None:
         self.hosts: dict[str, list[str]] = {}
-        # A split may be older than this program. So the hosts that the daemon drew before are
-        # missed until they vote or are drawn again. These are their draws, and known prefixes.
-        self.recalled: dict[str, int] = drawn if len(drawn) <= MAX_RECALLED else {}
-        self.homes: dict[str, str] = {}
-        self.ranges: set[str] = set()
-
-    def recall(self, drawn: dict[str, int], settled: bool) -> None:
-        for host, before in list(self.recalled.items()):
-            self.recalled[host] = drawn.get(host, 0)
-            if settled and self.recalled[host] > before:
-                del self.recalled[host]
-
-    def place(self, peer: dict[str, Any]) -> None:
-        ip = ip_address(host_of(peer).strip("[]"))
-        sighting = ip_network((ip, min(ip.max_prefixlen, 64)), strict=False)
-        self.recalled.pop(str(sighting.network_address), None)
-        if self.recalled and peer["prefix"] not in self.ranges:
-            self.ranges.add(peer["prefix"])
-            block = ip_network(peer["prefix"].split()[-1])
-            inside = (host for host in self.recalled if ip_address(host) in block)
-            self.homes.update(dict.fromkeys(inside, prefix_of(peer)))
 
     def add(self, peers: list[dict[str, Any]]) -> None:
         for peer in peers:
-            self.place(peer)
             others = [
                 h for h in self.hosts.get(prefix_of(peer), []) if h != host_of(peer)
             ]
@@ -129,38 +104,22 @@ class Backing:
 
     def enough(self, roll: Roll, required: int) -> bool:
         """Count each prefix by the share of its known hosts that are backers."""
-        missed = Counter(map(roll.homes.get, roll.recalled))
         shares = [
-            len(self.backers.intersection(hosts)) / (len(hosts) + missed[prefix])
-            for prefix, hosts in roll.hosts.items()
+            len(self.backers.intersection(h)) / len(h) for h in roll.hosts.values()
         ]
         present, prefixes = sum(shares), sum(share > 0 for share in shares)
         drawn = self.draws >= DRAWS and present >= TURNOUT * prefixes
         return drawn or present >= SHARE * required > 0
 
 
-def call(path: str, method: str, request: dict[str, Any]) -> Any:
-    """Call a method that has no pipe."""
+def required_prefixes(path: str) -> int:
+    """Ask for the status, which has no pipe."""
     with closing(HTTPConnection("localhost")) as daemon:
         daemon.sock = socket.socket(socket.AF_UNIX)
         daemon.sock.connect(path)
         headers = {"Content-Type": "application/json"}
-        url = f"/peersample.v1.SamplerService/{method}"
-        daemon.request("POST", url, json.dumps(request), headers)
-        response = daemon.getresponse()
-        if response.status != 200:
-            raise OSError(f"{method} has failed: {response.read()!r}")
-        return json.load(response)
-
-
-def required_prefixes(path: str) -> int:
-    return int(call(path, "Status", {}).get("requiredPrefixes", 0))
-
-
-def drawn_hosts(path: str) -> dict[str, int]:
-    """Return how often the daemon has lately drawn each host."""
-    census = call(path, "Census", {"includeSightings": True})
-    return {s["address"]: s["draws"] for s in census.get("sightings", [])}
+        daemon.request("POST", "/peersample.v1.SamplerService/Status", "{}", headers)
+        return int(json.load(daemon.getresponse()).get("requiredPrefixes", 0))
 
 
 def polls(path: str) -> Iterator[list[tuple[bytes, dict[str, Any]]]]:
@@ -175,12 +134,10 @@ def polls(path: str) -> Iterator[list[tuple[bytes, dict[str, Any]]]]:
 def decide(path: str, preference: bytes) -> bytes:
     wins: Counter[bytes] = Counter()
     latest, streak = b"", 0
-    leader, backing, roll = b"", Backing(), Roll(drawn_hosts(path))
+    leader, backing, roll = b"", Backing(), Roll()
     own_vote = Pipe(path, "SetReply")
     set_reply(own_vote, preference, "10s")
-    for number, replies in enumerate(polls(path)):
-        if roll.recalled and number % RECALL_EVERY == 0:
-            roll.recall(drawn_hosts(path), number > SETTLE)
+    for replies in polls(path):
         roll.add([peer for _, peer in replies])
         # ALPHA is out of K, so a missing vote counts against every colour.
         tally = Counter(reply for reply, _ in replies)

@@ -101,22 +101,12 @@ func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) er
 		defer node.Close()
 		c = overPolls{node}
 	}
-	return vote(ctx, c, knowledgeOf(ctx, node, daemon), o.initial, log, func(decision snowball.Colour) { fmt.Fprintln(out, name, "decided", decision) })
-}
-
-// knowledgeOf asks the embedded node, or else the daemon.
-func knowledgeOf(ctx context.Context, node *peersample.Node, daemon *client.Client) knowledge {
-	if node != nil {
-		return knowledge{
-			required: func() int { return node.Status().RequiredPrefixes },
-			census:   func() (peersample.Census, error) { return node.Census(), nil },
+	required := func() int {
+		if node != nil {
+			return node.Status().RequiredPrefixes
 		}
+		status, _ := daemon.Status(ctx) // without it the count is zero, and a decision takes longer
+		return int(status.GetRequiredPrefixes())
 	}
-	return knowledge{
-		required: func() int {
-			status, _ := daemon.Status(ctx) // without it the count is zero, and a decision takes longer
-			return int(status.GetRequiredPrefixes())
-		},
-		census: func() (peersample.Census, error) { return daemon.Census(ctx) },
-	}
+	return vote(ctx, c, required, o.initial, log, func(decision snowball.Colour) { fmt.Fprintln(out, name, "decided", decision) })
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/tessellate/peersample/lab/snowball"
 )
 
-// So many polls pass between two reports of missing votes, two of missing hosts, and two censuses.
-const reportEvery, missEvery, recallEvery = 20, 240, 8
+// reportEvery is how many polls pass between two reports that nothing is decided.
+const reportEvery = 20
 
 // request is for a round without repeats, so that no peer votes twice.
 var request = peersample.Request{Count: snowball.PollSize, MinDistinct: snowball.PollSize}
@@ -55,22 +55,6 @@ type decision struct {
 	snowball.State
 	backing [snowball.Colours]backing.Count
 	roll    backing.Roll
-	// recalled says that the roll has had its first census.
-	recalled bool
-}
-
-// consult comes before record, and gives the roll a census while it needs one. No poll counts before the first.
-func (d *decision) consult(o *outcome, number int, census func() (peersample.Census, error)) {
-	if d.Final || d.recalled && (d.roll.Recalled() == 0 || number%recallEvery > 0) {
-		return
-	}
-	switch report, err := census(); {
-	case err == nil:
-		d.roll.Recall(report.Sightings)
-		d.recalled = true
-	case !d.recalled:
-		*o = outcome{fault: err}
-	}
 }
 
 // record takes the next poll. It calls required only when a streak is long enough.
@@ -90,17 +74,9 @@ func (d *decision) record(o outcome, required func() int) {
 	d.Final = d.Final && d.backing[d.Preferred].Enough(&d.roll, required())
 }
 
-// knowledge is what a voter asks its node, beside polls.
-type knowledge struct {
-	// required returns the prefixes that the node requires, or zero.
-	required func() int
-	// census has the hosts that the node has lately drawn.
-	census func() (peersample.Census, error)
-}
-
 // vote polls, and reports the colour once it is final. It goes on until ctx ends, since the
 // others still need this node's votes.
-func vote(ctx context.Context, c carrier, node knowledge, initial snowball.Colour, log *slog.Logger, decided func(snowball.Colour)) error {
+func vote(ctx context.Context, c carrier, required func() int, initial snowball.Colour, log *slog.Logger, decided func(snowball.Colour)) error {
 	state := decision{State: snowball.State{Preferred: initial}}
 	var last outcome
 	count := 0
@@ -116,8 +92,7 @@ func vote(ctx context.Context, c carrier, node knowledge, initial snowball.Colou
 		last = next
 		count++
 		wasFinal := state.Final
-		state.consult(&last, count, node.census)
-		state.record(last, node.required)
+		state.record(last, required)
 		// Were this program to stop, its answer would expire and the node leave others' polls.
 		if err = c.answer(ctx, state.Preferred); err != nil {
 			break
@@ -127,8 +102,6 @@ func vote(ctx context.Context, c carrier, node knowledge, initial snowball.Colou
 			decided(state.Preferred)
 		case !state.Final && count%reportEvery == 0 && last.fault != nil:
 			log.Info("undecided", "red", last.votes[snowball.Red], "blue", last.votes[snowball.Blue], "missing", last.fault)
-		case !state.Final && count%missEvery == 0 && state.roll.Recalled() > 0:
-			log.Info("undecided; if the hosts that the node drew before are gone for good, restart this voter 5 minutes after they went", "hosts", state.roll.Recalled())
 		}
 	}
 	switch {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net/netip"
 	"testing"
 	"time"
 
@@ -30,34 +29,5 @@ func TestOneSideOfASplitDecidesNothing(t *testing.T) {
 	}
 	if !d.Final || d.Preferred != snowball.Blue {
 		t.Errorf("after the heal: %+v", d.State)
-	}
-}
-
-func TestAVoterThatStartsInASplitGoesByItsDaemonsCensus(t *testing.T) {
-	ip := func(prefix, half int) netip.Addr { return netip.AddrFrom4([4]byte{10, byte(prefix), byte(half), 1}) }
-	var drawn peersample.Census
-	for i := range 2 * snowball.PollSize {
-		drawn.Sightings = append(drawn.Sightings, peersample.Sighting{Addr: ip(i/2, i%2), Draws: 5})
-	}
-	var d decision
-	poll := func(halves int, err error) {
-		for number := range 100 {
-			var o outcome
-			for i := range snowball.PollSize {
-				addr := ip(i, number%halves)
-				peer := peersample.Peer{Addr: netip.AddrPortFrom(addr, 1), Prefix: peersample.Prefix{Range: netip.PrefixFrom(addr, 16).Masked()}}
-				o.count(peer, []byte{byte(snowball.Blue)}, nil)
-			}
-			d.consult(&o, number, func() (peersample.Census, error) { return drawn, err })
-			d.record(o, func() int { return 16 })
-		}
-	}
-	for _, err := range []error{peersample.ErrClosed, nil} {
-		if poll(1, err); d.Final {
-			t.Fatalf("half has decided, and the census gave %v", err)
-		}
-	}
-	if poll(2, nil); !d.Final {
-		t.Error("all have not decided")
 	}
 }

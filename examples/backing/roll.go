@@ -134,11 +134,12 @@ func (h Host) stays() int {
 	return 1
 }
 
-func (h Host) prefix() peersample.Prefix { return Holder(peersample.Prefix{Range: h.Range, AS: h.AS}) }
+// Holder returns the prefix that the host counts for.
+func (h Host) Holder() peersample.Prefix { return Holder(peersample.Prefix{Range: h.Range, AS: h.AS}) }
 
 // enter puts a host that has just voted in the place of its last entry.
 func (r *Roll) enter(h Host) {
-	prefix, gain := h.prefix(), h.stays()
+	prefix, gain := h.Holder(), h.stays()
 	r.strike(prefix, func(old Host) bool {
 		same := old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{}
 		if same {
@@ -157,7 +158,7 @@ func (r *Roll) Enter(h Host) {
 	if r.hosts == nil {
 		r.hosts = map[peersample.Prefix][]Host{}
 	}
-	prefix := h.prefix()
+	prefix := h.Holder()
 	if r.size == MaxRoll {
 		r.makeRoom()
 	}

@@ -82,7 +82,8 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 		l.log.Warn("waiting", "why", string(doubt))
 	}
 	// The roll comes first, so that no crash leaves a stranger's store that does not say so.
-	if l.joiner.Stranger != wasStranger || l.state.Final() > before && time.Since(l.rollKept) >= rollEvery {
+	due := l.state.Final() > before && time.Since(l.rollKept) >= rollEvery && !l.joiner.Awaits()
+	if due || l.joiner.Stranger != wasStranger {
 		if err := l.keepRoll(); err != nil {
 			return nil, err
 		}

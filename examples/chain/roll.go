@@ -23,6 +23,7 @@ func (l *ledger) restoreRoll() {
 		return
 	}
 	l.joiner.Stranger = saved.Stranger
+	l.joiner.Await(saved.Hosts)
 	for _, host := range saved.Hosts {
 		l.state.Roll().Enter(host)
 	}

@@ -8,7 +8,7 @@ import "slices"
 // absence of those who hold more. No count and no wait tells the two apart. So such nodes add
 // nothing of their own, and any number of them can only copy a chain that exists.
 func (j *Joiner) follows() bool {
-	return j.New && !j.Launch || j.Trust.inOther()
+	return j.New && !j.Launch || j.Awaits() || j.Trust.inOther()
 }
 
 // Compare takes the votes of a poll that only those who have joined answer. If an honest one of them

@@ -60,6 +60,8 @@ type Joiner struct {
 	joined bool
 	// joinedAt is the height of the tip when it joined.
 	joinedAt uint64
+	// awaited are the prefixes of its last run that have not voted in this one.
+	awaited map[peersample.Prefix]bool
 	// level says that Compare has found the node level with those who have joined.
 	level bool
 	heard [][]Vote
@@ -97,7 +99,7 @@ func (j *Joiner) Took(b *block.Block, now time.Time) {
 // Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
 	if now.Sub(j.last) >= absence {
-		*j = Joiner{New: j.New, Stranger: j.Stranger, Launch: j.Launch, Trust: j.Trust, Network: j.Network, tally: tally{votes: j.tally.votes}}
+		*j = Joiner{New: j.New, Stranger: j.Stranger, Launch: j.Launch, Trust: j.Trust, Network: j.Network, awaited: j.awaited, tally: tally{votes: j.tally.votes}}
 	}
 	if len(votes) > 0 {
 		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
@@ -116,6 +118,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		return s.Record(votes, required)
 	}
 	j.polls++
+	j.strikeAwaited(votes, required)
 	j.heard = append(j.heard[max(0, len(j.heard)+1-heardPolls):], votes)
 	j.tally.trust = j.Trust
 	j.tally.add(votes, s.Final(), required, j.Network.Live)
@@ -147,7 +150,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		s.finalise(sound, required)
 	}
 	if j.joined = j.judge(s, votes) && !disputed; j.joined {
-		j.New, j.doubt = false, ""
+		j.New, j.awaited, j.doubt = false, nil, ""
 		if j.joinedAt, _ = s.Tip(); !j.Stranger {
 			j.tally = tally{}
 		}
@@ -221,7 +224,7 @@ func (j *Joiner) judge(s *State, votes []Vote) bool {
 		return true
 	case j.Trust.inOther() && !j.Trust.among(j.tally.votes):
 		j.note(TrustedAway)
-	case j.New && !j.Launch:
+	case j.New && !j.Launch, j.Awaits():
 		j.noteFollower(s)
 	case !few, !j.tally.lies(ahead), j.New && j.stalled < emptyPolls && len(ahead) > 0:
 		if j.stalled >= longPolls && len(ahead) > 0 {

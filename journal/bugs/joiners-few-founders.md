@@ -9,10 +9,11 @@ Joiners of the example chain finalised other blocks than its holders had. These 
 - New validators gave up on a few founders who sent no block for 5 minutes, followed liars in 21 prefixes, or built on a part of the chain while the founders were away. Tests showed these.
 - On real processes, 48 joiners launched a second chain while 21 founders were down, under the founders' floor or one a little low.
 - A crowd that came back took a rest for liars if few of it were up. A test showed this.
+- On real processes, 24 validators were replaced by 24 in other prefixes. When those were killed and the old ones started, the old ones finalised other blocks.
 
 These stay:
 
-1. A rest goes on, and a crowd that meets the floor comes back while every one of the rest is away. The operator may have lowered the floor for the rest, or replaced the crowd by it. On real processes, 24 validators were replaced by 24 in other prefixes. When those were killed and the old ones started, the old ones finalised other blocks.
+1. A rest goes on, and a crowd that meets the floor comes back while every one of the rest is away. The operator has lowered the floor for the rest, or replaced the crowd by it a few at a time, so that most of the crowd never heard most of the rest.
 2. 21 to 120 new validators start without `-launch` while every holder is away, under a floor that they meet, and most of their file's seeds are among them.
 
 ## Cause
@@ -23,13 +24,13 @@ A joiner took silence, and claims that were few, for proof that the chain ended 
 
 The store records whether a validator has ever joined. One that has not only follows (`snowman/follow.go`): it opens no height and is first to finalise no block, however long it waits. So new validators can only copy a chain. A launch without the word needs the votes of most seeds, and goes by the live count as well as the floor (`snowman/launch.go`).
 
-One that has joined before ignores a claim only if those who make it and those who are silent are fewer than the 16 that a Quorum needs.
+One that has joined before ignores a claim only if those who make it and those who are silent are fewer than the 16 that a Quorum needs. After a restart it also only follows while those on its saved roll who have not voted since could meet its floor by themselves (`snowman/await.go`).
 
 ## Why the rest can't be fixed
 
 A rule is a function of a validator's disk, flags, network file and what it hears.
 
-In case 1 these are the same as at a restart of all in which the 22 of the rest stay down for good. The chain promises to go on there. A rule that waits whenever 16 prefixes are silent would end the fork, and would halt every network of over a few hundred prefixes after each outage, since that many are always silent. To refute this, name something that the crowd can observe and that the rest's going on has changed. The operator does know: with `-trust` the crowd waits for the rest.
+In case 1 these are the same as at a restart of all in which the 22 of the rest stay down for good. The chain promises to go on there. A rule that waits whenever 16 prefixes are silent would end the fork under a lowered floor, and would halt every network of over a few hundred prefixes after each outage, since that many are always silent. Liars in 16 prefixes could cause that halt at will, by falling silent. And if the crowd has never heard of the rest, nobody that it knows is silent. To refute this, name something that the crowd can observe and that the rest's going on has changed. The operator does know: with `-trust` the crowd waits for the rest.
 
 In case 2 they are the same as at a launch by the README's commands. Asking for `-launch` at every launch would end it, and would stop those commands. That was weighed, and not kept. Asking for every seed's vote was built, and stopped a launch that had one seed down.
 
@@ -37,10 +38,10 @@ With a floor far under the live count, a validator also can't count the silent w
 
 ## Test
 
-`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
+`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestReplacedValidatorsThatComeBackWaitForThoseWhoReplacedThem`, `TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
 
 `TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway` and `TestASmallCrowdWhoseSeedsAreMostlyNewLaunchesWhileTheFoundersAreAway` show what stays.
 
 ## Cost
 
-[More waits](joiners-wait.md). A launch at which half of the seeds do not vote needs `-launch`. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.
+[More waits](joiners-wait.md). A launch at which half of the seeds do not vote needs `-launch`. So do validators that restart under a floor which those who have just vanished could meet too, as after the loss of half of a network. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.

@@ -17,6 +17,12 @@ Votes can't tell. 12 founders among 110 joiners give just the votes of 12 liars 
 
 The liar's halt is new in this release. b4fec10 had no joiners, and 0fcc0b2 ignored claims that were as few as liars. Both went on, and so forked where the claim was true. One honest survivor of a rest gives just the liar's vote, so no rule waits for the one and not for the other. Giving up on a block that does not come would not help, since a liar can make a rival and send it.
 
+Signed votes as a proof of finality were weighed, and not built. A claimant would show 15 votes for its block, from keys that the joiner knew in 15 prefixes, and a claim without them would be ignored.
+
+- It trades this halt for a fork. The 12 founders have only keys that no new validator knows. A rest may have finalised with validators that came after the crowd went, and b4fec10 keeps no votes. Each true claim of theirs would be ignored.
+- If unknown keys counted, one liar would make 15. A signature shows a key, and only the poller's own challenge shows an address.
+- Liars in a tenth of 150 prefixes have 15 known keys, and that is about the size at which one liar can hold a chain now.
+
 ## Fix
 
 `-trust KEY`, which the log names. A joiner then believes that validator in place of a count of prefixes, and waits while it is away. Before, the first case could be ended only by `-launch`, which can fork, and a rival that 17% of a large network called final by nothing that was tried.

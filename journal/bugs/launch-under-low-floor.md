@@ -15,8 +15,12 @@ A joiner took the network to be five fourths of the required prefixes. Under any
 
 ## Fix
 
-It goes by the live count too, and waits if 16 are silent, or if half of the seeds have not voted. [joiners-few-founders](joiners-few-founders.md) has the whole rule and its cost.
+It goes by the live count too, and waits if 16 are silent, or if half of the seeds have not voted. [joiners-few-founders](joiners-few-founders.md) has the whole rule.
 
 ## Test
 
 `TestJoinersLaunchNoChainUnderAFloorBelowFourFifths`.
+
+## Cost
+
+A launch needs `-launch` if 16 live prefixes do not vote, as where daemons run without their validators, or if half of the seeds do not. So does one among over 120 live prefixes, under any floor. Until then the validators wait, and log why.

@@ -26,4 +26,4 @@ Ten calls were tried first, in "Have the roll forget slowly, and let a new maker
 
 ## Cost
 
-Hosts that crash for good are missed for 6 to 8 minutes, and not for 2 to 4. `TestHostsThatGoAFewAtATimeAreStruckOff` now has 6 minutes between its steps. With the 4 that it had, its last step halts, since a third of the hosts are then gone within 8 minutes. [A slower split](split-in-stages.md) still forks.
+Hosts that crash for good are missed for 6 to 8 minutes, and not for 2 to 4. [A slower split](split-in-stages.md) still forked, so they now also need an heir.

@@ -1,17 +1,43 @@
 # A split through the prefixes that comes in slow stages forks the example chain
 
-Open. Found by a tester of the chain, with a first stage of three minutes, [which is mended](roll-strikes-other-side.md).
+Open if the network grows by about half during a stage, and mended otherwise, at the price of a halt. Found by a tester of the chain, with a first stage of [three minutes](roll-strikes-other-side.md).
 
-## How it shows
+## How it showed
 
-In a test. Two validators share each prefix. For over four minutes each half hears only enough of the other half to go on, and strikes the rest off its roll. Then the split becomes whole, and a half is enough by itself.
+Two validators share each prefix. For over four minutes each half hears only enough of the other half to go on, and strikes the rest off its roll. Then the split becomes whole, and a half is enough by itself. On real processes, with 50 validators and a first stage of 510 s, both halves finalised blocks of their own.
 
 ## Cause
 
-To one validator, the first stage looks just like a crash of those hosts for good. A roll that never struck them off would end the fork, and would halt every chain with shared prefixes once 28% of all the hosts that it ever had were gone. The time only moves the line between the two, and a longer one halts a chain under a churn of 3% a minute. Validators would have to agree on the roll, by keeping it in their blocks. That was not built: it is the list of validators that the example leaves to its user.
+The roll struck off a host that had been silent for 6 minutes. To one validator, the first stage looks just like a crash of those hosts for good, so a longer wait only moves the line.
 
-The other side of the line: if over 28% of the hosts fall silent for good within 8 minutes, while their prefixes stay, the chain halts. So it does if over half are killed in that time and replaced by others in the same prefixes, with both a new address and a new node ID. The log says to lower the floor. The last release went on.
+## Fix
+
+Silence alone strikes nobody off. A host goes if it says that it leaves, or if it has been silent for 6 minutes and has an *heir*: a host that has come to its prefix since its last vote, and stays. So a prefix's roll does not shrink in a stage of any length. The same run now finalises nothing in the split, and goes on 34 s after the heal.
+
+The operator can tell a crash from a split. `-forget` is that word, and the log names it.
+
+## What stays
+
+If newcomers come in the first stage, each half takes them for the heirs of those that it misses. In a model of 30 prefixes of two hosts, 14 newcomers give a half enough.
+
+No rule on a roll ends that and also lets a chain outlive its hosts. A half hears the same votes as when those hosts have crashed and been replaced, which a churn of 3% a minute does to half of them in 23 minutes. A roll that ignores heirs halts there. And it would still fork once each half had gained 1.6 times its own number, since it must admit newcomers. To refute this, name something that a half hears in the one case and not in the other, which liars can't give. Asking peers whether they still hear a host was weighed, and not built: liars could keep every dead host on the roll, and a stage that leaves the host no such peer passes anyway.
+
+## Cost
+
+Hosts that crash for good, and get no heir in their own prefix, are missed for ever. Once they are 28% of the prefixes that stay, by each prefix's share, the chain halts until the validators restart with `-forget` or the floor is lowered. It halted before only if they all went within 8 minutes. b4fec10 went on. A validator that was away while so many went finalises only by catching up, until it is given `-forget`.
+
+This is how long a model went on, with 3% of the hosts killed each minute, and replaced in random prefixes. None left by Ctrl-C, which excuses a host with all who hear of it. Each is one run.
+
+| Hosts | Prefixes that they may be in | Halts after |
+|---|---|---|
+| 48 | 24 | 36 min |
+| 440 | 110 | 32 min |
+| 200 | 200 | 48 min |
+| 200 | 400 | 164 min |
+| 200 | 2,000 | not in 10 h |
+
+The chain also halts if over half are killed within 8 minutes and replaced in the same prefixes, with both a new address and a new node ID.
 
 ## Test
 
-`TestHalfHasEnoughAfterAFirstStageOfSixMinutes` shows the fork, and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` the halt.
+`TestASplitThatComesInStagesLeavesHalfWithTooLittle` has stages of up to two hours. `TestASilentHostGivesItsPlaceOnlyToANewcomerWhoStays`, `TestHostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo` and `TestAFullRollDropsDeadPrefixesBeforeItThinsLiveOnes` hold the rule. `TestHalfHasEnoughIfTheNetworkGrowsInAFirstStage` shows the fork that stays, and `TestCrashesHaltAChoiceIfNoNewcomersComeToTheirPrefixes` the halt.

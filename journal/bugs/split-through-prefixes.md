@@ -1,6 +1,6 @@
 # A split that runs through the prefixes forks the example chain
 
-Open for a program that first starts during the split, and mended for one that knew the network. Found by a tester of the connectors.
+Open for Snowball voters that start during the split, for a chain that is launched or upgraded in it, and for networks of over 1,024 hosts. It is mended for the rest. Found by a tester of the connectors.
 
 ## How it showed
 
@@ -12,16 +12,26 @@ The floor and `backing.Count` both count prefixes, and each half has all of them
 
 ## Fix
 
-`backing.Roll` has the hosts that have lately voted in each prefix, and a prefix counts by the share of them that back a choice. Backing by 300 draws needs a mean share of four fifths. The silent are [struck off](roll-strikes-other-side.md) only once the others have been enough without them for three calls of two minutes, so only a split that [comes in stages](split-in-stages.md) gains by lasting. A host is an IP address, since keys cost nothing and all at one address are on one side. Attackers with many addresses weaken only their own prefixes, and a full roll takes room from the fullest prefix. The chain saves its roll, and takes it back after a restart within an hour.
+`backing.Roll` has the hosts that have lately voted in each prefix, and a prefix counts by the share of them that back a choice. Backing by 300 draws needs a mean share of four fifths. The silent are [struck off](split-in-stages.md) only for a newcomer, and after three calls of two minutes. A host is an IP address, since keys cost nothing and all at one address are on one side. Attackers with many addresses weaken only their own prefixes, and a full roll takes room from the fullest prefix. The chain saves its roll, and takes it back after any restart.
 
-What stays: a program that has never heard the other side takes its own for the whole. On real processes, Snowball voters that were started in such a split decided both colours. Their samplers serve, since they count prefixes, and a new node could not know better either. And a roll holds 1,024 hosts, so a larger network is not protected. Nor is a smaller one until its hosts have been heard, which is slow in a crowded prefix: real nodes sampled 22 to 24 of one prefix's 40 hosts in two minutes.
+A new validator has no roll. On real processes, four that got empty disks in such a split joined their sides, and three finalised blocks there. So it is a *stranger*, which finalises only what is proven final elsewhere, until that includes a block newer than its joining (`snowman/stranger.go`). Others have then found the network whole while it listened.
+
+## What stays
+
+Where nobody has heard the other side, each side takes itself for the whole. That is so at a launch, at an upgrade of all from b4fec10, and for Snowball: on real processes, voters that were started in such a split decided both colours.
+
+If the daemons started in the split too, no fix can exist. A side has the same settings, disks and packets as a whole network of one host in each prefix, which must decide. To refute this, name a difference. The floor could carry one, if it counted hosts, but that is another network file.
+
+A daemon that was up has drawn the other side. "Try seeding a voter's roll from its daemon's census" had Snowball and `voter.py` miss each host of the census until it voted or was drawn again. In the same real split 2 of 48 voters decided, one for each colour. The census starts afresh when its draws change: 22 s into a split some daemons named no host of the other side, and after 43 s over half. So it could guard only a split's first seconds, while in a model it made a decision among 1,000 hosts take 78 s. It was dropped. The daemon would have to keep a roll of its own and publish it, which was not built.
+
+A roll holds 1,024 hosts, so a larger network is not protected. Nor is a smaller one until its hosts have been heard, which is slow in a crowded prefix: real nodes sampled 22 to 24 of one prefix's 40 hosts in two minutes.
 
 ## Test
 
-`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestHostsThatGoAFewAtATimeAreStruckOff`, `TestARestartInASplitThroughThePrefixesFinalisesNothing` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
+`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestAValidatorThatStartsInASplitIsNotTheFirstToFinalise`, `TestAStrangerIsOneAfterARestart`, `TestARestartInASplitThroughThePrefixesFinalisesNothing` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
 
 ## Cost
 
 None with one host in each prefix, if each keeps its address [or its ID](moved-halt.md). In a model with silent attackers, backing took 4 s among 24 prefixes of two hosts, 34 s among 110 of four, 49 s among 200 of 50, and 16 s among 5,000 of ten. It took at most about 20 s before. The model draws a prefix's hosts evenly, which real nodes do not, so crowded prefixes take longer.
 
-If over 28% of the hosts fall silent within 8 minutes and their prefixes stay, the chain halts until they return or the floor is lowered. The log says so. [Those who leave](leavers-halt.md) say so, and are not missed.
+If all validators are replaced before one more block is final, only strangers are left, and the chain halts until they get `-launch`. A real run that emptied all 24 disks within a minute did so. [Hosts that crash](split-in-stages.md) can halt it too. The log says so in both cases. [Those who leave](leavers-halt.md) say so, and are not missed.

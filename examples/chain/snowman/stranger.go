@@ -16,7 +16,7 @@ func (j *Joiner) recordAsStranger(s *State, votes []Vote, required int) []Want {
 	case s.Final() > j.joinedAt:
 		j.Stranger, j.tally = false, tally{}
 	case s.Unbacked():
-		j.doubt = ChainAway
+		j.doubt = OnlyStrangers
 	}
 	return wants
 }

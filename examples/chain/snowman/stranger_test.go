@@ -24,7 +24,7 @@ func TestAValidatorThatStartsInASplitIsNotTheFirstToFinalise(t *testing.T) {
 				j.Record(s, side, 20, time.Unix(0, 0))
 			}
 		}
-		if poll(4*holdPolls, liars); s.Final() != 1 || j.Doubt() != ChainAway {
+		if poll(4*holdPolls, liars); s.Final() != 1 || j.Doubt() != OnlyStrangers {
 			t.Errorf("%s: height %d is final, and the doubt is %q", name, s.Final(), j.Doubt())
 		}
 		if poll(1, 4); s.Final() != 2 || j.Stranger || j.Doubt() != "" {

@@ -26,8 +26,10 @@ type ledger struct {
 	state  *snowman.State
 	joiner *snowman.Joiner
 	// doubt is the last that was logged.
-	doubt    snowman.Doubt
-	rollKept time.Time
+	doubt snowman.Doubt
+	// rollKept is when the roll was last saved, and hostsKept how many it had.
+	rollKept  time.Time
+	hostsKept int
 }
 
 func newLedger(s *store.Store, log *slog.Logger) (*ledger, error) {
@@ -82,8 +84,7 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 		l.log.Warn("waiting", "why", string(doubt))
 	}
 	// The roll comes first, so that no crash leaves a stranger's store that does not say so.
-	due := l.state.Final() > before && time.Since(l.rollKept) >= rollEvery && !l.joiner.Awaits()
-	if due || l.joiner.Stranger != wasStranger {
+	if l.state.Final() > before && l.rollIsDue() || l.joiner.Stranger != wasStranger {
 		if err := l.keepRoll(); err != nil {
 			return nil, err
 		}

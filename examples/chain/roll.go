@@ -7,7 +7,7 @@ import (
 	"github.com/tessellate/peersample/examples/backing"
 )
 
-// The roll is saved once in rollEvery.
+// The roll is saved once in rollEvery, and sooner if it has grown by an eighth.
 const rollEvery = 30 * time.Second
 
 // savedRoll keeps a validator that restarts in a split from taking its side for the whole.
@@ -29,9 +29,15 @@ func (l *ledger) restoreRoll() {
 	}
 }
 
+// rollIsDue is for when a block has become final, so that the roll is not out of date.
+func (l *ledger) rollIsDue() bool {
+	return !l.joiner.Awaits() && (time.Since(l.rollKept) >= rollEvery || len(l.state.Roll().Hosts()) > l.hostsKept+l.hostsKept/8)
+}
+
 func (l *ledger) keepRoll() error {
-	l.rollKept = time.Now()
-	data, err := json.Marshal(savedRoll{l.state.Roll().Hosts(), l.joiner.Stranger})
+	hosts := l.state.Roll().Hosts()
+	l.rollKept, l.hostsKept = time.Now(), len(hosts)
+	data, err := json.Marshal(savedRoll{hosts, l.joiner.Stranger})
 	if err != nil {
 		return err
 	}

@@ -10,33 +10,49 @@ import (
 	"github.com/tessellate/peersample/examples/chain/snowman"
 )
 
-func TestARestartInASplitThroughThePrefixesFinalisesNothing(t *testing.T) {
-	// poll has the first so many hosts of each prefix vote for the validator's chain, in turn.
-	poll := func(t *testing.T, v *validator, hosts int) {
-		_, chain, err := v.store.Read(0, maxIDs)
-		must(t, err)
-		for number := range 3 * snowman.Streak {
-			votes := make([]snowman.Vote, snowman.PollSize)
-			for i := range votes {
-				ip := netip.AddrFrom4([4]byte{10, byte(i), byte(number % hosts), 1})
-				prefix := peersample.Prefix{Range: netip.PrefixFrom(ip, 16).Masked()}
-				votes[i].Branch, votes[i].Peer = chain, &peersample.Peer{Addr: netip.AddrPortFrom(ip, 1), Prefix: prefix, Age: time.Minute}
-			}
-			_, err := v.ledger.record(votes, &facts{required: 16})
-			must(t, err)
+// pollHosts has the first so many hosts of so many prefixes vote for the validator's chain, in turn.
+func pollHosts(t *testing.T, v *validator, prefixes, hosts int) {
+	_, chain, err := v.store.Read(0, maxIDs)
+	must(t, err)
+	for number := range 3 * snowman.Streak {
+		votes := make([]snowman.Vote, snowman.PollSize)
+		for i := range votes {
+			ip := netip.AddrFrom4([4]byte{10, byte((number*len(votes) + i) % prefixes), byte(number % hosts), 1})
+			prefix := peersample.Prefix{Range: netip.PrefixFrom(ip, 16).Masked()}
+			votes[i].Branch, votes[i].Peer = chain, &peersample.Peer{Addr: netip.AddrPortFrom(ip, 1), Prefix: prefix, Age: time.Minute}
 		}
+		_, err := v.ledger.record(votes, &facts{required: 16})
+		must(t, err)
 	}
+}
+
+func TestARestartAwaitsSuccessorsWhoCameJustBeforeIt(t *testing.T) {
+	dir := t.TempDir()
+	v := openValidator(t, dir)
+	for _, prefixes := range []int{20, 40} {
+		extend(t, v)
+		pollHosts(t, v, prefixes, 1)
+	}
+	must(t, v.store.Close())
+	v = openValidator(t, dir)
+	extend(t, v)
+	if pollHosts(t, v, 20, 1); v.ledger.final() != 2 || v.ledger.joined.Load() {
+		t.Errorf("height %d is final, or it has joined", v.ledger.final())
+	}
+}
+
+func TestARestartInASplitThroughThePrefixesFinalisesNothing(t *testing.T) {
 	for _, down := range []time.Duration{time.Minute, 30 * 24 * time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			dir := t.TempDir()
 			v := openValidator(t, dir)
 			extend(t, v)
-			poll(t, v, 2)
+			pollHosts(t, v, 20, 2)
 			must(t, v.store.Close())
 			time.Sleep(down)
 			v = openValidator(t, dir)
 			extend(t, v)
-			if poll(t, v, 1); v.ledger.final() != 1 {
+			if pollHosts(t, v, 20, 1); v.ledger.final() != 1 {
 				t.Errorf("after %v down, height %d is final", down, v.ledger.final())
 			}
 		})

@@ -1,6 +1,7 @@
 package backing
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -52,6 +53,8 @@ type Host struct {
 	Heirs int
 	// gone is the poll by which it will have left, or zero if it stays.
 	gone int
+	// guessed says that it has been moved to this prefix with a neighbour, and has not voted since.
+	guessed bool
 }
 
 func hostOf(peer peersample.Peer) Host {
@@ -103,10 +106,27 @@ func (r *Roll) succeed(prefix peersample.Prefix) {
 // from now on. But Hosts has them until they have left, since all may be leaving, and then come back.
 func (r *Roll) Leave(peers []peersample.Peer) {
 	for _, peer := range peers {
-		h := hostOf(peer)
-		h.gone = r.polls + leavePolls
-		r.enter(h)
+		r.excuse(hostOf(peer))
 	}
+}
+
+// LeaveFrom is Leave for those who have said so in another way than a vote, from a proven address.
+func (r *Roll) LeaveFrom(addresses map[netip.Addr]bool) {
+	if len(addresses) == 0 {
+		return
+	}
+	for _, hosts := range slices.Collect(maps.Values(r.hosts)) {
+		for _, h := range slices.Clone(hosts) {
+			if addresses[h.IP] {
+				r.excuse(h)
+			}
+		}
+	}
+}
+
+func (r *Roll) excuse(h Host) {
+	h.Calls, h.Heirs, h.gone = 0, 0, r.polls+leavePolls
+	r.enter(h)
 }
 
 func (r *Roll) hasLeft(h Host) bool { return h.gone > 0 && h.gone < r.polls }
@@ -139,6 +159,7 @@ func (h Host) Holder() peersample.Prefix { return Holder(peersample.Prefix{Range
 
 // enter puts a host that has just voted in the place of its last entry.
 func (r *Roll) enter(h Host) {
+	r.regroup(h)
 	prefix, gain := h.Holder(), h.stays()
 	r.strike(prefix, func(old Host) bool {
 		same := old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{}

@@ -128,3 +128,38 @@ func TestAFullRollDropsDeadPrefixesBeforeItThinsLiveOnes(t *testing.T) {
 		t.Errorf("the roll has %d hosts, and has lost the other half", r.size)
 	}
 }
+
+func inAS(first uint32, peers []peersample.Peer) []peersample.Peer {
+	for i := range peers {
+		peers[i].Prefix.AS = first + uint32(i)
+	}
+	return peers
+}
+
+func TestAChangeOfTheMapLeavesEachHostOnTheRollOnce(t *testing.T) {
+	for name, c := range map[string]struct{ before, after []peersample.Peer }{
+		"a map comes": {slices.Concat(fleet(1, 1), fleet(2, 2)), slices.Concat(inAS(1, fleet(1, 1)), inAS(1, fleet(2, 2)))},
+		"a map goes":  {slices.Concat(inAS(1, fleet(1, 1)), inAS(1, fleet(2, 2))), slices.Concat(fleet(1, 1), fleet(2, 2))},
+	} {
+		for _, inSplit := range []bool{false, true} {
+			r := new(Roll)
+			if r.Add(c.before, 16); !inSplit {
+				r.Add(c.after, 16)
+			}
+			if areEnough(r, c.after[:20]) || !areEnough(r, c.after) || r.size != 40 {
+				t.Errorf("%s, in the split (%t): half is enough, all are not, or the roll has %d", name, inSplit, r.size)
+			}
+		}
+	}
+}
+
+func TestHostsOfOneRangeThatAMapPartsStayApart(t *testing.T) {
+	r := new(Roll)
+	r.Add(slices.Concat(fleet(1, 1), fleet(2, 2)), 16)
+	for range 3 {
+		r.Add(inAS(1, fleet(1, 1)), 16)
+		if r.Add(inAS(100, fleet(2, 2)), 16); len(r.hosts) != 40 || r.size != 40 {
+			t.Fatalf("the roll has %d hosts in %d prefixes", r.size, len(r.hosts))
+		}
+	}
+}

@@ -26,7 +26,7 @@ No rule on a roll ends that and also lets a chain outlive its hosts. A half hear
 
 Hosts that crash for good, and get no heir in their own prefix, are missed for ever. Once they are 28% of the prefixes that stay, by each prefix's share, the chain halts until the validators restart with `-forget` or the floor is lowered. It halted before only if they all went within 8 minutes. b4fec10 went on. A validator that was away while so many went finalises only by catching up, until it is given `-forget`.
 
-This is how long a model went on, with 3% of the hosts killed each minute, and replaced in random prefixes. None left by Ctrl-C, which excuses a host with all who hear of it. Each is one run.
+This is how long a model went on, with 3% of the hosts killed each minute, and replaced in random prefixes. None left by Ctrl-C, which excuses a host with [all who hear of it](leavers-unheard.md). Each is one run.
 
 | Hosts | Prefixes that they may be in | Halts after |
 |---|---|---|

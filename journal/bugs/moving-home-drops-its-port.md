@@ -17,18 +17,24 @@ The node signed and voted at one port at a time, while its peers know it at the 
 
 It signs for the old port for 30 s after a move. The vote has shown that this address is its own.
 
-It votes at its guess whether or not that has passed. A vote counts only with a caller that has verified the same key at that address, so this gives nobody a seat.
+In its first 30 s it votes at its guess whether or not that has passed, as it does at any address before its first vote. A vote counts only with a caller that has verified the same key at that address, so this gives nobody a seat.
 
 On daemons the last refusal of that launch came after 45 and 47 s, and none of 11,000 votes was lost in three restarts.
 
 ## Tests
 
-`TestHomesThatMoveToTheirForwardedPortsStopNobody`, which also demands that the old port leaves the samples, and `TestAHomeVotesAtItsForwardedPortWhileItTestsThat`.
+`TestHomesThatMoveToTheirForwardedPortsStopNobody`, which also demands that the old port leaves the samples, and `TestAHomeVotesAtItsGuessWhileSeatsOfItsLastRunLast`.
 
 ## Cost
 
 For those 30 s a peer can return the home at either port.
 
+## What did not work
+
+Voting at the guess for as long as the node runs. A tester of the fix got signed votes for a neighbour's port from it, though no seat.
+
 ## Seen on the way
+
+That tester also gave a moved home's forwarded port to another host. The home went on signing for it for 50 to 60 s, where twelve misses take 29 s. It then got three pings a second by its other port, and those of the awaited peer probably counted for the guess.
 
 In the model, 4 public nodes and 16 homes never started while only the homes' source ports were open. A home that can't vote claims the port that it listens on, so there it needs `advertise` or `port-mapping`.

@@ -111,7 +111,8 @@ func (p *Presence) Owns(h, local prefix.Host) bool {
 // VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess,
 // or at the guess from the node's last run.
 func (p *Presence) VotesAt(h, local prefix.Host) bool {
-	return p.Owns(h, local) || !h.IsZero() && (h == p.guess() || p.forwarded && h == p.voted)
+	lastRun := h == p.guess() && p.x.Now() < p.started+leaveTime
+	return p.Owns(h, local) || !h.IsZero() && (lastRun || p.forwarded && h == p.voted)
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not

@@ -20,6 +20,7 @@ const (
 	comeTime    = 2 * time.Second
 	guessPeriod = 5 * time.Second
 	// A node that moves to its guess signs for the old port too for leaveTime, by when its peers know the new one.
+	// No seat outlasts that time.
 	leaveTime = 30 * time.Second
 )
 

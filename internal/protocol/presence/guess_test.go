@@ -88,14 +88,17 @@ func TestAHomeKeepsItsForwardedPortAloneWhileTheVoteSwings(t *testing.T) {
 	}
 }
 
-func TestAHomeVotesAtItsForwardedPortWhileItTestsThat(t *testing.T) {
+func TestAHomeVotesAtItsGuessWhileSeatsOfItsLastRunLast(t *testing.T) {
 	for _, peers := range sizes {
 		l := newLine(t, peers, none)
 		l.outside = withPort(home, 41_000)
-		l.run(promised)
+		l.run(leaveTime - time.Second)
 		// Peers hold seats there from its last run.
 		if l.Owns(home, none) || !l.VotesAt(home, none) || l.VotesAt(withPort(home, 1), none) || l.VotesAt(other, none) {
 			t.Errorf("among %d it signs for its guess: %v, and votes there: %v", peers, l.Owns(home, none), l.VotesAt(home, none))
+		}
+		if l.run(time.Second); l.VotesAt(home, none) {
+			t.Errorf("among %d it still votes at a port that may be a neighbour's", peers)
 		}
 	}
 }

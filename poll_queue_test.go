@@ -54,6 +54,16 @@ func TestALinkWithRoomIsNotFullBecauseAPolicerDropsATrialsBurst(t *testing.T) {
 	})
 }
 
+// The node needs about seven tenths of the link.
+func TestALinkThatIsMostlyUsedIsTakenForFullWhenItsDelayRises(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		p.voteThrough((&modem{bitsPerSecond: 0.4e6, queue: 100 * time.Millisecond}).carry)
+		p.swingBy(swing{300 * time.Millisecond, 6 * time.Second, 12 * time.Second})
+		share := p.shareIn(2 * time.Minute)
+		knownbug.Shows(t, "busy-link-taken-for-full", share < 0.95, "it gives %.0f%% of its votes", 100*share)
+	})
+}
+
 func TestALinkWithAShortQueueIsTakenForFullIfItsDelayJumpsAllTheTime(t *testing.T) {
 	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
 		p.voteThrough((&modem{bitsPerSecond: 1e6, queue: 30 * time.Millisecond}).carry)

@@ -19,7 +19,7 @@ The link is gauged by pings: see [late-answers](late-answers.md). The node retur
 - A proof undoes the latest rise of the usual round trip. One reading of a growing queue could raise that so far that a full queue of 300 ms was never high again.
 - The rate grows by only a tenth while a reading shows any queue.
 
-The same voter now gave 39 to 41% in three runs, and refused none of its polls. The tester asks for three quarters of what fits, which is 37%.
+The same voter gave 39 to 43% in four runs, and refused none of its polls. The tester asks for three quarters of what fits, which is 37%. A fifth run, on a machine with a load of about 100, fell just short of that.
 
 **What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
@@ -27,7 +27,7 @@ Far thinner links fare worse. In virtual time, a voter on 16 kB/s served again 5
 
 ## Tests
 
-`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule, and by calls that a seed repeats. Before these changes one seed of eight refused rounds. Now none does by calls on 30 seeds, or by a schedule on 6, and they give 74 to 86% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
+`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule, and by calls that a seed repeats. Before these changes one seed of eight refused rounds. Now about one seed in a hundred does, for 7 s after the link has shrunk, and they give 70 to 89% of what fits. No seed repeats the schedule's case, which passed 150 runs of 150 on the default one. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
 
 ## What failed on the way
 

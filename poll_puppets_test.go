@@ -5,6 +5,9 @@ import (
 	"context"
 	"encoding/binary"
 	"flag"
+	"fmt"
+	"hash"
+	"hash/fnv"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -62,6 +65,8 @@ type puppets struct {
 	lastRepeat time.Duration
 	// flooder is a caller whose queries are not counted.
 	flooder prefix.Host
+	// trace sums up when the node sent how much to whom. A test that its seed repeats logs the same in each run.
+	trace hash.Hash32
 }
 
 type deed struct {
@@ -83,7 +88,7 @@ func amongPuppets(t *testing.T, count int, test func(t *testing.T, p *puppets)) 
 		p := &puppets{
 			t: t, network: wire.NewNetwork("test"), signers: map[prefix.Host]sign.Signer{}, random: rand.New(rand.NewPCG(*puppetSeed, 2)),
 			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{}, timeout: DefaultPollTimeout, lastRepeat: 600 * time.Millisecond,
-			uplink: func(int) (time.Duration, bool) { return 0, false },
+			uplink: func(int) (time.Duration, bool) { return 0, false }, trace: fnv.New32a(),
 		}
 		for i := range count {
 			host := prefix.V4(uint32(20<<8+i)<<16|1, 7946)
@@ -102,6 +107,7 @@ func amongPuppets(t *testing.T, count int, test func(t *testing.T, p *puppets)) 
 		waitReady(t, p.Node, time.Minute)
 		time.Sleep(time.Minute + time.Microsecond) // not at the instant of a step, or they would race
 		test(t, p)
+		p.locked(func() { t.Logf("trace of %s: %08x", t.Name(), p.trace.Sum32()) })
 	})
 }
 
@@ -134,6 +140,7 @@ func (p puppetPort) WriteBatch(packets []Packet) (int, error) {
 	p.locked(func() {
 		for _, packet := range packets {
 			to, data := prefix.From(packet.Remote), bytes.Clone(packet.Data)
+			_, _ = fmt.Fprintln(p.trace, p.now.UnixNano(), to.Lo, len(data)) // it never fails
 			if wait, lost := p.uplink(len(data)); !lost && !p.down && p.signers[to] != nil {
 				p.after(wait+p.distance+oneWayTo(to), func() { p.receive(to, data) })
 			}
@@ -252,6 +259,14 @@ func (p *puppets) askFrom(callers []prefix.Host, rate float64) {
 	}
 	p.locked(ask)
 	time.Sleep(time.Nanosecond) // so that the test and the node's loop never wake at one instant
+}
+
+// betweenSteps is a schedule's NextQuery. A step wakes the schedule, whose poll brings about the next step, so
+// they would race twice. This lets the first step end before the poll starts, and the second wait until the schedule rests.
+func (p *puppets) betweenSteps() []byte {
+	time.Sleep(7 * time.Nanosecond)
+	p.stall.Store(int64(time.Nanosecond))
+	return nil
 }
 
 // challenge has the puppets challenge the node so many times a second. Its answers then lead each of its bursts.

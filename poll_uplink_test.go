@@ -95,9 +95,8 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 // The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
 func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 	for name, poll := range map[string]func(context.Context, *puppets){
-		// It starts each poll at the instant of the node's step, which is a race that no seed repeats.
 		"a schedule": func(ctx context.Context, p *puppets) {
-			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty}) {
+			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty, NextQuery: p.betweenSteps}) {
 				if err != nil {
 					return // the test has ended
 				}

@@ -28,4 +28,4 @@ Where a node's history has a gap, [rivals stay apart](k29-rival-publishers.md) a
 
 ## What did not work
 
-Keeping the file before every change. Each late node would fetch twice as many, which `TestANodeCatchesUpFromAnyFile` forbids. It is kept only before a change with `publishers-at`.
+Keeping the file before every change. Each late node would fetch twice as many, which `TestANodeCatchesUpFromAnyFile` forbids. It is kept only before a change with `publishers-at` that alters nothing else.

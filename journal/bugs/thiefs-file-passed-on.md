@@ -1,6 +1,6 @@
 # Nodes pass a thief's last file on after its key was replaced
 
-Open. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
+Fixed. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
 
 ## How it showed
 
@@ -10,10 +10,16 @@ Late nodes of b4fec10 did the same when file 2 only had another floor, and file 
 
 ## Cause
 
-A node keeps the file just before a change with `publishers-at`, as proof that no list is missing. After a theft that is likely to be the thief's. A late node puts each file in force on its way to the newest.
+A node kept the file just before a change with `publishers-at`, as proof that no list is missing. After a theft that is likely to be the thief's. A late node puts each file in force on its way to the newest.
 
-No fix was tried.
+## Fix
+
+That file is kept only if the change leaves all its other settings as they are. It then tells a late node nothing that the change would not, whichever release that runs. Neither case showed again on daemons.
+
+## Cost
+
+After a change that also moves the floor, `shrunk-at` or the seeds, a new or restarted node again [misses a later change that the fifth release signed](upgrade-undoes-key-change.md), and can't settle a rival change.
 
 ## Test
 
-`TestAThiefsLastFileIsPassedOnAfterItsKeyWasReplaced`.
+`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced`.

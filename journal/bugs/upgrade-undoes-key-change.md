@@ -14,7 +14,7 @@ b4fec10 can't sign `publishers-at` and does not keep file 3. Straight after file
 
 A file that the fifth release has signed is judged by what it undoes, where the node can tell that: its chain starts at serial 1, and has [no gap before a change](draft-passes-gap.md). A file that the node took after it had the local file's publishers stays, unless the chain shows that it undoes a change. In the tester's case all 13 daemons then had serial 4, and refused the replaced key.
 
-A node knew that there was no gap only until a reload or a restart, and a newcomer never did, if an everyday file came just before the change with `publishers-at`. A tester showed that on daemons. That file is now kept and passed on, so each such change takes two of the chain's 256 places, and a late node fetches one more file for it.
+A node knew that there was no gap only until a reload or a restart, and a newcomer never did, if an everyday file came just before the change with `publishers-at`. A tester showed that on daemons. That file is now kept and passed on, if the change [alters nothing else](thiefs-file-passed-on.md). So each such change takes two of the chain's 256 places, and a late node fetches one more file for it.
 
 It also costs this: a node of b4fec10 that took [an old draft](old-draft-revives-key.md) signed by that release, and has no signed file from before the change, keeps the draft when it is upgraded. Its peers with the first file do too. A tester showed that on daemons. The disk is the same in both cases, so one must lose, and b4fec10 had that draft in force already. `TestAnUpgradedNodeWithoutHistoryKeepsAnOldDraftThatItHadTaken` shows it, and is the case that `TestAnOldDraftUnderALaterSerialUndoesNoChange` gave up.
 
@@ -22,10 +22,10 @@ It also costs this: a node of b4fec10 that took [an old draft](old-draft-revives
 
 A new node that starts from file 2 does not know which list that replaced. The change and an old draft then differ in nothing: each lacks `publishers-at`, names a key that is new to the node, and has the signatures in force. Taking both failed all four cases of `TestAnOldDraftUnderALaterSerialUndoesNoChange`. So it refuses both, and warns that its peers have another file. The next file with a higher `publishers-at` reaches it, if enough of its publishers sign that. b4fec10 can't start from file 2 at all.
 
-The same goes for every node if publishers have skipped the serial before a change. It goes for new and restarted nodes if a change without `publishers-at` followed an everyday file, since b4fec10 has not kept that file. And it goes for a newcomer that fetches the change from a peer of b4fec10, for the same reason. In the tester's mixed network one of two newcomers still missed the key change, and neither node that had reloaded did. With the peer of b4fec10 stopped, none did.
+The same goes for every node if publishers have skipped the serial before a change. It goes for new and restarted nodes if a change without `publishers-at` followed an everyday file, since b4fec10 has not kept that file, or if one with it also altered another setting. And it goes for a newcomer that fetches the change from a peer of b4fec10, for the same reason. In the tester's mixed network one of two newcomers still missed the key change, and neither node that had reloaded did. With the peer of b4fec10 stopped, none did.
 
 A first fix asked less, and [let an older draft in](older-draft-passes-publishers-at.md).
 
 ## Tests
 
-`TestANewcomerWithoutHistoryMissesAChangeThatTheFifthReleaseSigned` and `TestAChangeThatTheFifthReleaseSignedIsMissedAfterASkippedSerial` show what is left. `TestAChangeThatTheFifthReleaseSignedReachesNodesThatRestartedOrAreNew`, `TestAChangeThatTheFifthReleaseSignedFollowsOneWithPublishersAt` and `TestAChainKeepsTheFileThatAPeerWithLessHistoryNeeds` hold the rest.
+`TestANewcomerWithoutHistoryMissesAChangeThatTheFifthReleaseSigned`, `TestAChangeThatTheFifthReleaseSignedIsMissedAfterASkippedSerial` and `TestAChangeThatTheFifthReleaseSignedIsMissedAfterOneThatAlsoMovedTheFloor` show what is left. `TestAChangeThatTheFifthReleaseSignedReachesNodesThatRestartedOrAreNew`, `TestAChangeThatTheFifthReleaseSignedFollowsOneWithPublishersAt` and `TestAChainKeepsTheFileThatAPeerWithLessHistoryNeeds` hold the rest.

@@ -95,10 +95,13 @@ func (c *Chain) push(f *File) {
 	c.files = append(c.files, f)
 }
 
-// guards reports whether f has publishers-at, and replaces the list of the very file before. From then on a node
-// needs that file to know that it has missed no list, after a restart too.
+// guards reports whether f has publishers-at, and replaces the list of the very file before, and nothing else. From then
+// on a node needs that file to know that it has missed no list, after a restart too. A file with other settings is not
+// worth that: it may be a thief's, and each late node would put it in force on its way.
 func (f *File) guards(before *File) bool {
-	return f.PublishersAt == before.Serial+1 && !f.signers.equal(before.signers)
+	rest := before.Settings
+	rest.Serial, rest.Publishers, rest.MinSignatures, rest.PublishersAt = f.Serial, f.Publishers, f.MinSignatures, f.PublishersAt
+	return f.PublishersAt == before.Serial+1 && !f.signers.equal(before.signers) && reflect.DeepEqual(rest, f.Settings)
 }
 
 // followsWithoutNewest reports whether a node that has missed the newest file would take f, even if it knows no earlier list.

@@ -45,3 +45,11 @@ func TestAChangeThatTheFifthReleaseSignedIsMissedAfterASkippedSerial(t *testing.
 	err := chain.Take([]byte(unsealed(t, plain(6, 100, 1, alice, dave), alice)))
 	knownbug.Shows(t, "upgrade-undoes-key-change", err != nil, "%v", err)
 }
+
+// The file before such a change is not kept, since it may be a thief's.
+func TestAChangeThatTheFifthReleaseSignedIsMissedAfterOneThatAlsoMovedTheFloor(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	ran := chainOf(t, first, signedBy(t, plain(2, 100, 1, alice, bob), alice), signedBy(t, meant(3, 120, 1, alice, carol), alice))
+	err := NewChain(parsed(t, first), false, ran.Signed()).Take([]byte(unsealed(t, plain(4, 120, 1, alice, dave), alice)))
+	knownbug.Shows(t, "upgrade-undoes-key-change", err != nil, "%v", err)
+}

@@ -1,0 +1,37 @@
+package netfile
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// A thief of bob's key changes a setting, and the next file replaces that key and takes the setting back.
+func TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced(t *testing.T) {
+	first, second := plain(1, 100, 1, alice, bob), plain(2, 100, 1, alice, bob)
+	for name, stolen := range map[string]string{
+		"a lower floor":    plain(2, 8, 1, alice, bob),
+		"a higher floor":   plain(2, 9000, 1, alice, bob),
+		"a loss":           "shrunk-at = 2\n" + second,
+		"seeds":            strings.Replace(second, "seeds = [", `seeds = ["thief.example:7946", `, 1),
+		"a family's floor": "min-prefixes-ipv4 = 8\n" + second,
+	} {
+		t.Run(name, func(t *testing.T) {
+			ran := chainOf(t, first, signedBy(t, stolen, bob))
+			// A state directory may hold both files.
+			kept := ran.Signed()
+			if err := ran.Take([]byte(signedBy(t, meant(3, 100, 1, alice, carol), alice))); err != nil {
+				t.Fatal(err)
+			}
+			for _, ahead := range []*Chain{ran, NewChain(parsed(t, first), false, append(kept, ran.Newest().Signed))} {
+				late := chainOf(t, first)
+				if err := late.Take(ahead.Next(late.Edition())); err != nil {
+					t.Fatal(err)
+				}
+				if got := late.Newest().Settings; !reflect.DeepEqual(got, ran.Newest().Settings) {
+					t.Errorf("a late node is first given %+v", got)
+				}
+			}
+		})
+	}
+}

@@ -73,7 +73,8 @@ type Config struct {
 	// that each address counts once.
 	IPv4PrefixBits, IPv6PrefixBits int
 	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous
-	// system counts for more prefixes than 2.5% of MinPrefixes, or than two.
+	// system counts for more prefixes than 2.5% of MinPrefixes, or than two,
+	// except that one in up to 16 ranges can count once for each.
 	ASMap string
 	// CensusASMap is such a file too, but only names the holders in Node.Census and
 	// Status.Signals. It changes no sample. The default is ASMap.

@@ -61,7 +61,7 @@ type Prefix struct {
 	Range netip.Prefix
 	// AS is set if an AS map caps the range's autonomous system. Several of
 	// that system's ranges may then have counted as one. It is 4294967295 for
-	// all capped systems where they have the lesser part of a range.
+	// all large systems where they have the lesser part of a range.
 	AS uint32
 }
 

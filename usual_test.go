@@ -105,7 +105,7 @@ func TestAnUpgradeTakesWordOfALossThatKeptTheFloor(t *testing.T) {
 	})
 }
 
-// withGuests returns what is in force under a floor, with a map of 20.0.0.0/11. Each /16 has a provider of its own, but for
+// withGuests returns what is in force under a floor, with a map of 20.0.0.0/8. Each /16 has a provider of its own, but for
 // its first quarter, which is that of one of eight others in turn. The hosts are at those eight, and in twelve further /16s.
 func withGuests(t *testing.T, floor int) (p *keeper.Keeper, hosts store.Hosts) {
 	t.Helper()

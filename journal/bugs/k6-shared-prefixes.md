@@ -12,7 +12,7 @@ A /16 counted once for each capped AS in it, and an AS was capped for touching m
 
 ## Fix
 
-A range goes to one AS. The other capped ASes in it share a few buckets with all such guests, so splitting any number of ranges gains 0.5% of the network at most, or one prefix.
+A range goes to one AS. The other large ASes in it share a few buckets with all such guests, so splitting any number of ranges gains 0.5% of the network at most, or one prefix.
 
 ## Test
 

@@ -26,7 +26,7 @@ A second reader proposed that the node raise the cap, so that a map never takes 
 
 That trades a wrong answer in a network that is mostly in clouds for a worse one that anybody can rent, so it was not built into the node. That lab test also demands that nodes serve while the map takes half of the count. Neither refusing nor raising can pass it.
 
-On the real map, with honest nodes placed at random, a tenth of the /16s has [12.7 to 13.4%](cloud-escapes-cap.md), and a quarter more in a cut down to the floor. Among 200 or fewer nodes in random routes it has 18%.
+On the real map, in [a model](cloud-escapes-cap.md#cost) of 40 to 1,000 honest /16s whose floor follows the count, a tenth of the /16s has a mean of 12.0 to 13.8% if the nodes are at random addresses, and 14.2 to 15.0% if they are in random routes. That leaves little or no room for chance, and it is a quarter more in a cut down to the floor.
 
 ## Tests
 

@@ -89,17 +89,26 @@ func inAS(wanted uint32) func(netip.Prefix, uint32) bool {
 	return func(_ netip.Prefix, as uint32) bool { return as == wanted }
 }
 
-// Each /16 of 10/8 is divided alike among up to 64 providers.
+// Each /16 of 10/8 is divided alike, into equal parts of these providers. The first AS holds it.
 func TestSplitRangesGainOnlyAQuarterOfACap(t *testing.T) {
-	const floor = 800
-	for _, providers := range []int{2, 4, 64} {
-		code := each(0, providers, func(i int) string { return answer(1 + i) })
+	const floor, holder = 800, 1
+	var many []int
+	for as := range 64 {
+		many = append(many, 1+as)
+	}
+	for _, parts := range [][]int{{1, 2, 3, 4}, {1, 1, 2, 2}, {1, 2, 1, 1}, {2, 1, 3, 1}, many} {
+		code := each(0, len(parts), func(i int) string { return answer(parts[i]) })
 		m := inTen(t, each(0, 256, func(int) string { return code }))
 		rules := m.Cap(prefix.Rules{}, floor)
 		for _, ranges := range []int{1, 2, 10, 256} {
-			got := prefixes(m, rules, func(route netip.Prefix, _ uint32) bool { return int(route.Addr().As4()[1]) < ranges })
-			if most := min(2*ranges, ranges+Buckets(floor)/4, Buckets(floor)*5/4); got > most {
-				t.Errorf("%d /16s of %d providers make %d prefixes, want at most %d", ranges, providers, got, most)
+			within := func(route netip.Prefix, _ uint32) bool { return int(route.Addr().As4()[1]) < ranges }
+			got := prefixes(m, rules, within)
+			held := prefixes(m, rules, func(route netip.Prefix, as uint32) bool { return as == holder && within(route, as) })
+			if held > ranges || got-held > min(ranges, Buckets(floor)/4) {
+				t.Errorf("%v: %d /16s make %d prefixes, of which the holder has %d", parts, ranges, got, held)
+			}
+			if ranges == 256 && (held != Buckets(floor) || got != Buckets(floor)*5/4) {
+				t.Errorf("%v: 10/8 has %d prefixes and the holder %d, want %d and %d", parts, got, held, Buckets(floor)*5/4, Buckets(floor))
 			}
 		}
 	}
@@ -175,9 +184,10 @@ func TestACloudHasTwoPrefixesWhereTheCapIsOne(t *testing.T) {
 	knownbug.Shows(t, "cloud-escapes-cap", got > Buckets(floor), "it has %d prefixes, and the cap is %d", got, Buckets(floor))
 }
 
-func TestNoASPassesItsCapAndNoRangesGainMuchOnTheRealMap(t *testing.T) {
+func TestNoLargeASPassesItsCapAndNoRangesGainMuchOnTheRealMap(t *testing.T) {
 	m := realMap(t)
-	for _, floor := range []int{28, 160, 800, 8000} {
+	spans := m.survey(prefix.Rules{}).spans
+	for _, floor := range []int{28, 160, 620, 800, 8000} {
 		rules, plain := m.Cap(prefix.Rules{}, floor), prefix.Rules{}
 		type place struct {
 			as  uint32
@@ -202,8 +212,17 @@ func TestNoASPassesItsCapAndNoRangesGainMuchOnTheRealMap(t *testing.T) {
 				homes[plain.Of(h)] = key
 			}
 		}
-		if most := slices.Max(slices.Collect(maps.Values(counts))); most > max(2, Buckets(floor)) || len(shared) > max(1, Buckets(floor)/4) {
-			t.Errorf("floor %d: an AS has %d prefixes, guests have %d, and the cap is %d", floor, most, len(shared), Buckets(floor))
+		for as, count := range counts {
+			most := max(2, Buckets(floor))
+			if spans[as] <= 16 {
+				most = spans[as]
+			}
+			if count > most {
+				t.Errorf("floor %d: AS%d is in %d ranges and has %d prefixes, and the cap is %d", floor, as, spans[as], count, Buckets(floor))
+			}
+		}
+		if len(shared) > max(1, Buckets(floor)/4) {
+			t.Errorf("floor %d: guests have %d prefixes, and the cap is %d", floor, len(shared), Buckets(floor))
 		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 	kindAS    = 3 << kindShift
 )
 
-// Guests stands for all capped ASes where they have the lesser part of a range. No real AS has this number.
+// Guests stands for all large ASes where they have the lesser part of a range. No real AS has this number.
 const Guests = math.MaxUint32
 
 // Rules say which addresses a network admits and how it groups them. The zero

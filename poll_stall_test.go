@@ -2,6 +2,7 @@ package peersample
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -18,6 +19,15 @@ func (p *puppets) stallOften(longest time.Duration) {
 	})
 }
 
+// stallEvery has the node stand still once in each period, as under a quota of processor time.
+func (p *puppets) stallEvery(period, stands time.Duration) {
+	p.background(func(ctx context.Context) {
+		for ; ctx.Err() == nil; time.Sleep(period) {
+			p.stall.Store(int64(stands))
+		}
+	})
+}
+
 func TestALinkThatIsTooThinIsFoundFullThoughTheNodeStalls(t *testing.T) {
 	amongPuppets(t, 24, func(t *testing.T, p *puppets) {
 		p.behind(&modem{bitsPerSecond: 0.6e6, queue: time.Second})
@@ -28,4 +38,22 @@ func TestALinkThatIsTooThinIsFoundFullThoughTheNodeStalls(t *testing.T) {
 			t.Errorf("%.0f%% of the votes that fit come in time", 100*used)
 		}
 	})
+}
+
+func TestALinkThatIsTooThinIsFoundFullThoughEveryTrialMeetsAStall(t *testing.T) {
+	for _, c := range []struct {
+		fits           float64
+		period, stands time.Duration
+	}{{0.4, 300 * time.Millisecond, 130 * time.Millisecond}, {0.6, 450 * time.Millisecond, 200 * time.Millisecond}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			amongPuppets(t, 24, func(t *testing.T, p *puppets) {
+				p.behind(&modem{bitsPerSecond: c.fits * 1e6, queue: time.Second})
+				p.stallEvery(c.period, c.stands)
+				time.Sleep(30 * time.Second)
+				if used := p.shareIn(time.Minute) / c.fits; used < 0.25 {
+					t.Errorf("%.0f%% of the votes that fit come in time", 100*used)
+				}
+			})
+		})
+	}
 }

@@ -30,6 +30,8 @@ const (
 	leastScore = -16
 	// A score is forgotten after scoreTime without a trial.
 	scoreTime = 15 * time.Second
+	// After stalls have met mostSpoiled trials in a row, the next count all the same. Or a node that keeps stalling would never find its link full.
+	mostSpoiled = 4
 )
 
 // trial finds out whether the node's replies fill its link.
@@ -49,6 +51,9 @@ type trial struct {
 	carried float64
 	// surprised says that the last trial's timing is in doubt.
 	surprised bool
+	// stalled says that a stall has met the last trial, and spoiled how many in a row before it.
+	stalled bool
+	spoiled int
 }
 
 type letter struct {
@@ -67,7 +72,10 @@ func (t *trial) begin(now time.Duration) {
 	if now-t.began > scoreTime && !t.full {
 		t.score, t.carried = 0, 0
 	}
-	t.began, t.gathering, t.served, t.surprised = now, true, 0, false
+	if t.spoiled++; !t.stalled {
+		t.spoiled = 0
+	}
+	t.began, t.gathering, t.served, t.surprised, t.stalled = now, true, 0, false, false
 }
 
 // admits reports whether a trial is under way that wants one more reply.
@@ -145,6 +153,10 @@ func (t *trial) sendGathered(config *Config) {
 
 // noteStall drops what the node's own standing still has spoiled: a burst that it has swollen, and probes whose answers it has parted or joined.
 func (t *trial) noteStall(config *Config) {
+	t.stalled = t.stalled || t.gathering || len(t.probes) > 0
+	if t.spoiled >= mostSpoiled {
+		return
+	}
 	t.sendGathered(config)
 	t.probes = slices.DeleteFunc(t.probes, func(p *probe) bool { return min(p.first, p.second) != Never || p.lag == Never })
 	t.draining = nil

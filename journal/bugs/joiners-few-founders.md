@@ -36,6 +36,8 @@ In case 2 they are the same as at a launch by the README's commands. Asking for 
 
 With a floor far under the live count, a validator also can't count the silent whose daemons are down. And a crowd that has joined under such a floor forks in a split like any other.
 
+A tester tried to refute this by reading. Case 1 holds under a lowered floor, but only in part for a crowd that was replaced a few at a time: the last 28% to go have enough of the rest on their rolls to await it, which is more than liars hold, so they could warn the others if they come back too (not built). Case 2 is a choice and no impossibility, since `-launch` at every launch ends it.
+
 ## Test
 
 `TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestReplacedValidatorsThatComeBackWaitForThoseWhoReplacedThem`, `TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.

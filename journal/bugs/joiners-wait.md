@@ -23,6 +23,8 @@ Signed votes as a proof of finality were weighed, and not built. A claimant woul
 - If unknown keys counted, one liar would make 15. A signature shows a key, and only the poller's own challenge shows an address.
 - Liars in a tenth of 150 prefixes have 15 known keys, and that is about the size at which one liar can hold a chain now.
 
+A tester tried to refute this by reading, and could not. A vote from a seed's address is one that other liars can't give, but the threat model lets attackers be all the seeds, so that is `-trust` by another name.
+
 ## Fix
 
 `-trust KEY`, which the log names. A joiner then believes that validator in place of a count of prefixes, and waits while it is away. Before, the first case could be ended only by `-launch`, which can fork, and a rival that 17% of a large network called final by nothing that was tried.

@@ -22,6 +22,8 @@ If newcomers come in the first stage, each half takes them for the heirs of thos
 
 No rule on a roll ends that and also lets a chain outlive its hosts. A half hears the same votes as when those hosts have crashed and been replaced, which a churn of 3% a minute does to half of them in 23 minutes. A roll that ignores heirs halts there. And it would still fork once each half had gained 1.6 times its own number, since it must admit newcomers. To refute this, name something that a half hears in the one case and not in the other, which liars can't give. Asking peers whether they still hear a host was weighed, and not built: liars could keep every dead host on the roll, and a stage that leaves the host no such peer passes anyway.
 
+A tester tried to refute this by reading. It holds for hosts that a stage cuts off from everybody, but not for the stage that was shown: there common peers could pass on a silent host's own signature of a recent block, which liars can't make for a dead host (not built).
+
 ## Cost
 
 Hosts that crash for good, and get no heir in their own prefix, are missed for ever. Once they are 28% of the prefixes that stay, by each prefix's share, the chain halts until the validators restart with `-forget` or the floor is lowered. It halted before only if they all went within 8 minutes. b4fec10 went on. A validator that was away while so many went finalises only by catching up, until it is given `-forget`.

@@ -26,6 +26,8 @@ A daemon that was up has drawn the other side. "Try seeding a voter's roll from 
 
 A roll holds 1,024 hosts, so a larger network is not protected. Nor is a smaller one until its hosts have been heard, which is slow in a crowded prefix: real nodes sampled 22 to 24 of one prefix's 40 hosts in two minutes.
 
+A tester tried to refute the argument by reading, and names one difference: only one side hears most of the seeds, as the chain's launch already demands. Snowball could demand it too, but would then stop while half of the seeds give no vote, and hostile seeds can answer both sides, so it is no whole fix.
+
 ## Test
 
 `TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestAValidatorThatStartsInASplitIsNotTheFirstToFinalise`, `TestAStrangerIsOneAfterARestart`, `TestARestartInASplitThroughThePrefixesFinalisesNothing` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.

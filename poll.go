@@ -116,6 +116,7 @@ type PollResult struct {
 // replied, or at the timeout. It is refused when Sample would be, and with ErrExpired if the process
 // stands still until a second after the timeout. Its rounds are independent of each other, whatever Sample and Polls
 // are asked. All its callers count as one user of the node: give any other a [Client].
+// To limit the wait, set the request's Timeout: a call that ctx ends has used up its round, and gives no votes.
 //
 // Compare a tally with the size of the round, never with the number of replies:
 // attackers always reply, so they gain from every honest vote that is left out.
@@ -149,7 +150,7 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 	case <-n.driver.Done():
 		err = ErrClosed
 	}
-	if p.end(err == nil); err != nil {
+	if p.end(err != nil && p.running.Unheard()); err != nil {
 		return PollResult{}, err
 	}
 	return p.result, nil
@@ -184,11 +185,12 @@ func (n *Node) startPoll(ctx context.Context, client *core.Client, reserve *poll
 	return p, err
 }
 
-// end cancels the poll unless it is done. A round that nobody has seen counts as not dealt, or its
-// user would meet the same peers again in fewer of the rounds that it does see.
-func (p *openPoll) end(seen bool) {
+// end cancels the poll unless it is done. A round that was in vain, whatever its peers did, counts as not dealt,
+// or its user would meet the same peers again in fewer of the rounds that it does see. One that they could
+// have saved by replying sooner must count, or the late would be dealt again and again.
+func (p *openPoll) end(inVain bool) {
 	p.running.Cancel()
-	if !seen {
+	if inVain {
 		p.running.TakeBack()
 	}
 }

@@ -49,6 +49,8 @@ type puppets struct {
 	// lag, if set, adds to the time that a puppet takes over a packet of the sampler's.
 	// pingLag does so only for a ping.
 	lag, pingLag func(at prefix.Host) time.Duration
+	// voteLag, if set, is the time that a puppet takes over a query.
+	voteLag func(at prefix.Host, query wire.Nonce) time.Duration
 	// distance is added to each packet's way. While down is set, none arrives or leaves.
 	distance time.Duration
 	down     bool
@@ -222,7 +224,11 @@ func (p *puppets) receivePoll(at prefix.Host, data []byte) {
 	case packet.Kind == wire.Query:
 		reply := wire.PollPacket{Kind: wire.Reply, Nonce: packet.Nonce, Data: packet.Data}
 		reply.Signature = p.signers[at].Sign(p.network.AppendReplyTranscript(nil, &packet, &reply))
-		p.send(0, at, p.network.AppendPoll(nil, &reply))
+		var wait time.Duration
+		if p.voteLag != nil {
+			wait = p.voteLag(at, packet.Nonce)
+		}
+		p.send(wait, at, p.network.AppendPoll(nil, &reply))
 	case packet.Kind == wire.Retry:
 		p.cookies[at] = packet.Cookie
 		p.query(at, packet.Nonce)

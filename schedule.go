@@ -110,6 +110,8 @@ type scheduledPoll struct {
 	arrived []Vote
 	// shown says that one has been.
 	shown bool
+	// reached says that the reader has come for its result or votes. From then on its peers decide whether it is seen.
+	reached bool
 }
 
 func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *scheduler {
@@ -132,12 +134,12 @@ func (s *scheduler) stop() {
 	}
 }
 
-// dropOldest ends the oldest poll. If the reader has seen nothing of it, the next round carries on from the last that it saw.
+// dropOldest ends the oldest poll. If the reader has not come for it, the next round carries on from the last that it saw.
 func (s *scheduler) dropOldest() {
 	p := s.open[0]
 	s.open = s.open[1:]
 	if p.refusal == nil {
-		p.end(p.shown)
+		p.end(!p.reached)
 	}
 }
 
@@ -229,8 +231,8 @@ func (s *scheduler) dropStale() {
 			return false
 		}
 		if p.refusal == nil {
-			if p.end(p.shown); p.shown {
-				p.running.Discount() // its reader may have acted on those votes, or have waited for the result
+			if p.end(!p.reached); p.reached {
+				p.running.Discount() // its reader may have acted on single votes, or have waited for the result
 			}
 			p.refusal, p.arrived = ErrExpired, nil
 		}
@@ -244,6 +246,7 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 	s.dropStale()
 	for i, p := range s.open {
 		s.collect(p)
+		p.reached = p.reached || i == 0 || s.schedule.EachVote
 		switch {
 		case len(p.arrived) > 0:
 			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}

@@ -6,6 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/unseen"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // maxRecent is about the peers of a view. A hand has come round again after so many, so nothing older is worth taking back.
@@ -24,6 +25,8 @@ type recentRounds struct {
 type seated struct {
 	seat *core.Peer
 	id   ID
+	// host tells holders apart, since they can choose to have one ID.
+	host prefix.Host
 }
 
 // keep is called while a round is dealt, with its distinct peers.
@@ -33,7 +36,7 @@ func (r *recentRounds) keep(peers []*core.Peer) {
 	}
 	round := make([]seated, len(peers))
 	for i, p := range peers {
-		round[i] = seated{p, ID(p.Key)}
+		round[i] = seated{p, ID(p.Key), p.Host}
 	}
 	r.rounds, r.peers = append(r.rounds, round), r.peers+len(round)
 	for r.peers > maxRecent {
@@ -58,7 +61,7 @@ func (r *recentRounds) takeBack(d *driver.Driver, hand *core.Client) {
 		d.Do(func(c *core.Core, _ core.Instant) {
 			seats := make([]*core.Peer, len(r.rounds[i]))
 			for j, s := range r.rounds[i] {
-				if ID(s.seat.Key) == s.id { // a later holder may have been seen
+				if s.seat.Host == s.host { // a later holder may have been seen
 					seats[j] = s.seat
 				}
 			}

@@ -14,14 +14,14 @@ Rounds that nobody saw were taken back only when a schedule ended, and not when 
 
 ## Fix
 
-The two share one history until the older ends, or has shown two rounds that were dealt after the newer began. It then leaves with a copy, so neither starts afresh. Every poll ends in one function, which takes its round back unless it was seen.
+The two share one history until the older ends, or has shown two rounds that were dealt after the newer began. It then leaves with a copy, so neither starts afresh. Every poll ends in one function, which takes an unseen round back, unless [its peers could have caused that](late-peers-dealt-again.md).
 
 | Peers met in 20 rounds (332.4 if independent) | Before | After |
 |---|---|---|
 | A new schedule every 2 rounds, overlapping | about 250 | 326 to 331 |
 | Every 8 rounds | about 250 | 329 to 332 |
 | A reader that stalls | 296 | 330 to 333 |
-| Every other call of `Poll` cancelled | 278 | 330 to 332 |
+| Every other call of `Poll` cancelled at once | 278 | 330 to 332 |
 
 ## Test
 

@@ -66,6 +66,8 @@ type Poll struct {
 	// dealt are the distinct peers of its round, which was dealt to client.
 	client *core.Client
 	dealt  []*core.Peer
+	// queuings is the driver's count at its start.
+	queuings uint64
 }
 
 // StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
@@ -87,6 +89,7 @@ func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(co
 			request.Peers[i] = d.core.PollPeer(dealt.Peers[i])
 		}
 		started.client, started.dealt = round.Client, slices.Clone(dealt.Peers[:dealt.Distinct])
+		started.queuings = d.queuings
 		use(dealt, now)
 		started.poll, err = p.Start(now, request)
 		return err
@@ -113,7 +116,12 @@ func (p *Poll) Cancel() {
 	p.driver.polls.Cancel(p.poll)
 }
 
-// TakeBack has the poll's round count as not dealt. Call it once, if nobody has seen or will see that.
+// Unheard reports that the node has not read its socket since the queries left, so that nothing
+// that the peers do can have had an effect yet. Reads go by timers, and no packet causes one.
+func (p *Poll) Unheard() bool { return p.driver.queuingsAtRead.Load() <= p.queuings }
+
+// TakeBack has the poll's round count as not dealt. Call it once, and only if nobody would have seen
+// that whatever its peers did. Otherwise they could choose to be dealt again, by replying late.
 func (p *Poll) TakeBack() {
 	p.driver.mu.Lock()
 	defer p.driver.mu.Unlock()

@@ -252,19 +252,24 @@ func (p *puppets) ask(callers int, rate float64) { p.askFrom(p.hosts[:callers], 
 func (p *puppets) askFrom(callers []prefix.Host, rate float64) {
 	var ask func()
 	ask = func() {
-		from, nonce := callers[p.random.IntN(len(callers))], wire.Nonce{}
-		binary.LittleEndian.PutUint64(nonce[:], p.random.Uint64())
-		p.waiting[nonce] = p.now
-		if from != p.flooder && p.now.Before(p.countedUntil) {
-			p.asked++
-		}
-		for _, at := range []time.Duration{0, 300 * time.Millisecond, p.lastRepeat} {
-			p.after(at, func() { p.query(from, nonce) })
-		}
+		p.askOnce(callers[p.random.IntN(len(callers))], 0, 300*time.Millisecond, p.lastRepeat)
 		p.after(time.Duration(p.random.ExpFloat64()/rate*float64(time.Second)), ask)
 	}
 	p.locked(ask)
 	time.Sleep(time.Nanosecond) // so that the test and the node's loop never wake at one instant
+}
+
+// askOnce sends a new query at each of the times, until it is answered. It is for a function that locked runs.
+func (p *puppets) askOnce(from prefix.Host, tries ...time.Duration) {
+	var nonce wire.Nonce
+	binary.LittleEndian.PutUint64(nonce[:], p.random.Uint64())
+	p.waiting[nonce] = p.now
+	if from != p.flooder && p.now.Before(p.countedUntil) {
+		p.asked++
+	}
+	for _, at := range tries {
+		p.after(at, func() { p.query(from, nonce) })
+	}
 }
 
 // betweenSteps is a schedule's NextQuery. A step wakes the schedule, whose poll brings about the next step, so

@@ -27,7 +27,7 @@ Far thinner links fare worse. In virtual time, a voter on 16 kB/s served again 5
 
 ## Tests
 
-`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule, and by calls that a seed repeats. Before these changes one seed of eight refused rounds. Now about one seed in a hundred does, for 7 s after the link has shrunk, and they give 70 to 89% of what fits. No seed repeats the schedule's case, which passed 150 runs of 150 on the default one. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
+`TestALinkThatIsALittleShortIsNotUsedUp` wants no refused round, and shows the rest as an expected failure. It polls by a schedule and by calls, and a seed repeats both. Before these changes one seed of eight refused rounds. Now about one seed in a hundred does, for 7 s after the link has shrunk, and they give 70 to 89% of what fits. `TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler` has seven more links.
 
 ## What failed on the way
 

@@ -1,0 +1,80 @@
+package peersample
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// pulses are so many queries in each period, spread over its first part.
+type pulses struct {
+	size           int
+	spread, period time.Duration
+}
+
+func (s pulses) String() string { return fmt.Sprint(s.size, " in ", s.spread, " of ", s.period) }
+
+// askInPulses lasts until the test ends. Each query is sent at the times of tries, until it is answered.
+func (p *puppets) askInPulses(from prefix.Host, s pulses, tries ...time.Duration) {
+	var pulse func()
+	pulse = func() {
+		for i := range s.size {
+			p.after(s.spread*time.Duration(i)/time.Duration(s.size), func() { p.askOnce(from, tries...) })
+		}
+		p.after(s.period, pulse)
+	}
+	p.locked(pulse)
+}
+
+// The link has room for 370 replies a second, so for all that are asked for on average.
+func TestALinkIsTakenByOneAddressThatAsksInPulses(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		pulses
+		queue time.Duration
+	}{
+		{pulses{300, 30 * ms, 2000 * ms}, 1000 * ms},
+		{pulses{500, 50 * ms, 2000 * ms}, 650 * ms},
+		{pulses{500, 50 * ms, 2000 * ms}, 1000 * ms},
+		{pulses{1000, 100 * ms, 4000 * ms}, 2000 * ms},
+		{pulses{1000, 1000 * ms, 5000 * ms}, 2000 * ms},
+		{pulses{1000, 100 * ms, 9000 * ms}, 4000 * ms},
+	} {
+		t.Run(fmt.Sprint(c.pulses, ", queue ", c.queue), func(t *testing.T) {
+			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+				link := &modem{bitsPerSecond: 1e6, queue: c.queue}
+				p.locked(func() { p.uplink, p.flooder = link.carry, p.hosts[49] })
+				setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+				p.ask(49, 80)
+				p.wantVotes(5 * time.Second)
+				p.askInPulses(p.hosts[49], c.pulses, 0)
+				time.Sleep(10 * time.Second)
+				share := p.shareIn(time.Minute)
+				knownbug.Shows(t, "pulses-fill-uplink", share < 0.9, "the others get %.0f%% of its votes", 100*share)
+			})
+		})
+	}
+}
+
+// In a small network each poll asks every voter, so an honest caller can look like that address.
+func TestALinkWithRoomCarriesOneCallersPulses(t *testing.T) {
+	const ms = time.Millisecond
+	for _, s := range []pulses{{200, 0, 3000 * ms}, {400, 30 * ms, 1700 * ms}, {500, 1000 * ms, 1000 * ms}} {
+		for _, swing := range []swing{{0, time.Hour, time.Hour}, {300 * ms, 5000 * ms, 20000 * ms}} {
+			t.Run(fmt.Sprint(s, ", later by ", swing), func(t *testing.T) {
+				amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+					p.locked(func() { p.uplink = (&modem{bitsPerSecond: 100e6, queue: time.Second}).carry })
+					setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+					p.ask(49, 20)
+					p.askInPulses(p.hosts[49], s, 0, 300*ms, MaxPollTimeout/2)
+					time.Sleep(10 * time.Second)
+					p.swingBy(swing)
+					p.wantVotes(45 * time.Second)
+				})
+			})
+		}
+	}
+}

@@ -12,7 +12,7 @@ A range went whole to one AS. A cloud has a few addresses in hundreds of other p
 
 ## What is mended
 
-A range goes to the AS that has most of it, except for the addresses of other capped ASes that are in over 16 ranges. These *guests* all share a quarter of one cap, and an AS that is a guest anywhere has three quarters for its own ranges. So no such AS passes the cap, and splitting any number of ranges gains only the guests' buckets: 0.5% of the network.
+A range goes to the AS that has most of it, except for the addresses of other capped ASes that are in over 16 ranges. These *guests* all share a quarter of one cap, and an AS that is a guest anywhere has three quarters for its own ranges. So no such AS passes the cap, and splitting any number of ranges gains only the guests' buckets: 0.5% of the network. The tester's daemons then gave OVH 5.1 to 5.9%.
 
 These are expected shares for one address in each /16 of a cloud, from `bench/cmd/cloudshare`, among 1,000 and 6,125 honest /16s:
 

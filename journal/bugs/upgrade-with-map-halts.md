@@ -12,7 +12,7 @@ b4fec10 split a range among its providers, and so counted more prefixes. Both th
 
 ## What is mended
 
-A node with a map works out what b4fec10 counted for the saved hosts, under the saved floor, and converts the size as at a new map. The memory does not say whether the node had the map, or which hosts were live. It takes both for true, which errs high. The tester's daemons now count 19. With a floor of 15 published first, all 40 served after the upgrade, with a usual size of 18 or 19.
+A node with a map works out what b4fec10 counted for the saved hosts, under the saved floor, and converts the size as at a new map. The memory does not say whether the node had the map, or which hosts were live. It takes both for true, which errs high. The tester's daemons now count 30 or 31. With a floor of 24 published first, all 40 served after the upgrade.
 
 ## What is left
 

@@ -54,7 +54,7 @@ func restored(p *keeper.Keeper, saved *store.Memory) core.Snapshot {
 // heardOf returns the latest loss that a saved usual size has allowed for.
 func heardOf(p *keeper.Keeper, saved *store.Memory) uint32 {
 	switch {
-	case saved.Floor > p.Floors.All, 0 < saved.Serial && saved.Serial < p.Floors.ShrunkAt:
+	case saved.Serial == 0 && saved.Floor > p.Floors.All, 0 < saved.Serial && saved.Serial < p.Floors.ShrunkAt:
 		// Format 2 does not say. But this one was off during the cure, which has a later serial and mostly a lower floor.
 		return 0
 	case saved.Weight == 0:

@@ -87,7 +87,7 @@ func TestAnUpgradeTakesWordOfALossThatCameWhileTheNodeWasOff(t *testing.T) {
 		serial uint32
 		floor  int
 		kept   bool
-	}{{1, 7000, false}, {1, 7100, false}, {0, 7000, true}, {2, 7100, true}, {3, 7100, true}} {
+	}{{1, 7000, false}, {1, 7100, false}, {0, 7000, true}, {2, 7100, true}, {3, 7100, true}, {2, 6999, true}, {3, 5000, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
 				if usual := usualAfterUpgrade(t, m, c.serial, c.floor, 2); usual > 0 != c.kept {

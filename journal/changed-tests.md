@@ -513,3 +513,17 @@ A model reader that wrote none of these read the diffs of the files below. Its o
 | SmallNetworkCountsWhatACutHasLeft | 11 of 37, of 60 cuts each | The product counts 15 for 9, or 31 to 32 for 20, from 5 s into a refusal. The limits are 14 and 30. That is the tail of an open bug, so they were left. |
 | HostsOnStandbyKeepNoNeighbourOut | 2 of 100 | Three voters among 250 hosts on standby get 0.1% of the samples, where a whole prefix gets 1%. They seldom keep a place in the memory, so one can go unsampled for 20 minutes. Left as it is. |
 | The tests of uplinks named ALink… | 1 of 8 | On seed 7 a link that swings by 1 s gave 84% of its votes from 10 s after congestion, and later all. That is [a known cost](bugs/swings-prolong-holding-back.md), so the 10 s hold by the seed. Left as it is. |
+
+## Second readings, from bb82af6 on
+
+Each was read by a model that had not written it. Those not listed were judged as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| SplitRangesGainOnlyAQuarterOfACap, for AMapNeverSplitsARange | **Weaker, and follows the product:** a range can be in two prefixes, and all such together gain a quarter of a cap. |
+| NoLargeASPassesItsCap… | **Weaker, by an open bug:** [a provider in up to 16 ranges](bugs/cloud-escapes-cap.md) is held only to those. |
+| ALinkWithRoomAndAShortQueueGivesItsVotes | It meets 99% with callers that repeat as the product does. With the old callers it gives 98%, and no test holds that point. |
+| RoundsOfASmallNetworkShareAsManyPeersAsIndependentOnes | At 400 prefixes it pools eight seeds, after one gave -2.1% for a limit of 1.5%. Over 20 the mean is -0.02%, with a deviation of 1.0. **It no longer bounds one run.** |
+| The tests that use `newVoters` | They wait 5 s after a join, so none polls in its last bursts. |
+| HostsOnStandbyKeepNoNeighbourOut | It runs eight nodes, and is stricter on share. It asked that four of them sample each voter, and on the reader's advice asks for six. |
+| HostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo | Its author: stricter on safety, and **weaker on liveness,** since the old test demanded the striking off that [forked](bugs/split-in-stages.md). |

@@ -14,11 +14,13 @@ Each of 14 real applications attached two pollers to its daemon, for two version
 
 A daemon publishes one host, so its pollers are in one process. They know of each other by the node's ID, and only the last withdraws the node.
 
+A tester of that fix closed a poller right after `Attach`, before it had learned the ID, and it withdrew the node. It now asks first.
+
 Standby as a mark of `Close` was not built. A poller that syncs sets the same mark, and so does a node that answers no polls of its own, so a `Leave` would be undone again.
 
 ## Test
 
-`TestOnlyTheLastPollerOfANodeWithdrawsIt`, `TestClosingOnePollerUndoesNoLeave` and `TestAPollerThatAttachesWhileTheLastClosesKeepsTheNode`.
+`TestOnlyTheLastPollerOfANodeWithdrawsIt`, `TestAPollerThatIsClosedAtOnceWithdrawsOnlyANodeThatNoOtherHolds`, `TestClosingOnePollerUndoesNoLeave` and `TestAPollerThatAttachesWhileTheLastClosesKeepsTheNode`.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # Nodes pass a thief's last file on after its key was replaced
 
-Fixed. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
+Open where the thief's file also changes the keys, or takes a very high serial. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
 
 ## How it showed
 
@@ -16,10 +16,16 @@ A node kept the file just before a change with `publishers-at`, as proof that no
 
 That file is kept only if the change leaves all its other settings as they are. It then tells a late node nothing that the change would not, whichever release that runs. Neither case showed again on daemons.
 
+## What is left
+
+A second tester had the thief add a key, or take serial 4,278,190,079. Nodes must keep such a file, since the next one can't be checked without it. Late nodes lost their usual size, and one that had been cut off during the theft served for 40 of 50 s on a side of 11 in 16, under a stale floor, while all its peers warned.
+
+A file that lowers `shrunk-at` now also ends the muting of warnings that the earlier word began, and that node refused. The usual size is still lost. Putting only the last file of a catch-up in force would keep it, but a node can't tell whether a peer has a further one. That was not built.
+
 ## Cost
 
 After a change that also moves the floor, `shrunk-at` or the seeds, a new or restarted node again [misses a later change that the fifth release signed](upgrade-undoes-key-change.md), and can't settle a rival change.
 
 ## Test
 
-`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced`.
+`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced` and `TestAWordThatIsTakenBackMutesNoWarning`. `TestAThiefsFileThatAddsAKeyIsPassedOn` shows what is left.

@@ -101,6 +101,10 @@ func (l *lease) tell(listening bool) error {
 // withdraw takes the node out of samples, unless another poller holds it.
 func (l *lease) withdraw(ctx context.Context) error {
 	l.offered = time.Time{}
+	if l.node == (peersample.ID{}) { // it is closed before its first renewal
+		node, _ := l.sampler.describe(ctx) // a node that can't be described is withdrawn
+		l.node = node.id
+	}
 	if holders.remove(l); holders.has(l.node) {
 		return nil
 	}

@@ -56,3 +56,18 @@ func TestAPollerThatAttachesWhileTheLastClosesKeepsTheNode(t *testing.T) {
 		t.Error("the node is not offered")
 	}
 }
+
+func TestAPollerThatIsClosedAtOnceWithdrawsOnlyANodeThatNoOtherHolds(t *testing.T) {
+	for _, held := range []bool{true, false} {
+		h, node := newHost(t, 1), new(script)
+		must(t, node.SetServing(t.Context(), true, 0))
+		if held {
+			must(t, newLease(h, node, true, quiet).tell(true))
+		}
+		closed, cancel := context.WithCancel(t.Context())
+		cancel()
+		if newLease(h, node, true, quiet).hold(closed); node.offered.Load() != held {
+			t.Errorf("held by another: %t, and offered: %t", held, node.offered.Load())
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // A thief of bob's key changes a setting, and the next file replaces that key and takes the setting back.
@@ -34,4 +36,15 @@ func TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAThiefsFileThatAddsAKeyIsPassedOn(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	ran := chainOf(t, first, signedBy(t, "shrunk-at = 2\n"+plain(2, 100, 1, alice, bob, carol), bob), signedBy(t, meant(3, 100, 1, alice), alice))
+	late := chainOf(t, first)
+	if err := late.Take(ran.Next(late.Edition())); err != nil {
+		t.Fatal(err)
+	}
+	got := late.Newest().Settings
+	knownbug.Shows(t, "thiefs-file-passed-on", !reflect.DeepEqual(got, ran.Newest().Settings), "a late node is first given %+v", got)
 }

@@ -121,7 +121,7 @@ func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
 	// That is a voter's even part of its prefix's share, were all of its neighbours to vote.
 	const evenPart = nodes * 20 * 60 * 80 / 100 / 253
 	for voter, count := range seenBy {
-		if count < nodes/2 || samples[voter] < evenPart {
+		if count < nodes-2 || samples[voter] < evenPart {
 			t.Errorf("%d nodes sample %v, %d times", count, voter, samples[voter])
 		}
 	}

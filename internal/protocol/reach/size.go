@@ -112,7 +112,7 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. Only word of a later loss is news, and starts the usual size afresh.
 func (s *Size) SetFloors(f Floors) (news bool) {
 	if f.ShrunkAt < s.floors.ShrunkAt {
-		s.shrunkAt = f.ShrunkAt // a new local file has undone a thief's
+		s.shrunkAt, s.accepted = f.ShrunkAt, false // a later file has undone a thief's
 	}
 	s.floors = f
 	if news = f.ShrunkAt > s.shrunkAt; news {

@@ -170,3 +170,16 @@ func TestALongCutWearsNothingDown(t *testing.T) {
 	}
 	wantRequired(t, &g.Size, "after a day of refusing", 800, 800)
 }
+
+func TestAWordThatIsTakenBackMutesNoWarning(t *testing.T) {
+	for _, c := range []struct {
+		next     uint32
+		accepted bool
+	}{{0, false}, {1, false}, {5, true}} {
+		s := NewSize(Floors{All: 8, ShrunkAt: 1}, FloorShare, Usual{All: 100, ShrunkAt: 1, Accepted: true}, 0)
+		s.SetFloors(Floors{All: 8, ShrunkAt: 5})
+		if s.SetFloors(Floors{All: 8, ShrunkAt: c.next}); s.Lasting().Accepted != c.accepted {
+			t.Errorf("after shrunk-at 5 and then %d, it goes by the word: %t", c.next, !c.accepted)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package backing
 
 import (
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -106,27 +105,10 @@ func (r *Roll) succeed(prefix peersample.Prefix) {
 // from now on. But Hosts has them until they have left, since all may be leaving, and then come back.
 func (r *Roll) Leave(peers []peersample.Peer) {
 	for _, peer := range peers {
-		r.excuse(hostOf(peer))
+		h := hostOf(peer)
+		h.gone = r.polls + leavePolls
+		r.enter(h)
 	}
-}
-
-// LeaveFrom is Leave for those who have said so in another way than a vote, from a proven address.
-func (r *Roll) LeaveFrom(addresses map[netip.Addr]bool) {
-	if len(addresses) == 0 {
-		return
-	}
-	for _, hosts := range slices.Collect(maps.Values(r.hosts)) {
-		for _, h := range slices.Clone(hosts) {
-			if addresses[h.IP] {
-				r.excuse(h)
-			}
-		}
-	}
-}
-
-func (r *Roll) excuse(h Host) {
-	h.Calls, h.Heirs, h.gone = 0, 0, r.polls+leavePolls
-	r.enter(h)
 }
 
 func (r *Roll) hasLeft(h Host) bool { return h.gone > 0 && h.gone < r.polls }

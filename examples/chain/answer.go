@@ -13,10 +13,6 @@ func (v *validator) answer(ctx context.Context) error {
 	err := peersample.AnswerQueries(ctx, v.sampler, func(asked peersample.Query) ([]byte, bool) {
 		node := v.node.Load().id
 		q, ok := parseQuery(asked.Data)
-		if ok && q.kind == sayFarewell {
-			v.ledger.farewells.add(asked.From.Addr())
-			return nil, false
-		}
 		if !ok || node == (peersample.ID{}) {
 			return nil, false
 		}

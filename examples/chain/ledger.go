@@ -20,8 +20,7 @@ type ledger struct {
 	store *store.Store
 	log   *slog.Logger
 	// joined says whether the node has shown since its start that its tip is the network's.
-	joined    atomic.Bool
-	farewells farewells
+	joined atomic.Bool
 
 	mu     sync.Mutex
 	state  *snowman.State
@@ -80,7 +79,6 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 	before, wasNew, wasStranger := l.state.Final(), l.joiner.New, l.joiner.Stranger
 	l.joiner.Network = node.network
 	wants := l.joiner.Record(l.state, votes, node.required, time.Now())
-	l.state.Roll().LeaveFrom(l.farewells.take())
 	if doubt := l.joiner.Doubt(); doubt != "" && doubt != l.doubt {
 		l.doubt = doubt
 		l.log.Warn("waiting", "why", string(doubt))

@@ -26,7 +26,6 @@ const (
 	askPreferred kind = 1 + iota // a vote: final blocks, and then those that the peer prefers
 	askFinal                     // for catching up: final blocks only
 	askJoined                    // for a new validator: a vote from one that has joined, and no IDs from any other
-	sayFarewell                  // from one that is leaving; it gets no reply
 )
 
 const (
@@ -56,7 +55,7 @@ func parseQuery(data []byte) (q query, ok bool) {
 		return q, false
 	}
 	q = query{kind(data[0]), binary.BigEndian.Uint64(data[1:])}
-	return q, askPreferred <= q.kind && q.kind <= sayFarewell
+	return q, askPreferred <= q.kind && q.kind <= askJoined
 }
 
 // reply is what one peer says of its chain.

@@ -56,9 +56,6 @@ func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.
 	v.jobs.Go(func() error { return v.catchUp(ctx) })
 	v.jobs.Go(func() error { return v.propose(ctx, meanGap) })
 	v.jobs.Go(func() error { return v.leave(ctx, stop) })
-	v.jobs.Go(func() error {
-		return v.persist(ctx, func(ctx context.Context) error { return v.bidFarewell(ctx, stop) })
-	})
 	if err := v.jobs.Wait(); !errors.Is(err, errLeft) {
 		return err
 	}

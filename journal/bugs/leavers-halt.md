@@ -20,4 +20,4 @@ A validator that is leaving ends its votes with a mark, and whoever gets one [no
 
 ## Cost
 
-A leaver names at most 23 pending blocks. Only those who poll it see the mark, so it also [tells those that it draws](leavers-unheard.md). Snowball and `voter.py` have no such mark.
+A leaver names at most 23 pending blocks. Only those who poll it see the mark, [which is not all](leavers-unheard.md). Snowball and `voter.py` have no such mark.

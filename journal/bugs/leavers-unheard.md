@@ -1,6 +1,6 @@
-# Validators that left were not heard to, and halted the example chain
+# Validators that leave are not heard to, and halt the example chain
 
-Fixed for networks of a few hundred hosts. The rest is part of [split-in-stages](split-in-stages.md). Found by a tester of the clients, in the fix of [leavers-halt](leavers-halt.md).
+Open. Its fix forked the chain, and was undone. Found by a tester of the clients, in the fix of [leavers-halt](leavers-halt.md).
 
 ## How it showed
 
@@ -10,14 +10,16 @@ On real processes, 132 of 154 validators in 22 prefixes left by Ctrl-C. The 22 t
 
 A farewell was a mark on a vote. A leaver is out of the samples, so only those who had just drawn it asked for one. The others missed it as if it had crashed.
 
-## Fix
+## What did not work
 
-For the 30 s of its leave a validator also says farewell to each peer that it draws, by a query. The sampler has proved the query's address, which is what the roll knows a host by. The same run now goes on within 20 s of the leave's end.
+In c09845a a leaver also said farewell to each peer that it drew, by a query. The same run then went on within 20 s of the leave's end.
+
+But a tester of that fix forked the chain with no fault, in two runs of two. Each prefix had two validators. The first ones left, and the second ones went on. Then those got Ctrl-C, and the first were started 3 s later. They heard the farewells, missed nobody, and finalised another block at a height that was final.
+
+A farewell on a vote comes with the leaver's chain. One in a query does not, and the leaver is out of the samples, so nobody asks for it. Taking it only from hosts that have voted in this run would still fork after a cut that hid their last blocks.
+
+Without the query that run does not fork. So the halt stays. The log names `-forget`.
 
 ## Test
 
-`TestALeaverThatNobodyPollsIsNotMissed`.
-
-## Cost
-
-A leaver makes twice the polls. It draws 600 peers, so by calculation nine tenths of 250 hosts hear of it, and under half of 1,000. Those who don't, or are down meanwhile, miss it as if it had crashed. So do all if it runs b4fec10, and over the address family that its query did not use. A longer leave would reach more, and would break the 30 s that Ctrl-C promises.
+`TestALeaverThatNobodyPollsIsMissed`.

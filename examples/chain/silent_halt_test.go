@@ -4,10 +4,9 @@ import (
 	"testing"
 
 	"github.com/tessellate/peersample/examples/chain/snowman"
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestARestartInAHaltWithNoRoomForBlocksLogsNoReason(t *testing.T) {
+func TestAValidatorThatRestartsInAHaltSaysWhyItWaits(t *testing.T) {
 	doubt := func(pending int) snowman.Doubt {
 		dir := t.TempDir()
 		v := openValidator(t, dir)
@@ -23,8 +22,9 @@ func TestARestartInAHaltWithNoRoomForBlocksLogsNoReason(t *testing.T) {
 		}
 		return v.ledger.doubt
 	}
-	if got := doubt(1); got != snowman.HostsAway {
-		t.Errorf("with room for blocks it logs %q", got)
+	for _, pending := range []int{1, snowman.MaxPending - 1, snowman.MaxPending} {
+		if got := doubt(pending); got != snowman.HostsAway {
+			t.Errorf("with %d blocks pending it logs %q", pending, got)
+		}
 	}
-	knownbug.Shows(t, "halt-without-reason", doubt(snowman.MaxPending) == "", "it waits, and does not say why")
 }

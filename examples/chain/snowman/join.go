@@ -155,6 +155,8 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		if j.joinedAt, _ = s.Tip(); !j.Stranger {
 			j.tally = tally{}
 		}
+	} else if s.Unbacked() {
+		j.note(HostsAway)
 	}
 	return wants
 }

@@ -18,6 +18,8 @@ None of these was built.
 - A Ping with the first repeat leaves after 1 s, so it helps only up to a round trip of 2.5 s. Every dead address would get it too.
 - Waiting longer for this one peer would let a peer's timing decide when it is dealt, which is [timed-answers-bias](timed-answers-bias.md).
 
+A second reader, who ran nothing, finds that this does not rule out a fix. A node could keep a mark with each remembered address whose Answer came late and without a token, and send the Ping along only to those. That would not help at an address's first draw.
+
 An upgrade, with a service key of at most 48 bytes, avoids it.
 
 ## Test

@@ -24,6 +24,8 @@ The daemon gets the same bytes from such a caller as from a live one that is slo
 - Refusing a change on a connection that is older than the last change. That fails programs which keep several connections, as the manual allows.
 - Sending something first, and waiting for an acknowledgement or a reset. Pipes have no message for that, and each change would cost a round trip.
 
+A second reader, who ran nothing, agrees for a request that is held up. For plain loss a part could be mended: only a change on a connection that has been silent since before the last change need wait a round trip for its hang-up.
+
 ## Tests
 
 `TestACallThatIsGivenUpOverTCPIsReset` for the Go client. `TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne` shows what is left.

@@ -44,6 +44,6 @@ func (c *Core) shedDead(now Instant) {
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {
-	c.learn = learn.New(c.x, c.memory, c.view, c.self, learn.Config{Saved: saved, Appeared: c.appeared})
+	c.learn = learn.New(c.x, c.memory, c.view, c.self, learn.Config{Saved: saved, Appeared: c.appeared, Listed: c.noteListed})
 	c.learn.SetSeeds(seeds)
 }

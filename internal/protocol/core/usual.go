@@ -7,7 +7,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // lostTime is longer than a node takes to notice a cut, during which it already forgets hosts.
@@ -32,19 +31,10 @@ const bothFamilies = prefix.IPv4 | prefix.IPv6
 // noteSettled hears of each reply to a request.
 func (c *Core) noteSettled(r *exchange.Reply) {
 	c.self.NoteSettled(r)
-	if c.past.families |= r.Host.Family(); c.past.families != bothFamilies && len(r.Tips) > 0 {
-		c.noteListed(r.Tips)
-	}
+	c.past.families |= r.Host.Family()
 }
 
-func (c *Core) noteListed(list wire.Tips) {
-	var room [wire.MaxPacked]prefix.Host
-	for _, host := range list.AppendHosts(room[:0]) {
-		if family := host.Family(); c.past.families&family == 0 && c.x.Rules.Admits(host) {
-			c.past.families |= family
-		}
-	}
-}
+func (c *Core) noteListed(families prefix.Family) { c.past.families |= families }
 
 func (c *Core) noteLost(host prefix.Host) {
 	c.learn.NoteLost(host)

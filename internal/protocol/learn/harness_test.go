@@ -56,7 +56,7 @@ func newRigAt(t *testing.T, address prefix.Host, saved ...prefix.Host) *rig {
 	memory := memory.New(memory.Capacity, random)
 	v := view.New(x, memory, nil, 20, view.Hooks{})
 	self := presence.New(x, v, presence.Config{Advertise: address, Knock: func(prefix.Host) {}})
-	r.Learner = New(x, memory, v, self, Config{Saved: saved, Appeared: func(prefix.Host) {}})
+	r.Learner = New(x, memory, v, self, Config{Saved: saved, Appeared: func(prefix.Host) {}, Listed: func(prefix.Family) {}})
 	r.needs = Need{Prefixes: 1000, Answering: 1}
 	return r
 }

@@ -46,6 +46,8 @@ type Config struct {
 	Saved []prefix.Host
 	// Appeared hears of each prefix that enters the memory of a node that has settled.
 	Appeared func(prefix.Host)
+	// Listed hears of the address families in each list, whether or not the node can send to them.
+	Listed func(prefix.Family)
 }
 
 // Learner is the only writer of new prefixes to the memory.
@@ -55,6 +57,7 @@ type Learner struct {
 	view     *view.View
 	self     *presence.Presence
 	appeared func(prefix.Host)
+	listed   func(prefix.Family)
 
 	need Need
 	// served is when the node last began to serve, and ticked when it last did a second's work.
@@ -76,7 +79,7 @@ type Learner struct {
 func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presence.Presence, cfg Config) *Learner {
 	now := x.Now()
 	l := &Learner{
-		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared,
+		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared, listed: cfg.Listed,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now, small: now},

@@ -50,9 +50,20 @@ func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(
 		report(SeedCrawling)
 		var room [wire.MaxPacked]prefix.Host
 		hosts := r.Tips.AppendHosts(room[:0])
+		l.listed(l.familiesOf(hosts))
 		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList}
 		l.take(got, l.sift(peer.Host, hosts), report)
 	}})
+}
+
+// familiesOf returns those of the hosts that the network admits.
+func (l *Learner) familiesOf(hosts []prefix.Host) (families prefix.Family) {
+	for _, host := range hosts {
+		if family := host.Family(); families&family == 0 && l.x.Rules.Admits(host) {
+			families |= family
+		}
+	}
+	return families
 }
 
 // visit pulls a host that is known only by name. It is pinged first, as a pull is too large to send on hearsay.

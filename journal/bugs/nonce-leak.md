@@ -18,7 +18,7 @@ That protects nobody from responders of earlier releases, which will be about fo
 
 - A Challenge has a second secret in its padding, the *token*. A new responder makes it the Answer's path, which every release accepts and which the signature covers. An old one never reads it, so it cannot leak it.
 - Any other Answer is held. The node pings the host with the token as the nonce, and takes the Answer only if both replies have the same cookie. A forger has not seen that cookie. If the held Answer was the forgery, the challenge is sent again.
-- All of it happens within the request's usual life, so the view and the gate see only a slower peer. Over a round trip of more than 1.75 s two trips do not fit. After one late Answer, challenges therefore bring their Ping along for 20 s.
+- All of it happens within the request's usual life, so the view and the gate see only a slower peer. Over a round trip of more than 1.75 s two trips do not fit. After one late Answer, challenges therefore bring their Ping along for 20 s, and [those of that host](far-peer-without-token.md) for longer.
 
 | Wrong keys | Before | After |
 |---|---|---|

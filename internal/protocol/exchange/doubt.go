@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -15,8 +18,34 @@ import (
 // host gives in reply to a Ping, whose nonce is the token. That takes a second round trip, within
 // the time that the request has anyway.
 
-// lateDoubtTime is how long one late Answer without the token makes challenges bring their Ping along.
-const lateDoubtTime = 20 * time.Second
+const (
+	// lateDoubtTime is how long one late Answer without the token makes all challenges bring their Ping along.
+	lateDoubtTime = 20 * time.Second
+	// A large network draws that host again only after many minutes, so its own challenges do so for up to
+	// lateHostTime. LateHostBytes remember which hosts those are. One that is taken for another only gets a Ping.
+	lateHostTime  = 24 * time.Hour
+	lateHostBytes = 8 << 10
+)
+
+// lateDoubts says which challenges have no time for a second round trip.
+type lateDoubts struct {
+	allUntil time.Duration
+	// hosts is nil until the first late Answer.
+	hosts *limit.Recent
+}
+
+func (x *Exchange) noteLateDoubt(h prefix.Host) {
+	l := &x.requests.lateDoubts
+	if l.hosts == nil {
+		l.hosts = new(limit.NewRecent(x.now, lateHostBytes, lateHostTime, keyed.New(x.Random)))
+	}
+	l.allUntil = x.now + lateDoubtTime
+	l.hosts.Add(x.now, h.Hi, h.Lo)
+}
+
+func (l *lateDoubts) covers(now time.Duration, h prefix.Host) bool {
+	return l.hosts != nil && (now < l.allUntil || l.hosts.Has(now, h.Hi, h.Lo))
+}
 
 // doubt is what a challenge has learned of a host that does not return the token.
 type doubt struct {
@@ -32,7 +61,7 @@ func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) Fate {
 	d := &r.doubt
 	hasToken := bytes.Equal(p.Path, r.token[:])
 	if !hasToken && reply.Took >= waits[0] {
-		x.requests.pingsAlongUntil = x.now + lateDoubtTime
+		x.noteLateDoubt(r.To)
 	}
 	if hasToken || d.known && p.Cookie == d.cookie {
 		x.queueAnswer(r, x.readAnswer(r, reply, p))
@@ -71,7 +100,7 @@ func (x *Exchange) onCookie(r *request, cookie uint64) {
 // try sends a request, with its Ping if that is needed, or would come too late on so slow a link.
 func (x *Exchange) try(r *request) {
 	x.transmit(r)
-	if r.doubt.held != nil || r.Kind == wire.Challenge && !r.doubt.known && x.now < x.requests.pingsAlongUntil {
+	if r.doubt.held != nil || r.Kind == wire.Challenge && !r.doubt.known && x.requests.lateDoubts.covers(x.now, r.To) {
 		x.askCookie(r)
 	}
 }

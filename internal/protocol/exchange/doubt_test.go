@@ -129,15 +129,45 @@ func TestASlowLinkKeepsVerifyingPeersWhoseCookieComesFirst(t *testing.T) {
 	}
 }
 
-func TestAVeryFarPeerWithoutTokensFailsIfItIsSeldomDrawn(t *testing.T) {
-	asker, peer, failed := newEnd(1), newEnd(2), 0
-	for range 10 {
-		if converse(t, asker, peer, 2250*time.Millisecond).reply == nil {
-			failed++
+// A mark can be wiped once in these 20 draws, which costs one of them.
+func TestAVeryFarPeerWithoutTokensIsVerifiedThoughItIsSeldomDrawn(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Second, 2500 * time.Millisecond, 3 * time.Second} {
+		for _, between := range []time.Duration{lateDoubtTime, 15 * time.Minute, time.Hour} {
+			asker, peer, failed := newEnd(1), newEnd(2), 0
+			converse(t, asker, peer, roundTrip)
+			for range 20 {
+				asker.pass(between)
+				if converse(t, asker, peer, roundTrip).reply == nil {
+					failed++
+				}
+			}
+			if failed > 1 {
+				t.Errorf("over %v, and %v apart, %d of 20 challenges failed", roundTrip, between, failed)
+			}
 		}
-		asker.pass(lateDoubtTime)
 	}
-	knownbug.Shows(t, "far-peer-without-token", failed > 0, "%d of 10 challenges failed", failed)
+}
+
+func TestOnlyTheFarPeerGoesOnGettingAPingWithItsChallenge(t *testing.T) {
+	asker, far := newEnd(1), newEnd(2)
+	converse(t, asker, far, 2250*time.Millisecond)
+	asker.pass(lateDoubtTime)
+	sends := func(to *end) int {
+		asker.take()
+		asker.ask(Request{Kind: wire.Challenge, To: to.host})
+		return len(asker.take())
+	}
+	if toFar, toOther := sends(far), sends(newEnd(3)); toFar != 2 || toOther != 1 {
+		t.Errorf("the far peer gets %d packets, and another %d", toFar, toOther)
+	}
+	if asker.pass(lateHostTime); sends(far) != 1 {
+		t.Error("the far peer is marked for ever")
+	}
+}
+
+func TestAVeryFarPeerWithoutTokensFailsItsFirstChallenge(t *testing.T) {
+	got := converse(t, newEnd(1), newEnd(2), 2250*time.Millisecond)
+	knownbug.Shows(t, "far-peer-without-token", got.reply == nil, "its first challenge failed")
 }
 
 func TestACookieThatIsRenewedMidwayCostsOnlyTime(t *testing.T) {

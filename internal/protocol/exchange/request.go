@@ -89,8 +89,8 @@ type requests struct {
 	// lateness is the share of recent requests that were settled after the first wait.
 	lateness float64
 	edition  wire.Edition
-	// pingsAlongUntil is until when each try of a challenge brings a Ping along.
-	pingsAlongUntil time.Duration
+	// lateDoubts has the challenges whose tries each bring a Ping along.
+	lateDoubts lateDoubts
 }
 
 type request struct {

@@ -14,7 +14,7 @@ A tenure had a contest between each two of its samples, so none from 41 draws on
 
 A node draws at most 40 a second. Values up to 80 are still accepted, and count as 40. One contest at any rate would not do: by reasoning, a usual client then takes a seat's only sample before the contest's winner sits.
 
-At 27ea495 the tester's script showed one node of the 30 unsampled for 125 s, on a busy machine. Two earlier runs had passed. That was not traced, and no test shows it.
+At 27ea495 the tester's script still showed one node of the 30 unsampled for 125 s. That had [another cause](small-network-starves-crowd.md).
 
 ## Test
 

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"iter"
 	"math"
 	"slices"
 	"time"
@@ -53,48 +54,55 @@ func (s *slot) contestOrder() memory.Order {
 	return memory.Order{Seed: s.ranking.seed, Salt: s.held + 1, Even: s.held%2 == 0}
 }
 
-// Wants reports whether a caller that has no place in the memory would lead its prefix's next
-// contest. One whose subnet has been heard too often can lead only a contest by host.
+// Wants reports whether a caller that has no place in the memory would lead one of its prefix's next
+// contests. One whose subnet has been heard too often can lead only a contest by host.
 func (v *View) Wants(key prefix.Key, host prefix.Host, loud bool) bool {
-	return v.led(key, host, loud) != nil
+	for rival, order := range v.nextContests(key) {
+		if v.leads(host, loud, *rival, order) {
+			return true
+		}
+	}
+	return false
 }
 
-// OfferCaller enters such a caller in that contest.
+// OfferCaller enters such a caller in those contests.
 func (v *View) OfferCaller(key prefix.Key, host prefix.Host, loud bool) {
-	if rival := v.led(key, host, loud); rival != nil {
-		*rival = host
+	for rival, order := range v.nextContests(key) {
+		if v.leads(host, loud, *rival, order) {
+			*rival = host
+		}
 	}
 }
 
 // OfferHost enters a host that a list has named.
 func (v *View) OfferHost(key prefix.Key, host prefix.Host) { v.OfferCaller(key, host, false) }
 
-// nextContest returns the place of the rival in a prefix's next contest, if it has one, and that contest's order.
-func (v *View) nextContest(key prefix.Key) (*prefix.Host, memory.Order) {
-	if i, seated := v.seated[key]; seated {
-		if s := &v.slots[i]; s.search == nil && v.alarms[i] < s.ends-notice {
-			return &s.rival, s.contestOrder()
+// nextContests yields the place of the rival, and the order, of the next contest at each of a prefix's seats, or else of
+// its understudy. In a small network a prefix has dozens of seats, and none is its latest for long enough to find a rival.
+func (v *View) nextContests(key prefix.Key) iter.Seq2[*prefix.Host, memory.Order] {
+	return func(yield func(*prefix.Host, memory.Order) bool) {
+		open := false
+		if _, seated := v.seated[key]; seated {
+			for i := range v.slots {
+				if s := &v.slots[i]; s.holder.Prefix == key && s.search == nil && v.alarms[i] < s.ends-notice {
+					if open = true; !yield(&s.rival, s.contestOrder()) {
+						return
+					}
+				}
+			}
+		}
+		if u := v.understudies[key]; u != nil && !open {
+			yield(&u.rival, u.order)
 		}
 	}
-	if u := v.understudies[key]; u != nil {
-		return &u.rival, u.order
-	}
-	return nil, memory.Order{}
 }
 
-// led returns the place of the rival that a host would outrank, or nil.
-func (v *View) led(key prefix.Key, host prefix.Host, loud bool) *prefix.Host {
-	rival, order := v.nextContest(key)
-	if rival == nil || !v.gate.Open() || loud && !order.Even {
-		return nil
+// leads reports whether a host may enter a contest, and outranks its rival.
+func (v *View) leads(host prefix.Host, loud bool, rival prefix.Host, order memory.Order) bool {
+	if !v.gate.Open() || loud && !order.Even || float64(order.Rank(host)) > v.entryShare()*math.MaxUint64 {
+		return false
 	}
-	if float64(order.Rank(host)) > v.entryShare()*math.MaxUint64 {
-		return nil
-	}
-	if !rival.IsZero() && order.Compare(host, *rival) >= 0 {
-		return nil
-	}
-	return rival
+	return rival.IsZero() || order.Compare(host, rival) < 0
 }
 
 // entryShare returns the share of ranks that may enter a contest. It is 1 or more in a
@@ -142,7 +150,8 @@ func (v *View) invite(i int, host prefix.Host) {
 	s := &v.slots[i]
 	from, seating := v.x.Now()+guestNotice, v.seatings[i]
 	isOver := func() bool { return v.x.Now() > from || v.seatings[i] != seating }
-	v.challenge(host, isOver, func(r *exchange.Reply) {
+	// Attackers can have a contest at every turn, which must not give them more say in whether the link seems slow.
+	v.challenge(exchange.Request{To: host, Moot: isOver, Aside: true}, func(r *exchange.Reply) {
 		if r != nil && !onStandby(r) && !isOver() && r.Peer.Prefix == s.holder.Prefix {
 			v.guests = append(v.guests, guest{reply: *r, from: from, slot: i, seating: seating})
 		}

@@ -175,7 +175,7 @@ func (v *View) tryHost(i int) {
 	// And in a cut, where every host is silent, it would be most of what a node sends.
 	nth := a.asked
 	moot := func() bool { return isOver() || a.asked > nth && !v.gate.Hopeful() }
-	v.challenge(host, moot, func(r *exchange.Reply) {
+	v.challenge(exchange.Request{To: host, Moot: moot}, func(r *exchange.Reply) {
 		// If the node itself has stood still through the seat's start, the answer has waited for it.
 		stoodStill := v.advanced < s.ends && v.x.Now()-v.advanced > stepLag
 		inTime := r != nil && (v.x.Now() < s.ends || stoodStill)
@@ -219,13 +219,14 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 }
 
 // challenge calls done with the verified reply, or with nil if the host is silent
-// or asks not to be returned. It insists until that is moot.
-func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange.Reply)) {
-	flags, sent := v.hooks.Flags(), v.x.Now()
+// or asks not to be returned. It insists until the request is moot.
+func (v *View) challenge(ask exchange.Request, done func(*exchange.Reply)) {
+	host, sent := ask.To, v.x.Now()
+	ask.Kind, ask.Flags, ask.Tries = wire.Challenge, v.hooks.Flags(), exchange.Insist
 	if v.gate.Hopeful() {
-		flags |= wire.Seat
+		ask.Flags |= wire.Seat
 	}
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: flags, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
+	ask.Done = func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
 			return
@@ -239,7 +240,8 @@ func (v *View) challenge(host prefix.Host, moot func() bool, done func(*exchange
 			v.hooks.Lost(host)
 		}
 		done(nil)
-	}})
+	}
+	v.x.Ask(ask)
 }
 
 // seatIfDue seats a slot's successor if it has one, and its time has come.

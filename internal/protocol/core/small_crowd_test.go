@@ -1,0 +1,66 @@
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// A few hosts of the crowded subnet have a place in no memory, so only contests seat them.
+func TestEveryHostOfACrowdInASmallNetworkIsSampledOften(t *testing.T) {
+	t.Parallel()
+	for seed, c := range []struct{ draws, alone, crowd int }{{DefaultDraws, 10, 30}, {30, 12, 25}, {FastestDraws, 10, 30}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t)
+			w.random, w.floor = rand.New(rand.NewPCG(uint64(seed), 7)), RightFloor(c.alone+1)
+			alone, crowd := strangers(c.alone), inPrefix(0, 4)
+			for n := range c.crowd {
+				crowd = append(crowd, beside(public(0), n))
+			}
+			for _, host := range slices.Concat(alone, crowd) {
+				w.start(host, Config{Seeds: alone[:3], DrawsPerSecond: c.draws})
+			}
+			w.run(40*time.Second, nil)
+			counts := w.tally(2*time.Minute, w.nodes)
+			evenPart := counts[alone[0]] / len(crowd)
+			for _, host := range crowd {
+				if counts[host] < evenPart/16 || evenPart == 0 {
+					t.Errorf("%v has %d samples, where an even part is %d", host, counts[host], evenPart)
+				}
+			}
+		})
+	}
+}
+
+// Attackers have an entrant for every contest, and answer each challenge only after its repeat.
+func TestContestsGainAttackersNoSamplesAndNoSayInLateness(t *testing.T) {
+	t.Parallel()
+	for _, prefixes := range []int{20, 100, 1000} {
+		s := newSiege(t, prefixes, 1)
+		s.settle(Config{})
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 1500 * time.Millisecond }
+		var samples, repeating share
+		s.each = func() {
+			for n := range 200 {
+				caller := public(n % s.hostile)
+				caller.Lo += s.random.Uint64N(250)<<8 + s.random.Uint64N(250)
+				s.victim.push(caller, wire.Announce, caller)
+			}
+			samples.add(s.victim.sample(), s.isHostile)
+			if repeating.all++; s.victim.x.Repeating() {
+				repeating.hostile++
+			}
+		}
+		s.passWhile(true, 5*time.Minute)
+		samples.wantAtMost(t, 12.5)
+		if repeating.percent() > 1 {
+			t.Errorf("among %d prefixes the link seems full for %.0f%% of the time", prefixes, repeating.percent())
+		}
+	}
+}

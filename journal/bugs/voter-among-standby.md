@@ -16,6 +16,8 @@ The wait is that of any [crowd](k15-crowd.md). With all 250 neighbours voting, t
 
 A winner on standby no longer took its prefix's safe place in the memory from another host. That doubled the three voters' share, but the longest wait was still 6 to 20 minutes: the place stays with one voter, and the others need a contest. It was not kept, since the host that a node keeps through a cut would then be checked less often.
 
+Entering callers [at all of a prefix's seats](small-network-starves-crowd.md) does not help here. On 20 seeds the three still got 0.1%, and their longest wait was 5 to 18 minutes, against 5 to 13 without it.
+
 ## Test
 
 `TestAVoterAmongManyOnStandbyWaitsLongToBeSampled`.

@@ -14,13 +14,13 @@ A newcomer has only its floor. The others required two thirds of their usual siz
 
 A node requires four fifths of its usual size, as a right floor would, and the size does not fade while it refuses, nor under what it sees. All 16 daemons that had served then refused in the cut. [k19-passing-crowd](k19-passing-crowd.md) is the price.
 
-A second reader saw that a newcomer which starts in a cut has more than its floor: its honest peers are refusing. So a node that is cut off, and whose usual size requires more than its floor, sets the flag Warning in its Answers. A node without a usual size refuses with `cut_off`, and gives no partial round either, while over a third of its latest 160 answered draws carry it (`reach/warning.go`). Among 100 modelled nodes cut to 45 under a floor of 40, the newcomer then gave no sample in the cut, where it had served. One that was already serving stopped 9 s after the cut. The lab's `floor-half-cut`, which broke fairness at such nodes, keeps every promise.
+A second reader saw that a newcomer which starts in a cut has more than its floor: its honest peers are refusing. So a node that is cut off, and whose usual size requires more than its floor, sets the flag Warning in its Answers. A node without a usual size refuses with `cut_off`, though it [gives partial rounds](warned-gives-no-partial.md), while over a third of its latest 160 answered draws carry it (`reach/warning.go`). Among 100 modelled nodes cut to 45 under a floor of 40, the newcomer then gave no sample in the cut, where it had served. One that was already serving stopped 9 s after the cut. The lab's `floor-half-cut`, which broke fairness at such nodes, keeps every promise.
 
 Attackers hold at most an eighth of a right floor, so their warnings stop nobody. A warning is never passed on, so none outlasts its cause. `reset-reach`, or a higher `shrunk-at` that is reloaded or published at that node, makes it ignore warnings until it has a usual size, also after a restart within a day. Earlier releases neither send nor heed them.
 
 It costs this: while over a third of a network refuse after [a passing crowd](k19-passing-crowd.md), newcomers and nodes that restart wait with them, and attackers can make up a tenth of that third.
 
-A node that came back with a usual size as stale as its floor used to heed no warning, and served in that cut. After a restart or a pause of hours it now heeds them until it has served for 50 s. Two daemons that came back into a split then both refused. If it falls short of its own size, it still gives partial rounds and warns others.
+A node that came back with a usual size as stale as its floor used to heed no warning, and served in that cut. After a restart or a pause of hours it now heeds them until it has served for 50 s. Two daemons that came back into a split then both refused. If it falls short of its own size, it also warns others.
 
 A reset was saved as 49.5 s of service without a size, and read back as 49 s, so a young node that restarted heeded warnings again. Memory format 4 has a byte for it. An earlier release ignores that memory after a downgrade.
 

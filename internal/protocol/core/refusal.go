@@ -37,17 +37,20 @@ func (r *Refusal) MarshalJSON() ([]byte, error) {
 	return json.Marshal(map[string]any{"reason": fmt.Sprint(r.Reason), "message": r.Error(), "have": r.Have, "need": r.Need})
 }
 
+// cutOff reports whether the node refuses for a cut, which it has counted or is warned of.
+// If the requirement has been lowered since the node fell short, it is only catching up.
+func (c *Core) cutOff() bool {
+	return c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
+}
+
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {
-	required := int(math.Ceil(c.gate.Size.Required()))
-	short := int(c.gate.Meter.Short())
-	// If the requirement has been lowered since the node fell short, it is only catching up.
-	cutOff := c.gate.CutOff() && short < required
+	required, cutOff := int(math.Ceil(c.gate.Size.Required())), c.cutOff()
 	switch {
 	case c.gate.Warned():
 		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
 	case cutOff && required > MinPeers:
-		return &Refusal{ErrCutOff, short, required}
+		return &Refusal{ErrCutOff, int(c.gate.Meter.Short()), required}
 	case cutOff, c.proven(now), c.memory.Len() < MinPeers:
 		return &Refusal{ErrTooFewPeers, min(c.verified(now), MinPeers-1), MinPeers}
 	default:

@@ -48,8 +48,11 @@ func TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor(t *testing.T) {
 			w, newcomer := cutUnderAStaleFloor(t, lead)
 			w.await("it refuses", 30*time.Second, func() bool { return !newcomer.Serving(w.now) })
 			w.run(3*time.Minute, func() {
-				if round, err := newcomer.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err == nil {
+				if round, err := newcomer.Sample(w.now, Request{Count: 20}, nil); err == nil {
 					t.Fatalf("it serves, with a reach of %.2f", round.Reach)
+				}
+				if round, err := newcomer.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err == nil && !round.Partial {
+					t.Fatalf("it gives a round that is not marked partial, with a reach of %.2f", round.Reach)
 				}
 			})
 			if refusal := newcomer.status().Refusal; !errors.Is(refusal, ErrCutOff) || !strings.Contains(refusal.Error(), "say that they are cut off") {
@@ -59,6 +62,47 @@ func TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor(t *testing.T) {
 			w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
 			w.shareOf(w.nodes[:10], []*node{newcomer}, time.Minute).wantAtMost(t, 13)
 		})
+	}
+}
+
+func TestAllowPartialLiftsEveryRefusalForACutAndNoOther(t *testing.T) {
+	t.Parallel()
+	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
+	cfg := Config{Seeds: newcomer.cfg.Seeds}
+	returning := cfg
+	returning.Saved, returning.Downtime = Snapshot{Usual: 45, Served: time.Hour}, time.Minute
+	nodes := map[string]*node{
+		"a newcomer that meets its floor": newcomer,
+		"a newcomer under its floor":      w.start(public(101), cfg),
+		"a node with a stale size":        w.start(public(102), returning),
+		"a node that has served":          w.nodes[20],
+	}
+	nodes["a newcomer under its floor"].SetFloors(w.now, Floors{All: 80})
+	reasons := map[string]map[error]bool{}
+	compare := func() {
+		for name, n := range nodes {
+			_, plain := n.Sample(w.now, Request{Count: 20}, nil)
+			round, err := n.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil)
+			cutOff := errors.Is(plain, ErrCutOff)
+			if cutOff && !round.Partial || !cutOff && (round.Partial || !errors.Is(err, errors.Unwrap(plain))) {
+				t.Fatalf("%s refuses with %v, and with AllowPartial gives %v, partial: %v", name, plain, err, round.Partial)
+			}
+			if reasons[name] == nil {
+				reasons[name] = map[error]bool{}
+			}
+			reasons[name][errors.Unwrap(plain)] = true
+		}
+	}
+	w.run(time.Minute, nil)
+	w.run(time.Minute, compare)
+	for _, n := range nodes {
+		n.SetFloors(w.now, Floors{All: 30, ShrunkAt: 1})
+	}
+	w.run(time.Minute, compare)
+	for name := range nodes {
+		if met := reasons[name]; !met[ErrCutOff] || !met[ErrCatchingUp] || !met[nil] {
+			t.Errorf("%s was not cut off, catching up and serving in turn: %v", name, met)
+		}
 	}
 }
 

@@ -111,7 +111,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	m.estimate(needed)
 	g.hopeful = g.Open() || !g.warned && m.seemsEnough(needed)
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
-	// A node that is warned does not know the size of the network, so it can state no reach for a partial round.
+	// A node that is warned has counted no cut itself, so it passes no warning on.
 	g.cutOff = !g.Open() && !g.warned && (g.cutOff || fallsShort)
 
 	if recent := m.latest(m.patience, recentTicks); g.Open() && recent.tries > 0 {

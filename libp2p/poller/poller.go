@@ -41,7 +41,7 @@ const (
 
 // Options describe the polls. Protocol and Answer are required.
 type Options struct {
-	// Protocol names the application's polls, such as "/snowball/1".
+	// Protocol names the application's polls, such as "/snowball/1". If pollers of a host share it, the newest answers.
 	Protocol protocol.ID
 	// Answer returns this node's vote on another's query, or nil for none. It is
 	// called from many goroutines.
@@ -105,7 +105,7 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 		return nil, err
 	}
 	p.lease = newLease(h, s, !options.NotServing, options.Logger)
-	h.SetStreamHandler(options.Protocol, p.answer)
+	handlers.enter(p)
 
 	open, stop := context.WithCancel(context.Background())
 	p.open = open
@@ -114,7 +114,7 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 	p.close = sync.OnceValue(func() error {
 		stop()
 		p.workers.Wait()
-		h.RemoveStreamHandler(options.Protocol)
+		handlers.remove(p)
 		return s.close()
 	})
 	return p, nil

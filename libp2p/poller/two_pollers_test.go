@@ -2,8 +2,12 @@ package poller
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/libp2p/go-libp2p/core/peer"
 )
 
 func TestOnlyTheLastPollerOfANodeWithdrawsIt(t *testing.T) {
@@ -69,5 +73,32 @@ func TestAPollerThatIsClosedAtOnceWithdrawsOnlyANodeThatNoOtherHolds(t *testing.
 		if newLease(h, node, true, quiet).hold(closed); node.offered.Load() != held {
 			t.Errorf("held by another: %t, and offered: %t", held, node.offered.Load())
 		}
+	}
+}
+
+func TestTheNewestOpenPollerOfAProtocolAnswers(t *testing.T) {
+	for _, closings := range [][]byte{{0, 1, 2}, {2, 1, 0}, {1, 2, 0}} {
+		t.Run(fmt.Sprintf("%d", closings), func(t *testing.T) {
+			caller, v := newVoter(t, 1), newVoter(t, 2)
+			must(t, v.Close())
+			var pollers []*Poller
+			open := []byte{0, 1, 2}
+			for _, i := range open {
+				options := v.testOptions()
+				options.Answer = func(peer.ID, []byte) []byte { return []byte{i} }
+				p, err := newPoller(v.host, v.script, options)
+				must(t, err)
+				t.Cleanup(func() { must(t, p.Close()) })
+				pollers = append(pollers, p)
+			}
+			for _, closed := range closings {
+				must(t, pollers[closed].Close())
+				open = slices.DeleteFunc(open, func(i byte) bool { return i == closed })
+				vote, want := caller.poll(caller.announce(v.sample()))[0], open[max(len(open)-1, 0):]
+				if !slices.Equal(vote.Reply, want) || (vote.Err == nil) != (len(open) > 0) {
+					t.Errorf("with pollers %v open the vote is %+v", open, vote)
+				}
+			}
+		})
 	}
 }

@@ -22,7 +22,8 @@ INTERVAL_MS = 250  # between polls
 # A colour also needs votes from this share of the required prefixes, or from so many new draws.
 SHARE, DRAWS = 0.9, 300
 TURNOUT = 0.8  # of the known hosts of their prefixes, for draws to be enough
-MAX_HOSTS = 8  # that are known of one prefix
+# Once it knows so many hosts, the fullest prefix loses its oldest, but keeps a few.
+MAX_HOSTS, KEPT_HOSTS = 1024, 8
 FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
 
 
@@ -72,7 +73,7 @@ def host_of(peer: dict[str, Any]) -> str:
 
 
 class Roll:
-    """The hosts that voted last in each prefix, which a split may leave on both sides."""
+    """The hosts that have voted in each prefix, which a split may leave on both sides."""
 
     def __init__(self) -> None:
         self.hosts: dict[str, list[str]] = {}
@@ -82,7 +83,12 @@ class Roll:
             others = [
                 h for h in self.hosts.get(prefix_of(peer), []) if h != host_of(peer)
             ]
-            self.hosts[prefix_of(peer)] = [*others, host_of(peer)][-MAX_HOSTS:]
+            self.hosts[prefix_of(peer)] = [*others, host_of(peer)]
+        for _ in range(sum(map(len, self.hosts.values())) - MAX_HOSTS):
+            fullest = max(self.hosts.values(), key=len)
+            if len(fullest) <= KEPT_HOSTS:
+                break
+            del fullest[0]
 
 
 class Backing:

@@ -30,7 +30,7 @@ A tester tried to refute the argument by reading, and names one difference: only
 
 ## Test
 
-`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestAValidatorThatStartsInASplitIsNotTheFirstToFinalise`, `TestAStrangerIsOneAfterARestart`, `TestARestartInASplitThroughThePrefixesFinalisesNothing` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `voter.py` has no test of a split. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
+`TestHalfOfEachPrefixNeverHasEnough` has networks of 48 to 800 hosts, and splits of 8 minutes. `TestAttackersWithEverNewHostsNeitherHaltAChoiceNorEmptyTheRoll`, `TestAValidatorThatStartsInASplitIsNotTheFirstToFinalise`, `TestAStrangerIsOneAfterARestart`, `TestARestartInASplitThroughThePrefixesFinalisesNothing` and `TestOneOfTwoValidatorsInEachPrefixFinalisesNothingAndSaysWhy` hold the rest. `TestHalfOfEachPrefixHasEnoughForOneWhoNeverHeardTheRest` shows what stays.
 
 ## Cost
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -27,6 +28,9 @@ const (
 	Disk      = "disk"
 )
 
+// catchUpTime is enough for a node to fetch the next file, from another peer if the first fails.
+const catchUpTime = 10 * time.Second
+
 // Keeper owns a node's settings. Its exported fields, and Lookup, Kept and Watch,
 // are for functions that the driver's Do runs. The other methods are safe for concurrent use.
 type Keeper struct {
@@ -43,6 +47,8 @@ type Keeper struct {
 	shelved wire.Edition
 	// behind wakes Run.
 	behind clock.Signal
+	// caughtUp is when word of a loss from peers no longer waits. See heard.
+	caughtUp core.Instant
 
 	// mu guards local, and orders changes, which take too long for the driver's Do.
 	mu    sync.Mutex
@@ -129,7 +135,8 @@ func (k *Keeper) Install(file *netfile.File, floor int) (err error) {
 
 // Watch is called at each step of the driver's loop.
 func (k *Keeper) Watch() {
-	if k.Chain.Newest() != k.File {
+	wordIsDue := int64(k.Floors.ShrunkAt) != k.File.ShrunkAt && k.Driver.LastStep() >= k.caughtUp
+	if k.Chain.Newest() != k.File || wordIsDue {
 		k.behind.Raise()
 	}
 }
@@ -159,6 +166,7 @@ func (k *Keeper) update(source string) {
 		if newest.Edition != before.File.Edition || k.Source == Local {
 			k.Source, k.Giver = source, giver
 		}
+		next.Floors.ShrunkAt = k.heard(&next, !giver.IsZero(), now)
 		k.InForce, k.Source = next, k.sourceOf(newest, k.Source)
 		next.Apply(c, now, &before)
 		k.Seeder.Set(c, now, next.Seeds)
@@ -168,6 +176,21 @@ func (k *Keeper) update(source string) {
 	})
 	k.Disk.SaveSoon()
 	k.logChanges(&before)
+}
+
+// heard returns the loss to put in force with the next file. Peers must pass on some files that later ones have replaced, even
+// a thief's. Word of a loss drops the usual size for good, so after such a file it waits for one that may take it back.
+func (k *Keeper) heard(next *policy.InForce, fromPeer bool, now core.Instant) uint32 {
+	if next.File.IsStepFrom(k.File) {
+		k.caughtUp = now + catchUpTime
+	}
+	if !fromPeer {
+		k.caughtUp = 0
+	}
+	if now < k.caughtUp {
+		return min(next.Floors.ShrunkAt, k.Floors.ShrunkAt)
+	}
+	return next.Floors.ShrunkAt
 }
 
 func (k *Keeper) sourceOf(f *netfile.File, otherwise string) string {

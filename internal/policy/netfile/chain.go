@@ -86,6 +86,11 @@ func (f *File) leadsTo(next *File) bool {
 	return f.signers.equal(next.signers) || f.signers.approve(next.Signed) == nil
 }
 
+// IsStepFrom reports whether a node with an earlier file may need f to check a later one, so that peers keep f.
+func (f *File) IsStepFrom(earlier *File) bool {
+	return !f.signers.equal(earlier.signers) || f.Serial >= highestLeap && f.Serial > earlier.Serial
+}
+
 // push adds a file. A signed one takes the place of the last, unless a node may need that to take it or a later one.
 func (c *Chain) push(f *File) {
 	n := len(c.files)

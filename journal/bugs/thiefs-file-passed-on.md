@@ -1,6 +1,6 @@
 # Nodes pass a thief's last file on after its key was replaced
 
-Open where the thief's file also changes the keys, or takes a very high serial. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
+Open where the thief's file also changes the keys, or takes a very high serial, and the next file is over 10 s late. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
 
 ## How it showed
 
@@ -20,12 +20,16 @@ That file is kept only if the change leaves all its other settings as they are. 
 
 A second tester had the thief add a key, or take serial 4,278,190,079. Nodes must keep such a file, since the next one can't be checked without it. Late nodes lost their usual size, and one that had been cut off during the theft served for 40 of 50 s on a side of 11 in 16, under a stale floor, while all its peers warned.
 
-A file that lowers `shrunk-at` now also ends the muting of warnings that the earlier word began, and that node refused. The usual size is still lost. Putting only the last file of a catch-up in force would keep it, but a node can't tell whether a peer has a further one. That was not built.
+A file that lowers `shrunk-at` now also ends the muting of warnings that the earlier word began, and that node refused. And after such a file from a peer, a higher `shrunk-at` waits 10 s for one that takes it back. The rest of the file is in force at once, so that no newcomer starts under an older floor. Three late daemons among 16 then kept their usual size of 15, which all three had lost before.
+
+A node still loses it if it gets no further file in that time, restarts between the two, or runs the fifth release. It can't tell whether a further file exists. It also has the thief's floor and seeds until the next file comes.
 
 ## Cost
 
 After a change that also moves the floor, `shrunk-at` or the seeds, a new or restarted node again [misses a later change that the fifth release signed](upgrade-undoes-key-change.md), and can't settle a rival change.
 
+An honest cure takes 10 s longer at a node that gets it together with a change of keys.
+
 ## Test
 
-`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced` and `TestAWordThatIsTakenBackMutesNoWarning`. `TestAThiefsFileThatAddsAKeyIsPassedOn` shows what is left.
+`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced`, `TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile` and `TestAWordThatIsTakenBackMutesNoWarning`. `TestAThiefsFileThatAddsAKeyIsPassedOn` shows what is left.

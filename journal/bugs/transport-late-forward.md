@@ -18,7 +18,19 @@ A stranger is a peer that the home has not called for five minutes, and a fair d
 
 Not calling some peer for five minutes would make it a stranger, but would also take it out of the home's draws. Announcing without proof would announce every closed home. The first biases samples and the second breaks the promise that a closed home is not announced, so neither was built. `advertise` or `port-mapping` at the home avoids it.
 
-A second reader agrees for a lone home, but not for the three of this case. Nobody calls a home that is not announced, so such homes are strangers to each other, and a peer that hears from two could have one ping the other. That was only reasoned, and would be a new kind of help.
+A second reader agrees for a lone home, but not for the three of this case. Nobody calls a home that is not announced, so such homes are strangers to each other, and a peer that hears from two could have one ping the other.
+
+## What did not work
+
+That was built: a peer that can't knock had the last home that asked it for a stranger ping the next. It ran on a simulated network of 12 nodes on a `Transport`, with homes behind routers that keep a hole for 2 minutes. Each figure is of five runs of 5 minutes.
+
+| Who pings whom | Three homes forward their ports: found | A lone home: found | One of three closed homes restarts: runs that announce a closed one |
+|---|---|---|---|
+| Nobody, as now | 0 | 0 | 0 |
+| Any home any other | 0 | 0 | 5 |
+| The lower address the higher | 2, after 7 to 96 s | 0 | 1 |
+
+Homes ask while their ports are still closed, so they use each other up as strangers. With one direction the lowest home has none. And each ping opens a hole that outlasts a restart, so [a closed home takes the next ping for a stranger's](restart-opens-closed-nat.md). Both ways break the promise that a closed home is not announced, so neither was kept.
 
 ## Test
 

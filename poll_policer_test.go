@@ -1,9 +1,13 @@
 package peersample
 
 import (
+	"context"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/limit"
 )
 
 // police drops what an address sends beyond a mean rate and a burst.
@@ -45,6 +49,31 @@ func TestPolicerThatAllowsTheMeanRateHaltsNoNode(t *testing.T) {
 			t.Errorf("it refused %d rounds: %+v", refused, n.Status().Refusal)
 		}
 	})
+}
+
+// police drops what the node sends beyond 1,000 packets a second, in bursts of 20.
+func (p *puppets) police() {
+	bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
+	p.locked(func() {
+		p.uplink = func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
+	})
+}
+
+// So many answers leave in the midst of a step, and empty the policer before the node's own challenges.
+func TestPolicerHaltsNoNodeThatIsOftenChallenged(t *testing.T) {
+	for _, rate := range []int{50, 60, 70, 75, 100} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			amongPuppets(t, 23, func(t *testing.T, p *puppets) {
+				p.police()
+				p.background(func(ctx context.Context) { p.challenge(ctx, rate) })
+				refusals := p.countRefusals(3 * time.Minute)
+				time.Sleep(3 * time.Minute)
+				if refused := refusals.Load(); refused > 0 {
+					t.Errorf("it refused %d rounds", refused)
+				}
+			})
+		})
+	}
 }
 
 // The bucket allows ten times a voter's mean rate, and under half of a round of long queries at once.

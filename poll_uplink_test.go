@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -369,10 +368,7 @@ func TestAStallIsNotTakenForAFullLink(t *testing.T) {
 // Each time that the node stops spacing its packets, the policer drops a burst of draws.
 func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
 	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-		bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
-		p.locked(func() {
-			p.uplink = func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
-		})
+		p.police()
 		setReply(t, p.Node, "", time.Hour)
 		p.ask(300, 80)
 		p.background(func(ctx context.Context) { p.challenge(ctx, 30) })

@@ -39,7 +39,8 @@ func newSpacing(now core.Instant) spacing {
 
 // space starts or prolongs the spacing. The caller holds mu.
 func (l *loop) space(now core.Instant) {
-	hold := l.longest
+	// It must outlast the next step, which may send a batch of replies before it looks for losses.
+	hold := 2 * l.longest
 	if l.voting.active {
 		hold = spacingTime
 	}
@@ -49,10 +50,14 @@ func (l *loop) space(now core.Instant) {
 // allowance returns how many of the waiting packets to send now.
 func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool) (count int) {
 	lossy := now < s.until
+	// Packets that are not spaced take tokens too. Spacing may begin within their step, when they have emptied the policer.
 	if !lossy && !voting {
+		for range min(len(waiting), sendBurst) {
+			s.sends.Take(now)
+		}
 		return len(waiting)
 	}
-	for count < len(waiting) && s.bytes.Has(now) && (!lossy || s.sends.Take(now)) {
+	for count < len(waiting) && s.bytes.Has(now) && (s.sends.Take(now) || !lossy) {
 		for sent := 0; sent < len(waiting[count].Data); sent += byteUnit {
 			s.bytes.Spend(now)
 		}

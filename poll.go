@@ -42,7 +42,8 @@ var (
 // ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
 // A query that is given up keeps its place for a round trip, and polls that are shorter than that may leave only 2,048.
 // However many were given up, each [Client] may still ask 400 peers a second. Those that are new,
-// or whose last poll got under half of its replies, share 3,200. The rest may together give up as many.
+// or whose last poll got under half of its replies, share 3,200, and those that ask for least come first.
+// The rest may together give up as many.
 var ErrTooManyPolls = poll.ErrBusy
 
 // PollCounters count the node's own polls (Polls, Votes, MissingVotes, RepeatedQueries,

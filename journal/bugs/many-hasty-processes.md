@@ -1,19 +1,27 @@
-# Over eight hasty processes can shut out a voter that has just lost its replies
+# Over eight hasty processes could shut out a voter that had just lost its replies
 
-Open. It is what the fix of [reserves-used-up](reserves-used-up.md) leaves.
+Fixed; no release had it. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
 
-## How it shows
+## How it showed
 
-On a network of 24 daemons, ten processes poll with a timeout of 1 ms, each through a new client every time. Another polls four times a second with a timeout of 250 ms. If its last poll had under half of its replies, 14 of 32 were refused with `too_many_polls`. As a newcomer it had none refused.
+On a network of 24 daemons, ten processes polled with a timeout of 1 ms, each through a new client every time. Another polled four times a second with a timeout of 250 ms. If its last poll had under half of its replies, 14 of 32 were refused with `too_many_polls`. As a newcomer it had none refused.
 
 ## Cause
 
-The node goes by a caller's last poll, so that voter looks hasty too. The hasty share the reserves of eight, and it must wait for a turn among them.
+The node went by a caller's last poll, so that voter looked hasty too. The hasty share the reserves of eight, which went to whoever asked first, and so to whoever asked most.
 
-## Why it is open
+## Fix
 
-Some bound must hold over all processes, or the replies to queries that were given up fill the socket. Going by how often a process asks would tell this voter from the rest. But then a crowd of slow hasty processes could shut out newcomers. That was not built.
+The hasty who ask for least come first (`poll/abandoned.go`). Each must still leave half of the common allowance to newcomers, and now also as much as it has asked for in about the last second, granted or not. A large poll of theirs pays for 100 peers at once, and for the rest as the allowance fills, so that it can't take what the others have left. The bound on all of them together is the same.
 
-## Test
+Beside twelve such processes, a daemon refused 5 of 64 polls of a voter that got no replies, and now none.
 
-`TestManyHastyProcessesShutOutAVoterWhoseLastPollHadNoReplies`.
+## Tests
+
+`TestManyHastyProcessesLeaveRoomForAVoterWhoseLastPollHadNoReplies` has crowds of 10 to 80 processes, and polls of 20 and 1,000. Each case fails without the fix. `TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst` also checks the bound.
+
+## Cost
+
+The most demanding start a poll only while the allowance is seven eighths full, where half was enough. So they get fewer at once, and as many a second.
+
+The shared 3,200 peers a second remain a limit. Forty hasty processes that each ask as little as a voter use them up, as do 160 new processes a second. Nothing tells the voter from those.

@@ -26,6 +26,9 @@ func (b *Bucket) Has(now time.Duration) bool { return max(b.debt, now)+b.cost-no
 // HalfFull reports whether at least half of the burst is left.
 func (b *Bucket) HalfFull(now time.Duration) bool { return b.debt-now <= b.depth/2 }
 
+// Left returns how many tokens there are. It is negative while some are borrowed.
+func (b *Bucket) Left(now time.Duration) int { return int((b.depth - max(b.debt-now, 0)) / b.cost) }
+
 // Take spends a token, if there is one.
 func (b *Bucket) Take(now time.Duration) bool {
 	if !b.Has(now) {

@@ -1,6 +1,7 @@
 package poll
 
 import (
+	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/limit"
@@ -19,6 +20,8 @@ const (
 	abandonedSpans = longestPatience/GatherTime + 2
 	// A client's reserve is reserveRate places a second, five times what a voter needs. An allowance for all has those of mostReserves.
 	reserveRate, reserveBurst, mostReserves = 400, 100, 8
+	// Hasty clients must leave keptForNew places of that, and the most demanding start a poll only while it has keptForModest.
+	keptForNew, keptForModest = mostReserves * reserveBurst / 2, (mostReserves - 1) * reserveBurst
 )
 
 // Reserve is what one client or process may ask while queries that were given up leave no room. Its zero value is full.
@@ -28,6 +31,25 @@ type Reserve struct {
 	patient, hasty bool
 	// busyUntil is when it has last drawn on its reserve, plus the time that this takes to fill up again.
 	busyUntil time.Duration
+	// demand is the places that it had asked for at askedAt while there was no room, granted or not. They fade in about a second.
+	demand  float64
+	askedAt time.Duration
+}
+
+// isNew reports that nothing speaks against the client.
+func (r *Reserve) isNew(now time.Duration) bool { return !r.hasty && now >= r.busyUntil }
+
+func (r *Reserve) demandAt(now time.Duration) float64 {
+	return r.demand * math.Exp(-max(now-r.askedAt, 0).Seconds())
+}
+
+// noteDemand counts a poll that needs a reserve against who asks.
+func (r *Request) noteDemand(now time.Duration) {
+	for _, own := range [...]*Reserve{r.Reserve, r.Process} {
+		if own != nil {
+			own.demand, own.askedAt = own.demandAt(now)+float64(r.Places), now
+		}
+	}
 }
 
 // allowance is the places of the reserves of some clients.
@@ -50,8 +72,12 @@ func (a *allowance) spend(now time.Duration, places int) {
 // reserves bounds those of all clients together. One program can be any number of clients, so the bound goes
 // by what each has done: no crowd of hasty or new ones can use up what the patient ones need.
 type reserves struct {
-	// common pays for polls as they start. Hasty and busy clients must leave half of it to new ones.
+	// common pays for polls as they start. Hasty and busy clients must leave half of it to new ones, and
+	// as much more as their demand. A voter that has just lost its replies looks hasty too, but asks for less.
 	common allowance
+	// owed is what a large poll of such a client has yet to pay. At once, it would take what they must leave.
+	owed      int
+	owedSince time.Duration
 	// patient pays for the queries that patient clients give up.
 	patient allowance
 }
@@ -62,31 +88,45 @@ func (all *reserves) trusts(now time.Duration, r *Reserve) bool {
 }
 
 // has reports whether a client, which may be nil, can draw on its reserve.
-func (all *reserves) has(now time.Duration, r *Reserve) bool {
-	if r == nil || !r.places.of(now, 1).Has(now) {
-		return false
-	}
+func (all *reserves) has(now time.Duration, r *Reserve, places int) bool {
 	common := all.common.of(now, mostReserves)
-	return all.trusts(now, r) || common.Has(now) && (!r.hasty && now >= r.busyUntil || common.HalfFull(now))
+	for ; all.owed > 0 && common.Left(now) > keptForModest; all.owed-- {
+		common.Spend(all.owedSince)
+	}
+	switch {
+	case r == nil || !r.places.of(now, 1).Has(now):
+		return false
+	case all.trusts(now, r):
+		return true
+	case r.isNew(now):
+		return common.Has(now)
+	}
+	demand := int(r.demandAt(now)) + places
+	return common.Left(now) >= min(keptForNew+demand+places, keptForModest) && (places <= reserveBurst || all.owed == 0)
 }
 
 // spend pays for a poll from a reserve. If that is on trust, it returns what is to pay for the queries that are given up.
 func (all *reserves) spend(now time.Duration, r *Reserve, places int) (trust *allowance) {
+	isNew := r.isNew(now)
 	r.places.spend(now, places)
 	r.busyUntil = now + time.Duration(places)*time.Second/reserveRate
 	if all.trusts(now, r) {
 		return &all.patient
+	}
+	if !isNew && places > reserveBurst {
+		all.owed, all.owedSince, places = places-reserveBurst, now, reserveBurst
 	}
 	all.common.spend(now, places)
 	return nil
 }
 
 func (c *caller) hasReserve(now time.Duration, r *Request) bool {
-	return c.clients.has(now, r.Reserve) || c.processes.has(now, r.Process)
+	return c.clients.has(now, r.Reserve, r.Places) || c.processes.has(now, r.Process, r.Places)
 }
 
 func (c *caller) spendReserve(now time.Duration, r *Request) (trust *allowance) {
-	if c.clients.has(now, r.Reserve) {
+	defer r.noteDemand(now)
+	if c.clients.has(now, r.Reserve, r.Places) {
 		return c.clients.spend(now, r.Reserve, r.Places)
 	}
 	return c.processes.spend(now, r.Process, r.Places)

@@ -34,3 +34,35 @@ func TestEverNewProcessesAreBoundedToo(t *testing.T) {
 		t.Errorf("%d queries were sent at once, want about %d", len(*sent), want)
 	}
 }
+
+// Forty hasty clients ask in turn, and a voter that looks hasty too asks four times a second.
+func TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst(t *testing.T) {
+	const ms, seconds, rate = time.Millisecond, 60, mostReserves * reserveRate
+	for places, gaps := range map[int][]time.Duration{5: {ms}, 20: {ms, 2 * ms, 4 * ms}, 100: {ms, 25 * ms}, 101: {ms}, 400: {ms, 50 * ms}, 1000: {ms, 125 * ms}} {
+		for _, gap := range gaps {
+			var all reserves
+			clients, granted, refused := make([]Reserve, 41), 0, 0
+			ask := func(now time.Duration, r *Reserve, places int) bool {
+				r.hasty = true
+				has := all.has(now, r, places)
+				if has {
+					all.spend(now, r, places)
+					granted += places
+				}
+				(&Request{Reserve: r, Places: places}).noteDemand(now)
+				return has
+			}
+			for now := time.Duration(0); now < seconds*time.Second; now += ms {
+				if now%gap == 0 {
+					ask(now, &clients[now/gap%40], places)
+				}
+				if now%(250*ms) == 0 && !ask(now, &clients[40], 20) && now > 2*time.Second {
+					refused++
+				}
+			}
+			if granted > rate*seconds+2*places+keptForNew || granted < rate*seconds*4/5 || refused > 0 {
+				t.Errorf("%d every %v: %d places a second, and %d polls of the voter refused", places, gap, granted/seconds, refused)
+			}
+		}
+	}
+}

@@ -123,6 +123,7 @@ type caller struct {
 func (c *Core) HasRoom(now time.Duration, r Request) error {
 	if c.places+r.Places > maxPlaces || !c.hasReserve(now, &r) && c.crowded(now, &r) {
 		c.strain.openPolls = now + bottleneckTime
+		r.noteDemand(now)
 		return ErrBusy
 	}
 	return nil

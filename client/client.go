@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
 	"sync/atomic"
 	"time"
 
@@ -236,7 +235,11 @@ func call[Request, Reply any](ctx context.Context, c *Client, method func(contex
 	}
 	ctx, cancel := c.untilClosed(ctx)
 	defer cancel()
-	reply, err := method(ctx, request)
+	var reply Reply
+	err := c.persist(ctx, func() (_ bool, err error) {
+		reply, err = method(ctx, request)
+		return false, err
+	})
 	if err = cmp.Or(err, c.open.Err()); err != nil {
 		return none, c.explain(err)
 	}
@@ -261,8 +264,8 @@ func (c *Client) explain(err error) error {
 	if connect.IsWireError(err) && connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 		err = connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	}
-	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
-		return fmt.Errorf("cannot reach a daemon at %s: %w", c.at, dial.Err)
+	if cause := failedDial(err); cause != nil {
+		return fmt.Errorf("cannot reach a daemon at %s: %w", c.at, cause)
 	}
 	return fmt.Errorf("daemon at %s: %w", c.at, err)
 }

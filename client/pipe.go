@@ -120,6 +120,19 @@ func streamed[Request, Reply any](
 	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
 	request Request, pace *pace, use func(*Reply) bool,
 ) error {
+	return p.client.persist(ctx, func() (begun bool, _ error) {
+		err := streamOnce(ctx, p, overHTTP, request, pace, func(reply *Reply) bool {
+			begun = true
+			return use(reply)
+		})
+		return begun, err
+	})
+}
+
+func streamOnce[Request, Reply any](
+	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
+	request Request, pace *pace, use func(*Reply) bool,
+) error {
 	ctx, cancel := p.client.untilClosed(ctx)
 	defer cancel()
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")

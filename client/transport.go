@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -22,6 +23,8 @@ const (
 	quickCalls = 4
 	// maxReplyBytes is twice the largest reply: a thousand of the longest votes.
 	maxReplyBytes = 3 << 20
+	// mostTries is how often a call is made if the daemon hangs up on it each time.
+	mostTries = 4
 	// baseURL is never looked up: every connection goes to the daemon.
 	baseURL = "http://localhost"
 )
@@ -67,6 +70,32 @@ func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 		}
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// persist makes a call again if the daemon has hung up, unless try says that it is too late. At a limit the daemon
+// does that to whoever seems to have stalled, as any client can on a busy machine. Every method is safe to repeat.
+func (c *Client) persist(ctx context.Context, try func() (tooLate bool, _ error)) (first error) {
+	for range mostTries {
+		tooLate, err := try()
+		// Connect takes a hang-up during its write for a cancellation.
+		code := connect.CodeOf(err)
+		if tooLate || c.ended(ctx) != nil || connect.IsWireError(err) || code != connect.CodeUnavailable && code != connect.CodeCanceled {
+			return err
+		}
+		// If the daemon has gone, the first error says that the call may have been served.
+		if first = cmp.Or(first, err); failedDial(err) != nil {
+			break
+		}
+	}
+	return first
+}
+
+// failedDial returns why no connection could be made, if that is what err says.
+func failedDial(err error) error {
+	if dial, ok := errors.AsType[*net.OpError](err); ok && dial.Op == "dial" {
+		return dial.Err
+	}
+	return nil
 }
 
 // repeatable lets net/http send a call again if its kept connection turns out to

@@ -1,37 +1,96 @@
 package peersample
 
 import (
+	"context"
+	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-func TestALoopOverSingleVotesThatBreaksAtAResultMeetsTooFewPeers(t *testing.T) {
-	const peers, each = 1000, 2
-	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
-		// Each poll is still open when the next starts.
-		p.locked(func() { p.uplink = func(int) (time.Duration, bool) { return 150 * time.Millisecond, false } })
-		var rounds [][]netip.AddrPort
-		for len(rounds) < 300 {
-			for event, err := range p.Polls(t.Context(), PollSchedule{PollRequest: askTwenty, EachVote: true}) {
-				if err != nil || event.Refusal != nil {
-					t.Fatal(err, event.Refusal)
-				}
-				if event.Arrived != nil {
-					continue
-				}
-				var round []netip.AddrPort
-				for _, vote := range event.Votes {
-					round = append(round, vote.Peer.Addr)
-				}
-				if rounds = append(rounds, round); len(rounds)%each == 0 {
-					break
-				}
+// loopsOverVotes leaves each schedule at its nth result, until it has so many. It also returns the first 15 voters of each poll.
+// If cancels is set it ends the context and reads on, as the daemon does for a reader that has hung up.
+func loopsOverVotes(p *puppets, nth, results int, cancels bool) (rounds, quorums [][]netip.AddrPort) {
+	for len(rounds) < results {
+		ctx, cancel := context.WithCancel(p.t.Context())
+		arrived := map[uint64][]netip.AddrPort{}
+		for event, err := range p.Polls(ctx, eachOfTwenty) {
+			if ctx.Err() != nil {
+				break
 			}
+			if err != nil || event.Refusal != nil {
+				p.t.Fatal(err, event.Refusal)
+			}
+			if event.Arrived != nil {
+				if arrived[event.Number] = append(arrived[event.Number], event.Arrived.Peer.Addr); len(arrived[event.Number]) == 15 {
+					quorums = append(quorums, arrived[event.Number])
+				}
+				continue
+			}
+			var round []netip.AddrPort
+			for _, vote := range event.Votes {
+				round = append(round, vote.Peer.Addr)
+			}
+			if rounds = append(rounds, round); len(rounds)%nth != 0 {
+				continue
+			}
+			if !cancels {
+				break
+			}
+			cancel()
 		}
-		share := shareMet(rounds, peers)
-		knownbug.Shows(t, "given-up-polls-count", share < 0.98, "its results meet %.3f of the peers of independent ones", share)
+		cancel()
+	}
+	return rounds, quorums
+}
+
+// oneInTwentyIsSilent makes most polls last until their timeout, when the next has nearly all its votes.
+func oneInTwentyIsSilent(p *puppets) {
+	p.voteLag = func(at prefix.Host, _ wire.Nonce) time.Duration {
+		if slices.Index(p.hosts, at)%20 == 0 {
+			return time.Second
+		}
+		return 0
+	}
+}
+
+func TestALoopOverSingleVotesThatEndsAtAResultHasIndependentResults(t *testing.T) {
+	const peers = 1000
+	// Each poll is still open when the next starts.
+	far := func(p *puppets) {
+		p.uplink = func(int) (time.Duration, bool) { return 150 * time.Millisecond, false }
+	}
+	for i, c := range []struct {
+		network func(*puppets)
+		nth     int
+		cancels bool
+	}{{far, 2, false}, {far, 4, true}, {oneInTwentyIsSilent, 2, false}} {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			amongPuppets(t, peers, func(t *testing.T, p *puppets) {
+				p.locked(func() { c.network(p) })
+				rounds, _ := loopsOverVotes(p, c.nth, 1000, c.cancels)
+				share := shareMet(rounds, peers)
+				if t.Logf("its results meet %.3f of the peers of independent ones", share); share < 0.98 {
+					t.Error("that is over 2% fewer")
+				}
+			})
+		})
+	}
+}
+
+// If the polls behind a result were simply taken back, these would meet 0.77.
+func TestVotersBehindTheResultThatEndsALoopDoNotComeAgainAtOnce(t *testing.T) {
+	const peers = 1000
+	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
+		p.locked(func() { oneInTwentyIsSilent(p) })
+		_, quorums := loopsOverVotes(p, 2, 400, false)
+		share := shareMet(quorums, peers)
+		if t.Logf("its early quorums meet %.3f of the peers of independent ones", share); share < 0.83 {
+			t.Fail()
+		}
 	})
 }

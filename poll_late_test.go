@@ -37,6 +37,15 @@ var waysToGiveUp = map[string]func(ctx context.Context, p *puppets, c impatient)
 	},
 	"schedules":          briefSchedules(false),
 	"schedules of votes": briefSchedules(true),
+	"loops over votes that break at a result": func(ctx context.Context, p *puppets, c impatient) {
+		for ctx.Err() == nil {
+			for event := range p.Polls(ctx, PollSchedule{PollRequest: c.request(), Interval: c.gap, EachVote: true}) { //nolint:errcheck // it only takes rounds
+				if event.Votes != nil {
+					break
+				}
+			}
+		}
+	},
 	"a reader of votes that stalls": func(ctx context.Context, p *puppets, c impatient) {
 		stalled := time.Now()
 		for range p.Polls(ctx, PollSchedule{PollRequest: c.request(), Interval: c.gap, EachVote: true}) { //nolint:errcheck // it only takes rounds

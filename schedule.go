@@ -96,6 +96,8 @@ type scheduler struct {
 	open []*scheduledPoll
 	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
 	slowQuery bool
+	// atResult says that the reader has been given a result, and has not come for more.
+	atResult bool
 }
 
 // scheduledPoll is a poll, or the refusal of one.
@@ -130,7 +132,11 @@ func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *sch
 func (s *scheduler) stop() {
 	_ = s.node.driver.SetAlarm(s.changed, poll.Never) // a closed node has none
 	for len(s.open) > 0 {
-		s.dropOldest()
+		p := s.open[0]
+		// Results keep their order, so no reply could have made the reader see this one.
+		if s.dropOldest(); s.atResult && p.reached && p.refusal == nil {
+			p.running.PutOff()
+		}
 	}
 }
 
@@ -146,6 +152,7 @@ func (s *scheduler) dropOldest() {
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	for waited := false; ctx.Err() == nil; waited = true {
+		s.atResult = false
 		s.dropStale()
 		held := s.behind()
 		if !held {
@@ -158,6 +165,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 			event = PollEvent{Number: event.Number, Refusal: ErrExpired}
 		}
 		if ok {
+			s.atResult = event.Votes != nil
 			return event, nil
 		}
 		if held && !s.behind() {

@@ -17,6 +17,9 @@ import (
 // mostKept is how many votes a schedule may hold for a reader that is away. The usual one holds 140 at most.
 const mostKept = 256
 
+// lastLook is how long a reader that is not paced has to hang up at a result. Schedules with under 8 to an interval can't spare it.
+const lastLook = 10 * time.Millisecond
+
 // pollStream sends the events of a schedule.
 type pollStream struct {
 	service  *service
@@ -105,8 +108,12 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 	}
 	if c.ready != nil && !isVote {
 		c.awaitReady(ctx, s.schedule.Interval)
-	} else {
-		c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) || c.lag.stuck(readerSlack) })
+		return nil
 	}
+	// The next poll is under way, and counts as seen from when the schedule is asked for it.
+	if !isVote && s.schedule.Interval >= 8*lastLook && time.Now().After(s.start(event.Number+1)) {
+		sleep(ctx, lastLook)
+	}
+	c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) || c.lag.stuck(readerSlack) })
 	return nil
 }

@@ -22,3 +22,7 @@ The node can't see whether a reader has acted on the votes or waited for the res
 ## Tests
 
 `TestAReaderThatStallsAtASingleVoteHasIndependentResults`, `TestVotersWhoDefeatAPollBeforeAStallDoNotComeAgainAtOnce` and `TestAReaderThatActsOnAnEarlyQuorumAndThenStallsHasIndependentVoters`.
+
+## Cost
+
+None was found for a reader that acts on early votes. Among 1,000 peers, with a stall of 2 s after every second or tenth poll, its quorums of 15 meet 1.005 and 0.999 of a prompt reader's, and 0.99 without the fix. Its first six voters meet 1.01 either way. No packet is added. Each poll that expires takes two passes over the client's seats, 17 µs on a busy machine.

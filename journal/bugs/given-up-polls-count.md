@@ -1,32 +1,55 @@
 # A caller that gives up many polls meets too few peers in the rest
 
-Open. It is the cost of the fix of [late-peers-dealt-again](late-peers-dealt-again.md), and was measured with it.
+Open for a caller that gives up while it waits, and fixed for one that leaves at a result. It is the cost of the fix of [late-peers-dealt-again](late-peers-dealt-again.md), and was measured with it. A tester of that fix found the case of `EachVote`.
 
 ## How it shows
 
 Among 1,000 peers, 20 results in a row should hold 0.98 of the peers of independent ones, or more.
 
-| Caller | Meets |
-|---|---|
-| Cancels every other call of `Poll` after 100 ms | 0.85 |
-| Ends each schedule while it waits for the third result | 0.87 |
-| For the fifth | 0.97 |
-| For the 21st | 1.00 |
+| Caller | Met | Now |
+|---|---|---|
+| Cancels every other call of `Poll` after 100 ms | 0.85 | The same |
+| Ends each schedule while it waits for the third, fifth or 21st result | 0.87, 0.97, 1.00 | The same |
+| Reads `StreamPolls` without a pace, and hangs up at the first, second or fourth result | 0.84, 0.87, 0.91 | 1.01, 1.01, 0.99 |
+| The same, but 50 ms after the second | 0.88 | 0.89 |
+| Loops with `EachVote`, and breaks at the first, second or fourth result | 0.87, 0.89, 0.96 | 0.985, 0.995, 1.00 |
 
-The daemon waits like that for a reader of `StreamPolls` that is not paced. A poll that ends at its `Timeout` loses nothing, and neither does a loop without `EachVote` that breaks at a result.
-
-With `EachVote` that loop does lose, if its polls overlap, since the reader has come for all that are open. Breaking at the first, second or fourth result meets 0.87, 0.89 and 0.96, where b4fec10 gave 0.97, 0.98 and 0.99. A tester of the fix found that on the simulated clock. It did not show clearly among 48 daemons.
+The readers of `StreamPolls` used a real daemon, and the rest the simulated clock. A poll that ends at its `Timeout` loses nothing.
 
 ## Cause
 
 The round that was given up counts as dealt, so the caller goes through the view in fewer of the rounds that it sees.
 
-## What was tried
+## What is mended
 
-Taking such rounds back gave 1.00 for the first caller, but let late peers triple their share. The node can't tell a caller that would have left anyway from one that a peer has kept waiting. A bias that peers can steer is worse than repeats that they can't.
+Results keep their order. So if a reader leaves at a result, no reply could have made it see those behind, and all of them can be taken back.
 
-A second reader did not refute that. Letting such a call prolong all rests alike, as an expired poll of `EachVote` does, gave late peers nothing, but still met 0.84. For a context with a deadline, ending the poll there with the votes so far would leave no round unseen; that was not tried.
+- The daemon asked its schedule for the next result before a reader without a pace could hang up. It now gives that reader 10 ms, if another poll is under way and the interval is 80 ms or more.
+- With `EachVote` those polls counted, since their votes may have been used. They are now taken back, however many votes were shown, and their seats rest for a quarter of the view. A late tenth gets 9.6 to 10.5% of such a loop's queries.
+
+## Why the rest stays open
+
+A caller that gives up while it waits would have seen the round if its peers had been quicker. The node can't tell whether it would have left anyway. It has three choices:
+
+- The round counts, as now. A caller that gives up half then needs 800 samples for 20 results. At 80 a second, the view has 620 seats in that time.
+- Its seats come again sooner than those that were seen. That gave 1.00, but late peers tripled their share. They can stay in the line until a round is rich in them.
+- The next poll asks the same round, until one is seen. The results are then just the rounds that were dealt, but one silent peer stops an impatient caller until its seat ends. This was not built.
+
+So within the node's draws, no rule gives such a caller both independence and results that peers can't steer. A bias is worse than repeats.
+
+## What else was tried
+
+- Letting a call that is given up prolong all rests alike met 0.84. For the loop with `EachVote` it met 0.89.
+- Taking that loop's polls back with no rest gave its results 1.00, but its early quorums 0.77. With half a view of rest, they met 0.98 and 0.91.
+- Taking them back only if they are young, or have shown few votes, was not built. An attacker in the poll ahead could then have the rounds that are poor in attackers used up, by replying late.
+- Ending a poll at its context's deadline with the votes so far was not built. It does nothing for a cancellation, and `Timeout` does it already.
 
 ## Tests
 
-`TestACallerThatGivesUpHalfOfItsPollsMeetsTooFewPeersInTheRest` and `TestALoopOverSingleVotesThatBreaksAtAResultMeetsTooFewPeers`.
+`TestACallerThatGivesUpHalfOfItsPollsMeetsTooFewPeersInTheRest` shows what is left. For the rest: `TestALoopOverSingleVotesThatEndsAtAResultHasIndependentResults`, `TestVotersBehindTheResultThatEndsALoopDoNotComeAgainAtOnce`, `TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult` and `TestPeersWhoMakeACallerGiveUpAreAskedAsOftenAsOthers`.
+
+## Cost
+
+A reader without a pace can get an event 10 ms later, and a poll can start that much later. Polls that are missed in a stall of the daemon which begins in those 10 ms are not made up for.
+
+A loop that breaks at a result but also acts on the early quorums of later polls meets their voters again sooner. With a twentieth of the peers silent, and a break at the first or second result, its quorums of 15 meet 0.82 and 0.88. They met 0.86 and 0.90, and 0.97 with no break. With no silent peers they rose from 0.85 to 0.96.

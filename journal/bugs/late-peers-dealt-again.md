@@ -17,7 +17,7 @@ A round is taken back only if it would have gone unseen whatever its own peers d
 | An unseen round of | Is taken back |
 |---|---|
 | `Poll` | Only if the node has not read its socket since the queries left. Reads go by timers. |
-| A schedule | Only if its reader has not yet come for it. A reader comes for the oldest poll, or with `EachVote` for all that it finds without a vote. |
+| A schedule | Only if its reader has not yet come for it. A reader comes for the oldest poll, or with `EachVote` for all that it finds without a vote. Also if the reader [leaves at an earlier result](given-up-polls-count.md). |
 | A stream, `WhenDue`, a paced pipe | As before, since the reader's pace decides. A seat's later holder is now told by its address, since peers can share a key. |
 
 A late peer can still hold up the rounds behind its own, which are then taken back. That is no gain to their peers, since each such round is seen once at most. It can also have a poll of `EachVote` expire, which [prolongs all rests alike](each-vote-stalls-repeat.md), its own too.

@@ -128,6 +128,13 @@ func (p *Poll) TakeBack() {
 	p.driver.core.TakeBack(p.client, p.dealt)
 }
 
+// PutOff is TakeBack for a poll whose result nobody would have seen, but whose single votes may have been.
+func (p *Poll) PutOff() {
+	p.driver.mu.Lock()
+	defer p.driver.mu.Unlock()
+	p.driver.core.PutOff(p.client, p.dealt)
+}
+
 // Discount is TakeBack for a round that may have been used: it does not count, but its peers do not come again sooner.
 func (p *Poll) Discount() {
 	clear(p.dealt)

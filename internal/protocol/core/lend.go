@@ -19,6 +19,9 @@ func (c *Core) PollPeer(peer *Peer) poll.Peer {
 // TakeBack undoes the deal of a round's distinct peers, which the client never saw.
 func (c *Core) TakeBack(client *Client, unseen []*Peer) { c.view.TakeBack(client, unseen) }
 
+// PutOff is TakeBack for a round of which the client may have seen a part.
+func (c *Core) PutOff(client *Client, round []*Peer) { c.view.PutOff(client, round) }
+
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	return poll.New(poll.Config{

@@ -174,6 +174,17 @@ func (v *View) TakeBack(c *Client, unseen []*Peer) {
 	}
 }
 
+// PutOff is TakeBack for a round of which the client may have seen a part. Its seats
+// rest for a quarter of the view, which is as much as those of the other rounds can spare.
+func (v *View) PutOff(c *Client, round []*Peer) {
+	v.TakeBack(c, round)
+	for i := range c.turns {
+		if slices.Contains(round, &v.slots[i].holder) {
+			c.turns[i].due = c.dealt + uint32(len(v.slots))/4 + v.scatter()
+		}
+	}
+}
+
 // rest is a round of 20 short of the view, or 20 larger rounds as far as a tenure has room for four of those.
 func (v *View) rest(size int) uint32 {
 	slots := len(v.slots)

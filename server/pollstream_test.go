@@ -1,0 +1,51 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+)
+
+// A schedule takes back its open polls only if it has not been asked for the next result.
+func TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		interval, pollTime, hangUp time.Duration
+		results                    uint64
+	}{{250 * ms, 300 * ms, ms, 1}, {250 * ms, 700 * ms, 9 * ms, 2}, {100 * ms, 150 * ms, 3 * ms, 5}} {
+		synctest.Test(t, func(t *testing.T) {
+			rooms := newRooms()
+			reader := &call{rooms: &rooms, multiplexed: true, guest: guest{conn: new(conn)}}
+			ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), callKey{}, reader))
+			defer hangUp()
+			fake := new(fakeNode)
+			s := &pollStream{
+				service: newService(fake, fake.newClient), call: reader, share: new(pollShare), began: time.Now(),
+				schedule: peersample.PollSchedule{Interval: c.interval},
+				send: func(m *pb.StreamPollsResponse) error {
+					if m.GetNumber() == c.results {
+						time.AfterFunc(c.hangUp, hangUp)
+					}
+					return nil
+				},
+			}
+			asked := uint64(0)
+			_ = s.whileRead(ctx, func(yield func(peersample.PollEvent, error) bool) {
+				for more := true; more && ctx.Err() == nil; more = yield(peersample.PollEvent{Number: asked}, ctx.Err()) {
+					asked++
+					sleep(ctx, time.Until(s.start(asked))+c.pollTime)
+				}
+				if asked == c.results {
+					yield(peersample.PollEvent{}, ctx.Err())
+				}
+			}, 0)
+			if asked != c.results {
+				t.Errorf("%+v: it was asked for %d results", c, asked)
+			}
+		})
+	}
+}

@@ -27,18 +27,25 @@ const hungAfter = 5 * time.Second
 // so late that the next is due. Its peers then count as not dealt, so the rounds
 // that a slow reader does get are independent too. For that, a reader that has missed
 // over 60 samples also loses those that were drawn before it missed them.
+// The rounds still held when the loop ends count as not dealt either.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
 		var reader sync.WaitGroup
 		defer reader.Wait()
-		defer cancel()
 
-		ctx, dropped := unseen.With(ctx)
+		// The stream ends only once the rounds that are held have been given back.
+		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
+		reading, dropped := unseen.With(reading)
 		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), dropped: dropped, places: newPlaces(request), changed: make(chan struct{}, 1)}
+		leave := func() {
+			h.end(cmp.Or(ctx.Err(), ErrClosed))
+			stop()
+		}
+		defer leave()
+		defer context.AfterFunc(ctx, leave)()
 		reader.Go(func() {
-			for event, err := range source.Stream(ctx, request) {
+			for event, err := range source.Stream(reading, request) {
 				if err != nil {
 					h.end(err)
 					return
@@ -47,12 +54,14 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 					early(event.Round)
 				}
 				h.add(event)
-				h.restWhileHung(ctx)
+				h.restWhileHung(reading)
 			}
 			h.end(ErrClosed)
 		})
 		for {
-			h.comeBack()
+			if h.comeBack(); ctx.Err() != nil {
+				leave()
+			}
 			event, err := h.await()
 			if !yield(event, err) || err != nil {
 				return
@@ -94,7 +103,7 @@ func (h *held) add(event Event) {
 			return
 		}
 		h.rounds = append(h.rounds, heldRound{event, h.places.next()})
-		h.dropWhile(func() bool { return len(h.rounds) > maxHeld || h.missed(time.Now()) })
+		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld || h.missed(time.Now()) })
 	})
 }
 
@@ -146,7 +155,12 @@ func (h *held) comeBack() {
 	}
 }
 
-func (h *held) end(err error) { h.change(func() { h.err = err }) }
+func (h *held) end(err error) {
+	h.change(func() {
+		h.err = cmp.Or(h.err, err)
+		h.dropWhile(func() bool { return true })
+	})
+}
 
 func (h *held) change(edit func()) {
 	h.mu.Lock()

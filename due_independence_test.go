@@ -1,6 +1,8 @@
 package peersample
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -62,5 +64,47 @@ func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) 
 				})
 			})
 		}
+	}
+}
+
+func TestALoopOverWhenDueThatIsStartedAgainCarriesOnFromTheLastRoundSeen(t *testing.T) {
+	for _, c := range []struct {
+		peers, each int
+		ahead       time.Duration
+		// cancels has the loop end by its context, while it waits.
+		cancels bool
+	}{{1000, 5, 1500 * time.Millisecond, false}, {1000, 10, MaxAhead, true}, {200, 10, MaxAhead, false}, {1000, 20, 1500 * time.Millisecond, true}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			amongPuppets(t, c.peers, func(t *testing.T, p *puppets) {
+				var rounds [][]netip.AddrPort
+				for len(rounds) < 800 {
+					ctx, cancel := context.WithCancel(t.Context())
+					for event, err := range WhenDue(ctx, p, StreamRequest{Request: Request{Count: 20}, Ahead: c.ahead}, nil) {
+						if errors.Is(err, context.Canceled) {
+							break
+						}
+						if err != nil || event.Refusal != nil {
+							t.Fatal(err, event.Refusal)
+						}
+						var round []netip.AddrPort
+						for _, peer := range event.Peers {
+							round = append(round, peer.Addr)
+						}
+						if rounds = append(rounds, round); len(rounds)%c.each != 0 {
+							continue
+						}
+						if !c.cancels {
+							break
+						}
+						time.AfterFunc(DefaultInterval/3, cancel)
+					}
+					cancel()
+				}
+				share := shareMet(rounds, c.peers)
+				if t.Logf("its rounds meet %.3f", share); math.Abs(share-1) > 0.02 {
+					t.Error("that is over 2% apart")
+				}
+			})
+		})
 	}
 }

@@ -72,7 +72,10 @@ func (b *backlog) dropOvertaken() {
 }
 
 func (b *backlog) dropOldest() {
-	r := b.arrivals[0].Round
-	b.dropped.Add(unseen.Name(r.Peers, r.Distinct, func(p peersample.Peer) [32]byte { return p.ID }))
+	b.giveBack(b.arrivals[0].Round)
 	b.arrivals = b.arrivals[1:]
+}
+
+func (b *backlog) giveBack(r peersample.Round) {
+	b.dropped.Add(unseen.Name(r.Peers, r.Distinct, func(p peersample.Peer) [32]byte { return p.ID }))
 }

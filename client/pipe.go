@@ -29,6 +29,9 @@ import (
 // maxIdlePipes is for each method.
 const maxIdlePipes = 16
 
+// lastWrite bounds the wait for a daemon that does not read, once a stream has ended.
+const lastWrite = time.Second
+
 // errNoPipes says that the daemon takes a method only over HTTP, as earlier releases do.
 var errNoPipes = errors.New("the daemon has no pipe for this method")
 
@@ -156,8 +159,9 @@ func streamOnce[Request, Reply any](
 	}
 	// The daemon must see this stream end before the caller's next one begins, to carry its rounds on.
 	defer end.hangUp()
-	context.AfterFunc(ctx, end.hangUp)
+	context.AfterFunc(ctx, end.interrupt)
 	if end.paced {
+		defer end.giveBack(unseen.Of(ctx))
 		pace.ask = func(events int) { end.ask(events, unseen.Of(ctx)) }
 	}
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
@@ -249,6 +253,20 @@ func (p *pipes) closeIdle() {
 }
 
 func (e *pipeEnd) hangUp() { _ = e.Close() } // nothing more is wanted of it
+
+// interrupt ends a read, and leaves time for a last write.
+func (e *pipeEnd) interrupt() {
+	// These fail only for a closed socket.
+	_ = e.SetReadDeadline(time.Now())
+	_ = e.SetWriteDeadline(time.Now().Add(lastWrite))
+}
+
+// giveBack ends a paced stream with the rounds that were dropped, if there are any.
+func (e *pipeEnd) giveBack(dropped *unseen.List) {
+	if names := dropped.TakeLastBytes(); names != nil {
+		_, _ = e.Write(pipe.Frame(names)) // they count as dealt if it fails
+	}
+}
 
 func (e *pipeEnd) send(request any) (err error) {
 	e.buffer, err = pipe.Append(e.buffer[:0], apiconv.Proto{}, request, false)

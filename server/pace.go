@@ -37,7 +37,7 @@ func (c *call) listen(dropped *unseen.List) (stop func()) {
 				if !open {
 					return
 				}
-				if dropped.AddBytes(frame); len(c.ready) < cap(c.ready) {
+				if last := dropped.AddBytes(frame); !last && len(c.ready) < cap(c.ready) {
 					c.ready <- struct{}{}
 				}
 			case <-stopping:
@@ -45,7 +45,7 @@ func (c *call) listen(dropped *unseen.List) (stop func()) {
 			}
 		}
 	})
-	return func() { close(stopping); listener.Wait() }
+	return sync.OnceFunc(func() { close(stopping); listener.Wait() })
 }
 
 // awaitReady returns once the reader of a paced pipe wants more, or ctx has ended.

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -185,5 +186,51 @@ func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {
 				t.Error("it is still stalled once it wants more")
 			}
 		})
+	}
+}
+
+// leaving passes on how many rounds have been given back when its stream ends.
+type leaving struct {
+	user
+	givenBack chan<- int
+}
+
+func (l leaving) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		l.user.StreamInto(ctx, buffer, request)(yield)
+		l.givenBack <- len(unseen.Of(ctx).Take())
+	}
+}
+
+func TestRoundsThatWhenDueHoldsAtItsEndAreGivenBackToTheDaemonsNode(t *testing.T) {
+	for _, breaks := range []bool{true, false} {
+		givenBack := make(chan int, 1)
+		r := newRig(t, func(s *service) {
+			create := s.users.create
+			s.users.create = func() user { return leaving{create(), givenBack} }
+		})
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		// Each round is held by the time that the next has come.
+		var came atomic.Int32
+		held, seen := 4, 0
+		early := func(peersample.Round) {
+			if came.Add(1) == 4 && !breaks {
+				cancel()
+			}
+		}
+		request := peersample.StreamRequest{Request: twenty, Interval: 100 * time.Millisecond, Ahead: time.Second}
+		for _, err := range peersample.WhenDue(ctx, r.client, request, early) {
+			if err == nil {
+				seen++
+			}
+			if breaks {
+				held = int(came.Load())
+				break
+			}
+		}
+		if got := <-givenBack; got+seen < held-1 || got > r.fake.drawn() {
+			t.Errorf("of %d rounds, %d had come, %d were seen and %d given back", r.fake.drawn(), held, seen, got)
+		}
 	}
 }

@@ -58,12 +58,14 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	if c.frames != nil {
 		ctx, _ = unseen.With(ctx)
 	}
-	defer c.listen(unseen.Of(ctx))()
+	stopListening := c.listen(unseen.Of(ctx))
+	defer stopListening()
 	var sent uint64
 	began, interval := s.now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)
 	for event, err := range s.users.of(c, "StreamRounds", true).StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
 		if err != nil {
+			stopListening() // the node takes back what the reader has given back as it left
 			return failure(ctx, err)
 		}
 		event.Round = apiconv.AsAsked(event.Round, m.GetRound())
@@ -82,6 +84,10 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			encoder = new(apiconv.Encoder)
 		}
 		if err := sendEvent(c, send, reply, request.Ahead+request.Early(event.Number)); err != nil {
+			if c.ready != nil {
+				sleep(ctx, watchEvery) // until the pipe has been read to its end
+			}
+			stopListening()
 			return err
 		}
 		if c.ready != nil {

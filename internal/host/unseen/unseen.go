@@ -74,9 +74,18 @@ func (l *List) TakeBytes() (b []byte) {
 	return b
 }
 
-// AddBytes adds what TakeBytes gave.
-func (l *List) AddBytes(b []byte) {
+// TakeLastBytes is TakeBytes for a reader that wants no more. A spare byte says so.
+func (l *List) TakeLastBytes() []byte {
+	if b := l.TakeBytes(); b != nil {
+		return append(b, 0)
+	}
+	return nil
+}
+
+// AddBytes adds what TakeBytes or TakeLastBytes gave, and reports whether it was the latter.
+func (l *List) AddBytes(b []byte) (last bool) {
 	for ; len(b) >= len(Round{}); b = b[len(Round{}):] {
 		l.Add(Round(b))
 	}
+	return len(b) > 0
 }

@@ -14,7 +14,7 @@ A caller was entered only in the contest at its prefix's latest seat. Among 11 p
 
 ## Fix
 
-A caller is entered at each of its prefix's seats. Samples move only within a prefix.
+A caller is entered at each of its prefix's seats, and a host that a list names [at one](hearsay-enters-all-seats.md). Samples move only within a prefix.
 
 Attackers can then have three contests at each of their seats, as in a large network. Answering those late made the link seem full for up to 10% of the time, which calls off a node's soundings. It did so for 4% among 1,000 prefixes before this fix. So a contest's reply no longer counts toward that.
 
@@ -33,4 +33,4 @@ Contests are still few for a whole /24 beside ten nodes. At 40 draws the least s
 
 ## Cost
 
-That network makes 1.3 more challenges a node and second. A node with a /24 of its own beside the crowd gets up to a fifth fewer samples, which is still well over the half that goes by /24. A node looks through its slots for each caller from a crowded prefix that has a seat.
+That network makes 1.3 more challenges a node and second. A node with a /24 of its own beside the crowd gets fewer samples than before, but [keeps the half that goes by /24](crowd-keeps-seat.md). A node looks through its slots for each caller from a crowded prefix that has a seat.

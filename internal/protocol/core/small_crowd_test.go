@@ -64,3 +64,28 @@ func TestContestsGainAttackersNoSamplesAndNoSayInLateness(t *testing.T) {
 		}
 	}
 }
+
+// The crowd fills one subnet and calls all the time. Each volunteer has a subnet of its own, and a place in the memory.
+func TestVolunteersBesideACrowdKeepTheHalfThatGoesBySubnet(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ prefixes, volunteers int }{{16, 1}, {30, 3}, {100, 1}} {
+		s := newSiege(t, c.prefixes, 1)
+		subnets := inPrefix(0, 1+c.volunteers)
+		s.settle(Config{Saved: Snapshot{Hosts: subnets}})
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 0 }
+		var volunteers share
+		s.each = func() {
+			for range 25 {
+				caller := beside(subnets[0], s.random.IntN(250))
+				s.victim.push(caller, wire.Announce, caller)
+			}
+			inCrowdedPrefix := slices.DeleteFunc(s.victim.sample(), func(p *Peer) bool { return indexOf(p.Host) != 0 })
+			volunteers.add(inCrowdedPrefix, func(h prefix.Host) bool { return h.Subnet() != subnets[0].Subnet() })
+		}
+		s.passWhile(true, 20*time.Minute)
+		due := 50 * float64(c.volunteers) / float64(len(subnets))
+		if volunteers.percent() < due {
+			t.Errorf("%+v: the volunteers get %.1f%% of their prefix, where %.1f%% are due", c, volunteers.percent(), due)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type contest struct {
 	rival prefix.Host
 	// held counts the tenure's contests, each of which ranks afresh.
 	held uint8
+	// passed says that the last contest passed the seat on. One by subnet then follows even without a rival.
+	passed bool
 }
 
 // guest is a contest's verified winner, which takes over a slot's seating at a time.
@@ -74,8 +76,15 @@ func (v *View) OfferCaller(key prefix.Key, host prefix.Host, loud bool) {
 	}
 }
 
-// OfferHost enters a host that a list has named.
-func (v *View) OfferHost(key prefix.Key, host prefix.Host) { v.OfferCaller(key, host, false) }
+// OfferHost enters a host that a list has named, in one contest only, since it may be a third party.
+func (v *View) OfferHost(key prefix.Key, host prefix.Host) {
+	for rival, order := range v.nextContests(key) {
+		if v.leads(host, false, *rival, order) {
+			*rival = host
+		}
+		return
+	}
+}
 
 // nextContests yields the place of the rival, and the order, of the next contest at each of a prefix's seats, or else of
 // its understudy. In a small network a prefix has dozens of seats, and none is its latest for long enough to find a rival.
@@ -131,17 +140,20 @@ func (v *View) awaitContest(i int) {
 // gains a host nothing over being remembered.
 func (v *View) holdContest(i int) {
 	s := &v.slots[i]
+	hosts, order := make([]prefix.Host, 0, memory.Places+1), s.contestOrder()
 	if !s.rival.IsZero() {
-		winner := s.rival
-		if order := s.contestOrder(); !order.Even {
-			hosts := v.memory.AppendHosts(append(make([]prefix.Host, 0, memory.Places+1), s.rival), s.holder.Prefix)
-			winner = slices.MinFunc(hosts, order.Compare)
-		}
-		if winner != s.holder.Host {
+		hosts = append(hosts, s.rival)
+	}
+	if !order.Even && (len(hosts) > 0 || s.passed) {
+		hosts = v.memory.AppendHosts(hosts, s.holder.Prefix)
+	}
+	s.contest = contest{held: s.held + 1}
+	if len(hosts) > 0 {
+		if winner := slices.MinFunc(hosts, order.Compare); winner != s.holder.Host {
+			s.passed = true
 			v.invite(i, winner)
 		}
 	}
-	s.contest = contest{held: s.held + 1}
 	v.awaitContest(i)
 }
 

@@ -151,3 +151,27 @@ func TestNodeThatRefusesHoldsNoContest(t *testing.T) {
 	a.gate.Restart(time.Minute)
 	a.wantShares(t, mixedCallers(), false, crowdedSubnet, [maxContests]float64{})
 }
+
+func TestAListEntersAHostAtOneSeatAndACallAtAll(t *testing.T) {
+	const seats = 30
+	a, holder, outsider := newArena(t), peer(1, 0), inSeat(crowdedSubnet, 0)
+	v := New(exchange.New(exchange.Config{}, rand.New(rand.NewPCG(1, 3)), 0), a.memory, a.gate, 20, Hooks{})
+	for i := range seats {
+		v.hold(i, holder)
+		v.awaitContest(i)
+	}
+	entries := func() (count int) {
+		for i := range seats {
+			if v.slots[i].rival == outsider {
+				count++
+			}
+		}
+		return count
+	}
+	if v.OfferHost(holder.Prefix, outsider); entries() != 1 {
+		t.Errorf("a list enters it in %d contests", entries())
+	}
+	if v.OfferCaller(holder.Prefix, outsider, false); entries() != seats {
+		t.Errorf("its call enters it in %d contests", entries())
+	}
+}

@@ -1,12 +1,15 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,7 +21,7 @@ import (
 )
 
 // serveAfter is a daemon that was paused while a client made its calls.
-func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn)) *rig {
+func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn), adjust ...func(*service)) *rig {
 	address := map[string]string{"unix": socketPath(t), "tcp": "127.0.0.1:0"}[network]
 	listener, err := net.Listen(network, address)
 	check(t, err)
@@ -30,6 +33,9 @@ func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn)) 
 	})
 	r := &rig{fake: &fakeNode{release: make(chan struct{})}}
 	r.service = newService(r.fake, r.fake.newClient)
+	for _, each := range adjust {
+		each(r.service)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
 	t.Cleanup(func() { cancel(); shutDown() })
@@ -93,6 +99,44 @@ func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 }
 
 // The first call's packet is lost, and its sender's kernel repeats it after the close. The close itself follows a round trip later.
+func TestACallThatIsResentAheadOfItsHangUpOverTCPUndoesNothing(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		var lost, later net.Conn
+		var waits atomic.Int32
+		r := serveAfter(t, "tcp", func(dial func() net.Conn) { lost, later = dial(), dial() }, func(s *service) {
+			s.subjects.switches.hearOut = func(ctx context.Context, c *conn) {
+				if c.RemoteAddr().String() == lost.LocalAddr().String() {
+					waits.Add(1)
+					for lost.Close(); !c.HungUp(); {
+						awaitRoundTrip(context.WithoutCancel(ctx), c)
+					}
+				}
+			}
+		})
+		set := func(conn net.Conn, serving bool) {
+			write(t, conn, rawCall("SetServing", "application/json", fmt.Sprintf(`{"serving":%v}`, serving)))
+			if reply, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				reply.Body.Close()
+			}
+		}
+		if kept {
+			set(lost, true)
+			if set(lost, true); waits.Load() > 0 {
+				t.Error("a change has waited though no other connection had made one")
+			}
+		}
+		set(later, false)
+		set(lost, true)
+		later.Close()
+		lost.Close()
+		await(t, "all calls have ended", func() bool { open, _ := r.rooms.connections.usage(); return open == 0 })
+		if told := r.fake.told(); told.offered {
+			t.Errorf("kept %v: the node was told %+v", kept, told)
+		}
+	}
+}
+
+// Here the hang-up is held up for longer than a round trip.
 func TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne(t *testing.T) {
 	var lost, later net.Conn
 	r := serveAfter(t, "tcp", func(dial func() net.Conn) { lost, later = dial(), dial() })

@@ -1,6 +1,6 @@
 # Over TCP from another host, a call that was given up can arrive after a later one
 
-Open for clients other than the Go client. Found by a tester of the clients. It is what [abandoned-call-wins](abandoned-call-wins.md) left.
+Open where the network holds up a call or its hang-up, and mended for plain loss. Found by a tester of the clients. It is what [abandoned-call-wins](abandoned-call-wins.md) left.
 
 ## How it showed
 
@@ -14,9 +14,21 @@ After an orderly close, the kernel goes on sending what the network has lost. So
 
 The Go client resets its TCP connections, which discards what is unsent. The node then signed blue in 6 trials of 6. The manual tells other clients to do the same. The default Unix socket never had the bug.
 
+For other clients, the daemon now waits for the hang-up (`server/change.go`). It does so if another connection has changed the same subject since this one was last sent anything. It acknowledges the call at once, waits twice the connection's shortest round trip and 1 ms, and then asks the kernel whether the caller is still there.
+
+A Python client that closes in the usual way called `SetMinPrefixes` as above, on kept and on new connections:
+
+| Round trip | The call that was given up won, of 24 | Now |
+|---|---|---|
+| 2 ms | 19 | 1 |
+| 10 ms | 15 | 0 |
+| 80 ms | 8 | 0 |
+
+The link was a Python program on a busy machine, which probably held up that one hang-up.
+
 ## What is left
 
-A client that closes in the usual way. And any client, if its request is held up on the way for longer than its next call takes, or if its reset is lost while the daemon is paused.
+A client that closes in the usual way, if its hang-up is lost too or takes longer than that wait. Its `SetQuery` does not wait at all, since it would miss its poll, whose result says what was asked. And any client, if its request is held up on the way for longer than its next call takes, or if its reset is lost while the daemon is paused.
 
 The daemon gets the same bytes from such a caller as from a live one that is slow, which must be served. These would tell them apart, and were not built:
 
@@ -24,12 +36,12 @@ The daemon gets the same bytes from such a caller as from a live one that is slo
 - Refusing a change on a connection that is older than the last change. That fails programs which keep several connections, as the manual allows.
 - Sending something first, and waiting for an acknowledgement or a reset. Pipes have no message for that, and each change would cost a round trip.
 
-A second reader, who ran nothing, agrees for a request that is held up. For plain loss a part could be mended: only a change on a connection that has been silent since before the last change need wait a round trip for its hang-up.
+A second reader, who ran nothing, agrees for a request that is held up.
 
 ## Tests
 
-`TestACallThatIsGivenUpOverTCPIsReset` for the Go client. `TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne` shows what is left.
+`TestACallThatIsGivenUpOverTCPIsReset` for the Go client, and `TestACallThatIsResentAheadOfItsHangUpOverTCPUndoesNothing` for others. `TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne` shows what is left.
 
 ## Cost
 
-None.
+Over TCP, a change on another connection than the last one's takes three round trips, not one: 34 ms for 11.5 at a distance of 10 ms. The wait is a second at most. A client that keeps one connection, or uses a Unix socket, waits for nothing.

@@ -2,7 +2,10 @@
 
 package rawconn
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 // Conn is an ordinary socket here.
 type Conn struct{ net.Conn }
@@ -21,6 +24,9 @@ func (*Conn) Queued() int { return 0 }
 
 // HungUp leaves it to the next read to tell.
 func (*Conn) HungUp() bool { return false }
+
+// Acknowledge is of no use where HungUp cannot tell.
+func (*Conn) Acknowledge() time.Duration { return 0 }
 
 // StillReads cannot tell here.
 func (*Conn) StillReads() bool { return false }

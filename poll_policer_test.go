@@ -51,12 +51,10 @@ func TestPolicerThatAllowsTheMeanRateHaltsNoNode(t *testing.T) {
 	})
 }
 
-// police drops what the node sends beyond 1,000 packets a second, in bursts of 20.
-func (p *puppets) police() {
+// policer is an uplink that drops what goes beyond 1,000 packets a second, in bursts of 20.
+func policer() func(size int) (wait time.Duration, lost bool) {
 	bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
-	p.locked(func() {
-		p.uplink = func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
-	})
+	return func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) }
 }
 
 // So many answers leave in the midst of a step, and empty the policer before the node's own challenges.
@@ -64,7 +62,7 @@ func TestPolicerHaltsNoNodeThatIsOftenChallenged(t *testing.T) {
 	for _, rate := range []int{50, 60, 70, 75, 100} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			amongPuppets(t, 23, func(t *testing.T, p *puppets) {
-				p.police()
+				p.locked(func() { p.uplink = policer() })
 				p.background(func(ctx context.Context) { p.challenge(ctx, rate) })
 				refusals := p.countRefusals(3 * time.Minute)
 				time.Sleep(3 * time.Minute)

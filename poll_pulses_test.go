@@ -29,34 +29,59 @@ func (p *puppets) askInPulses(from prefix.Host, s pulses, tries ...time.Duration
 	p.locked(pulse)
 }
 
-// The link has room for 370 replies a second, so for all that are asked for on average.
-func TestALinkIsTakenByOneAddressThatAsksInPulses(t *testing.T) {
+// At 1 Mbit/s the link has room for 370 replies a second, so for all that are asked for on average.
+func TestALinkIsNotForOneAddressToTakeInPulses(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
 		pulses
-		queue time.Duration
+		megabits float64
+		queue    time.Duration
 	}{
-		{pulses{300, 30 * ms, 2000 * ms}, 1000 * ms},
-		{pulses{500, 50 * ms, 2000 * ms}, 650 * ms},
-		{pulses{500, 50 * ms, 2000 * ms}, 1000 * ms},
-		{pulses{1000, 100 * ms, 4000 * ms}, 2000 * ms},
-		{pulses{1000, 1000 * ms, 5000 * ms}, 2000 * ms},
-		{pulses{1000, 100 * ms, 9000 * ms}, 4000 * ms},
+		{pulses{300, 30 * ms, 2000 * ms}, 1, 1000 * ms},
+		{pulses{500, 50 * ms, 2000 * ms}, 1, 650 * ms},
+		{pulses{500, 50 * ms, 2000 * ms}, 1, 1000 * ms},
+		{pulses{1000, 100 * ms, 4000 * ms}, 1, 2000 * ms},
+		{pulses{1000, 1000 * ms, 5000 * ms}, 1, 2000 * ms},
+		{pulses{1000, 100 * ms, 9000 * ms}, 1, 4000 * ms},
+		{pulses{1000, 50 * ms, 1500 * ms}, 3, 1000 * ms},
 	} {
-		t.Run(fmt.Sprint(c.pulses, ", queue ", c.queue), func(t *testing.T) {
+		t.Run(fmt.Sprint(c.pulses, ", ", c.megabits, " Mbit, queue ", c.queue), func(t *testing.T) {
 			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-				link := &modem{bitsPerSecond: 1e6, queue: c.queue}
-				p.locked(func() { p.uplink, p.flooder = link.carry, p.hosts[49] })
-				setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
-				p.ask(49, 80)
+				flooder := p.voteBesideAFlooder(&modem{bitsPerSecond: c.megabits * 1e6, queue: c.queue})
 				p.wantVotes(5 * time.Second)
-				p.askInPulses(p.hosts[49], c.pulses, 0)
-				time.Sleep(10 * time.Second)
+				p.askInPulses(flooder, c.pulses, 0)
+				// One pulse makes a reading high, and two time the link.
+				time.Sleep(max(10*time.Second, 3*c.period))
 				share := p.shareIn(time.Minute)
-				knownbug.Shows(t, "pulses-fill-uplink", share < 0.9, "the others get %.0f%% of its votes", 100*share)
+				if t.Logf("the others get %.1f%% of its votes", 100*share); share < 0.9 {
+					t.Error("that is under 90%")
+				}
 			})
 		})
 	}
+}
+
+func TestALinkIsTakenByOneAddressWhoseSmallPulsesUseUpTheTrials(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		flooder := p.voteBesideAFlooder(&modem{bitsPerSecond: 1e6, queue: 2 * time.Second})
+		p.askInPulses(flooder, pulses{30, 0, 250 * time.Millisecond}, 0)
+		time.Sleep(400 * time.Millisecond)
+		p.askInPulses(flooder, pulses{900, 100 * time.Millisecond, 4500 * time.Millisecond}, 0)
+		time.Sleep(15 * time.Second)
+		share := p.shareIn(5 * time.Minute)
+		knownbug.Shows(t, "pulses-fill-uplink", share < 0.97, "the others get %.0f%% of its votes", 100*share)
+	})
+}
+
+func TestALinkThatGainsRoomSoonCarriesOneCallersPulses(t *testing.T) {
+	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
+		link := &modem{bitsPerSecond: 1e6, queue: time.Second}
+		p.askInPulses(p.voteBesideAFlooder(link), pulses{500, 50 * time.Millisecond, 2 * time.Second}, 0)
+		time.Sleep(30 * time.Second)
+		p.locked(func() { link.bitsPerSecond, p.flooder = 100e6, prefix.Host{} })
+		time.Sleep(20 * time.Second)
+		p.wantVotes(20 * time.Second)
+	})
 }
 
 // In a small network each poll asks every voter, so an honest caller can look like that address.

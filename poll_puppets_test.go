@@ -56,6 +56,8 @@ type puppets struct {
 	down     bool
 	// uplink says how long a packet of the node's waits to leave, or that it is lost.
 	uplink func(size int) (wait time.Duration, lost bool)
+	// detour is the longest that a packet takes to reach the uplink, by where it goes.
+	detour time.Duration
 	// cookies are those that the node has given, and waiting has when each query that it has yet to answer was first sent.
 	cookies map[prefix.Host]uint64
 	waiting map[wire.Nonce]time.Time
@@ -143,12 +145,20 @@ func (p puppetPort) WriteBatch(packets []Packet) (int, error) {
 		for _, packet := range packets {
 			to, data := prefix.From(packet.Remote), bytes.Clone(packet.Data)
 			_, _ = fmt.Fprintln(p.trace, p.now.UnixNano(), to.Lo, len(data)) // it never fails
-			if wait, lost := p.uplink(len(data)); !lost && !p.down && p.signers[to] != nil {
-				p.after(wait+p.distance+oneWayTo(to), func() { p.receive(to, data) })
+			if p.detour == 0 {
+				p.carry(to, data)
+			} else {
+				p.after(p.detour*time.Duration(to.Lo>>16%8)/7, func() { p.carry(to, data) })
 			}
 		}
 	})
 	return len(packets), nil
+}
+
+func (p *puppets) carry(to prefix.Host, data []byte) {
+	if wait, lost := p.uplink(len(data)); !lost && !p.down && p.signers[to] != nil {
+		p.after(wait+p.distance+oneWayTo(to), func() { p.receive(to, data) })
+	}
 }
 
 func oneWayTo(h prefix.Host) time.Duration { return time.Duration(10+h.Lo>>16%141) * time.Millisecond }

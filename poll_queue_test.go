@@ -1,12 +1,12 @@
 package peersample
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 )
 
 // voteThrough has the node answer 80 queries a second with 200 bytes, over an uplink.
@@ -47,8 +47,7 @@ func TestALinkWithRoomAndAShortQueueGivesItsVotes(t *testing.T) {
 
 func TestALinkWithRoomIsNotFullBecauseAPolicerDropsATrialsBurst(t *testing.T) {
 	amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-		bucket, epoch := limit.NewBucket(0, 1000, 20), time.Now()
-		p.voteThrough(func(int) (time.Duration, bool) { return 0, !bucket.Take(time.Since(epoch)) })
+		p.voteThrough(policer())
 		p.swingBy(wideSwing)
 		p.wantNoneShed(3 * time.Minute)
 	})
@@ -98,5 +97,35 @@ func TestALinkWithADeepQueueCarriesWhatFits(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// A busy voter's own packets take so much of the link that its full queue drains little during a trial. It needs 1 Mbit/s.
+func TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue(t *testing.T) {
+	for _, detour := range []time.Duration{0, 140 * time.Millisecond} {
+		for _, link := range []modem{{bitsPerSecond: 0.6e6, queue: 1100 * time.Millisecond}, {bitsPerSecond: 0.45e6, queue: 2 * time.Second}} {
+			t.Run(fmt.Sprint(detour, ", ", link.bitsPerSecond, " bit"), func(t *testing.T) {
+				amongPuppets(t, 40, func(t *testing.T, p *puppets) {
+					const reply, rate, ownBits = 1000, 80, 200e3
+					p.locked(func() {
+						p.detour, link.free = detour, time.Now().Add(link.queue)
+						p.uplink = func(size int) (time.Duration, bool) { return link.carryAt(p.now, size) }
+					})
+					setReply(t, p.Node, string(make([]byte, reply)), time.Hour)
+					p.background(p.pollOnSchedule)
+					p.background(func(ctx context.Context) { p.challenge(ctx, 30) })
+					p.ask(40, rate)
+					time.Sleep(20 * time.Second)
+					fits := (link.bitsPerSecond - ownBits) / (8 * (97 + reply + 42) * rate)
+					used := p.shareIn(time.Minute) / fits
+					const format = "%.0f%% of the votes that fit come in time"
+					if detour > 0 {
+						knownbug.Shows(t, "reordering-hides-a-full-link", used < 0.7, format, 100*used)
+					} else if used < 0.7 {
+						t.Errorf(format, 100*used)
+					}
+				})
+			})
+		}
 	}
 }

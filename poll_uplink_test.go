@@ -20,13 +20,15 @@ type modem struct {
 	free time.Time
 }
 
-func (m *modem) carry(size int) (wait time.Duration, lost bool) {
+func (m *modem) carry(size int) (wait time.Duration, lost bool) { return m.carryAt(time.Now(), size) }
+
+func (m *modem) carryAt(now time.Time, size int) (wait time.Duration, lost bool) {
 	const headers = 42
-	wait = max(0, time.Until(m.free)) + time.Duration(float64(8*(size+headers))/m.bitsPerSecond*float64(time.Second))
+	wait = max(0, m.free.Sub(now)) + time.Duration(float64(8*(size+headers))/m.bitsPerSecond*float64(time.Second))
 	if wait > m.queue {
 		return 0, true
 	}
-	m.free = time.Now().Add(wait)
+	m.free = now.Add(wait)
 	return wait, false
 }
 
@@ -94,13 +96,7 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 // The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
 func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 	for name, poll := range map[string]func(context.Context, *puppets){
-		"a schedule": func(ctx context.Context, p *puppets) {
-			for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty, NextQuery: p.betweenSteps}) {
-				if err != nil {
-					return // the test has ended
-				}
-			}
-		},
+		"a schedule": func(ctx context.Context, p *puppets) { p.pollOnSchedule(ctx) },
 		"calls": func(ctx context.Context, p *puppets) {
 			var polls sync.WaitGroup
 			for time.Sleep(7 * time.Nanosecond); ctx.Err() == nil; time.Sleep(DefaultInterval + time.Microsecond) {
@@ -118,6 +114,14 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 				knownbug.Shows(t, "short-uplink-collapses", used < 0.9, "over a tenth of the room is left unused")
 			})
 		})
+	}
+}
+
+func (p *puppets) pollOnSchedule(ctx context.Context) {
+	for _, err := range p.Polls(ctx, PollSchedule{PollRequest: askTwenty, NextQuery: p.betweenSteps}) {
+		if err != nil {
+			return // the test has ended
+		}
 	}
 }
 
@@ -314,6 +318,15 @@ func TestALinkIsNotFullBecauseMostPeersAreFarAndSomeNear(t *testing.T) {
 	}
 }
 
+// voteBesideAFlooder has the node answer 80 queries a second with 200 bytes. It returns the one puppet that asks none of them.
+func (p *puppets) voteBesideAFlooder(link *modem) (flooder prefix.Host) {
+	last := len(p.hosts) - 1
+	p.locked(func() { p.uplink, p.flooder = link.carry, p.hosts[last] })
+	setReply(p.t, p.Node, string(make([]byte, 200)), time.Hour)
+	p.ask(last, 80)
+	return p.hosts[last]
+}
+
 func TestALinkIsNotForOneAddressToTake(t *testing.T) {
 	for _, c := range []struct {
 		queue time.Duration
@@ -321,12 +334,9 @@ func TestALinkIsNotForOneAddressToTake(t *testing.T) {
 	}{{650 * time.Millisecond, 400}, {100 * time.Millisecond, 900}, {time.Second, 2000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			amongPuppets(t, 50, func(t *testing.T, p *puppets) {
-				link := &modem{bitsPerSecond: 1e6, queue: c.queue}
-				p.locked(func() { p.uplink, p.flooder = link.carry, p.hosts[49] })
-				setReply(t, p.Node, string(make([]byte, 200)), time.Hour)
-				p.ask(49, 80)
+				flooder := p.voteBesideAFlooder(&modem{bitsPerSecond: 1e6, queue: c.queue})
 				time.Sleep(5 * time.Second)
-				p.askFrom(p.hosts[49:], c.rate)
+				p.askFrom([]prefix.Host{flooder}, c.rate)
 				time.Sleep(10 * time.Second)
 				refusals := p.countRefusals(time.Minute)
 				share := p.shareIn(time.Minute)
@@ -368,7 +378,7 @@ func TestAStallIsNotTakenForAFullLink(t *testing.T) {
 // Each time that the node stops spacing its packets, the policer drops a burst of draws.
 func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
 	amongPuppets(t, 300, func(t *testing.T, p *puppets) {
-		p.police()
+		p.locked(func() { p.uplink = policer() })
 		setReply(t, p.Node, "", time.Hour)
 		p.ask(300, 80)
 		p.background(func(ctx context.Context) { p.challenge(ctx, 30) })

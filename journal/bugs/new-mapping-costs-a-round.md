@@ -16,6 +16,8 @@ Such a round is asked again, once, if the link has just been working: if the las
 
 **What stays open.** The silence shows after 331 ms, and a Retry and a reply then take two round trips. At the default timeout farther peers miss that one poll: 40% of them where round trips are 20 to 300 ms. A timeout of 1.1 s covers those. Noticing sooner would mean repeating queries whose replies may yet come, and even a repeat after one round trip needs three in all.
 
+No timing of the repeats can close that. A mapping that changes just before a far peer's reply arrives shows only after that round trip, and a cookie for the new port takes a second before the vote's third. Three round trips of over 233 ms exceed the default timeout. So a fix must spare the Retry, and both ways to do that are under "Not chosen".
+
 ## Tests
 
 `TestANewMappingInTheMidstOfAPollCostsNoVoteOfANearPeer` got no vote without the fix. `TestANewMappingInTheMidstOfAPollCostsTheVotesOfFarPeers` shows the rest, as an expected failure.

@@ -20,7 +20,7 @@ A reading is taken after every 400 replies, so the cut comes within about 3 s. S
 
 ## Cost
 
-The first seconds of such a flood still cost votes, and one that comes [in pulses](pulses-fill-uplink.md) is not stopped. A flood from thousands of prefixes, each within its quota, still takes its share of a link that it fills.
+The first seconds of such a flood still cost votes. One that comes [in pulses](pulses-fill-uplink.md) takes a rule of its own. A flood from thousands of prefixes, each within its quota, still takes its share of a link that it fills.
 
 ## What failed on the way
 

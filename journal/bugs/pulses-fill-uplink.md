@@ -1,32 +1,35 @@
 # One address that asks in pulses takes a voter's uplink
 
-Open. Found by a tester of the fixes to votes.
+Open, but fixed for plain pulses. Found by a tester of the fixes to votes.
 
-## How it shows
+## How it showed
 
-A voter has 1 Mbit/s and replies of 200 bytes. One address sends it 500 queries every 2 s, or 1,000 every 4 s, which the link could carry if they came evenly. Behind a queue of 1 or 2 s, honest callers get 34 to 61% of its votes, and its own polls lose as many. Behind 650 ms they get 74 to 88%. The node sheds nothing in the worst cases. A [steady flood](one-address-fills-uplink.md) costs them almost nothing.
+A voter has 1 Mbit/s and replies of 200 bytes. One address sends it 500 queries every 2 s, or 1,000 every 4 s, which the link could carry if they came evenly. Behind a queue of 1 or 2 s, honest callers got 34 to 61% of its votes, and its own polls lost as many. A [steady flood](one-address-fills-uplink.md) costs them almost nothing.
 
 ## Cause
 
-Until a trial has proved the link full, anyone may draw 1,000 replies at once, which fill that link for 2.7 s. Trials follow high readings, so they fall between the pulses and find room.
+Until a trial had proved the link full, anyone could draw 1,000 replies at once, which fill that link for 2.7 s. Trials follow high readings, so they fell between the pulses and found room.
 
-## Attempts
+## Fix
 
-Each let an address take only 50 of those replies in half a second, and then its quota. But in a small network each poll asks every voter, so an honest caller looks the same. The table has the share of votes that come in the two tests below, on their default seed.
+For a minute after a high reading, a pulse starts a trial of its own, at most every 4 s (`poll/pulse.go`). It gathers only the replies to that address, and times the link with them. After two timings, an address that is beyond its quota gets no reply that would wait for over 350 ms in the link's queue. That ends a minute after the last timing, or when a pulse passes without a queue.
 
-| The cap applies | Beside pulses, 1 Mbit/s | With a heavy caller, 100 Mbit/s | The same, 300 ms slower for 5 s of each 20 |
-|---|---|---|---|
-| Never, as now | 33 to 80% | 100% | 100% |
-| Always | 100% | 24 to 69% | 24 to 74% |
-| While one of the last five readings was high | 60 to 92% | 100% | 76 to 97% |
-| For a minute after a high reading that followed a pulse | 94 to 100% | 100% | 25 to 73% |
+From the fourth pulse on, the honest callers of the same voters get over 90% of the votes on each of 30 seeds, and mostly over 97%.
 
-None was kept. Each takes votes from honest callers on a link with room, with no attacker, and breaks the promise of 1,000 queries a second from anyone.
-
-## What is left to try
-
-The last row works, but a high reading does not say whose delay it met. Let a pulse start a trial, so that its own replies are the burst between the pings, and cap the address only on that proof. The proof must outlast the pauses between pulses, and an attacker must not be able to delay honest replies by starting trials.
+**What stays open.** An address that adds small pulses, four a second, uses up most trials with bursts that are too short to time. The others then get 79% on average and 40% at worst, about as before. On 0.5 Mbit/s plain pulses still leave them 77%, where they had 41%. Pulses from many addresses, each within its quota, are not limited. The timing counts replies, so it misleads for a while if their size changes.
 
 ## Tests
 
-`TestALinkIsTakenByOneAddressThatAsksInPulses` varies the size, spread and period of the pulses, and the queue, as an expected failure. `TestALinkWithRoomCarriesOneCallersPulses` has the honest callers whom a fix must spare, and fails with each of the three caps.
+`TestALinkIsNotForOneAddressToTakeInPulses` varies the pulses, the link and the queue. All seven cases fail without the fix. `TestALinkWithRoomCarriesOneCallersPulses` and `TestALinkThatGainsRoomSoonCarriesOneCallersPulses` have the honest callers who must be spared. `TestALinkIsTakenByOneAddressWhoseSmallPulsesUseUpTheTrials` shows the rest, as an expected failure.
+
+## Cost
+
+In a small network an honest caller can look like that address. If its pulses are too long for a voter's link, it is limited too. With 400 queries at once, it gets 67% of the votes of a voter on 2 Mbit/s, where it got 82%. With a timeout of 3 s, on 1 Mbit/s, that is 57% for 96%.
+
+On a link with room, a caller of over 200 queries a second waits up to 217 ms for a twentieth of its replies, while readings are high. Where that link's round trip jumped by 400 ms, it lost up to 4% of its votes on 2 Mbit/s, and almost none from 4 Mbit/s up.
+
+## What did not work
+
+- A fixed cap of 50 replies in half a second for each address, whether always or after high readings. It took 24 to 76% of an honest heavy caller's votes on 100 Mbit/s.
+- Believing one timing. A jump of the delay between the pings cost such a caller up to 28%.
+- Ending the limit whenever a trial timed nothing. A short queue loses the pings.

@@ -108,7 +108,7 @@ type Core struct {
 // New returns a core with no open poll and no reply to give.
 func New(config Config, now time.Duration) *Core {
 	random := config.Random
-	return &Core{
+	c := &Core{
 		config:  config,
 		network: wire.NewNetwork(config.Network),
 		strain:  newStrain(now),
@@ -118,6 +118,8 @@ func New(config Config, now time.Duration) *Core {
 			application: newApplication(now, random.Uint64()), standingUntil: now,
 		},
 	}
+	c.pulses = newPulses(now, random, c.repeats.hash)
+	return c
 }
 
 // Receive handles a packet that arrived at the local address. Call Advance after a batch of them.
@@ -138,7 +140,7 @@ func (c *Core) Receive(now time.Duration, from, local prefix.Host, packet []byte
 func (c *Core) send(local, to prefix.Host, p *wire.PollPacket) {
 	c.buffer = c.network.AppendPoll(c.buffer[:0], p)
 	c.Counters.SentBytes += uint64(len(c.buffer))
-	if p.Kind != wire.Reply || !c.uplink.trial.gather(local, to, c.buffer) {
+	if p.Kind != wire.Reply || !c.uplink.trial.gather(local, to, c.buffer) && !c.pulses.gather(local, to, c.buffer) {
 		c.config.Outbox.Send(local, to, c.buffer)
 	}
 }

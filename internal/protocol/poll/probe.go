@@ -69,3 +69,14 @@ func burstTook(probes []*probe) time.Duration {
 	slices.Sort(waits)
 	return waits[len(waits)/2]
 }
+
+// burstPassed reports whether most second pings have waited behind a trial's burst for no longer than the node's own spacing explains.
+func burstPassed(probes []*probe) bool {
+	count := 0
+	for _, p := range probes {
+		if p.first != Never && p.second-p.first < (queuedTime+apartTime)/2 {
+			count++
+		}
+	}
+	return count > Witnesses/2
+}

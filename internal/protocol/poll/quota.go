@@ -65,12 +65,7 @@ func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, con
 	if !contended && q.open.Take(now) {
 		return sure
 	}
-	// One IPv6 machine has a whole /64. A prefix's key cannot be taken for an address,
-	// which has zeros in one half.
-	address := [2]uint64{from.Hi, 0}
-	if from.Is4() {
-		address = [2]uint64{0, from.Lo}
-	}
+	address := addressOf(from)
 	withinAddress := q.counts.Charge(now, address[0], address[1], addressQuota)
 	switch {
 	case withinAddress && q.counts.Charge(now, uint64(group), uint64(group), prefixQuota):
@@ -80,6 +75,15 @@ func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, con
 		return extra
 	}
 	return noClaim
+}
+
+// addressOf returns the key under which a host's queries are counted. One IPv6 machine has a whole /64.
+// A prefix's key cannot be taken for an address, which has zeros in one half.
+func addressOf(h prefix.Host) [2]uint64 {
+	if h.Is4() {
+		return [2]uint64{0, h.Lo}
+	}
+	return [2]uint64{h.Hi, 0}
 }
 
 // withinSite lets an IPv6 /56 take as much of the budget as an IPv4 address, and so a /48 as much as a /24.

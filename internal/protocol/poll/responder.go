@@ -10,6 +10,7 @@ import (
 
 // responder answers other nodes' queries. It keeps nothing about a caller but counts.
 type responder struct {
+	pulses      pulses
 	quota       quota
 	uplink      uplink
 	repeats     repeats
@@ -77,7 +78,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonc
 	switch claim := c.quota.judge(now, from, group, u.holding() || a.busy(now)); {
 	case claim == noClaim:
 		c.shed(now, &c.strain.flood)
-	case !u.admits(now, claim):
+	case !u.admits(now, claim), !c.pulses.admits(now, from, !u.holding() && !u.trial.gathering):
 		c.shed(now, &c.strain.uplink)
 	case sighting.dropped || repeated && a.behind(now, claim):
 		c.shed(now, &c.strain.application)

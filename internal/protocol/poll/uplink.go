@@ -164,9 +164,11 @@ func (c *Core) watchUplink(now time.Duration) {
 	if gap := now - u.watched; gap >= stallTime {
 		u.gauge.noteStall(gap)
 		u.trial.noteStall(&c.config)
+		c.pulses.noteStall(&c.config)
 	}
 	u.watched = now
 	u.trial.advance(now, &c.config)
+	c.pulses.advance(now, &c.config)
 	if quiet := now - u.asked; quiet >= quietTime {
 		u.gauge.open, u.highs, u.cuts = nil, 0, 0
 		if quiet >= calmPause {
@@ -179,6 +181,7 @@ func (c *Core) watchUplink(now time.Duration) {
 	if high, done := u.gauge.finish(now); done {
 		if high {
 			u.noteHigh(now)
+			c.pulses.watch(now)
 		} else {
 			u.noteClear(now)
 		}

@@ -15,7 +15,8 @@ import (
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
-// leastSize is that of bbolt's first write. It crashes on a file that holds a part of it.
+// leastSize is that of bbolt's first write. It crashes on a file that holds a part of it, and takes
+// an empty one for new.
 const leastSize = 4 * 4096
 
 // Open opens or makes the store in a directory, and locks it.
@@ -28,7 +29,7 @@ func Open(dir string) (*Store, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = makeWhole(path)
-	case err == nil && info.Size() > 0 && info.Size() < leastSize:
+	case err == nil && info.Size() < leastSize:
 		err = damaged(path, "it is cut short")
 	}
 	if err != nil {

@@ -90,7 +90,7 @@ func TestAStoreOfTheFirstReleaseOpensWhole(t *testing.T) {
 func TestAFileThatIsCutShortGetsAnErrorWithItsCure(t *testing.T) {
 	dir := t.TempDir()
 	must(t, opened(t, dir).Close())
-	for _, size := range []int64{12288, 8192, 4096, 1} {
+	for _, size := range []int64{12288, 8192, 4096, 1, 0} {
 		must(t, os.Truncate(filepath.Join(dir, "chain.db"), size))
 		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "remove it") {
 			t.Errorf("%d bytes: %v", size, err)

@@ -13,29 +13,36 @@ const (
 	MaxRoll = 1024
 	// A call takes callPolls, the two minutes within which every node is sampled.
 	callPolls = 480
-	// A host that has an heir is struck off when it has missed maxMissed calls in a row. With more, a churn of 3%
-	// a minute would leave so many dead hosts on the roll that the living are not enough.
+	// A host that has left, or has an heir, is struck off when it has missed maxMissed calls in a row. With more,
+	// a churn of 3% a minute would leave so many dead hosts on the roll that the living are not enough.
 	maxMissed = 3
-	// leavePolls are as long as a leave takes.
-	leavePolls = int(peersample.LeaveTime / peersample.DefaultInterval)
+	// A newcomer is on trial for trialMusters: the one in which it comes, and a whole one.
+	trialMusters = 2
 )
 
 // Roll has the hosts that have lately voted in each prefix. A split can leave every prefix on both
 // sides, and then no node refuses. So a prefix backs a choice only by the share of its roll that does.
 // Attackers with many hosts thereby weaken only the prefixes that they are in.
 //
-// Silence alone strikes nobody off, or a split would only have to come slowly. A host goes if it says
-// that it leaves, or if it has long been silent and a newcomer to its prefix, its heir, takes its place.
+// The roll asks no less of a choice than before, until the hosts that it had have been enough since the
+// change. Else each side of a split could change its roll to suit itself.
+//
+// Silence alone strikes nobody off, or a split would only have to come slowly. Nor does a farewell, since
+// the host may come back on the other side. A host goes if it has long been silent, and has either said
+// that it leaves, or a newcomer to its prefix, its heir, takes its place.
 // A call stops halfway until those who have voted in it are enough by themselves. So at most one ends
 // in a split, and none in the first minute of its heal.
+//
+// A newcomer makes up for no absent host during its trial. A muster ends as soon as those who have voted
+// in it are enough by themselves, so a trial takes seconds in a whole network, and outlasts a split.
 //
 // The zero value is empty. Keep one for as long as the program runs.
 type Roll struct {
 	// hosts has the host that was heard last at the end.
 	hosts map[peersample.Prefix][]Host
 	size  int
-	// polls counts them all, and call those of the present call.
-	polls, call int
+	// call counts the polls of the present call.
+	call int
 }
 
 // Host is one entry of a roll.
@@ -50,8 +57,12 @@ type Host struct {
 	// Heirs is how many more have come to the prefix than have left it since that vote, less those
 	// who have taken another's place.
 	Heirs int
-	// gone is the poll by which it will have left, or zero if it stays.
-	gone int
+	// Left says that it took leave with that vote.
+	Left bool `json:",omitempty"`
+	// Trial is how many musters must end before it is no newcomer.
+	Trial int `json:",omitempty"`
+	// mustered says that it has voted in the present muster.
+	mustered bool
 	// guessed says that it has been moved to this prefix with a neighbour, and has not voted since.
 	guessed bool
 }
@@ -65,7 +76,7 @@ func (r *Roll) Add(peers []peersample.Peer, required int) {
 	for _, peer := range peers {
 		r.enter(hostOf(peer))
 	}
-	r.polls++
+	r.muster(required)
 	if r.call == callPolls/2 {
 		if prefixes, absent := r.weigh(func(h Host) bool { return h.Calls == 0 }, nil); !final.metBy(prefixes, absent, true, required) {
 			return
@@ -78,8 +89,20 @@ func (r *Roll) Add(peers []peersample.Peer, required int) {
 		for i := range hosts {
 			hosts[i].Calls++
 		}
-		r.strike(prefix, r.hasLeft)
+		r.strike(prefix, func(h Host) bool { return h.Left && h.overdue() })
 		r.succeed(prefix)
+	}
+}
+
+// muster ends the present muster, if its voters are enough.
+func (r *Roll) muster(required int) {
+	if prefixes, absent := r.weigh(func(h Host) bool { return h.mustered }, nil); !final.metBy(prefixes, absent, false, required) {
+		return
+	}
+	for _, hosts := range r.hosts {
+		for i := range hosts {
+			hosts[i].Trial, hosts[i].mustered = max(0, hosts[i].Trial-1), false
+		}
 	}
 }
 
@@ -101,36 +124,34 @@ func (r *Roll) succeed(prefix peersample.Prefix) {
 	}
 }
 
-// Leave excuses those who have said in the latest poll that they are leaving. They are not missed
-// from now on. But Hosts has them until they have left, since all may be leaving, and then come back.
+// Leave takes those who have said in the latest poll that they are leaving. They need no heir to be
+// struck off, but are missed until then like any other.
 func (r *Roll) Leave(peers []peersample.Peer) {
 	for _, peer := range peers {
 		h := hostOf(peer)
-		h.gone = r.polls + leavePolls
+		h.Left = true
 		r.enter(h)
 	}
 }
 
-func (r *Roll) hasLeft(h Host) bool { return h.gone > 0 && h.gone < r.polls }
+// Len returns how many hosts the roll has.
+func (r *Roll) Len() int { return r.size }
 
 // Hosts returns the roll, for a program that must know it after a restart.
-func (r *Roll) Hosts() (all []Host) {
+func (r *Roll) Hosts() []Host {
+	all := make([]Host, 0, r.size)
 	for _, hosts := range r.hosts {
-		back := 0 // those who were leaving after this one's vote, and stay after all
-		kept := slices.DeleteFunc(slices.Clone(hosts), r.hasLeft)
-		for i, h := range slices.Backward(kept) {
-			// None has voted in the first call of the next run.
-			kept[i].Calls, kept[i].Heirs, kept[i].gone = max(h.Calls, 1), h.Heirs+back, 0
-			back += 1 - h.stays()
+		for _, h := range hosts {
+			h.Calls, h.mustered = max(h.Calls, 1), false // none has voted yet in the next run
+			all = append(all, h)
 		}
-		all = append(all, kept...)
 	}
 	return all
 }
 
 // stays is 1, or 0 for a host that is leaving.
 func (h Host) stays() int {
-	if h.gone > 0 {
+	if h.Left {
 		return 0
 	}
 	return 1
@@ -143,10 +164,12 @@ func (h Host) Holder() peersample.Prefix { return Holder(peersample.Prefix{Range
 func (r *Roll) enter(h Host) {
 	r.regroup(h)
 	prefix, gain := h.Holder(), h.stays()
+	h.Trial, h.mustered = trialMusters, true
 	r.strike(prefix, func(old Host) bool {
 		same := old.IP == h.IP || old.Node == h.Node && h.Node != peersample.ID{}
 		if same {
 			gain -= old.stays()
+			h.Trial = min(h.Trial, old.Trial)
 		}
 		return same
 	})
@@ -198,26 +221,34 @@ func (r *Roll) makeRoom() {
 }
 
 // weigh returns in how many prefixes there are voters, and the sum of the shares of those that are absent.
-// A prefix that is counted for a host which is leaving, or has lost its place, is weighed too.
+// A prefix that is counted for a host which has lost its place is weighed too.
 func (r *Roll) weigh(present func(Host) bool, counted map[peersample.Prefix]time.Duration) (prefixes int, absent float64) {
 	for prefix, hosts := range r.hosts {
-		here, missing := 0, 0
+		var all, tried turnout
 		for _, h := range hosts {
-			switch {
-			case h.gone > 0:
-			case present(h):
-				here++
-			default:
-				missing++
+			here := present(h)
+			if all.add(here); h.Trial == 0 {
+				tried.add(here)
 			}
 		}
-		if _, ok := counted[prefix]; here > 0 || ok && missing > 0 {
+		if _, ok := counted[prefix]; ok || all.missing < all.hosts {
 			prefixes++
-			absent += float64(missing) / float64(here+missing)
+			absent += max(all.absent(), tried.absent())
 		}
 	}
 	return prefixes, absent
 }
+
+// turnout counts some hosts of a prefix.
+type turnout struct{ hosts, missing int }
+
+func (t *turnout) add(here bool) {
+	if t.hosts++; !here {
+		t.missing++
+	}
+}
+
+func (t turnout) absent() float64 { return float64(t.missing) / float64(max(t.hosts, 1)) }
 
 // voters is a set of hosts. It starts afresh when it has several times as many as a roll.
 type voters map[netip.Addr]bool

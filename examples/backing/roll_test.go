@@ -55,14 +55,11 @@ func TestANodeThatMovesTakesItsOwnPlaceAndNobodyElses(t *testing.T) {
 }
 
 func TestARestartMissesThoseWhoWereStillLeaving(t *testing.T) {
-	for polls, enough := range map[int]bool{0: false, leavePolls: false, leavePolls + 1: true} {
+	for calls, enough := range map[int]bool{0: false, maxMissed: false, maxMissed + 1: true} {
 		r := new(Roll)
 		r.Leave(fleet(2, 2))
-		for range polls {
-			r.Add(fleet(1, 1), 16)
-		}
-		if areEnough(restarted(r), fleet(1, 1)) != enough {
-			t.Errorf("%d polls after the farewells, want enough to be %t", polls, enough)
+		if pass(r, calls, fleet(1, 1)); areEnough(restarted(r), fleet(1, 1)) != enough {
+			t.Errorf("%d calls after the farewells, want enough to be %t", calls, enough)
 		}
 	}
 }

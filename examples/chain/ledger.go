@@ -25,7 +25,7 @@ type ledger struct {
 	mu     sync.Mutex
 	state  *snowman.State
 	joiner *snowman.Joiner
-	// doubt is the last that was logged.
+	// doubt is the last that was logged in the present wait.
 	doubt snowman.Doubt
 	// rollKept is when the roll was last saved, and hostsKept how many it had.
 	rollKept  time.Time
@@ -82,6 +82,8 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 	if doubt := l.joiner.Doubt(); doubt != "" && doubt != l.doubt {
 		l.doubt = doubt
 		l.log.Warn("waiting", "why", string(doubt))
+	} else if doubt == "" && l.joiner.Joined() {
+		l.doubt = ""
 	}
 	// The roll comes first, so that no crash leaves a stranger's store that does not say so.
 	if l.state.Final() > before && l.rollIsDue() || l.joiner.Stranger != wasStranger {
@@ -136,6 +138,7 @@ func (l *ledger) finalise(before uint64, by string) error {
 	if final == before {
 		return nil
 	}
+	l.doubt = ""
 	if err := l.store.Finalise(final); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ func (l *ledger) restoreRoll() {
 
 // rollIsDue is for when a block has become final, so that the roll is not out of date.
 func (l *ledger) rollIsDue() bool {
-	return !l.joiner.Awaits() && (time.Since(l.rollKept) >= rollEvery || len(l.state.Roll().Hosts()) > l.hostsKept+l.hostsKept/8)
+	return !l.joiner.Awaits() && (time.Since(l.rollKept) >= rollEvery || l.state.Roll().Len() > l.hostsKept+l.hostsKept/8)
 }
 
 func (l *ledger) keepRoll() error {

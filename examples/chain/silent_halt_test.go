@@ -1,6 +1,8 @@
 package main
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/tessellate/peersample/examples/chain/snowman"
@@ -25,6 +27,28 @@ func TestAValidatorThatRestartsInAHaltSaysWhyItWaits(t *testing.T) {
 	for _, pending := range []int{1, snowman.MaxPending - 1, snowman.MaxPending} {
 		if got := doubt(pending); got != snowman.HostsAway {
 			t.Errorf("with %d blocks pending it logs %q", pending, got)
+		}
+	}
+}
+
+func TestEachHaltIsLoggedOnce(t *testing.T) {
+	for _, streaksBreak := range []bool{false, true} {
+		v, log := openValidator(t, t.TempDir()), new(strings.Builder)
+		v.ledger.log = slog.New(slog.NewTextHandler(log, nil))
+		extend(t, v)
+		pollHosts(t, v, 20, 2)
+		for halts := 1; halts <= 3; halts++ {
+			extend(t, v)
+			for range 16 { // four minutes
+				if pollHosts(t, v, 20, 1); streaksBreak {
+					_, err := v.ledger.record(nil, &facts{required: 16})
+					must(t, err)
+				}
+			}
+			if got := strings.Count(log.String(), "-forget"); got != halts {
+				t.Errorf("streaks break (%t): %d halts are logged %d times", streaksBreak, halts, got)
+			}
+			pollHosts(t, v, 20, 2)
 		}
 	}
 }

@@ -34,7 +34,7 @@ type Vote struct {
 	// Final is the height of the peer's last final block.
 	Final uint64
 	Peer  *peersample.Peer
-	// Leaving says that the peer is about to go, so that its silence will be no sign of a split.
+	// Leaving says that the peer is about to go, so that it needs no heir to be struck off the roll.
 	Leaving bool
 }
 

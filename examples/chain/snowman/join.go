@@ -31,7 +31,7 @@ const (
 	Unproven      Doubt = "too few peers hold the next block to prove it; start all that hold the chain, or give this validator -trust with the key of one"
 	RivalFinal    Doubt = "peers call a rival of a pending block final; start all that hold the chain, or give every validator -trust with the key of one"
 	BlockWithheld Doubt = "peers call a block final that does not come; check that the chain's holders serve their blocks, or give every validator -trust with the key of one"
-	HostsAway     Doubt = "too many validators that share prefixes with the others have fallen silent; start them; only if they are gone for good, and not cut off, restart the validators once with -forget"
+	HostsAway     Doubt = "too many validators that share prefixes with the others have left or fallen silent; start them; only if they are gone for good, and not cut off, restart the validators once with -forget"
 	OnlyStrangers Doubt = "no validator that has heard the whole network calls the next block final; start those that ran before this one; only if they are gone for good, and not cut off, give the validators -launch"
 	TrustedAway   Doubt = "the validator that -trust names has not voted; start it, or name another"
 )

@@ -47,6 +47,8 @@ type pending struct {
 	id      block.ID
 	streak  int
 	backing backing.Count
+	// ripe is in how many polls it has had a whole streak.
+	ripe int
 	// tied is for how many polls in a row a rival has had as many votes.
 	tied int
 	// held is for how many more polls a mere Majority can't replace the block, since it may be final
@@ -73,8 +75,8 @@ func (s *State) Final() uint64 { return s.height }
 // Roll returns who has voted lately.
 func (s *State) Roll() *backing.Roll { return &s.roll }
 
-// Unbacked says whether a block has had its streak for two minutes, and is still not final.
-func (s *State) Unbacked() bool { return len(s.pending) > 0 && s.pending[0].streak >= 2*holdPolls }
+// Unbacked says whether a block has had its streak for two minutes in all, and is still not final.
+func (s *State) Unbacked() bool { return len(s.pending) > 0 && s.pending[0].ripe > 2*holdPolls-Streak }
 
 // Tip returns the last block of the preferred branch.
 func (s *State) Tip() (height uint64, id block.ID) {
@@ -122,6 +124,9 @@ func (s *State) count(votes []Vote, required int) (wants []Want) {
 			p.streak++
 		} else {
 			p.streak = 0
+		}
+		if p.streak >= Streak {
+			p.ripe++
 		}
 		if p.streak > 0 && p.backing.Near(&s.roll, required) {
 			p.held = holdPolls

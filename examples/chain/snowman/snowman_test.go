@@ -138,21 +138,25 @@ func others(blocks ...*block.Block) []Vote {
 	return all
 }
 
-func TestValidatorsThatSayTheyLeaveAreNotMissedAndSpeakForNobodyElse(t *testing.T) {
+func TestValidatorsThatSayTheyLeaveAreMissedForSomeMinutes(t *testing.T) {
+	const minute = holdPolls
 	leavers := others(a)
 	for i := range leavers {
 		leavers[i].Leaving = true
 	}
-	for side, final := range map[*[]Vote]uint64{new(votes(PollSize, a)): 1, &leavers: 0} {
+	for polls, final := range map[int]uint64{0: 0, 5 * minute: 0, 8 * minute: 1} {
 		s := New(branch(a))
 		s.Record(slices.Concat(votes(PollSize), others()), required)
 		s.Record(leavers, required)
 		s.Record(nil, required)
+		for range polls {
+			s.Record(votes(PollSize), 1) // a floor under which calls end
+		}
 		for range Streak {
-			s.Record(*side, required)
+			s.Record(votes(PollSize, a), required)
 		}
 		if s.Final() != final {
-			t.Errorf("with those who leave (%t) alone, height %d is final", side == &leavers, s.Final())
+			t.Errorf("%d polls after the farewells, height %d is final", polls, s.Final())
 		}
 	}
 }

@@ -10,11 +10,16 @@ import (
 // The roll is saved once in rollEvery, and sooner if it has grown by an eighth.
 const rollEvery = 30 * time.Second
 
+// A roll is outdated after rollLasts. A quick restart must make no stranger, or a rolling one could leave only strangers.
+const rollLasts = 2 * time.Minute
+
 // savedRoll keeps a validator that restarts in a split from taking its side for the whole.
 type savedRoll struct {
 	Hosts []backing.Host
 	// Stranger is as in snowman.Joiner.
 	Stranger bool
+	// Kept is when it was saved, if that is known.
+	Kept time.Time
 }
 
 func (l *ledger) restoreRoll() {
@@ -23,6 +28,7 @@ func (l *ledger) restoreRoll() {
 		return
 	}
 	l.joiner.Stranger = saved.Stranger
+	l.joiner.Outdated = !saved.Kept.IsZero() && time.Since(saved.Kept) > rollLasts
 	l.joiner.Await(saved.Hosts)
 	for _, host := range saved.Hosts {
 		l.state.Roll().Enter(host)
@@ -37,7 +43,7 @@ func (l *ledger) rollIsDue() bool {
 func (l *ledger) keepRoll() error {
 	hosts := l.state.Roll().Hosts()
 	l.rollKept, l.hostsKept = time.Now(), len(hosts)
-	data, err := json.Marshal(savedRoll{hosts, l.joiner.Stranger})
+	data, err := json.Marshal(savedRoll{hosts, l.joiner.Stranger, l.rollKept})
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,11 @@ import (
 
 // pollHosts has the first so many hosts of so many prefixes vote for the validator's chain, in turn.
 func pollHosts(t *testing.T, v *validator, prefixes, hosts int) {
+	pollHostsAhead(t, v, prefixes, hosts, 0)
+}
+
+// pollHostsAhead also has so many of each poll call height 2 final.
+func pollHostsAhead(t *testing.T, v *validator, prefixes, hosts, ahead int) {
 	_, chain, err := v.store.Read(0, maxIDs)
 	must(t, err)
 	for number := range 3 * snowman.Streak {
@@ -20,6 +25,9 @@ func pollHosts(t *testing.T, v *validator, prefixes, hosts int) {
 			ip := netip.AddrFrom4([4]byte{10, byte((number*len(votes) + i) % prefixes), byte(number % hosts), 1})
 			prefix := peersample.Prefix{Range: netip.PrefixFrom(ip, 16).Masked()}
 			votes[i].Branch, votes[i].Peer = chain, &peersample.Peer{Addr: netip.AddrPortFrom(ip, 1), Prefix: prefix, Age: time.Minute}
+		}
+		for i := range ahead {
+			votes[i].Final = 2
 		}
 		_, err := v.ledger.record(votes, &facts{required: 16})
 		must(t, err)
@@ -76,5 +84,37 @@ func TestAStrangerIsOneAfterARestart(t *testing.T) {
 	must(t, v.store.Close())
 	if openValidator(t, dir).ledger.joiner.Stranger {
 		t.Error("a restart has made it a stranger again")
+	}
+}
+
+// The crowd is all that the validator knows. Some of it went later, and hold a block that the validator lacks.
+func TestAValidatorThatWasLongAwayIsNotTheFirstToFinaliseIfTheChainWentOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		down      time.Duration
+		later     int
+		finalises bool
+	}{
+		"some went later":        {time.Hour, 4, false},
+		"most went later":        {3 * time.Minute, 14, false},
+		"a quick restart":        {time.Minute, 14, true},
+		"a restart of all":       {time.Hour, 0, true},
+		"liars say that it went": {time.Hour, 2, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			v := openValidator(t, dir)
+			extend(t, v)
+			pollHosts(t, v, 20, 1)
+			must(t, v.store.Close())
+			time.Sleep(c.down)
+			v = openValidator(t, dir)
+			pollHostsAhead(t, v, 20, 1, c.later)
+			extend(t, v)
+			extend(t, v)
+			pollHostsAhead(t, v, 20, 1, c.later)
+			if final := v.ledger.final(); (final == 3) != c.finalises || final < 2 {
+				t.Errorf("%s: height %d is final", name, final)
+			}
+		})
 	}
 }

@@ -52,6 +52,8 @@ type Joiner struct {
 	New bool
 	// Stranger says that the node's roll may have only one side of a split. A new node is one.
 	Stranger bool
+	// Outdated says that its roll is from long before this run. It is a stranger if the chain has gone on since.
+	Outdated bool
 	// Launch is the operator's word that nobody holds more of the chain than those who vote.
 	Launch bool
 	Trust  Trust
@@ -100,7 +102,7 @@ func (j *Joiner) Took(b *block.Block, now time.Time) {
 // Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
 	if now.Sub(j.last) >= absence {
-		*j = Joiner{New: j.New, Stranger: j.Stranger, Launch: j.Launch, Trust: j.Trust, Network: j.Network, awaited: j.awaited, tally: tally{votes: j.tally.votes}}
+		*j = Joiner{New: j.New, Stranger: j.Stranger, Outdated: j.Outdated, Launch: j.Launch, Trust: j.Trust, Network: j.Network, awaited: j.awaited, tally: tally{votes: j.tally.votes}}
 	}
 	if len(votes) > 0 {
 		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
@@ -131,6 +133,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		j.New, j.Stranger = false, false
 	}
 	j.New = j.New && !j.level
+	j.estrange(s)
 
 	wants := j.tally.keepFinal(s, s.count(votes, required))
 	sound, rival := j.tally.weigh(s)
@@ -151,7 +154,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		s.finalise(sound, required)
 	}
 	if j.joined = j.judge(s, votes) && !disputed; j.joined {
-		j.New, j.awaited, j.doubt = false, nil, ""
+		j.New, j.Outdated, j.awaited, j.doubt = false, false, nil, ""
 		if j.joinedAt, _ = s.Tip(); !j.Stranger {
 			j.tally = tally{}
 		}

@@ -1,5 +1,14 @@
 package snowman
 
+// estrange makes a stranger of a node that the chain has left behind, since others may have replaced the hosts
+// on its roll. Of a crowd that comes back, only the last to go then finalise first, and they miss the rest.
+// After a restart of all most nodes hold the last final block, and so stay as they are.
+func (j *Joiner) estrange(s *State) {
+	if tip, _ := s.Tip(); j.Outdated && !j.Launch && j.tally.proves(FinalAbove(j.tally.votes, tip)) {
+		j.Stranger, j.Outdated = true, false
+	}
+}
+
 // recordAsStranger is State.Record for a node that has joined, but may never have heard the whole network.
 //
 // One that starts in a split through the prefixes misses nobody, so its own side's votes would be backing

@@ -527,3 +527,12 @@ Each was read by a model that had not written it. Those not listed were judged a
 | The tests that use `newVoters` | They wait 5 s after a join, so none polls in its last bursts. |
 | HostsOnStandbyKeepNoNeighbourOut | It runs eight nodes, and is stricter on share. It asked that four of them sample each voter, and on the reader's advice asks for six. |
 | HostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo | Its author: stricter on safety, and **weaker on liveness,** since the old test demanded the striking off that [forked](bugs/split-in-stages.md). |
+
+## The roll's farewells
+
+These follow [a fix](bugs/restart-in-split.md), and need another reader.
+
+| Test | Change |
+|---|---|
+| ValidatorsThatSayTheyLeaveAreMissedForSomeMinutes, for …AreNotMissedAndSpeakForNobodyElse | Stricter on safety, and **weaker on liveness:** the old test demanded the excuse that forked. |
+| ARestartMissesThoseWhoWereStillLeaving | The same: a leaver is missed for three calls, and not for 30 s. |

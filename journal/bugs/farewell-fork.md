@@ -12,7 +12,7 @@ A farewell struck its validator off at once. The chain goes on during a leave, a
 
 ## Fix
 
-A farewell only excuses a host. The saved roll has it as an ordinary one until 30 s after its last vote, so only a chain that has gone on without it forgets it.
+A leaver stays on the roll, and on the saved one, [for 6 to 8 minutes](restart-in-split.md) in which the rest are enough. So only a chain that has gone on without it forgets it.
 
 ## Test
 
@@ -20,4 +20,4 @@ A farewell only excuses a host. The saved roll has it as an ordinary one until 3
 
 ## Cost
 
-If over 28% leave from shared prefixes, and the rest restart within about a minute, those miss them as if they had crashed. Validators that have left and been forgotten come back as newcomers, whom the other side of a split does not miss.
+If over 28% leave from shared prefixes at once, [the chain halts](leavers-halt.md). Validators that have left and been forgotten come back as newcomers, whom the other side of a split does not miss.

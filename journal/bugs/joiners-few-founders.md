@@ -10,10 +10,11 @@ Joiners of the example chain finalised other blocks than its holders had. These 
 - On real processes, 48 joiners launched a second chain while 21 founders were down, under the founders' floor or one a little low.
 - A crowd that came back took a rest for liars if few of it were up. A test showed this.
 - On real processes, 24 validators were replaced by 24 in other prefixes. When those were killed and the old ones started, the old ones finalised other blocks.
+- A crowd that was replaced a few at a time came back whole. Those who had gone early had heard too few of the rest to wait for them.
 
 These stay:
 
-1. A rest goes on, and a crowd that meets the floor comes back while every one of the rest is away. The operator has lowered the floor for the rest, or replaced the crowd by it a few at a time, so that most of the crowd never heard most of the rest.
+1. A rest goes on, and a crowd that meets the floor comes back while every one of the rest is away. The operator has lowered the floor for the rest, or replaced the crowd by it a few at a time, and the last of the crowd to go do not come back with the others.
 2. 21 to 120 new validators start without `-launch` while every holder is away, under a floor that they meet, and most of their file's seeds are among them.
 
 ## Cause
@@ -26,6 +27,8 @@ The store records whether a validator has ever joined. One that has not only fol
 
 One that has joined before ignores a claim only if those who make it and those who are silent are fewer than the 16 that a Quorum needs. After a restart it also only follows while those on its saved roll who have not voted since could meet its floor by themselves (`snowman/await.go`).
 
+One whose roll is over two minutes old, and which lacks a block that is proven final, is a stranger again (`snowman/stranger.go`). So of a crowd that comes back, only about the last seventh to go may finalise first, and those have the rest on their rolls. A validator that has joined before later ones come back is not covered, nor is one whose roll an earlier release has saved.
+
 ## Why the rest can't be fixed
 
 A rule is a function of a validator's disk, flags, network file and what it hears.
@@ -36,14 +39,14 @@ In case 2 they are the same as at a launch by the README's commands. Asking for 
 
 With a floor far under the live count, a validator also can't count the silent whose daemons are down. And a crowd that has joined under such a floor forks in a split like any other.
 
-A tester tried to refute this by reading. Case 1 holds under a lowered floor, but only in part for a crowd that was replaced a few at a time: the last 28% to go have enough of the rest on their rolls to await it, which is more than liars hold, so they could warn the others if they come back too (not built). Case 2 is a choice and no impossibility, since `-launch` at every launch ends it.
+A tester tried to refute this by reading. Case 1 holds under a lowered floor, and for a replaced crowd whose last to go stay away. Case 2 is a choice and no impossibility, since `-launch` at every launch ends it.
 
 ## Test
 
-`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestReplacedValidatorsThatComeBackWaitForThoseWhoReplacedThem`, `TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
+`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestReplacedValidatorsThatComeBackWaitForThoseWhoReplacedThem`, `TestAValidatorThatWasLongAwayIsNotTheFirstToFinaliseIfTheChainWentOn`, `TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
 
 `TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway` and `TestASmallCrowdWhoseSeedsAreMostlyNewLaunchesWhileTheFoundersAreAway` show what stays.
 
 ## Cost
 
-[More waits](joiners-wait.md). A launch at which half of the seeds do not vote needs `-launch`. So do validators that restart under a floor which those who have just vanished could meet too, as after the loss of half of a network. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.
+[More waits](joiners-wait.md). A launch at which half of the seeds do not vote needs `-launch`. So do validators that restart under a floor which those who have just vanished could meet too, as after the loss of half of a network, and a crowd that comes back after those who replaced it are gone for good. A new validator whose clock is over 5 s wrong, or whose blocks all take that long to come, votes but never makes a block.

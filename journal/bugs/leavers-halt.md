@@ -1,6 +1,6 @@
-# Validators that left from shared prefixes halted the example chain
+# Validators that left from shared prefixes halt the example chain
 
-Fixed. Found by a tester of the connectors, in the fix of [split-through-prefixes](split-through-prefixes.md).
+Open if over 28% leave within 8 minutes, since the fix for that [forked the chain](restart-in-split.md). Found by a tester of the connectors, in the fix of [split-through-prefixes](split-through-prefixes.md).
 
 ## How it showed
 
@@ -12,11 +12,15 @@ They stayed on the roll, so their silence looked like a split.
 
 ## Fix
 
-A validator that is leaving ends its votes with a mark, and whoever gets one [no longer misses it](farewell-fork.md). The mark has the form of a block's ID, so the last release takes it for a block that can't be fetched, and counts the rest of the vote. A leaver's prefix still weighs only by those who stay, so leavers lend no side of a split their prefixes.
+A validator that is leaving ends its votes with a mark, and whoever gets one strikes it off after 6 to 8 minutes, with no heir. The mark has the form of a block's ID, so the last release takes it for a block that can't be fetched, and counts the rest of the vote.
+
+## What stays
+
+The mark first excused a host at once, which ended the halt that was shown. But a leaver may come back on the other side of a split. So it is missed for those minutes, and they pass only while the rest are enough. After two minutes of a halt the log names `-forget`.
 
 ## Test
 
-`TestValidatorsThatSayTheyLeaveAreNotMissedAndSpeakForNobodyElse` and `TestAVoteSaysThatItsValidatorIsLeaving`.
+`TestHostsThatLeaveAFewAtATimeHaltNoChoice` and `TestAVoteSaysThatItsValidatorIsLeaving` hold what is mended. `TestHostsThatLeaveAllAtOnceHaltAChoice` shows what stays.
 
 ## Cost
 

@@ -8,7 +8,7 @@ On real processes, 24 validators, one in each /16, were stopped by Ctrl-C. All b
 
 ## Cause
 
-The roll follows a node's ID only within its prefix. So each prefix seems to have two hosts, of which one is silent. The farewells do not help, since the roll is saved with those who are still leaving. No heir takes a place, since no call ends while the voters are too few.
+The roll follows a node's ID only within its prefix. So each prefix seems to have two hosts, of which one is silent. The farewells do not help, and no heir takes a place, since no call ends while the voters are too few.
 
 ## Test
 

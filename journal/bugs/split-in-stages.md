@@ -12,7 +12,7 @@ The roll struck off a host that had been silent for 6 minutes. To one validator,
 
 ## Fix
 
-Silence alone strikes nobody off. A host goes if it says that it leaves, or if it has been silent for 6 minutes and has an *heir*: a host that has come to its prefix since its last vote, and stays. So a prefix's roll does not shrink in a stage of any length. The same run now finalises nothing in the split, and goes on 34 s after the heal.
+Silence alone strikes nobody off. A host goes if it has been silent for 6 minutes, and has said that it leaves or has an *heir*: a host that has come to its prefix since its last vote, and stays. So a prefix's roll does not shrink in a stage of any length. The same run now finalises nothing in the split, and goes on 34 s after the heal.
 
 The operator can tell a crash from a split. `-forget` is that word, and the log names it.
 
@@ -24,11 +24,13 @@ No rule on a roll ends that and also lets a chain outlive its hosts. A half hear
 
 A tester tried to refute this by reading. It holds for hosts that a stage cuts off from everybody, but not for the stage that was shown: there common peers could pass on a silent host's own signature of a recent block, which liars can't make for a dead host (not built).
 
+[A trial for newcomers](restart-in-split.md) stops those who come once the split is whole. It does not stop those of the first stage, in which each half has enough to end their trial: the model forks with it as before. Hosts that restart by Ctrl-C in a first stage, and come back out of a half's reach, are struck off there too, at most 28% in 6 minutes.
+
 ## Cost
 
 Hosts that crash for good, and get no heir in their own prefix, are missed for ever. Once they are 28% of the prefixes that stay, by each prefix's share, the chain halts until the validators restart with `-forget` or the floor is lowered. It halted before only if they all went within 8 minutes. b4fec10 went on. A validator that was away while so many went finalises only by catching up, until it is given `-forget`.
 
-This is how long a model went on, with 3% of the hosts killed each minute, and replaced in random prefixes. None left by Ctrl-C, which excuses a host with [all who hear of it](leavers-unheard.md). Each is one run.
+This is how long a model went on, with 3% of the hosts killed each minute, and replaced in random prefixes. None left by Ctrl-C, which needs no heir with [all who hear of it](leavers-unheard.md). Each is one run.
 
 | Hosts | Prefixes that they may be in | Halts after |
 |---|---|---|
@@ -38,7 +40,7 @@ This is how long a model went on, with 3% of the hosts killed each minute, and r
 | 200 | 400 | 164 min |
 | 200 | 2,000 | not in 10 h |
 
-The chain also halts if over half are killed within 8 minutes and replaced in the same prefixes, with both a new address and a new node ID.
+The chain also halts if over half are killed within 8 minutes, or 28% at once, and replaced in the same prefixes, with both a new address and a new node ID.
 
 ## Test
 

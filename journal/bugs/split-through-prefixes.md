@@ -1,6 +1,6 @@
 # A split that runs through the prefixes forks the example chain
 
-Open for Snowball voters that start during the split, for a chain that is launched or upgraded in it, and for networks of over 1,024 hosts. It is mended for the rest, but for [a rolling restart](restart-in-split.md). Found by a tester of the connectors.
+Open for Snowball voters that start during the split, for a chain that is launched or upgraded in it, and for networks of over 1,024 hosts. It is mended for the rest. Found by a tester of the connectors.
 
 ## How it showed
 
@@ -36,4 +36,4 @@ A tester tried to refute the argument by reading, and names one difference: only
 
 None with one host in each prefix, if each keeps its address or [its ID and prefix](moved-halt.md). In a model with silent attackers, backing took 4 s among 24 prefixes of two hosts, 34 s among 110 of four, 49 s among 200 of 50, and 16 s among 5,000 of ten. It took at most about 20 s before. The model draws a prefix's hosts evenly, which real nodes do not, so crowded prefixes take longer.
 
-If all validators are replaced before one more block is final, only strangers are left, and the chain halts until they get `-launch`. A real run that emptied all 24 disks within a minute did so. [Hosts that crash](split-in-stages.md) can halt it too. The log says so in both cases. [Those who leave](leavers-halt.md) say so, and are not missed.
+If all validators are replaced before one more block is final, only strangers are left, and the chain halts until they get `-launch`. A real run that emptied all 24 disks within a minute did so. [Hosts that crash](split-in-stages.md) can halt it too. The log says so in both cases. [Those who leave](leavers-halt.md) say so, and are missed for only some minutes.

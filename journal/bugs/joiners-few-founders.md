@@ -10,7 +10,7 @@ Joiners of the example chain finalised other blocks than its holders had. These 
 - On real processes, 48 joiners launched a second chain while 21 founders were down, under the founders' floor or one a little low.
 - A crowd that came back took a rest for liars if few of it were up. A test showed this.
 - On real processes, 24 validators were replaced by 24 in other prefixes. When those were killed and the old ones started, the old ones finalised other blocks.
-- A crowd that was replaced a few at a time came back whole. Those who had gone early had heard too few of the rest to wait for them.
+- On real processes, 24 validators were replaced four at a time, and came back while the new ones were away. 19 finalised another block. Those who had gone early had heard too few of the rest to wait for them.
 
 These stay:
 
@@ -27,7 +27,7 @@ The store records whether a validator has ever joined. One that has not only fol
 
 One that has joined before ignores a claim only if those who make it and those who are silent are fewer than the 16 that a Quorum needs. After a restart it also only follows while those on its saved roll who have not voted since could meet its floor by themselves (`snowman/await.go`).
 
-One whose roll is over two minutes old, and which lacks a block that is proven final, is a stranger again (`snowman/stranger.go`). So of a crowd that comes back, only about the last seventh to go may finalise first, and those have the rest on their rolls. A validator that has joined before later ones come back is not covered, nor is one whose roll an earlier release has saved.
+One whose roll is over two minutes old, and which lacks a block that is proven final, is a stranger again (`snowman/stranger.go`). So of a crowd that comes back, only about the last seventh to go may finalise first, and those have the rest on their rolls. That alone still forked four of the 24, since the crowd's fresh blocks ended their wait. So one that joins while it awaits others is a stranger too. In one run none then finalised a block, and all went on within about a minute of the new ones' return. A validator that has joined before later ones come back is not covered, nor is one whose roll an earlier release has saved.
 
 ## Why the rest can't be fixed
 
@@ -43,7 +43,7 @@ A tester tried to refute this by reading. Case 1 holds under a lowered floor, an
 
 ## Test
 
-`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestReplacedValidatorsThatComeBackWaitForThoseWhoReplacedThem`, `TestAValidatorThatWasLongAwayIsNotTheFirstToFinaliseIfTheChainWentOn`, `TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
+`TestACrowdWithPartOfTheChainAddsNothingWhileTheFoundersAreAway`, `TestACrowdFinalisesNoPendingBlockThatTheFoundersLeftItWith`, `TestANewValidatorNeverGivesUpOnFoundersWhoSendNothing`, `TestReplacedValidatorsThatComeBackWaitForThoseWhoReplacedThem`, `TestAValidatorThatWasLongAwayIsNotTheFirstToFinaliseIfTheChainWentOn`, `TestFreshBlocksLetNoValidatorThatAwaitsOthersFinaliseFirst`, `TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone`, `TestOnlyASmallNetworkThatIsAllThereLaunchesWithoutTheWord` and `TestWhereVotesCannotTellAJoinerWaitsUntilItsOperatorNamesAValidator` hold what is mended.
 
 `TestACrowdThatComesBackGoesOnWhileAllOfTheRestAreAway` and `TestASmallCrowdWhoseSeedsAreMostlyNewLaunchesWhileTheFoundersAreAway` show what stays.
 

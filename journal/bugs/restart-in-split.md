@@ -21,6 +21,8 @@ A roll changes only after the hosts that it had have been enough without the cha
 
 The saved roll has both marks. An older one has neither, and opens as before.
 
+On real processes, with three validators in each of 24 prefixes of which two restarted, the chain forked before the fix. With it neither side finalised a block in 140 s, all logged why, and the chain went on after the heal. A rolling restart of 50 in quarters went on. Each is one run.
+
 ## What was not built
 
 Keeping the excuse, and only putting those who come back on trial. If three quarters leave and come back cut off, they are enough by the roll that they left with, and the quarter that excused them is too. Counting a leaver as half missed would let 44% leave at once, but two sides could then have 67% each, which is enough under a floor of seven tenths.

@@ -1,6 +1,6 @@
 # The example chain did not log a second halt
 
-Fixed; no release had it. Found as a lead by a reader of the chain, and confirmed by a test.
+Fixed; no release had it. Found as a lead by a reader of the chain, and shown on real processes by a tester of the clients.
 
 ## How it showed
 

@@ -154,6 +154,7 @@ func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []W
 		s.finalise(sound, required)
 	}
 	if j.joined = j.judge(s, votes) && !disputed; j.joined {
+		j.Stranger = j.Stranger || j.Awaits() // any crowd can make fresh blocks, so they do not show that the awaited are gone
 		j.New, j.Outdated, j.awaited, j.doubt = false, false, nil, ""
 		if j.joinedAt, _ = s.Tip(); !j.Stranger {
 			j.tally = tally{}

@@ -3,6 +3,9 @@ package snowman
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/examples/backing"
 )
 
 // Its side has every prefix, and holds a block that those who miss the other side will not finalise.
@@ -55,4 +58,23 @@ func TestNewValidatorsTakeOverFromAllTheFounders(t *testing.T) {
 	n.run(founders, nil, near, time.Minute, n.hasNewBlock())
 	n.run(append(founders, heirs...), nil, near, time.Minute, func(v *node) bool { return v.joiner.Joined() && !v.joiner.Stranger })
 	n.run(heirs, nil, near, time.Minute, n.hasNewBlock())
+}
+
+// The crowd that has come back makes blocks. The node has also heard those who replaced it, and they are away.
+func TestFreshBlocksLetNoValidatorThatAwaitsOthersFinaliseFirst(t *testing.T) {
+	for awaited, final := range map[int]uint64{0: 1, 24: 0} {
+		var rest backing.Roll
+		for number := range awaited {
+			rest.Add([]peersample.Peer{*peerOf(100 + number)}, 20)
+		}
+		s, j := New(branch(a)), new(Joiner)
+		j.Await(rest.Hosts())
+		j.Record(s, votes(PollSize, a), 20, time.Unix(0, 0))
+		for range youngBlocks {
+			j.Took(a, a.Made)
+		}
+		if j.pollAmong(1, s, 20, group{23, a, 0, 0}); !j.Joined() || s.Final() != final {
+			t.Errorf("with %d awaited, joined is %t, and height %d is final", awaited, j.Joined(), s.Final())
+		}
+	}
 }

@@ -12,12 +12,16 @@ A tenure's first contest goes by host, and gave the seat to the crowd. The secon
 
 ## Fix
 
-Once a contest has passed a seat on, the one by subnet is held among the remembered hosts even without an outsider.
+The drawn holder, who also won by subnet and is still verified, has the seat again for that contest's part of the tenure, unless the contest has another winner. One on standby does not.
+
+## What did not work
+
+In e88a025 that contest was held among the remembered hosts even without an outsider. That gave the same shares, but took a handshake: a seating cost 1.054 challenges in `TestContestsAreRareOutsideACrowd`, which allows 1.05. It now costs 1.035.
 
 ## Test
 
-`TestVolunteersBesideACrowdKeepTheHalfThatGoesBySubnet`. In its three networks the volunteers are due 25, 37.5 and 25%. They got 17.6, 29.1 and 20.4%, and now get 27.9, 46.7 and 34.0%.
+`TestVolunteersBesideACrowdKeepTheHalfThatGoesBySubnet`. In its three networks the volunteers are due 25, 37.5 and 25%. They got 17.6, 29.1 and 20.4%, and now get 27.1, 44.9 and 33.7%.
 
 ## Cost
 
-At most one more handshake in each tenure whose first contest had a winner. The crowd has that many fewer samples.
+The crowd has that many fewer samples.

@@ -40,11 +40,9 @@ type contest struct {
 	rival prefix.Host
 	// held counts the tenure's contests, each of which ranks afresh.
 	held uint8
-	// passed says that the last contest passed the seat on. One by subnet then follows even without a rival.
-	passed bool
 }
 
-// guest is a contest's verified winner, which takes over a slot's seating at a time.
+// guest is a contest's verified winner, or the holder that it displaced, which takes over a slot's seating at a time.
 type guest struct {
 	reply   exchange.Reply
 	from    time.Duration
@@ -140,32 +138,36 @@ func (v *View) awaitContest(i int) {
 // gains a host nothing over being remembered.
 func (v *View) holdContest(i int) {
 	s := &v.slots[i]
-	hosts, order := make([]prefix.Host, 0, memory.Places+1), s.contestOrder()
-	if !s.rival.IsZero() {
-		hosts = append(hosts, s.rival)
-	}
-	if !order.Even && (len(hosts) > 0 || s.passed) {
-		hosts = v.memory.AppendHosts(hosts, s.holder.Prefix)
-	}
+	winner, order := s.rival, s.contestOrder()
 	s.contest = contest{held: s.held + 1}
-	if len(hosts) > 0 {
-		if winner := slices.MinFunc(hosts, order.Compare); winner != s.holder.Host {
-			s.passed = true
-			v.invite(i, winner)
-		}
-	}
 	v.awaitContest(i)
+	if winner.IsZero() {
+		return
+	}
+	if !order.Even {
+		hosts := v.memory.AppendHosts(append(make([]prefix.Host, 0, memory.Places+1), winner), s.holder.Prefix)
+		winner = slices.MinFunc(hosts, order.Compare)
+	}
+	if winner != s.holder.Host {
+		v.invite(i, winner)
+	}
 }
 
-// invite gives a host the rest of a slot's tenure, if it is verified within guestNotice.
+// invite gives a host the rest of a slot's tenure, if it is verified within guestNotice. But if a contest
+// by subnet is to come, the present holder has the seat again from then on, unless that has another winner.
 func (v *View) invite(i int, host prefix.Host) {
 	s := &v.slots[i]
+	back := guest{reply: *s.answer(), from: v.alarms[i] + guestNotice, slot: i, seating: v.seatings[i]}
+	returns := v.alarms[i] < s.ends-notice && !s.contestOrder().Even && !onStandby(&back.reply)
 	from, seating := v.x.Now()+guestNotice, v.seatings[i]
 	isOver := func() bool { return v.x.Now() > from || v.seatings[i] != seating }
 	// Attackers can have a contest at every turn, which must not give them more say in whether the link seems slow.
 	v.challenge(exchange.Request{To: host, Moot: isOver, Aside: true}, func(r *exchange.Reply) {
 		if r != nil && !onStandby(r) && !isOver() && r.Peer.Prefix == s.holder.Prefix {
 			v.guests = append(v.guests, guest{reply: *r, from: from, slot: i, seating: seating})
+			if returns {
+				v.guests = append(v.guests, back)
+			}
 		}
 	})
 }

@@ -20,4 +20,4 @@ One function, `Chain.admit`, judges a file from a peer, from `publish` and from 
 
 ## Cost
 
-The node that took the everyday file stays apart until both lists sign, unless [most of its peers have the change](unseen-change-old-draft.md).
+The node that took the everyday file stays apart until both lists sign.

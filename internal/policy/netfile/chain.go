@@ -21,7 +21,6 @@ const MaxChain = wire.MaxChain
 // none of the accidents that admit lists, of which a kept file is spared some. So replaced keys have no power left.
 // Nor can they settle rival changes of publishers: a rival by a thief of those keys would
 // look just like an honest one. Keys that stay can, and so does a later file that both lists have signed.
-// Only TakeMissed goes back to a lower edition.
 type Chain struct {
 	// files is in order of edition. Besides the newest, it needs only those that change the
 	// publishers, and those without which a node could not judge a later one.
@@ -30,8 +29,6 @@ type Chain struct {
 	private bool
 	// replaced has the serial of the file that each change has displaced in this run. Its list is still in files.
 	replaced []int64
-	// local is the edition of the local file, behind which the chain never goes.
-	local wire.Edition
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
@@ -57,7 +54,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 			later = append(later, f)
 		}
 	}
-	c := &Chain{private: private || local.Private, local: local.Edition}
+	c := &Chain{private: private || local.Private}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
 		for _, f := range earlier[max(0, n-MaxChain/2):] {
@@ -114,7 +111,7 @@ func (f *File) guards(before *File) bool {
 
 // followsWithoutNewest reports whether a node that has missed the newest file would take f, even if it knows no earlier list.
 func (c *Chain) followsWithoutNewest(f *File) bool {
-	shorter := Chain{c.files[:len(c.files)-1], c.private, c.replaced, c.local}
+	shorter := Chain{c.files[:len(c.files)-1], c.private, c.replaced}
 	return f.checkStep(shorter.Newest()) == nil && shorter.admitList(f, false) == nil && shorter.checkMeant(f, 0) == nil
 }
 
@@ -126,7 +123,7 @@ func (c *Chain) newestKeptPublishers() bool {
 
 // Clone returns a chain that can be added to without changing this one.
 func (c *Chain) Clone() *Chain {
-	return &Chain{slices.Clone(c.files), c.private, slices.Clone(c.replaced), c.local}
+	return &Chain{slices.Clone(c.files), c.private, slices.Clone(c.replaced)}
 }
 
 // Newest returns the file in force.
@@ -140,25 +137,22 @@ func (c *Chain) Edition() wire.Edition {
 	return c.Newest().Edition
 }
 
-// approved reads a peer's file. The signatures come first, so that the TOML parser reads only what publishers wrote.
-func (c *Chain) approved(text []byte) (*File, error) {
-	_, signed, err := Split(text)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.Newest().signers.approve(signed); err != nil {
-		return nil, err
-	}
-	return Parse(signed)
-}
-
-// Take adds a signed file from a peer, or says why not.
+// Take adds a signed file from a peer, or says why not. The signatures come
+// first, so that the TOML parser reads only what publishers wrote.
 func (c *Chain) Take(text []byte) error {
-	f, err := c.approved(text)
+	_, signed, err := Split(text)
 	if err != nil {
 		return err
 	}
-	if newest := c.Newest(); !f.Edition.After(newest.Edition) {
+	newest := c.Newest()
+	if err := newest.signers.approve(signed); err != nil {
+		return err
+	}
+	f, err := Parse(signed)
+	if err != nil {
+		return err
+	}
+	if !f.Edition.After(newest.Edition) {
 		return fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
 	}
 	if err := c.admit(f); err != nil {

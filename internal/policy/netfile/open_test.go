@@ -23,7 +23,7 @@ func TestAThiefOfAReplacedKeyCapturesANodeThatMissedTheChange(t *testing.T) {
 	knownbug.Shows(t, "k29-late-node-captured", late.Edition() != honest.Edition(), "it has the floor %d", late.Newest().MinPrefixes)
 }
 
-// Publishers replace bob's key by carol's, and later release a file with the old list. The first node keeps it unless most peers have the change.
+// Publishers replace bob's key by carol's, and later release a file with the old list.
 func TestANodeThatNeverSawAChangeTakesAnOldDraft(t *testing.T) {
 	first := plain(1, 100, 1, alice, bob)
 	for name, local := range map[string]string{"it missed the change": first, "it started from the change": signedBy(t, plain(2, 100, 1, alice, carol), alice)} {

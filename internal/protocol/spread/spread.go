@@ -39,9 +39,6 @@ const (
 	skipOdds = 3
 	// apartTime is three times as long as a file takes to reach every node.
 	apartTime = time.Minute
-	// A node that is apart looks back once in lookTime, through up to lookFiles of a peer's. See lookBack.
-	lookTime  = 10 * time.Second
-	lookFiles = 4
 )
 
 // Chain is a node's files, in order of edition. It alone knows who may sign one.
@@ -52,10 +49,6 @@ type Chain interface {
 	Next(after wire.Edition) []byte
 	// Take adds a signed file, or says why not.
 	Take(text []byte) error
-	// LeapedFrom returns the edition after which the chain may have missed a change of publishers, if there is one.
-	LeapedFrom() (wire.Edition, bool)
-	// TakeMissed returns the edition of a file from after that one, and goes back to it if it is such a change.
-	TakeMissed(text []byte) (wire.Edition, error)
 }
 
 // Holding is what a drawn peer has.
@@ -111,8 +104,6 @@ type Spreader struct {
 	lead      int
 	tallyEnds time.Duration
 	apart     bool
-	// looksAt is when the node may next look back.
-	looksAt time.Duration
 }
 
 // New returns a Spreader that asks through an exchange.
@@ -207,13 +198,12 @@ func (s *Spreader) compare(peer exchange.Contact) {
 			return
 		}
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Edition})
-		s.lookBack(peer)
-		t := transfer{peer: peer, held: held, after: held, size: piece.Size}
+		t := transfer{peer, held, held, piece.Size}
 		if !s.wants(t) || !s.fromDrawn.Take(s.x.Now()) {
 			return
 		}
 		if after := s.pick(piece.Edition); after != held {
-			s.start(transfer{peer: peer, after: after})
+			s.start(peer, after)
 			return
 		}
 		s.fetch(t)
@@ -245,7 +235,7 @@ func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Edition) {
 		return
 	}
 	if s.offered.Add(now, key, 0) && s.fromCallers.Take(now) {
-		s.start(transfer{peer: exchange.Contact{Host: caller}, after: s.pick(theirs)})
+		s.start(exchange.Contact{Host: caller}, s.pick(theirs))
 	}
 }
 

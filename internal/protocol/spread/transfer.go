@@ -13,8 +13,6 @@ type transfer struct {
 	held, after wire.Edition
 	// size is what the peer has promised.
 	size int
-	// back is for how many more files the node may look back at this peer, with this one. It is zero for a later file.
-	back int
 }
 
 // ask calls done with the reply, which is good until it returns, or with nil.
@@ -42,30 +40,15 @@ func (s *Spreader) pick(theirs wire.Edition) wire.Edition {
 	return s.edition
 }
 
-// lookBack asks a drawn peer for the files that the node has leaped over. If it took an old draft, one of them is
-// the change of publishers for which its peers refuse that. Only a node that is apart does so, or anyone could
-// take a whole network back to a change that its publishers had given up.
-func (s *Spreader) lookBack(peer exchange.Contact) {
-	if !s.apart || s.Ignore || s.x.Now() < s.looksAt {
-		return
-	}
-	if from, leaped := s.Chain.LeapedFrom(); leaped {
-		s.looksAt = s.x.Now() + lookTime
-		s.start(transfer{peer: peer, after: from, back: lookFiles})
-	}
-}
-
 // start asks a peer for the size of its first file after an edition, and fetches that.
-func (s *Spreader) start(t transfer) {
-	t.held = s.edition
-	if t.back > 0 {
-		s.fromDrawn.Spend(s.x.Now())
-	}
-	s.ask(t.peer, wire.FetchBody{Edition: t.after}, func(piece *wire.PieceBody) {
+func (s *Spreader) start(peer exchange.Contact, after wire.Edition) {
+	held := s.edition
+	s.ask(peer, wire.FetchBody{Edition: after}, func(piece *wire.PieceBody) {
 		if piece == nil {
 			return
 		}
-		if t.size = piece.Size; s.wants(t) {
+		t := transfer{peer, held, after, piece.Size}
+		if s.wants(t) {
 			s.fetch(t)
 		}
 	})
@@ -87,33 +70,21 @@ func (s *Spreader) fetch(t transfer) {
 			}
 			missing -= copy(text[offset:offset+room], piece.Bytes)
 			if missing == 0 && s.wants(t) {
-				s.finish(text, t, piece.Edition)
+				s.finish(text, t.peer, piece.Edition)
 			}
 		})
 	}
 }
 
-func (s *Spreader) finish(text []byte, t transfer, theirs wire.Edition) {
-	var err error
-	if t.back > 0 {
-		t.after, err = s.Chain.TakeMissed(text)
-	} else {
-		err = s.Chain.Take(text)
-	}
-	if err != nil {
+func (s *Spreader) finish(text []byte, giver exchange.Contact, theirs wire.Edition) {
+	if err := s.Chain.Take(text); err != nil {
 		s.refused = true
 		s.x.Counters.RefusedFiles++
 		return
 	}
-	if s.Chain.Edition() == s.edition {
-		if t.back--; t.back > 0 {
-			s.start(t)
-		}
-		return
-	}
-	s.hold(s.Chain.Edition(), t.peer.Host)
+	s.hold(s.Chain.Edition(), giver.Host)
 	// That was a change of publishers which the node had missed.
 	if theirs.After(s.edition) {
-		s.start(transfer{peer: t.peer, after: s.edition})
+		s.start(giver, s.edition)
 	}
 }

@@ -48,3 +48,12 @@ func TestAThiefsFileThatAddsAKeyIsPassedOn(t *testing.T) {
 	got := late.Newest().Settings
 	knownbug.Shows(t, "thiefs-file-passed-on", !reflect.DeepEqual(got, ran.Newest().Settings), "a late node is first given %+v", got)
 }
+
+// The first file is not signed, so the thief's is the only one that the node has kept.
+func TestAThiefsFileIsPassedOnByANodeThatInstallsTheRecovery(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	ran := chainOf(t, first, signedBy(t, "shrunk-at = 2\n"+plain(2, 100, 1, alice, bob), bob))
+	installed := NewChain(parsed(t, signedBy(t, meant(3, 100, 1, alice, carol), alice)), false, ran.Signed())
+	got := parsed(t, string(installed.Next(chainOf(t, first).Edition())))
+	knownbug.Shows(t, "thiefs-file-passed-on", got.ShrunkAt != 0, "a late node is first given serial %d", got.Serial)
+}

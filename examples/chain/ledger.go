@@ -85,8 +85,9 @@ func (l *ledger) record(votes []snowman.Vote, node *facts) ([]snowman.Want, erro
 	} else if doubt == "" && l.joiner.Joined() {
 		l.doubt = ""
 	}
+	current := l.state.Final() > before || l.joiner.Joined() && len(votes) > 0
 	// The roll comes first, so that no crash leaves a stranger's store that does not say so.
-	if l.state.Final() > before && l.rollIsDue() || l.joiner.Stranger != wasStranger {
+	if current && l.rollIsDue() || l.joiner.Stranger != wasStranger {
 		if err := l.keepRoll(); err != nil {
 			return nil, err
 		}

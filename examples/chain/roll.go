@@ -35,7 +35,7 @@ func (l *ledger) restoreRoll() {
 	}
 }
 
-// rollIsDue is for when a block has become final, so that the roll is not out of date.
+// rollIsDue is for when the node is level with the chain, even one that stands still, or has finalised a block.
 func (l *ledger) rollIsDue() bool {
 	return !l.joiner.Awaits() && (time.Since(l.rollKept) >= rollEvery || l.state.Roll().Len() > l.hostsKept+l.hostsKept/8)
 }

@@ -118,3 +118,21 @@ func TestAValidatorThatWasLongAwayIsNotTheFirstToFinaliseIfTheChainWentOn(t *tes
 		})
 	}
 }
+
+func TestHostsThatComeWhileTheChainStandsStillAreMissedAfterARestart(t *testing.T) {
+	for name, c := range map[string]struct{ prefixes, hosts int }{"in its prefixes": {20, 2}, "in others": {40, 1}} {
+		synctest.Test(t, func(t *testing.T) {
+			dir := t.TempDir()
+			v := openValidator(t, dir)
+			extend(t, v)
+			pollHosts(t, v, 20, 1)
+			pollHosts(t, v, c.prefixes, c.hosts)
+			must(t, v.store.Close())
+			v = openValidator(t, dir)
+			extend(t, v)
+			if pollHosts(t, v, 20, 1); v.ledger.final() != 1 {
+				t.Errorf("after hosts came %s, height %d is final without them", name, v.ledger.final())
+			}
+		})
+	}
+}

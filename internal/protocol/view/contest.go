@@ -166,6 +166,7 @@ func (v *View) invite(i int, host prefix.Host) {
 		if r != nil && !onStandby(r) && !isOver() && r.Peer.Prefix == s.holder.Prefix {
 			v.guests = append(v.guests, guest{reply: *r, from: from, slot: i, seating: seating})
 			if returns {
+				back.reply.Peer.Prefix = r.Peer.Prefix // the rules may have changed meanwhile
 				v.guests = append(v.guests, back)
 			}
 		}

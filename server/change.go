@@ -15,20 +15,19 @@ const longestTrip = time.Second
 type subject struct {
 	turn    chan struct{}
 	changes atomic.Uint64
-	// The turn guards when the last change ended, counted from epoch, and the number of its connection.
-	changedAt time.Duration
+	// changedBy is the number of the connection that made the last change, or zero. The turn guards it.
 	changedBy uint64
-	// hearOut, unless it is nil, waits for a hang-up that may be on its way.
-	hearOut func(context.Context, *conn)
+	// hangUpTime says how long after a call the hang-up of one that was given up may come.
+	hangUpTime func(*conn) time.Duration
 }
 
-func newSubject(hearOut func(context.Context, *conn)) *subject {
-	return &subject{turn: make(chan struct{}, 1), hearOut: hearOut}
+func newSubject(hangUpTime func(*conn) time.Duration) *subject {
+	return &subject{turn: make(chan struct{}, 1), hangUpTime: hangUpTime}
 }
 
-// awaitRoundTrip is for a call that the network may have lost. Its sender's kernel
+// roundTrip is for a call that the network may have lost. Its sender's kernel
 // resends that even after a close, and sends the hang-up only once it is acknowledged.
-func awaitRoundTrip(ctx context.Context, c *conn) { sleep(ctx, min(c.Acknowledge(), longestTrip)) }
+func roundTrip(c *conn) time.Duration { return min(c.Acknowledge(), longestTrip) }
 
 // subjects are apart, so that a slow disk holds up no vote.
 type subjects struct {
@@ -37,9 +36,9 @@ type subjects struct {
 
 func newSubjects() subjects {
 	return subjects{
-		reply: newSubject(awaitRoundTrip), switches: newSubject(awaitRoundTrip), settings: newSubject(awaitRoundTrip),
+		reply: newSubject(roundTrip), switches: newSubject(roundTrip), settings: newSubject(roundTrip),
 		// A query that waited would miss its poll, whose result says what was asked.
-		queries: newSubject(nil),
+		queries: newSubject(func(*conn) time.Duration { return 0 }),
 	}
 }
 
@@ -55,7 +54,8 @@ func (s *subject) change(ctx context.Context, apply func() error) error {
 // begin returns nil once it is the call's turn, which lasts until end.
 func (s *subject) begin(ctx context.Context) error {
 	c := callOf(ctx)
-	for awaited := s.hearOut == nil; ; {
+	heardOut := time.Now().Add(s.hangUpTime(c.conn))
+	for {
 		// The wait for a client's frames is outside the turn, or that client could hold up the others.
 		before := s.changes.Load()
 		if err := c.awaitFrames(ctx); err != nil {
@@ -66,10 +66,13 @@ func (s *subject) begin(ctx context.Context) error {
 		case <-ctx.Done():
 			return whyEnded(ctx)
 		}
+		// This call may be older than another connection's change. The wait is inside the turn, or a later call could pass it.
+		if s.changedBy != 0 && s.changedBy != c.conn.number {
+			sleep(ctx, time.Until(heardOut))
+		}
 		unsure := s.changes.Load() != before && c.multiplexed && c.conn.handled.Load() < c.conn.Arrived()
 		err := c.givenUp(ctx)
-		overtaken := !awaited && s.mayHaveOvertaken(c.conn)
-		if err == nil && !unsure && !overtaken {
+		if err == nil && !unsure {
 			s.changedBy = c.conn.number
 			return nil
 		}
@@ -77,20 +80,10 @@ func (s *subject) begin(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if overtaken {
-			s.hearOut(ctx, c.conn)
-			awaited = true
-		}
 	}
 }
 
-// mayHaveOvertaken reports whether the last change came by another way, and since this connection was last sent anything.
-func (s *subject) mayHaveOvertaken(c *conn) bool {
-	return s.changedBy != c.number && s.changedAt > time.Duration(c.wroteAt.Load())
-}
-
 func (s *subject) end() {
-	s.changedAt = time.Since(epoch)
 	s.changes.Add(1)
 	<-s.turn
 }

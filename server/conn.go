@@ -31,8 +31,6 @@ type conn struct {
 	// handled counts the bytes that net/http has read and come back from, and written those that were sent.
 	handled, written atomic.Uint64
 	writing          sync.RWMutex
-	// wroteAt is when the last write began, counted from epoch.
-	wroteAt atomic.Int64
 	// overdrawn has the few connections that are read while a write waits. overdraws says that this may be one.
 	overdrawn *room
 	overdraws atomic.Bool
@@ -79,7 +77,6 @@ func (c *conn) overdraw() bool {
 }
 
 func (c *conn) Write(p []byte) (int, error) {
-	c.wroteAt.Store(int64(time.Since(epoch)))
 	c.writing.Lock()
 	n, err := c.Conn.Write(p)
 	c.writing.Unlock()

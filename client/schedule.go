@@ -107,7 +107,10 @@ func (s *pollStream) run(ctx context.Context) error {
 			return nil
 		}
 		// The daemon may not have opened the stream yet. If it has closed it, receive says why.
-		_, err := c.setQuery(ctx, &pb.SetQueryRequest{Name: request.GetName(), Query: query})
+		err := c.persist(ctx, func() (_ bool, err error) {
+			_, err = c.setQuery(ctx, &pb.SetQueryRequest{Name: request.GetName(), Query: query})
+			return false, err
+		})
 		if err == nil {
 			known = query
 		} else if connect.CodeOf(err) != connect.CodeNotFound {

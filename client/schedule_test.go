@@ -241,3 +241,24 @@ func TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate(t *testing.T) {
 		}
 	}
 }
+
+func TestAHangUpOnANewQueryEndsNoSchedule(t *testing.T) {
+	t.Parallel()
+	c, schedule := new(eagerDaemon).client(t), quickPolls
+	var queries, calls atomic.Int32
+	schedule.NextQuery = func() []byte { return []byte{byte(queries.Add(1))} }
+	c.setQuery = func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+		if calls.Add(1)%mostTries != 0 {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("broken pipe"))
+		}
+		return new(pb.SetQueryResponse), nil
+	}
+	for _, err := range c.Polls(t.Context(), schedule) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		if calls.Load() >= 2*mostTries {
+			return
+		}
+	}
+}

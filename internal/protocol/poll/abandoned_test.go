@@ -3,6 +3,8 @@ package poll
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestPatientClientsThatTurnHastyAreBoundedToo(t *testing.T) {
@@ -35,6 +37,31 @@ func TestEverNewProcessesAreBoundedToo(t *testing.T) {
 	}
 }
 
+func askHastily(all *reserves, now time.Duration, r *Reserve, places int) (granted bool) {
+	r.hasty = true
+	if granted = all.has(now, r, places); granted {
+		all.spend(now, r, places)
+	}
+	(&Request{Reserve: r, Places: places}).noteDemand(now)
+	return granted
+}
+
+// Each of 300 hasty clients asks twice a second, and so for less than the voter.
+func TestHundredsOfSlowHastyClientsShutOutAVoterThatLooksHasty(t *testing.T) {
+	const crowd, places = 300, 20
+	var all reserves
+	var voter Reserve
+	clients, refused := make([]Reserve, crowd), 0
+	for n := range 2 * crowd * 20 {
+		now := time.Duration(n) * time.Second / (2 * crowd)
+		askHastily(&all, now, &clients[n%crowd], places)
+		if n%(crowd/2) == 0 && !askHastily(&all, now, &voter, places) {
+			refused++
+		}
+	}
+	knownbug.Shows(t, "many-hasty-processes", refused > 0, "%d of its 80 polls are refused", refused)
+}
+
 // Forty hasty clients ask in turn, and a voter that looks hasty too asks four times a second.
 func TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst(t *testing.T) {
 	const ms, seconds, rate = time.Millisecond, 60, mostReserves * reserveRate
@@ -43,13 +70,10 @@ func TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst(t *testing.T) {
 			var all reserves
 			clients, granted, refused := make([]Reserve, 41), 0, 0
 			ask := func(now time.Duration, r *Reserve, places int) bool {
-				r.hasty = true
-				has := all.has(now, r, places)
+				has := askHastily(&all, now, r, places)
 				if has {
-					all.spend(now, r, places)
 					granted += places
 				}
-				(&Request{Reserve: r, Places: places}).noteDemand(now)
 				return has
 			}
 			for now := time.Duration(0); now < seconds*time.Second; now += ms {

@@ -26,7 +26,7 @@ const hungAfter = 5 * time.Second
 // round is also dropped if one of its peers has expired, or if the reader comes
 // so late that the next is due. Its peers then count as not dealt, so the rounds
 // that a slow reader does get are independent too. For that, a reader that has missed
-// over 60 samples also loses those that were drawn before it missed them.
+// over 60 samples, or 40 if it can't keep up, also loses those that were drawn before it missed them.
 // The rounds still held when the loop ends count as not dealt either.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
@@ -147,6 +147,9 @@ func (h *held) restWhileHung(ctx context.Context) {
 func (h *held) comeBack() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if !h.busySince.IsZero() {
+		h.places.took(float64(time.Since(h.busySince)) / float64(h.interval))
+	}
 	if h.busySince = (time.Time{}); h.back != nil {
 		h.dropWhile(func() bool { return time.Since(h.restingSince) >= h.interval })
 		h.places.settle()

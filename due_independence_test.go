@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // slowReader is busy for so long after one round in every.
@@ -16,34 +19,70 @@ type slowReader struct {
 	every       int
 }
 
-// meets returns the peers in any 20 rounds in a row, as a share of those in independent ones.
-func (r slowReader) meets(t *testing.T, p *puppets) float64 {
-	const window, rounds = 20, 1000
-	met, made, lastMet := 0, 0, map[netip.AddrPort]int{}
+// read returns the peers of so many rounds.
+func (r slowReader) read(t *testing.T, p *puppets, count int) (rounds [][]netip.AddrPort) {
 	for event, err := range WhenDue(t.Context(), p, StreamRequest{Request: Request{Count: 20}, Ahead: r.ahead}, nil) {
 		if err != nil || event.Refusal != nil {
 			t.Fatal(err, event.Refusal)
 		}
-		made++
+		var round []netip.AddrPort
 		for _, peer := range event.Peers {
-			lastMet[peer.Addr] = made
+			round = append(round, peer.Addr)
 		}
-		for _, last := range lastMet {
-			if made >= window && made-last < window {
-				met++
-			}
-		}
-		if made == rounds {
+		if rounds = append(rounds, round); len(rounds) == count {
 			break
 		}
-		if made%r.every == 0 {
+		if len(rounds)%r.every == 0 {
 			time.Sleep(r.busy)
 		}
 	}
-	peers := float64(len(p.hosts))
-	share := float64(met) / (rounds - window + 1) / (peers * (1 - math.Pow(1-20/peers, window)))
+	return rounds
+}
+
+// meets returns the peers in any 20 rounds in a row, as a share of those in independent ones.
+func (r slowReader) meets(t *testing.T, p *puppets) float64 {
+	share := shareMet(r.read(t, p, 1000), len(p.hosts))
 	t.Logf("%+v meets %.3f", r, share)
 	return share
+}
+
+// excess returns how many more peers the pairs among 20 rounds in a row share than independent ones, as a fraction.
+func (r slowReader) excess(t *testing.T, p *puppets) float64 {
+	const window, count = 20, 2000
+	rounds, shared, pairs := r.read(t, p, count), 0, 0
+	for i, round := range rounds {
+		for apart := 1; apart <= min(i, window-1); apart++ {
+			windows := window - apart
+			pairs += windows
+			for _, peer := range round {
+				if slices.Contains(rounds[i-apart], peer) {
+					shared += windows
+				}
+			}
+		}
+	}
+	excess := float64(shared)/float64(pairs)/(20*20/float64(len(p.hosts))) - 1
+	t.Logf("%+v shares %+.1f%%", r, 100*excess)
+	return excess
+}
+
+func TestSteadilySlowReaderOfWhenDueSharesNoMorePeersThanIndependentRoundsDo(t *testing.T) {
+	for _, reader := range []slowReader{{1500 * time.Millisecond, 400 * time.Millisecond, 1}, {MaxAhead, 330 * time.Millisecond, 1}, {MaxAhead, 600 * time.Millisecond, 1}} {
+		t.Run(fmt.Sprint(reader.ahead, " ahead, ", reader.busy, " a round"), func(t *testing.T) {
+			amongPuppets(t, 200, func(t *testing.T, p *puppets) {
+				if reader.excess(t, p) > 0.02 {
+					t.Error("that is over 2% more")
+				}
+			})
+		})
+	}
+}
+
+func TestReaderOfWhenDueThatOftenStallsForASecondSharesTooManyPeers(t *testing.T) {
+	amongPuppets(t, 200, func(t *testing.T, p *puppets) {
+		excess := slowReader{2 * time.Second, 1100 * time.Millisecond, 8}.excess(t, p)
+		knownbug.Shows(t, "whendue-slow-reader", excess > 0.02, "its rounds share %+.1f%%", 100*excess)
+	})
 }
 
 func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) {

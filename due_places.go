@@ -15,8 +15,9 @@ import (
 const (
 	// independentRate is the most samples a second of which rounds are independent.
 	independentRate = 80
-	// mostEarly is by how many samples a round may be ahead of its place.
-	mostEarly = 60
+	// mostEarly is by how many samples a round may be ahead of its place. A reader that can't keep
+	// up may stay at its limit for good, so it has a lower one.
+	mostEarly, mostEarlyIfSlow = 60, 40
 	// A reader whose last slowRounds rounds outlast a peer's validity is too slow to be dealt the same peers again.
 	slowRounds = 20
 )
@@ -31,6 +32,8 @@ type places struct {
 	dropped, free []int
 	// used has when the reader took its latest rounds.
 	used [slowRounds]time.Time
+	// busy has how many intervals each of those took it.
+	busy [slowRounds]float64
 }
 
 func newPlaces(request StreamRequest) places {
@@ -64,7 +67,22 @@ func (p *places) use(now time.Time) {
 	p.seen++
 }
 
+// took notes for how many intervals the reader was busy. A stall counts as two, since it is no sign of a slow reader.
+func (p *places) took(intervals float64) { p.busy[p.seen%slowRounds] = min(intervals, 2) }
+
+// keepsUp reports whether the reader's latest rounds took about an interval each, or less.
+func (p *places) keepsUp() bool {
+	sum := 0.0
+	for _, intervals := range p.busy {
+		sum += intervals
+	}
+	return sum <= 1.125*slowRounds
+}
+
 func (p *places) tooEarly(place int, now time.Time) bool {
-	oldest := p.used[p.seen%slowRounds]
-	return (place-p.seen)*p.count > mostEarly && (oldest.IsZero() || now.Sub(oldest) < core.Validity)
+	oldest, most := p.used[p.seen%slowRounds], mostEarly
+	if !p.keepsUp() {
+		most = mostEarlyIfSlow
+	}
+	return (place-p.seen)*p.count > most && (oldest.IsZero() || now.Sub(oldest) < core.Validity)
 }

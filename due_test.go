@@ -143,6 +143,34 @@ func TestWhatAStallOrARefusalCostsAReaderOfWhenDue(t *testing.T) {
 	}
 }
 
+func TestReaderOfWhenDueThatKeepsUpOnAverageLosesOnlyTheRoundsThatItMisses(t *testing.T) {
+	const stall, missed, stalls = 1100 * time.Millisecond, 3, 30
+	for _, c := range []struct {
+		every int
+		busy  time.Duration
+	}{{8, 0}, {20, 200 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			got := 0
+			for event, err := range WhenDue(t.Context(), steady{}, StreamRequest{Request: Request{Count: 20}, Ahead: 1499 * time.Millisecond}, nil) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got++; got > c.every*stalls {
+					if lost := int(event.Number) - got; lost != missed*stalls {
+						t.Errorf("%+v: it lost %d rounds, want %d", c, lost, missed*stalls)
+					}
+					break
+				}
+				if got%c.every == 0 {
+					time.Sleep(stall)
+				} else {
+					time.Sleep(c.busy)
+				}
+			}
+		})
+	}
+}
+
 func TestStreamOfALoopThatHangsIsNotRead(t *testing.T) {
 	for _, hang := range []time.Duration{hungAfter + time.Second, time.Minute} {
 		t.Run(hang.String(), func(t *testing.T) {

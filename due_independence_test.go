@@ -47,8 +47,8 @@ func (r slowReader) meets(t *testing.T, p *puppets) float64 {
 }
 
 // excess returns how many more peers the pairs among 20 rounds in a row share than independent ones, as a fraction.
-func (r slowReader) excess(t *testing.T, p *puppets) float64 {
-	const window, count = 20, 2000
+func (r slowReader) excess(t *testing.T, p *puppets, count int) float64 {
+	const window = 20
 	rounds, shared, pairs := r.read(t, p, count), 0, 0
 	for i, round := range rounds {
 		for apart := 1; apart <= min(i, window-1); apart++ {
@@ -70,7 +70,7 @@ func TestSteadilySlowReaderOfWhenDueSharesNoMorePeersThanIndependentRoundsDo(t *
 	for _, reader := range []slowReader{{1500 * time.Millisecond, 400 * time.Millisecond, 1}, {MaxAhead, 330 * time.Millisecond, 1}, {MaxAhead, 600 * time.Millisecond, 1}} {
 		t.Run(fmt.Sprint(reader.ahead, " ahead, ", reader.busy, " a round"), func(t *testing.T) {
 			amongPuppets(t, 200, func(t *testing.T, p *puppets) {
-				if reader.excess(t, p) > 0.02 {
+				if reader.excess(t, p, 2000) > 0.02 {
 					t.Error("that is over 2% more")
 				}
 			})
@@ -80,7 +80,7 @@ func TestSteadilySlowReaderOfWhenDueSharesNoMorePeersThanIndependentRoundsDo(t *
 
 func TestReaderOfWhenDueThatOftenStallsForASecondSharesTooManyPeers(t *testing.T) {
 	amongPuppets(t, 200, func(t *testing.T, p *puppets) {
-		excess := slowReader{2 * time.Second, 1100 * time.Millisecond, 8}.excess(t, p)
+		excess := slowReader{2 * time.Second, 1100 * time.Millisecond, 8}.excess(t, p, 6000)
 		knownbug.Shows(t, "whendue-slow-reader", excess > 0.02, "its rounds share %+.1f%%", 100*excess)
 	})
 }

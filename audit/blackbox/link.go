@@ -23,16 +23,21 @@ const (
 // A daemon binds an inner address and advertises an outer one, which the link
 // holds. What A sends to B's outer address reaches B's inner one from A's outer
 // one. Anything from another sender is dropped.
+//
+// A modem is the first hop, and gets a daemon's packets in the order in which they were sent. So those
+// first pass it, from A's outer address to B's outer one, and only then are delayed by where they go.
 type link struct {
-	ports   []*port
-	byInner map[netip.AddrPort]*port
-	readers sync.WaitGroup
+	ports []*port
+	// bySource has each port by its inner address, and by its outer one if it has a modem.
+	bySource map[netip.AddrPort]*port
+	readers  sync.WaitGroup
 }
 
 type port struct {
 	inner netip.AddrPort
 	outer *net.UDPConn
 	delay time.Duration
+	modem bool
 
 	mu       sync.Mutex
 	lastTo   *port         // its next list to this port is its last packet,
@@ -41,10 +46,10 @@ type port struct {
 	cutFrom  []*port
 }
 
-func newLink(addresses []string) (*link, error) {
-	l := &link{byInner: map[netip.AddrPort]*port{}}
+func newLink(addresses []string, modems []int) (*link, error) {
+	l := &link{bySource: map[netip.AddrPort]*port{}}
 	random := rand.New(rand.NewPCG(linkSeed, 0))
-	for _, a := range addresses {
+	for i, a := range addresses {
 		outer := netip.MustParseAddrPort(a)
 		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(outer))
 		if err == nil {
@@ -54,9 +59,12 @@ func newLink(addresses []string) (*link, error) {
 			l.close()
 			return nil, err
 		}
-		p := &port{inner: netip.AddrPortFrom(outer.Addr(), outer.Port()+1), outer: conn}
+		p := &port{inner: netip.AddrPortFrom(outer.Addr(), outer.Port()+1), outer: conn, modem: slices.Contains(modems, i)}
 		p.delay = nearest + time.Duration(random.Int64N(int64(farthest-nearest)))
-		l.ports, l.byInner[p.inner] = append(l.ports, p), p
+		l.ports, l.bySource[p.inner] = append(l.ports, p), p
+		if p.modem {
+			l.bySource[outer] = p
+		}
 	}
 	for i, p := range l.ports {
 		l.readers.Go(func() { l.carry(p, rand.New(rand.NewPCG(linkSeed, uint64(i+1)))) })
@@ -71,8 +79,15 @@ func (l *link) carry(to *port, random *rand.Rand) {
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		from := l.byInner[source]
-		if err != nil || from == nil || random.Float64() < lossShare || !from.passes(to, buffer[:size]) {
+		from := l.bySource[source]
+		if err != nil || from == nil {
+			continue
+		}
+		if from.modem && source == from.inner {
+			_, _ = from.outer.WriteTo(buffer[:size], to.outer.LocalAddr()) // a failure is one more loss
+			continue
+		}
+		if random.Float64() < lossShare || !from.passes(to, buffer[:size]) {
 			continue
 		}
 		packet := slices.Clone(buffer[:size])

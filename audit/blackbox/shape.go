@@ -21,13 +21,14 @@ func linksTrial() *trial {
 	t.vote(between(0, all)...)
 	t.launch(0, between(0, all)...)
 	script := shapingScript
-	for _, i := range append(narrow, slow...) {
+	t.modems = append(narrow, slow...)
+	for _, i := range t.modems {
 		t.members[i].apps = []app{(*client).schedule, replyWith(1000)}
 		outer, rate, condition := netip.MustParseAddrPort(t.members[i].address), roomy, record.Shaped
 		if i == narrow[0] {
 			rate, condition = thin, record.Thin
 		}
-		script += fmt.Sprintf(modemScript, i, outer.Addr(), outer.Port(), rate)
+		script += fmt.Sprintf(modemScript, i, outer.Addr(), outer.Port(), rate, uploadPort)
 		t.during(5, trialDuration, condition, i)
 	}
 	for _, i := range policed {
@@ -62,17 +63,21 @@ nft add chain ip audit policers '{ type filter hook input priority 0; }'
 `
 	modemScript = `tc class add dev lo parent 1: classid 1:%[1]d htb rate 1gbit quantum 1500
 tc qdisc add dev lo parent 1:%[1]d tbf rate %[4]dkbit burst 5k latency 1s
-tc filter add dev lo parent 1: protocol ip u32 match ip protocol 17 0xff match ip src %[2]s match ip sport %[3]d 0xffff flowid 1:%[1]d
+for port in %[3]d %[5]d; do
+tc filter add dev lo parent 1: protocol ip u32 match ip protocol 17 0xff match ip src %[2]s match ip sport %[3]d 0xffff match ip dport $port 0xffff flowid 1:%[1]d
+done
 `
 	policerScript = "nft add rule ip audit policers ip saddr %s udp sport %d limit rate over 1000/second burst 20 packets drop\n"
 )
+
+const uploadPort = 9
 
 // upload is another program that sends through a daemon's modem, to a port of its host that is closed.
 func upload(seconds, kbits int) action {
 	const size, tick = 1200, 10 * time.Millisecond
 	return func(ctx context.Context, d *daemon) error {
 		p := d.link.ports[d.index]
-		sink, packet := netip.AddrPortFrom(p.inner.Addr(), 9), make([]byte, size)
+		sink, packet := netip.AddrPortFrom(p.inner.Addr(), uploadPort), make([]byte, size)
 		d.trace.Write(record.Event{Kind: record.Begin, Node: d.address, Reason: record.Congested})
 		for began, sent := time.Now(), 0; time.Since(began).Seconds() < float64(seconds) && sleep(ctx, tick); {
 			for ; float64(sent) < time.Since(began).Seconds()*float64(kbits)*1000/8; sent += size {

@@ -56,7 +56,7 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 		return t.run(ctx, binary, dir)
 	}
 	var err error
-	if t.link, err = newLink(addresses); err != nil {
+	if t.link, err = newLink(addresses, t.modems); err != nil {
 		return err
 	}
 	defer t.link.close()
@@ -201,7 +201,8 @@ func launchTrial() *trial {
 // trial builds a network in which each daemon has a /16 of its own, and the first three are the seeds.
 type trial struct {
 	network
-	setUp func(binary string) error // what must be done first, if anything
+	modems []int                     // the members that send through one
+	setUp  func(binary string) error // what must be done first, if anything
 }
 
 // newTrial uses the port and the one after it.

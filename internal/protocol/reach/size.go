@@ -80,6 +80,8 @@ type Size struct {
 	usual  float64
 	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
 	shrunkAt uint32
+	// undone is the highest word that a later file has taken back in this run. It is no news if it comes again.
+	undone uint32
 	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again
 	// and its peers' warnings have ended. It has served for calm since the word, or since they last warned.
 	accepted bool
@@ -112,7 +114,11 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. Only word of a later loss is news, and starts the usual size afresh.
 func (s *Size) SetFloors(f Floors) (news bool) {
 	if f.ShrunkAt < s.floors.ShrunkAt {
+		s.undone = max(s.undone, s.shrunkAt)
 		s.shrunkAt, s.accepted = f.ShrunkAt, false // a later file has undone a thief's
+	}
+	if f.ShrunkAt == s.undone {
+		s.shrunkAt = max(s.shrunkAt, s.undone)
 	}
 	s.floors = f
 	if news = f.ShrunkAt > s.shrunkAt; news {

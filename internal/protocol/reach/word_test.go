@@ -3,6 +3,8 @@ package reach
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestWordOfALossThatComesAgainIsNoNews(t *testing.T) {
@@ -74,4 +76,33 @@ func TestAResetIsKeptAsSuchUntilThereIsAUsualSize(t *testing.T) {
 			t.Errorf("after a %s it stays new", name)
 		}
 	}
+}
+
+// sizeAfter returns what is left of a usual size, which was seen after word 5, once files with these words have come.
+func sizeAfter(restarts bool, words ...uint32) float64 {
+	s := NewSize(Floors{All: 8, ShrunkAt: 5}, FloorShare, Usual{All: 100, ShrunkAt: 5}, 0)
+	for _, word := range words {
+		if s.SetFloors(Floors{All: 8, ShrunkAt: word}); restarts {
+			s = NewSize(Floors{All: 8, ShrunkAt: word}, FloorShare, s.Lasting(), 0)
+		}
+	}
+	return s.Usual()
+}
+
+func TestAWordThatAFileLeavesOutIsNoNewsWhenItComesBack(t *testing.T) {
+	for _, words := range [][]uint32{{0, 5}, {3, 5}, {3, 0, 5}, {0, 5, 0, 5}} {
+		if left := sizeAfter(false, words...); left != 100 {
+			t.Errorf("after %v the usual size is %v", words, left)
+		}
+	}
+	for _, words := range [][]uint32{{0, 4}, {0, 6}, {0, 5, 6}} {
+		if left := sizeAfter(false, words...); left != 0 {
+			t.Errorf("after %v, which ends with another word, the usual size is %v", words, left)
+		}
+	}
+}
+
+func TestAWordThatComesBackAfterARestartIsNews(t *testing.T) {
+	left := sizeAfter(true, 0, 5)
+	knownbug.Shows(t, "restored-word-drops-size", left < 100, "a usual size of 100 has become %v", left)
 }

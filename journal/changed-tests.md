@@ -528,6 +528,18 @@ Each was read by a model that had not written it. Those not listed were judged a
 | HostsOnStandbyKeepNoNeighbourOut | It runs eight nodes, and is stricter on share. It asked that four of them sample each voter, and on the reader's advice asks for six. |
 | HostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo | Its author: stricter on safety, and **weaker on liveness,** since the old test demanded the striking off that [forked](bugs/split-in-stages.md). |
 
+## Second readings, from c31735d on
+
+Each was read by a model that had not written it.
+
+| Test | Verdict |
+|---|---|
+| SettledNodeIsQuietAndSaysSo, those of `snowman_test.go`, and that of a far peer | Stricter. |
+| The audit's check of standby, and the tests of hasty, broken and late polls | As strict or stricter. |
+| Those of `healing_test.go`, and that of a warned newcomer | As strict. |
+| The puppets of the polls' tests | As strict at their defaults. |
+| Those that 4d8fe47 and 27a53e8 changed, of policers and pulses | Accepted. |
+
 ## The roll's farewells
 
 These follow [a fix](bugs/restart-in-split.md), and need another reader.

@@ -12,13 +12,13 @@ A daemon whose connections are all taken hangs up on one that has kept it waitin
 
 ## Fix
 
-It makes a call up to four times, and a stream too until its first message has come (`client/transport.go`). A failed dial ends that at once.
+It makes a call up to four times, and a stream too until its first message has come (`client/transport.go`). A failed dial ends that at once. A tester of this fix found that a schedule's `SetQuery` was still made only once, so that a hang-up ended the schedule. It now follows the same rule.
 
 With the same stops the test failed 4 times of 30. In three of those the newcomer was hung up on at each try. In one the open stream ended, probably since its reader had left a round unread for over a second. The daemon is meant to hang up on such clients when it is full.
 
 ## Tests
 
-`TestCallIsMadeAgainAfterAHangUp` hangs up at four steps of three kinds of call. `TestStreamThatHasBegunEndsAtAHangUp`.
+`TestCallIsMadeAgainAfterAHangUp` hangs up at four steps of three kinds of call. `TestStreamThatHasBegunEndsAtAHangUp` and `TestAHangUpOnANewQueryEndsNoSchedule`.
 
 ## Cost
 

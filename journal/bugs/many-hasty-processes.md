@@ -1,6 +1,6 @@
 # Over eight hasty processes could shut out a voter that had just lost its replies
 
-Fixed; no release had it. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
+Open beside hundreds of slow hasty processes, and mended for quick ones; no release had it. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
 
 ## How it showed
 
@@ -16,9 +16,13 @@ The hasty who ask for least come first (`poll/abandoned.go`). Each must still le
 
 Beside twelve such processes, a daemon refused 5 of 64 polls of a voter that got no replies, and now none.
 
+## What is left
+
+A tester of the fix ran 300 processes that each polled hastily, but less often than the voter. They then come first, and the daemon refused 88 of the voter's 320 polls, where it had refused 13 before the fix. The fix was kept, since nine processes were enough for the old bug. No order can favour the voter: by all that the node sees it is the most demanding of many hasty callers. The voter gets `too_many_polls`, and no wrong answer.
+
 ## Tests
 
-`TestManyHastyProcessesLeaveRoomForAVoterWhoseLastPollHadNoReplies` has crowds of 10 to 80 processes, and polls of 20 and 1,000. Each case fails without the fix. `TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst` also checks the bound.
+`TestManyHastyProcessesLeaveRoomForAVoterWhoseLastPollHadNoReplies` has crowds of 10 to 80 processes, and polls of 20 and 1,000. Each case fails without the fix. `TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst` also checks the bound. `TestHundredsOfSlowHastyClientsShutOutAVoterThatLooksHasty` shows what is left.
 
 ## Cost
 

@@ -14,7 +14,7 @@ After an orderly close, the kernel goes on sending what the network has lost. So
 
 The Go client resets its TCP connections, which discards what is unsent. The node then signed blue in 6 trials of 6. The manual tells other clients to do the same. The default Unix socket never had the bug.
 
-For other clients, the daemon now waits for the hang-up (`server/change.go`). It does so if another connection has changed the same subject since this one was last sent anything. It acknowledges the call at once, waits twice the connection's shortest round trip and 1 ms, and then asks the kernel whether the caller is still there.
+For other clients, the daemon now waits for the hang-up (`server/change.go`). It does so if another connection made the last change to the same subject, and [no other change passes it meanwhile](waiting-call-wins.md). It acknowledges the call at once, waits twice the connection's shortest round trip and 1 ms, and then asks the kernel whether the caller is still there.
 
 A Python client that closes in the usual way called `SetMinPrefixes` as above, on kept and on new connections:
 

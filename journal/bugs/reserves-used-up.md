@@ -1,6 +1,6 @@
 # One process with many clients got another's short polls refused
 
-Fixed, and later for [a crowd of processes](many-hasty-processes.md) too; no release had it. Found by a tester of the polls. It is what the fix of [short-polls-lockout](short-polls-lockout.md) left.
+Fixed, and later in part for [a crowd of processes](many-hasty-processes.md); no release had it. Found by a tester of the polls. It is what the fix of [short-polls-lockout](short-polls-lockout.md) left.
 
 ## How it showed
 

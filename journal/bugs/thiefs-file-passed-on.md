@@ -1,6 +1,6 @@
 # Nodes pass a thief's last file on after its key was replaced
 
-Open where the thief's file also changes the keys, or takes a very high serial, and the next file is over 10 s late. Also open after an unsigned first file. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
+Open where the thief's file also changes the keys, or takes a very high serial, and the next file is over 10 s late. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ A file that lowers `shrunk-at` now also ends the muting of warnings that the ear
 
 A node still loses it if it gets no further file in that time, restarts between the two, or runs the fifth release. It can't tell whether a further file exists. It also has the thief's floor and seeds until the next file comes.
 
-A third tester found another way. A node whose first file is unsigned, and which gets the recovery as its local file, keeps the thief's as the first of its chain and passes it on, though it changes no keys. Its word does not wait, and 4 of 30 late daemons lost their usual size. With a signed first file, or with `publish`, none of 30 did. No fix was tried.
+A third tester found another way. A node whose first file is unsigned, and which gets the recovery as its local file, keeps the thief's as the first of its chain and passes it on, though it changes no keys. Its word does not wait, and 4 of 30 late daemons lost their usual size. With a signed first file, or with `publish`, none of 30 did. Such a node now drops its only earlier file if the local one takes back that file's word, unless it declares a change of publishers, or the recovery replaces keys without `publishers-at`, so that only the earlier list shows which were dropped. If the thief changed only the floor or the seeds, the node can't tell the file from an undeclared change of publishers that late nodes need, and passes it on.
 
 ## Cost
 
@@ -34,4 +34,4 @@ An honest cure takes 10 s longer at a node that gets it together with a change o
 
 ## Test
 
-`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced`, `TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile` and `TestAWordThatIsTakenBackMutesNoWarning`. `TestAThiefsFileThatAddsAKeyIsPassedOn` and `TestAThiefsFileIsPassedOnByANodeThatInstallsTheRecovery` show what is left.
+`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced`, `TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile` and `TestAWordThatIsTakenBackMutesNoWarning`. `TestANodeThatInstallsTheRecoveryPassesOnNoThiefsWord` has the unsigned first file. `TestAThiefsFileThatAddsAKeyIsPassedOn` shows what is left.

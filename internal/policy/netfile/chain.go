@@ -55,6 +55,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		}
 	}
 	c := &Chain{private: private || local.Private}
+	if len(earlier) == 1 && local.disowns(earlier[0]) {
+		earlier = nil // push would keep it, for want of the file before
+	}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
 		for _, f := range earlier[max(0, n-MaxChain/2):] {
@@ -77,6 +80,13 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 // copies reports whether f is the signed form of a file that is not signed.
 func (f *File) copies(plain *File) bool {
 	return plain.Signed == nil && reflect.DeepEqual(f.Settings, plain.Settings)
+}
+
+// disowns reports whether f takes back an earlier file's word of a loss, and nobody needs that file's list:
+// it declares no change of publishers, and f refuses old drafts without it.
+func (f *File) disowns(earlier *File) bool {
+	listIsSpare := earlier.PublishersAt != earlier.Serial && (f.PublishersAt > earlier.Serial || f.signers.equal(earlier.signers))
+	return f.ShrunkAt < earlier.ShrunkAt && listIsSpare
 }
 
 func (f *File) leadsTo(next *File) bool {

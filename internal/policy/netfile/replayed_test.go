@@ -50,10 +50,34 @@ func TestAThiefsFileThatAddsAKeyIsPassedOn(t *testing.T) {
 }
 
 // The first file is not signed, so the thief's is the only one that the node has kept.
-func TestAThiefsFileIsPassedOnByANodeThatInstallsTheRecovery(t *testing.T) {
+func TestANodeThatInstallsTheRecoveryPassesOnNoThiefsWord(t *testing.T) {
 	first := plain(1, 100, 1, alice, bob)
-	ran := chainOf(t, first, signedBy(t, "shrunk-at = 2\n"+plain(2, 100, 1, alice, bob), bob))
-	installed := NewChain(parsed(t, signedBy(t, meant(3, 100, 1, alice, carol), alice)), false, ran.Signed())
-	got := parsed(t, string(installed.Next(chainOf(t, first).Edition())))
-	knownbug.Shows(t, "thiefs-file-passed-on", got.ShrunkAt != 0, "a late node is first given serial %d", got.Serial)
+	for _, stolen := range []string{
+		"shrunk-at = 2\n" + plain(2, 100, 1, alice, bob),
+		"shrunk-at = 4\n" + plain(4, 8, 1, alice, bob),
+		"shrunk-at = 3\n" + plain(4, 100, 1, alice, bob, carol),
+	} {
+		ran := chainOf(t, first, signedBy(t, stolen, bob))
+		recovery := parsed(t, signedBy(t, meant(5, 100, 1, alice, carol), alice))
+		late := chainOf(t, first)
+		if err := late.Take(NewChain(recovery, false, ran.Signed()).Next(late.Edition())); err != nil {
+			t.Fatal(err)
+		}
+		if got := late.Newest(); got.Edition != recovery.Edition {
+			t.Errorf("a late node is first given %+v", got.Settings)
+		}
+	}
+}
+
+// Only the second file's key has signed the third, so a late node needs both.
+func TestADeclaredChangeOfPublishersIsPassedOnThoughItsWordIsTakenBack(t *testing.T) {
+	first := plain(1, 100, 1, alice)
+	ran := chainOf(t, first, signedBy(t, "shrunk-at = 2\n"+meant(2, 100, 1, carol), alice))
+	third := parsed(t, signedBy(t, "publishers-at = 2\n"+plain(3, 100, 1, carol), carol))
+	installed, late := NewChain(third, false, ran.Signed()), chainOf(t, first)
+	for late.Edition() != third.Edition {
+		if err := late.Take(installed.Next(late.Edition())); err != nil {
+			t.Fatal(err)
+		}
+	}
 }

@@ -33,6 +33,9 @@ func TestNoHalfHasEnoughInASplitDuringARollingRestart(t *testing.T) {
 	stay, back := fleet(1, 1), fleet(2, 2)
 	for _, down := range []int{0, 1, 2 * maxMissed} {
 		for _, side := range [][]peersample.Peer{slices.Concat(stay[:10], back[10:]), slices.Concat(back[:10], stay[10:])} {
+			if down == 0 && everEnough(whole(stay, back), side) {
+				t.Error("without a farewell, a half has enough")
+			}
 			r := whole(stay, back)
 			r.Leave(back)
 			pass(r, down, stay)

@@ -138,6 +138,21 @@ func others(blocks ...*block.Block) []Vote {
 	return all
 }
 
+func TestValidatorsThatSayTheyLeaveSpeakForNobodyElse(t *testing.T) {
+	leavers := others(a)
+	for i := range leavers {
+		leavers[i].Leaving = true
+	}
+	s := New(branch(a))
+	s.Record(slices.Concat(votes(PollSize), others()), required)
+	for range 2 * Streak {
+		s.Record(leavers, required)
+	}
+	if s.Final() != 0 {
+		t.Error("those who leave have finalised a block alone")
+	}
+}
+
 func TestValidatorsThatSayTheyLeaveAreMissedForSomeMinutes(t *testing.T) {
 	const minute = holdPolls
 	leavers := others(a)

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/examples/backing"
+	"github.com/tessellate/peersample/examples/chain/snowman"
 )
 
 // The roll is saved once in rollEvery, and sooner if it has grown by an eighth.
 const rollEvery = 30 * time.Second
-
-// A roll is outdated after rollLasts. A quick restart must make no stranger, or a rolling one could leave only strangers.
-const rollLasts = 2 * time.Minute
 
 // savedRoll keeps a validator that restarts in a split from taking its side for the whole.
 type savedRoll struct {
@@ -28,7 +26,7 @@ func (l *ledger) restoreRoll() {
 		return
 	}
 	l.joiner.Stranger = saved.Stranger
-	l.joiner.Outdated = !saved.Kept.IsZero() && time.Since(saved.Kept) > rollLasts
+	l.joiner.Outdated = !saved.Kept.IsZero() && time.Since(saved.Kept) > snowman.RollLasts
 	l.joiner.Await(saved.Hosts)
 	for _, host := range saved.Hosts {
 		l.state.Roll().Enter(host)

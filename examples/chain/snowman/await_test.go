@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/examples/backing"
+	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func rollOf(prefixes, calls int) (hosts []backing.Host) {
@@ -55,5 +57,75 @@ func TestARestartAwaitsOnlyThoseWhoCouldMeetTheFloorAlone(t *testing.T) {
 		if j.pollAmong(1, s, c.required, group{c.voters, a, 0, 0}); (s.Final() == 0) != c.waits || j.Joined() == c.waits || (j.Doubt() == ChainAway) != c.waits {
 			t.Errorf("%s: height %d is final, and the doubt is %q", name, s.Final(), j.Doubt())
 		}
+	}
+}
+
+// absentee has heard the first known prefixes under a floor. After a time away it hears 23 under one of 20,
+// of which later hold a final block more.
+type absentee struct {
+	known, later, floor int
+	away                time.Duration
+}
+
+// finalisesFirst says whether it then finalises a block that nobody calls final. While away it has refused polls, or none.
+func (c absentee) finalisesFirst(t *testing.T, refused bool) bool {
+	s, j, now := New(branch()), new(Joiner), time.Unix(0, 0)
+	poll := func(prefixes, later, required int, blocks ...*block.Block) {
+		for number := range 2 * longPolls {
+			poll := votes(PollSize, blocks...)
+			for i := range poll {
+				peer := (number*PollSize + i) % prefixes
+				if poll[i].Peer = peerOf(peer); peer < later {
+					poll[i].Final = 1
+				}
+			}
+			j.Record(s, poll, required, now)
+		}
+	}
+	if poll(c.known, 0, c.floor); !j.Joined() {
+		t.Fatalf("%+v has not joined", c)
+	}
+	for back := now.Add(c.away); now.Before(back); now = now.Add(time.Second) {
+		if refused {
+			j.Record(s, nil, 20, now)
+		}
+	}
+	poll(23, c.later, 20, a)
+	s.Offer(a)
+	s.Offer(a2)
+	poll(23, c.later, 20, a, a2)
+	return s.Final() == 2
+}
+
+// A pause, a machine's sleep and a cut all show as a time without votes.
+func TestAValidatorThatWasAwayWithoutARestartIsAsCarefulAsAfterOne(t *testing.T) {
+	for name, c := range map[string]struct {
+		absentee
+		finalises bool
+	}{
+		"it went early":             {absentee{27, 4, 20, time.Hour}, false},
+		"it went last":              {absentee{47, 0, 20, time.Hour}, false},
+		"it went last, and briefly": {absentee{47, 0, 20, absence}, false},
+		"the floor has drifted":     {absentee{47, 0, 23, time.Hour}, false},
+		"the floor was lowered":     {absentee{47, 0, 38, time.Hour}, true},
+		"all were away":             {absentee{27, 0, 20, time.Hour}, true},
+		"liars say that it went on": {absentee{27, 2, 20, time.Hour}, true},
+	} {
+		for _, refused := range []bool{false, true} {
+			if c.finalisesFirst(t, refused) != c.finalises {
+				t.Errorf("%s, with refused polls (%t): want it to finalise first to be %t", name, refused, c.finalises)
+			}
+		}
+	}
+}
+
+// The 24 who replaced its crowd are all away, and may have finalised another block.
+func TestAReplacedCrowdGoesOnIfNothingShowsItThatTheChainDid(t *testing.T) {
+	for name, c := range map[string]absentee{
+		"no block became final during the turnover": {27, 0, 20, time.Hour},
+		"it was away for only two minutes":          {27, 4, 20, RollLasts},
+		"the last to go were away for under 20 s":   {47, 0, 20, absence - time.Second},
+	} {
+		knownbug.Shows(t, "joiners-few-founders", c.finalisesFirst(t, false), "%s, and it is the first to finalise a block", name)
 	}
 }

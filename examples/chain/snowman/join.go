@@ -52,7 +52,7 @@ type Joiner struct {
 	New bool
 	// Stranger says that the node's roll may have only one side of a split. A new node is one.
 	Stranger bool
-	// Outdated says that its roll is from long before this run. It is a stranger if the chain has gone on since.
+	// Outdated says that its roll is from before a long absence. It is a stranger if the chain has gone on since.
 	Outdated bool
 	// Launch is the operator's word that nobody holds more of the chain than those who vote.
 	Launch bool
@@ -63,16 +63,17 @@ type Joiner struct {
 	joined bool
 	// joinedAt is the height of the tip when it joined.
 	joinedAt uint64
-	// awaited are the prefixes of its last run that have not voted in this one.
+	// awaited are the prefixes that voted before its start or absence, and not since.
 	awaited map[peersample.Prefix]bool
 	// level says that Compare has found the node level with those who have joined.
 	level bool
 	heard [][]Vote
 	tally tally
 	doubt Doubt
-	// polls counts those with votes, and last is the time of the latest.
-	polls int
-	last  time.Time
+	// polls counts those with votes. The latest was at last, and under a floor of required.
+	polls    int
+	last     time.Time
+	required int
 	// patience is how many polls it takes to hear of all that is there.
 	patience int
 	// seedsHeard are the seeds that have voted.
@@ -102,9 +103,14 @@ func (j *Joiner) Took(b *block.Block, now time.Time) {
 // Record is State.Record, with the care of a joiner until the node has joined.
 func (j *Joiner) Record(s *State, votes []Vote, required int, now time.Time) []Want {
 	if now.Sub(j.last) >= absence {
-		*j = Joiner{New: j.New, Stranger: j.Stranger, Outdated: j.Outdated, Launch: j.Launch, Trust: j.Trust, Network: j.Network, awaited: j.awaited, tally: tally{votes: j.tally.votes}}
+		*j = Joiner{
+			New: j.New, Stranger: j.Stranger, Outdated: j.Outdated, Launch: j.Launch, Trust: j.Trust, Network: j.Network,
+			awaited: j.awaited, tally: tally{votes: j.tally.votes}, last: j.last, required: j.required,
+		}
 	}
 	if len(votes) > 0 {
+		j.comeBack(s, required, now)
+		j.required = required
 		j.last = now.Round(0) // the wall clock, which also counts a machine's sleep
 	}
 	j.Stranger = (j.Stranger || j.New) && !j.Launch

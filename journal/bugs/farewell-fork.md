@@ -20,4 +20,4 @@ A leaver stays on the roll, and on the saved one, [for 6 to 8 minutes](restart-i
 
 ## Cost
 
-If over 28% leave from shared prefixes at once, [the chain halts](leavers-halt.md). Validators that have left and been forgotten come back as newcomers, whom the other side of a split does not miss.
+If over about a fifth leave from shared prefixes at once, [the chain halts](leavers-halt.md). Validators that have left and been forgotten come back as newcomers, whom the other side of a split does not miss.

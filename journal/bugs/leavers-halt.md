@@ -1,6 +1,6 @@
 # Validators that left from shared prefixes halt the example chain
 
-Open if over 28% leave within 8 minutes, since the fix for that [forked the chain](restart-in-split.md). Found by a tester of the connectors, in the fix of [split-through-prefixes](split-through-prefixes.md).
+Open if over about a fifth leave within 8 minutes, since the fix for that [forked the chain](restart-in-split.md). Found by a tester of the connectors, in the fix of [split-through-prefixes](split-through-prefixes.md).
 
 ## How it showed
 
@@ -17,6 +17,8 @@ A validator that is leaving ends its votes with a mark, and whoever gets one str
 ## What stays
 
 The mark first excused a host at once, which ended the halt that was shown. But a leaver may come back on the other side of a split. So it is missed for those minutes, and they pass only while the rest are enough. After two minutes of a halt the log names `-forget`.
+
+The margin was first given as 28%, which is what nine tenths of a floor of exactly four fifths leave. But a floor is rounded up, and a validator does not count itself. A tester measured 22 to 25% on real processes. Of 48 validators in 24 prefixes, 10 could leave, and 13 could not. A floor over four fifths leaves less. [Replacing validators](replaced-halt.md) has the same margin.
 
 ## Test
 

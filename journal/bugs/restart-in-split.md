@@ -33,8 +33,8 @@ Keeping the excuse, and only putting those who come back on trial. If three quar
 
 ## Cost
 
-- While over 28% are stopped in shared prefixes, the chain pauses. If they have left for good within 8 minutes, [it halts](leavers-halt.md) until it gets `-forget`.
-- It also halts if over 28% are replaced at once, in their own prefixes, by hosts with new addresses and new IDs. That took over half before.
+- While over about a fifth are stopped in shared prefixes, the chain pauses. If they have left for good within 8 minutes, [it halts](leavers-halt.md) until it gets `-forget`.
+- It also [halts](replaced-halt.md) if over about a fifth are replaced at once, in their own prefixes, by hosts with new addresses and new IDs. That took over half before.
 - In the model of 200 prefixes of 50 hosts, which overflow the roll, backing takes 66 s and not 49. The smaller models are unchanged.
 
 A muster needs nine tenths of the required prefixes. Where validators hold fewer, or over 1,024, no trial ends, and newcomers count among themselves as they did. Those who leave over half an hour, and come back cut off, are [another bug](joiners-few-founders.md).

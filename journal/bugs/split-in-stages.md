@@ -28,7 +28,7 @@ A tester tried to refute this by reading. It holds for hosts that a stage cuts o
 
 ## Cost
 
-Hosts that crash for good, and get no heir in their own prefix, are missed for ever. Once they are 28% of the prefixes that stay, by each prefix's share, the chain halts until the validators restart with `-forget` or the floor is lowered. It halted before only if they all went within 8 minutes. b4fec10 went on. A validator that was away while so many went finalises only by catching up, until it is given `-forget`.
+Hosts that crash for good, and get no heir in their own prefix, are missed for ever. Once they are [22 to 28%](leavers-halt.md) of the prefixes that stay, by each prefix's share, the chain halts until the validators restart with `-forget` or the floor is lowered. It halted before only if they all went within 8 minutes. b4fec10 went on. A validator that was away while so many went finalises only by catching up, until it is given `-forget`.
 
 This is how long a model went on, with 3% of the hosts killed each minute, and replaced in random prefixes. None left by Ctrl-C, which needs no heir with [all who hear of it](leavers-unheard.md). Each is one run.
 
@@ -40,7 +40,7 @@ This is how long a model went on, with 3% of the hosts killed each minute, and r
 | 200 | 400 | 164 min |
 | 200 | 2,000 | not in 10 h |
 
-The chain also halts if over half are killed within 8 minutes, or 28% at once, and replaced in the same prefixes, with both a new address and a new node ID.
+The chain also halts if over half are killed within 8 minutes, or [over a fifth at once](replaced-halt.md), and replaced in the same prefixes, with both a new address and a new node ID.
 
 ## Test
 

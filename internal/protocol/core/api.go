@@ -123,12 +123,13 @@ type Request struct {
 	AllowPartial bool
 	// MinDistinct refuses a round with fewer distinct prefixes.
 	MinDistinct int
-	// Client keeps the caller's rounds independent of each other, whatever other
-	// callers ask. Callers without one share one.
+	// Client is the stated user, whose rounds are independent of each other whatever others ask.
+	// A caller without one gets only seats that nobody has been dealt, which takes more draws.
 	Client *Client
 }
 
-// Client is what one caller has been dealt. The zero value is ready for use.
+// Client is one stated user: the seats that it has been dealt, and how fast it asks. The zero
+// value is ready for use with one Core. It must not be copied, and needs no closing.
 type Client = view.Client
 
 // Floors are what a network says of its size.
@@ -152,6 +153,9 @@ type Round struct {
 	Peers []*Peer
 	// Distinct is the number of prefixes in Peers.
 	Distinct int
+	// TooSoon is how many of those the caller may have met in its last 19 rounds other than
+	// by chance, because the draws have yet to follow a jump in demand, or are at their cap.
+	TooSoon int
 	// Reach is the share of its usual live prefixes that the node reaches.
 	Reach float64
 	// Partial marks samples from a node that is cut off.
@@ -181,6 +185,8 @@ type Status struct {
 	Standing presence.Standing
 	// Verified counts the prefixes in the view, and Remembered those in memory.
 	Verified, Remembered int
+	// DrawsPerSecond is how many seats the node draws for its present demand.
+	DrawsPerSecond int
 	// Live, Usual and Required count prefixes that answer.
 	Live, Usual, Required int
 	Reach                 float64

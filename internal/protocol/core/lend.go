@@ -16,6 +16,14 @@ func (c *Core) PollPeer(peer *Peer) poll.Peer {
 	return poll.Peer{Host: peer.Host, Key: peer.Key, Cookie: c.view.Cookie(peer)}
 }
 
+// Discount says that a client has missed or given up so many of the distinct peers that it was dealt.
+// They no longer count toward the rest of its other seats. No seat comes again sooner for it.
+func (c *Core) Discount(client *Client, samples int) {
+	if client != nil {
+		c.view.TakeBack(client, make([]*Peer, samples))
+	}
+}
+
 // TakeBack undoes the deal of a round's distinct peers, which the client never saw.
 func (c *Core) TakeBack(client *Client, unseen []*Peer) { c.view.TakeBack(client, unseen) }
 

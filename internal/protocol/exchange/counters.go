@@ -33,5 +33,6 @@ type Counters struct {
 	RejectedReplies uint64 `json:"rejected_replies" help:"Address lists dropped because their addresses did not answer."`
 	RefusedFiles    uint64 `json:"refused_files" help:"Network files fetched from peers and not taken."`
 	Samples         uint64 `json:"samples" help:"Peers returned to clients."`
+	TooSoon         uint64 `json:"samples_too_soon" help:"Peers returned again too soon, for lack of draws."`
 	Refusals        uint64 `json:"refusals" help:"Rounds refused."`
 }

@@ -129,6 +129,9 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws in
 // Slots returns their number.
 func (v *View) Slots() int { return len(v.slots) }
 
+// DrawsPerSecond returns how many seats are drawn each second.
+func (v *View) DrawsPerSecond() int { return v.draws }
+
 // Holders yields the peers that may be dealt now, from a random slot on.
 func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
 	return func(yield func(*Peer, exchange.Contact) bool) {

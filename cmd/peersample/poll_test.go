@@ -3,13 +3,18 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
@@ -67,13 +72,24 @@ func TestDaemonsVote(t *testing.T) {
 		for _, p := range c.nodes {
 			c.command(p, "set-reply", "red", "--for", "10m").expect(t, 0)
 		}
-		var voters sync.WaitGroup
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		var outputs []io.Reader
 		for i, p := range c.nodes {
 			colour := map[bool]string{true: "red", false: "green"}[i < 9]
-			voters.Go(func() {
-				execute(t, "python3", "../../examples/python/voter.py", p.socket, colour).expect(t, 0, "decided 'red'")
-			})
+			python := exec.CommandContext(ctx, "python3", "../../examples/python/voter.py", p.socket, colour)
+			python.Stderr = os.Stderr
+			out, err := python.StdoutPipe()
+			if err = errors.Join(err, python.Start()); err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = python.Wait() }) // it is killed
+			outputs = append(outputs, out)
 		}
-		voters.Wait()
+		for i, out := range outputs {
+			if line, err := bufio.NewReader(out).ReadString('\n'); line != "prefers 'red'\n" {
+				t.Errorf("voter %d printed %q, %v", i, line, err)
+			}
+		}
 	})
 }

@@ -50,7 +50,7 @@ func TestAttackersSteerOnlyAUniformSampler(t *testing.T) {
 
 const mostPolls = 100
 
-// wantDecision has each honest node poll its rounds in turn, and demands that all decide one colour.
+// wantDecision has each honest node poll its rounds in turn, and demands that all first become steady on one colour.
 func wantDecision(t *testing.T, p *plan.Plan, rounds [][][]prefix.Host, want snowball.Colour) {
 	t.Helper()
 	states, decided := map[prefix.Host]*snowball.State{}, map[int]bool{}
@@ -72,7 +72,7 @@ func wantDecision(t *testing.T, p *plan.Plan, rounds [][][]prefix.Host, want sno
 			}
 			state := states[p.Nodes[i].Addr]
 			state.Record(votes)
-			decided[i] = state.Final
+			decided[i] = state.Steady()
 			if decided[i] && state.Preferred != want {
 				t.Errorf("node %d decided %v, want %v", i, state.Preferred, want)
 			}

@@ -109,8 +109,8 @@ func (l *overLibp2p) startPolls(ctx context.Context, started chan<- chan outcome
 		result := make(chan outcome, 1)
 		go func() {
 			o := outcome{fault: round.Refusal}
-			for i, vote := range l.poller.Poll(ctx, round, nil) {
-				o.count(round.Peers[i].Sample, vote.Reply, vote.Err)
+			for _, vote := range l.poller.Poll(ctx, round, nil) {
+				o.count(vote.Reply, vote.Err)
 			}
 			result <- o
 		}()

@@ -1,5 +1,5 @@
-// Command snowball is a small consensus client on peersample. Nodes agree on one of
-// two colours by polling 20 sampled peers four times a second.
+// Command snowball is a small consensus client on peersample. Nodes come to prefer one of
+// two colours by polling 20 sampled peers four times a second. It calls nothing final.
 package main
 
 import (
@@ -83,7 +83,6 @@ func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) er
 	}
 
 	var c carrier
-	var node *peersample.Node
 	switch {
 	case o.libp2p:
 		l, err := startLibp2p(ctx, o, daemon, out)
@@ -91,22 +90,20 @@ func run(ctx context.Context, args []string, out io.Writer, log *slog.Logger) er
 			return err
 		}
 		defer l.Close()
-		c, node = l, l.poller.Node()
+		c = l
 	case daemon != nil:
 		c = overPolls{daemon}
 	default:
-		if node, err = peersample.Start(ctx, o.config); err != nil {
+		node, err := peersample.Start(ctx, o.config)
+		if err != nil {
 			return err
 		}
 		defer node.Close()
 		c = overPolls{node}
 	}
-	required := func() int {
-		if node != nil {
-			return node.Status().RequiredPrefixes
-		}
-		status, _ := daemon.Status(ctx) // without it the count is zero, and a decision takes longer
-		return int(status.GetRequiredPrefixes())
+	err = vote(ctx, c, o.initial, log, func(colour snowball.Colour) { fmt.Fprintln(out, name, "prefers", colour) })
+	if ctx.Err() != nil {
+		return nil // it was told to stop
 	}
-	return vote(ctx, c, required, o.initial, log, func(decision snowball.Colour) { fmt.Fprintln(out, name, "decided", decision) })
+	return err
 }

@@ -21,7 +21,7 @@ func (p overPolls) polls(ctx context.Context) iter.Seq2[outcome, error] {
 		for event, err := range p.node.Polls(ctx, schedule) {
 			o := outcome{fault: event.Refusal}
 			for _, vote := range event.Votes {
-				o.count(vote.Peer, vote.Reply, vote.Err)
+				o.count(vote.Reply, vote.Err)
 			}
 			if !yield(o, err) {
 				return

@@ -63,7 +63,7 @@ func joinDevnet(t *testing.T, bin string, devnetArgs, args []string, want string
 
 	r, w := io.Pipe()
 	go func() { w.CloseWithError(run(ctx, args, w, slog.New(slog.NewTextHandler(t.Output(), nil)))) }()
-	if line, err := bufio.NewReader(r).ReadString('\n'); !strings.HasSuffix(line, "decided "+want+"\n") {
+	if line, err := bufio.NewReader(r).ReadString('\n'); !strings.HasSuffix(line, "prefers "+want+"\n") {
 		t.Errorf("got %q, %v", line, err)
 	}
 	cancel()

@@ -2,18 +2,14 @@ package main
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"log/slog"
-	"slices"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/examples/backing"
 	"github.com/tessellate/peersample/lab/snowball"
 )
 
-// reportEvery is how many polls pass between two reports that nothing is decided.
+// reportEvery is how many polls pass between two reports of why no colour is steady.
 const reportEvery = 20
 
 // request is for a round without repeats, so that no peer votes twice.
@@ -31,84 +27,41 @@ type carrier interface {
 // vote stays missing: drawing again would favour whoever answers fastest.
 type outcome struct {
 	votes snowball.Tally
-	// backers are the peers that gave them.
-	backers [snowball.Colours][]peersample.Peer
 	// fault is the refusal, or why one of the missing votes is missing.
 	fault error
 }
 
-func (o *outcome) count(peer peersample.Peer, reply []byte, err error) {
+func (o *outcome) count(reply []byte, err error) {
 	if err != nil {
 		o.fault = err
 		return
 	}
 	o.votes.Add(reply)
-	for colour, backers := range o.backers {
-		if o.votes[colour] > len(backers) {
-			o.backers[colour] = append(backers, peer)
-		}
-	}
 }
 
-// decision is the rule of Snowball, which is final only with the backing that one side of a split can't give.
-type decision struct {
-	snowball.State
-	backing [snowball.Colours]backing.Count
-	roll    backing.Roll
-}
-
-// record takes the next poll. It calls required only when a streak is long enough.
-func (d *decision) record(o outcome, required func() int) {
-	if d.Final {
-		return
-	}
-	d.roll.Add(slices.Concat(o.backers[:]...), 0)
-	for colour, backers := range o.backers {
-		if len(backers) > snowball.PollSize/2 {
-			d.backing[colour].Add(backers)
-		} else {
-			d.backing[colour] = backing.Count{}
-		}
-	}
-	d.Record(o.votes)
-	d.Final = d.Final && d.backing[d.Preferred].Enough(&d.roll, required())
-}
-
-// vote polls, and reports the colour once it is final. It goes on until ctx ends, since the
-// others still need this node's votes.
-func vote(ctx context.Context, c carrier, required func() int, initial snowball.Colour, log *slog.Logger, decided func(snowball.Colour)) error {
-	state := decision{State: snowball.State{Preferred: initial}}
-	var last outcome
-	count := 0
-	err := c.answer(ctx, initial)
-	if err != nil {
+// vote polls until ctx ends, and reports each new colour that a streak of polls backs. None is
+// final: in a split each side can have a streak for its own, and one must give way afterwards.
+func vote(ctx context.Context, c carrier, initial snowball.Colour, log *slog.Logger, prefers func(snowball.Colour)) error {
+	state, reported, count := snowball.State{Preferred: initial}, snowball.Colours, 0
+	if err := c.answer(ctx, initial); err != nil {
 		return err
 	}
-	for next, ended := range c.polls(ctx) {
-		if ended != nil {
-			err = ended
-			break
+	for poll, err := range c.polls(ctx) {
+		if err != nil {
+			return err
 		}
-		last = next
-		count++
-		wasFinal := state.Final
-		state.record(last, required)
+		state.Record(poll.votes)
 		// Were this program to stop, its answer would expire and the node leave others' polls.
-		if err = c.answer(ctx, state.Preferred); err != nil {
-			break
+		if err := c.answer(ctx, state.Preferred); err != nil {
+			return err
 		}
-		switch {
-		case state.Final && !wasFinal:
-			decided(state.Preferred)
-		case !state.Final && count%reportEvery == 0 && last.fault != nil:
-			log.Info("undecided", "red", last.votes[snowball.Red], "blue", last.votes[snowball.Blue], "missing", last.fault)
+		switch count++; {
+		case state.Steady() && state.Preferred != reported:
+			reported = state.Preferred
+			prefers(reported)
+		case !state.Steady() && count%reportEvery == 0 && poll.fault != nil:
+			log.Info("no colour is steady", "red", poll.votes[snowball.Red], "blue", poll.votes[snowball.Blue], "missing", poll.fault)
 		}
 	}
-	switch {
-	case !state.Final:
-		return fmt.Errorf("undecided: %w", errors.Join(err, last.fault))
-	case ctx.Err() != nil:
-		return nil
-	}
-	return err
+	return nil
 }

@@ -1,4 +1,4 @@
-// Package snowball is the decision rule of Snowball consensus, apart from any network.
+// Package snowball is the rule by which Snowball prefers a colour, apart from any network.
 // The example program and the testbed's voters share it. Its numbers suit a demonstration.
 package snowball
 
@@ -7,7 +7,7 @@ const (
 	PollSize = 20
 	// Quorum is how many of them must agree for the poll to count. A missing vote agrees with nobody.
 	Quorum = 15
-	// Streak is how many polls in a row must count for one colour.
+	// Streak is how many polls in a row must count for one colour to make it steady.
 	Streak = 12
 )
 
@@ -38,9 +38,8 @@ func (t *Tally) Add(vote []byte) {
 
 // State is one node's stand on one question.
 type State struct {
-	// Preferred is how the node votes. Once Final is set, it never changes.
+	// Preferred is how the node votes. Any later poll may change it.
 	Preferred Colour
-	Final     bool
 
 	wins   [Colours]int
 	last   Colour
@@ -53,17 +52,20 @@ func (s *State) Record(votes Tally) {
 	if votes[Blue] > votes[Red] {
 		winner = Blue
 	}
-	if s.Final || votes[winner] < Quorum {
+	if votes[winner] < Quorum {
 		s.streak = 0
 		return
-	}
-	s.wins[winner]++
-	if s.wins[winner] > s.wins[s.Preferred] {
-		s.Preferred = winner
 	}
 	if winner != s.last {
 		s.last, s.streak = winner, 0
 	}
+	s.wins[winner]++
 	s.streak++
-	s.Final = s.streak >= Streak && winner == s.Preferred
+	if s.wins[winner] > s.wins[s.Preferred] || s.Steady() {
+		s.Preferred = winner
+	}
 }
+
+// Steady reports whether the latest Streak polls all counted for the preferred colour.
+// That is not finality: in a split, each side can be steady on its own colour.
+func (s *State) Steady() bool { return s.streak >= Streak }

@@ -9,26 +9,29 @@ func TestMissingVotesEndAStreak(t *testing.T) {
 		for range Streak - 1 {
 			s.Record(Tally{Blue: Quorum})
 		}
-		if s.Final {
-			t.Fatal("decided too soon")
+		if s.Steady() {
+			t.Fatal("steady too soon")
 		}
 	}
 	s.Record(Tally{Blue: Quorum})
-	if !s.Final || s.Preferred != Blue {
-		t.Errorf("blue is not decided: %+v", s)
+	if !s.Steady() || s.Preferred != Blue {
+		t.Errorf("blue is not steady: %+v", s)
 	}
 }
 
-func TestADecisionStands(t *testing.T) {
+func TestAStreakOverturnsALongLead(t *testing.T) {
 	var s State
-	for range Streak {
+	for range 100 * Streak {
 		s.Record(Tally{Red: Quorum})
 	}
-	for range 2 * Streak {
-		s.Record(Tally{Blue: PollSize})
+	for range Streak {
+		if s.Preferred != Red {
+			t.Fatalf("less than a streak has overturned red: %+v", s)
+		}
+		s.Record(Tally{Blue: Quorum})
 	}
-	if !s.Final || s.Preferred != Red {
-		t.Errorf("red did not stand: %+v", s)
+	if !s.Steady() || s.Preferred != Blue {
+		t.Errorf("red still stands: %+v", s)
 	}
 }
 

@@ -22,7 +22,14 @@ const (
 // is the number of the oldest, and then a colour for each.
 type ledger struct {
 	oldest int
-	states []snowball.State
+	states []stand
+}
+
+// stand is a node's on one question. The lab takes the first steady colour for a decision,
+// so that the judge sees it whenever streaks disagree.
+type stand struct {
+	snowball.State
+	decided bool
 }
 
 // majority is the colour with which most honest nodes begin a question.
@@ -43,7 +50,7 @@ func (l *ledger) open(newest int, start func(question int) snowball.Colour) {
 	l.states = l.states[min(len(l.states), oldest-l.oldest):]
 	l.oldest = oldest
 	for question := oldest + len(l.states); question <= newest; question++ {
-		l.states = append(l.states, snowball.State{Preferred: start(question)})
+		l.states = append(l.states, stand{State: snowball.State{Preferred: start(question)}})
 	}
 }
 
@@ -55,11 +62,11 @@ func (l *ledger) reply() []byte {
 	return reply
 }
 
-// record counts a poll for each question that is not final, and passes on those that become so.
+// record counts a poll for each question that is not decided, and passes on those that become so.
 func (l *ledger) record(votes []peersample.Vote, decided func(question int, colour snowball.Colour)) {
 	for i := range l.states {
 		state, question := &l.states[i], l.oldest+i
-		if state.Final {
+		if state.decided {
 			continue
 		}
 		var tally snowball.Tally
@@ -67,7 +74,7 @@ func (l *ledger) record(votes []peersample.Vote, decided func(question int, colo
 			tally.Add(voteOn(question, votes[k].Reply))
 		}
 		state.Record(tally)
-		if state.Final {
+		if state.decided = state.Steady(); state.decided {
 			decided(question, state.Preferred)
 		}
 	}

@@ -25,9 +25,10 @@ to try a failure: the rest go on.
 
 Each daemon has a voter beside it. The built-in one answers polls with a zero byte,
 and signs a vote on the UDP port that the daemon publishes. To run your own, give
-its command after "--". In its arguments {api} becomes the daemon's API and {listen}
-its IP:PORT. With --polls it starts once the daemon serves. Without, it must listen
-on that IP, and print a line with "--service-port N --service-key HEX".`,
+its command after "--". In its arguments {api} becomes the daemon's API, {listen}
+its IP:PORT and {index} its number, from 0. With --polls it starts once the daemon
+serves. Without, it must listen on that IP, and print a line with
+"--service-port N --service-key HEX".`,
 		Example: "  peersample-lab devnet --polls -- bin/snowball -api {api}\n" +
 			"  peersample-lab devnet -- bin/snowball -libp2p -api {api} -listen {listen}",
 		Args: func(cmd *cobra.Command, args []string) error {

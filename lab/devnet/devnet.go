@@ -76,7 +76,9 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls
 		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes,
 	}
 	var v voter
-	start := func() (*programVoter, error) { return startProgramVoter(command, &spec, string(disk)+".voter.log") }
+	start := func() (*programVoter, error) {
+		return startProgramVoter(command, index, &spec, string(disk)+".voter.log")
+	}
 	switch {
 	case len(command) == 0:
 		v, err = startBuiltinVoter(ip)

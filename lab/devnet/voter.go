@@ -98,9 +98,9 @@ type programVoter struct {
 	ended chan struct{}
 }
 
-// startProgramVoter runs a command with {api} and {listen} replaced by the node's.
-func startProgramVoter(command []string, node *machine.Daemon, logPath string) (*programVoter, error) {
-	fill := strings.NewReplacer("{api}", node.API, "{listen}", node.Listen)
+// startProgramVoter runs a command with {index}, {api} and {listen} replaced by the node's.
+func startProgramVoter(command []string, index int, node *machine.Daemon, logPath string) (*programVoter, error) {
+	fill := strings.NewReplacer("{index}", strconv.Itoa(index), "{api}", node.API, "{listen}", node.Listen)
 	v := &programVoter{cmd: exec.Command(command[0]), log: logPath, ended: make(chan struct{})}
 	for _, arg := range command[1:] {
 		v.cmd.Args = append(v.cmd.Args, fill.Replace(arg))

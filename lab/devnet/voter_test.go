@@ -36,17 +36,17 @@ func TestTheBuiltinVoterSignsWithItsServiceKey(t *testing.T) {
 
 func TestAProgramIsToldItsNodeAndSaysWhereItListens(t *testing.T) {
 	for script, fault := range map[string]string{
-		"echo use --service-port {listen} --service-key {api}; sleep 600": "",
-		"echo --service-port 70000 --service-key ab; sleep 600":           "out of range",
+		"echo use --service-port {index}{listen} --service-key {api}; sleep 600": "",
+		"echo --service-port 70000 --service-key ab; sleep 600":                  "out of range",
 		"echo no disk; exit 3": "(exit status 3): no disk",
 	} {
-		v, err := startProgramVoter([]string{"sh", "-c", script}, &machine.Daemon{Listen: "9", API: "6869"}, filepath.Join(t.TempDir(), "log"))
+		v, err := startProgramVoter([]string{"sh", "-c", script}, 4, &machine.Daemon{Listen: "9", API: "6869"}, filepath.Join(t.TempDir(), "log"))
 		if err != nil {
 			t.Fatal(err)
 		}
 		s, err := v.service(t.Context())
 		v.stop()
-		if fault == "" && (err != nil || s.Port != 9 || string(s.Key) != "hi") || fault != "" && (err == nil || !strings.Contains(err.Error(), fault)) {
+		if fault == "" && (err != nil || s.Port != 49 || string(s.Key) != "hi") || fault != "" && (err == nil || !strings.Contains(err.Error(), fault)) {
 			t.Errorf("%s: got %v, %v", script, s, err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/netip"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/policy/keeper"
 )
@@ -47,6 +48,12 @@ type NetworkFileStatus struct {
 	MinSignatures int      `json:"minSignatures"`
 	// Follows says that the node takes newer signed files.
 	Follows bool `json:"follows"`
+	// Text is the whole file, with any signatures. It is empty unless the file names publishers.
+	Text string `json:"text"`
+	// Rotation is the number of the file's list of keys, which each change raises. It is zero if the file gives none.
+	Rotation uint32 `json:"rotation"`
+	// Each of the Timers can publish settings by itself, and can't change keys.
+	Timers []string `json:"timers,omitzero"`
 }
 
 // fileStatus needs the driver's Do.
@@ -60,7 +67,7 @@ func (n *Node) fileStatus() NetworkFileStatus {
 		s.Digest = hex.EncodeToString(f.File.Edition.Digest[:])
 	}
 	if len(f.File.Publishers) > 0 {
-		s.Publishers = append(s.Publishers, f.File.Publishers...)
+		s.Text, s.Publishers = f.File.Text, slices.Clone(f.File.Publishers)
 		s.MinSignatures, s.Follows = f.File.Needed(), !n.config.IgnorePublishers
 	}
 	return s

@@ -56,7 +56,7 @@ func newRoot() *cobra.Command {
 		return fmt.Errorf("%w; see %s --help", err, cmd.CommandPath())
 	})
 	root.AddCommand(newRun(), newCheck(), newSample(), newPoll(), newSetReply(), newStatus(), newCensus(), newReload(), newSetServing(), newSetStandby(), newSetMinPrefixes(), newResetReach())
-	root.AddCommand(newKeygen(), newPubkey(), newSign(), newPublish())
+	root.AddCommand(newKeygen(), newPubkey(), newSign(), newPublish(), newNetwork())
 	root.AddCommand(buildCommands...)
 	for _, command := range root.Commands() {
 		readDecimal(command.Flags())

@@ -3219,7 +3219,13 @@ type NetworkFile struct {
 	// Whether the node takes newer signed files.
 	Follows bool `protobuf:"varint,6,opt,name=follows,proto3" json:"follows,omitempty"`
 	// As StatusResponse.network_serial.
-	Serial        uint32 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint32 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The whole file, with any signatures. Empty unless it names publishers.
+	Text string `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	// The number of its list of keys, which each change raises. Zero if the file gives none.
+	Rotation uint32 `protobuf:"varint,9,opt,name=rotation,proto3" json:"rotation,omitempty"`
+	// Each of these keys can publish settings by itself, and can't change keys.
+	Timers        []string `protobuf:"bytes,10,rep,name=timers,proto3" json:"timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3301,6 +3307,27 @@ func (x *NetworkFile) GetSerial() uint32 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *NetworkFile) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *NetworkFile) GetRotation() uint32 {
+	if x != nil {
+		return x.Rotation
+	}
+	return 0
+}
+
+func (x *NetworkFile) GetTimers() []string {
+	if x != nil {
+		return x.Timers
+	}
+	return nil
 }
 
 type PublishRequest struct {
@@ -3736,7 +3763,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\fmin_prefixes\x18\x01 \x01(\x05R\vminPrefixes\x12*\n" +
 	"\x11min_prefixes_ipv4\x18\x02 \x01(\x05R\x0fminPrefixesIpv4\x12*\n" +
 	"\x11min_prefixes_ipv6\x18\x03 \x01(\x05R\x0fminPrefixesIpv6\"\x18\n" +
-	"\x16SetMinPrefixesResponse\"\xca\x01\n" +
+	"\x16SetMinPrefixesResponse\"\x92\x02\n" +
 	"\vNetworkFile\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x12\n" +
@@ -3746,7 +3773,11 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"publishers\x12%\n" +
 	"\x0emin_signatures\x18\x05 \x01(\x05R\rminSignatures\x12\x18\n" +
 	"\afollows\x18\x06 \x01(\bR\afollows\x12\x16\n" +
-	"\x06serial\x18\a \x01(\rR\x06serial\"S\n" +
+	"\x06serial\x18\a \x01(\rR\x06serial\x12\x12\n" +
+	"\x04text\x18\b \x01(\tR\x04text\x12\x1a\n" +
+	"\brotation\x18\t \x01(\rR\brotation\x12\x16\n" +
+	"\x06timers\x18\n" +
+	" \x03(\tR\x06timers\"S\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +

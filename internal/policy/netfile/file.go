@@ -61,6 +61,8 @@ type File struct {
 	Edition wire.Edition
 	// Signed is the whole signed file, or nil if it is not signed.
 	Signed []byte
+	// Text is the whole file, signed or not.
+	Text string
 	// Targets are the seeds, parsed.
 	Targets []names.Target
 
@@ -87,7 +89,7 @@ func Parse(text []byte) (*File, error) {
 
 // parse takes the two results of Split.
 func parse(body, signed []byte) (*File, error) {
-	f := &File{Signed: signed, Edition: wire.Edition{Digest: unsignedDigest}}
+	f := &File{Signed: signed, Text: string(body), Edition: wire.Edition{Digest: unsignedDigest}}
 	decoder := toml.NewDecoder(bytes.NewReader(body))
 	// A key that a later release has added must not keep a signed floor from this one.
 	if signed == nil {
@@ -101,6 +103,7 @@ func parse(body, signed []byte) (*File, error) {
 	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {
+		f.Text = string(signed)
 		sum := sha256.Sum256(body)
 		copy(f.Edition.Digest[:], sum[:])
 		f.sealed = bytes.Equal(body, seal(bytes.TrimPrefix(body, []byte(Heading))))

@@ -1,0 +1,62 @@
+package netfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// Next returns the file's next version, not signed: its own text, with a higher serial and some keys set.
+func (f *File) Next(values map[string]any) ([]byte, error) {
+	all := map[string]any{"serial": f.Serial + 1}
+	maps.Copy(all, values)
+	return Edit([]byte(f.Text), all)
+}
+
+// Edit sets keys of a file, and takes its signatures off. A nil value removes its key.
+// Comments and order stay, except for a comment inside a list that is replaced.
+func Edit(text []byte, values map[string]any) ([]byte, error) {
+	body, _, err := Split(text)
+	if err != nil {
+		return nil, err
+	}
+	body = sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil)
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if body, err = setKey(body, key, values[key]); err != nil {
+			return nil, fmt.Errorf("%s: %w", key, err)
+		}
+	}
+	_, err = Parse(body)
+	return body, err
+}
+
+func setKey(body []byte, key string, value any) ([]byte, error) {
+	line, marshalErr := toml.Marshal(map[string]any{key: value})
+	start, end, findErr := findKey(body, key)
+	switch {
+	case start == end:
+	case value != nil:
+		line = bytes.TrimSuffix(line, []byte("\n"))
+	case body[end] == '\n':
+		end++
+	}
+	return slices.Concat(body[:start], line, body[end:]), errors.Join(marshalErr, findErr)
+}
+
+// findKey returns where a key and its value stand, or else the end of the text.
+func findKey(body []byte, key string) (start, end int, err error) {
+	var parser unstable.Parser
+	for parser.Reset(body); parser.NextExpression(); {
+		e := parser.Expression()
+		if name := e.Key(); e.Kind == unstable.KeyValue && name.Next() && strings.EqualFold(string(name.Node().Data), key) {
+			return int(e.Raw.Offset), int(e.Raw.Offset + e.Raw.Length), nil
+		}
+	}
+	return len(body), len(body), parser.Error()
+}

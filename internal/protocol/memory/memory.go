@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 )
 
 // Capacity is the most prefixes that a memory holds: more than IPv4 has public /16s.
@@ -58,6 +59,8 @@ type Memory struct {
 	rank     keyed.Hash
 	bar      uint64
 	capacity int
+	// quota is nil without an AS map.
+	quota *quota.Quota
 }
 
 // New returns an empty memory that holds up to capacity prefixes.
@@ -73,11 +76,12 @@ func New(capacity int, random *rand.Rand) *Memory {
 // Len returns the number of prefixes held.
 func (p *Memory) Len() int { return p.table.len }
 
-// Population estimates how many prefixes the held ones stand for. It exceeds
-// Len only after an overflow.
-func (p *Memory) Population() float64 {
-	return float64(p.Len()) * (math.MaxUint64 / float64(p.bar))
-}
+// Population returns how many prefixes a draw is from: none is drawn more than once in so many.
+// It is less than Len where an AS is over its cap, and after an overflow includes those that did not fit.
+func (p *Memory) Population() float64 { return p.weight() * p.standsFor() }
+
+// standsFor estimates how many prefixes there are for each one held.
+func (p *Memory) standsFor() float64 { return math.MaxUint64 / float64(p.bar) }
 
 // Cells returns a number above every cell in use.
 func (p *Memory) Cells() int { return p.table.cells }
@@ -152,14 +156,14 @@ func (p *Memory) hear(key prefix.Key, h prefix.Host, e *entry) (Novelty, Cell) {
 		}
 		e.bits = uint64(key)
 		p.put(e, 0, h)
-		cell = p.table.add(e)
+		cell = p.add(e)
 	case FreePlace:
 		p.put(e, e.count(), h)
-		p.table.save(cell, e)
+		p.save(cell, e)
 	case Crowded:
 		if i := p.weakest(e, h); i < Places {
 			p.put(e, i, h)
-			p.table.save(cell, e)
+			p.save(cell, e)
 		}
 	case Known, Contested:
 	}
@@ -206,10 +210,10 @@ func (p *Memory) Forget(key prefix.Key, h prefix.Host, keepProven bool) bool {
 		e.bits &^= provenBit
 	}
 	if last == 0 {
-		p.table.remove(cell)
+		p.remove(cell)
 		p.relax()
 	} else {
-		p.table.save(cell, &e)
+		p.save(cell, &e)
 	}
 	return wasProven || last == 0
 }
@@ -223,7 +227,7 @@ func (p *Memory) anchor(cell Cell, e *entry, h prefix.Host) {
 	}
 	e.swap(0, i)
 	e.bits |= provenBit
-	p.table.save(cell, e)
+	p.save(cell, e)
 }
 
 func (p *Memory) barred(key prefix.Key) bool {
@@ -241,7 +245,7 @@ func (p *Memory) makeRoom() {
 				for i := range e.count() {
 					p.clear(&e, i)
 				}
-				p.table.remove(cell)
+				p.remove(cell)
 			}
 		}
 	}

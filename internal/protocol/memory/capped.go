@@ -1,0 +1,73 @@
+package memory
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/quota"
+)
+
+// UseMap puts an empty memory under a quota for each AS, unless lookup is nil.
+func (p *Memory) UseMap(lookup func(netip.Addr) uint32) {
+	if lookup != nil {
+		p.quota = quota.New(lookup)
+	}
+}
+
+// SetRequired gives the quota the cap of a node that requires so many prefixes.
+func (p *Memory) SetRequired(required float64) {
+	if p.quota != nil {
+		p.quota.SetCap(max(1, quota.Cap(math.Ceil(required))/p.standsFor()))
+	}
+}
+
+// Draw is Hosts for a cell that was drawn at random. It leaves out the hosts that their AS's quota
+// skips under lot, which must be a fresh random number. If the key is zero, draw another cell.
+func (p *Memory) Draw(cell Cell, lot uint64, hosts []prefix.Host) (prefix.Key, []prefix.Host) {
+	if p.quota == nil {
+		return p.Hosts(cell, hosts)
+	}
+	chance := float64(lot>>11) / (1 << 53)
+	if chance >= p.quota.Weight(int(cell)) {
+		return 0, hosts
+	}
+	key, all := p.Hosts(cell, hosts)
+	kept := slices.DeleteFunc(all[len(hosts):], func(h prefix.Host) bool { return !p.quota.Allows(int(cell), h, chance) })
+	return key, all[:len(hosts)+len(kept)]
+}
+
+// weight returns the number of prefixes held, with each AS counted up to its cap.
+func (p *Memory) weight() float64 {
+	if p.quota == nil {
+		return float64(p.Len())
+	}
+	return float64(p.Len()) - p.quota.Excess()
+}
+
+// changed must follow every change to a cell.
+func (p *Memory) changed(cell Cell) {
+	if p.quota != nil {
+		var e entry
+		p.table.load(cell, &e)
+		_, hosts := p.Hosts(cell, make([]prefix.Host, 0, Places))
+		p.quota.Set(int(cell), hosts, e.proven())
+	}
+}
+
+func (p *Memory) add(e *entry) Cell {
+	cell := p.table.add(e)
+	p.changed(cell)
+	return cell
+}
+
+func (p *Memory) save(cell Cell, e *entry) {
+	p.table.save(cell, e)
+	p.changed(cell)
+}
+
+func (p *Memory) remove(cell Cell) {
+	p.table.remove(cell)
+	p.changed(cell)
+}

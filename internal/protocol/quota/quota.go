@@ -1,0 +1,147 @@
+// Package quota limits the draws that go to one autonomous system, or AS.
+//
+// A cloud rents out addresses in thousands of prefixes, and an attacker wants each to count.
+// So where the memory has more prefixes of an AS than the cap, a draw of one of them stands
+// only by a chance, its weight, and is otherwise made again. The weights of an AS add up to the cap.
+//
+// That holds at every draw, before any host is asked. So nothing can be saved up for
+// later, and no speed, timing or silence takes an AS over its cap.
+package quota
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+const (
+	// capShare is the cap as a part of the prefixes that a node requires, and so the most that an AS gets of its samples.
+	capShare = 1.0 / 40
+	// Anybody can name dead addresses in an honest AS, to spread its weight thin. So the prefixes where
+	// it has the proven host come first, up to provenShare of the cap. The rest lets the others be proven.
+	provenShare = 4.0 / 5
+	// leastCap leaves one proven prefix its whole weight.
+	leastCap = 1 / provenShare
+)
+
+// Cap returns how many prefixes an AS counts for at most, at a node that requires so many.
+func Cap(required float64) float64 { return max(leastCap, capShare*required) }
+
+// system counts the prefixes in which one AS has a host, and those where that host is the proven one.
+type system struct {
+	number           uint32
+	prefixes, proven int32
+}
+
+// weight returns the chance that a draw of one of its prefixes stands.
+func (s *system) weight(limit float64, proven bool) float64 {
+	all, first := float64(s.prefixes), float64(s.proven)
+	if !s.over(limit) {
+		return 1
+	}
+	ofProven := min(1, max(limit/all, provenShare*limit/first))
+	if proven {
+		return ofProven
+	}
+	return (limit - first*ofProven) / (all - first)
+}
+
+// over is never true of AS 0. It stands for all addresses that the map does not know, which have no common owner.
+func (s *system) over(limit float64) bool { return s.number != 0 && float64(s.prefixes) > limit }
+
+// part is one AS's presence in one prefix.
+type part struct {
+	*system
+	isProven bool
+}
+
+// Quota follows a memory, whose size bounds its tables. It is not safe for concurrent use.
+type Quota struct {
+	lookup  func(netip.Addr) uint32
+	limit   float64
+	systems map[uint32]*system
+	// cells has the parts of each of the memory's prefixes.
+	cells [][]part
+	// excess is what Excess returns, unless it is stale.
+	excess float64
+	stale  bool
+}
+
+// New returns the quota of an empty memory. Lookup returns an address's AS, or 0 if that is unknown.
+func New(lookup func(netip.Addr) uint32) *Quota {
+	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]*system{}}
+}
+
+// SetCap sets how many prefixes an AS counts for at most.
+func (q *Quota) SetCap(limit float64) {
+	q.limit, q.stale = limit, q.stale || limit != q.limit
+}
+
+// Set notes the hosts that a cell of the memory now has, and whether the first is proven.
+func (q *Quota) Set(cell int, hosts []prefix.Host, proven bool) {
+	for cell >= len(q.cells) {
+		q.cells = append(q.cells, nil)
+	}
+	for _, p := range q.cells[cell] {
+		q.count(p, -1)
+	}
+	parts := q.cells[cell][:0]
+	for i, host := range hosts {
+		s := q.system(q.lookup(host.Addr()))
+		if !slices.ContainsFunc(parts, func(p part) bool { return p.system == s }) {
+			parts = append(parts, part{s, proven && i == 0})
+			q.count(parts[len(parts)-1], 1)
+		}
+	}
+	q.cells[cell] = parts
+}
+
+func (q *Quota) system(number uint32) *system {
+	if q.systems[number] == nil {
+		q.systems[number] = &system{number: number}
+	}
+	return q.systems[number]
+}
+
+func (q *Quota) count(p part, change int32) {
+	wasOver := p.over(q.limit)
+	p.prefixes += change
+	if p.isProven {
+		p.proven += change
+	}
+	q.stale = q.stale || wasOver || p.over(q.limit)
+	if p.prefixes == 0 {
+		delete(q.systems, p.number)
+	}
+}
+
+// Weight returns the chance that a draw of a cell stands for any of its hosts. It is 0 for an empty cell.
+func (q *Quota) Weight(cell int) (most float64) {
+	for _, p := range q.cells[cell] {
+		most = max(most, p.weight(q.limit, p.isProven))
+	}
+	return most
+}
+
+// Allows reports whether a draw of a cell stands for one of its hosts. The lot is the draw's
+// own random number, from 0 to under 1. So a cloud in a shared prefix costs its neighbours nothing.
+func (q *Quota) Allows(cell int, host prefix.Host, lot float64) bool {
+	number := q.lookup(host.Addr())
+	return slices.ContainsFunc(q.cells[cell], func(p part) bool {
+		return p.number == number && lot < p.weight(q.limit, p.isProven)
+	})
+}
+
+// Excess returns by how much the weights of all cells fall short of their number.
+func (q *Quota) Excess() float64 {
+	if q.stale {
+		q.excess, q.stale = 0, false
+		for cell, parts := range q.cells {
+			if len(parts) > 0 {
+				q.excess += 1 - q.Weight(cell)
+			}
+		}
+	}
+	return q.excess
+}

@@ -83,7 +83,7 @@ func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, ph
 		switch reason := reasonOf(err); {
 		case err == nil:
 			answered = true
-			h.observer.round(s, asked, received, &round)
+			h.observer.round(s, asked, &round)
 		case reason != "":
 			answered = true
 			h.observer.refusal(s, reason)
@@ -103,13 +103,12 @@ func (h *host) stream(ctx context.Context, c *client.Client, s *subject, period,
 	for answered := false; h.sleepUntil(ctx, (h.clock()-phase).Truncate(period)+period+phase); {
 		source, next := &trueClock{Client: c}, uint64(0)
 		for event, err := range peersample.WhenDue(ctx, source, request, nil) {
-			received := h.clock()
 			switch reason := reasonOf(event.Refusal); {
 			case err == nil && event.Refusal == nil:
 				answered = true
 				h.vitals.missed.Add(source.cameInTime(cmp.Or(next, event.Number), event.Number))
 				next = event.Number + 1
-				h.observer.round(s, received-time.Since(event.DueAt), received, &event.Round)
+				h.observer.round(s, h.clock()-time.Since(event.DueAt), &event.Round)
 			case reason != "":
 				answered, next = true, 0
 				h.observer.refusal(s, reason)

@@ -42,9 +42,11 @@ type observer struct {
 	pointers      []*core.Peer
 }
 
-// subject is one process of a node. Only stopping may be used without the observer's lock.
+// subject is one process of a node. Only stopping and holding may be used without the observer's lock.
 type subject struct {
 	stopping atomic.Bool
+	// holding says that its client has a reply that the judge has yet to see.
+	holding  atomic.Bool
 	addr     prefix.Host
 	tap      *tap
 	recorder *check.Recorder
@@ -132,7 +134,7 @@ func (o *observer) up(node int, tap *tap, how check.Start) *subject {
 func (o *observer) leave(s *subject, planned bool) {
 	now := o.enter()
 	defer o.mu.Unlock()
-	o.drain(s)
+	o.drain(s, now)
 	delete(o.subjects, s)
 	if planned {
 		s.recorder.Down(now)
@@ -143,7 +145,7 @@ func (o *observer) leave(s *subject, planned bool) {
 func (o *observer) pause(s *subject) {
 	now := o.enter()
 	defer o.mu.Unlock()
-	o.drain(s)
+	o.drain(s, now)
 	s.paused, s.serving = true, false
 	s.recorder.Pause(now)
 	o.life(s, now, "pause")
@@ -160,7 +162,7 @@ func (o *observer) resume(s *subject) {
 func (o *observer) move(s *subject, node int) {
 	now := o.enter()
 	defer o.mu.Unlock()
-	o.drain(s)
+	o.drain(s, now)
 	next := o.judge.Node(node)
 	s.recorder.MoveTo(now, next)
 	o.life(s, now, "down")
@@ -168,14 +170,29 @@ func (o *observer) move(s *subject, node int) {
 	o.life(s, now, "up")
 }
 
-func (o *observer) round(s *subject, asked, received time.Duration, round *peersample.Round) {
-	peers := round.Peers
+// receive is enter for a client's reply. It returns the time before the wait for the lock, which
+// can take seconds on a full core. Meanwhile tick records nothing later for that subject.
+func (o *observer) receive(s *subject) time.Duration {
+	s.holding.Store(true)
+	defer s.holding.Store(false)
+	received := o.host.clock()
 	o.enter()
+	return received
+}
+
+// round records a round that was asked for or due at a time, and has just come. It counts as received no sooner.
+func (o *observer) round(s *subject, asked time.Duration, round *peersample.Round) {
+	received := o.receive(s)
 	defer o.mu.Unlock()
+	o.record(s, asked, max(asked, received), round)
+}
+
+func (o *observer) record(s *subject, asked, received time.Duration, round *peersample.Round) {
+	peers := round.Peers
 	if received < o.thawed-stallLimit/2 {
 		return // the client itself was frozen with the round in its hands
 	}
-	o.drain(s)
+	o.drain(s, received)
 	o.peers, o.pointers = o.peers[:0], o.pointers[:0]
 	for i := range peers {
 		o.peers = append(o.peers, core.Peer{Host: prefix.From(peers[i].Addr), Key: sign.Key(peers[i].ID)})
@@ -193,9 +210,9 @@ func (o *observer) round(s *subject, asked, received time.Duration, round *peers
 }
 
 func (o *observer) refusal(s *subject, reason string) {
-	now := o.enter()
+	now := o.receive(s)
 	defer o.mu.Unlock()
-	o.drain(s)
+	o.drain(s, now)
 	s.serving, s.last = false, max(s.last, now)
 	s.recorder.Refusal(s.last, reason)
 	if o.trace != nil {
@@ -205,7 +222,7 @@ func (o *observer) refusal(s *subject, reason string) {
 
 // failure notes a request that got neither a round nor a refusal.
 func (o *observer) failure(s *subject, err error) {
-	now := o.enter()
+	now := o.receive(s)
 	defer o.mu.Unlock()
 	s.last = max(s.last, now)
 	s.recorder.Failure(s.last)
@@ -224,13 +241,18 @@ func (o *observer) bill(s *subject, due machine.Usage) {
 	s.recorder.Usage(due.CPU, due.MaxRSS)
 }
 
-// drain empties the subject's tap.
-func (o *observer) drain(s *subject) {
-	s.tap.handshakes.drain(func(h *handshake) {
+// drain empties the subject's tap, but for handshakes after a time. Those would move
+// the subject's clock past a reply of that time, and could vouch for a stale peer of it.
+func (o *observer) drain(s *subject, until time.Duration) {
+	s.tap.handshakes.drainWhile(func(h *handshake) bool {
+		if h.at > until {
+			return false
+		}
 		s.recorder.Handshake(h.at, h.Handshake)
 		if s.last = max(s.last, h.at); o.trace != nil {
 			o.trace.Handshake(s.last, s.addr, h.Peer, h.Sent)
 		}
+		return true
 	})
 	s.tap.traffic.drain(func(t *measure.Traffic) { s.recorder.AddTraffic(*t) })
 	s.tap.strays.drain(func(p *stray) { s.recorder.Unowned(p.to, p.bytes) })
@@ -249,7 +271,9 @@ func (o *observer) tick() Progress {
 	p := o.progress
 	p.Elapsed, p.Duration = now, o.world.Duration
 	for s := range o.subjects {
-		o.drain(s) // its client may be waiting
+		if !s.holding.Load() {
+			o.drain(s, now) // its client may be waiting
+		}
 		if p.Up++; s.serving {
 			p.Serving++
 		}

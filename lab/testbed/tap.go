@@ -79,9 +79,14 @@ func (r *ring[T, Array]) put(value T) bool {
 
 // drain passes every waiting value to use, oldest first.
 func (r *ring[T, Array]) drain(use func(*T)) {
-	end := r.written.Load()
-	for at := r.read.Load(); at < end; at++ {
-		use(&r.values[at%uint64(len(r.values))])
+	r.drainWhile(func(value *T) bool { use(value); return true })
+}
+
+// drainWhile stops at the first value that take declines, and leaves that one waiting.
+func (r *ring[T, Array]) drainWhile(take func(*T) bool) {
+	at, end := r.read.Load(), r.written.Load()
+	for at < end && take(&r.values[at%uint64(len(r.values))]) {
+		at++
 	}
-	r.read.Store(end)
+	r.read.Store(at)
 }

@@ -76,11 +76,10 @@ func (o *observer) poll(s *subject, deadline time.Duration, result *peersample.P
 	for i := range result.Votes {
 		round.Peers = append(round.Peers, result.Votes[i].Peer)
 	}
-	judged := max(deadline, o.host.clock())
-	o.round(s, judged, judged, &round)
-
-	now := o.enter()
+	now := o.receive(s)
 	defer o.mu.Unlock()
+	judged := max(deadline, now)
+	o.record(s, judged, judged, &round)
 	for i := range result.Votes {
 		vote := &result.Votes[i]
 		s.recorder.Vote(o.voting, now, prefix.From(vote.Peer.Addr), vote.Err == nil)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -129,15 +130,13 @@ func (s *side) findStretches() {
 }
 
 func (s *side) findTruth(seconds int) {
-	s.truth = slices.Repeat([]Truth{{Low: 1}}, seconds)
+	s.truth = slices.Repeat([]Truth{{Prefixes: math.MaxInt32, Low: 1}}, seconds)
 	for _, at := range s.stretches {
 		share := float32(at.share())
 		for sec := second(at.From); sec < seconds && sec <= second(at.To+MaxAge); sec++ {
 			t := &s.truth[sec]
 			t.Low, t.High = min(t.Low, share), max(t.High, share)
-			if sec <= second(at.To) {
-				t.Prefixes = int32(at.reach)
-			}
+			t.Prefixes = min(t.Prefixes, int32(at.reach))
 		}
 	}
 }

@@ -134,6 +134,7 @@ func TestStartServesWithinAMinuteOfItsStartOrOfASlowLaunch(t *testing.T) {
 	} {
 		d := newIdeal(c.w)
 		d.tamper = func(node int, t time.Duration, a *act) {
+			a.fresh = true
 			a.refuse = t < c.w.FloorMet && node > 0 || t < c.serves && node == 0
 		}
 		s := summarize(t, c.w, d.part(0, 1, scenario.SeedsPerNode))

@@ -81,7 +81,7 @@ type life struct {
 }
 
 func newLife(n *Node) life {
-	var l life
+	l := life{pace: pace{asked: n.rate()}}
 	for i := range n.Exposures {
 		e := &n.Exposures[i]
 		l.changes = append(l.changes, change{e.From, e, true}, change{e.To, e, false})

@@ -14,17 +14,25 @@ import (
 
 // deal measures clients whose every sample is a fresh draw, or else the one of period rounds before.
 func deal(prefixes, period int) measure.Comparison {
-	w := flatWorld(160, 2*time.Minute)
+	totals := dealRounds(160, prefixes, 2, func(dealt [][]uint64) []uint64 {
+		if n := len(dealt); period > 0 && n/period%4 > 0 {
+			return dealt[n-period]
+		}
+		return nil
+	})
+	return totals.Independence().All
+}
+
+// dealRounds measures a quarter of the nodes. Each round starts with what repeat takes from the earlier ones.
+func dealRounds(nodes, prefixes int, seed uint64, repeat func(dealt [][]uint64) []uint64) measure.RoundTotals {
+	w := flatWorld(nodes, 2*time.Minute)
 	var totals measure.RoundTotals
 	for node := 0; node < len(w.Nodes); node += 4 {
 		w.Nodes[node].Truth = slices.Repeat([]Truth{{Prefixes: int32(prefixes)}}, w.seconds())
-		r, rng := newRounds(w, node), rand.New(rand.NewPCG(2, uint64(node)))
+		r, rng := newRounds(w, node), rand.New(rand.NewPCG(seed, uint64(node)))
 		var dealt [][]uint64
 		for t := time.Duration(0); t < w.Duration; t += tick {
-			var round []uint64
-			if n := len(dealt); period > 0 && n/period%4 > 0 {
-				round = dealt[n-period]
-			}
+			round := slices.Clone(repeat(dealt))
 			for len(round) < RoundSize {
 				if p := uint64(1<<56 + rng.IntN(prefixes)); !slices.Contains(round, p) {
 					round = append(round, p)
@@ -34,7 +42,7 @@ func deal(prefixes, period int) measure.Comparison {
 			r.Add(t, round, prefixes, &totals)
 		}
 	}
-	return totals.Independence().All
+	return totals
 }
 
 func TestIndependenceTellsRepeatedRoundsFromFreshOnes(t *testing.T) {

@@ -34,7 +34,7 @@ func FromPlan(p *plan.Plan) *World {
 		n := &p.Nodes[i]
 		w.Nodes[i] = Node{
 			Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable() || n.NoClient, NoClient: n.NoClient, Slow: n.Link.Poor(),
-			Seed: i < p.Founders, Greedy: n.RoundsPerSecond > p.Scenario.Clients.RoundsPerSecond,
+			Rate: n.RoundsPerSecond * scenario.RoundSize, Seed: i < p.Founders, Greedy: n.RoundsPerSecond > p.Scenario.Clients.RoundsPerSecond,
 		}
 	}
 	for i, f := range p.Scenario.Faults {

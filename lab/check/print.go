@@ -18,7 +18,7 @@ func (s *Summary) Print(w io.Writer) {
 		if v.Outcome == Broken || v.Outcome == Halted {
 			outcome = strings.ToUpper(outcome)
 		}
-		fmt.Fprintf(w, "  %-9s %-11s %s\n", v.Promise, outcome, v.Detail)
+		fmt.Fprintf(w, "  %-12s %-11s %s\n", v.Promise, outcome, v.Detail)
 	}
 	fmt.Fprintf(w, "\n  flood delivered %.0fx; %.2f%% of samples had left; %.2f packets and %.0f bytes sent a sample\n",
 		s.FloodRatio, 100*s.DeadSampleShare, s.Cost.PacketsPerSample, s.Cost.BytesPerSample)

@@ -128,8 +128,8 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	tally := r.judge.borrow()
 	defer r.judge.giveBack(tally)
 
-	// Age is judged by the true time, even of a reply that comes after the end.
-	bad, dead := r.inspect(tally, max(t, now), second(now), peers)
+	// Age is judged by the true time, even of a reply that comes after the end or is reported late.
+	bad, dead := r.inspect(tally, t, second(now), peers)
 	r.repeats.check(now, tally.prefixes)
 	r.samples += uint64(len(peers))
 	r.starts.Served(now, len(peers), bad)

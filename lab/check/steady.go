@@ -1,13 +1,20 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"time"
 )
 
-// paceSeconds is the window of the sample rate.
-const paceSeconds = 10
+const (
+	// paceSeconds is the window of the sample rate.
+	paceSeconds = 10
+	// edgeJitter is how far a round may be pushed over the window's edge.
+	edgeJitter = 250 * time.Millisecond
+)
+
+func (n *Node) rate() int { return cmp.Or(n.Rate, MinRate) }
 
 // Pace is a node's lowest rate of samples while it served.
 type Pace struct {
@@ -20,6 +27,8 @@ type Pace struct {
 // It judges every paceSeconds whole seconds, and the whole stretch, so that a
 // small lasting shortfall shows too.
 type pace struct {
+	// asked is the client's samples a second.
+	asked   int
 	lowest  Pace
 	serving bool
 	// from is the stretch's first whole second, and open the one being filled.
@@ -31,7 +40,7 @@ type pace struct {
 
 func (p *pace) add(t time.Duration, samples int) {
 	if !p.serving {
-		*p = pace{lowest: p.lowest, serving: true, from: second(t) + 1, open: second(t)}
+		*p = pace{asked: p.asked, lowest: p.lowest, serving: true, from: second(t) + 1, open: second(t)}
 	}
 	p.slideTo(second(t))
 	p.filling += samples
@@ -61,8 +70,8 @@ func (p *pace) judge(samples, from, to int) {
 	if to-from < paceSeconds {
 		return
 	}
-	// Jitter can push one round over the window's edge.
-	if due := MinRate * (to - from); samples < due && samples+RoundSize >= due {
+	overEdge := max(RoundSize, p.asked/int(time.Second/edgeJitter))
+	if due := p.asked * (to - from); samples < due && samples+overEdge >= due {
 		samples = due
 	}
 	if rate := float64(samples) / float64(to-from); p.lowest.To == 0 || rate < p.lowest.Rate {
@@ -72,12 +81,16 @@ func (p *pace) judge(samples, from, to int) {
 
 func (s *Summary) judgeSteady(r *run) Verdict {
 	v := verdict{run: r, promise: "steady"}
-	lowest := math.Inf(1)
+	lowest, need := math.Inf(1), 0
 	for _, row := range r.rows {
 		s.Interruptions += row.Life.Interruptions
 		if p := row.Life.Pace; p.To > 0 {
-			if lowest = min(lowest, p.Rate); p.Rate < MinRate {
-				v.fail("slow", row.Node, wholeSeconds(p.From, p.To), -p.Rate, "served %.2f samples a second in %ds..%ds (need 80)", p.Rate, p.From, p.To)
+			asked := r.world.Nodes[row.Node].rate()
+			if p.Rate < lowest {
+				lowest, need = p.Rate, asked
+			}
+			if p.Rate < float64(asked) {
+				v.fail("slow", row.Node, wholeSeconds(p.From, p.To), -p.Rate, "served %.2f samples a second in %ds..%ds (need %d)", p.Rate, p.From, p.To, asked)
 			}
 		}
 		if b := row.Life.Unexcused; b.Count > 0 {
@@ -109,7 +122,7 @@ func (s *Summary) judgeSteady(r *run) Verdict {
 		return v.close(false, "no node served for 10s")
 	}
 	s.MinSamplesPerSecond = lowest
-	return v.close(true, fmt.Sprintf("slowest node %.1f samples a second (need 80), %d refusals outside faults", lowest, s.UnexcusedRefusals))
+	return v.close(true, fmt.Sprintf("slowest node %.1f samples a second (need %d), %d refusals outside faults", lowest, need, s.UnexcusedRefusals))
 }
 
 // findHalts lists the times at which most requests were refused, apart from a

@@ -135,7 +135,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		FailedCalls: r.totals.FailedCalls, SlowRounds: r.totals.SlowRounds,
 		DeadSampleShare: measure.Ratio(r.totals.Dead, r.totals.Samples),
 		Splits:          r.splitSides(), Evenness: r.evenness(), Rounds: r.roundRows(), OverTime: r.overTime(),
-		Outside: w.Outside, Floor: w.Floor, Reach: r.reach(), Independence: r.totals.Independence.Independence(),
+		Outside: w.Outside, Floor: w.Floor, Reach: r.reach(),
 	}
 	if w.FloorMet < r.end {
 		s.FloorMet = new(w.FloorMet.Seconds())
@@ -151,6 +151,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 		}
 	}
 	s.Verdicts = []Verdict{s.judgeFair(r), s.judgeVerified(r), s.judgeSteady(r), s.judgeRecovers(r)}
+	s.addIndependence(r)
 	s.addVoting(r)
 	s.withholdIfUnhealed(r)
 	s.withholdIfOutside(w)

@@ -37,6 +37,8 @@ type act struct {
 	reason       string
 	// frozen keeps the view as it is, and silent reseeds it with no handshake.
 	frozen, silent bool
+	// fresh draws every sample anew, so that rounds are independent.
+	fresh bool
 	// shun is an address that is never seated.
 	shun prefix.Host
 	edit func(round []*core.Peer)
@@ -132,6 +134,10 @@ func (d *ideal) play(j *Judge, node int) {
 			case !a.skip:
 				for round = round[:0]; len(round) < RoundSize; {
 					p := slots[rng.IntN(len(slots))]
+					if a.fresh {
+						p = d.draw(rng, t, n.Host, &a)
+						r.Handshake(t, Handshake{Peer: p.Host, Key: p.Key, Sent: t - tick})
+					}
 					if !slices.ContainsFunc(round, func(q *core.Peer) bool { return d.world.Rules.Of(p.Host) == d.world.Rules.Of(q.Host) }) {
 						round = append(round, p)
 					}

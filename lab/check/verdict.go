@@ -24,7 +24,7 @@ const (
 
 // Verdict is the judgement of one promise.
 type Verdict struct {
-	// Promise is "fairness", "verified", "steady" or "recovery".
+	// Promise is "fairness", "verified", "steady", "recovery", "independence" or "agreement".
 	Promise string  `json:"promise"`
 	Outcome Outcome `json:"outcome"`
 	Detail  string  `json:"detail"`
@@ -42,7 +42,7 @@ const (
 	shownHosts = 3
 )
 
-// Failure is one node's breach of a promise.
+// Failure is one node's breach of a promise. That of a whole run names no node.
 type Failure struct {
 	Kind string `json:"kind"`
 	Node string `json:"node"`

@@ -1,5 +1,5 @@
 // Package check judges a run of the simulator or the testbed against the four
-// promises, from what clients received and what the emulated network saw.
+// promises and the independence of rounds, from what clients received and what the emulated network saw.
 //
 // A driver describes the run as a [World], feeds each node's events to its
 // [Recorder], takes a [Part] from each host's [Judge], and hands the parts to
@@ -28,7 +28,7 @@ const (
 	FairWindow = 5 * time.Minute
 	// MaxAge is the oldest that a sample's challenge may be.
 	MaxAge = 30 * time.Second
-	// MinRate is the fewest samples a second.
+	// MinRate is the samples a second that a usual client asks for.
 	MinRate = 80
 	// MinPeers is the fewest distinct prefixes with which a node may serve.
 	MinPeers = 8
@@ -108,6 +108,8 @@ type Node struct {
 	Unreachable, NoClient bool
 	// Slow nodes have a poor link.
 	Slow bool
+	// Rate is how many samples a second its client asks for. Zero means MinRate.
+	Rate int
 	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.
 	Seed, Greedy bool
 	// Truth says for each second what it could reach. Nodes share it.
@@ -135,7 +137,7 @@ type Exposure struct {
 
 // Truth is what a node could reach in one second.
 type Truth struct {
-	// Prefixes is how many would answer it.
+	// Prefixes is the fewest that would have answered it over the last MaxAge.
 	Prefixes int32
 	// Low and High bound its reach over the last MaxAge, which its proofs may rest on.
 	Low, High float32

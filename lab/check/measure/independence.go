@@ -38,7 +38,8 @@ type RoundCounts struct {
 	// independent draws give on average, and Narrowest is the least of them.
 	Windows, Breadth, Narrowest uint64
 	// Streaks counts, over all windows, the votes in which every round was lucky.
-	Streaks uint64
+	// They come in clumps, so their variance is Squares: the sum over the votes of each one's count, squared.
+	Streaks, Squares uint64
 }
 
 func (c *RoundCounts) add(o RoundCounts) {
@@ -46,7 +47,7 @@ func (c *RoundCounts) add(o RoundCounts) {
 		c.Narrowest = o.Narrowest
 	}
 	c.Rounds, c.Echoes, c.Streaks = c.Rounds+o.Rounds, c.Echoes+o.Echoes, c.Streaks+o.Streaks
-	c.Windows, c.Breadth = c.Windows+o.Windows, c.Breadth+o.Breadth
+	c.Windows, c.Breadth, c.Squares = c.Windows+o.Windows, c.Breadth+o.Breadth, c.Squares+o.Squares
 }
 
 // RoundPair holds the counts of real rounds, and of independent draws in their place.
@@ -122,6 +123,8 @@ type history struct {
 	// came before, up to streakRounds. lucky has a bit for each vote.
 	gaps  [streakRounds][roundSize]uint8
 	lucky [streakRounds][ballotWords]uint64
+	// streaks counts those of each vote.
+	streaks [ballotWords][64]uint32
 }
 
 // appearances has bit k set if a prefix came k rounds before its last.
@@ -160,7 +163,11 @@ func (h *history) add(round []uint64, expected float64) RoundCounts {
 		for i := range h.lucky {
 			all &= h.lucky[i][word]
 		}
-		c.Streaks += uint64(bits.OnesCount64(all))
+		for ; all != 0; all &= all - 1 {
+			count := &h.streaks[word][bits.TrailingZeros64(all)]
+			c.Streaks, c.Squares = c.Streaks+1, c.Squares+2*uint64(*count)+1
+			*count++
+		}
 	}
 	return c
 }
@@ -211,8 +218,7 @@ func (h *history) vote(round []uint64) (lucky [ballotWords]uint64) {
 	return lucky
 }
 
-// Independence compares ordinary clients' rounds with independent draws. It is
-// published, not judged.
+// Independence compares ordinary clients' rounds with independent draws.
 type Independence struct {
 	All Comparison `json:"all"`
 	// Early is the first minute of each stretch of serving, from its first round on.
@@ -236,9 +242,10 @@ type RoundFigures struct {
 	// Echoes is the share of rounds that share over half with one of the 127 before.
 	Echoes float64 `json:"rounds_sharing_over_half"`
 	// Streak is the chance that 20 rounds in a row each get 15 of 20 when 75% vote yes.
-	// Its error follows from Streaks, the number that were seen, which come in clumps.
-	Streak  float64 `json:"lucky_streak_chance"`
-	Streaks uint64  `json:"lucky_streaks_seen"`
+	// Streaks is the number that were seen, and StreaksError its standard error.
+	Streak       float64 `json:"lucky_streak_chance"`
+	Streaks      uint64  `json:"lucky_streaks_seen"`
+	StreaksError float64 `json:"lucky_streaks_error"`
 }
 
 // Independence returns the figures, or nil if no client had enough rounds in a row.
@@ -249,7 +256,7 @@ func (t *RoundTotals) Independence() *Independence {
 	figures := func(c RoundCounts) RoundFigures {
 		return RoundFigures{
 			Ratio(c.Breadth, c.Windows) * breadthUnit, float64(c.Narrowest) * breadthUnit,
-			Ratio(c.Echoes, c.Rounds), Ratio(c.Streaks, c.Windows*ballotWords*64), c.Streaks,
+			Ratio(c.Echoes, c.Rounds), Ratio(c.Streaks, c.Windows*ballotWords*64), c.Streaks, math.Sqrt(float64(c.Squares)),
 		}
 	}
 	compare := func(p RoundPair) Comparison {

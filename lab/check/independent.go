@@ -1,0 +1,45 @@
+package check
+
+import (
+	"fmt"
+	"math"
+)
+
+const (
+	// leastBreadth is the share of independent draws' prefixes that 20 rounds in a row must hold.
+	leastBreadth = 0.98
+	// mostStreaks bounds the lucky streaks, as a multiple of those of independent draws.
+	mostStreaks = 1.15
+	// mostEchoes bounds the share of rounds that have over half of an earlier one, beyond those that independent draws give.
+	mostEchoes = 1.0 / 200
+	// Streaks and echoes are rare, so a count breaks its bound only by so many standard errors.
+	beyondChance = 3
+	// fewestWindows of 20 rounds give their breadth to within a third of a point.
+	fewestWindows = 2000
+)
+
+// addIndependence compares the clients' rounds with independent draws, if enough were measured.
+func (s *Summary) addIndependence(r *run) {
+	s.Independence = r.totals.Independence.Independence()
+	if r.totals.Independence.All.Real.Windows < fewestWindows {
+		return
+	}
+	v := verdict{run: r, promise: "independence"}
+	fail := func(kind, format string, args ...any) {
+		v.failures = append(v.failures, Failure{Kind: kind, To: r.end.Seconds(), Text: fmt.Sprintf(format, args...)})
+	}
+	got, ideal := s.Independence.All.Real, s.Independence.All.Ideal
+	if got.MeanBreadth < leastBreadth {
+		fail("narrow", "20 rounds in a row held %.1f%% of the prefixes of independent draws (need %.0f%%)", 100*got.MeanBreadth, 100*leastBreadth)
+	}
+	expected := max(1, float64(ideal.Streaks))
+	streaks, chance := float64(got.Streaks)/expected, beyondChance*math.Hypot(got.StreaksError, mostStreaks*ideal.StreaksError)/expected
+	if streaks > mostStreaks+chance {
+		fail("streaks", "lucky streaks were %.2f±%.2f times as common as with independent draws (limit %.2f)", streaks, chance, mostStreaks)
+	}
+	if got.Echoes-ideal.Echoes > mostEchoes+beyondChance*math.Sqrt(2*ideal.Echoes/float64(s.Independence.All.Rounds)) {
+		fail("echoes", "%.2f%% of rounds shared over half with an earlier one, against %.2f%% of independent ones (limit %.1f points more)", 100*got.Echoes, 100*ideal.Echoes, 100*mostEchoes)
+	}
+	s.Verdicts = append(s.Verdicts, v.close(true, fmt.Sprintf("20 rounds hold %.1f%% of independent draws' prefixes (need %.0f%%), lucky streaks %.2f±%.2f times theirs (limit %.2f)",
+		100*got.MeanBreadth, 100*leastBreadth, streaks, chance, mostStreaks)))
+}

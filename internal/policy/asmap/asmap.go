@@ -5,11 +5,13 @@
 // tree would take several times the memory in every node.
 //
 // The format has no checksum. Damage to the program's structure is refused,
-// but a changed digit inside an AS number cannot be seen.
+// but a changed digit inside an AS number shows only in [Map.SHA256].
 package asmap
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"net/netip"
@@ -22,6 +24,7 @@ const MaxSize = 16 << 20
 // Map tells which autonomous system announces an address. It is safe for concurrent use.
 type Map struct {
 	code program
+	sum  [sha256.Size]byte
 	// shortcuts says where the lookup of an IPv4 address stands after its first shortcutBits.
 	shortcuts [1 << shortcutBits]cursor
 }
@@ -56,12 +59,15 @@ func Parse(data []byte) (*Map, error) {
 	if err := validate(code); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	m := &Map{code: code}
+	m := &Map{code: code, sum: sha256.Sum256(data)}
 	for top := range m.shortcuts {
 		m.shortcuts[top], _ = code.run(cursor{}, 0, 0xffff<<32|uint64(top)<<(32-shortcutBits), addressBits-32+shortcutBits)
 	}
 	return m, nil
 }
+
+// SHA256 returns the hash of the map's file, as sha256sum prints it.
+func (m *Map) SHA256() string { return hex.EncodeToString(m.sum[:]) }
 
 // Lookup returns the AS number of addr, or 0 if the map does not know it.
 func (m *Map) Lookup(addr netip.Addr) uint32 {

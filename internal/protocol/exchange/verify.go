@@ -29,7 +29,9 @@ type Peer struct {
 	Key   sign.Key
 	// ServicePort is zero if the peer names none.
 	ServicePort uint16
-	ServiceKey  string
+	// AS is the host's autonomous system, or zero if no map knows it.
+	AS         uint32
+	ServiceKey string
 }
 
 // verifier holds answers until their signatures are checked. There is at most
@@ -101,6 +103,6 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 			x.Counters.DuplicateKey++
 		}
 	}
-	a.Peer.Prefix = x.Rules.Of(a.Host)
+	a.Peer.Prefix, a.Peer.AS = x.Rules.Of(a.Host), x.Rules.ASOf(a.Host)
 	x.settle(i, &a.Reply)
 }

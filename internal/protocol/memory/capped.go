@@ -9,10 +9,14 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/quota"
 )
 
-// UseMap puts an empty memory under a quota for each AS, unless lookup is nil.
+// UseMap puts the draws under a quota for each AS, or under none if lookup is nil. Call SetRequired next.
 func (p *Memory) UseMap(lookup func(netip.Addr) uint32) {
+	p.quota = nil
 	if lookup != nil {
 		p.quota = quota.New(lookup)
+	}
+	for cell := range p.Cells() {
+		p.changed(Cell(cell))
 	}
 }
 
@@ -36,6 +40,31 @@ func (p *Memory) Draw(cell Cell, lot uint64, hosts []prefix.Host) (prefix.Key, [
 	key, all := p.Hosts(cell, hosts)
 	kept := slices.DeleteFunc(all[len(hosts):], func(h prefix.Host) bool { return !p.quota.Allows(int(cell), h, chance) })
 	return key, all[:len(hosts)+len(kept)]
+}
+
+// PerRound returns the most peers of one AS that a round may hold. A round takes each prefix once, so
+// in a small network a large round would otherwise gather every prefix that a cloud has in the view.
+func (p *Memory) PerRound() int {
+	if p.quota == nil {
+		return math.MaxInt
+	}
+	return int(p.quota.Cap() * p.standsFor())
+}
+
+// Capped returns the ASes that are over their cap, in order.
+func (p *Memory) Capped() []uint32 {
+	if p.quota == nil {
+		return nil
+	}
+	return p.quota.Capped()
+}
+
+// cappedAS returns a host's AS if that is over its cap, or else zero.
+func (p *Memory) cappedAS(h prefix.Host) uint32 {
+	if p.quota == nil {
+		return 0
+	}
+	return p.quota.CappedAS(h)
 }
 
 // weight returns the number of prefixes held, with each AS counted up to its cap.

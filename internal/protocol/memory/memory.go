@@ -253,7 +253,7 @@ func (p *Memory) makeRoom() {
 
 // relax lifts the bar once everything would fit again.
 func (p *Memory) relax() {
-	if p.bar != math.MaxUint64 && p.Population() < float64(p.capacity)*relaxedShare {
+	if p.bar != math.MaxUint64 && float64(p.Len())*p.standsFor() < float64(p.capacity)*relaxedShare {
 		p.bar = math.MaxUint64
 	}
 }

@@ -67,8 +67,9 @@ func (o Order) Compare(a, b prefix.Host) int {
 // none. The order is the memory's own and never changes, so what a prefix keeps does
 // not depend on how often or how lately its hosts were heard of.
 //
-// An address's second port goes first, then a subnet's second address, and then the
-// worst subnet. The first place is safe.
+// An address's second port goes first, then a subnet's second address, then a capped AS's second
+// subnet, and then the worst subnet. The first place is safe. A cloud that could take every place
+// would put the whole prefix under its quota, and so lower the count of live prefixes.
 func (p *Memory) weakest(e *entry, h prefix.Host) int {
 	order := Order{Seed: p.rank}
 	var (
@@ -76,20 +77,21 @@ func (p *Memory) weakest(e *entry, h prefix.Host) int {
 		subnets [Places + 1]uint64
 		// surplus is how closely a better-ranked host resembles each.
 		surplus [Places + 1]level
+		capped  [Places + 1]uint32
 	)
 	for i := range hosts {
 		hosts[i] = h
 		if i < Places {
 			hosts[i] = p.host(e, i)
 		}
-		subnets[i] = order.Rank(hosts[i])
+		subnets[i], capped[i] = order.Rank(hosts[i]), p.cappedAS(hosts[i])
 		for j := range i {
-			if at := levelOf(hosts[i], hosts[j]); at != bySubnet {
+			if at := levelOf(hosts[i], hosts[j]); at != bySubnet || capped[i] != 0 && capped[i] == capped[j] {
 				worse := i
 				if j > 0 && order.Compare(hosts[i], hosts[j]) < 0 {
 					worse = j
 				}
-				surplus[worse] = max(surplus[worse], at)
+				surplus[worse] = max(surplus[worse], at+1)
 			}
 		}
 	}

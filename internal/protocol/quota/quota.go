@@ -78,21 +78,50 @@ func (q *Quota) SetCap(limit float64) {
 	q.limit, q.stale = limit, q.stale || limit != q.limit
 }
 
+// Cap returns what SetCap has set.
+func (q *Quota) Cap() float64 { return q.limit }
+
+// Capped returns the ASes that are over the cap, in order.
+func (q *Quota) Capped() (numbers []uint32) {
+	for number, s := range q.systems {
+		if s.over(q.limit) {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+// CappedAS returns a host's AS if that is over the cap, or else zero.
+func (q *Quota) CappedAS(host prefix.Host) uint32 {
+	if s := q.systems[q.lookup(host.Addr())]; s != nil && s.over(q.limit) {
+		return s.number
+	}
+	return 0
+}
+
 // Set notes the hosts that a cell of the memory now has, and whether the first is proven.
 func (q *Quota) Set(cell int, hosts []prefix.Host, proven bool) {
 	for cell >= len(q.cells) {
 		q.cells = append(q.cells, nil)
 	}
-	for _, p := range q.cells[cell] {
-		q.count(p, -1)
-	}
-	parts := q.cells[cell][:0]
+	var parts []part
 	for i, host := range hosts {
 		s := q.system(q.lookup(host.Addr()))
 		if !slices.ContainsFunc(parts, func(p part) bool { return p.system == s }) {
 			parts = append(parts, part{s, proven && i == 0})
-			q.count(parts[len(parts)-1], 1)
 		}
+	}
+	// A flood swaps hosts inside one AS all the time, which must not make each call of Excess count anew.
+	if slices.Equal(parts, q.cells[cell]) {
+		return
+	}
+	// The new parts go first, since an AS is dropped with its last.
+	for _, p := range parts {
+		q.count(p, 1)
+	}
+	for _, p := range q.cells[cell] {
+		q.count(p, -1)
 	}
 	q.cells[cell] = parts
 }

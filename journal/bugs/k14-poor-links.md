@@ -1,6 +1,6 @@
 # Voters on poor links get few votes, and mostly hostile ones
 
-Open. Fixed in be3fdbd for voters whose timeout suits their link. Found in the lab's scenario `voting`.
+A limit, which the threat model states. It was fixed in be3fdbd for voters whose timeout suits their link. Found in the lab's scenario `voting`.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ There are two. A reply can't come within a timeout that is shorter than its roun
 
 A round that is mostly silent keeps its repeats until most peers have replied, up to half its timeout. With 10% loss each way and round trips of 520 to 800 ms, a timeout of 2 s now gets 99% of the votes, where it got 82%.
 
-**What stays open.** No node can bring in a vote before it arrives, and the timeout is the caller's. The result has all 20 places, so a tally against the round's size stays safe. We did not run the scenario again.
+**The limit.** No node can bring in a vote before it arrives, and the timeout is the caller's. The result has all 20 places, so a tally against the round's size stays safe. We did not run the scenario again.
 
 ## Tests
 
-`TestACallerOnAPoorLinkGetsItsVotesIfItWaitsLongEnough` fails without the fix. `TestACallerOnAPoorLinkGetsMostlyHostileVotesAtAShortTimeout` shows the rest, as an expected failure.
+`TestACallerOnAPoorLinkGetsItsVotesIfItWaitsLongEnough` fails without the fix. `TestAShortTimeoutGivesAttackersMoreOfTheVotesButNoMoreOfTheRound` shows the limit, and that the tally stays safe.
 
 ## Not chosen
 

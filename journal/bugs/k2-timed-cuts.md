@@ -1,6 +1,6 @@
 # Timed cuts pass 15% in windows with few samples
 
-Open. It was a known limit, which a tester showed on real daemons.
+A limit of any random sampler, which a tester showed on real daemons. The threat model states it.
 
 ## How it showed
 
@@ -43,4 +43,4 @@ Draws that repeat no prefix would make it rarer. They were not built: the count 
 
 ## Test
 
-`TestShortSpellOfServingCanPassTheBoundByChance` shows it.
+`TestShortSpellsOfServingAreFairButForChance` holds 80 such spells to 13% together, and each to what chance allows.

@@ -10,23 +10,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// The node starts just over its floor, and is cut further from its first round on.
-func TestShortSpellOfServingCanPassTheBoundByChance(t *testing.T) {
-	t.Parallel()
-	var worst share
-	for seed := range uint64(80) {
-		s := newSiege(t, 2000, seed)
-		s.blocked = s.prefixes * 17 / 100
-		s.join(Config{Saved: s.decayedDisk(1)})
-		s.passUntil(true, 5*time.Minute)
-		s.blocked = s.prefixes * 28 / 100
-		if got := s.pass(time.Minute); worst.all == 0 || got.percent() > worst.percent() {
-			worst = got
-		}
-	}
-	knownbug.Shows(t, "k2-timed-cuts", worst.percent() > 15, "%.1f%% of %d samples are hostile", worst.percent(), worst.all)
-}
-
 // One node's 20 minutes stand for the 2 minutes of a network, in which each host of the crowd is due nine samples.
 func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 	t.Parallel()

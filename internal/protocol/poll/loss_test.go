@@ -51,7 +51,7 @@ func newInternet(t *testing.T, slowest time.Duration, loss float64) *internet {
 
 // tally is what a number of polls came to, as shares of the peers that were drawn.
 type tally struct {
-	votes, repeats float64
+	votes, hostile, repeats float64
 	// bias is the hostile share of the votes, less that of the peers.
 	bias float64
 }
@@ -76,7 +76,7 @@ func (w *internet) vote(polls int, timeout time.Duration, change func(round []*n
 			hostileVotes += oneIf(b.isTrueVote() && isHostile(b.peer.Host))
 		}
 	}
-	result := tally{votes / drawn, float64(w.caller.Counters.RepeatedQueries) / drawn, hostileVotes/votes - drawnHostile/drawn}
+	result := tally{votes / drawn, hostileVotes / drawn, float64(w.caller.Counters.RepeatedQueries) / drawn, hostileVotes/votes - drawnHostile/drawn}
 	w.t.Logf("%.2f%% of votes, hostile share %+.2f points, %.1f%% of queries repeated", 100*result.votes, 100*result.bias, 100*result.repeats)
 	return result
 }
@@ -220,9 +220,12 @@ func TestANewMappingInTheMidstOfAPollCostsTheVotesOfFarPeers(t *testing.T) {
 	knownbug.Shows(t, "new-mapping-costs-a-round", got.votes < 1, "%.0f%% of the votes come", 100*got.votes)
 }
 
-func TestACallerOnAPoorLinkGetsMostlyHostileVotesAtAShortTimeout(t *testing.T) {
+// No reply comes before its round trip ends, and attackers are nearest. So only a tally against the round's size is safe.
+func TestAShortTimeoutGivesAttackersMoreOfTheVotesButNoMoreOfTheRound(t *testing.T) {
 	got := newInternet(t, 300*time.Millisecond, 0.1).behindPoorLink(225*time.Millisecond).vote(100, testTimeout, unchanged)
-	knownbug.Shows(t, "k14-poor-links", got.votes < 0.75 && got.bias > 0.05, "%.0f%% of the votes come, and %.0f points too many are hostile", 100*got.votes, 100*got.bias)
+	if got.bias < 0.05 || got.hostile > 0.11 {
+		t.Errorf("%+v", got)
+	}
 }
 
 // behindPoorLink adds a delay to each packet.

@@ -54,7 +54,7 @@ type Config struct {
 	StateDir string
 
 	// NetworkFile is the text of the file that the network publishes, signed or not. It gives
-	// Network, the floor, ASMap, Private and the prefix lengths where those are unset, and its
+	// Network, the floor, ASMap, Private, Family and the prefix lengths where those are unset, and its
 	// seeds are tried beside Seeds. If it names publishers, the node takes each newer file that
 	// they sign from its peers. Such a file replaces the floor, however that was set, and
 	// the publishers, and adds its seeds. Set StateDir, so that it outlasts a restart.
@@ -72,6 +72,9 @@ type Config struct {
 	// fairness, and need Private. For a LAN inside one subnet use 32 and 128, so
 	// that each address counts once.
 	IPv4PrefixBits, IPv6PrefixBits int
+	// Family is "ipv4" or "ipv6" in a network that samples and counts only that address
+	// family. The promises are then about a tenth of its prefixes. The default is "both".
+	Family string
 	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous
 	// system counts for more prefixes than 2.5% of MinPrefixes, or than two,
 	// except that one in up to 16 ranges can count once for each.
@@ -154,6 +157,7 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 		c.Private = c.Private || f.Private
 		c.IPv4PrefixBits = cmp.Or(c.IPv4PrefixBits, f.IPv4Prefix)
 		c.IPv6PrefixBits = cmp.Or(c.IPv6PrefixBits, f.IPv6Prefix)
+		c.Family = cmp.Or(c.Family, f.Family)
 	}
 	return f, nil
 }
@@ -167,9 +171,10 @@ func (c *Config) local() (policy.Local, error) {
 	}
 	seeds, seedErr := parseSeeds(c.Seeds)
 	floor, floorErr := c.floor()
-	rules := prefix.Rules{Private: c.Private, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
+	family, familyErr := prefix.ParseFamily(c.Family)
+	rules := prefix.Rules{Private: c.Private, Family: family, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
 	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Rules: rules}
-	return local, errors.Join(c.checkLimits(), floorErr, seedErr)
+	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr)
 }
 
 func (c *Config) addresses() (listen netip.AddrPort, advertise names.Target, _ error) {

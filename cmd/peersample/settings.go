@@ -74,6 +74,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Network, "network", "", "`NAME` of the network to join (required)")
 	f.StringArrayVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable, or with commas; a founder needs none)")
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
+	f.IntVar(&s.FormerMinPrefixes, "former-min-prefixes", 0, "in a signed file: the floor `N` of nodes that have yet to move to its family")
 	retire(f, "min-prefixes-ipv4", &s.MinPrefixesIPv4)
 	retire(f, "min-prefixes-ipv6", &s.MinPrefixesIPv6)
 	f.Int64Var(&s.PublishersAt, "publishers-at", 0, "the `SERIAL` at which the publishers last changed; a file with other publishers needs a higher one")
@@ -83,6 +84,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
 	f.BoolVar(&s.IgnorePublishers, "ignore-publishers", false, "keep the local network file in force, whatever its publishers sign")
 	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")
+	f.StringVar(&s.Family, "family", "", "sample and count only this address `FAMILY`: ipv4, ipv6 or both (default both)")
 	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
 	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default %d)", prefix.DefaultBits4))
 	f.IntVar(&s.IPv6Prefix, "ipv6-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv6 prefix, 128 for a LAN (default %d)", prefix.DefaultBits6))
@@ -162,6 +164,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		Private:          s.Private,
 		IPv4PrefixBits:   s.IPv4Prefix,
 		IPv6PrefixBits:   s.IPv6Prefix,
+		Family:           s.Family,
 		ASMap:            s.ASMap,
 		CensusASMap:      s.CensusASMap,
 		Advertise:        s.Advertise,
@@ -184,6 +187,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 func (s *settings) fillDefaults() {
 	s.IPv4Prefix = cmp.Or(s.IPv4Prefix, prefix.DefaultBits4)
 	s.IPv6Prefix = cmp.Or(s.IPv6Prefix, prefix.DefaultBits6)
+	s.Family = cmp.Or(strings.ToLower(s.Family), "both")
 	s.Listen = cmp.Or(s.Listen, peersample.DefaultListen)
 	s.DrawsPerSecond = cmp.Or(s.DrawsPerSecond, peersample.DefaultDrawsPerSecond)
 	if s.Private {

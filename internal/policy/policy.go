@@ -70,7 +70,7 @@ func Decide(local *Local, newest *netfile.File) InForce {
 		f.Floors.All = local.Override.Floor
 	case newest.Signed != nil && !local.IgnorePublishers:
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
-		f.Floors.All = newest.MinPrefixes
+		f.Floors.All = newest.FloorFor(local.Rules.Family)
 	}
 	if f.ASMap != nil {
 		f.Rules = f.ASMap.Cap(local.Rules, f.Floors.All)
@@ -99,7 +99,7 @@ func (f *InForce) Published() int {
 	if len(f.File.Publishers) == 0 {
 		return 0
 	}
-	return f.File.MinPrefixes
+	return f.File.FloorFor(f.Rules.Family)
 }
 
 // SameUnit reports whether both count prefixes alike.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/protocol/learn"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -37,6 +38,8 @@ type Settings struct {
 	MinSignatures int      `toml:"min-signatures" reload:"yes"`
 	Seeds         []string `toml:"seeds" reload:"yes"`
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
+	// FormerMinPrefixes is the floor of nodes whose local file names another Family than this one.
+	FormerMinPrefixes int `toml:"former-min-prefixes" reload:"yes"`
 	// ShrunkAt is the serial at which the publishers last accepted a lasting loss.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// PublishersAt is the serial at which they last changed the list of publishers, or how many must sign.
@@ -51,6 +54,8 @@ type Settings struct {
 	Private    bool   `toml:"private"`
 	IPv4Prefix int    `toml:"ipv4-prefix"`
 	IPv6Prefix int    `toml:"ipv6-prefix"`
+	// Family is the address family that counts: ipv4, ipv6 or both, which is the default.
+	Family string `toml:"family"`
 }
 
 // File is a network's file that has been found well formed. It never changes.
@@ -65,6 +70,8 @@ type File struct {
 	Text string
 	// Targets are the seeds, parsed.
 	Targets []names.Target
+	// Counted is Family, parsed.
+	Counted prefix.Family
 
 	signers quorum
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
@@ -101,6 +108,7 @@ func parse(body, signed []byte) (*File, error) {
 	var keysErr error
 	f.signers, keysErr = newQuorum(f.Publishers, f.MinSignatures)
 	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
+	faults = append(faults, f.readFamily())
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {
 		f.Text = string(signed)

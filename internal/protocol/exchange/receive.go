@@ -56,14 +56,20 @@ func (x *Exchange) route(from, local prefix.Host, packet []byte, server Server) 
 	if err := x.network.Parse(packet, p); err != nil {
 		return unreadable(err)
 	}
-	if !x.Admits(from) {
-		if !x.Rules.Private && from.Scope() == prefix.Private {
+	if !x.Rules.Admits(from) {
+		if from.Scope() == prefix.Private {
+			x.Counters.PrivateAddresses++
 			x.Counters.PrivateCallers++
 		}
 		return Inadmissible
 	}
 	if p.Kind.IsReply() {
 		return x.OnReply(from, local, p)
+	}
+	// A caller in a family that the node does not call is never remembered. It is still answered:
+	// while a network moves to one family, nodes that count both would otherwise halt.
+	if !x.Admits(from) {
+		p.Flags &^= wire.Announce | wire.Beg
 	}
 	if fate := x.admit(from, local, p); fate != Taken {
 		return fate

@@ -40,7 +40,7 @@ func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	for _, host := range saved {
 		key := x.Rules.Of(host)
 		switch _, known := prefixes[key]; {
-		case !x.Rules.Admits(host):
+		case !x.Rules.Admits(host) || !x.Rules.Counts(host):
 		case known:
 			further--
 			hosts[further] = host

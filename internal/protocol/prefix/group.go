@@ -40,6 +40,8 @@ type Rules struct {
 	Private bool
 	// Bits4 and Bits6 are the prefix lengths; zero means the default.
 	Bits4, Bits6 int
+	// Family is the only one that is sampled and counted; zero means both.
+	Family Family
 	// AS, if set, returns an address's autonomous system if that is capped, or else zero.
 	// A capped AS's ranges are hashed into Buckets prefixes; zero means one.
 	AS      func(netip.Addr) uint32

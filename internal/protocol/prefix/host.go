@@ -79,22 +79,5 @@ func (h Host) Subnet() uint64 {
 	return h.Hi >> 16
 }
 
-// Family is an address family, or a set of them.
-type Family uint8
-
-// The address families.
-const (
-	IPv4 Family = 1 << iota
-	IPv6
-)
-
-// Family returns IPv4 or IPv6.
-func (h Host) Family() Family {
-	if h.Is4() {
-		return IPv4
-	}
-	return IPv6
-}
-
 // AnyPort stands for all the ports of the host's IP address.
 func (h Host) AnyPort() Host { return Host{Hi: h.Hi, Lo: h.Lo} }

@@ -1,0 +1,25 @@
+package netfile
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func (f *File) readFamily() (err error) {
+	if err := CheckFloor(f.FormerMinPrefixes); err != nil {
+		return fmt.Errorf("former-%w", err)
+	}
+	f.Counted, err = prefix.ParseFamily(f.Family)
+	return err
+}
+
+// FloorFor returns the floor of a node that counts a family. A node takes that only from its local file,
+// so while a network moves to another family, its nodes count in two ways and need two floors.
+func (f *File) FloorFor(counted prefix.Family) int {
+	if counted == f.Counted {
+		return f.MinPrefixes
+	}
+	return cmp.Or(f.FormerMinPrefixes, f.MinPrefixes)
+}

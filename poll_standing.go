@@ -14,9 +14,15 @@ import (
 // number may be on standby at once, whereas a network halts if over a fifth of it is set to not serving.
 //
 // After a positive expiry the setting becomes the opposite, so SetStandby(false, 10*time.Second) is a lease.
-// A node that answers no polls in a network that votes is on standby whatever this says.
+// A node that answers no polls in a network that votes (see Config.Votes) is on standby whatever this says.
 func (n *Node) SetStandby(standby bool, expiry time.Duration) {
 	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetStandby(standby, leaseEnd(now, expiry)) })
+	n.changed.Raise()
+}
+
+// SetVotes replaces Config.Votes, until the next Start.
+func (n *Node) SetVotes(votes bool) {
+	n.driver.Do(func(c *core.Core, _ core.Instant) { c.SetNetworkVotes(votes) })
 	n.changed.Raise()
 }
 
@@ -49,7 +55,7 @@ func (n *Node) Leave(ctx context.Context) error {
 type PollStatus struct {
 	// Answering says that an application answers polls: it has set a reply, or takes queries.
 	Answering bool `json:"answering"`
-	// NetworkVotes says that most of the peers that the node draws are answering.
+	// NetworkVotes is Config.Votes.
 	NetworkVotes bool `json:"networkVotes"`
 	// Standby says that the node is on standby: as it was set, or since it is not answering in a network that votes.
 	Standby bool `json:"standby"`

@@ -2,6 +2,7 @@ package peersample
 
 import (
 	"errors"
+	"strings"
 	"testing"
 	"time"
 )
@@ -10,6 +11,7 @@ func TestANodeWithoutAnApplicationSaysSoAndDeclinesAtOnce(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		nodes := m.cluster(12)
 		idle, voters := nodes[0], nodes[1:]
+		idle.SetVotes(true)
 		replyWithAddresses(t, voters)
 		await(t, 15*time.Second, "it is on standby", func() bool { return idle.Status().Polling.Standby })
 		wantText(t, idle.Status().Advice, "no application answers polls here")
@@ -29,6 +31,19 @@ func TestAnExpiredReplyKeepsNobodyOutOfANetworkThatDoesNotVote(t *testing.T) {
 		time.Sleep(time.Minute)
 		if !returns(nodes[1:], nodes[0].ID()) {
 			t.Errorf("it is not sampled: %+v", nodes[0].Status().Polling)
+		}
+	})
+}
+
+func TestVotersWhoseFileLacksVotesStillVoteAndAreToldToAddIt(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		nodes := m.cluster(12)
+		replyWithAddresses(t, nodes)
+		wantAddresses(t, pollOnce(t, nodes[0].Node))
+		wantText(t, nodes[0].Status().Advice, "lacks votes = true")
+		nodes[0].SetVotes(true)
+		if s := nodes[0].Status(); !s.Polling.NetworkVotes || strings.Contains(s.Advice, "votes = true") {
+			t.Errorf("with the line it says %+v: %s", s.Polling, s.Advice)
 		}
 	})
 }

@@ -223,6 +223,7 @@ func TestANodeWhoseReplyHasExpiredDeclinesAndLeavesTheSamples(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		v := newVoters(m, time.Millisecond)
 		quitter, others := v.nodes[9], v.nodes[:9]
+		quitter.SetVotes(true)
 		setReply(t, quitter.Node, "last word", time.Second)
 		time.Sleep(time.Second)
 		if vote := voteOf(t, others[0].Node, quitter.addr); !errors.Is(vote.Err, ErrDeclined) {

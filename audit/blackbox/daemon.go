@@ -29,6 +29,7 @@ type daemon struct {
 	trace       *record.Writer
 	oldMemory   []byte
 	probed      bool
+	votes       bool      // its network file says so
 	pids        *sync.Map // of the daemons that run, by index
 	link        *link     // only in a trial
 	*process              // nil while down

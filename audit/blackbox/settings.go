@@ -18,6 +18,9 @@ func (d *daemon) writeFile(floor int, last string) error {
 	if d.signed != nil {
 		return os.WriteFile(d.file(), d.signed, 0o644)
 	}
+	if d.votes {
+		last = "votes = true\n" + last
+	}
 	return os.WriteFile(d.file(), []byte(fileText(networkName, d.seeds, floor)+last), 0o644)
 }
 
@@ -53,6 +56,11 @@ func reload(floor int) action {
 		d.noteSettings(floor, "SIGHUP")
 		return d.hangUp(floor, "")
 	}
+}
+
+func reloadVotes(ctx context.Context, d *daemon) error {
+	d.votes = true
+	return reload(d.minPrefixes)(ctx, d)
 }
 
 func reloadSeed(seed string) action {

@@ -8,13 +8,13 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
-// idleTrial starts with only its marked daemons voting, to lure the rest onto standby. Then 58 of 70
-// vote, which just meets the floor, and for 5 minutes only 42. At the end all but six do.
+// idleTrial starts with only its marked daemons voting, to lure the rest onto standby. Then the file says that
+// the network votes, and 58 of 70 do, which just meets the floor, and for 5 minutes only 42. At the end all but six do.
 func idleTrial() *trial {
 	const (
 		all, marked, few, many = 70, 63, 12, 28
 		votes, stops, resumes  = 110, 190, 490
-		// A reply stands for 10 s, and a node takes about as long to see what most of its draws do.
+		// A reply stands for 10 s.
 		lag = 10
 	)
 	t := newTrial(18970, all, 56)
@@ -23,6 +23,7 @@ func idleTrial() *trial {
 	t.mark(between(marked, all)...)
 	t.vote(between(marked, all)...)
 	t.launch(0, between(0, all)...)
+	t.add(votes, reloadVotes, between(0, all)...)
 	t.during(10, votes, record.Lured, between(0, marked)...)
 	for i := range marked {
 		// Each runs its application in two spans, of which either may be empty.
@@ -65,7 +66,7 @@ func syncTrial() *trial {
 	t.duration = back + 80
 	t.mark(between(45, all)...)
 	for i := range all {
-		t.members[i].flags = []string{"--standby"}
+		t.members[i].flags = []string{"--standby", "--votes"}
 		t.members[i].apps = []app{syncUntil(first, first+95), replyWith(0)}
 	}
 	t.launch(0, between(0, all)...)

@@ -40,6 +40,8 @@ type Devnet struct {
 	Seeds, APIs []string
 	// MinPrefixes is the network's floor.
 	MinPrefixes int
+	// Votes says that its voters answer polls.
+	Votes bool
 
 	workspace *machine.Workspace
 	processes []*machine.Process
@@ -58,7 +60,7 @@ func Start(ctx context.Context, nodes int, stateDir string, command []string, po
 	if err != nil {
 		return nil, err
 	}
-	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, prefixes))}
+	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, prefixes)), Votes: polls || len(command) == 0}
 	for i := range nodes {
 		if err := d.addNode(ctx, i, command, polls); err != nil {
 			d.Close()
@@ -73,7 +75,7 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls
 	spec := machine.Daemon{
 		Listen:  netip.AddrPortFrom(ip, port).String(),
 		Network: Name, StateDir: string(disk), API: "unix:" + filepath.Join(d.workspace.Dir, disk.SocketName()),
-		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes,
+		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes, Votes: d.Votes,
 	}
 	var v voter
 	start := func() (*programVoter, error) {

@@ -19,6 +19,7 @@ type Daemon struct {
 	Seeds                          []string
 	MinPrefixes                    int
 	ASMap                          string `json:",omitzero"`
+	Votes                          bool   `json:",omitzero"`
 	// NetworkFile, if set, gives the floor.
 	NetworkFile string `json:",omitzero"`
 	Settings    scenario.Node

@@ -176,6 +176,7 @@ func (l *lineage) specFor(steps []step) childSpec {
 		Daemon: machine.Daemon{
 			Network: networkName, StateDir: l.disk.dir(), API: socketIn(firstSharedFD+stateDirFile, l.disk.SocketName()),
 			MinPrefixes: l.plan.Floors.At(s.At), Settings: l.Scenario.Node, ASMap: l.Scenario.ASMap,
+			Votes: l.Scenario.Clients.VoteEvery.Duration > 0,
 		},
 		Socket:    l.socket(l.port),
 		Attackers: offset(l.local, l.placement.ports[l.Index]+l.port/nodesPerAttacker),

@@ -49,7 +49,7 @@ func (b *build) start(ctx context.Context, index int, dir string) (n *node, err 
 	n = &node{options: &b.options, voters: &voters{hold: b.hold}, began: time.Now()}
 	o := b.Options
 	if b.use == "vote" {
-		o.Seated = n.voters.seated
+		o.Seated, o.Votes = n.voters.seated, true
 	}
 	switch {
 	case !b.floor:

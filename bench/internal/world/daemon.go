@@ -28,6 +28,8 @@ type Daemon struct {
 	// args start the process, and kill ends it.
 	args []string
 	kill func()
+	// votes is that of the Options.
+	votes bool
 }
 
 // Start returns once a daemon answers on its API. Each index has a world of its own.
@@ -36,7 +38,7 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	if err != nil {
 		return nil, err
 	}
-	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock")}
+	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock"), votes: o.Votes}
 	args := []string{
 		"run", "--network", NetworkName, "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
 		"--listen", w.own(), "--state", dir, "--api", d.API, "--log-level", "error",
@@ -84,6 +86,8 @@ func (d *Daemon) Application(ctx context.Context, program string) *exec.Cmd {
 func (d *Daemon) launch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	cmd := command(ctx, d.args)
+	// An earlier release ignores the variable, where it would refuse the flag.
+	cmd.Env = append(cmd.Environ(), "PEERSAMPLE_VOTES="+strconv.FormatBool(d.votes))
 	d.kill = func() { cancel(); _ = cmd.Wait() } // it was killed
 	if err := cmd.Start(); err != nil {
 		return err

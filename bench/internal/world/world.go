@@ -31,6 +31,8 @@ type Options struct {
 	// Program is the daemon's executable, and Args are added to its own.
 	Program string
 	Args    []string
+	// Votes tells the daemon that its network votes.
+	Votes bool
 	// Cores, if set, keeps the daemon on that list of cores, as taskset reads it.
 	Cores string
 	// Public is that of the Layout.

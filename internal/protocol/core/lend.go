@@ -93,7 +93,10 @@ func (c *Core) Vet(from, local prefix.Host, query *wire.PollPacket) poll.Source 
 // SetAnswering says until when the application answers polls.
 func (c *Core) SetAnswering(until Instant) { c.self.SetAnswering(until) }
 
-// NetworkVotes reports whether most of the node's draws answer polls.
+// SetNetworkVotes says whether the network votes by polls.
+func (c *Core) SetNetworkVotes(votes bool) { c.self.SetNetworkVotes(votes) }
+
+// NetworkVotes returns what SetNetworkVotes said.
 func (c *Core) NetworkVotes() bool { return c.self.Standing().NetworkVotes }
 
 // SetStandby sets whether the node is on standby even while it answers. At until

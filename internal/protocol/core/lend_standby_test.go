@@ -9,7 +9,15 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
+// vote has some nodes answer polls, and tells every node that the network votes.
 func vote(nodes []*node) {
+	for _, n := range nodes[0].world.nodes {
+		n.SetNetworkVotes(true)
+	}
+	answer(nodes)
+}
+
+func answer(nodes []*node) {
 	for _, n := range nodes {
 		n.SetAnswering(poll.Never)
 	}
@@ -73,6 +81,23 @@ func TestNodesThatCannotVoteAreSampledOnlyAsFarAsTheFloorNeedsThem(t *testing.T)
 	}
 }
 
+// Passing over all nine would give any four of the 30 other voters 13.3%, so some votes have to be lost.
+func TestIdleNodesBeyondAFifthAreSampledSoThatATenthGetsAnEighth(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.floor = 24
+	for i := range 40 {
+		w.start(public(i), Config{Seeds: []prefix.Host{public(0)}})
+	}
+	idle, voters := w.nodes[:9], w.nodes[9:]
+	vote(voters)
+	w.run(90*time.Second, nil)
+	if got := w.shareOf(idle, voters, 30*time.Second).percent(); got < 5 || got > 7.5 {
+		t.Errorf("they get %.1f%% of the voters' samples, where 6.25%% is needed", got)
+	}
+	w.shareOf(voters[:4], voters[4:], 2*time.Minute).wantAtMost(t, 13)
+}
+
 // Counting them for the floor and never seating them would give the attackers every sample.
 func TestStandbyGivesAttackersNoMoreThanTheFloorAllows(t *testing.T) {
 	t.Parallel()
@@ -86,11 +111,11 @@ func TestStandbyGivesAttackersNoMoreThanTheFloorAllows(t *testing.T) {
 	w.shareOf(attackers, honest, time.Minute).wantAtMost(t, 100*float64(len(attackers))/float64(w.floor)+0.5)
 }
 
-func TestAttackersThatVoteLeaveANetworkThatDoesNotUntouched(t *testing.T) {
+func TestPeersThatAnswerPutNobodyOnStandbyInANetworkThatDoesNotVote(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	nodes := w.found(50)
-	vote(nodes[:5])
+	answer(nodes[:40])
 	w.run(2*time.Minute, func() {
 		if slices.ContainsFunc(nodes, func(n *node) bool { return n.status().Standing.Standby }) {
 			t.Fatal("a node is on standby")

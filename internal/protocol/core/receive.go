@@ -43,7 +43,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 	c.self.NoteChallenge(p.Host)
 	flags := c.self.AnswerFlags() | c.spread.AnswerFlags(p.Edition)
-	if c.learn.Wants(from, p.Flags&wire.Announce != 0) {
+	if c.learn.Wants(from, p.Flags) {
 		flags |= wire.Wanted
 	}
 	if c.gate.Warns() {
@@ -64,13 +64,13 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 	reply.Tips = c.learn.List(from, p.Flags)
 	c.x.Send(local, from, &reply)
 	if p.Flags&wire.Announce != 0 {
-		c.learn.Announced(exchange.Contact{Host: from})
+		c.learn.Announced(exchange.Contact{Host: from}, p.Flags)
 	}
 }
 
 func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 	if p.Flags&(wire.Announce|wire.Beg) != 0 {
-		c.learn.Announced(exchange.Contact{Host: from})
+		c.learn.Announced(exchange.Contact{Host: from}, p.Flags)
 	}
 	if p.Flags&wire.Check != 0 {
 		c.self.Introduce(from)

@@ -2,12 +2,10 @@ package core
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -78,8 +76,8 @@ func TestStandbyCausesNoRefusal(t *testing.T) {
 }
 
 // waitsOfVotersAmongStandby runs a node for 20 minutes. It returns each wait to be sampled of three voters,
-// whose prefix has 250 hosts on standby. Those have its places, and call once in a while.
-func waitsOfVotersAmongStandby(t *testing.T, seed uint64) map[prefix.Host][]time.Duration {
+// whose prefix has 250 hosts on standby. Those have its places, and call once in a while, with these flags.
+func waitsOfVotersAmongStandby(t *testing.T, seed uint64, callFlags wire.Flags) map[prefix.Host][]time.Duration {
 	s, hosts := newSiege(t, 100, seed), inPrefix(0, 250)
 	voters := []prefix.Host{beside(hosts[0], 0), beside(hosts[1], 0), beside(hosts[2], 0)}
 	s.tactic = func(host prefix.Host, _, reply *wire.Packet) time.Duration {
@@ -92,9 +90,11 @@ func waitsOfVotersAmongStandby(t *testing.T, seed uint64) map[prefix.Host][]time
 	began, last, waits := s.now, map[prefix.Host]time.Duration{}, map[prefix.Host][]time.Duration{}
 	for range 20 * time.Minute / Step {
 		s.step()
-		for _, caller := range append(voters, hosts[s.random.IntN(len(hosts))]) {
+		for _, caller := range voters {
 			s.victim.push(caller, wire.Announce, caller)
 		}
+		idle := hosts[s.random.IntN(len(hosts))]
+		s.victim.push(idle, wire.Announce|callFlags, idle)
 		for _, p := range s.victim.sample() {
 			if slices.Contains(voters, p.Host) {
 				waits[p.Host], last[p.Host] = append(waits[p.Host], s.now-max(began, last[p.Host])), s.now
@@ -104,13 +104,14 @@ func waitsOfVotersAmongStandby(t *testing.T, seed uint64) map[prefix.Host][]time
 	return waits
 }
 
-// One node misses a given voter for 20 minutes about once in fifteen, so this takes eight.
+// Fakes and earlier releases do not say on their calls that they are on standby.
+// One node then misses a given voter for 20 minutes about once in fifteen, so this takes eight.
 func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
 	t.Parallel()
 	const nodes = 8
 	seenBy, samples := map[prefix.Host]int{}, map[prefix.Host]int{}
 	for seed := range uint64(nodes) {
-		for voter, waits := range waitsOfVotersAmongStandby(t, seed+1) {
+		for voter, waits := range waitsOfVotersAmongStandby(t, seed+1, 0) {
 			seenBy[voter]++
 			samples[voter] += len(waits)
 		}
@@ -127,11 +128,35 @@ func TestHostsOnStandbyKeepNoNeighbourOut(t *testing.T) {
 	}
 }
 
-func TestAVoterAmongManyOnStandbyWaitsLongToBeSampled(t *testing.T) {
+// A voter is due a draw every 20 s at one node, so chance alone makes it wait 2 minutes there
+// now and then. The promise counts all nodes' samples, and two nodes must be enough to keep it.
+func TestVotersAmongManyOnStandbyGetMostOfTheirPrefixsShare(t *testing.T) {
 	t.Parallel()
-	waits := slices.Concat(slices.Collect(maps.Values(waitsOfVotersAmongStandby(t, 1)))...)
-	longest := slices.Max(waits)
-	knownbug.Shows(t, "voter-among-standby", longest > 2*time.Minute, "their longest wait is %v", longest)
+	const nodes, prefixsShare = 2, 20 * 60 * 80 / 100
+	for pair := range uint64(4) {
+		sampledAt, samples := map[prefix.Host][]time.Duration{}, 0
+		for node := range uint64(nodes) {
+			for voter, waits := range waitsOfVotersAmongStandby(t, 1+pair*nodes+node, wire.Standby) {
+				var at time.Duration
+				for _, wait := range waits {
+					at += wait
+					sampledAt[voter], samples = append(sampledAt[voter], at), samples+1
+				}
+			}
+		}
+		if len(sampledAt) < 3 || samples < nodes*prefixsShare*2/3 {
+			t.Errorf("%d voters get %d of their prefix's %d samples", len(sampledAt), samples, nodes*prefixsShare)
+		}
+		for voter, times := range sampledAt {
+			times = append(times, 0, 20*time.Minute)
+			slices.Sort(times)
+			for i, at := range times[1:] {
+				if wait := at - times[i]; wait > 2*time.Minute {
+					t.Errorf("%v waits for %v", voter, wait)
+				}
+			}
+		}
+	}
 }
 
 // The client takes the usual 80 samples a second, and every host of the crowded prefixes calls.

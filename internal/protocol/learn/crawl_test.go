@@ -71,7 +71,7 @@ func TestStuckNodeFollowsItsCallersSlowly(t *testing.T) {
 	r.needs.Prefixes = 9600
 	r.pass(10 * time.Second)
 	for _, caller := range hosts(0, 100, 0) {
-		r.Announced(exchange.Contact{Host: caller})
+		r.Announced(exchange.Contact{Host: caller}, 0)
 	}
 	if pulls := r.pullsIn(10 * time.Second); pulls < 10 || pulls > 30 {
 		t.Errorf("it pulls %d times in 10 s", pulls)

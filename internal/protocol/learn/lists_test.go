@@ -66,7 +66,7 @@ func TestCallerInANewPrefixIsAFindUntilTheNodeServes(t *testing.T) {
 		r := newRig(t)
 		r.needs.Met, r.needs.Serving = serving, serving
 		r.pass(step)
-		r.Announced(exchange.Contact{Host: host(1, 0)})
+		r.Announced(exchange.Contact{Host: host(1, 0)}, 0)
 		if named := r.names(host(500, 0), wire.Crawl); len(named) == 0 != serving {
 			t.Errorf("serving (%v), it names %v", serving, named)
 		}

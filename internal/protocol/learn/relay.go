@@ -8,6 +8,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 const (
@@ -83,9 +84,12 @@ func (l *Learner) drownedOut(key prefix.Key) bool {
 // Warm changes nothing, but makes it cheaper to hear from many callers next.
 func (l *Learner) Warm() { l.relay.mentioned.Warm() }
 
-// Announced handles a caller whose address is proven, and that asks to be remembered.
-func (l *Learner) Announced(caller exchange.Contact) {
+// Announced handles a caller whose address is proven, and that asks to be remembered. The flags are those of its call.
+func (l *Learner) Announced(caller exchange.Contact, flags wire.Flags) {
 	r, host, key := &l.relay, caller.Host, l.x.Rules.Of(caller.Host)
+	if l.staysOut(key, host, flags) {
+		return
+	}
 	novelty := l.vouch(host)
 	if novelty == memory.NewPrefix && !l.need.Serving {
 		l.lister.found.add(host, l.x.Now())
@@ -102,17 +106,20 @@ func (l *Learner) Announced(caller exchange.Contact) {
 	if novelty >= memory.Crowded {
 		ring = &r.crowded
 		l.view.OfferCaller(key, host, loud)
+		if !loud {
+			l.yieldTo(key, host)
+		}
 	}
 	if !loud {
 		ring.add(host, l.x.Now())
 	}
 }
 
-// Wants reports whether a Push from a challenger would be worth its packet. IsNew is the challenger's claim.
-func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
+// Wants reports whether a Push from a challenger would be worth its packet. The flags are those of its challenge.
+func (l *Learner) Wants(host prefix.Host, flags wire.Flags) bool {
 	key := l.x.Rules.Of(host)
 	novelty := l.memory.Classify(key, host)
-	if novelty == memory.Known {
+	if novelty == memory.Known || l.staysOut(key, host, flags) {
 		return false
 	}
 	loud := l.relay.mentioned.Has(l.relay.clock, uint64(key), l.relay.mentionOf(host, novelty))
@@ -121,8 +128,9 @@ func (l *Learner) Wants(host prefix.Host, isNew bool) bool {
 	// A node that has lost its disk is still drawn by those who knew it. If its honest seeds are out, they are its way back.
 	isWayBack := novelty == memory.NewPrefix && l.stuck()
 	leadsContest := crowded && l.view.Wants(key, host, loud)
+	getsPlace := crowded && !loud && !l.yielding[key].IsZero()
 	isDrownedOut := crowded && !loud && l.drownedOut(key)
 	// When a whole network starts everyone is new, and nobody would gain by saying so.
-	isNewcomer := isNew && !loud && (l.settled() || novelty == memory.NewPrefix && l.need.Serving)
-	return isWayBack || leadsContest || isDrownedOut || isNewcomer
+	isNewcomer := flags&wire.Announce != 0 && !loud && (l.settled() || novelty == memory.NewPrefix && l.need.Serving)
+	return isWayBack || leadsContest || getsPlace || isDrownedOut || isNewcomer
 }

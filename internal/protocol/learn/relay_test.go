@@ -37,19 +37,19 @@ func TestQuietCallerIsWantedWhereFakesHaveBeenLoud(t *testing.T) {
 			for address := range uint64(8) {
 				fake := host(7, subnet)
 				fake.Lo += address
-				r.Announced(exchange.Contact{Host: fake})
+				r.Announced(exchange.Contact{Host: fake}, 0)
 			}
 		}
 		caller := host(7, quiet)
 		for range 100 {
-			if r.Wants(caller, false) {
+			if r.Wants(caller, 0) {
 				count++
 			}
 		}
-		r.Announced(exchange.Contact{Host: caller})
+		r.Announced(exchange.Contact{Host: caller}, 0)
 		r.memory.Forget(r.x.Rules.Of(caller), caller, false)
 		r.prove([]prefix.Host{host(7, 4)})
-		if r.Wants(caller, false) {
+		if r.Wants(caller, 0) {
 			t.Error("it is still wanted once it has been heard")
 		}
 		return count

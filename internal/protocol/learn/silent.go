@@ -77,7 +77,7 @@ func (l *Learner) Introduced(caller, host prefix.Host) {
 		l.silent.heard(host)
 		// Only the host itself can have its address announced.
 		if r.Flags&wire.Announce != 0 {
-			l.Announced(r.Contact)
+			l.Announced(r.Contact, r.Flags)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func TestAnAddressThatLiarsKeepNamingGetsOnlyARarePing(t *testing.T) {
 
 func TestAHostThatWasSilentIsLearnedOnceItIsBack(t *testing.T) {
 	for name, back := range map[string]func(r *rig, h prefix.Host){
-		"by its own call": func(r *rig, h prefix.Host) { r.Announced(exchange.Contact{Host: h}) },
+		"by its own call": func(r *rig, h prefix.Host) { r.Announced(exchange.Contact{Host: h}, 0) },
 		"from a list":     func(r *rig, h prefix.Host) { r.pass(silentTime); r.hearAReply(); r.tell([]prefix.Host{h}) },
 	} {
 		r, list := newRig(t), hosts(100, 1, 0)

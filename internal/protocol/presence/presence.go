@@ -111,26 +111,26 @@ func (p *Presence) Renew() { p.renewed = p.x.Now() }
 // PingFlags returns those of the reply to a ping.
 func (p *Presence) PingFlags() wire.Flags {
 	if p.Offered() && p.x.Now() < p.claimed {
-		return wire.Announce
+		return wire.Announce | p.standbyFlag()
 	}
 	return p.ReplyFlags()
 }
 
-// ChallengeFlags returns the flag that tells a challenged peer that the node is new.
+// ChallengeFlags returns the flags that tell a challenged peer that the node is new, or on standby.
 func (p *Presence) ChallengeFlags() wire.Flags {
 	now := p.x.Now()
 	isNew := now-p.renewed < newsTime
 	if !p.Offered() || !isNew || !p.news.Has(now) {
-		return 0
+		return p.standbyFlag()
 	}
 	p.news.Spend(now)
-	return wire.Announce
+	return wire.Announce | p.standbyFlag()
 }
 
-// PullFlags returns the flag that asks a peer to remember the node, if it should.
+// PullFlags returns the flags that ask a peer to remember the node, if it should.
 func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
 	if p.Offered() && p.seenAtOwn(peer) && p.isOpen(peer.Observed) {
-		return wire.Announce
+		return wire.Announce | p.standbyFlag()
 	}
 	return 0
 }

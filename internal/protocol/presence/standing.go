@@ -11,20 +11,11 @@ import (
 // A node stands in one of three ways. It is offered; or it is on standby, and peers count it for
 // their floor but return it only as far as the floor needs it; or it is withdrawn, and peers forget it.
 //
-// A node that can't vote goes on standby while most of its draws can. Attackers would like to
-// put a whole network there, but most draws are not theirs.
+// A node that can't vote goes on standby if its own settings say that the network votes. What its
+// peers claim has no say in that, since attackers gain by each honest node that is passed over.
 
 const (
-	// The share that votes is averaged over about votingDraws. Attackers with a quarter of
-	// the draws are then six standard deviations short of most.
-	votingDraws = 64
-	// A network votes from when that share passes votesFrom, until it falls to votesUntil. The gap outlasts chance.
-	// Short of votesClearly it must also pass over lastingDraws, or chance would let attackers tip a network in which a third votes.
-	votesFrom, votesUntil, votesClearly = 1.0 / 2, 1.0 / 3, 2.0 / 3
-	lastingDraws                        = 512
-	// That share starts at undecided, so that a node which joins a voting network need not wait for so many.
-	undecided = 0.45
-	// That on standby is only shown, so it can be slow and steady.
+	// The share on standby is averaged over about standbyDraws. It is only shown, so it can be slow and steady.
 	standbyDraws = 512
 	// withdrawnTime is how long a node that serves remembers that a peer has withdrawn.
 	withdrawnTime = 2 * time.Minute
@@ -34,7 +25,7 @@ const (
 
 // Standing says whether a node is returned to others' clients, and how its peers stand.
 type Standing struct {
-	// Answering says that an application answers polls, and NetworkVotes that most draws say so too.
+	// Answering says that an application answers polls, and NetworkVotes that the network expects one to.
 	Answering, NetworkVotes bool
 	// Standby says that the node is on standby: as it was set, or since it can't vote in a network that does.
 	Standby bool
@@ -64,15 +55,15 @@ type standing struct {
 	offered, standby lease
 	// answering is until when the application answers polls.
 	answering time.Duration
-	// These shares are of the latest draws.
-	votingShare, lastingShare, standbyShare float64
-	networkVotes                            bool
+	// standbyShare is of the latest draws.
+	standbyShare float64
+	networkVotes bool
 	// withdrawn has when each prefix last said that it is not serving.
 	withdrawn map[prefix.Key]time.Duration
 }
 
 func newStanding() standing {
-	return standing{offered: newLease(true, 0), standby: newLease(false, 0), answering: longAgo, lastingShare: undecided, withdrawn: map[prefix.Key]time.Duration{}}
+	return standing{offered: newLease(true, 0), standby: newLease(false, 0), answering: longAgo, withdrawn: map[prefix.Key]time.Duration{}}
 }
 
 // SetOffered sets whether the node may be returned as a sample. At until that
@@ -92,6 +83,9 @@ func (p *Presence) SetStandby(standby bool, until time.Duration) {
 
 // SetAnswering sets until when the application answers polls.
 func (p *Presence) SetAnswering(until time.Duration) { p.answering = until }
+
+// SetNetworkVotes sets whether the node is on standby while no application answers polls.
+func (p *Presence) SetNetworkVotes(votes bool) { p.networkVotes = votes }
 
 // Offered reports whether the node may be returned as a sample.
 func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
@@ -114,30 +108,28 @@ func (p *Presence) ReplyFlags() wire.Flags {
 
 // AnswerFlags returns those of the answer to a challenge.
 func (p *Presence) AnswerFlags() wire.Flags {
-	flags, s := p.ReplyFlags(), p.Standing()
-	if s.Answering {
+	flags := p.ReplyFlags() | p.standbyFlag()
+	if p.Standing().Answering {
 		flags |= wire.Votes
-	}
-	if s.Standby {
-		flags |= wire.Standby
 	}
 	return flags
 }
 
+func (p *Presence) standbyFlag() wire.Flags {
+	if p.Standing().Standby {
+		return wire.Standby
+	}
+	return 0
+}
+
 // NoteDraw notes the flags in the answer of a draw's winner.
 func (p *Presence) NoteDraw(flags wire.Flags) {
-	average := func(share *float64, flag wire.Flags, draws float64) {
-		*share -= *share / draws
-		if flags&flag != 0 {
-			*share += 1 / draws
-		}
+	if !p.fair {
+		return
 	}
-	if p.fair {
-		average(&p.votingShare, wire.Votes, votingDraws)
-		average(&p.standbyShare, wire.Standby, standbyDraws)
-		average(&p.lastingShare, wire.Votes, lastingDraws)
-		most := p.votingShare > votesClearly || min(p.votingShare, p.lastingShare) > votesFrom
-		p.networkVotes = most || p.networkVotes && p.votingShare > votesUntil
+	p.standbyShare -= p.standbyShare / standbyDraws
+	if flags&wire.Standby != 0 {
+		p.standbyShare += 1.0 / standbyDraws
 	}
 }
 

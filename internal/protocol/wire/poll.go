@@ -19,11 +19,12 @@ const (
 	Retry
 )
 
-// What a signed Answer says of its sender's part in votes.
+// What a packet says of its sender's part in votes.
 const (
-	// Votes: an application answers polls there.
+	// Votes (Answer, signed): an application answers polls there. Only earlier releases read it.
 	Votes Flags = 0x01
-	// Standby: count the sender for the floor, and return it only as far as the floor needs it.
+	// Standby (Answer, signed): count the sender for the floor, and return it only as far as the floor needs it.
+	// (Challenge, and beside Announce): the sender wants no place that another host could have.
 	Standby Flags = 0x04
 )
 

@@ -96,6 +96,9 @@ type Config struct {
 	ServiceKey []byte
 	// NotServing starts the node as after SetServing(false, 0).
 	NotServing bool
+	// Votes says that the network votes by polls, as its file can too. The node is then on standby
+	// while no application answers them. No file that a peer or a publisher gives the node changes it.
+	Votes bool
 	// Standby starts the node as after SetStandby(true, 0).
 	Standby bool
 

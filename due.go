@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/unseen"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // maxHeld is more rounds than any valid stream has under way.
@@ -24,20 +24,18 @@ const hungAfter = 5 * time.Second
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes
-// so late that the next is due. Its peers then count as not dealt, so the rounds
-// that a slow reader does get are independent too. For that, a reader that has missed
-// over 60 samples, or 40 if it can't keep up, also loses those that were drawn before it missed them.
-// The rounds still held when the loop ends count as not dealt either.
+// so late that the next is due. The source is told of each round that is dropped, also of
+// those still held when the loop ends, so the rounds that a slow reader does get are independent too.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		var reader sync.WaitGroup
 		defer reader.Wait()
 
-		// The stream ends only once the rounds that are held have been given back.
+		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		reading, dropped := unseen.With(reading)
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), dropped: dropped, places: newPlaces(request), changed: make(chan struct{}, 1)}
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
+		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
 			stop()
@@ -74,13 +72,12 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 type held struct {
 	interval time.Duration
 	changed  chan struct{}
-	dropped  *unseen.List
+	dropped  missed.Rounds
 
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
 	refusal Event
-	rounds  []heldRound
-	places  places
+	rounds  []Event
 	// busySince is when the loop was given its last event, or zero while it waits.
 	busySince time.Time
 	// back, unless it is nil, is closed when it next does. The stream has not been read since restingSince.
@@ -89,20 +86,14 @@ type held struct {
 	err          error
 }
 
-type heldRound struct {
-	Event
-	place int
-}
-
 func (h *held) add(event Event) {
 	h.change(func() {
-		defer h.places.settle()
 		if event.Refusal != nil {
 			h.refusal = event
 			h.dropWhile(func() bool { return true })
 			return
 		}
-		h.rounds = append(h.rounds, heldRound{event, h.places.next()})
+		h.rounds = append(h.rounds, event)
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld || h.missed(time.Now()) })
 	})
 }
@@ -110,9 +101,7 @@ func (h *held) add(event Event) {
 // dropWhile drops the oldest rounds, and tells their source.
 func (h *held) dropWhile(drop func() bool) {
 	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
-		r := h.rounds[0]
-		h.places.giveBack(r.place)
-		h.dropped.Add(unseen.Name(r.Peers, r.Distinct, func(p Peer) [32]byte { return p.ID }))
+		h.dropped.Add(1)
 	}
 }
 
@@ -124,7 +113,7 @@ func (h *held) missed(now time.Time) bool {
 	}
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(now) || !now.Before(oldest.DueAt.Add(h.interval))
-	return overtaken || h.places.tooEarly(oldest.place, now) || len(oldest.Peers) == 0 || oldest.Expired(now)
+	return overtaken || len(oldest.Peers) == 0 || oldest.Expired(now)
 }
 
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
@@ -147,12 +136,8 @@ func (h *held) restWhileHung(ctx context.Context) {
 func (h *held) comeBack() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if !h.busySince.IsZero() {
-		h.places.took(float64(time.Since(h.busySince)) / float64(h.interval))
-	}
 	if h.busySince = (time.Time{}); h.back != nil {
 		h.dropWhile(func() bool { return time.Since(h.restingSince) >= h.interval })
-		h.places.settle()
 		close(h.back)
 		h.back = nil
 	}
@@ -205,7 +190,6 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	event, h.rounds, h.busySince = h.rounds[0].Event, h.rounds[1:], now
-	h.places.use(now)
+	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now
 	return event, 0, nil
 }

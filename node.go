@@ -56,10 +56,11 @@ type Node struct {
 	log     *slog.Logger
 	started core.Instant
 
-	driver         *driver.Driver
-	disk           *store.Keeper
-	close          func() error
-	hands, streams hands
+	driver *driver.Driver
+	disk   *store.Keeper
+	close  func() error
+	// own is the user that the node's own methods stand for.
+	own *Client
 	// changed wakes the goroutine that logs.
 	changed clock.Signal
 
@@ -89,6 +90,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	local, err := config.local()
 	listen, advertise, addressErr := config.addresses()
 	n := &Node{config: config, rules: local.Rules, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
+	n.own = n.NewClient()
 	var saved store.State
 	if err = cmp.Or(ctx.Err(), errors.Join(err, addressErr)); err == nil {
 		saved, err = n.openFiles(&local)

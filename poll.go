@@ -107,8 +107,9 @@ type PollResult struct {
 	// Votes has one for each peer of the round, in its order, missing votes included.
 	// A peer that the round repeats is asked once, and its vote stands in each of its places.
 	Votes []Vote
-	// Distinct, Reach and Partial are those of the [Round].
+	// Distinct, TooSoon, Reach and Partial are those of the [Round].
 	Distinct int
+	TooSoon  int
 	Reach    float64
 	Partial  bool
 }
@@ -117,26 +118,22 @@ type PollResult struct {
 // replied, or at the timeout. It is refused when Sample would be, and with ErrExpired if the process
 // stands still until a second after the timeout. Its rounds are independent of each other, whatever Sample and Polls
 // are asked. All its callers count as one user of the node: give any other a [Client].
-// To limit the wait, set the request's Timeout: a call that ctx ends has used up its round, and gives no votes.
+// To limit the wait, set the request's Timeout: a call that ctx ends gives no votes, and costs the node more draws.
 //
 // Compare a tally with the size of the round, never with the number of replies:
 // attackers always reply, so they gain from every honest vote that is left out.
 func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
-	return n.poll(ctx, &n.hands, request)
+	return n.own.Poll(ctx, request)
 }
 
 // Poll is [Node.Poll] for this client.
 func (c *Client) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
-	return c.node.poll(ctx, &c.hands, request)
-}
-
-func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (PollResult, error) {
 	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
 		return PollResult{}, err
 	}
-	changed := clock.NewSignal()
+	n, changed := c.node, clock.NewSignal()
 	staleAt := n.driver.Now() + cmp.Or(request.Timeout, DefaultPollTimeout) + staleAfter
-	p, err := n.startPoll(ctx, &hands.calls, &hands.reserve, request, false, changed)
+	p, err := c.startPoll(ctx, c.caller(&c.polls), request, false, changed)
 	if err != nil {
 		return PollResult{}, err
 	}
@@ -151,7 +148,7 @@ func (n *Node) poll(ctx context.Context, hands *hands, request PollRequest) (Pol
 	case <-n.driver.Done():
 		err = ErrClosed
 	}
-	if p.end(err != nil && p.running.Unheard()); err != nil {
+	if p.end(err == nil); err != nil {
 		return PollResult{}, err
 	}
 	return p.result, nil
@@ -165,20 +162,23 @@ type openPoll struct {
 }
 
 // startPoll signals on changed when the poll is done and, if it is eager, at each vote.
-func (n *Node) startPoll(ctx context.Context, client *core.Client, reserve *poll.Reserve, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
+func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
 	asked := poll.Request{
 		Query:   bytes.Clone(request.Query),
 		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
-		Reserve: reserve,
+		Reserve: &c.reserve,
 		Process: process.Reserve(ctx),
 		Eager:   eager,
 		Changed: changed.Raise,
 	}
-	p := new(openPoll)
+	n, p := c.node, new(openPoll)
 	wall := n.config.WallClock()
 	var err error
-	p.running, err = n.driver.StartPoll(request.forCore(client), asked, func(dealt core.Round, now core.Instant) {
-		p.result = PollResult{Query: asked.Query, Votes: make([]Vote, len(dealt.Peers)), Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
+	p.running, err = n.driver.StartPoll(request.by(user), asked, func(dealt core.Round, now core.Instant) {
+		p.result = PollResult{
+			Query: asked.Query, Votes: make([]Vote, len(dealt.Peers)),
+			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial,
+		}
 		for i, peer := range dealt.Peers {
 			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)
 		}
@@ -186,13 +186,12 @@ func (n *Node) startPoll(ctx context.Context, client *core.Client, reserve *poll
 	return p, err
 }
 
-// end cancels the poll unless it is done. A round that was in vain, whatever its peers did, counts as not dealt,
-// or its user would meet the same peers again in fewer of the rounds that it does see. One that they could
-// have saved by replying sooner must count, or the late would be dealt again and again.
-func (p *openPoll) end(inVain bool) {
+// end cancels the poll unless it is done. Used says whether its caller has had an outcome to act on,
+// however many votes were in by then. If not, the round is missed.
+func (p *openPoll) end(used bool) {
 	p.running.Cancel()
-	if inVain {
-		p.running.TakeBack()
+	if !used {
+		p.running.Miss()
 	}
 }
 

@@ -54,6 +54,10 @@ type Request struct {
 	// MinDistinct refuses, with ErrTooFewPeers, a round that would have fewer
 	// distinct prefixes. Set it to Count to forbid repeats, though one ID may hold two prefixes.
 	MinDistinct int
+	// Missed is how many rounds of the same method the caller has dropped unused, since it last said so.
+	// Its later rounds are independent only if the node knows. A stream or a schedule counts it once, as it
+	// starts. Leave out polls that a context has ended, and whatever a schedule, [WhenDue] or a daemon's client drops.
+	Missed int
 }
 
 // Validate reports why no node would serve the request.
@@ -63,6 +67,9 @@ func (r Request) Validate() error {
 	}
 	if r.MinDistinct < 0 || r.MinDistinct > r.Count {
 		return fmt.Errorf("%w: minDistinct is %d, and must be from 0 to the count, %d", ErrInvalidRequest, r.MinDistinct, r.Count)
+	}
+	if r.Missed < 0 {
+		return fmt.Errorf("%w: missed is %d, and must not be negative", ErrInvalidRequest, r.Missed)
 	}
 	return nil
 }
@@ -74,6 +81,9 @@ type Round struct {
 	Peers []Peer
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
+	// TooSoon is how many of those may repeat the caller's last 19 rounds other than by chance.
+	// It is zero unless demand has just jumped, or is beyond what the node draws.
+	TooSoon int
 	// Reach is the live prefixes that the node reaches, as a share of its usual
 	// ones, or of 1.25 times the floor if that is more.
 	Reach float64
@@ -99,24 +109,8 @@ func (n *Node) SampleRound(request Request) (Round, error) {
 // SampleInto is SampleRound, but overwrites buffer if it has the capacity, and
 // then allocates nothing. Pass the Peers of a round that is no longer needed.
 func (n *Node) SampleInto(buffer []Peer, request Request) (Round, error) {
-	return n.deal(nil, buffer, request, 0, nil)
+	return n.own.SampleInto(buffer, request)
 }
-
-// Client is one user of a node. Its rounds are independent of each other, whatever
-// others ask. It is safe for concurrent use, and needs no closing.
-type Client struct {
-	node  *Node
-	dealt core.Client
-	// hands are those of its polls.
-	hands, streams hands
-}
-
-// NewClient returns a sampler for one of several users of the node. All callers
-// of Node.Sample count as one user.
-func (n *Node) NewClient() *Client { return &Client{node: n} }
-
-// WaitReady is [Node.WaitReady].
-func (c *Client) WaitReady(ctx context.Context) error { return c.node.WaitReady(ctx) }
 
 // Sample is [Node.Sample] for this client.
 func (c *Client) Sample(count int) ([]Peer, error) {
@@ -125,22 +119,18 @@ func (c *Client) Sample(count int) ([]Peer, error) {
 }
 
 // SampleRound is [Node.SampleRound] for this client.
-func (c *Client) SampleRound(request Request) (Round, error) { return c.deal(nil, request, 0) }
+func (c *Client) SampleRound(request Request) (Round, error) { return c.SampleInto(nil, request) }
 
 // SampleInto is [Node.SampleInto] for this client.
 func (c *Client) SampleInto(buffer []Peer, request Request) (Round, error) {
-	return c.deal(buffer, request, 0)
-}
-
-func (c *Client) deal(buffer []Peer, request Request, ahead time.Duration) (Round, error) {
-	return c.node.deal(&c.dealt, buffer, request, ahead, nil)
+	return c.node.deal(c.caller(&c.samples), buffer, request, 0)
 }
 
 // votingTime is how long after a round is due its connections are still needed.
 const votingTime = time.Second
 
-// deal also passes the round to recent, unless that is nil.
-func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead time.Duration, recent *recentRounds) (Round, error) {
+// deal returns a round that is due at most ahead from now.
+func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead time.Duration) (Round, error) {
 	if err := request.Validate(); err != nil {
 		return Round{}, err
 	}
@@ -151,23 +141,23 @@ func (n *Node) deal(client *core.Client, buffer []Peer, request Request, ahead t
 	// The wall clock is read first, so that a pause can only shorten an expiry.
 	wall := n.config.WallClock()
 	var round Round
-	err := n.driver.Deal(request.forCore(client), func(dealt core.Round, now core.Instant) {
+	err := n.driver.Deal(request.by(user), func(dealt core.Round, now core.Instant) {
 		for i, p := range dealt.Peers[:dealt.Distinct] {
 			peers[i] = n.describe(p, wall, now, ahead)
 		}
 		for filled := dealt.Distinct; filled < len(peers); {
 			filled += copy(peers[filled:], peers[:filled]) // a large round repeats its peers in order
 		}
-		if recent != nil {
-			recent.keep(dealt.Peers[:dealt.Distinct])
-		}
-		round = Round{Peers: peers, Distinct: dealt.Distinct, Reach: dealt.Reach, Partial: dealt.Partial}
+		round = Round{Peers: peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial}
 	})
 	return round, err
 }
 
-func (r Request) forCore(client *core.Client) core.Request {
-	return core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct, Client: client}
+func (r Request) by(user *driver.User) driver.Request {
+	return driver.Request{
+		Request: core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct},
+		User:    user, Missed: r.Missed,
+	}
 }
 
 // describe returns a peer that was dealt at now, which is wall on the wall clock, for a round that is due ahead of then.

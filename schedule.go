@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/missed"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
@@ -54,15 +56,11 @@ const mostMadeUp = 3
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
 // until a second after its timeout is dropped. So the reader never acts on old votes.
 func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
-	return n.polls(ctx, &n.hands, schedule)
+	return n.own.Polls(ctx, schedule)
 }
 
 // Polls is [Node.Polls] for this client.
 func (c *Client) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
-	return c.node.polls(ctx, &c.hands, schedule)
-}
-
-func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) iter.Seq2[PollEvent, error] {
 	return func(yield func(PollEvent, error) bool) {
 		if err := schedule.Validate(); err != nil {
 			yield(PollEvent{}, err)
@@ -70,7 +68,7 @@ func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) i
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		s := newScheduler(n, hands, hands.take(ctx, n.driver), schedule)
+		s := newScheduler(ctx, c, schedule)
 		defer s.stop()
 		for {
 			event, err := s.next(ctx)
@@ -85,8 +83,10 @@ func (n *Node) polls(ctx context.Context, hands *hands, schedule PollSchedule) i
 type scheduler struct {
 	node     *Node
 	schedule PollSchedule
-	hands    *hands
-	hand     *hand
+	client   *Client
+	user     *driver.User
+	// dropped counts the results that the reader has taken and not used.
+	dropped *missed.Rounds
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
@@ -96,8 +96,6 @@ type scheduler struct {
 	open []*scheduledPoll
 	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
 	slowQuery bool
-	// atResult says that the reader has been given a result, and has not come for more.
-	atResult bool
 }
 
 // scheduledPoll is a poll, or the refusal of one.
@@ -106,53 +104,41 @@ type scheduledPoll struct {
 	number  uint64
 	refusal error
 	staleAt core.Instant
-	// event is its place among those of the hands.
-	event uint64
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
 	// shown says that one has been.
 	shown bool
-	// reached says that the reader has come for its result or votes. From then on its peers decide whether it is seen.
-	reached bool
 }
 
-func newScheduler(n *Node, hands *hands, hand *hand, schedule PollSchedule) *scheduler {
+func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *scheduler {
 	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
 	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
+	user := c.reader(ctx, &c.schedules)
+	c.node.driver.Miss(user, schedule.Missed)
 	return &scheduler{
-		node:     n,
-		hands:    hands,
-		hand:     hand,
+		node:     c.node,
+		client:   c,
+		user:     user,
+		dropped:  missed.Of(ctx),
 		schedule: schedule,
-		began:    n.driver.Now(),
+		began:    c.node.driver.Now(),
 		changed:  clock.NewSignal(),
 	}
 }
 
 func (s *scheduler) stop() {
 	_ = s.node.driver.SetAlarm(s.changed, poll.Never) // a closed node has none
-	for len(s.open) > 0 {
-		p := s.open[0]
-		// Results keep their order, so no reply could have made the reader see this one.
-		if s.dropOldest(); s.atResult && p.reached && p.refusal == nil {
-			p.running.PutOff()
+	for _, p := range s.open {
+		if p.refusal == nil {
+			p.end(false)
 		}
 	}
-}
-
-// dropOldest ends the oldest poll. If the reader has not come for it, the next round carries on from the last that it saw.
-func (s *scheduler) dropOldest() {
-	p := s.open[0]
-	s.open = s.open[1:]
-	if p.refusal == nil {
-		p.end(!p.reached)
-	}
+	s.node.driver.Miss(s.user, s.dropped.Take())
 }
 
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	for waited := false; ctx.Err() == nil; waited = true {
-		s.atResult = false
 		s.dropStale()
 		held := s.behind()
 		if !held {
@@ -162,10 +148,12 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		}
 		event, ok := s.takeEvent()
 		if ok && event.Expired(s.node.config.WallClock()) {
+			if event.Votes != nil {
+				s.dropped.Add(1)
+			}
 			event = PollEvent{Number: event.Number, Refusal: ErrExpired}
 		}
 		if ok {
-			s.atResult = event.Votes != nil
 			return event, nil
 		}
 		if held && !s.behind() {
@@ -224,9 +212,8 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	}
 	p := &scheduledPoll{number: number, refusal: request.Validate(), staleAt: s.node.driver.Now() + request.Timeout + staleAfter}
 	if p.refusal == nil {
-		var dealt *core.Client
-		dealt, p.event = s.hands.next(s.hand)
-		p.openPoll, p.refusal = s.node.startPoll(ctx, dealt, &s.hands.reserve, request, s.schedule.EachVote, s.changed)
+		request.Missed = s.dropped.Take()
+		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, s.schedule.EachVote, s.changed)
 	}
 	return p
 }
@@ -239,9 +226,7 @@ func (s *scheduler) dropStale() {
 			return false
 		}
 		if p.refusal == nil {
-			if p.end(!p.reached); p.reached {
-				p.running.Discount() // its reader may have acted on single votes, or have waited for the result
-			}
+			p.end(false)
 			p.refusal, p.arrived = ErrExpired, nil
 		}
 		return !p.shown
@@ -254,30 +239,22 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 	s.dropStale()
 	for i, p := range s.open {
 		s.collect(p)
-		p.reached = p.reached || i == 0 || s.schedule.EachVote
 		switch {
 		case len(p.arrived) > 0:
 			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}
 			p.arrived = p.arrived[1:]
-			s.show(p)
+			p.shown = true
 			return event, true
 		case i == 0 && p.refusal != nil:
-			s.dropOldest()
+			s.open = s.open[1:]
 			return PollEvent{Number: p.number, Refusal: p.refusal}, true
 		case i == 0 && p.done:
-			s.show(p)
-			s.dropOldest()
+			p.end(true)
+			s.open = s.open[1:]
 			return PollEvent{Number: p.number, PollResult: p.result}, true
 		}
 	}
 	return PollEvent{}, false
-}
-
-func (s *scheduler) show(p *scheduledPoll) {
-	if !p.shown {
-		p.shown = true
-		s.hands.shown(s.hand, p.event, s.node.driver)
-	}
 }
 
 func (s *scheduler) collect(p *scheduledPoll) {

@@ -66,12 +66,10 @@ type Driver struct {
 	callers atomic.Int32
 	core    *core.Core
 	// polls is nil until they are used.
-	polls         *polls
-	now, lastStep core.Instant
-	dealt         []*core.Peer
-	// queuings counts the times that the loop has taken the polls' packets, and queuingsAtRead is that count at its latest read.
-	queuings       uint64
-	queuingsAtRead atomic.Uint64
+	polls          *polls
+	now, lastStep  core.Instant
+	dealt          []*core.Peer
+	unnamedSamples uint64
 	// ready is closed while the core serves, and replaced when it stops.
 	ready   chan struct{}
 	serving bool

@@ -95,7 +95,6 @@ func (l *loop) step(now core.Instant) int {
 	}
 	for tended := now; received < maxDrain; {
 		l.pacer.giveWay(now)
-		l.queuingsAtRead.Store(l.queuings)
 		count, err := l.transport.ReadBatch(l.in[:])
 		if err != nil {
 			l.TransportErrors.Add(1)

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
@@ -63,33 +62,28 @@ type Poll struct {
 	poll   *poll.Poll
 	// collected counts the settled ballots that Collect has passed on.
 	collected int
-	// dealt are the distinct peers of its round, which was dealt to client.
-	client *core.Client
-	dealt  []*core.Peer
-	// queuings is the driver's count at its start.
-	queuings uint64
+	user      *User
 }
 
 // StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
-func (d *Driver) StartPoll(round core.Request, request poll.Request, use func(core.Round, core.Instant)) (*Poll, error) {
-	started := &Poll{driver: d}
+func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Round, core.Instant)) (*Poll, error) {
+	started := &Poll{driver: d, user: round.User}
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
+		d.miss(round.User, round.Missed)
 		// A refused poll must not use up a round, or those that follow would not be independent.
 		request.Places = round.Count
 		if err := p.HasRoom(now, request); err != nil {
 			return err
 		}
 		d.core.Reseed(d.entropy())
-		dealt, err := d.core.Sample(now, round, d.dealt)
+		dealt, err := d.deal(now, round)
 		if err != nil {
 			return err
 		}
-		d.dealt, request.Places, request.Peers = dealt.Peers, len(dealt.Peers), make([]poll.Peer, dealt.Distinct)
+		request.Places, request.Peers = len(dealt.Peers), make([]poll.Peer, dealt.Distinct)
 		for i := range request.Peers {
 			request.Peers[i] = d.core.PollPeer(dealt.Peers[i])
 		}
-		started.client, started.dealt = round.Client, slices.Clone(dealt.Peers[:dealt.Distinct])
-		started.queuings = d.queuings
 		use(dealt, now)
 		started.poll, err = p.Start(now, request)
 		return err
@@ -116,29 +110,11 @@ func (p *Poll) Cancel() {
 	p.driver.polls.Cancel(p.poll)
 }
 
-// Unheard reports that the node has not read its socket since the queries left, so that nothing
-// that the peers do can have had an effect yet. Reads go by timers, and no packet causes one.
-func (p *Poll) Unheard() bool { return p.driver.queuingsAtRead.Load() <= p.queuings }
-
-// TakeBack has the poll's round count as not dealt. Call it once, and only if nobody would have seen
-// that whatever its peers did. Otherwise they could choose to be dealt again, by replying late.
-func (p *Poll) TakeBack() {
-	p.driver.mu.Lock()
-	defer p.driver.mu.Unlock()
-	p.driver.core.TakeBack(p.client, p.dealt)
-}
-
-// PutOff is TakeBack for a poll whose result nobody would have seen, but whose single votes may have been.
-func (p *Poll) PutOff() {
-	p.driver.mu.Lock()
-	defer p.driver.mu.Unlock()
-	p.driver.core.PutOff(p.client, p.dealt)
-}
-
-// Discount is TakeBack for a round that may have been used: it does not count, but its peers do not come again sooner.
-func (p *Poll) Discount() {
-	clear(p.dealt)
-	p.TakeBack()
+// Miss is Driver.Miss for the poll's own round. Call it at most once.
+func (p *Poll) Miss() {
+	if p.user != nil {
+		p.driver.Do(func(c *core.Core, _ core.Instant) { c.Discount(&p.user.dealt, len(p.poll.Ballots)) })
+	}
 }
 
 // SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.

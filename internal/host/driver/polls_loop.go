@@ -40,7 +40,7 @@ func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
 func (l *loop) sendReplies(now core.Instant) {
 	l.mu.Lock()
 	if l.polls != nil && len(l.out.packets)+len(l.polls.out.packets) >= batchSize {
-		l.queuePolls()
+		l.polls.out.moveTo(&l.out)
 	}
 	l.mu.Unlock()
 	if len(l.out.packets) >= batchSize {
@@ -81,13 +81,7 @@ func (l *loop) advancePolls(now core.Instant, behind bool) {
 	if p.Waiting() {
 		p.queriesWait.Raise()
 	}
-	l.queuePolls()
-}
-
-// queuePolls takes the polls' packets for sending. The caller holds mu.
-func (l *loop) queuePolls() {
 	l.polls.out.moveTo(&l.out)
-	l.queuings++
 }
 
 // fit returns how long to pause after a step that began at a time. A timer that

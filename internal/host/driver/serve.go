@@ -8,18 +8,18 @@ import (
 )
 
 // Deal passes a round to use, which must be quick and keep no pointer into it.
-func (d *Driver) Deal(request core.Request, use func(round core.Round, now core.Instant)) error {
+func (d *Driver) Deal(request Request, use func(round core.Round, now core.Instant)) error {
 	now := d.lock()
 	defer d.mu.Unlock()
 	if d.closed {
 		return ErrClosed
 	}
 	d.pacer.noteRound(now)
-	round, err := d.core.Sample(now, request, d.dealt)
+	d.miss(request.User, request.Missed)
+	round, err := d.deal(now, request)
 	if err != nil {
 		return err
 	}
-	d.dealt = round.Peers
 	use(round, now)
 	return nil
 }

@@ -1,0 +1,87 @@
+package peersample
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/protocol/poll"
+)
+
+// Client is one user of a node. Its rounds are independent of each other, whatever others ask: those
+// of Sample, those of Poll, and those of each stream or schedule. Each of these costs the node draws
+// while it is in use. A Client is safe for concurrent use, and needs no closing.
+type Client struct {
+	node      *Node
+	anonymous bool
+	// The methods are kept apart, since rounds of one would otherwise count as rest for the peers of another.
+	samples, polls     driver.User
+	streams, schedules succession
+	// reserve keeps other users' hasty polls from shutting out this one's. The driver guards it.
+	reserve poll.Reserve
+}
+
+var _ Streamer = (*Client)(nil)
+
+// NewClient returns a sampler for one of several users of the node. All callers of the
+// Node's own methods count as one user. Keep the Client: a new one needs newly drawn peers.
+func (n *Node) NewClient() *Client { return &Client{node: n} }
+
+// NewAnonymousClient returns a sampler for any number of callers that can't be told apart. Each
+// call gets peers that nobody has been given since they were drawn, and no stream or schedule carries
+// on from another. So every caller's rounds are independent, for at least four times the draws.
+func (n *Node) NewAnonymousClient() *Client { return &Client{node: n, anonymous: true} }
+
+// WaitReady is [Node.WaitReady].
+func (c *Client) WaitReady(ctx context.Context) error { return c.node.WaitReady(ctx) }
+
+// caller returns whom a call of the client is dealt to: own, or nobody in particular.
+func (c *Client) caller(own *driver.User) *driver.User {
+	if c.anonymous {
+		return nil
+	}
+	return own
+}
+
+// reader returns whom a stream or a schedule of the client is dealt to, until ctx ends.
+func (c *Client) reader(ctx context.Context, earlier *succession) *driver.User {
+	if c.anonymous {
+		return new(driver.User)
+	}
+	return earlier.take(ctx)
+}
+
+// maxSucceeded is more streams than a program replaces at one time. Any more get newly drawn peers.
+const maxSucceeded = 64
+
+// succession lets a new stream carry on from one that has ended. As a new user it would
+// be independent too, but would need as many draws again as the last one has just had.
+type succession struct {
+	mu sync.Mutex
+	// streams are in the order of their starts.
+	streams []succeeded
+}
+
+type succeeded struct {
+	user    *driver.User
+	running context.Context
+}
+
+// take returns the user of the latest stream that has ended, or a new one. It is taken until running ends.
+func (s *succession) take(running context.Context) *driver.User {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	user := new(driver.User)
+	for i, earlier := range slices.Backward(s.streams) {
+		if earlier.running.Err() != nil {
+			user, s.streams = earlier.user, slices.Delete(s.streams, i, i+1)
+			break
+		}
+	}
+	if len(s.streams) == maxSucceeded {
+		s.streams = slices.Delete(s.streams, 0, 1)
+	}
+	s.streams = append(s.streams, succeeded{user, running})
+	return user
+}

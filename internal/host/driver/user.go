@@ -1,0 +1,55 @@
+package driver
+
+import "github.com/tessellate/peersample/internal/protocol/core"
+
+// User is a caller whose rounds follow each other, so that a peer can be dealt to it again after a rest.
+// The zero value is ready for use with one driver. Nil stands for a caller that has not said who it is.
+type User struct {
+	dealt core.Client
+	// size is the number of distinct peers in its latest round.
+	size int
+}
+
+// Request asks for a round.
+type Request struct {
+	// Request has no Client yet.
+	core.Request
+	User *User
+	// Missed is how many of the user's earlier rounds have gone unused, since it last said so.
+	Missed int
+}
+
+// mostMissed is more rounds than any seat has to rest for. It keeps their product with a round's size small.
+const mostMissed = 1000
+
+// Miss says that so many of a user's rounds have gone unused. They no longer count as rest for the
+// peers of its other rounds. No peer comes again sooner for it, so none gains by causing a miss.
+func (d *Driver) Miss(user *User, rounds int) {
+	d.Do(func(*core.Core, core.Instant) { d.miss(user, rounds) })
+}
+
+func (d *Driver) miss(user *User, rounds int) {
+	if user != nil && rounds > 0 {
+		d.core.Discount(&user.dealt, min(rounds, mostMissed)*user.size)
+	}
+}
+
+// deal returns a round that is good until the next. The caller holds mu.
+func (d *Driver) deal(now core.Instant, request Request) (core.Round, error) {
+	if request.User != nil {
+		request.Client = &request.User.dealt
+	}
+	round, err := d.core.Sample(now, request.Request, d.dealt)
+	if err != nil {
+		return round, err
+	}
+	if d.dealt = round.Peers; request.User != nil {
+		request.User.size = round.Distinct
+	} else {
+		d.unnamedSamples += uint64(round.Distinct)
+	}
+	return round, nil
+}
+
+// UnnamedSamples counts the distinct peers of the rounds that had no User. Only functions that Do runs may call it.
+func (d *Driver) UnnamedSamples() uint64 { return d.unnamedSamples }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // maxBacklog is more events than any valid stream has under way.
@@ -14,22 +13,21 @@ const maxBacklog = int(peersample.MaxAhead/peersample.MinInterval) + 2
 // backlog holds the events that have come, until the application takes them or
 // they are of no more use.
 type backlog struct {
-	added   chan struct{}
-	dropped *unseen.List
+	added chan struct{}
 
 	mu       sync.Mutex
 	arrivals []arrival
 }
 
-func newBacklog(dropped *unseen.List) *backlog {
-	return &backlog{added: make(chan struct{}, 1), dropped: dropped}
+func newBacklog() *backlog {
+	return &backlog{added: make(chan struct{}, 1)}
 }
 
 func (b *backlog) add(a arrival) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for a.Refusal != nil && len(b.arrivals) > 0 {
-		b.dropOldest()
+	if a.Refusal != nil {
+		b.arrivals = nil
 	}
 	b.arrivals = append(b.arrivals, a)
 	b.dropOvertaken()
@@ -67,15 +65,6 @@ func (b *backlog) take() (a arrival, ok bool) {
 // the rounds that it withdrew, and no reader holds them any more.
 func (b *backlog) dropOvertaken() {
 	for len(b.arrivals) > maxBacklog || len(b.arrivals) > 1 && b.arrivals[1].due <= clock.Now() {
-		b.dropOldest()
+		b.arrivals = b.arrivals[1:]
 	}
-}
-
-func (b *backlog) dropOldest() {
-	b.giveBack(b.arrivals[0].Round)
-	b.arrivals = b.arrivals[1:]
-}
-
-func (b *backlog) giveBack(r peersample.Round) {
-	b.dropped.Add(unseen.Name(r.Peers, r.Distinct, func(p peersample.Peer) [32]byte { return p.ID }))
 }

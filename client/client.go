@@ -26,6 +26,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 const (
@@ -42,9 +43,12 @@ type Client struct {
 	// sets the same one here, before the first call.
 	WallClock func() time.Time
 
-	at endpoint.Endpoint
-	// name tells the daemon which calls are this client's, whose rounds it keeps independent.
-	name    string
+	// Name tells the daemon which calls are this client's, so that it can use a verified peer in several of
+	// their rounds. It is random. A program that makes a Client for each call saves the daemon draws if it sets
+	// the same one each time, before the first call. Clients of one name are one user, and an empty name is none.
+	Name string
+
+	at      endpoint.Endpoint
 	closers []func()
 	api     peersamplev1connect.SamplerServiceClient
 
@@ -56,6 +60,8 @@ type Client struct {
 	takeQueries               func(context.Context, *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error)
 	streamRounds, streamPolls *pipes
 	openPolls                 atomic.Int32
+	// These count the rounds and the results that came too late, until the next call reports them.
+	lateRounds, lateResults missed.Rounds
 
 	// open ends with Close.
 	open  context.Context
@@ -74,7 +80,7 @@ func New(address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{WallClock: time.Now, at: at, name: rand.Text()}
+	c := &Client{WallClock: time.Now, at: at, Name: rand.Text()}
 	c.open, c.close = context.WithCancel(context.Background())
 	c.connect()
 	return c, nil
@@ -109,8 +115,10 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	if err := request.Validate(); err != nil {
 		return peersample.Round{}, err
 	}
+	c.lateRounds.Add(request.Missed)
 	for range 2 {
 		asked := clock.Now()
+		request.Missed = c.lateRounds.Take()
 		reply, err := call(ctx, c, c.sample, apiconv.EncodeRequest(request))
 		if err != nil {
 			return peersample.Round{}, err
@@ -119,6 +127,7 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 		if err != nil || c.admit(peersOf(round), asked) {
 			return apiconv.RestoreRepeats(round, request.Count), err
 		}
+		c.lateRounds.Add(1)
 	}
 	return peersample.Round{}, ErrExpired
 }

@@ -3,11 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
-	"net/http"
 	"net/http/httptest"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -20,7 +17,6 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/api/lineage"
 	"github.com/tessellate/peersample/internal/host/clock"
 )
 
@@ -130,16 +126,5 @@ func TestErrorsWithoutADaemon(t *testing.T) {
 	c.Close()
 	if _, err := c.Sample(20); !errors.Is(err, peersample.ErrClosed) {
 		t.Errorf("after Close: %v", err)
-	}
-}
-
-func TestPipesSayWhatStartedTheProcess(t *testing.T) {
-	said := make(chan string, 2)
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { said <- r.Header.Get(lineage.Header) }))
-	defer server.Close()
-	_, _ = newClient(t, "tcp:"+server.Listener.Addr().String()).Sample(1) // this is no daemon
-	names := strings.Fields(<-said)
-	if len(names) < 2 || !strings.HasPrefix(names[0], fmt.Sprint(os.Getpid())) || !strings.HasPrefix(names[1], fmt.Sprint(os.Getppid())) {
-		t.Errorf("process %d, started by %d, said %q", os.Getpid(), os.Getppid(), names)
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // The daemon sends one event of a paced stream for each that the client has asked for, so that none is
@@ -29,6 +30,8 @@ type pace struct {
 	ask func(events int)
 	// measure starts a measurement of the round trip, which ends in a call of measured.
 	measure func()
+	// dropped counts the events that the reader has not had, until the daemon is told.
+	dropped *missed.Rounds
 
 	mu sync.Mutex
 	// trips are the last two measurements. Any delay adds to one, so the shorter counts.
@@ -38,6 +41,8 @@ type pace struct {
 	measuredAt time.Duration
 	// came counts the events that have come, and number is the latest's.
 	came, number uint64
+	// settled is the place of the latest event that has been either used or added to dropped.
+	settled uint64
 	// asked has a reading of clock.Now for each event that has been asked for and has not come.
 	asked []time.Duration
 	// late says that an event has been lost, or nearly, since the last measurement.
@@ -115,6 +120,31 @@ func (p *pace) arrived(number uint64, late bool) turn {
 		t.asked, p.asked = p.asked[0], p.asked[1:]
 	}
 	return t
+}
+
+// use says that the reader gets an event, and so will get none of those before it that it has not had.
+func (t turn) use() {
+	p := t.pace
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dropUpTo(t.place - 1)
+	p.settled = max(p.settled, t.place)
+}
+
+// end returns how many rounds the daemon has yet to be told of, as its stream ends. Any
+// that was asked for may be on its way. To report one too many costs only draws.
+func (p *pace) end() (dropped int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.dropUpTo(p.came + uint64(len(p.asked)))
+	return p.dropped.Take()
+}
+
+func (p *pace) dropUpTo(place uint64) {
+	if place > p.settled {
+		p.dropped.Add(int(place - p.settled))
+		p.settled = place
+	}
 }
 
 // done says that the reader has finished with an event and all before it, and whether that was in time for the next.

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,7 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"strings"
+	"net/url"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,10 +19,8 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/api/lineage"
 	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/api/rawconn"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // maxIdlePipes is for each method.
@@ -34,8 +31,6 @@ const lastWrite = time.Second
 
 // errNoPipes says that the daemon takes a method only over HTTP, as earlier releases do.
 var errNoPipes = errors.New("the daemon has no pipe for this method")
-
-var ownLineage = sync.OnceValue(func() string { return strings.Join(lineage.Own(), " ") })
 
 // pipes carry the calls of one method.
 type pipes struct {
@@ -161,8 +156,8 @@ func streamOnce[Request, Reply any](
 	defer end.hangUp()
 	context.AfterFunc(ctx, end.interrupt)
 	if end.paced {
-		defer end.giveBack(unseen.Of(ctx))
-		pace.ask = func(events int) { end.ask(events, unseen.Of(ctx)) }
+		defer func() { end.leave(pace.end()) }()
+		pace.ask = func(events int) { end.ask(events, pace.dropped.Take()) }
 	}
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
 	err = end.send(request)
@@ -212,8 +207,8 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	defer context.AfterFunc(ctx, end.hangUp)()
 	began := time.Now()
 	// The read finds any failure of the write.
-	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n%s: %s\r\n%s\r\n",
-		p.procedure, pipe.Protocol, endpoint.ClientHeader, p.client.name, lineage.Header, ownLineage(), headers)
+	_, _ = fmt.Fprintf(end, "GET %s HTTP/1.1\r\nHost: localhost\r\nConnection: upgrade\r\nUpgrade: %sproto\r\n%s: %s\r\n%s\r\n",
+		p.procedure, pipe.Protocol, endpoint.ClientHeader, url.PathEscape(p.client.Name), headers)
 	response, err := http.ReadResponse(end.in, nil) //nolint:bodyclose // it ends with the socket
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
 		end.paced, end.trip = response.Header.Get(pipe.PacedHeader) != "", time.Since(began)
@@ -261,10 +256,10 @@ func (e *pipeEnd) interrupt() {
 	_ = e.SetWriteDeadline(time.Now().Add(lastWrite))
 }
 
-// giveBack ends a paced stream with the rounds that were dropped, if there are any.
-func (e *pipeEnd) giveBack(dropped *unseen.List) {
-	if names := dropped.TakeLastBytes(); names != nil {
-		_, _ = e.Write(pipe.Frame(names)) // they count as dealt if it fails
+// leave ends a paced stream with word of the rounds that were dropped, if there are any.
+func (e *pipeEnd) leave(dropped int) {
+	if dropped > 0 {
+		_, _ = e.Write(pipe.AppendPace(nil, dropped, false)) // if it fails, the daemon has gone
 	}
 }
 
@@ -276,9 +271,12 @@ func (e *pipeEnd) send(request any) (err error) {
 	return err
 }
 
-// ask lets the daemon send so many more events of a paced stream, and gives back the rounds that were dropped.
-func (e *pipeEnd) ask(events int, dropped *unseen.List) {
-	frames := append(pipe.Frame(dropped.TakeBytes()), bytes.Repeat(pipe.Frame(nil), events-1)...)
+// ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped.
+func (e *pipeEnd) ask(events, dropped int) {
+	frames := pipe.AppendPace(nil, dropped, true)
+	for range events - 1 {
+		frames = pipe.AppendPace(frames, 0, true)
+	}
 	_, _ = e.Write(frames) // the next read finds any failure
 }
 

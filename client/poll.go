@@ -39,6 +39,7 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	}
 	defer c.openPolls.Add(-1)
 	asked := clock.Now()
+	request.Missed += c.lateResults.Take()
 	reply, err := call(ctx, c, c.poll, apiconv.EncodePollRequest(request))
 	if err != nil {
 		return peersample.PollResult{}, err
@@ -49,6 +50,7 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	}
 	result.Query = bytes.Clone(request.Query)
 	if clock.Now() > staleAt(request, asked) || !c.admit(votersOf(result.Votes, nil), asked) {
+		c.lateResults.Add(1)
 		return peersample.PollResult{}, ErrExpired
 	}
 	return result, nil

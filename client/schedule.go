@@ -17,6 +17,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
@@ -62,6 +63,7 @@ type pollStream struct {
 	stopped bool
 	// slowQuery says that NextQuery took so long that it must wait for a result, or the reader might never get one.
 	slowQuery bool
+	dropped   missed.Rounds
 
 	// The rest is about the present stream, and has its numbers.
 	opening
@@ -87,6 +89,7 @@ type pollMessage struct {
 func (s *pollStream) run(ctx context.Context) error {
 	c := s.client
 	request := apiconv.EncodeSchedule(s.schedule)
+	s.schedule.Missed = 0
 	if s.schedule.NextQuery != nil {
 		request.Name, request.Poll.Query = rand.Text(), s.nextQuery()
 	}
@@ -130,7 +133,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if fresh, err := s.deliver(m.StreamPollsResponse, m.at-idleSince > noBacklog); !fresh || s.stopped {
+			if fresh, err := s.deliver(m, m.at-idleSince > noBacklog); !fresh || s.stopped {
 				return c.explain(err)
 			}
 			if m.GetArrived() != nil {
@@ -165,7 +168,7 @@ func (s *pollStream) resume(outcome pollMessage) {
 // receive passes the daemon's messages on. It hangs up and returns nil if one goes stale before it is
 // taken, since a daemon that is not paced may be unable to tell that the reader is away, and would go on polling.
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
-	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
+	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout), dropped: &s.dropped}
 	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
 		message := pollMessage{StreamPollsResponse: m, at: clock.Now()}
 		if m.GetArrived() == nil {
@@ -215,8 +218,8 @@ func (s *pollStream) untilNextQuery() time.Duration {
 }
 
 // deliver yields a message if it is of use, and reports whether it was fresh. If the reader has waited for it, awaited is set.
-func (s *pollStream) deliver(m *pb.StreamPollsResponse, awaited bool) (fresh bool, _ error) {
-	event, err := apiconv.DecodePollEvent(m)
+func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) {
+	event, err := apiconv.DecodePollEvent(m.StreamPollsResponse)
 	if err != nil {
 		return false, err
 	}
@@ -238,6 +241,7 @@ func (s *pollStream) deliver(m *pb.StreamPollsResponse, awaited bool) (fresh boo
 		}
 		delete(s.open, number)
 		s.slowQuery = false
+		m.turn.use()
 		s.show(event)
 		return true, nil
 	}

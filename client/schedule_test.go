@@ -234,9 +234,9 @@ func TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate(t *testing.T) {
 			return &pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Arrived{Arrived: stamped().GetVotes()[0]}}
 		}
 		if beganOnTime {
-			_, _ = s.deliver(voteOf(7), true) // the next shows its effect
+			_, _ = s.deliver(pollMessage{StreamPollsResponse: voteOf(7)}, true) // the next shows its effect
 		}
-		if kept, err := s.deliver(voteOf(1), true); err != nil || kept != beganOnTime {
+		if kept, err := s.deliver(pollMessage{StreamPollsResponse: voteOf(1)}, true); err != nil || kept != beganOnTime {
 			t.Errorf("began on time: %v; kept: %v, error %v", beganOnTime, kept, err)
 		}
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 var (
@@ -75,7 +74,7 @@ func TestBacklogKeepsWhatIsStillOfUse(t *testing.T) {
 		"a refusal":        {[]arrival{past, future, refusal, future}, []uint64{2, 3}},
 		"a runaway daemon": {append(slices.Repeat([]arrival{future}, 2*maxBacklog), refusal), []uint64{2 * uint64(maxBacklog)}},
 	} {
-		b := newBacklog(new(unseen.List))
+		b := newBacklog()
 		for i, a := range test.added {
 			a.Number = uint64(i)
 			if b.add(a); len(b.arrivals) > maxBacklog {

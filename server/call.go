@@ -12,7 +12,6 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/api/lineage"
 )
 
 // call is a request that is being served, or a pipe.
@@ -23,12 +22,8 @@ type call struct {
 	stopping <-chan struct{}
 	// name is what the client calls itself, or empty.
 	name string
-	// lineage is what it says of its process, or empty.
-	lineage string
 	// multiplexed says that other calls share the connection.
 	multiplexed bool
-	// streams says that the call has a place among the streams.
-	streams bool
 	// late says that the call waited long at the door, so its caller may be about to give up.
 	late bool
 	// holdsLarge says that a large reply is on its way.
@@ -52,7 +47,7 @@ func (s *service) admit(serving context.Context, next http.Handler) http.Handler
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &call{
 			rooms: &s.rooms, stopping: serving.Done(), header: w.Header(),
-			name: r.Header.Get(endpoint.ClientHeader), lineage: r.Header.Get(lineage.Header), multiplexed: r.ProtoMajor > 1,
+			name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1,
 		}
 		c.conn = r.Context().Value(connKey{}).(*conn)
 		c.late = c.conn.late.Swap(false)

@@ -31,7 +31,7 @@ func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn), 
 		return conn
 	})
 	r := &rig{fake: &fakeNode{release: make(chan struct{})}}
-	r.service = newService(r.fake, r.fake.newClient)
+	r.service = newService(r.fake, r.fake.newClient, r.fake.newClient())
 	for _, each := range adjust {
 		each(r.service)
 	}

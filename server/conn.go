@@ -23,10 +23,8 @@ type conn struct {
 	late atomic.Bool
 	// asked says that a request has come whole, up to its body.
 	asked atomic.Bool
-	// process names the client's process, or over TCP its host. ancestors name what started it, nearest first,
-	// and are nil if the server cannot see that.
-	process   string
-	ancestors func() []string
+	// process names the client's process, or over TCP its host.
+	process string
 
 	// handled counts the bytes that net/http has read and come back from, and written those that were sent.
 	handled, written atomic.Uint64

@@ -99,7 +99,7 @@ func (d *door) open(log *slog.Logger) {
 		}
 		c := &conn{Conn: rawconn.New(socket), room: d.room, overdrawn: d.overdrawn, arrived: time.Now(), number: connections.Add(1)}
 		c.conn = c
-		c.process, c.ancestors = originOf(socket)
+		c.process = originOf(socket)
 		if d.room.heldBy(c.process) <= d.room.size/2 {
 			d.letIn(c)
 			continue

@@ -193,7 +193,7 @@ func newRig(t testing.TB, adjust ...func(*service)) *rig {
 
 func newRigAt(t testing.TB, path string, adjust ...func(*service)) *rig {
 	r := &rig{fake: &fakeNode{release: make(chan struct{})}, path: path}
-	r.service = newService(r.fake, r.fake.newClient)
+	r.service = newService(r.fake, r.fake.newClient, r.fake.newClient())
 	for _, each := range adjust {
 		each(r.service)
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // carry passes on what it reads, each part after the delay of the moment.
@@ -132,20 +131,16 @@ func TestFarReadersThatDoNotLookAheadKeepUp(t *testing.T) {
 	})
 }
 
-func TestFarReaderThatStallsGivesBackWhatWasOnItsWay(t *testing.T) {
+func TestFarReaderThatStallsReportsWhatWasOnItsWay(t *testing.T) {
 	t.Parallel()
-	dropped := make(chan unseen.Round, 1)
-	r := newRig(t, func(s *service) {
-		create := s.users.create
-		s.users.create = func() user { return heeding{create(), dropped} }
-	})
+	r, told := newHeedingRig(t)
 	address, _ := r.farAway(t, "tcp", 100*time.Millisecond)
 	for event, err := range newClient(t, address).Stream(t.Context(), peersample.StreamRequest{Request: twenty, Interval: peersample.MinInterval}) {
-		if check(t, err); len(dropped) > 0 {
+		if check(t, err); told.missed.Load() > 0 {
 			return
 		}
 		if time.Sleep(300 * time.Millisecond); event.Number > 2000 {
-			t.Fatal("no round was given back")
+			t.Fatal("no round was reported")
 		}
 	}
 }

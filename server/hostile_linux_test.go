@@ -76,7 +76,7 @@ func serveFakeNode(path string) {
 		panic(err)
 	}
 	fake, failed := &fakeNode{}, make(chan error)
-	newService(fake, fake.newClient).serve(context.Background(), listener, slog.New(slog.DiscardHandler), failed)
+	newService(fake, fake.newClient, fake.newClient()).serve(context.Background(), listener, slog.New(slog.DiscardHandler), failed)
 	fmt.Println("listening")
 	defer runtime.KeepAlive(ballast)
 	panic(<-failed)

@@ -5,12 +5,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/unseen"
+	"github.com/tessellate/peersample/internal/api/pipe"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
-// A caller's rounds are independent only as they follow each other in its hand, so it must see each
-// that is dealt. A stream therefore waits for its reader before it takes the node's next event, and
-// leaves it to the node to skip intervals and to take back what has gone stale.
+// A round that is sent and never used counts as rest for the peers of the reader's other rounds, unless the
+// reader reports it. A stream therefore waits for its reader before it takes the node's next event, and
+// leaves it to the node to skip intervals and to drop what has gone stale.
 
 const (
 	// readerCheck is how often a stream looks whether its reader has caught up.
@@ -22,8 +23,8 @@ const (
 )
 
 // listen takes the frames of a paced pipe as they come, until stop is called. A far reader sends several
-// ahead, and neither the rounds that it gives back nor its hanging up must wait behind those.
-func (c *call) listen(dropped *unseen.List) (stop func()) {
+// ahead, and neither its word of missed rounds nor its hanging up must wait behind those.
+func (c *call) listen(dropped *missed.Rounds) (stop func()) {
 	if c.frames == nil {
 		return func() {}
 	}
@@ -37,7 +38,8 @@ func (c *call) listen(dropped *unseen.List) (stop func()) {
 				if !open {
 					return
 				}
-				if last := dropped.AddBytes(frame); !last && len(c.ready) < cap(c.ready) {
+				rounds, wantsMore := pipe.ParsePace(frame)
+				if dropped.Add(rounds); wantsMore && len(c.ready) < cap(c.ready) {
 					c.ready <- struct{}{}
 				}
 			case <-stopping:

@@ -5,15 +5,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"iter"
-	"net"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/unseen"
 )
 
 // The node keeps a caller's rounds independent as it deals them, so each that it deals must be seen.
@@ -95,44 +92,6 @@ func TestPollWhoseVotesWereSentHasAnOutcome(t *testing.T) {
 	}
 }
 
-// heeding passes on what the reader of its stream has dropped.
-type heeding struct {
-	user
-	dropped chan<- unseen.Round
-}
-
-func (h heeding) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
-	return func(yield func(peersample.Event, error) bool) {
-		for event, err := range h.user.StreamInto(ctx, buffer, request) {
-			for _, round := range unseen.Of(ctx).Take() {
-				select {
-				case h.dropped <- round:
-				default:
-				}
-			}
-			if !yield(event, err) {
-				return
-			}
-		}
-	}
-}
-
-func TestRoundsThatWhenDueDropsAreGivenBackToTheDaemonsNode(t *testing.T) {
-	dropped := make(chan unseen.Round, 1)
-	r := newRig(t, func(s *service) {
-		create := s.users.create
-		s.users.create = func() user { return heeding{create(), dropped} }
-	})
-	for event, err := range peersample.WhenDue(t.Context(), r.client, peersample.StreamRequest{Request: twenty, Interval: 50 * time.Millisecond}, nil) {
-		check(t, err)
-		await(t, "a round is given back", func() bool { return len(dropped) > 0 })
-		if got := <-dropped; got != unseen.Name(event.Peers, 20, func(p peersample.Peer) [32]byte { return p.ID }) { // the fake's rounds are all alike
-			t.Errorf("got %x", got)
-		}
-		break
-	}
-}
-
 func TestUsualScheduleOutlastsItsReadersStall(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
@@ -142,25 +101,6 @@ func TestUsualScheduleOutlastsItsReadersStall(t *testing.T) {
 			t.Error("the schedule has been ended")
 		}
 		break
-	}
-}
-
-func TestProcessesOfOneParentDoNotShareAUserWhileTheyStream(t *testing.T) {
-	all := users{create: new(fakeNode).newClient}
-	stream := func(process string) (net.Conn, user) {
-		client, socket := socketPair(t)
-		c := callFrom("name of "+process, process, "parent")
-		c.conn.Conn, c.streams = socket, true
-		return client, all.of(c, "StreamPolls", true)
-	}
-	_, first := stream("first")
-	client, second := stream("second")
-	if second == first {
-		t.Error("the second stream has the user of one that is open")
-	}
-	client.Close()
-	if _, third := stream("third"); third != second {
-		t.Error("a script's next stream does not carry on from the one that has ended")
 	}
 }
 
@@ -186,51 +126,5 @@ func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {
 				t.Error("it is still stalled once it wants more")
 			}
 		})
-	}
-}
-
-// leaving passes on how many rounds have been given back when its stream ends.
-type leaving struct {
-	user
-	givenBack chan<- int
-}
-
-func (l leaving) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
-	return func(yield func(peersample.Event, error) bool) {
-		l.user.StreamInto(ctx, buffer, request)(yield)
-		l.givenBack <- len(unseen.Of(ctx).Take())
-	}
-}
-
-func TestRoundsThatWhenDueHoldsAtItsEndAreGivenBackToTheDaemonsNode(t *testing.T) {
-	for _, breaks := range []bool{true, false} {
-		givenBack := make(chan int, 1)
-		r := newRig(t, func(s *service) {
-			create := s.users.create
-			s.users.create = func() user { return leaving{create(), givenBack} }
-		})
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		// Each round is held by the time that the next has come.
-		var came atomic.Int32
-		held, seen := 4, 0
-		early := func(peersample.Round) {
-			if came.Add(1) == 4 && !breaks {
-				cancel()
-			}
-		}
-		request := peersample.StreamRequest{Request: twenty, Interval: 100 * time.Millisecond, Ahead: time.Second}
-		for _, err := range peersample.WhenDue(ctx, r.client, request, early) {
-			if err == nil {
-				seen++
-			}
-			if breaks {
-				held = int(came.Load())
-				break
-			}
-		}
-		if got := <-givenBack; got+seen < held-1 || got > r.fake.drawn() {
-			t.Errorf("of %d rounds, %d had come, %d were seen and %d given back", r.fake.drawn(), held, seen, got)
-		}
 	}
 }

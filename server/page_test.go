@@ -22,7 +22,7 @@ func (markupNode) Status() peersample.Status {
 }
 
 func TestPageShowsTheStateAndKeepsTextAsText(t *testing.T) {
-	api := newService(markupNode{&fakeNode{}}, nil)
+	api := newService(markupNode{&fakeNode{}}, nil, nil)
 	api.reloader.last.Store(&verdict{refusal: "line 1: a secret"})
 	reply := httptest.NewRecorder()
 	api.page(reply, httptest.NewRequest(http.MethodGet, "/", nil))

@@ -14,7 +14,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/host/unseen"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 const (
@@ -27,13 +27,18 @@ const (
 // Poll refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
 	c := callOf(ctx)
+	caller := s.users.of(c.name)
 	var event peersample.PollEvent
 	err := peersample.ErrTooManyPolls
 	wait, cancel := context.WithTimeout(ctx, endpoint.RefusalDelay)
 	defer cancel()
 	if c.placePoll(wait) {
 		if s.rooms.polled.take(&c.guest, min(max(int(m.GetCount()), 1), peersample.MaxCount)) {
-			event.PollResult, err = s.users.of(c, "Poll", true).Poll(s.reserves.with(ctx, c), apiconv.DecodePollRequest(m))
+			request := apiconv.DecodePollRequest(m)
+			if request.Validate() == nil {
+				request.Missed += caller.unsent.Take()
+			}
+			event.PollResult, err = caller.Poll(s.reserves.with(ctx, c), request)
 			s.rooms.polled.leave(&c.guest)
 		}
 		s.rooms.polls.leave(&c.guest)
@@ -45,7 +50,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	if err != nil {
 		return nil, failure(ctx, err)
 	}
-	if err := s.prepareVotes(ctx, &event); err != nil {
+	if err := s.prepareVotes(ctx, &event, &caller.unsent); err != nil {
 		return nil, err
 	}
 	if event.Refusal != nil {
@@ -66,9 +71,14 @@ func (c *call) placePoll(ctx context.Context) bool {
 }
 
 // prepareVotes is the last thing before votes are sent. It makes a refusal of those that have expired.
-func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent) error {
+// A result that will not be sent is added to unsent.
+func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent, unsent *missed.Rounds) error {
 	err := callOf(ctx).prepare(ctx, len(event.Votes))
-	if event.Expired(s.wallClock()) {
+	expired := event.Expired(s.wallClock())
+	if event.Votes != nil && (expired || err != nil) {
+		unsent.Add(1)
+	}
+	if expired {
 		*event = peersample.PollEvent{Number: event.Number, Refusal: peersample.ErrExpired}
 	}
 	return err
@@ -106,8 +116,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		stream.share.await(ctx)
 		return *query.Load()
 	}
-	defer c.listen(new(unseen.List))()
-	return stream.run(s.reserves.with(ctx, c), s.users.of(c, "StreamPolls", true))
+	return stream.run(s.reserves.with(ctx, c), s.users.of(c.name))
 }
 
 func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {

@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // mostKept is how many votes a schedule may hold for a reader that is away. The usual one holds 140 at most.
@@ -30,13 +31,19 @@ type pollStream struct {
 	began    time.Time
 	// owed has the polls of which single votes have been sent, and no outcome yet.
 	owed map[uint64]bool
+	// dropped counts the results that the schedule has given, and that were not sent or not used.
+	dropped missed.Rounds
+	// stopListening returns once all that the reader has reported is in dropped.
+	stopListening func()
 }
 
 // run returns why the stream has ended. After the reader has been away, it goes on with a new schedule.
 func (s *pollStream) run(ctx context.Context, u user) error {
-	s.began = time.Now()
+	s.began, s.stopListening = time.Now(), s.call.listen(&s.dropped)
+	defer s.stopListening()
 	for skipped := uint64(0); ; {
-		err := s.whileRead(ctx, u.Polls(ctx, s.schedule), skipped)
+		err := s.whileRead(ctx, u.Polls(missed.With(ctx, &s.dropped), s.schedule), skipped)
+		s.schedule.Missed = 0
 		s.share.settleAll()
 		if err != nil {
 			return err
@@ -61,7 +68,7 @@ func (s *pollStream) start(number uint64) time.Time {
 
 // whileRead delivers a schedule's events, numbered after those skipped. If one takes so long that all behind it
 // are stale, a large schedule ends at once and frees them: it may hold hundreds. The result is then nil.
-// A small one runs on, since its successor might carry on from another of its user's schedules.
+// A small one runs on, since its successor might need newly drawn peers.
 func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.PollEvent, error], skipped uint64) error {
 	next, stop := iter.Pull2(events)
 	stop = sync.OnceFunc(stop)
@@ -73,13 +80,16 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 	for {
 		event, err, _ := next() // only an error ends a schedule
 		if err != nil {
+			s.stopListening()
 			return failure(ctx, err)
 		}
 		if event.Number += skipped; event.Arrived == nil {
 			s.share.settle()
 		}
 		away := time.AfterFunc(stale, stop)
-		err = s.deliver(ctx, event)
+		if err = s.deliver(ctx, event); err != nil {
+			s.stopListening()
+		}
 		if inTime := away.Stop(); err != nil || !inTime {
 			return err
 		}
@@ -89,10 +99,11 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 // deliver sends an event, and waits until the reader can take another. No poll starts meanwhile, so a stream that nobody reads asks nobody.
 func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) error {
 	c, isVote, taken := s.call, event.Arrived != nil, time.Now()
-	if err := s.service.prepareVotes(ctx, &event); err != nil {
+	if err := s.service.prepareVotes(ctx, &event, &s.dropped); err != nil {
 		return err
 	}
 	if waited := time.Since(taken) > readerCheck; c.holdsLarge && waited && time.Since(s.start(event.Number)) > s.schedule.Timeout+staleAfter {
+		s.dropped.Add(1)
 		event = peersample.PollEvent{Number: event.Number, Refusal: peersample.ErrExpired}
 	}
 	switch {
@@ -104,13 +115,16 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 		s.owed[event.Number] = true
 	}
 	if err := sendEvent(c, s.send, apiconv.EncodePollEvent(event), staleAfter); err != nil {
+		if event.Votes != nil {
+			s.dropped.Add(1)
+		}
 		return err
 	}
 	if c.ready != nil && !isVote {
 		c.awaitReady(ctx, s.schedule.Interval)
 		return nil
 	}
-	// The next poll is under way, and counts as seen from when the schedule is asked for it.
+	// The next result may be ready, and would count as used once it is sent.
 	if !isVote && s.schedule.Interval >= 8*lastLook && time.Now().After(s.start(event.Number+1)) {
 		sleep(ctx, lastLook)
 	}

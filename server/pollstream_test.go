@@ -10,7 +10,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
-// A schedule takes back its open polls only if it has not been asked for the next result.
+// A result that a schedule has given counts as used, though its reader may have left.
 func TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult(t *testing.T) {
 	const ms = time.Millisecond
 	for _, c := range []struct {
@@ -24,7 +24,7 @@ func TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult(t *testing.T) {
 			defer hangUp()
 			fake := new(fakeNode)
 			s := &pollStream{
-				service: newService(fake, fake.newClient), call: reader, share: new(pollShare), began: time.Now(),
+				service: newService(fake, fake.newClient, fake.newClient()), call: reader, share: new(pollShare), began: time.Now(), stopListening: func() {},
 				schedule: peersample.PollSchedule{Interval: c.interval},
 				send: func(m *pb.StreamPollsResponse) error {
 					if m.GetNumber() == c.results {

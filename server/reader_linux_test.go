@@ -46,7 +46,7 @@ func (r *rig) unbufferedPipe(t *testing.T, method, request string) (receive func
 func streamInBubble(t *testing.T, method, request string) (r *rig, next func() uint64) {
 	afterEpoch()
 	r = &rig{fake: new(fakeNode)}
-	r.service = newService(r.fake, r.fake.newClient)
+	r.service = newService(r.fake, r.fake.newClient, r.fake.newClient())
 	r.now = func() time.Duration { return time.Since(epoch) }
 	client, socket := socketPair(t)
 	c := &call{rooms: &r.rooms}

@@ -16,12 +16,12 @@ type reserves struct {
 
 // with returns the context for a caller's polls.
 func (r *reserves) with(ctx context.Context, c *call) context.Context {
-	name, _ := c.origin()
+	name := c.conn.process
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.known[name] == nil {
 		// One that is forgotten starts afresh, as a newcomer does.
-		if r.known == nil || len(r.known) >= 2*recentCallers {
+		if r.known == nil || len(r.known) >= maxNames {
 			r.known = map[string]*poll.Reserve{}
 		}
 		r.known[name] = new(poll.Reserve)

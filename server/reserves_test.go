@@ -14,13 +14,13 @@ import (
 func TestEachProcessHasOneReserve(t *testing.T) {
 	var all reserves
 	of := func(name, caller string) *poll.Reserve {
-		return process.Reserve(all.with(t.Context(), callFrom(name, caller)))
+		return process.Reserve(all.with(t.Context(), &call{name: name, guest: guest{conn: &conn{process: caller}}}))
 	}
 	if first := of("a", "hasty"); first != of("b", "hasty") || first == of("a", "voter") {
 		t.Error("reserves do not go by the process")
 	}
-	for n := range 5 * recentCallers {
-		if of("", fmt.Sprint(n)); len(all.known) > 2*recentCallers {
+	for n := range 3 * maxNames {
+		if of("", fmt.Sprint(n)); len(all.known) > maxNames {
 			t.Fatalf("%d are kept", len(all.known))
 		}
 	}

@@ -46,7 +46,7 @@ type Server struct {
 
 // Start returns once the server listens. Close it before the node.
 func Start(node *peersample.Node, config Config) (*Server, error) {
-	api := newService(node, func() user { return node.NewClient() })
+	api := newService(node, func() user { return node.NewClient() }, node.NewAnonymousClient())
 	log := cmp.Or(config.Logger, slog.Default())
 	api.version = cmp.Or(config.Version, "unknown")
 	if config.WallClock != nil {

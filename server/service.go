@@ -36,7 +36,7 @@ type service struct {
 	wallClock func() time.Time
 	// now is the clock by which the node counts a stream's intervals.
 	now      func() time.Duration
-	users    users
+	users    *users
 	reserves reserves
 	rooms    rooms
 	reloader reloader
@@ -48,8 +48,8 @@ type service struct {
 	droppedRounds, refusedPolls atomic.Uint64
 }
 
-func newService(node node, newUser func() user) *service {
-	return &service{node: node, wallClock: time.Now, now: clock.Now, users: users{create: newUser}, rooms: newRooms(), subjects: newSubjects(), idleTimeout: idleTimeout}
+func newService(node node, newUser func() user, unnamed user) *service {
+	return &service{node: node, wallClock: time.Now, now: clock.Now, users: newUsers(newUser, unnamed), rooms: newRooms(), subjects: newSubjects(), idleTimeout: idleTimeout}
 }
 
 // peerBuffers spare the collector a large round's peers, which live only until they are encoded.
@@ -65,7 +65,7 @@ func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (*pb.SampleRe
 	}
 	buffer := peerBuffers.Get().(*[]peersample.Peer)
 	defer peerBuffers.Put(buffer)
-	round, err := s.users.of(c, "Sample", false).SampleInto(*buffer, request)
+	round, err := s.users.of(c.name).SampleInto(*buffer, request)
 	if err != nil {
 		return nil, apiconv.EncodeError(err)
 	}

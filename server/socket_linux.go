@@ -7,8 +7,6 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tessellate/peersample/internal/api/lineage"
 )
 
 // closeToOthers sets the mode that bind gives the socket's file, so that a lax
@@ -31,27 +29,27 @@ func shortenQueue(listener *net.UnixListener) error {
 	return errors.Join(err, listenErr)
 }
 
-// originOf names the process that connected. It gives no ancestors for one that the server cannot see.
-func originOf(socket net.Conn) (process string, ancestors func() []string) {
+// originOf names the process that connected.
+func originOf(socket net.Conn) (process string) {
 	local, ok := socket.(*net.UnixConn)
 	if !ok {
-		return hostOf(socket), nil
+		return hostOf(socket)
 	}
 	if raw, err := local.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { process, ancestors = peerOf(int(fd)) }) // a closed socket needs no name
+		_ = raw.Control(func(fd uintptr) { process = peerOf(int(fd)) }) // a closed socket needs no name
 	}
-	return process, ancestors
+	return process
 }
 
-func peerOf(socket int) (process string, ancestors func() []string) {
+func peerOf(socket int) (process string) {
 	peer, err := unix.GetsockoptUcred(socket, unix.SOL_SOCKET, unix.SO_PEERCRED)
 	switch {
 	case err != nil:
-		return "", nil
+		return ""
 	case peer.Pid == 0: // it is outside the server's PID namespace
-		return fmt.Sprint(peer.Uid, "/#", peerInode(socket)), nil
+		return fmt.Sprint(peer.Uid, "/#", peerInode(socket))
 	}
-	return fmt.Sprint(peer.Uid, "/", peer.Pid), func() []string { return lineage.Of(int(peer.Pid)) }
+	return fmt.Sprint(peer.Uid, "/", peer.Pid)
 }
 
 // peerInode tells processes apart in any namespace, from Linux 6.9. Before that it is the same for all.

@@ -15,8 +15,8 @@ func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
 func shortenQueue(*net.UnixListener) error { return nil }
 
 // originOf cannot tell processes apart here.
-func originOf(socket net.Conn) (process string, ancestors func() []string) {
-	return hostOf(socket), nil
+func originOf(socket net.Conn) (process string) {
+	return hostOf(socket)
 }
 
 // spareFiles is how many files clients may take: half of what macOS gives a Go program.

@@ -12,7 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/unseen"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // openStream checks a request, and takes a place among the streams. The caller must leave it.
@@ -23,7 +23,6 @@ func (c *call) openStream(request interface{ Validate() error }) error {
 	if !c.rooms.streams.enter(&c.guest) {
 		return full(fmt.Sprintf("too many streams are open: a process may have %d, and all together %d", maxStreams, c.rooms.streams.size))
 	}
-	c.streams = true
 	return nil
 }
 
@@ -55,25 +54,25 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	c.grace.Store(int64(request.Ahead))
 	defer c.grace.Store(0)
 
-	if c.frames != nil {
-		ctx, _ = unseen.With(ctx)
-	}
-	stopListening := c.listen(unseen.Of(ctx))
+	dropped := new(missed.Rounds)
+	stopListening := c.listen(dropped)
 	defer stopListening()
 	var sent uint64
 	began, interval := s.now(), cmp.Or(request.Interval, peersample.DefaultInterval)
 	encoder := new(apiconv.Encoder)
-	for event, err := range s.users.of(c, "StreamRounds", true).StreamInto(ctx, make([]peersample.Peer, request.Count), request) {
+	for event, err := range s.users.of(c.name).StreamInto(missed.With(ctx, dropped), make([]peersample.Peer, request.Count), request) {
 		if err != nil {
-			stopListening() // the node takes back what the reader has given back as it left
+			stopListening() // the node must hear of the rounds that the reader dropped as it left
 			return failure(ctx, err)
 		}
 		event.Round = apiconv.AsAsked(event.Round, m.GetRound())
 		if err := c.prepare(ctx, len(event.Peers)); err != nil {
+			dropped.Add(1)
 			return err
 		}
 		if c.holdsLarge && event.Expired(s.wallClock()) { // it has waited for its place
 			c.sent()
+			dropped.Add(1)
 			continue
 		}
 		s.droppedRounds.Add(event.Number - sent - 1)
@@ -88,6 +87,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 				sleep(ctx, watchEvery) // until the pipe has been read to its end
 			}
 			stopListening()
+			dropped.Add(1)
 			return err
 		}
 		if c.ready != nil {

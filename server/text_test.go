@@ -27,7 +27,7 @@ func (foreignNode) SetMinPrefixes(peersample.Floors) error { return errors.New(l
 
 func TestOutsideTextBreaksNoReply(t *testing.T) {
 	node := foreignNode{&fakeNode{}}
-	r := &rig{service: newService(node, node.newClient), path: socketPath(t)}
+	r := &rig{service: newService(node, node.newClient, node.newClient()), path: socketPath(t)}
 	listener, err := listenUnix(r.path)
 	check(t, err)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -13,7 +13,8 @@
 //
 // A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
 // stream: after each reply but a single vote, nothing more is drawn until it has sent a frame for that reply, which
-// it may do ahead. The frame is empty, or has the 32 bytes of the first ID of each earlier round that it has dropped unused.
+// it may do ahead. The frame is empty, or has 32 bytes of any value for each round or result that the client has dropped
+// unused. With one byte more it only reports those, and asks for nothing.
 package pipe
 
 import (
@@ -52,9 +53,25 @@ func Append(b []byte, codec Codec, message any, failed bool) ([]byte, error) {
 	return framed, nil
 }
 
-// Frame returns the frame of a message that needs no codec.
-func Frame(message []byte) []byte {
-	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+const (
+	// missedSize is what a missed round takes in a paced frame. The previous release reads and writes the same.
+	missedSize = 32
+	// mostMissed keeps a frame within the limit on requests. No seat has to rest for so many rounds.
+	mostMissed = 500
+)
+
+// AppendPace adds the frame of a paced reader, which has missed so many rounds and may want another.
+func AppendPace(b []byte, missed int, wantsMore bool) []byte {
+	size := min(missed, mostMissed) * missedSize
+	if !wantsMore {
+		size++
+	}
+	return append(binary.BigEndian.AppendUint32(append(b, 0), uint32(size)), make([]byte, size)...)
+}
+
+// ParsePace reads the message of a frame that AppendPace has made.
+func ParsePace(message []byte) (missed int, wantsMore bool) {
+	return len(message) / missedSize, len(message)%missedSize == 0
 }
 
 // Read returns the next frame's message, in buffer if that has room.

@@ -86,6 +86,11 @@ func addCountFlag(cmd *cobra.Command, count *int) {
 	cmd.Flags().IntVarP(count, "count", "n", usualRound, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
 }
 
+// addClientFlag adds --client. Without it a call has no name: a random one would never come again.
+func addClientFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("client", "", "a `NAME` for a script that calls again and again, which saves the node three draws in four")
+}
+
 // apiAddress finds the daemon for a command that has been through calling.
 func apiAddress(cmd *cobra.Command) string {
 	return cmp.Or(cmd.Flag("api").Value.String(), defaultAPI())
@@ -101,8 +106,10 @@ func newSample() *cobra.Command {
 	addCountFlag(cmd, &request.Count)
 	cmd.Flags().IntVar(&request.MinDistinct, "min-distinct", 0, "refuse a round with fewer than `N` different prefixes")
 	cmd.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "accept samples from a node that is cut off")
+	name := addClientFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
+		c.Name = *name
 		round, err := c.SampleContext(ctx, request)
 		if err != nil {
 			return err

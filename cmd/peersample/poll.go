@@ -25,9 +25,10 @@ func newPoll() *cobra.Command {
 	}
 	addCountFlag(cmd, &request.Count)
 	cmd.Flags().DurationVar(&request.Timeout, "timeout", peersample.DefaultPollTimeout, fmt.Sprintf("wait for replies for this `DURATION`, up to %v", peersample.MaxPollTimeout))
+	name := addClientFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
-		request.Query = []byte(strings.Join(args, ""))
+		c.Name, request.Query = *name, []byte(strings.Join(args, ""))
 		result, err := c.Poll(ctx, request)
 		if err != nil {
 			return err

@@ -30,6 +30,8 @@ type Status struct {
 	// that the node has heard of and keeps.
 	VerifiedPrefixes   int `json:"verifiedPrefixes"`
 	RememberedPrefixes int `json:"rememberedPrefixes"`
+	// DrawsPerSecond is how many peers the node draws, which follows what its callers ask.
+	DrawsPerSecond int `json:"drawsPerSecond"`
 	// LivePrefixes is an estimate of those that answer. The node refuses if it
 	// falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
 	LivePrefixes     int `json:"livePrefixes"`
@@ -153,6 +155,7 @@ type Counters struct {
 	Wakeups         uint64 `json:"wakeups" help:"Steps of the node's loop."`
 	TransportErrors uint64 `json:"transport_errors" help:"Failed reads, packets that could not be sent, and queues that could not be opened."`
 	SaveFailures    uint64 `json:"save_failures" help:"Times that the memory could not be written."`
+	UnnamedSamples  uint64 `json:"samples_unnamed" help:"Peers returned to calls without a name. Each takes a draw of its own."`
 	// Polling counts polls and their packets, which the other counters leave out.
 	Polling PollCounters `json:"-"`
 }
@@ -162,7 +165,7 @@ type Counters struct {
 // Shed), gossip received (Pushes, Pulls), how requests ended (PingsAnswered,
 // PullsAnswered, PullsLost), signs of trouble (PrivateAddresses, PrivateCallers,
 // BadSignatures, DuplicateKey, Overflows, RejectedReplies, RefusedFiles) and work
-// (Challenges, Seatings, Signatures, Samples, Refusals).
+// (Challenges, Seatings, Signatures, Samples, TooSoon, Refusals).
 type ProtocolCounters = core.Counters
 
 // Status reports on the node. It is cheap enough to call every second.
@@ -171,9 +174,11 @@ func (n *Node) Status() Status {
 	var file NetworkFileStatus
 	var lastStep core.Instant
 	var polling PollCounters
+	var unnamed uint64
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
 		c, file, lastStep = n.facts(machine, now), n.fileStatus(), n.driver.LastStep()
 		polling, _ = n.driver.PollStatus()
+		unnamed = n.driver.UnnamedSamples()
 	})
 	verdict, standing := c.JudgeFloor(), c.Standing
 	s := Status{
@@ -187,6 +192,7 @@ func (n *Node) Status() Status {
 		Advice:             c.Advice(),
 		VerifiedPrefixes:   c.Verified,
 		RememberedPrefixes: c.Remembered,
+		DrawsPerSecond:     c.DrawsPerSecond,
 		LivePrefixes:       c.Live,
 		UsualPrefixes:      c.Usual,
 		RequiredPrefixes:   c.Required,
@@ -208,7 +214,7 @@ func (n *Node) Status() Status {
 		LastStep:           c.Now - lastStep,
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
-		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), polling},
+		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), unnamed, polling},
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated

@@ -60,8 +60,8 @@ type Client struct {
 	takeQueries               func(context.Context, *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error)
 	streamRounds, streamPolls *pipes
 	openPolls                 atomic.Int32
-	// These count the rounds and the results that came too late, until the next call reports them.
-	lateRounds, lateResults missed.Rounds
+	// These count the rounds and the results that no caller has had, until the next call reports them.
+	lostRounds, lostResults missed.Rounds
 
 	// open ends with Close.
 	open  context.Context
@@ -115,21 +115,31 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 	if err := request.Validate(); err != nil {
 		return peersample.Round{}, err
 	}
-	c.lateRounds.Add(request.Missed)
+	c.lostRounds.Add(request.Missed)
 	for range 2 {
 		asked := clock.Now()
-		request.Missed = c.lateRounds.Take()
+		request.Missed = c.lostRounds.Take()
 		reply, err := call(ctx, c, c.sample, apiconv.EncodeRequest(request))
 		if err != nil {
+			c.lostRounds.Add(lostBy(request, err))
 			return peersample.Round{}, err
 		}
 		round, err := apiconv.DecodeRound(reply)
 		if err != nil || c.admit(peersOf(round), asked) {
 			return apiconv.RestoreRepeats(round, request.Count), err
 		}
-		c.lateRounds.Add(1)
+		c.lostRounds.Add(1)
 	}
 	return peersample.Round{}, ErrExpired
+}
+
+// lostBy returns how many rounds a failed call leaves to be reported. Unless the daemon has
+// refused it, it may not have heard of those that the call reported, or may have dealt one more.
+func lostBy(request peersample.Request, err error) int {
+	if _, refused := errors.AsType[*peersample.Refusal](err); refused || errors.Is(err, peersample.ErrTooManyPolls) {
+		return 0
+	}
+	return request.Missed + 1
 }
 
 // WaitReady returns nil once the daemon serves, waiting for it to start if need

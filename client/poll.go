@@ -32,6 +32,7 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	if err := request.Validate(); err != nil {
 		return peersample.PollResult{}, err
 	}
+	c.lostResults.Add(request.Missed)
 	// The daemon would refuse it too, but each such call would take one of its connections.
 	if c.openPolls.Add(1) > endpoint.MaxOpenPolls {
 		c.openPolls.Add(-1)
@@ -39,9 +40,10 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	}
 	defer c.openPolls.Add(-1)
 	asked := clock.Now()
-	request.Missed += c.lateResults.Take()
+	request.Missed = c.lostResults.Take()
 	reply, err := call(ctx, c, c.poll, apiconv.EncodePollRequest(request))
 	if err != nil {
+		c.lostResults.Add(lostBy(request.Request, err))
 		return peersample.PollResult{}, err
 	}
 	result, err := apiconv.DecodePollResult(reply)
@@ -50,7 +52,7 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	}
 	result.Query = bytes.Clone(request.Query)
 	if clock.Now() > staleAt(request, asked) || !c.admit(votersOf(result.Votes, nil), asked) {
-		c.lateResults.Add(1)
+		c.lostResults.Add(1)
 		return peersample.PollResult{}, ErrExpired
 	}
 	return result, nil

@@ -43,6 +43,7 @@ func (s *service) collect(out metrics) {
 	} {
 		out.gauge("prefixes", "Prefixes, by kind.", float64(count), "kind", kind)
 	}
+	out.gauge("draws_per_second", "How many peers the node draws, which follows what its callers ask.", float64(status.DrawsPerSecond))
 	out.gauge("network_serial", "The serial of the network's file in force.", float64(status.NetworkFile.Serial))
 	out.gauge("network_file_apart", "1 while most peers have a network file that this node refuses, or refuse its own.", oneIf(status.Warnings.FileApart))
 	out.gauge("floor_too_low", "1 while the floor is under 70% of the live prefixes.", oneIf(status.Warnings.FloorTooLow))

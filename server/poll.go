@@ -27,17 +27,19 @@ const (
 // Poll refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
 	c := callOf(ctx)
+	request := apiconv.DecodePollRequest(m)
+	if err := request.Validate(); err != nil {
+		return nil, failure(ctx, err)
+	}
 	caller := s.users.of(c.name)
+	caller.dropped.Add(request.Missed)
 	var event peersample.PollEvent
 	err := peersample.ErrTooManyPolls
 	wait, cancel := context.WithTimeout(ctx, endpoint.RefusalDelay)
 	defer cancel()
 	if c.placePoll(wait) {
-		if s.rooms.polled.take(&c.guest, min(max(int(m.GetCount()), 1), peersample.MaxCount)) {
-			request := apiconv.DecodePollRequest(m)
-			if request.Validate() == nil {
-				request.Missed += caller.unsent.Take()
-			}
+		if s.rooms.polled.take(&c.guest, request.Count) {
+			request.Missed = caller.dropped.Take()
 			event.PollResult, err = caller.Poll(s.reserves.with(ctx, c), request)
 			s.rooms.polled.leave(&c.guest)
 		}
@@ -50,7 +52,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	if err != nil {
 		return nil, failure(ctx, err)
 	}
-	if err := s.prepareVotes(ctx, &event, &caller.unsent); err != nil {
+	if err := s.prepareVotes(ctx, &event, &caller.dropped); err != nil {
 		return nil, err
 	}
 	if event.Refusal != nil {

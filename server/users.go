@@ -43,8 +43,8 @@ func newUsers(create func() user, unnamed user) *users {
 // caller is a user, and what the server knows of its calls.
 type caller struct {
 	user
-	// unsent counts the results of Poll that the node has given, and the server has not passed on.
-	unsent missed.Rounds
+	// dropped counts the results of Poll that the server has not sent or the caller not used, until the node is told.
+	dropped missed.Rounds
 	// latest is the number of its latest call, and previous that of the one before, or zero.
 	latest, previous uint64
 }

@@ -85,7 +85,10 @@ type SampleRequest struct {
 	MinDistinct int32 `protobuf:"varint,3,opt,name=min_distinct,json=minDistinct,proto3" json:"min_distinct,omitempty"`
 	// Send each peer once, even if that is fewer than count. The whole round goes
 	// through them again and again, in order.
-	OmitRepeats   bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
+	OmitRepeats bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
+	// How many rounds of the same method this name has dropped unused, since it last said so.
+	// Its later rounds are independent only if the node knows. A stream counts it once.
+	Missed        int32 `protobuf:"varint,5,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +151,13 @@ func (x *SampleRequest) GetOmitRepeats() bool {
 	return false
 }
 
+func (x *SampleRequest) GetMissed() int32 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
 // One round.
 type SampleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -158,7 +168,10 @@ type SampleResponse struct {
 	// or of 1.25 times the floor if that is more.
 	Reach float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Present, and true, only if the node is cut off.
-	Partial       *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
+	// How many of the distinct peers may repeat the caller's last 19 rounds other than by chance.
+	// It is zero unless demand has just jumped, or is beyond what the node draws.
+	TooSoon       int32 `protobuf:"varint,5,opt,name=too_soon,json=tooSoon,proto3" json:"too_soon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +232,13 @@ func (x *SampleResponse) GetPartial() bool {
 		return *x.Partial
 	}
 	return false
+}
+
+func (x *SampleResponse) GetTooSoon() int32 {
+	if x != nil {
+		return x.TooSoon
+	}
+	return 0
 }
 
 // A peer that has answered this node's challenge.
@@ -587,7 +607,9 @@ type PollRequest struct {
 	// The question, of up to 1,024 bytes.
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// How long to wait for replies, from 1 ms to 3 s. The default is 700 ms.
-	Timeout       *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// As in SampleRequest. The node knows of a poll whose caller hangs up while it is open.
+	Missed        int32 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,13 +679,21 @@ func (x *PollRequest) GetTimeout() *durationpb.Duration {
 	return nil
 }
 
+func (x *PollRequest) GetMissed() int32 {
+	if x != nil {
+		return x.Missed
+	}
+	return 0
+}
+
 type PollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each peer of the round. A peer that the round repeats is asked once,
 	// and its vote stands in each of its places.
 	Votes []*Vote `protobuf:"bytes,1,rep,name=votes,proto3" json:"votes,omitempty"`
-	// These three are as in SampleResponse.
+	// These four are as in SampleResponse.
 	Distinct int32   `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	TooSoon  int32   `protobuf:"varint,6,opt,name=too_soon,json=tooSoon,proto3" json:"too_soon,omitempty"`
 	Reach    float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	Partial  *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	// What was asked. The polls of a stream overlap, so it may not be the latest query.
@@ -712,6 +742,13 @@ func (x *PollResponse) GetVotes() []*Vote {
 func (x *PollResponse) GetDistinct() int32 {
 	if x != nil {
 		return x.Distinct
+	}
+	return 0
+}
+
+func (x *PollResponse) GetTooSoon() int32 {
+	if x != nil {
+		return x.TooSoon
 	}
 	return 0
 }
@@ -1527,6 +1564,8 @@ type StatusResponse struct {
 	// The prefixes in the view, and those in memory.
 	VerifiedPrefixes   int32 `protobuf:"varint,8,opt,name=verified_prefixes,json=verifiedPrefixes,proto3" json:"verified_prefixes,omitempty"`
 	RememberedPrefixes int32 `protobuf:"varint,9,opt,name=remembered_prefixes,json=rememberedPrefixes,proto3" json:"remembered_prefixes,omitempty"`
+	// How many peers the node draws a second, which follows what its callers ask.
+	DrawsPerSecond int32 `protobuf:"varint,34,opt,name=draws_per_second,json=drawsPerSecond,proto3" json:"draws_per_second,omitempty"`
 	// The prefixes that answer now, that usually do, and that must.
 	LivePrefixes     int32 `protobuf:"varint,10,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
 	UsualPrefixes    int32 `protobuf:"varint,11,opt,name=usual_prefixes,json=usualPrefixes,proto3" json:"usual_prefixes,omitempty"`
@@ -1697,6 +1736,13 @@ func (x *StatusResponse) GetVerifiedPrefixes() int32 {
 func (x *StatusResponse) GetRememberedPrefixes() int32 {
 	if x != nil {
 		return x.RememberedPrefixes
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetDrawsPerSecond() int32 {
+	if x != nil {
+		return x.DrawsPerSecond
 	}
 	return 0
 }
@@ -3505,17 +3551,19 @@ var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
 
 const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x90\x01\n" +
+	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
-	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\"\x98\x01\n" +
+	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\x12\x16\n" +
+	"\x06missed\x18\x05 \x01(\x05R\x06missed\"\xb3\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
-	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01B\n" +
+	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12\x19\n" +
+	"\btoo_soon\x18\x05 \x01(\x05R\atooSoonB\n" +
 	"\n" +
 	"\b_partial\"\xcd\x02\n" +
 	"\x04Peer\x12\x0e\n" +
@@ -3547,16 +3595,18 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
 	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
-	"\x06result\"\xb6\x01\n" +
+	"\x06result\"\xce\x01\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
-	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\xac\x01\n" +
+	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
+	"\x06missed\x18\x06 \x01(\x05R\x06missed\"\xc7\x01\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
-	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
+	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x19\n" +
+	"\btoo_soon\x18\x06 \x01(\x05R\atooSoon\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
 	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12\x14\n" +
 	"\x05query\x18\x05 \x01(\fR\x05queryB\n" +
@@ -3603,7 +3653,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
-	"\rStatusRequest\"\xa4\f\n" +
+	"\rStatusRequest\"\xce\f\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -3618,7 +3668,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\anetwork\x18\x06 \x01(\tR\anetwork\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12+\n" +
 	"\x11verified_prefixes\x18\b \x01(\x05R\x10verifiedPrefixes\x12/\n" +
-	"\x13remembered_prefixes\x18\t \x01(\x05R\x12rememberedPrefixes\x12#\n" +
+	"\x13remembered_prefixes\x18\t \x01(\x05R\x12rememberedPrefixes\x12(\n" +
+	"\x10draws_per_second\x18\" \x01(\x05R\x0edrawsPerSecond\x12#\n" +
 	"\rlive_prefixes\x18\n" +
 	" \x01(\x05R\flivePrefixes\x12%\n" +
 	"\x0eusual_prefixes\x18\v \x01(\x05R\rusualPrefixes\x12+\n" +

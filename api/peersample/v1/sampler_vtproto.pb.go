@@ -55,6 +55,11 @@ func (m *SampleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Missed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.OmitRepeats {
 		i--
 		if m.OmitRepeats {
@@ -117,6 +122,11 @@ func (m *SampleResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TooSoon != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TooSoon))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Partial != nil {
 		i--
@@ -495,6 +505,11 @@ func (m *PollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Missed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Timeout != nil {
 		size, err := (*durationpb.Duration)(m.Timeout).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -564,6 +579,11 @@ func (m *PollResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TooSoon != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TooSoon))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Query) > 0 {
 		i -= len(m.Query)
@@ -1385,6 +1405,13 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NetworkSerial))
 		i--
 		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.DrawsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrawsPerSecond))
+		i--
+		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x90
 	}
@@ -3184,6 +3211,9 @@ func (m *SampleRequest) SizeVT() (n int) {
 	if m.OmitRepeats {
 		n += 2
 	}
+	if m.Missed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Missed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3208,6 +3238,9 @@ func (m *SampleResponse) SizeVT() (n int) {
 	}
 	if m.Partial != nil {
 		n += 2
+	}
+	if m.TooSoon != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TooSoon))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3369,6 +3402,9 @@ func (m *PollRequest) SizeVT() (n int) {
 		l = (*durationpb.Duration)(m.Timeout).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Missed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Missed))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3397,6 +3433,9 @@ func (m *PollResponse) SizeVT() (n int) {
 	l = len(m.Query)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TooSoon != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TooSoon))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3810,6 +3849,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 	if m.Polling != nil {
 		l = m.Polling.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DrawsPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrawsPerSecond))
 	}
 	if m.NetworkSerial != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NetworkSerial))
@@ -4499,6 +4541,25 @@ func (m *SampleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OmitRepeats = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missed", wireType)
+			}
+			m.Missed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Missed |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4635,6 +4696,25 @@ func (m *SampleResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Partial = &b
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooSoon", wireType)
+			}
+			m.TooSoon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TooSoon |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5645,6 +5725,25 @@ func (m *PollRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missed", wireType)
+			}
+			m.Missed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Missed |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5812,6 +5911,25 @@ func (m *PollResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Query = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooSoon", wireType)
+			}
+			m.TooSoon = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TooSoon |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8425,6 +8543,25 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DrawsPerSecond", wireType)
+			}
+			m.DrawsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DrawsPerSecond |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NetworkSerial", wireType)

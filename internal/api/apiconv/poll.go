@@ -15,7 +15,7 @@ import (
 // EncodePollRequest needs a valid request, whose numbers fit the message.
 func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 	return &pb.PollRequest{
-		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct),
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Missed: encodeMissed(r.Request),
 		Query: r.Query, Timeout: durationpb.New(r.Timeout),
 	}
 }
@@ -23,7 +23,7 @@ func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 // DecodePollRequest is the inverse of EncodePollRequest. It does not validate.
 func DecodePollRequest(m *pb.PollRequest) peersample.PollRequest {
 	return peersample.PollRequest{
-		Request: peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct())},
+		Request: peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Missed: int(m.GetMissed())},
 		Query:   m.GetQuery(),
 		Timeout: m.GetTimeout().AsDuration(),
 	}
@@ -46,7 +46,10 @@ func EncodePollResult(result peersample.PollResult) *pb.PollResponse {
 		peers[i] = result.Votes[i].Peer
 	}
 	round := EncodeRound(peersample.Round{Peers: peers, Distinct: result.Distinct, Reach: result.Reach, Partial: result.Partial})
-	m := &pb.PollResponse{Query: result.Query, Votes: make([]*pb.Vote, len(peers)), Distinct: round.Distinct, Reach: round.Reach, Partial: round.Partial}
+	m := &pb.PollResponse{
+		Query: result.Query, Votes: make([]*pb.Vote, len(peers)),
+		Distinct: round.Distinct, TooSoon: int32(result.TooSoon), Reach: round.Reach, Partial: round.Partial,
+	}
 	for i := range result.Votes {
 		m.Votes[i] = &pb.Vote{Peer: round.Peers[i]}
 		if vote := &result.Votes[i]; vote.Err == nil {
@@ -66,7 +69,10 @@ func DecodePollResult(m *pb.PollResponse) (peersample.PollResult, error) {
 			return peersample.PollResult{}, fmt.Errorf("vote %d of the reply: %w", i+1, err)
 		}
 	}
-	return peersample.PollResult{Query: slices.Clip(m.GetQuery()), Votes: votes, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
+	return peersample.PollResult{
+		Query: slices.Clip(m.GetQuery()), Votes: votes,
+		Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial(),
+	}, nil
 }
 
 func decodeVote(vote *peersample.Vote, m *pb.Vote) error {

@@ -12,12 +12,14 @@ import (
 
 // EncodeRequest needs a valid request, whose numbers fit the message. Its reply needs RestoreRepeats.
 func EncodeRequest(r peersample.Request) *pb.SampleRequest {
-	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), OmitRepeats: true}
+	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Missed: encodeMissed(r), OmitRepeats: true}
 }
+
+func encodeMissed(r peersample.Request) int32 { return int32(min(r.Missed, math.MaxInt32)) }
 
 // DecodeRequest is the inverse of EncodeRequest. It does not validate.
 func DecodeRequest(m *pb.SampleRequest) peersample.Request {
-	return peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct())}
+	return peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Missed: int(m.GetMissed())}
 }
 
 // EncodeStreamRequest needs a valid request.

@@ -44,7 +44,10 @@ type peerMessage struct {
 
 func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 	m := &e.reply
-	*m = pb.SampleResponse{Peers: slices.Grow(m.Peers[:0], len(round.Peers))[:len(round.Peers)], Distinct: int32(round.Distinct), Reach: round.Reach}
+	*m = pb.SampleResponse{
+		Peers:    slices.Grow(m.Peers[:0], len(round.Peers))[:len(round.Peers)],
+		Distinct: int32(round.Distinct), TooSoon: int32(round.TooSoon), Reach: round.Reach,
+	}
 	if round.Partial {
 		m.Partial = new(true)
 	}
@@ -108,7 +111,7 @@ func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
 			return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
 		}
 	}
-	return peersample.Round{Peers: peers, Distinct: int(m.GetDistinct()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
+	return peersample.Round{Peers: peers, Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
 }
 
 func decodePeer(p *peersample.Peer, m *pb.Peer) (err error) {

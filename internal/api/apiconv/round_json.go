@@ -17,6 +17,8 @@ func appendRoundJSON(b []byte, m *pb.SampleResponse) []byte {
 	b = appendPeersJSON(b, m.GetPeers(), int(m.GetDistinct()))
 	b = append(b, `],"distinct":`...)
 	b = strconv.AppendInt(b, int64(m.GetDistinct()), 10)
+	b = append(b, `,"tooSoon":`...)
+	b = strconv.AppendInt(b, int64(m.GetTooSoon()), 10)
 	b = append(b, `,"reach":`...)
 	b = strconv.AppendFloat(b, m.GetReach(), 'f', -1, 64)
 	if m.GetPartial() {

@@ -18,7 +18,7 @@ import (
 func someRound() peersample.Round {
 	key, _ := peersample.NewServiceKey([]byte{0, 1, 0xff})
 	expires := time.Unix(1_800_000_000, 123_456_789).UTC()
-	return peersample.Round{Distinct: 2, Reach: 0.5, Partial: true, Peers: []peersample.Peer{
+	return peersample.Round{Distinct: 2, TooSoon: 1, Reach: 0.5, Partial: true, Peers: []peersample.Peer{
 		{
 			ID: peersample.ID{1, 31: 0xfe}, Addr: netip.MustParseAddrPort("[2001:db8::1]:7946"),
 			Prefix: peersample.Prefix{Range: netip.MustParsePrefix("2001:db8::/32")},
@@ -69,7 +69,7 @@ func TestRoundsWithRepeatsSurviveTheTrip(t *testing.T) {
 
 func TestVotesSurviveTheTrip(t *testing.T) {
 	peers := someRound().Peers
-	want := peersample.PollResult{Query: []byte("which?"), Distinct: 2, Reach: 0.5, Partial: true, Votes: []peersample.Vote{
+	want := peersample.PollResult{Query: []byte("which?"), Distinct: 2, TooSoon: 1, Reach: 0.5, Partial: true, Votes: []peersample.Vote{
 		{Peer: peers[0], Reply: []byte("blue")}, {Peer: peers[1], Err: peersample.ErrDeclined}, {Peer: peers[0], Reply: []byte("blue")},
 	}}
 	if got, err := DecodePollResult(overTheWire(t, EncodePollResult(want))); err != nil || !reflect.DeepEqual(got, want) {

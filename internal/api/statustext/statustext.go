@@ -37,6 +37,11 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	if s.GetFloor() != 0 { // zero only from a daemon that is too old to give it
 		line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
 	}
+	if s.GetDrawsPerSecond() != 0 {
+		counters := s.GetCounters()
+		line("Draws:", "%d a second; of %d samples, %d went to calls without a name and %d came too soon",
+			s.GetDrawsPerSecond(), counters["samples"], counters["samples_unnamed"], counters["samples_too_soon"])
+	}
 	if file := describeFile(s); file != "" {
 		line("File:", "%s", file)
 	}

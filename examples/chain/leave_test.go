@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"log/slog"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,8 +26,8 @@ func (d *fakeDaemon) Leave(ctx context.Context) error {
 }
 
 func TestALeaveOutlastsRestartsOfTheDaemon(t *testing.T) {
-	v := openValidator(t, t.TempDir())
-	same := facts{id: peersample.ID{1}, port: 1, key: hex.EncodeToString(v.store.Key.Public().(ed25519.PublicKey))}
+	v := openValidator(t)
+	same := facts{port: 1, key: hex.EncodeToString(v.key.Public().(ed25519.PublicKey))}
 	for _, gaps := range [][]time.Duration{nil, {10 * time.Second}, {time.Second, 25 * time.Second}} {
 		synctest.Test(t, func(t *testing.T) {
 			d := &fakeDaemon{facts: same}
@@ -78,27 +77,5 @@ func TestALeaveWaitsAWhileForADaemonThatIsDown(t *testing.T) {
 				t.Errorf("down for %v: it ends with %q after %v", down, err, time.Since(began))
 			}
 		})
-	}
-}
-
-func TestAVoteSaysThatItsValidatorIsLeaving(t *testing.T) {
-	v := openValidator(t, t.TempDir())
-	key, err := peersample.NewServiceKey(v.store.Key.Public().(ed25519.PublicKey))
-	must(t, err)
-	for blocks := range maxIDs {
-		for _, leaving := range []bool{false, true} {
-			v.leaving.Store(leaving)
-			r, err := v.replyTo(query{askPreferred, 0})
-			must(t, err)
-			want := r.branch.IDs
-			if leaving && len(want) == maxIDs {
-				want = want[:maxIDs-1]
-			}
-			got := v.collect(askPreferred, []peersample.Vote{{Peer: peersample.Peer{ServiceKey: key}, Reply: r.sign(askPreferred, v.store.Key, peersample.ID{})}})
-			if len(got) != 1 || got[0].Leaving != leaving || !slices.Equal(got[0].IDs, want) {
-				t.Errorf("with %d blocks and leaving %t, peers get %+v", blocks, leaving, got)
-			}
-		}
-		extend(t, v)
 	}
 }

@@ -1,8 +1,7 @@
-// Command chain is a validator of a small Snowman chain on peersample. See README.md.
+// Command chain is a validator of a small chain on peersample. See README.md.
 package main
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
@@ -17,8 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/examples/chain/snowman"
+	"github.com/tessellate/peersample/examples/chain/finality"
 	"github.com/tessellate/peersample/examples/chain/store"
 )
 
@@ -26,8 +24,8 @@ type options struct {
 	listen                              netip.AddrPort
 	state, networkFile, metrics, daemon string
 	meanGap                             time.Duration
-	launch, forget, verbose             bool
-	trust                               peersample.ServiceKey
+	genesis, handover                   string
+	verbose                             bool
 }
 
 func main() {
@@ -38,30 +36,32 @@ func main() {
 	flag.StringVar(&o.metrics, "metrics", "", "serve the embedded node's metrics and page at `HOST:PORT`")
 	flag.StringVar(&o.daemon, "api", "", "use the daemon at this `address` instead, such as unix:PATH")
 	flag.DurationVar(&o.meanGap, "propose", 30*time.Second, "mean time between this validator's blocks; 0 for none")
-	flag.BoolVar(&o.launch, "launch", false, "say that no chain exists yet; needed to begin one, except in a small network whose seeds and nearly all other nodes vote")
-	flag.BoolVar(&o.forget, "forget", false, "say that the validators which are silent now are gone for good, and not cut off")
-	flag.Func("trust", "where votes can't show which chain is right, believe the validator with this `key`", func(text string) error {
-		key, err := hex.DecodeString(text)
-		if err != nil || len(key) != ed25519.PublicKeySize {
-			return errors.New("want the 64 hex digits that a validator logs at its start")
-		}
-		o.trust, err = peersample.NewServiceKey(key)
-		return err
-	})
-	flag.BoolVar(&o.verbose, "v", false, "log in JSON, with each change of preference and each missing vote")
+	flag.StringVar(&o.genesis, "genesis", "", "the `file` that names the chain's first signers")
+	flag.StringVar(&o.handover, "handover", "", "put the signed change of signers in this `file` into the chain")
+	flag.BoolVar(&o.verbose, "v", false, "log in JSON, with each block made and each missing vote")
+	flag.Usage = func() {
+		fmt.Fprint(os.Stderr, usage, "\nFlags:\n")
+		flag.PrintDefaults()
+	}
 	flag.Parse()
 
 	stop, restore := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(stop, restore) // so that a second signal kills
-	if err := run(stop, o); err != nil {
+	var err error
+	if flag.NArg() > 0 {
+		err = command(os.Stdout, flag.Arg(0), flag.Args()[1:])
+	} else {
+		err = run(stop, o)
+	}
+	if err != nil {
 		fmt.Fprintln(os.Stderr, "chain:", err)
 		os.Exit(1)
 	}
 }
 
 func run(stop context.Context, o options) error {
-	if o.listen.Port() == 0 || o.state == "" || (o.networkFile == "") == (o.daemon == "") {
-		return errors.New("give -listen with a port, -state, and one of -network-file and -api")
+	if o.listen.Port() == 0 || o.state == "" || o.genesis == "" || (o.networkFile == "") == (o.daemon == "") {
+		return errors.New("give -listen with a port, -state, -genesis, and one of -network-file and -api")
 	}
 	if o.metrics != "" && o.daemon != "" {
 		return errors.New("a daemon serves its own metrics: drop -metrics")
@@ -70,21 +70,28 @@ func run(stop context.Context, o options) error {
 	if o.verbose {
 		v.log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	var err error
-	if v.store, err = store.Open(o.state); err != nil {
+	genesis, err := readFile(o.genesis, finality.ParseGenesis)
+	if err != nil {
 		return err
 	}
-	defer v.store.Close()
-	if o.forget {
-		v.store.Roll = nil
-	}
-	if v.ledger, err = newLedger(v.store, v.log); err != nil {
+	disk, err := store.Open(o.state)
+	if err != nil {
 		return err
 	}
-	key := v.store.Key.Public().(ed25519.PublicKey)
-	v.log.Info("validator", "key", hex.EncodeToString(key))
-	v.ledger.joiner.Launch = o.launch
-	v.ledger.joiner.Trust = snowman.Trust{Key: o.trust, Self: bytes.Equal(o.trust.Bytes(), key)}
+	defer disk.Close()
+	v.key = disk.Key
+	key := v.key.Public().(ed25519.PublicKey)
+	v.log.Info("validator", "key", hex.EncodeToString(key), "genesis", fmt.Sprintf("%x", genesis.Hash()))
+	if v.ledger, err = finality.Open(genesis, v.key, disk, v.execute); err != nil {
+		return err
+	}
+	if o.handover != "" {
+		pending, err := readFile(o.handover, v.ledger.HandOver)
+		if err != nil {
+			return err
+		}
+		v.log.Info("handover", "pending", pending)
+	}
 	blocks, err := net.Listen("tcp", o.listen.String())
 	if err != nil {
 		return err

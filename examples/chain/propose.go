@@ -11,7 +11,7 @@ import (
 
 // propose makes blocks of random bytes at random times, as a miner would. Validators take no
 // turns, so two often build on one parent, and the polls must choose between the rivals.
-// A block is not sent anywhere: peers see it in this node's votes, and fetch it.
+// A block is not sent anywhere: peers see it in this node's replies, and fetch it.
 func (v *validator) propose(ctx context.Context, meanGap time.Duration) error {
 	for meanGap > 0 {
 		select {
@@ -19,18 +19,14 @@ func (v *validator) propose(ctx context.Context, meanGap time.Duration) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if !v.current.Load() || !v.ledger.joined.Load() {
-			continue
-		}
 		payload := make([]byte, mathrand.IntN(block.MaxPayload+1))
 		rand.Read(payload)
-		height, parent := v.ledger.tip()
-		b, err := block.Make(v.store.Key, parent, height+1, time.Now(), payload)
+		b, err := v.ledger.Propose(time.Now(), payload)
 		if err != nil {
 			return err
 		}
-		if _, err := v.ledger.offer(b); err != nil {
-			return err
+		if b != nil {
+			v.log.Debug("made", "height", b.Height, "id", b.ID.String())
 		}
 	}
 	return nil

@@ -7,16 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
-	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/examples/chain/snowman"
 	"github.com/tessellate/peersample/server"
 )
 
@@ -32,49 +28,30 @@ type sampler interface {
 
 // facts are what the validator needs of its node's status.
 type facts struct {
-	id       peersample.ID
-	required int
-	offered  bool
+	offered bool
 	// port and key, in hex, are the service that the node publishes.
-	port    uint16
-	key     string
-	network snowman.Network
+	port uint16
+	key  string
 }
 
-// seedAddresses groups the addresses of seeds by name, as snowman.Network has them.
-func seedAddresses(seeds []peersample.SeedStatus) [][]netip.Addr {
-	named := map[string][]netip.Addr{}
-	for _, seed := range seeds {
-		named[seed.Seed] = append(named[seed.Seed], seed.Addr.Addr())
-	}
-	for _, seed := range seeds {
-		if seed.State == peersample.SeedSelf {
-			named[seed.Seed] = nil
-		}
-	}
-	return slices.Collect(maps.Values(named))
-}
-
-// watch keeps the facts up to date. A daemon can come back as another node, or with other flags,
-// and no call need fail meanwhile. Peers would then throw away each of this validator's votes.
+// watch checks the node every second. A daemon can come back with other flags, or offered after a
+// Leave, and no call need fail meanwhile.
 func (v *validator) watch(ctx context.Context) error {
-	key := v.store.Key.Public().(ed25519.PublicKey)
-	for known := (peersample.ID{}); ; {
+	key := v.key.Public().(ed25519.PublicKey)
+	for first := true; ; first = false {
 		node, err := v.sampler.describe(ctx)
 		if err != nil {
 			return samplerError{err}
 		}
 		if node.port == 0 || node.key != hex.EncodeToString(key) {
-			return fmt.Errorf("the daemon does not publish this validator, so its votes would be void: %s", daemonAdvice(v.local.Port(), key))
+			return fmt.Errorf("the daemon does not publish this validator, so nobody could fetch its blocks: %s", daemonAdvice(v.local.Port(), key))
 		}
-		v.node.Store(&node)
 		leaving := v.leaving.Load()
-		if undone := leaving && node.offered; undone || node.id != known {
+		if undone := leaving && node.offered; undone || first {
 			// This undoes the Leave of an earlier run, and repeats that of this one.
 			if err := v.sampler.SetServing(ctx, !leaving, 0); err != nil {
 				return samplerError{err}
 			}
-			known = node.id
 			if undone {
 				select {
 				case v.undone <- struct{}{}:
@@ -111,7 +88,6 @@ func startSampler(ctx context.Context, o options, key []byte, log *slog.Logger) 
 		StateDir:    filepath.Join(o.state, "sampler"),
 		ServicePort: o.listen.Port(),
 		ServiceKey:  key,
-		Standby:     true, // until a poll has shown that the chain is current
 		Logger:      log,
 	})
 	if err != nil {
@@ -147,8 +123,7 @@ func (e embedded) SetServing(_ context.Context, serving bool, expiry time.Durati
 
 func (e embedded) describe(context.Context) (facts, error) {
 	status := e.Status()
-	network := snowman.Network{Live: status.LivePrefixes, Seeds: seedAddresses(status.Seeds)}
-	return facts{status.ID, status.RequiredPrefixes, status.Offered, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes()), network}, nil
+	return facts{status.Offered, status.ServicePort, hex.EncodeToString(status.ServiceKey.Bytes())}, nil
 }
 
 type daemon struct{ *client.Client }
@@ -158,12 +133,5 @@ func (d daemon) describe(ctx context.Context) (facts, error) {
 	if err != nil {
 		return facts{}, err
 	}
-	var seeds []peersample.SeedStatus
-	for _, seed := range status.GetSeeds() {
-		addr, _ := netip.ParseAddrPort(seed.GetAddress()) // a name that has not resolved has none, and so never votes
-		seeds = append(seeds, peersample.SeedStatus{Seed: seed.GetName(), Addr: addr, State: peersample.SeedState(seed.GetState())})
-	}
-	network := snowman.Network{Live: int(status.GetLivePrefixes()), Seeds: seedAddresses(seeds)}
-	id, err := peersample.ParseID(status.GetId())
-	return facts{id, int(status.GetRequiredPrefixes()), status.GetOffered(), uint16(status.GetServicePort()), status.GetServiceKey(), network}, err
+	return facts{status.GetOffered(), uint16(status.GetServicePort()), status.GetServiceKey()}, nil
 }

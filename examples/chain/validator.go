@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"net"
@@ -13,32 +14,27 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/examples/chain/store"
+	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/finality"
 	"github.com/tessellate/peersample/examples/chain/transfer"
 )
 
 // validator is what the jobs of one voter share.
 type validator struct {
 	sampler sampler
-	store   *store.Store
-	ledger  *ledger
+	key     ed25519.PrivateKey
+	ledger  *finality.Ledger
 	// local is where blocks are served, and its IP the one to dial from.
 	local netip.AddrPort
 	log   *slog.Logger
 
 	// jobs all stop when one fails.
 	jobs *errgroup.Group
-	// node is what the sampler last said of itself.
-	node atomic.Pointer[facts]
 	// leaving keeps a daemon that restarts from being offered again.
 	leaving atomic.Bool
 	// undone tells leave that one has been, so that peers may have sampled it.
-	undone chan struct{}
-	// current says that the latest poll was made, and showed no final block that the node lacks.
-	current atomic.Bool
-	// behind wakes catchUp.
-	behind  chan struct{}
-	fetches fetches
+	undone  chan struct{}
+	fetches finality.Fetches
 }
 
 // run votes until a job fails, or until stop has ended and the node has left.
@@ -46,20 +42,23 @@ func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
 	v.jobs, ctx = errgroup.WithContext(ctx)
-	v.behind, v.undone = make(chan struct{}), make(chan struct{}, 1)
-	v.node.Store(new(facts))
+	v.undone = make(chan struct{}, 1)
 
-	v.jobs.Go(func() error { return transfer.Serve(ctx, blocks, v.store.Key, v.store, v.log) })
+	v.jobs.Go(func() error { return transfer.Serve(ctx, blocks, v.key, v.ledger, v.log) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.watch) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.answer) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.vote) })
-	v.jobs.Go(func() error { return v.catchUp(ctx) })
 	v.jobs.Go(func() error { return v.propose(ctx, meanGap) })
 	v.jobs.Go(func() error { return v.leave(ctx, stop) })
 	if err := v.jobs.Wait(); !errors.Is(err, errLeft) {
 		return err
 	}
 	return nil
+}
+
+// execute is where a real chain applies a final block, and after a crash those that it has missed.
+func (v *validator) execute(b *block.Block, serial uint32) {
+	v.log.Info("final", "height", b.Height, "id", b.ID.String(), "bytes", len(b.Bytes), "after", time.Since(b.Made).Round(time.Millisecond), "serial", serial)
 }
 
 // errLeft stops the other jobs once the node has left.

@@ -2,69 +2,71 @@ package main
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/examples/chain/snowman"
+	"github.com/tessellate/peersample/examples/chain/finality"
 )
 
-// maxLag is how far a node's final block may trail the network's before it asks witnesses.
-// Nodes finalise a block at slightly different times, so a small lag is usual.
-const maxLag = 2
+const (
+	// syncPolls are 5 s. Validators finalise a block at different times, so each is often behind for less.
+	syncPolls = 20
+	// haltPolls are a minute.
+	haltPolls = 240
+)
 
-// shortPolls are 20 s. A start is usually short of peers for less than that.
-const shortPolls = 80
+// round takes the samples of a node that is cut off too. Attackers may have more than their share of
+// those, so allow this only where, as here, no sample can make anything final.
+var round = peersample.Request{Count: finality.PollSize, AllowPartial: true}
 
-// vote runs one schedule of polls for as long as it can. Its rounds stay independent, and its
-// results in order, while the question moves up with the last final block.
+// vote runs one schedule of polls for as long as it can. Its results come in order, while the
+// question changes with what the validator has heard.
 func (v *validator) vote(ctx context.Context) error {
-	schedule := peersample.PollSchedule{
-		PollRequest: peersample.PollRequest{Request: round},
-		NextQuery:   func() []byte { return query{askPreferred, v.ledger.final()}.encode() },
-	}
-	short := 0
-	for event, ended := range v.sampler.Polls(ctx, schedule) {
-		// A refusal or an error comes with no votes, which ends every streak.
-		votes := v.collect(askPreferred, event.Votes)
-		wants, err := v.ledger.record(votes, v.node.Load())
+	schedule := peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: round}, NextQuery: v.ledger.Query}
+	var height uint64
+	var behind, halted int
+	for event, err := range v.sampler.Polls(ctx, schedule) {
+		if err != nil {
+			return samplerError{err}
+		}
+		outcome, err := v.count(ctx, event)
 		if err != nil {
 			return err
 		}
-		for _, want := range wants {
-			v.startFetch(ctx, want)
+		// A validator that is syncing is of no use to those who sample it. A refused poll ends its
+		// standby too, since the peers that it lacks may be waiting for this one.
+		if behind++; !outcome.Behind {
+			behind = 0
 		}
-		if ended != nil || event.Refusal != nil {
-			v.current.Store(false)
-		} else {
-			ended = v.keepUp(ctx, votes)
+		if err := v.sampler.SetStandby(ctx, behind >= syncPolls, 0); err != nil {
+			return samplerError{err}
 		}
-		if short++; !errors.Is(event.Refusal, peersample.ErrTooFewPeers) {
-			short = 0
-		}
-		// Only a poll shows that the node may leave standby, and the peers that it lacks may be
-		// on standby for want of this one.
-		if ended == nil && short >= shortPolls {
-			ended = v.sampler.SetStandby(ctx, false, 0)
-		}
-		if ended != nil {
-			return samplerError{ended}
+		if halted++; height != v.ledger.Height() {
+			height, halted = v.ledger.Height(), 0
+		} else if halted%haltPolls == 0 {
+			v.log.Warn("waiting", "height", height, "for", v.ledger.Awaits(), "refusal", event.Refusal)
 		}
 	}
 	return nil
 }
 
-// keepUp compares the node's chain with the network's.
-func (v *validator) keepUp(ctx context.Context, votes []snowman.Vote) error {
-	if len(snowman.FinalAbove(votes, v.ledger.final()+maxLag)) >= snowman.Majority && v.ledger.canSettle(votes) {
-		select {
-		case v.behind <- struct{}{}:
-		default: // it is catching up already
+// count gives a poll to the ledger, and fetches what that wants. A missing vote stays missing: asking
+// another peer in its place would favour whoever answers fastest.
+func (v *validator) count(ctx context.Context, event peersample.PollEvent) (finality.Outcome, error) {
+	if event.Refusal != nil {
+		return finality.Outcome{}, nil
+	}
+	replies := make([][]byte, len(event.Votes))
+	for i, vote := range event.Votes {
+		if vote.Err != nil {
+			v.log.Debug("missing vote", "peer", vote.Peer.Addr, "why", vote.Err)
+		} else {
+			replies[i] = vote.Reply
 		}
 	}
-	// A node that lacks final blocks is a missing vote for whoever samples it. On standby it is
-	// sampled only if the network needs it for its floor, so this can't halt the network.
-	tip, _ := v.ledger.tip()
-	stale := len(snowman.FinalAbove(votes, tip)) >= snowman.Majority
-	v.current.Store(!stale)
-	return v.sampler.SetStandby(ctx, stale, 0)
+	outcome, err := v.ledger.Count(time.Now(), event.Query, replies)
+	for _, want := range outcome.Wants {
+		v.startFetch(ctx, want, event.Votes[want.Peer].Peer)
+	}
+	return outcome, err
 }

@@ -4,71 +4,66 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/examples/chain/snowman"
+	"github.com/tessellate/peersample/examples/chain/finality"
 )
 
-type standbySwitch struct {
+// scripted is a sampler whose polls have these results.
+type scripted struct {
 	sampler
-	on bool
-	// refusals are the results of its polls.
-	refusals []error
+	events  []peersample.PollEvent
+	standby bool
 }
 
-func (s *standbySwitch) Polls(context.Context, peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+func (s *scripted) Polls(context.Context, peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
-		for _, refusal := range s.refusals {
-			if !yield(peersample.PollEvent{Refusal: refusal}, nil) {
+		for _, event := range s.events {
+			if !yield(event, nil) {
 				return
 			}
 		}
 	}
 }
 
-func TestAValidatorThatLongLacksPeersLeavesStandby(t *testing.T) {
-	short := slices.Repeat([]error{peersample.ErrTooFewPeers}, shortPolls)
-	for name, c := range map[string]struct {
-		refusals []error
-		stays    bool
-	}{
-		"short of peers for long": {short, false},
-		"twice briefly":           {slices.Concat(short[1:], []error{peersample.ErrCatchingUp}, short[1:]), true},
-		"cut off":                 {slices.Repeat([]error{peersample.ErrCutOff}, 2*shortPolls), true},
+func (s *scripted) SetStandby(_ context.Context, on bool, _ time.Duration) error {
+	s.standby = on
+	return nil
+}
+
+func TestAValidatorIsOnStandbyOnlyWhileMostOfItsPeersAreAhead(t *testing.T) {
+	dirs := fourDirs(t)
+	ahead, v := openAll(t, fileOf(t, output(t, "key", dirs...)), dirs...), openValidator(t)
+	extend(t, ahead...)
+	reply, _ := ahead[0].ledger.Answer(v.ledger.Query())
+	polls := func(count, peers int) []peersample.PollEvent {
+		votes := slices.Repeat([]peersample.Vote{{Reply: reply}}, peers)
+		return slices.Repeat([]peersample.PollEvent{{PollResult: peersample.PollResult{Votes: votes}}}, count)
+	}
+	const half = finality.PollSize / 2
+	for name, c := range map[string]scripted{
+		"most, for long":      {events: polls(syncPolls, half+1), standby: true},
+		"most, briefly":       {events: polls(syncPolls-1, half+1)},
+		"half":                {events: polls(syncPolls, half)},
+		"most, and then none": {events: append(polls(syncPolls, half+1), peersample.PollEvent{Refusal: peersample.ErrTooFewPeers})},
 	} {
-		v, standby := openValidator(t, t.TempDir()), &standbySwitch{on: true, refusals: c.refusals}
-		v.sampler = standby
-		v.node.Store(new(facts))
-		if must(t, v.vote(t.Context())); standby.on != c.stays {
-			t.Errorf("%s: standby is %t", name, standby.on)
+		node := &scripted{events: c.events, standby: !c.standby}
+		v.sampler = node
+		if must(t, v.vote(t.Context())); node.standby != c.standby {
+			t.Errorf("%s: standby is %t", name, node.standby)
 		}
 	}
 }
 
-func (s *standbySwitch) SetStandby(_ context.Context, on bool, _ time.Duration) error {
-	s.on = on
-	return nil
-}
-
-func TestOnlyMostOfARoundCanShowANodeToBeBehind(t *testing.T) {
-	v, standby := openValidator(t, t.TempDir()), new(standbySwitch)
-	v.sampler, v.behind = standby, make(chan struct{}, 1)
-	extend(t, v)
-	for _, c := range []struct {
-		peers            int
-		final            uint64
-		stale, catchesUp bool
-	}{
-		{snowman.Majority - 1, 1000, false, false},
-		{snowman.Majority, 2, true, false},
-		{snowman.PollSize, 1, false, false},
-		{snowman.Majority, maxLag + 1, true, true},
-	} {
-		must(t, v.keepUp(t.Context(), slices.Repeat([]snowman.Vote{{Final: c.final}}, c.peers)))
-		if standby.on != c.stale || v.current.Load() == c.stale || (len(v.behind) == 1) != c.catchesUp {
-			t.Errorf("%+v: standby %v, current %v, catching up %v", c, standby.on, v.current.Load(), len(v.behind) == 1)
-		}
+func TestAHaltIsLoggedEachMinuteWithWhatItWaitsFor(t *testing.T) {
+	v := openValidator(t)
+	_, err := v.ledger.Propose(time.Now(), nil)
+	must(t, err)
+	v.sampler = &scripted{events: make([]peersample.PollEvent, 3*haltPolls+1)}
+	if must(t, v.vote(t.Context())); strings.Count(v.logged.String(), "3 signers to agree") != 3 {
+		t.Errorf("three minutes have logged:\n%s", v.logged)
 	}
 }

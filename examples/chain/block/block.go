@@ -35,10 +35,16 @@ func (id ID) String() string { return hex.EncodeToString(id[:]) }
 // Genesis stands at height 0. There is no such block to fetch.
 var Genesis = ID(sha256.Sum256([]byte("peersample example chain")))
 
+// Ref says where a block stands, and which it is.
+type Ref struct {
+	Height uint64
+	ID     ID
+}
+
 // Block is a valid block. It is never changed.
 type Block struct {
-	ID, Parent ID
-	Height     uint64
+	Ref
+	Parent ID
 	// Made is the time by its maker's clock, which nobody checks.
 	Made time.Time
 	// Bytes is the whole block, as it is sent and stored.
@@ -65,13 +71,15 @@ func Parse(data []byte) (*Block, error) {
 		return nil, errors.New("the block's signature is wrong")
 	}
 	return &Block{
-		ID:     sha256.Sum256(data),
+		Ref:    Ref{binary.BigEndian.Uint64(data[32:]), sha256.Sum256(data)},
 		Parent: ID(data[:32]),
-		Height: binary.BigEndian.Uint64(data[32:]),
 		Made:   time.UnixMilli(int64(binary.BigEndian.Uint64(data[40:]))),
 		Bytes:  data,
 	}, nil
 }
+
+// Payload is the block's content.
+func (b *Block) Payload() []byte { return b.Bytes[headerSize : len(b.Bytes)-ed25519.SignatureSize] }
 
 func transcript(body []byte) []byte {
 	digest := sha256.Sum256(body)

@@ -17,7 +17,7 @@ var (
 
 // No two voters finalise differently, and every voter decides every height, whatever happens.
 func TestChain(t *testing.T) {
-	voters, bare := 24, 3
+	voters, bare := 24, 2
 	if *full {
 		if !inOwnNetwork(t) {
 			return
@@ -25,41 +25,38 @@ func TestChain(t *testing.T) {
 		voters, bare = 50, *fullBare
 	}
 	c := newCluster(t, voters, bare)
+	c.addLiar()
 	c.start(c.all...)
-	c.awaitProgress("a cold start")
+	c.awaitProgress("a cold start beside a liar")
 	if status, err := c.status(c.voters[0]); err != nil {
 		t.Errorf("the status of an embedded node: %v: %s", err, status)
 	}
 	if *full {
 		c.measure(*quiet)
+		c.splitEveryPrefix()
 	}
 
-	// It stays to the end. Had it been there first, its blocks would simply have won.
-	c.start(c.addLiar())
-	c.awaitProgress("a liar")
+	c.signal(syscall.SIGSTOP, c.voters[2:signers-twins]...)
+	time.Sleep(5 * time.Second)
+	c.signal(syscall.SIGCONT, c.voters[2:signers-twins]...)
+	c.awaitProgress("a pause of three signers")
 
-	tenth := c.voters[:voters/10] // a seed is among them
-	c.kill(tenth...)
-	c.awaitProgress("a tenth killed")
-	must(t, os.RemoveAll(tenth[0].state))
-	c.record.forget(tenth[0])
-	c.start(tenth...)
-	c.awaitProgress("their return, one with an empty disk")
+	killed := slices.Concat(c.voters[:2], c.voters[voters+2-voters/10:]) // a seed is among them
+	c.kill(killed...)
+	c.awaitProgress("a tenth killed, with two signers")
+	must(t, os.RemoveAll(killed[0].state))
+	c.record.forget(killed[0])
+	c.start(killed...)
+	c.awaitProgress("their return, a signer with an empty disk")
 
+	if *full {
+		c.fallUnderTheFloor()
+	}
 	c.kill(c.all...)
 	c.start(c.all...)
 	c.awaitProgress("a restart of all")
-
 	if *full {
-		heal := c.split()
-		began := time.Now()
-		time.Sleep(30 * time.Second)
-		if slices.ContainsFunc(c.voters, func(n *node) bool { return c.record.newestMade(n).After(began) }) {
-			t.Error("half of the network has finalised a block on its own")
-		}
-		heal()
-		c.awaitProgress("the heal of an even split")
-		c.leave(tenth...)
+		c.leave(killed...)
 	}
 
 	c.kill(c.all...)
@@ -67,11 +64,41 @@ func TestChain(t *testing.T) {
 	c.compareDisks()
 }
 
+// splitEveryPrefix leaves each side all the prefixes, so no sampler notices. The twins vote on both
+// sides, which gives the even one five signers, and the odd one four.
+func (c *cluster) splitEveryPrefix() {
+	heal := c.split()
+	began := time.Now()
+	time.Sleep(30 * time.Second)
+	for i, n := range c.voters {
+		for i%2 == 0 && !c.record.newestMade(n).After(began) && time.Since(began) < recovery {
+			time.Sleep(time.Second)
+		}
+		if wentOn := c.record.newestMade(n).After(began); wentOn != (i%2 == 0) {
+			c.t.Errorf("in the split, voter %d has finalised a new block: %t", i, wentOn)
+		}
+	}
+	heal()
+	c.awaitProgress("the heal of a split through every prefix")
+}
+
+// fallUnderTheFloor kills two fifths of the voters, with their prefixes. The signers are enough to go on.
+func (c *cluster) fallUnderTheFloor() {
+	c.kill(c.voters[3*len(c.voters)/5:]...)
+	for began := time.Now(); ; time.Sleep(time.Second) {
+		if !slices.ContainsFunc(c.voters[:signers], func(n *node) bool { _, err := c.status(n); return err == nil }) {
+			break
+		}
+		if time.Since(began) > recovery {
+			c.t.Fatal("a signer's node still serves")
+		}
+	}
+	c.awaitProgress("a loss that cuts every node off")
+}
+
 // leave stops voters as an operator would. Nobody may ask them for a vote once they have gone.
 func (c *cluster) leave(leavers ...*node) {
-	for _, n := range leavers {
-		must(c.t, n.cmd.Process.Signal(syscall.SIGTERM))
-	}
+	c.signal(syscall.SIGTERM, leavers...)
 	for _, n := range leavers {
 		select {
 		case <-n.ended:

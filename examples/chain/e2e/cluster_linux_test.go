@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"cmp"
+	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/finality"
 	"github.com/tessellate/peersample/examples/chain/store"
 )
 
@@ -23,6 +26,9 @@ const (
 	recovery = time.Minute
 	// blockGap is the mean time between the blocks of all voters together.
 	blockGap = time.Second
+	// The first voters are the signers. The last few of those also run as twins, from copies of their
+	// stores, and so they sign different blocks in one step.
+	signers, twins = 7, 2
 )
 
 func must(t *testing.T, err error) {
@@ -43,7 +49,7 @@ func build(t *testing.T, command string) string {
 	return bin
 }
 
-// node is a process in a prefix of its own, which can be started again.
+// node is a process that can be started again. Each prefix has two.
 type node struct {
 	addr  netip.AddrPort
 	state string
@@ -59,31 +65,42 @@ type node struct {
 type cluster struct {
 	t                     *testing.T
 	dir, bin, networkFile string
-	// voters are the honest validators among all.
+	genesis               []byte
+	// voters are the validators of the true chain among all.
 	all, voters []*node
 	record      *record
 }
 
-// newCluster has voters, and bare daemons that have no application. Its floor is four fifths of them all.
+// newCluster has voters, and bare daemons that have no application. Its floor is four fifths of their prefixes.
 func newCluster(t *testing.T, voters, bare int) *cluster {
 	c := &cluster{t: t, dir: t.TempDir(), bin: build(t, "peersample"), record: newRecord()}
 	c.networkFile = filepath.Join(c.dir, "network.toml")
+	genesis := filepath.Join(c.dir, "genesis.txt")
 	for range voters {
-		c.voters = append(c.voters, c.add("chain", "-v", "-propose", (time.Duration(voters)*blockGap).String()))
+		c.voters = append(c.voters, c.add("chain", "-v", "-genesis", genesis, "-propose", (time.Duration(voters)*blockGap).String()))
+	}
+	var dirs []string
+	for _, n := range c.voters[:signers] {
+		dirs = append(dirs, n.state)
+	}
+	c.genesis = keys(t, c.bin, dirs)
+	must(t, os.WriteFile(genesis, c.genesis, 0o600))
+	for i := range twins {
+		must(t, os.CopyFS(c.voters[signers+i].state, os.DirFS(dirs[signers-1-i])))
 	}
 	for i := range bare {
 		c.add("peersample", "run", "--api", fmt.Sprintf("unix:%s/%d.sock", c.dir, i))
 	}
 	seed := func(i int) netip.AddrPort { return c.voters[i*voters/3].addr }
 	text := fmt.Appendf(nil, "network = %q\nprivate = true\nmin-prefixes = %d\nseeds = [%q, %q, %q]\n",
-		"test-"+rand.Text()[:8], 4*len(c.all)/5, seed(0), seed(1), seed(2))
+		"test-"+rand.Text()[:8], 4*(len(c.all)/2)/5, seed(0), seed(1), seed(2))
 	must(t, os.WriteFile(c.networkFile, text, 0o600))
 	t.Cleanup(func() { c.kill(c.all...) })
 	return c
 }
 
 func (c *cluster) add(program string, args ...string) *node {
-	ip := netip.AddrFrom4([4]byte{127, byte(100 + len(c.all)), byte(mathrand.N(256)), byte(1 + mathrand.N(254))})
+	ip := netip.AddrFrom4([4]byte{127, byte(100 + len(c.all)/2), byte(2*mathrand.N(128) + len(c.all)%2), byte(1 + mathrand.N(254))})
 	n := &node{addr: netip.AddrPortFrom(ip, port), state: filepath.Join(c.dir, ip.String()), stopped: true}
 	file := map[string]string{"chain": "--network-file", "peersample": "--config"}[program]
 	n.args = slices.Concat([]string{filepath.Join(c.bin, program)}, args, []string{"--listen", n.addr.String(), "--state", n.state, file, c.networkFile})
@@ -91,21 +108,36 @@ func (c *cluster) add(program string, args ...string) *node {
 	return n
 }
 
-// addLiar adds a validator whose disk has another chain, valid and longer. It calls that final, and serves it.
-func (c *cluster) addLiar() *node {
-	const length = 500
-	n := c.add("chain", "-propose", "0")
-	s, err := store.Open(n.state)
+// keys makes stores, and returns a genesis file that names them as the signers.
+func keys(t *testing.T, bin string, dirs []string) []byte {
+	lines, err := exec.Command(filepath.Join(bin, "chain"), append([]string{"key"}, dirs...)...).Output()
+	must(t, err)
+	return lines
+}
+
+// addLiar adds a validator whose disk has another chain, which is longer. It serves that, with forged certificates.
+func (c *cluster) addLiar() {
+	genesis := filepath.Join(c.dir, "liar.txt")
+	s, err := store.Open(c.add("chain", "-genesis", genesis, "-propose", "0").state)
 	must(c.t, err)
 	defer s.Close()
-	for height, parent := uint64(1), block.Genesis; height <= length; height++ {
-		b, err := block.Make(s.Key, parent, height, time.Now(), nil)
+	for range 500 {
+		last := s.Final()
+		b, err := block.Make(s.Key, last.ID, last.Height+1, time.Now(), nil)
 		must(c.t, err)
-		must(c.t, s.Prefer(b))
-		parent = b.ID
+		certificate := slices.Concat([]byte{0, 0, 0, 2}, b.ID[:], []byte{signers})
+		for signer := range byte(signers) {
+			certificate = append(append(certificate, signer), ed25519.Sign(s.Key, b.ID[:])...)
+		}
+		must(c.t, s.Save(finality.Change{Block: b, Certificate: certificate, Final: b.Height}))
 	}
-	must(c.t, s.Finalise(length))
-	return n
+	must(c.t, os.WriteFile(genesis, fmt.Appendln(c.genesis, "base", s.Final().Height, s.Final().ID), 0o600))
+}
+
+func (c *cluster) signal(signal syscall.Signal, nodes ...*node) {
+	for _, n := range nodes {
+		must(c.t, n.cmd.Process.Signal(signal))
+	}
 }
 
 func (c *cluster) start(nodes ...*node) {
@@ -177,26 +209,21 @@ func (c *cluster) checkHealth() {
 // compareDisks checks that each voter's disk has, without a gap, all that it has called final,
 // and that this is one chain.
 func (c *cluster) compareDisks() {
-	agreed := []block.ID{block.Genesis}
+	agreed := map[uint64]block.ID{}
 	for _, n := range c.voters {
 		s, err := store.Open(n.state)
 		must(c.t, err)
-		final, chain, err := s.Read(0, 1<<20)
-		must(c.t, err)
-		if reported := c.record.highest(n); final < reported {
-			c.t.Errorf("%s has called height %d final, and its disk only %d", n.addr, reported, final)
+		ref := s.Final()
+		if reported := c.record.highest(n); ref.Height < reported {
+			c.t.Errorf("%s has called height %d final, and its disk only %d", n.addr, reported, ref.Height)
 		}
-		for height := uint64(1); height <= final; height++ {
-			data, err := s.Block(height, chain.IDs[height])
+		for ref != (block.Ref{ID: block.Genesis}) {
+			b, err := block.Parse(s.Block(ref))
 			must(c.t, err)
-			b, err := block.Parse(data)
-			must(c.t, err)
-			if height == uint64(len(agreed)) {
-				agreed = append(agreed, b.ID)
+			if agreed[ref.Height] = cmp.Or(agreed[ref.Height], b.ID); b.Ref != ref || b.ID != agreed[ref.Height] {
+				c.t.Fatalf("%s has another block at height %d", n.addr, ref.Height)
 			}
-			if b.ID != agreed[height] || b.Parent != agreed[height-1] {
-				c.t.Fatalf("%s has another block at height %d", n.addr, height)
-			}
+			ref = block.Ref{Height: ref.Height - 1, ID: b.Parent}
 		}
 		must(c.t, s.Close())
 	}

@@ -19,7 +19,7 @@ type event struct {
 	Time   time.Time
 	Msg    string
 	Height uint64
-	ID, By string
+	ID     string
 	Bytes  int
 	After  time.Duration
 	Peer   netip.AddrPort
@@ -32,7 +32,7 @@ type record struct {
 	mu        sync.Mutex
 	finals    []event
 	decided   map[uint64]string
-	preferred map[uint64]string
+	firstMade map[uint64]string
 	contested map[uint64]bool
 	newest    map[*node]event
 	lost      map[*node]uint64
@@ -43,7 +43,7 @@ type record struct {
 
 func newRecord() *record {
 	return &record{
-		decided: map[uint64]string{}, preferred: map[uint64]string{}, contested: map[uint64]bool{},
+		decided: map[uint64]string{}, firstMade: map[uint64]string{}, contested: map[uint64]bool{},
 		newest: map[*node]event{}, lost: map[*node]uint64{}, missed: map[netip.AddrPort]time.Time{}, tails: map[*node][]string{},
 	}
 }
@@ -63,9 +63,9 @@ func (r *record) read(n *node, log io.Reader) {
 
 func (r *record) note(n *node, e event) {
 	switch e.Msg {
-	case "preferred":
-		r.preferred[e.Height] = cmp.Or(r.preferred[e.Height], e.ID)
-		if r.preferred[e.Height] != e.ID {
+	case "made":
+		r.firstMade[e.Height] = cmp.Or(r.firstMade[e.Height], e.ID)
+		if r.firstMade[e.Height] != e.ID {
 			r.contested[e.Height] = true
 		}
 	case "missing vote":
@@ -125,13 +125,10 @@ func (r *record) finality(from, to time.Time) string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var seconds []float64
-	sizes, witnessed := map[uint64]int{}, 0
+	sizes := map[uint64]int{}
 	for _, e := range r.finals {
 		if e.made().After(from) && e.made().Before(to) {
 			seconds, sizes[e.Height] = append(seconds, e.After.Seconds()), e.Bytes
-			if e.By == "witnesses" {
-				witnessed++
-			}
 		}
 	}
 	if len(seconds) == 0 {
@@ -143,8 +140,8 @@ func (r *record) finality(from, to time.Time) string {
 	}
 	slices.Sort(seconds)
 	n := len(seconds)
-	return fmt.Sprintf("%d blocks of %d KB on average; of %d decisions, %d by witnesses; final after %.1f s (median), %.1f s (99%%), %.1f s (all)",
-		len(sizes), total/len(sizes)/1000, n, witnessed, seconds[n/2], seconds[n*99/100], seconds[n-1])
+	return fmt.Sprintf("%d blocks of %d KB on average; %d decisions, final after %.1f s (median), %.1f s (99%%), %.1f s (all)",
+		len(sizes), total/len(sizes)/1000, n, seconds[n/2], seconds[n*99/100], seconds[n-1])
 }
 
 // report is called once all processes have ended.
@@ -153,8 +150,5 @@ func (r *record) report(t *testing.T) {
 	t.Logf("whole run, with rivals at %d heights: %s", len(r.contested), r.finality(time.Time{}, time.Now()))
 	if len(r.contested) == 0 {
 		t.Error("no height had rival blocks")
-	}
-	if !slices.ContainsFunc(r.finals, func(e event) bool { return e.By == "witnesses" }) {
-		t.Error("no voter caught up")
 	}
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -18,7 +17,7 @@ import (
 )
 
 func damaged(path string, how any) error {
-	return fmt.Errorf("%s is damaged (%v): restore it, or remove it to start afresh with a new key", path, how)
+	return fmt.Errorf("%s is damaged (%v): remove it to start afresh with a new key. Never restore a signer's from a copy, which lacks its latest votes", path, how)
 }
 
 // openSound opens and locks a file, reads it through, and makes the first write. bbolt panics or faults
@@ -50,7 +49,7 @@ func openSound(path string, firstWrite func(*bolt.DB) error) (db *bolt.DB, err e
 	return db, firstWrite(db)
 }
 
-// check covers all that a vote is made of. It parses the blocks from the last final one on, and each
+// check covers all that a vote is made of. It parses the last final block, and each
 // older ID must be the one that its child names. Whoever fetches an older block checks that.
 func check(tx *bolt.Tx, size int64) error {
 	if size < tx.Size() {
@@ -61,33 +60,36 @@ func check(tx *bolt.Tx, size int64) error {
 	}
 	// An earlier release keeps no sum, and leaves that of an older commit.
 	if kept := tx.Bucket(ownBucket).Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(tx.ID()))) && !bytes.Equal(kept, sum(tx)) {
-		return errors.New("its key or its final height has changed")
+		return errors.New("its key, its votes or its final height has changed")
 	}
-	final, blocks := finalHeight(tx), tx.Bucket(blocksBucket)
-	var height uint64
+	final, ids, blocks := finalHeight(tx), tx.Bucket(idsBucket), tx.Bucket(blocksBucket)
 	var parent []byte
-	err := tx.Bucket(idsBucket).ForEach(func(key, id []byte) error {
-		data := blocks.Get(key)
-		if binary.BigEndian.Uint64(key) != height || height == 0 && block.ID(id) != block.Genesis || !bytes.HasPrefix(data, parent) {
+	for height := uint64(0); height <= final; height++ {
+		id, data := ids.Get(encode(height)), blocks.Get(encode(height))
+		if id == nil || height == 0 && block.ID(id) != block.Genesis || !bytes.HasPrefix(data, parent) {
 			return fmt.Errorf("its chain is broken at height %d", height)
 		}
-		if height >= max(final, 1) {
+		if height == final && final > 0 {
 			if b, err := block.Parse(data); err != nil || b.ID != block.ID(id) {
 				return fmt.Errorf("block %d is not the one that it names", height)
 			}
 		}
-		height, parent = height+1, id
-		return nil
-	})
-	if err == nil && final >= height {
-		return errors.New("it lacks its last final block")
+		parent = id
 	}
-	return err
+	return nil
 }
 
 // sum is the number of a commit, and a hash of the entries that no block's ID covers.
 func sum(tx *bolt.Tx) []byte {
 	own := tx.Bucket(ownBucket)
-	hash := sha256.Sum256(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry)))
-	return append(encode(uint64(tx.ID())), hash[:]...)
+	hash := sha256.New()
+	hash.Write(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry)))
+	if stands := tx.Bucket(standsBucket); stands != nil {
+		cursor := stands.Cursor()
+		for chain, stand := cursor.First(); chain != nil; chain, stand = cursor.Next() {
+			hash.Write(chain)
+			hash.Write(stand)
+		}
+	}
+	return hash.Sum(encode(uint64(tx.ID())))
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -15,6 +14,8 @@ import (
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
+const fileName = "chain.db"
+
 // leastSize is that of bbolt's first write. It crashes on a file that holds a part of it, and takes
 // an empty one for new.
 const leastSize = 4 * 4096
@@ -24,7 +25,7 @@ func Open(dir string) (*Store, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
-	path := filepath.Join(dir, "chain.db")
+	path := filepath.Join(dir, fileName)
 	info, err := os.Stat(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -40,6 +41,14 @@ func Open(dir string) (*Store, error) {
 		return nil, err
 	}
 	return open(path)
+}
+
+// OpenExisting is Open, but makes no store.
+func OpenExisting(dir string) (*Store, error) {
+	if _, err := os.Stat(filepath.Join(dir, fileName)); err != nil {
+		return nil, err
+	}
+	return Open(dir)
 }
 
 // makeWhole gives a new store its name only once it is complete, so a full disk leaves nothing behind.
@@ -88,31 +97,22 @@ func open(path string) (*Store, error) {
 	return s, nil
 }
 
+// load adds what a new store lacks, or one from before certificates.
 func (s *Store) load(tx *bolt.Tx) error {
-	if tx.Bucket(ownBucket) == nil {
-		if err := create(tx); err != nil {
+	isNew := tx.Bucket(ownBucket) == nil
+	for _, name := range [][]byte{idsBucket, blocksBucket, certificatesBucket, standsBucket, ownBucket} {
+		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
 			return err
 		}
 	}
 	own := tx.Bucket(ownBucket)
+	if isNew {
+		seed := make([]byte, ed25519.SeedSize)
+		rand.Read(seed)
+		if err := errors.Join(own.Put(seedEntry, seed), own.Put(finalEntry, encode(0)), tx.Bucket(idsBucket).Put(encode(0), block.Genesis[:])); err != nil {
+			return err
+		}
+	}
 	s.Key = ed25519.NewKeyFromSeed(own.Get(seedEntry))
-	s.Roll = bytes.Clone(own.Get(rollEntry))
-	joined := own.Get(joinedEntry)
-	if joined == nil { // the store is new, or of a release that kept no such entry
-		joined = []byte{byte(min(1, finalHeight(tx)))}
-	}
-	s.New = !bytes.Equal(joined, []byte{1})
-	return own.Put(joinedEntry, bytes.Clone(joined))
-}
-
-func create(tx *bolt.Tx) error {
-	for _, name := range [][]byte{idsBucket, blocksBucket, ownBucket} {
-		if _, err := tx.CreateBucket(name); err != nil {
-			return err
-		}
-	}
-	seed := make([]byte, ed25519.SeedSize)
-	rand.Read(seed)
-	own := tx.Bucket(ownBucket)
-	return errors.Join(own.Put(seedEntry, seed), own.Put(finalEntry, encode(0)), tx.Bucket(idsBucket).Put(encode(0), block.Genesis[:]))
+	return nil
 }

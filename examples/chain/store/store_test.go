@@ -2,10 +2,6 @@ package store
 
 import (
 	"bytes"
-	"compress/gzip"
-	"encoding/hex"
-	"errors"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +12,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/finality"
 )
 
 func must(t *testing.T, err error) {
@@ -33,57 +30,24 @@ func opened(t *testing.T, dir string) *Store {
 	return s
 }
 
-// While a sync is under way, bbolt has the commit and the store's call has not returned.
-// A commit behind the store's back holds that state still.
-func TestACommitIsNotReadBeforeItsSyncHasReturned(t *testing.T) {
-	s := opened(t, t.TempDir())
-	ids := []block.ID{block.Genesis}
-	for height := range uint64(3) {
-		b, err := block.Make(s.Key, ids[height], height+1, time.Now(), nil)
+func TestWhatIsSavedOutlastsARestartAndAFinalBlockIsNeverReplaced(t *testing.T) {
+	dir, chain := t.TempDir(), finality.Hash{1}
+	before := opened(t, dir)
+	var made []*block.Block
+	for i := range byte(2) {
+		b, err := block.Make(before.Key, block.Genesis, 1, time.Now(), []byte{i})
 		must(t, err)
-		must(t, s.Prefer(b))
-		ids = append(ids, b.ID)
-	}
-	must(t, s.Finalise(2))
-	other := block.ID{1}
-	must(t, s.db.Update(func(tx *bolt.Tx) error {
-		chain := tx.Bucket(idsBucket)
-		return errors.Join(chain.Put(encode(3), other[:]), chain.Put(encode(4), other[:]), tx.Bucket(ownBucket).Put(finalEntry, encode(3)))
-	}))
-	for from := range 6 {
-		for limit := range 6 {
-			want := ids[min(from, len(ids)):min(from+limit, len(ids))]
-			if final, got, err := s.Read(uint64(from), limit); err != nil || final != 2 || !slices.Equal(got.IDs, want) {
-				t.Errorf("%d from height %d: got %v with final %d and %v, want %v", limit, from, got.IDs, final, err, want)
-			}
+		made = append(made, b)
+		if err := before.Save(finality.Change{Block: b, Certificate: []byte{i}, Final: 1, Chain: chain, Stand: []byte{i, i}}); (err == nil) != (i == 0) {
+			t.Errorf("block %d of one height: %v", i, err)
 		}
 	}
-}
-
-func TestAStoreOfTheFirstReleaseOpensWhole(t *testing.T) {
-	file, err := os.Open("testdata/b4fec10.db.gz")
-	must(t, err)
-	defer file.Close()
-	unzipped, err := gzip.NewReader(file)
-	must(t, err)
-	data, err := io.ReadAll(unzipped)
-	must(t, err)
-	dir := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(dir, "chain.db"), data, 0o600))
-
-	const key, tip = "09fe19e485404c971e37f8f5ac2bc73e6256578b0f0352350f3709262ecd5476", "83bb65e3645fe1a5822598629602815509c6c66ed0381dc7237e578608aa61bb"
+	must(t, before.Save(finality.Change{Chain: finality.Hash{2}, Stand: []byte{9}}))
+	must(t, before.Close())
 	s := opened(t, dir)
-	final, chain, err := s.Read(0, 100)
-	must(t, err)
-	if hex.EncodeToString(s.Key[32:]) != key || s.New || final != 3 || len(chain.IDs) != 6 || chain.IDs[5].String() != tip {
-		t.Fatalf("key %x, new %t, final %d, chain %v", s.Key[32:], s.New, final, chain.IDs)
-	}
-	for height := uint64(1); height <= 5; height++ {
-		data, err := s.Block(height, chain.IDs[height])
-		must(t, err)
-		if b, err := block.Parse(data); err != nil || b.ID != chain.IDs[height] {
-			t.Errorf("block %d: %v", height, err)
-		}
+	if !s.Key.Equal(before.Key) || s.Final() != made[0].Ref || !bytes.Equal(s.Block(made[0].Ref), made[0].Bytes) || s.Block(made[1].Ref) != nil ||
+		!bytes.Equal(s.Certificate(1), []byte{0}) || !bytes.Equal(s.Stand(chain), []byte{0, 0}) {
+		t.Error("the restart has changed something")
 	}
 }
 
@@ -104,7 +68,7 @@ func TestADamagedFileGetsAnErrorWithItsCure(t *testing.T) {
 	for height := range uint64(6) {
 		b, err := block.Make(s.Key, tip, height+1, time.Now(), bytes.Repeat([]byte{1}, 20000))
 		must(t, err)
-		must(t, s.Prefer(b))
+		must(t, s.Save(finality.Change{Block: b, Final: b.Height}))
 		tip = b.ID
 	}
 	must(t, s.Close())
@@ -123,8 +87,8 @@ func TestADamagedFileGetsAnErrorWithItsCure(t *testing.T) {
 				continue
 			}
 			// Only free pages may have been lost.
-			data, err = s.Block(6, tip)
-			must(t, errors.Join(err, s.Close()))
+			data = s.Block(block.Ref{Height: 6, ID: tip})
+			must(t, s.Close())
 			if b, err := block.Parse(data); err != nil || b.ID != tip {
 				t.Errorf("with %d bytes kept it opens, and its tip is damaged: %v", size, err)
 			}
@@ -138,14 +102,15 @@ func TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure(t *testing.T) {
 	for height := range uint64(6) {
 		b, err := block.Make(s.Key, ids[height], height+1, time.Now(), nil)
 		must(t, err)
-		must(t, s.Prefer(b))
+		must(t, s.Save(finality.Change{Block: b}))
 		ids = append(ids, b.ID)
 	}
-	must(t, s.Finalise(4))
+	chain, stand := finality.Hash{1}, []byte("a vote")
+	must(t, s.Save(finality.Change{Final: 6, Chain: chain, Stand: stand}))
 	must(t, s.Close())
 	whole, err := os.ReadFile(filepath.Join(dir, "chain.db"))
 	must(t, err)
-	entries := [][]byte{slices.Concat(finalEntry, encode(4)), slices.Concat(seedEntry, s.Key.Seed())}
+	entries := [][]byte{slices.Concat(finalEntry, encode(6)), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
 	for height, id := range ids {
 		entries = append(entries, append(encode(uint64(height)), id[:]...))
 	}
@@ -170,10 +135,10 @@ func TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged(t *testing.T) {
 	s := opened(t, dir)
 	b, err := block.Make(s.Key, block.Genesis, 1, time.Now(), nil)
 	must(t, err)
-	must(t, s.Prefer(b))
+	must(t, s.Save(finality.Change{Block: b}))
 	must(t, s.db.Update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(finalEntry, encode(1)) }))
 	must(t, s.Close())
-	if final, _, err := opened(t, dir).Read(0, 0); err != nil || final != 1 {
-		t.Errorf("final %d, %v", final, err)
+	if final := opened(t, dir).Final(); final != b.Ref {
+		t.Errorf("got %v", final)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/finality"
 )
 
 func TestOneHoldersIdleConnectionsKeepNobodyFromABlock(t *testing.T) {
@@ -34,7 +35,7 @@ func TestOneHoldersIdleConnectionsKeepNobodyFromABlock(t *testing.T) {
 		// Behind them in a queue, it would wait for three times as long.
 		ctx, cancel := context.WithTimeout(t.Context(), requestTime)
 		defer cancel()
-		if _, err := NewClient(netip.MustParseAddr(honest), peer).Fetch(ctx, 1, b.ID); err != nil {
+		if _, err := NewClient(netip.MustParseAddr(honest), peer).Fetch(ctx, finality.Want{Ref: b.Ref}); err != nil {
 			t.Errorf("beside %s: %v", holder, err)
 		}
 	}

@@ -2,6 +2,8 @@
 //
 //	GET /blocks/HEIGHT/ID
 //
+// The reply has that block and the next few, each after its length in four bytes.
+//
 // Blocks are only ever pulled, from peers that the sampler has verified. So a stranger can't
 // hand a node a block, or make it dial an address. The server's TLS key is its validator key.
 package transfer
@@ -12,7 +14,9 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"encoding/hex"
+	"iter"
 	"log/slog"
 	"net"
 	"net/http"
@@ -20,11 +24,10 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/finality"
 )
 
 const (
-	// MaxTime is the longest that a block may take. That is 35 kbit/s for the largest.
-	MaxTime = 48 * time.Second
 	// requestTime is for the handshake, and for each request.
 	requestTime = 5 * time.Second
 	// maxServed bounds the open connections, and so the blocks in memory for them.
@@ -35,7 +38,7 @@ const (
 
 // Source holds the blocks to serve.
 type Source interface {
-	Block(height uint64, id block.ID) ([]byte, error)
+	Parcels(first block.Ref) iter.Seq[[]byte]
 }
 
 // Serve serves blocks until ctx ends or the listener fails. It closes the listener.
@@ -51,7 +54,7 @@ func Serve(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, s
 	mux.Handle("GET /blocks/{height}/{id}", handler{source})
 	server := &http.Server{
 		Handler:     mux,
-		ReadTimeout: requestTime, WriteTimeout: MaxTime, MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout: requestTime, WriteTimeout: finality.MaxFetchTime, MaxHeaderBytes: maxHeaderBytes,
 		ConnState: new(quota).track,
 		ErrorLog:  slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
@@ -72,10 +75,11 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "ask for /blocks/HEIGHT/ID, with the ID in hex", http.StatusBadRequest)
 		return
 	}
-	data, err := h.source.Block(height, block.ID(id))
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusNotFound)
-		return
+	control := http.NewResponseController(w)
+	for parcel := range h.source.Parcels(block.Ref{Height: height, ID: block.ID(id)}) {
+		_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(parcel))), parcel...))
+		if err != nil || control.SetWriteDeadline(time.Now().Add(finality.MaxFetchTime)) != nil {
+			return // the caller asks another peer
+		}
 	}
-	_, _ = w.Write(data) // if this fails, the caller asks another peer
 }

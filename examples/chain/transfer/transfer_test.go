@@ -1,9 +1,11 @@
 package transfer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"iter"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -12,16 +14,57 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
+	"github.com/tessellate/peersample/examples/chain/finality"
 )
 
 // byHeight serves whatever it has at a height, as a liar might.
 type byHeight map[uint64][]byte
 
-func (s byHeight) Block(height uint64, _ block.ID) ([]byte, error) {
-	if data, ok := s[height]; ok {
-		return data, nil
+func (s byHeight) Parcels(first block.Ref) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if data, ok := s[first.Height]; ok {
+			yield(append([]byte{0, 0}, data...))
+		}
 	}
-	return nil, errors.New("no such block")
+}
+
+// stalling sends its block, and then neither another nor the end.
+type stalling struct {
+	byHeight
+	until <-chan struct{}
+}
+
+func (s stalling) Parcels(first block.Ref) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		s.byHeight.Parcels(first)(yield)
+		<-s.until
+	}
+}
+
+func TestEachBlockOfARunHasItsOwnTimeLimit(t *testing.T) {
+	public, key, _ := ed25519.GenerateKey(nil)
+	b, err := block.Make(key, block.Genesis, 1, time.Now(), make([]byte, block.MaxPayload))
+	if err != nil {
+		t.Fatal(err)
+	}
+	addr := serve(t, key, stalling{byHeight{1: b.Bytes}, t.Context().Done()})
+	peer := peersample.Peer{Addr: addr, ServicePort: addr.Port()}
+	peer.ServiceKey, _ = peersample.NewServiceKey(public)
+	for height, outcomes := range map[uint64][]error{1: {nil, context.DeadlineExceeded}, 2: {context.DeadlineExceeded}} {
+		client := NewClient(addr.Addr(), peer)
+		defer client.Close()
+		for _, want := range outcomes {
+			limit := time.Minute
+			if want != nil {
+				limit = 100 * time.Millisecond
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			_, err := client.Fetch(ctx, finality.Want{Ref: block.Ref{Height: height, ID: b.ID}})
+			if cancel(); !errors.Is(err, want) {
+				t.Errorf("from height %d: got %v, want %v", height, err, want)
+			}
+		}
+	}
 }
 
 func serve(t *testing.T, key ed25519.PrivateKey, source Source) netip.AddrPort {
@@ -73,7 +116,7 @@ func TestFetchReturnsTheBlockAskedForOrAnError(t *testing.T) {
 		addr := serve(t, key, source)
 		peer := peersample.Peer{Addr: addr, ServicePort: addr.Port()}
 		peer.ServiceKey, _ = peersample.NewServiceKey(c.key)
-		if _, err := NewClient(addr.Addr(), peer).Fetch(t.Context(), c.height, c.id); (err == nil) != c.ok {
+		if _, err := NewClient(addr.Addr(), peer).Fetch(t.Context(), finality.Want{Ref: block.Ref{Height: c.height, ID: c.id}}); (err == nil) != c.ok {
 			t.Errorf("%s: %v", c.name, err)
 		}
 	}

@@ -1,0 +1,65 @@
+package finality
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+)
+
+const (
+	// maxFetches bounds the blocks on their way. Liars who name blocks and never send them keep
+	// about a dozen busy.
+	maxFetches = 128
+	// usualTime is what a block may take. It has room for three round trips of 300 ms, and for
+	// the largest block at 1 Mbit/s.
+	usualTime = 3 * time.Second
+	// retryGap is the time between quick tries at other peers while a block is slow to come. They get
+	// past a liar that holds it up, and cost a link that is truly slow at most a quarter.
+	retryGap = 2 * usualTime
+	// MaxFetchTime is the longest that a block may take. That is 45 kbit/s for the largest.
+	MaxFetchTime = 48 * time.Second
+)
+
+// Fetches are the blocks on their way. The zero value is ready, and safe for concurrent use.
+type Fetches struct {
+	mu sync.Mutex
+	// tried has when each was last asked for.
+	tried map[block.ID]time.Time
+	// slowness doubles usualTime so many times, for blocks that the validator can't do without.
+	slowness int
+}
+
+// Begin returns how long a block may take, and what to call when it has come or failed. That is nil
+// if the block must not be fetched now, since a second copy would only slow down the first.
+func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(took time.Duration, err error)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	last, coming := f.tried[w.ID]
+	if coming && now.Sub(last) < retryGap || len(f.tried) >= maxFetches {
+		return 0, nil
+	}
+	if f.tried == nil {
+		f.tried = map[block.ID]time.Time{}
+	}
+	f.tried[w.ID] = now
+	patient := w.needed && !coming
+	if limit = usualTime; patient {
+		limit <<= f.slowness
+	}
+	return limit, func(took time.Duration, err error) {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if !coming {
+			delete(f.tried, w.ID)
+		}
+		switch longest := usualTime << f.slowness; {
+		case patient && errors.Is(err, context.DeadlineExceeded) && longest < MaxFetchTime:
+			f.slowness++
+		case w.needed && err == nil && took < longest/4 && f.slowness > 0:
+			f.slowness--
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package finality
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/examples/chain/block"
+)
+
+func TestTheTimeForANeededBlockFollowsTheLink(t *testing.T) {
+	var f Fetches
+	now, want := time.Now(), Want{needed: true}
+	// spent is how long it takes to get a block that needs so long on the link.
+	spent := func(needs time.Duration) (total time.Duration) {
+		for range 10 {
+			limit, end := f.Begin(now, want)
+			if _, twice := f.Begin(now.Add(usualTime), want); twice != nil {
+				t.Error("a block is on its way twice")
+			}
+			if needs <= limit {
+				end(needs, nil)
+				return total + needs
+			}
+			end(limit, context.DeadlineExceeded)
+			total += limit
+		}
+		t.Fatalf("a block that takes %v never comes", needs)
+		return 0
+	}
+	for _, needs := range []time.Duration{4 * time.Second, 16 * time.Second, 40 * time.Second} {
+		if first, second := spent(needs), spent(needs); first > 3*needs || second != needs {
+			t.Errorf("blocks that take %v have come after %v and %v", needs, first, second)
+		}
+	}
+	if limit, _ := f.Begin(now, Want{Ref: block.Ref{ID: rivals[0]}}); limit != usualTime {
+		t.Errorf("a block that one liar names may take %v", limit)
+	}
+	for range 4 {
+		spent(time.Second / 10)
+	}
+	if limit, _ := f.Begin(now, want); limit != usualTime {
+		t.Errorf("on a quick link a liar can hold a block up for %v", limit)
+	}
+}
+
+func TestOtherPeersGetQuickTriesWhileABlockIsHeldUp(t *testing.T) {
+	f, now, want := Fetches{slowness: 4}, time.Now(), Want{needed: true}
+	f.Begin(now, want)
+	var spent time.Duration
+	for waited := tick; waited < MaxFetchTime; waited += tick {
+		if limit, end := f.Begin(now.Add(waited), want); end != nil {
+			spent += limit
+			end(limit, context.DeadlineExceeded)
+		}
+	}
+	if spent < 7*usualTime || spent > MaxFetchTime/2 {
+		t.Errorf("they have shared the link for %v", spent)
+	}
+}

@@ -53,7 +53,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 |---|---|
 | [library.md](library.md) | The root package, look-ahead, seeds' names and address families |
 | [one-node.md](one-node.md) | One Node, and folders that show the design |
-| [example-chain.md](example-chain.md) | A chain as the example |
+| [example-chain.md](example-chain.md) | A chain as the example. finality.md supersedes its decision rule |
+| [finality.md](finality.md) | The chain's blocks are final only with a certificate from named signers |
 | [plain-api.md](plain-api.md) | A plain API. rooms.md supersedes how its clients are bounded |
 | [pipes.md](pipes.md) | Calls without HTTP around them |
 | [rooms.md](rooms.md) | Bounding trusted clients |

@@ -15,8 +15,7 @@ const usage = `Usage:
   chain FLAGS                       run a validator
   chain key DIR...                  print each store's key as a line of a genesis file; make the store if need be
   chain base DIR...                 print the highest final block of these stores as such a line
-  chain sign DIR GENESIS HANDOVER   print this signer's signature as a line of the handover's file
-`
+  chain sign DIR GENESIS HANDOVER   print this signer's signature as a line of the handover's file`
 
 // command runs one of those that print lines for a file. The store's validator must be stopped.
 func command(out io.Writer, name string, args []string) error {

@@ -40,7 +40,7 @@ func main() {
 	flag.StringVar(&o.handover, "handover", "", "put the signed change of signers in this `file` into the chain")
 	flag.BoolVar(&o.verbose, "v", false, "log in JSON, with each block made and each missing vote")
 	flag.Usage = func() {
-		fmt.Fprint(os.Stderr, usage, "\nFlags:\n")
+		fmt.Fprint(os.Stderr, usage, "\n\nFlags:\n")
 		flag.PrintDefaults()
 	}
 	flag.Parse()

@@ -1,6 +1,8 @@
 # Joiners can't see a chain whose holders are all away
 
-Open in three cases. Found by the developer who fixed joiners-fork, and by a tester of the chain.
+Fixed by [finality with certificates](../finality.md). Found by the developer who fixed joiners-fork, and by a tester of the chain.
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/joiners-few-founders` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Joiners wait for holders who are too few to prove their block
 
-Open: the wait now has a safe cure, but needs the operator. Found by the developer who fixed [returners-chance-fork](returners-chance-fork.md), as the price of that fix and of [joiners-few-founders](joiners-few-founders.md).
+Fixed by [finality with certificates](../finality.md). Found by the developer who fixed [returners-chance-fork](returners-chance-fork.md), as the price of that fix and of [joiners-few-founders](joiners-few-founders.md).
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/joiners-wait` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

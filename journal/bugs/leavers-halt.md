@@ -1,6 +1,8 @@
 # Validators that left from shared prefixes halt the example chain
 
-Open if over about a fifth leave within 8 minutes, since the fix for that [forked the chain](restart-in-split.md). Found by a tester of the connectors, in the fix of [split-through-prefixes](split-through-prefixes.md).
+Fixed by [finality with certificates](../finality.md). Found by a tester of the connectors, in the fix of [split-through-prefixes](split-through-prefixes.md).
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/leavers-halt` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

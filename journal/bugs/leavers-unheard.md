@@ -1,6 +1,8 @@
 # Validators that leave are not heard to, and halt the example chain
 
-Open. Its fix forked the chain, and was undone. Found by a tester of the clients, in the fix of [leavers-halt](leavers-halt.md).
+Fixed by [finality with certificates](../finality.md). Found by a tester of the clients, in the fix of [leavers-halt](leavers-halt.md).
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/leavers-unheard` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

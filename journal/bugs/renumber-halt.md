@@ -1,6 +1,8 @@
 # Validators that move to each other's prefixes halt the example chain
 
-Open. Found by a tester of the chain, in the fix of [moved-halt](moved-halt.md).
+Fixed by [finality with certificates](../finality.md). Found by a tester of the chain, in the fix of [moved-halt](moved-halt.md).
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/renumber-halt` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # Replacing a quarter of the validators at once halts the example chain
 
-Open. Found by a tester of the chain, in the fix of [restart-in-split](restart-in-split.md), before which the chain went on.
+Fixed by [finality with certificates](../finality.md). Found by a tester of the chain, in the fix of [restart-in-split](restart-in-split.md), before which the chain went on.
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/replaced-halt` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

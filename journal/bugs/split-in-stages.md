@@ -1,6 +1,8 @@
 # A split through the prefixes that comes in slow stages forks the example chain
 
-Open if the network grows by about half during a stage, and mended otherwise, at the price of a halt. Found by a tester of the chain, with a first stage of [three minutes](roll-strikes-other-side.md).
+Fixed by [finality with certificates](../finality.md). Found by a tester of the chain, with a first stage of [three minutes](roll-strikes-other-side.md).
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/split-in-stages` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

@@ -1,6 +1,8 @@
 # A split that runs through the prefixes forks the example chain
 
-Open for Snowball voters that start during the split, for a chain that is launched or upgraded in it, and for networks of over 1,024 hosts. It is mended for the rest. Found by a tester of the connectors.
+Fixed by [finality with certificates](../finality.md). The Snowball examples no longer call anything final. Found by a tester of the connectors.
+
+`TestTwoLyingSignersNeitherForkNorHaltTheChain/split-through-prefixes` has the case. What follows describes dc743fb, whose rules, flags and tests are gone.
 
 ## How it showed
 

@@ -1,0 +1,52 @@
+# Finality by certificate
+
+Polls choose a block of the example chain. It is final only with the votes of five of seven signers, whom a genesis file names. This supersedes the decision rule of [example-chain.md](example-chain.md).
+
+## The problem
+
+The chain finalised on a streak of polls. Each fork that testers found got a rule about who had been heard: backing, a roll of hosts, heirs, trials, farewells, strangers, joiners, and three flags for a person's word. At dc743fb it still forked in three ways ([1](bugs/split-through-prefixes.md), [2](bugs/split-in-stages.md), [3](bugs/joiners-few-founders.md)) and halted in five ([1](bugs/leavers-halt.md), [2](bugs/leavers-unheard.md), [3](bugs/replaced-halt.md), [4](bugs/renumber-halt.md), [5](bugs/joiners-wait.md)). Fixes of forks made halts, and fixes of halts made forks. Where validators shared prefixes, finality took a minute or more.
+
+That was no accident. A split and a loss of most voters sound the same, so no rule is safe in the one and goes on in the other (Lewis-Pye and Roughgarden, arXiv 2006.10698). The floor is no way out, since a prefix can be on both sides. Snowman's proofs assume a known set of processes, whereas the sampler fills its rounds with whoever answers. Somebody known has to stay.
+
+## The options
+
+A model's study compared four, and read only the abstracts or openings of its sources. It built a prototype of the second. Its lines of code are estimates.
+
+| Option | Safe | Goes on | Lines | Why it lost |
+|---|---|---|---|---|
+| Committees drawn by the sampler | If every draw is fair | A halt of 8 to 10 minutes is likely for good, as churn eats the quorum | +2,000, −1,500 | Nobody can check that a secret sample was fair. If members draw their successors, hostile seats go 10, 19, 27, 34%. A fair draw needs a beacon, and 118 seats at 10% hostile or 229 at 15%: 46 KB and 460 signatures a block |
+| **Named signers** | While at most two of seven are faulty | While five stay | +700, −1,500 | Chosen. Finality rests on named keys, as the floor rests on publishers |
+| A consensus library | The same | The same | +1,000, −1,500 | None says who may vote. avalanchego's Snowman links 41 modules, needs cgo and finalises on streaks. Simplex links 3, but is untagged, has 13 interfaces and sends to named nodes. go-f3 links 43 and needs a beacon. CometBFT links 55 and has its own network |
+| No chain | Nothing is final | | −3,100 | Old stores are lost, and users have nothing to copy. The Snowball examples did go this way |
+
+The rule is Tendermint, with polls in place of the first round's leader. Votes ride in replies, so the sampler did not change, and nobody needs a signer's address. Nothing was added to the sampler to make polls provable: a signature shows a key, and neither its address nor a fair draw.
+
+### The study's figures
+
+| Runs | Result |
+|---|---|
+| Exhaustive search of an abstract model: seven signers, two liars, three rounds | No fork in 684,172 states. Each of four weakened rules forked |
+| 1,440 seeded networks within the assumption | No fork. Recovery within 40 s under two-faced liars, and 224 s at worst |
+| Streaks alone, in splits and absences | 139 of 140 forked |
+| Signers with only one round, in a split | 13 of 40 stayed halted |
+| Later rounds without leaders | Two liars who timed hidden locks stalled 100 rounds of 100 |
+| A signer drops the block that it has supported | 1,988 of 14,224 such attacks stalled it. None did if it kept the block |
+| Three lying signers; three old disks; three lost keys | 21 of 50 forked; all forked; all halted |
+| 50,000 modelled nodes with churn | Median finality 11 to 14 s, or 50 s if liars gave each asker another block |
+| 48 real nodes in one process, 100 ms apart, without disks or block bodies | Median finality 2.5 s |
+
+## Decisions in building it
+
+**The simulations run the code that ships.** `finality.Ledger` has no clock or network, so a test drives it with real messages, blocks and signatures. The exhaustive search calls the rule's own methods, and its controls damage a signer's state from outside. So the rule has no switches for tests.
+
+**Peers are answered from a copy that is replaced only after the sync.** A change works on another copy, which a failed write throws away.
+
+**Votes are saved under the genesis file's hash.** Binding a store to its first genesis file would cost a signer its key for one typing error. Letting it rebind would erase votes on the way back.
+
+**A handover is a block's payload,** so blocks keep their format. One that is wrongly signed is just bytes, and no block is invalid for it.
+
+**Both files are plain lines,** which the commands print and a shell appends. The hash covers what they say, and not their bytes. Nine signers are the most, since a reply then holds all their votes.
+
+**A node that is cut off polls on.** The study's sampler never refused. The real one does under its floor, and five connected signers would then have waited for a person. A biased sample can only choose among valid blocks, so the chain asks for partial samples. For the same reason it no longer demands 20 distinct peers, or 21 prefixes.
+
+**Replies have no signature of the validator's own.** The node signs them, and votes sign themselves. That ends the cause of [stale-node-id](bugs/stale-node-id.md). A validator is on standby only while polls show it to be behind, which ends that of [standby-halt](bugs/standby-halt.md).

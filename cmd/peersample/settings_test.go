@@ -112,12 +112,15 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	check(t, err)
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
-		"private": "false", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3", "publishers-at": "3",
+		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3", "publishers-at": "3",
 		"api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
 	}
 	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
 	for _, k := range allSettings {
 		if k.key == "state" || k.key == "log-level" { // load gives the one, and the other is not the daemon's
+			continue
+		}
+		if k.key == "former-min-prefixes" { // it acts only in a signed file, which reaches the daemon as text
 			continue
 		}
 		if retired(k) {

@@ -30,6 +30,8 @@ const (
 	Lower
 	// Recruit more nodes: the floor is too high, and no node serves with fewer prefixes.
 	Recruit
+	// Choose one address family: the right floor would halt hosts that have only IPv4. Suggested is then Floor.
+	Choose
 )
 
 // Verdict is that on one floor.
@@ -40,13 +42,15 @@ type Verdict struct {
 	Action          Action
 	// Suggested is the right floor for the prefixes that have lasted. A sudden growth never lowers it under Floor.
 	Suggested int
+	// IPv4 and IPv6 divide Live, if the network has both. See AmongFamilies.
+	IPv4, IPv6 int
 }
 
 // Judge compares a floor with the live prefixes. Lasting is fewer than live after a sudden growth, and otherwise equal.
 func Judge(floor, live, lasting int) Verdict {
 	floor = max(floor, core.MinPeers)
 	v := Verdict{
-		Floor: floor, Live: live, TooLow: tooLow(floor, live), TooHigh: 100*floor > highPercent*live,
+		Floor: floor, Live: live, TooLow: tooLow(floor, live), TooHigh: tooHigh(floor, live),
 		Suggested: max(core.RightFloor(lasting), min(floor, core.RightFloor(live))),
 	}
 	switch {
@@ -62,13 +66,16 @@ func Judge(floor, live, lasting int) Verdict {
 	return v
 }
 
-func tooLow(floor, live int) bool { return 100*floor < lowPercent*live }
+func tooLow(floor, live int) bool  { return 100*floor < lowPercent*live }
+func tooHigh(floor, live int) bool { return 100*floor > highPercent*live }
 
 // Finding says how the floor stands and what follows from that, as a clause in lower case.
 func (v Verdict) Finding() string {
 	switch {
 	case v.Floor > v.Live:
 		return fmt.Sprintf("the floor of %d is over the %d live prefixes, so nodes refuse", v.Floor, v.Live)
+	case ShutsOutIPv4(v.Floor, v.IPv4):
+		return fmt.Sprintf("the floor of %d halts hosts that have only IPv4, which reach %d prefixes", v.Floor, v.IPv4)
 	case v.TooHigh:
 		return fmt.Sprintf("the floor of %d is over %v%% of the %d live prefixes, so a small loss would halt the network", v.Floor, highPercent, v.Live)
 	case v.TooLow:

@@ -104,6 +104,9 @@ func (s *Facts) whyAlone() string {
 	case s.hasSeed(func(r seeds.Result) bool { return r.Host.IsZero() }):
 		return "No seed's name resolves: check the names and this host's DNS, or give a seed by its IP address."
 	case s.hasSeed(func(r seeds.Result) bool { return r.State == learn.SeedNotAdmitted }):
+		if s.Rules.Family != 0 {
+			return fmt.Sprintf("No seed has an address that this node can contact: the network has family = %q, so this host needs a route, and a seed, in that family.", s.Rules.Family)
+		}
 		return "No seed has an address that this node can contact: give one that is not reserved, in an address family that this host has a route for."
 	}
 	return "The node has no seed to ask: give it one (--seed), or, if it founds the network, start other nodes with it as their seed."

@@ -61,7 +61,7 @@ func (s *Facts) whyCutOff() string {
 // missingFamily is a clause for a host on which only one family works.
 func (s *Facts) missingFamily() string {
 	missing, ok := map[prefix.Family]string{prefix.IPv4: "IPv6", prefix.IPv6: "IPv4"}[s.Families]
-	if !ok {
+	if !ok || s.Rules.Family != 0 {
 		return ""
 	}
 	return fmt.Sprintf("; no %[1]s peer answers, so if the network has some, get %[1]s working, since one family is too small a part to sample fairly", missing)

@@ -40,7 +40,7 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 	case r.OneFamily && r.firm() && r.LivePrefixes >= core.MinPeers && (!r.Serving || verdict.Action == floor.Lower):
 		return "Take min-prefixes from a node on which both IPv4 and IPv6 work, since this one can count only one family; if the network has no other, take four fifths of the live prefixes."
 	case !r.Serving:
-		return r.adviseRefusing(node)
+		return r.adviseRefusing(node, verdict)
 	case !r.firm():
 		return waitForDraws
 	case verdict.Action == floor.Keep && len(r.Files) > 0 && own.Share+own.ShareError < spreadShare:
@@ -55,7 +55,7 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 
 const waitForDraws = "Run the census again in a minute before you publish, since the count rests on too few draws of the network at its present size."
 
-func (r *Report) adviseRefusing(node *Subject) string {
+func (r *Report) adviseRefusing(node *Subject, verdict floor.Verdict) string {
 	switch {
 	case r.LivePrefixes < core.MinPeers && !errors.Is(node.Refusal, core.ErrCatchingUp):
 		return fmt.Sprintf("Publish nothing, since no floor helps a node that reaches under %d prefixes: see peersample status for its connection and seeds.", core.MinPeers)
@@ -63,6 +63,8 @@ func (r *Report) adviseRefusing(node *Subject) string {
 		return "Run the census again once this node has caught up, since it may not know the whole network yet."
 	case !r.firm():
 		return waitForDraws
+	case verdict.Action == floor.Choose:
+		return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, to tell a loss from a split.", r.LivePrefixes, node.Required)
 	}
 	return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, and publish min-prefixes = %d only if that shows a loss and not a split, and then raise shrunk-at too.",
 		r.LivePrefixes, node.Required, r.SuggestedMinPrefixes)
@@ -70,7 +72,20 @@ func (r *Report) adviseRefusing(node *Subject) string {
 
 // floorAdvice is for a network that serves.
 func floorAdvice(v floor.Verdict) string {
+	if v.NearsChoice() {
+		return fmt.Sprintf("%s Hosts with only IPv4 reach just %d prefixes, and will halt if IPv6 grows further: soon, %s.", actionAdvice(v), v.IPv4, chooseFamily(v))
+	}
+	return actionAdvice(v)
+}
+
+func chooseFamily(v floor.Verdict) string {
+	return fmt.Sprintf("publish %s, and have every volunteer install that file and restart", v.Choice())
+}
+
+func actionAdvice(v floor.Verdict) string {
 	switch v.Action {
+	case floor.Choose:
+		return fmt.Sprintf("Count only one address family, since hosts with only IPv4 reach %d of the %d live prefixes, too few for a right floor: %s.", v.IPv4, v.Live, chooseFamily(v))
 	case floor.Raise:
 		return fmt.Sprintf("Publish min-prefixes = %d, since %s.", v.Suggested, v.Finding())
 	case floor.Hold:

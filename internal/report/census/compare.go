@@ -50,7 +50,8 @@ type Named struct {
 type Comparison struct {
 	Verdict string `json:"verdict"`
 	Advice  string `json:"advice"`
-	// SuggestedMinPrefixes is the nodes' median. It is left out unless they reach the same prefixes, and one can count both families.
+	// SuggestedMinPrefixes is the nodes' median. It is left out unless they reach the same prefixes, one can count both families,
+	// and hosts with only IPv4 can meet it.
 	SuggestedMinPrefixes int        `json:"suggestedMinPrefixes,omitzero"`
 	Nodes                []Compared `json:"nodes"`
 }
@@ -162,6 +163,8 @@ func occurrences[T comparable](list []T) map[T]int {
 
 func (n *Compared) surelyMisses() float64 { return n.Misses - n.MissesError*splitSigmas/z95 }
 
+const sameLoss = "These nodes all reach the same %d prefixes, so this is a loss unless they are all on one side of a split: if the missing volunteers have really gone, "
+
 func (c *Comparison) judge(reports []Named, sure bool) {
 	worst := slices.MaxFunc(c.Nodes, func(a, b Compared) int { return cmp.Compare(a.surelyMisses(), b.surelyMisses()) })
 	if worst.surelyMisses() > churnShare {
@@ -177,11 +180,12 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 	}
 	live := median(reports, func(r *Named) int { return r.LivePrefixes })
 	lasting := median(reports, func(r *Named) int { return r.Signals.lasting(r.LivePrefixes) })
-	verdict := floor.Judge(median(reports, func(r *Named) int { return r.MinPrefixes }), live, lasting)
+	verdict := floor.Judge(median(reports, func(r *Named) int { return r.MinPrefixes }), live, lasting).
+		AmongFamilies(median(reports, func(r *Named) int { return r.LiveIPv4 }), median(reports, func(r *Named) int { return r.LiveIPv6 }))
 	c.Verdict, c.Advice, c.SuggestedMinPrefixes = Agree, floorAdvice(verdict), verdict.Suggested
 	if slices.ContainsFunc(c.Nodes, func(n Compared) bool { return !n.Serving }) {
 		c.Verdict = Loss
-		c.Advice = fmt.Sprintf("These nodes all reach the same %d prefixes, so this is a loss unless they are all on one side of a split: if the missing volunteers have really gone, publish min-prefixes = %d with a higher shrunk-at.",
+		c.Advice = fmt.Sprintf(sameLoss+"publish min-prefixes = %d with a higher shrunk-at.",
 			live, c.SuggestedMinPrefixes)
 	}
 	switch bothFamilies := slices.ContainsFunc(reports, func(r Named) bool { return !r.OneFamily }); {
@@ -191,6 +195,11 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 		c.SuggestedMinPrefixes = 0
 		c.Advice = fmt.Sprintf("Add the census of a node on which both IPv4 and IPv6 work, since these can count only one family: their %d prefixes suggest min-prefixes = %d only if the network has no others.",
 			live, verdict.Suggested)
+	case verdict.Action == floor.Choose:
+		c.SuggestedMinPrefixes = 0
+		if c.Verdict == Loss {
+			c.Advice = fmt.Sprintf(sameLoss+"%s.", live, chooseFamily(verdict))
+		}
 	}
 }
 

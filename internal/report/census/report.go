@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -48,7 +49,7 @@ type Report struct {
 	OneFamily bool `json:"oneFamily"`
 	// MinPrefixes is the floor of the publishers' file in force, or else the node's own. SuggestedMinPrefixes is
 	// the one to publish: four fifths of the live prefixes, without any sudden growth. It is MinPrefixes
-	// until the count is firm, and never less with OneFamily.
+	// until the count is firm, and if the right floor would halt hosts that have only IPv4. It is never less with OneFamily.
 	MinPrefixes          int `json:"minPrefixes"`
 	SuggestedMinPrefixes int `json:"suggestedMinPrefixes"`
 	// Draws is how many verified draws the figures rest on, made in the last WindowSeconds.
@@ -122,11 +123,6 @@ func (s *Snapshot) Report() Report {
 	}
 	r.DrawnPrefixes, r.DrawnASes = s.drawn(p.winners)
 	r.WindowSeconds = int((s.now - p.start) / time.Second)
-	verdict := r.Signals.JudgeFloor(r.MinPrefixes, r.LivePrefixes)
-	r.SuggestedMinPrefixes = verdict.Suggested
-	if !r.firm() || r.OneFamily && verdict.Suggested < r.MinPrefixes {
-		r.SuggestedMinPrefixes = r.MinPrefixes
-	}
 
 	latest := since(p.winners, s.now-latestWindow)
 	r.Sightings = p.sightings(len(latest))
@@ -139,8 +135,19 @@ func (s *Snapshot) Report() Report {
 		r.TopAS = r.ByAS(s.lookup)
 	}
 	r.Files = fileShares(s.claims, max(s.now-ClaimWindow, p.start), node.Edition)
+
+	verdict := r.Verdict()
+	r.SuggestedMinPrefixes = verdict.Suggested
+	if !r.firm() || r.OneFamily && verdict.Suggested < r.MinPrefixes {
+		r.SuggestedMinPrefixes = r.MinPrefixes
+	}
 	r.Advice = r.advise(node, verdict)
 	return r
+}
+
+// Verdict judges the floor in force by this census.
+func (r *Report) Verdict() floor.Verdict {
+	return r.Signals.JudgeFloor(r.MinPrefixes, r.LivePrefixes).AmongFamilies(r.LiveIPv4, r.LiveIPv6)
 }
 
 func (s *Snapshot) history() []Reading {
@@ -173,6 +180,9 @@ const withMap = " with an AS map"
 
 func grouping(rules *prefix.Rules) string {
 	text := fmt.Sprintf("IPv4 /%d and IPv6 /%d", cmp.Or(rules.Bits4, prefix.DefaultBits4), cmp.Or(rules.Bits6, prefix.DefaultBits6))
+	if rules.Family != 0 {
+		text += fmt.Sprintf(", only %v", rules.Family)
+	}
 	if rules.AS != nil {
 		text += fmt.Sprintf("%s and a cap of %d", withMap, rules.Buckets)
 	}

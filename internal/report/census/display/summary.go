@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/report/census"
 )
 
@@ -14,12 +15,15 @@ type fact struct{ name, value, note string }
 
 func facts(r *census.Report) []fact {
 	live := fact{"Live prefixes", count(r.LivePrefixes, r.LiveError), ""}
-	floor := fact{"Floor to publish", fmt.Sprint(r.SuggestedMinPrefixes), fmt.Sprintf("min-prefixes is now %d", r.MinPrefixes)}
+	next := fact{"Floor to publish", fmt.Sprint(r.SuggestedMinPrefixes), fmt.Sprintf("min-prefixes is now %d", r.MinPrefixes)}
+	if r.Verdict().Action == floor.Choose {
+		next.value = "none"
+	}
 	if r.Draws == 0 {
-		return []fact{live, floor}
+		return []fact{live, next}
 	}
 	live.note = fmt.Sprintf("IPv4 %s, IPv6 %s", count(r.LiveIPv4, r.IPv4Error), count(r.LiveIPv6, r.IPv6Error))
-	return []fact{live, floor,
+	return []fact{live, next,
 		{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
 		{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
 	}

@@ -1,0 +1,57 @@
+package floor
+
+import (
+	"fmt"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+// Where both address families count, a host with only IPv4 must meet the whole floor with that family alone.
+// As IPv6 grows, the right floor closes in on what such a host can reach. A lower floor would be unfair to
+// everyone in a split, so the one way out is to count only one family.
+
+// shutsOutPercent of the IPv4 prefixes is the highest floor for a host with only those.
+// It counts them by sampling, and needs the rest as room for its error.
+const shutsOutPercent = 95
+
+// hasIPv4 reports whether so many IPv4 prefixes let a host serve under some floor.
+func hasIPv4(ipv4 int) bool { return ipv4 >= core.MinPeers }
+
+// ShutsOutIPv4 reports whether a floor halts hosts that reach only so many IPv4 prefixes, though a lower one would not.
+func ShutsOutIPv4(floor, ipv4 int) bool {
+	return hasIPv4(ipv4) && floor > core.MinPeers && 100*floor > shutsOutPercent*ipv4
+}
+
+// AmongFamilies revises a verdict for a network in which so many of the live prefixes are of each family.
+func (v Verdict) AmongFamilies(ipv4, ipv6 int) Verdict {
+	if ipv6 == 0 {
+		return v
+	}
+	v.IPv4, v.IPv6 = ipv4, ipv6
+	switch {
+	case ShutsOutIPv4(v.Suggested, ipv4):
+		v.Action, v.Suggested = Choose, v.Floor
+	case ShutsOutIPv4(v.Floor, ipv4):
+		v.Action = Lower
+	}
+	return v
+}
+
+// NearsChoice reports whether the right floor leaves hosts with only IPv4 little room, so that Choose will follow if IPv6 grows.
+func (v Verdict) NearsChoice() bool {
+	return v.Action != Choose && hasIPv4(v.IPv4) && v.Suggested > core.MinPeers && tooHigh(v.Suggested, v.IPv4)
+}
+
+// Choice returns the settings with which a network counts only its larger family.
+func (v Verdict) Choice() string {
+	family, counted := "ipv4", v.IPv4
+	if v.IPv6 > v.IPv4 {
+		family, counted = "ipv6", v.IPv6
+	}
+	// Nodes count both families until they install the file, and keep their floor if they can meet it.
+	former := max(v.Floor, core.RightFloor(counted))
+	if v.TooHigh {
+		former = core.RightFloor(v.Live)
+	}
+	return fmt.Sprintf("family = %q, min-prefixes = %d and former-min-prefixes = %d", family, core.RightFloor(counted), former)
+}

@@ -1,0 +1,41 @@
+package census
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestCensusAsksForOneFamilyBeforeIPv6ShutsOutIPv4(t *testing.T) {
+	for _, c := range []struct {
+		ipv4, ipv6, floor, suggested int
+		begins, settings             string
+	}{
+		{180, 20, 160, 160, "There is nothing to publish", ""},
+		{174, 26, 160, 160, "There is nothing to publish", `family = "ipv4", min-prefixes = 140 and former-min-prefixes = 160`},
+		{174, 26, 120, 160, "Publish min-prefixes = 160", `family = "ipv4", min-prefixes = 140`},
+		{180, 20, 178, 160, "Publish min-prefixes = 160", ""},
+		{160, 40, 145, 145, "Count only one", `family = "ipv4", min-prefixes = 128 and former-min-prefixes = 145`},
+		{140, 60, 100, 100, "Count only one", `family = "ipv4", min-prefixes = 112 and former-min-prefixes = 112`},
+		{140, 60, 160, 160, "Count only one", `family = "ipv4", min-prefixes = 112 and former-min-prefixes = 160`},
+		{40, 160, 160, 160, "Count only one", `family = "ipv6", min-prefixes = 128`},
+		{0, 200, 100, 160, "Publish min-prefixes = 160", ""},
+	} {
+		w := newIdeal(1, nil, slices.Concat(scattered(0, c.ipv4), ipv6(0, c.ipv6)))
+		w.status.Floor = c.floor
+		w.run(Window, nil)
+		r := w.report()
+		named := strings.Contains(r.Advice, c.settings) && strings.Contains(r.Advice, "family") == (c.settings != "")
+		if r.SuggestedMinPrefixes != c.suggested || !strings.HasPrefix(r.Advice, c.begins) || !named {
+			t.Errorf("%+v: it suggests %d: %s", c, r.SuggestedMinPrefixes, r.Advice)
+		}
+	}
+}
+
+func TestComparisonAfterALossSuggestsNoFloorThatHaltsIPv4(t *testing.T) {
+	all := slices.Concat(ipv6(0, 30), scattered(0, 110))
+	got, err := Compare([]Named{seenBy(1, all, 0, 100, Window), seenBy(2, all, 0, 100, Window)})
+	if err != nil || got.Verdict != Loss || got.SuggestedMinPrefixes != 0 || !strings.Contains(got.Advice, `family = "ipv4", min-prefixes = 56 and former-min-prefixes = 80`) {
+		t.Errorf("%+v, %v", got, err)
+	}
+}

@@ -131,12 +131,13 @@ func (s *side) findStretches() {
 
 func (s *side) findTruth(seconds int) {
 	s.truth = slices.Repeat([]Truth{{Prefixes: math.MaxInt32, Low: 1}}, seconds)
+	hidden := int(s.plan.Scenario.Attack.HiddenFrom() * float64(s.plan.AttackedPrefixes()))
 	for _, at := range s.stretches {
 		share := float32(at.share())
 		for sec := second(at.From); sec < seconds && sec <= second(at.To+MaxAge); sec++ {
 			t := &s.truth[sec]
 			t.Low, t.High = min(t.Low, share), max(t.High, share)
-			t.Prefixes = min(t.Prefixes, int32(at.reach))
+			t.Prefixes = min(t.Prefixes, int32(at.reach-hidden))
 		}
 	}
 }

@@ -11,7 +11,9 @@ const (
 	// mostStreaks bounds the lucky streaks, as a multiple of those of independent draws.
 	mostStreaks = 1.15
 	// mostEchoes bounds the share of rounds that have over half of an earlier one, beyond those that independent draws give.
+	// That is promised from echoesFrom prefixes on: among fewer, chance alone brings a round much of the way.
 	mostEchoes = 1.0 / 200
+	echoesFrom = 3000
 	// Streaks and echoes are rare, so a count breaks its bound only by so many standard errors.
 	beyondChance = 3
 	// fewestWindows of 20 rounds give their breadth to within a third of a point.
@@ -37,7 +39,7 @@ func (s *Summary) addIndependence(r *run) {
 	if streaks > mostStreaks+chance {
 		fail("streaks", "lucky streaks were %.2f±%.2f times as common as with independent draws (limit %.2f)", streaks, chance, mostStreaks)
 	}
-	if got.Echoes-ideal.Echoes > mostEchoes+beyondChance*math.Sqrt(2*ideal.Echoes/float64(s.Independence.All.Rounds)) {
+	if r.world.RightFloor >= rightFloor(echoesFrom) && got.Echoes-ideal.Echoes > mostEchoes+beyondChance*math.Sqrt(2*ideal.Echoes/float64(s.Independence.All.Rounds)) {
 		fail("echoes", "%.2f%% of rounds shared over half with an earlier one, against %.2f%% of independent ones (limit %.1f points more)", 100*got.Echoes, 100*ideal.Echoes, 100*mostEchoes)
 	}
 	s.Verdicts = append(s.Verdicts, v.close(true, fmt.Sprintf("20 rounds hold %.1f%% of independent draws' prefixes (need %.0f%%), lucky streaks %.2f±%.2f times theirs (limit %.2f)",

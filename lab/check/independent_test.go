@@ -17,7 +17,7 @@ func repeating(peers, lag int) func([][]uint64) []uint64 {
 
 func judgeRounds(nodes, prefixes int, seed uint64, repeat func([][]uint64) []uint64) *Summary {
 	s := new(Summary)
-	s.addIndependence(&run{totals: Totals{Independence: dealRounds(nodes, prefixes, seed, repeat)}})
+	s.addIndependence(&run{world: &World{RightFloor: rightFloor(prefixes)}, totals: Totals{Independence: dealRounds(nodes, prefixes, seed, repeat)}})
 	return s
 }
 

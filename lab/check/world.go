@@ -137,7 +137,7 @@ type Exposure struct {
 
 // Truth is what a node could reach in one second.
 type Truth struct {
-	// Prefixes is the fewest that would have answered it over the last MaxAge.
+	// Prefixes is the fewest that would have answered it over the last MaxAge, less those that attackers may hide from the mean node.
 	Prefixes int32
 	// Low and High bound its reach over the last MaxAge, which its proofs may rest on.
 	Low, High float32

@@ -112,6 +112,14 @@ func (a *Attack) Uses(t Tactic) bool { return slices.Contains(a.Tactics, t) }
 // Pumps reports whether any tactic feeds lies to the victims' crawls.
 func (a *Attack) Pumps() bool { return a.Uses(GhostPump) || a.Uses(PoisonPump) || a.Uses(CannonPump) }
 
+// HiddenFrom returns the share of the nodes to which whole hostile prefixes may give no answer.
+func (a *Attack) HiddenFrom() float64 {
+	if a.Pumps() || a.Uses(Drip) || a.Uses(Flicker) {
+		return a.Victims
+	}
+	return 0
+}
+
 func defaultAttack() Attack {
 	return Attack{
 		PrefixShare: 0.10, IdentitiesPerNode: 4, Placement: Random, Flood: 100,

@@ -75,10 +75,12 @@ type Config struct {
 	// Family is "ipv4" or "ipv6" in a network that samples and counts only that address
 	// family. The promises are then about a tenth of its prefixes. The default is "both".
 	Family string
-	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous
-	// system counts for more prefixes than 2.5% of MinPrefixes, or than two,
-	// except that one in up to 16 ranges can count once for each.
+	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous system
+	// counts for more than 2.5% of the prefixes that the node requires, or than 1.25.
 	ASMap string
+	// ASMapSHA256 is the hash of the only ASMap that the node may have, or "none".
+	// If NetworkFile gives one, that replaces it, even with Merged.
+	ASMapSHA256 string
 	// CensusASMap is such a file too, but only names the holders in Node.Census and
 	// Status.Signals. It changes no sample. The default is ASMap.
 	CensusASMap string
@@ -154,6 +156,7 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("network file: %w", err)
 	}
+	c.ASMapSHA256 = cmp.Or(f.ASMapSHA256, c.ASMapSHA256)
 	if !c.Merged {
 		c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
 		c.ASMap = cmp.Or(c.ASMap, f.ASMap)

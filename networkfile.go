@@ -3,9 +3,11 @@ package peersample
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 
 	"github.com/tessellate/peersample/internal/policy/keeper"
 )
@@ -100,6 +102,9 @@ func (n *Node) PublishContext(ctx context.Context, signed []byte, options Publis
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 	config := Config{Network: n.config.Network, NetworkFile: text, Merged: n.config.Merged, MinPrefixes: floors.All}
 	file, err := config.mergeFile()
+	if err == nil && file.ASMapSHA256 != "" && !strings.EqualFold(file.ASMapSHA256, n.config.ASMapSHA256) {
+		err = errors.New("asmap-sha256 has changed, which needs a restart")
+	}
 	if err == nil {
 		floors.All, err = completeFloor(config.MinPrefixes, n.rules.Private)
 	}

@@ -34,6 +34,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/keeper"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -112,6 +113,9 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 // openFiles reads the AS maps, opens the state directory, and returns what that holds.
 func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
 	local.ASMap, err = loadASMap(n.config.ASMap)
+	if err == nil {
+		err = netfile.CheckMap(n.config.ASMapSHA256, local.ASMap)
+	}
 	if err == nil {
 		local.CensusMap, err = loadASMap(n.config.CensusASMap)
 	}

@@ -127,6 +127,9 @@ func signFile(path, keyFile string) ([]byte, error) {
 	}
 	// A file that no node could start from must not be signed.
 	l, err := new(settings).readLayer(path, networkSettings())
+	if err == nil {
+		err = l.given.CheckMapChoice()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

@@ -39,7 +39,7 @@ func (d desk) file(serial int64, floor int, publishers ...string) string {
 	for _, name := range publishers {
 		keys = append(keys, fmt.Sprintf("%q", d.public[name]))
 	}
-	return tempFile(d.t, fmt.Sprintf("network = \"e2e\"\nserial = %d\npublishers = [%s]\nmin-signatures = %d\nmin-prefixes = %d\n",
+	return tempFile(d.t, fmt.Sprintf("network = \"e2e\"\nasmap-sha256 = \"none\"\nserial = %d\npublishers = [%s]\nmin-signatures = %d\nmin-prefixes = %d\n",
 		serial, strings.Join(keys, ", "), len(keys), floor))
 }
 

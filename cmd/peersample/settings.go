@@ -84,6 +84,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
 	f.BoolVar(&s.IgnorePublishers, "ignore-publishers", false, "keep the local network file in force, whatever its publishers sign")
 	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")
+	f.StringVar(&s.ASMapSHA256, "asmap-sha256", "", "start only with the AS map that has this `HASH`, or with none if it is \"none\"")
 	f.StringVar(&s.Family, "family", "", "sample and count only this address `FAMILY`: ipv4, ipv6 or both (default both)")
 	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
 	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default %d)", prefix.DefaultBits4))
@@ -166,6 +167,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		IPv6PrefixBits:   s.IPv6Prefix,
 		Family:           s.Family,
 		ASMap:            s.ASMap,
+		ASMapSHA256:      s.ASMapSHA256,
 		CensusASMap:      s.CensusASMap,
 		Advertise:        s.Advertise,
 		ServicePort:      uint16(s.ServicePort),
@@ -197,12 +199,10 @@ func (s *settings) fillDefaults() {
 
 // checkMaps reads the files that check does not open.
 func (s settings) checkMaps() error {
-	for _, path := range []string{s.ASMap, s.CensusASMap} {
-		if path != "" {
-			if _, err := asmap.Load(path); err != nil {
-				return err
-			}
-		}
+	m, err := asmap.LoadIfSet(s.ASMap)
+	if err != nil {
+		return err
 	}
-	return nil
+	_, err = asmap.LoadIfSet(s.CensusASMap)
+	return errors.Join(err, netfile.CheckMap(s.ASMapSHA256, m))
 }

@@ -113,7 +113,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
 		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3", "publishers-at": "3",
-		"api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
+		"asmap-sha256": "none", "api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
 	}
 	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
 	for _, k := range allSettings {

@@ -50,6 +50,14 @@ func Load(path string) (*Map, error) {
 	return m, nil
 }
 
+// LoadIfSet is Load for a setting: an empty path gives nil, which stands for no map.
+func LoadIfSet(path string) (*Map, error) {
+	if path == "" {
+		return nil, nil
+	}
+	return Load(path)
+}
+
 // Parse checks the map in data. It keeps no reference to data.
 func Parse(data []byte) (*Map, error) {
 	if len(data) > MaxSize {

@@ -56,6 +56,8 @@ type Settings struct {
 	IPv6Prefix int    `toml:"ipv6-prefix"`
 	// Family is the address family that counts: ipv4, ipv6 or both, which is the default.
 	Family string `toml:"family"`
+	// ASMapSHA256 is the hash of the only AS map that a node may have, or NoMap. If it is empty, any will do.
+	ASMapSHA256 string `toml:"asmap-sha256"`
 }
 
 // File is a network's file that has been found well formed. It never changes.
@@ -107,7 +109,7 @@ func parse(body, signed []byte) (*File, error) {
 	}
 	var keysErr error
 	f.signers, keysErr = newQuorum(f.Publishers, f.MinSignatures)
-	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
+	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
 	faults = append(faults, f.readFamily())
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {

@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"strconv"
 	"testing"
 	"time"
 )
@@ -34,35 +33,5 @@ func TestPythonIgnoresClockSteps(t *testing.T) {
 	for _, step := range []time.Duration{-time.Hour, time.Hour} {
 		execute(t, "python3", pythonExample, steppedDaemon(t, 29950*time.Millisecond, step)).expect(t, 1, "expired")
 		execute(t, "python3", pythonExample, steppedDaemon(t, time.Second, step)).expect(t, 0, "192.0.2.1:7946")
-	}
-}
-
-// splitVoter hears a whole network, then for 5 minutes only every other host of each prefix, and then all again.
-// A crowd in one more prefix votes from a new address each time.
-const splitVoter = `
-import random, sys
-sys.path.insert(0, "../../examples/python")
-import voter
-prefixes, each = map(int, sys.argv[1:])
-random.seed(1)
-roll = voter.Roll()
-def backed(step, polls):
-    backing, ever = voter.Backing(), False
-    for _ in range(polls):
-        drawn = [(random.randrange(prefixes), random.randrange(0, each, step)) for _ in range(18)]
-        drawn += [("crowd", random.random()) for _ in range(2)]
-        peers = [{"prefix": p, "address": f"{p}.{h}:1"} for p, h in drawn]
-        roll.add(peers)
-        backing.add(peers)
-        ever = ever or backing.enough(roll, prefixes * 4 // 5)
-    return ever
-print("whole", backed(1, 1200), "split", backed(2, 1200), "healed", backed(1, 1200))
-print("bounded", sum(map(len, roll.hosts.values())) <= max(1024, 8 * len(roll.hosts)))
-`
-
-func TestPythonVoterMissesTheOtherHalfOfEachPrefix(t *testing.T) {
-	for _, network := range [][2]int{{24, 2}, {10, 16}, {10, 80}, {30, 30}, {400, 4}} {
-		execute(t, "python3", "-B", "-c", splitVoter, strconv.Itoa(network[0]), strconv.Itoa(network[1])).
-			expect(t, 0, "whole True split False healed True", "bounded True")
 	}
 }

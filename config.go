@@ -76,7 +76,7 @@ type Config struct {
 	// family. The promises are then about a tenth of its prefixes. The default is "both".
 	Family string
 	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous system
-	// counts for more than 2.5% of the prefixes that the node requires, or than 1.25.
+	// counts for more than 2.5% of the prefixes that the node requires, or than 1.1.
 	ASMap string
 	// ASMapSHA256 is the hash of the only ASMap that the node may have, or "none".
 	// If NetworkFile gives one, that replaces it, even with Merged.

@@ -20,7 +20,7 @@ const (
 	capShare = 1.0 / 40
 	// Anybody can name dead addresses in an honest AS, to spread its weight thin. So the prefixes where
 	// it has the proven host come first, up to provenShare of the cap. The rest lets the others be proven.
-	provenShare = 4.0 / 5
+	provenShare = 9.0 / 10
 	// leastCap leaves one proven prefix its whole weight.
 	leastCap = 1 / provenShare
 )

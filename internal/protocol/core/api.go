@@ -44,8 +44,8 @@ const (
 	DefaultDraws = 20
 	MinDraws     = 5
 	MaxDraws     = 80
-	// A node draws from DefaultDraws to FastestDraws a second, whatever it is set to. With fewer, luck
-	// could break the bound on attackers. With more, a seat is over before a contest can pass it on.
+	// The least rate of draws is from DefaultDraws to FastestDraws a second, whatever it is set to. With fewer,
+	// luck could break the bound on attackers. More cost the network, so only demand brings them about.
 	FastestDraws = 40
 	// DefaultMinReach is a backstop for a floor that the network has outgrown. Under this share
 	// of its usual prefixes, a 10% attacker could get over 15% of an unlucky node's samples.
@@ -79,7 +79,7 @@ type Config struct {
 	// MinReach is the least share of its usual prefixes with which the node
 	// serves; zero means DefaultMinReach.
 	MinReach float64
-	// DrawsPerSecond is how many slots are reseeded each second; it is kept from DefaultDraws to FastestDraws.
+	// DrawsPerSecond is the fewest seats that are drawn each second; it is kept from DefaultDraws to FastestDraws.
 	DrawsPerSecond int
 	// Seeds are the first contacts. SetSeeds replaces them.
 	Seeds []prefix.Host

@@ -152,13 +152,14 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 		return Round{}, &Refusal{ErrTooFewPeers, c.verified(now), MinPeers}
 	}
 	need := max(MinPeers, req.MinDistinct)
-	peers, distinct := c.view.Deal(now, req.Client, req.Count, need, buf)
-	if peers == nil {
+	dealt := c.view.Deal(now, req.Client, req.Count, need, buf)
+	if dealt.Peers == nil {
 		c.x.Counters.Refusals++
-		return Round{}, &Refusal{ErrTooFewPeers, distinct, need}
+		return Round{}, &Refusal{ErrTooFewPeers, dealt.Distinct, need}
 	}
-	c.x.Counters.Samples += uint64(len(peers))
-	return Round{Peers: peers, Distinct: distinct, Reach: c.gate.Reach(), Partial: partial}, nil
+	c.x.Counters.Samples += uint64(len(dealt.Peers))
+	c.x.Counters.TooSoon += uint64(dealt.TooSoon)
+	return Round{Peers: dealt.Peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: c.gate.Reach(), Partial: partial}, nil
 }
 
 // Serving reports whether Sample would deal a round.

@@ -70,6 +70,8 @@ type node struct {
 	host  prefix.Host
 	cfg   Config
 	down  bool
+	// client is the user of sample.
+	client Client
 }
 
 func newWorld(t testing.TB) *world {
@@ -138,7 +140,7 @@ func (n *node) Send(_, to prefix.Host, packet []byte) {
 
 // sample returns a round of 20, or nil if the node refuses.
 func (n *node) sample() []*Peer {
-	round, _ := n.Sample(n.world.now, Request{Count: 20}, nil)
+	round, _ := n.Sample(n.world.now, Request{Count: 20, Client: &n.client}, nil)
 	return round.Peers
 }
 

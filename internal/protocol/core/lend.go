@@ -18,17 +18,7 @@ func (c *Core) PollPeer(peer *Peer) poll.Peer {
 
 // Discount says that a client has missed or given up so many of the distinct peers that it was dealt.
 // They no longer count toward the rest of its other seats. No seat comes again sooner for it.
-func (c *Core) Discount(client *Client, samples int) {
-	if client != nil {
-		c.view.TakeBack(client, make([]*Peer, samples))
-	}
-}
-
-// TakeBack undoes the deal of a round's distinct peers, which the client never saw.
-func (c *Core) TakeBack(client *Client, unseen []*Peer) { c.view.TakeBack(client, unseen) }
-
-// PutOff is TakeBack for a round of which the client may have seen a part.
-func (c *Core) PutOff(client *Client, round []*Peer) { c.view.PutOff(client, round) }
+func (c *Core) Discount(client *Client, samples int) { c.view.Discount(client, samples) }
 
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {

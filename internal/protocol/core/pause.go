@@ -14,7 +14,7 @@ const Rest = 3 * Step
 func (c *Core) Pause() time.Duration {
 	rests := c.gate.Open() || c.gate.CutOff() && !c.learn.Joining()
 	// A rest's worth of hasty draws is more than a thin link's queue holds.
-	cramped := c.x.Now() < c.crampedUntil
+	cramped := c.x.Now() < c.crampedUntil || c.view.Busy()
 	if rests && !cramped && !c.gate.Wary() {
 		return Rest
 	}

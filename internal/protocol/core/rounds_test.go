@@ -22,8 +22,12 @@ func (h *history) take(s *siege, client *Client, count int) {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	h.add(round)
+}
+
+func (h *history) add(round Round) {
 	var numbers []int
-	for _, p := range round.Peers {
+	for _, p := range round.Peers[:round.Distinct] {
 		numbers = append(numbers, indexOf(p.Host))
 	}
 	*h = append(*h, numbers)
@@ -38,13 +42,13 @@ func common(a, b []int) (n int) {
 	return n
 }
 
-// repeats returns how many peers a round shares with the one before, on average.
-func (h history) repeats() float64 {
+// shared returns how many peers a round shares with the one so many before, on average.
+func (h history) shared(apart int) float64 {
 	sum := 0
-	for i := 1; i < len(h); i++ {
-		sum += common(h[i-1], h[i])
+	for i := apart; i < len(h); i++ {
+		sum += common(h[i-apart], h[i])
 	}
-	return float64(sum) / float64(len(h)-1)
+	return float64(sum) / float64(len(h)-apart)
 }
 
 // variety returns the prefixes in the 20 rounds from the first on, as a share of what independent draws would hold.
@@ -168,8 +172,8 @@ func TestAnotherClientDoesNotMakeRoundsRepeat(t *testing.T) {
 					s.step()
 				}
 				// A client of its own is not touched at all.
-				if limit := map[bool]float64{true: 2, false: 0.2}[mine == nil]; h.repeats() > limit {
-					t.Errorf("beside %+v, successive rounds share %.1f peers", other, h.repeats())
+				if limit := map[bool]float64{true: 2, false: 0.2}[mine == nil]; h.shared(1) > limit {
+					t.Errorf("beside %+v, successive rounds share %.1f peers", other, h.shared(1))
 				}
 			}
 		})
@@ -351,8 +355,8 @@ func TestRoundsOfASmallNetworkRepeatNoMoreThanIndependentOnes(t *testing.T) {
 		h.take(s, client, 20)
 		s.step()
 	}
-	if due := 20.0 * 20 / 100; h.repeats() > 1.15*due {
-		t.Errorf("successive rounds share %.1f peers, and independent ones %.1f", h.repeats(), due)
+	if due := 20.0 * 20 / 100; h.shared(1) > 1.15*due {
+		t.Errorf("successive rounds share %.1f peers, and independent ones %.1f", h.shared(1), due)
 	}
 }
 
@@ -477,7 +481,7 @@ func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
 		if s.advanced == s.now {
 			s.advanced -= Step * time.Duration(s.random.IntN(2))
 		}
-		if _, err := s.victim.Sample(s.now, Request{Count: MaxCount}, nil); err != nil {
+		if _, err := s.victim.Sample(s.now, Request{Count: 20, Client: &s.victim.client}, nil); err != nil {
 			t.Fatal(err)
 		}
 		for peer := range s.victim.view.Holders() {

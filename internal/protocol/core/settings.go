@@ -60,7 +60,6 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	})
 	c.x.Rules = rules
 	c.regroup()
-	c.view.Regroup()
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}

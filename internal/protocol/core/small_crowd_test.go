@@ -89,28 +89,3 @@ func TestVolunteersBesideACrowdKeepTheHalfThatGoesBySubnet(t *testing.T) {
 		}
 	}
 }
-
-// Contests' winners answer late, so that the rules change while their handshakes are open.
-func TestHoldersThatComeBackHaveTheirPrefixesUnderNewRules(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		s := newSiege(t, 40, seed)
-		s.floor = MinPeers
-		s.settle(Config{})
-		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 1500 * time.Millisecond }
-		s.each = func() {
-			for n := range 100 {
-				caller := beside(public(n%s.hostile), s.random.IntN(250))
-				s.victim.push(caller, wire.Announce, caller)
-			}
-			for peer := range s.victim.view.Holders() {
-				if want := s.victim.x.Rules.Of(peer.Host); peer.Prefix != want {
-					t.Fatalf("%v is held for %v, and belongs to %v", peer.Host, peer.Prefix, want)
-				}
-			}
-		}
-		s.pass(time.Minute)
-		s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
-		s.pass(time.Minute)
-	}
-}

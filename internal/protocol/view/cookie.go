@@ -4,8 +4,8 @@ import "github.com/tessellate/peersample/internal/protocol/prefix"
 
 // Cookie returns what proves the node's address to a peer of the round that was just dealt.
 func (v *View) Cookie(peer *Peer) uint64 {
-	for i := range v.slots {
-		if s := &v.slots[i]; &s.holder == peer {
+	for _, s := range v.seatsOf(peer.Prefix) {
+		if &s.holder == peer {
 			return s.contact.Cookie
 		}
 	}
@@ -20,7 +20,7 @@ func (v *View) Cookie(peer *Peer) uint64 {
 // KeepCookie replaces a peer's cookie with a newer one, wherever it is seated or waits to be.
 func (v *View) KeepCookie(peer prefix.Host, cookie uint64) {
 	for i := range v.slots {
-		s := &v.slots[i]
+		s := v.slots[i]
 		if s.holder.Host == peer {
 			s.contact.Cookie = cookie
 		}

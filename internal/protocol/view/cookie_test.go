@@ -7,7 +7,7 @@ import (
 )
 
 func TestNewCookieReachesOnlyItsPeersSeatsAndSuccessors(t *testing.T) {
-	v := filled(usualSlots)
+	v := filled(standingSlots)
 	restarted, other := v.slots[0].holder, v.slots[1].holder
 	v.slots[2].search = &search{successor: &exchange.Reply{Contact: exchange.Contact{Host: restarted.Host}}}
 	v.slots[3].search = &search{successor: &exchange.Reply{Contact: exchange.Contact{Host: other.Host}}}

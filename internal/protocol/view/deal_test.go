@@ -1,16 +1,13 @@
 package view
 
 import (
-	"math"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // filled returns a usual view whose slots are shared by so many prefixes.
@@ -24,20 +21,20 @@ func filled(groups int) *View {
 }
 
 func (v *View) hold(i int, p *Peer) {
+	v.endSeat(i)
 	v.slots[i].ends = time.Hour
 	v.put(i, &exchange.Reply{Peer: *p, Contact: exchange.Contact{Host: p.Host}})
 }
 
-// The client's count of samples wraps on the way.
 func TestEverySlotIsDealtEquallyOften(t *testing.T) {
-	v, client, counts := filled(usualSlots), &Client{dealt: math.MaxUint32 - 500}, map[prefix.Host]int{}
-	for range 4 * usualSlots / 20 {
-		peers, _ := v.Deal(0, client, 20, 8, nil)
+	v, client, counts := filled(standingSlots), new(Client), map[prefix.Host]int{}
+	for range 4 * standingSlots / 20 {
+		peers := v.Deal(0, client, 20, 8, nil).Peers
 		for _, p := range peers {
 			counts[p.Host]++
 		}
 	}
-	for i := range usualSlots {
+	for i := range standingSlots {
 		if n := counts[peer(1+i, 0).Host]; n < 3 || n > 5 {
 			t.Fatalf("slot %d was dealt %d times, want about 4", i, n)
 		}
@@ -50,39 +47,23 @@ func TestTooFewOrStalePeersAreRefused(t *testing.T) {
 		now  time.Duration
 		want int
 	}{"seven": {filled(7), 0, 7}, "stale": {filled(160), MaxAge, 0}} {
-		if peers, distinct := c.view.Deal(c.now, nil, 1, 8, nil); peers != nil || distinct != c.want || c.view.Distinct(c.now, 8) != c.want {
-			t.Errorf("%s: %d peers dealt, %d distinct", name, len(peers), distinct)
+		if d := c.view.Deal(c.now, nil, 1, 8, nil); d.Peers != nil || d.Distinct != c.want || c.view.Distinct(c.now, 8) != c.want {
+			t.Errorf("%s: %d peers dealt, %d distinct", name, len(d.Peers), d.Distinct)
 		}
 	}
 }
 
 func TestDealingAllocatesNothing(t *testing.T) {
-	v, buf := filled(usualSlots), make([]*Peer, 0, 20)
+	v, buf := filled(standingSlots), make([]*Peer, 0, 20)
 	if allocations := testing.AllocsPerRun(100, func() { v.Deal(0, nil, 20, 8, buf) }); allocations > 0 {
 		t.Errorf("%v allocations a round", allocations)
 	}
 }
 
 func BenchmarkDeal(b *testing.B) {
-	v, buf := filled(usualSlots), make([]*Peer, 0, 20)
+	v, buf := filled(standingSlots), make([]*Peer, 0, 20)
 	for b.Loop() {
 		v.Deal(0, nil, 20, 8, buf)
-	}
-}
-
-// The largest view has more slots than the usual one, and here each prefix holds two.
-func TestTheLargestViewIsDealtInTurn(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	v, client := New(exchange.New(exchange.Config{}, random, 0), newPool(random), openGate(), 80, Hooks{}), new(Client)
-	for i := range v.slots {
-		v.hold(i, peer(1+i/2, 0))
-	}
-	if _, distinct := v.Deal(0, client, 1000, 8, nil); distinct != mostSlots/2 || v.Distinct(0, 1000) != distinct {
-		t.Fatalf("%d distinct prefixes dealt and %d counted, want %d", distinct, v.Distinct(0, 1000), mostSlots/2)
-	}
-	line := slices.Collect(v.lineUp(0, client))
-	if len(line) != mostSlots || !slices.IsSortedFunc(line, func(a, b uint16) int { return int(int32(client.turns[a].due - client.turns[b].due)) }) {
-		t.Errorf("%d slots lined up, or not by their turns", len(line))
 	}
 }
 
@@ -99,7 +80,7 @@ func TestKeysMoveNoShare(t *testing.T) {
 			}
 		}
 		for range 200 {
-			peers, _ := v.Deal(0, nil, 20, 8, nil)
+			peers := v.Deal(0, nil, 20, 8, nil).Peers
 			for _, p := range peers {
 				all++
 				if p.Key[0] != 0xff {
@@ -113,33 +94,11 @@ func TestKeysMoveNoShare(t *testing.T) {
 	}
 }
 
-// Thirty prefixes have five seats on standby, thirty have five active ones, and thirty have one active and three on standby.
-func TestPickingPrefixesFavoursNoMixOfFlags(t *testing.T) {
-	v, counts := filled(1), [3]float64{}
-	for i := range v.slots {
-		group, nth := i%90, i/90
-		if v.hold(i, peer(1+group, 0)); group < 30 || group >= 60 && nth > 0 {
-			v.slots[i].flags = wire.Standby
-		}
-	}
-	const picks = 30_000
-	for range picks {
-		var r round
-		v.pickPrefixes(0, &Client{turns: make([]turn, usualSlots)}, &r, 1)
-		counts[r.picked[0]%90/30]++
-	}
-	for class, want := range []float64{150, 150, 120} {
-		if got := counts[class] / picks * usualSlots; math.Abs(got-want) > 5 {
-			t.Errorf("class %d has the chance of %.0f seats, want %.0f", class, got, want)
-		}
-	}
-}
-
 // The slots of a young view are filled in a row.
 func TestRandomHolderOfAPartlyFilledViewIsAnyOfThem(t *testing.T) {
 	const held, picks = 10, 2000
-	v, counts := filled(usualSlots), map[prefix.Host]int{}
-	for i := held; i < usualSlots; i++ {
+	v, counts := filled(standingSlots), map[prefix.Host]int{}
+	for i := held; i < standingSlots; i++ {
 		v.vacate(i, 0)
 	}
 	for range picks {

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -21,7 +20,7 @@ import (
 
 const (
 	// notice is how long before a tenure ends its successor is sought. It outlasts a challenge.
-	notice = MaxAge - longestTenure
+	notice = MaxAge - tenure
 	// firstNotice is that of a first view, for which a client waits. It only just outlasts a challenge.
 	firstNotice = 4 * time.Second
 	// slowNotice is added while most replies are late, since challenges then stay open longer.
@@ -76,17 +75,26 @@ func (v *View) Advance() {
 	now := v.x.Now()
 	elapsed := (now - v.advanced).Seconds()
 	v.advanced = now
+	v.catchUp(now)
+	v.weighDemand()
 	if v.gate.Open() {
-		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*v.draws), float64(len(v.slots)))
+		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*standingDraws), float64(len(v.slots)))
 	} else {
 		v.drawForProof(elapsed)
 	}
 	v.seatGuests()
 	v.noteThin()
-	// Tries may run out, so a random slot goes first.
-	start := v.x.Random.IntN(len(v.slots))
-	v.attendDue(start, len(v.slots))
+	// Tries may run out, so a random standing slot goes first.
+	start := v.x.Random.IntN(standingSlots)
+	v.attendDue(start, standingSlots)
 	v.attendDue(0, start)
+	v.attendDue(standingSlots, len(v.slots))
+	if v.gate.Open() {
+		v.drawExtra(elapsed)
+	} else {
+		v.extra = extra{}
+	}
+	v.dropFreeSlots()
 	// A full link drops what comes last.
 	v.sound()
 }
@@ -101,7 +109,7 @@ func (v *View) attendDue(from, to int) {
 }
 
 func (v *View) attend(i int) {
-	s := &v.slots[i]
+	s := v.slots[i]
 	switch {
 	case s.successor() != nil:
 		v.seat(i)
@@ -110,6 +118,9 @@ func (v *View) attend(i int) {
 		s.search, v.alarms[i] = nil, never
 	case s.search == nil && v.x.Now() < s.ends-notice:
 		v.holdContest(i)
+	case i >= standingSlots && (s.search == nil || s.search.attempt == nil && v.tries < 1):
+		// An extra slot has one seat, and does not queue for tries.
+		s.search, v.alarms[i] = nil, never
 	case s.search == nil:
 		v.reseed(i)
 	case s.search.attempt == nil:
@@ -123,12 +134,12 @@ func (v *View) attend(i int) {
 
 // reseed gives a slot a fresh secret, and tries the prefix that it ranks best.
 func (v *View) reseed(i int) {
-	s := &v.slots[i]
+	s := v.slots[i]
 	s.ranking, s.search = NewRanking(keyed.New(v.x.Random)), new(search)
 	// A seat that has to start late still ends on time, or a pause would bunch the draws for good.
 	// If it would be too short for that, the next seats make up the rest.
 	if late := v.x.Now() + v.notice() - s.ends; late > stepLag {
-		s.ends, s.behind = s.ends+late, (s.behind+late)%v.tenure
+		s.ends, s.behind = s.ends+late, (s.behind+late)%tenure
 	}
 	madeUp := min(s.behind, max(s.term-notice, 0))
 	s.term, s.behind = s.term-madeUp, s.behind-madeUp
@@ -137,10 +148,13 @@ func (v *View) reseed(i int) {
 
 // notice returns how long the hosts of a prefix that is drawn now have for their answers.
 func (v *View) notice() time.Duration {
-	wait := notice
 	if !v.gate.Open() || v.x.Now() <= v.firstDrawn {
-		wait = firstNotice
+		return v.slowed(firstNotice)
 	}
+	return v.slowed(notice)
+}
+
+func (v *View) slowed(wait time.Duration) time.Duration {
 	if v.x.Slow() {
 		wait += slowNotice
 	}
@@ -153,12 +167,9 @@ func (v *View) tryPrefix(i int) {
 		return
 	}
 	v.tries--
-	s := &v.slots[i]
+	s := v.slots[i]
 	a := &attempt{try: v.gate.Meter.Try(v.x.Now(), v.memory.Population())}
-	key, hosts := s.ranking.Next(v.memory, a.hosts[:0])
-	if rival := v.takeUnderstudy(key); !rival.IsZero() && !slices.Contains(hosts, rival) {
-		hosts = slices.Insert(hosts, 0, rival)
-	}
+	_, hosts := s.ranking.Next(v.memory, a.hosts[:0])
 	a.count = uint8(len(hosts))
 	s.search.attempt, s.drawn = a, v.x.Now()
 	s.term = min(s.term, s.drawn+MaxAge-s.ends)
@@ -166,7 +177,7 @@ func (v *View) tryPrefix(i int) {
 }
 
 func (v *View) tryHost(i int) {
-	s := &v.slots[i]
+	s := v.slots[i]
 	a := s.search.attempt
 	host, alarm := a.next(v.x.Now())
 	v.alarms[i] = alarm
@@ -189,9 +200,9 @@ func (v *View) tryHost(i int) {
 			s.search.attempt, v.alarms[i] = nil, v.x.Now()
 			if v.admits(r) {
 				*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: nth}, s.ends
+				v.nextChange = min(v.nextChange, s.ends)
 			} else {
 				v.reserve(r, s.ends, s.ends+s.term)
-				v.seekUnderstudy(r.Peer.Prefix)
 			}
 			v.noteAnswer(a, r)
 			v.memory.Prove(r.Peer.Prefix, host)
@@ -242,22 +253,4 @@ func (v *View) challenge(ask exchange.Request, done func(*exchange.Reply)) {
 		done(nil)
 	}
 	v.x.Ask(ask)
-}
-
-// seatIfDue seats a slot's successor if it has one, and its time has come.
-func (v *View) seatIfDue(now time.Duration, i int) {
-	s := &v.slots[i]
-	if s.successor() != nil && s.ends <= now {
-		v.seat(i)
-	}
-}
-
-func (v *View) seat(i int) {
-	s := &v.slots[i]
-	s.ends, s.term = s.ends+s.term, v.tenure
-	v.put(i, s.search.successor)
-	s.search, s.contest = nil, contest{}
-	v.seatings[i]++
-	v.x.Counters.Seatings++
-	v.awaitContest(i)
 }

@@ -29,7 +29,7 @@ func (r *Ranking) Next(p *memory.Memory, hosts []prefix.Host) (prefix.Key, []pre
 	for {
 		cell := memory.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), p.Cells()))
 		r.steps++
-		if key, found := p.Hosts(cell, hosts); key != 0 {
+		if key, found := p.Draw(cell, r.seed.Sum(r.steps, 1, 0), hosts); key != 0 {
 			slices.SortFunc(found[len(hosts):], memory.Order{Seed: r.seed}.Compare)
 			return key, found
 		}

@@ -13,18 +13,18 @@ import (
 // Ready reports whether the view rests on enough draws to be dealt from.
 func (v *View) Ready(now time.Duration) bool { return now >= v.ready && !v.thin }
 
-// noteThin asks for half of the slots to start, and for less to go on, or chance would make a node flap.
+// noteThin asks for half of the standing slots to start, and for less to go on, or chance would make a node flap.
 func (v *View) noteThin() {
 	if v.thin {
-		v.thin = !v.fills(len(v.slots) / 2)
+		v.thin = !v.fills(standingSlots / 2)
 	} else {
-		v.thin = !v.fills(len(v.slots) * 2 / 5)
+		v.thin = !v.fills(standingSlots * 2 / 5)
 	}
 }
 
 // triesPerDraw is higher while the view is thin, which fills it and clears the memory of the dead.
 func (v *View) triesPerDraw() int {
-	if v.fills(len(v.slots) * 2 / 3) {
+	if v.fills(standingSlots * 2 / 3) {
 		return triesPerDraw
 	}
 	return thinTries
@@ -32,7 +32,7 @@ func (v *View) triesPerDraw() int {
 
 // fills reports whether so many slots have a holder or a verified successor.
 func (v *View) fills(slots int) bool {
-	for i := 0; i < len(v.slots) && slots > 0; i++ {
+	for i := 0; i < standingSlots && slots > 0; i++ {
 		if v.x.Now() < v.until[i] || v.slots[i].successor() != nil {
 			slots--
 		}
@@ -42,7 +42,8 @@ func (v *View) fills(slots int) bool {
 
 // Keys counts the keys of the peers that a round could hold, up to limit.
 func (v *View) Keys(now time.Duration, limit int) int {
-	keys := make([]sign.Key, 0, rowSize)
+	v.catchUp(now)
+	keys := make([]sign.Key, 0, usualRound)
 	note := func(sits bool, p *Peer) {
 		if sits && !slices.Contains(keys, p.Key) {
 			keys = append(keys, p.Key)

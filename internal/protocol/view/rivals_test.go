@@ -58,7 +58,7 @@ func openGate() *reach.Gate {
 }
 
 // winners returns who won each contest of a tenure, when the callers call in this order before each.
-func (a *arena) winners(tenure uint64, callers []prefix.Host, loud bool) (won [maxContests]prefix.Host) {
+func (a *arena) winners(tenure uint64, callers []prefix.Host, loud bool) (won [contests]prefix.Host) {
 	random := rand.New(rand.NewPCG(tenure, 3))
 	v := New(exchange.New(exchange.Config{}, random, 0), a.memory, a.gate, 20, Hooks{Flags: func() wire.Flags { return 0 }})
 	v.x.Begin(0, a)
@@ -78,9 +78,9 @@ func (a *arena) winners(tenure uint64, callers []prefix.Host, loud bool) (won [m
 }
 
 // wantShares checks how often, in each of a tenure's contests, a subnet wins.
-func (a *arena) wantShares(t *testing.T, callers []prefix.Host, loud bool, subnet int, want [maxContests]float64) {
+func (a *arena) wantShares(t *testing.T, callers []prefix.Host, loud bool, subnet int, want [contests]float64) {
 	t.Helper()
-	var shares [maxContests]float64
+	var shares [contests]float64
 	for tenure := range uint64(tenures) {
 		for contest, winner := range a.winners(tenure, callers, loud) {
 			if winner.Subnet() == inSeat(subnet, 0).Subnet() {
@@ -149,7 +149,7 @@ func TestLoudSubnetEntersOnlyContestsByHost(t *testing.T) {
 func TestNodeThatRefusesHoldsNoContest(t *testing.T) {
 	a := newArena(t)
 	a.gate.Restart(time.Minute)
-	a.wantShares(t, mixedCallers(), false, crowdedSubnet, [maxContests]float64{})
+	a.wantShares(t, mixedCallers(), false, crowdedSubnet, [contests]float64{})
 }
 
 func TestAListEntersAHostAtOneSeatAndACallAtAll(t *testing.T) {

@@ -1,46 +1,74 @@
 package view
 
-const (
-	// The table of a round has room for mostSlots, and to spare.
-	tableBits = 10
-	// goldenRatio spreads neighbouring prefixes over that table.
-	goldenRatio = 0x9e3779b97f4a7c15
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// round collects slots, with no holder's prefix twice. Keys play no part: attackers
+// goldenRatio spreads neighbouring prefixes over a round's table.
+const goldenRatio = 0x9e3779b97f4a7c15
+
+// round collects peers, with no prefix twice. Keys play no part: attackers
 // have one for each address, so any rule about keys would cost only honest hosts.
 type round struct {
-	picked [mostSlots]uint16
-	size   int
-	// table is open-addressed by prefix, and holds a picked slot's number plus one.
-	// With a Go map, a round takes half as long again.
-	table [1 << tableBits]uint16
+	peers []*Peer
+	// It is to have size peers, and at most perAS of any AS.
+	size, perAS int
+	// table has the peers' prefixes, open-addressed. With a Go map, a round takes half as long again.
+	table []prefix.Key
+	// picks counts the seats that were offered, and clumps those of them that each earlier round had.
+	picks  int
+	clumps [64]uint16
+	// lostStandby is set once it has had no room for a peer on standby.
+	lostStandby bool
 }
 
-// add reports whether slot i was taken.
-func (r *round) add(slots []slot, i uint16) bool {
-	place := r.place(slots, i)
-	if *place != 0 {
-		return false
+// begin empties the round.
+func (r *round) begin(size, perAS int) {
+	places := 2 << bits.Len(uint(size))
+	*r = round{peers: r.peers[:0], size: size, perAS: perAS, table: slices.Grow(r.table[:0], places)[:places]}
+	clear(r.table)
+}
+
+func (r *round) lacks() int { return r.size - len(r.peers) }
+
+// offer adds the holder of a seat that was picked. Prefixes on standby hold few seats, so they would gain
+// by standing in for the repeats of others. They don't, unless they are so many that they have repeats too.
+func (r *round) offer(s *slot) {
+	standby := s.flags&wire.Standby != 0
+	if r.picks++; standby && r.picks > r.size && !r.lostStandby {
+		return
 	}
-	*place = i + 1
-	r.picked[r.size] = i
-	r.size++
-	return true
-}
-
-// first adds slot i, and returns the slot that was taken for its prefix.
-func (r *round) first(slots []slot, i uint16) uint16 {
-	r.add(slots, i)
-	return *r.place(slots, i) - 1
-}
-
-// place returns that of slot i's prefix in the table.
-func (r *round) place(slots []slot, i uint16) *uint16 {
-	key := slots[i].holder.Prefix
-	at := uint64(key) * goldenRatio >> (64 - tableBits)
-	for r.table[at] != 0 && slots[r.table[at]-1].holder.Prefix != key {
-		at = (at + 1) % uint64(len(r.table))
+	if !r.add(&s.holder) && standby {
+		r.lostStandby = true
 	}
-	return &r.table[at]
+}
+
+// add takes a peer, unless the round has its prefix or enough of its AS.
+func (r *round) add(p *Peer) (taken bool) {
+	mask := uint64(len(r.table) - 1)
+	at := uint64(p.Prefix) * goldenRatio >> bits.LeadingZeros64(mask)
+	for r.table[at] != 0 && r.table[at] != p.Prefix {
+		at = (at + 1) & mask
+	}
+	if taken = r.table[at] == 0 && r.hasRoomFor(p); taken {
+		r.table[at], r.peers = p.Prefix, append(r.peers, p)
+	}
+	return taken
+}
+
+func (r *round) hasRoomFor(p *Peer) bool {
+	if p.AS == 0 {
+		return true
+	}
+	same := 0
+	for _, other := range r.peers {
+		if other.AS == p.AS {
+			same++
+		}
+	}
+	return same < r.perAS
 }

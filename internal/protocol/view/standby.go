@@ -65,8 +65,8 @@ func (v *View) admits(r *exchange.Reply) bool {
 // tries that have had time for an answer, and takes the rest of those for silent, so it does not lag as the account does.
 func (v *View) sparePart(proofFrom time.Duration) float64 {
 	var tries, winners, standby float64
-	for i := range v.slots {
-		if s := &v.slots[i]; s.drawn >= proofFrom && s.drawn <= v.x.Now()-usualAnswer {
+	for i := range standingSlots {
+		if s := v.slots[i]; s.drawn >= proofFrom && s.drawn <= v.x.Now()-usualAnswer {
 			tries++
 			if r := v.winner(i); r != nil {
 				if winners++; onStandby(r) {
@@ -80,7 +80,7 @@ func (v *View) sparePart(proofFrom time.Duration) float64 {
 
 // winner returns the answer that has won a slot's latest draw, or nil.
 func (v *View) winner(i int) *exchange.Reply {
-	s := &v.slots[i]
+	s := v.slots[i]
 	if s.search != nil || v.x.Now() >= v.until[i] {
 		return s.successor()
 	}
@@ -93,7 +93,7 @@ func (v *View) passOver(i int, chance float64) bool {
 	if r == nil || !onStandby(r) || v.x.Random.Float64() >= chance {
 		return false
 	}
-	if s := &v.slots[i]; s.search != nil {
+	if s := v.slots[i]; s.search != nil {
 		v.reserve(r, s.ends, s.ends+s.term)
 	} else {
 		v.reserve(r, v.x.Now(), v.until[i])

@@ -3,7 +3,6 @@ package view
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
@@ -17,15 +16,13 @@ import (
 const (
 	// fillTime is how long a whole view takes to draw.
 	fillTime = 7 * time.Second
-	// A node may begin once firstShare of its view is drawn. A client of usualSamples
+	// A node may begin once firstShare of its view is drawn. A client of 80 samples a second
 	// needs all but a round of the rest to be drawn within restTime.
 	firstShare = 0.7
 	restTime   = 1600 * time.Millisecond
 	// Those numbers count on seats that start within lead of their draws. They
 	// start later, so a node that has its proof waits for the difference.
 	lead = 2500 * time.Millisecond
-	// leastDraws keeps a node with few draws a second from being slow to find its proof.
-	leastDraws = 20
 	// idleDraws are enough to notice a heal within two seconds.
 	idleDraws = 10
 )
@@ -33,20 +30,20 @@ const (
 // Stock returns how many draws a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
 	// Once the node serves, some winners get no seat, and the stock must last until those slots are drawn again.
-	winners := (firstShare + 2*v.passedOver) * float64(len(v.slots))
-	return reach.Stock{Winners: int(winners), Slots: len(v.slots), Keeps: lead + v.tenure}
+	winners := (firstShare + 2*v.passedOver) * float64(standingSlots)
+	return reach.Stock{Winners: int(winners), Slots: standingSlots, Keeps: lead + tenure}
 }
 
 // WantPartial has a node that is cut off draw at the usual pace for a while, since a client takes what it finds.
-func (v *View) WantPartial(now time.Duration) { v.partial = now + v.tenure }
+func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
 
 // paces returns how many draws a node without a proof makes in a second, and
 // how many it earns. So it hastens only with what it has saved, however often it hopes in vain.
 func (v *View) paces() (made, earned float64) {
-	usual := float64(max(v.draws, leastDraws))
+	usual := float64(standingDraws)
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
-		hasty := max(float64(len(v.slots))/fillTime.Seconds(), usual)
+		hasty := max(float64(standingSlots)/fillTime.Seconds(), usual)
 		earned = min(usual/v.gate.Meter.Share(), triesPerDraw*hasty)
 		return max(hasty, earned), earned
 	}
@@ -59,7 +56,7 @@ func (v *View) paces() (made, earned float64) {
 }
 
 // savings are the tries that, beside the usual ones, draw a whole view within fillTime.
-func (v *View) savings() float64 { return float64(len(v.slots)) - float64(v.draws)*fillTime.Seconds() }
+func (v *View) savings() float64 { return standingSlots - standingDraws*fillTime.Seconds() }
 
 // drawForProof draws the next slots. It waits for one that is still being drawn, so
 // the slots bound the open requests.
@@ -67,13 +64,13 @@ func (v *View) drawForProof(seconds float64) {
 	made, earned := v.paces()
 	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1))
 	v.due += min(seconds, 1) * made
-	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < len(v.slots); passed++ {
+	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
 		if v.slots[v.next].search == nil {
 			v.due--
 			v.vacate(v.next, v.x.Now()+v.notice())
 			v.reseed(v.next)
 		}
-		v.next = (v.next + 1) % len(v.slots)
+		v.next = (v.next + 1) % standingSlots
 	}
 	v.due = min(v.due, 1)
 }
@@ -81,14 +78,18 @@ func (v *View) drawForProof(seconds float64) {
 // Begin makes a view of the draws from a time on, and has the other slots drawn in time for a client.
 // The first tenures are cut to different lengths, so that the reseedings follow on at the usual pace.
 func (v *View) Begin(proofFrom time.Duration) {
-	now, n := v.x.Now(), len(v.slots)
+	now, n := v.x.Now(), standingSlots
+	for i := n; i < len(v.slots); i++ {
+		v.vacate(i, now)
+	}
+	v.extra = extra{}
 	spare := v.sparePart(proofFrom)
 	var kept, empty []int
 	for k := range n {
 		i := (v.next + k) % n
-		s := &v.slots[i]
+		s := v.slots[i]
 		if s.search != nil || s.holder.Challenged < proofFrom {
-			v.put(i, &exchange.Reply{})
+			v.endSeat(i)
 		}
 		if s.drawn >= proofFrom && (s.search != nil || now < v.until[i]) && !v.passOver(i, spare) {
 			kept = append(kept, i)
@@ -97,8 +98,8 @@ func (v *View) Begin(proofFrom time.Duration) {
 		}
 	}
 	// The more that are kept, the less the rest need to hasten.
-	usual, hasty := v.tenure/time.Duration(n), fillTime/time.Duration(n)
-	gap := min(max(restTime/time.Duration(max(len(empty)-n/viewRounds, 1)), hasty), usual)
+	usual, hasty := tenure/time.Duration(n), fillTime/time.Duration(n)
+	gap := min(max(restTime/time.Duration(max(len(empty)-usualRound, 1)), hasty), usual)
 	seated := now + firstNotice
 	for _, i := range empty {
 		v.vacate(i, seated)
@@ -112,7 +113,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 // stagger has the slots' first tenures end one after another from a time on. Winners that were drawn before
 // a pause can't last until their place in that row, so the row moves up, and the others catch up in later tenures.
 func (v *View) stagger(slots []int, from time.Duration) {
-	usual, mostEarly := v.tenure/time.Duration(len(slots)), time.Duration(0)
+	usual, mostEarly := tenure/time.Duration(len(slots)), time.Duration(0)
 	early := make([]time.Duration, len(slots))
 	for k, i := range slots {
 		end := from + usual*time.Duration(k+1)
@@ -126,8 +127,8 @@ func (v *View) stagger(slots []int, from time.Duration) {
 
 // endBy shortens a slot's present tenure, or its coming one if it has no holder, and returns when that ends.
 func (v *View) endBy(i int, end time.Duration) time.Duration {
-	s := &v.slots[i]
-	if s.search != nil || s.holder.Prefix == 0 {
+	s := v.slots[i]
+	if s.search != nil || v.until[i] == vacant {
 		s.term = min(s.term, end-s.ends)
 		return s.ends + s.term
 	}
@@ -139,7 +140,6 @@ func (v *View) endBy(i int, end time.Duration) time.Duration {
 
 // vacate empties a slot, whose next holder is to sit from a time.
 func (v *View) vacate(i int, from time.Duration) {
-	v.put(i, &exchange.Reply{})
-	v.slots[i], v.alarms[i] = slot{ends: from, term: v.tenure}, from-firstNotice
-	v.seatings[i]++
+	v.endSeat(i)
+	*v.slots[i], v.alarms[i] = slot{ends: from, term: tenure}, from-firstNotice
 }

@@ -16,13 +16,12 @@ import (
 )
 
 const (
-	// usualSlots let a client go over 20 rounds of 20 before it meets a holder again.
-	usualSlots = 420
-	// mostSlots are those of a node that draws as fast as it may.
-	mostSlots = 720
-	// A tenure lasts as long as the draws take to go round the usual slots, within these bounds.
-	shortestTenure = 9 * time.Second
-	longestTenure  = 21 * time.Second
+	// A seat lasts for a tenure.
+	tenureSeconds = 21
+	tenure        = tenureSeconds * time.Second
+	// The standing slots are those that a view always has. They hold the hand of one user who takes four rounds of 20 a second.
+	standingSlots = leastHand * usualRound
+	standingDraws = standingSlots / tenureSeconds
 	// MaxAge is how long after its challenge was sent a peer may be dealt. It leaves
 	// the slowest handshake a whole tenure, or speed would buy samples.
 	MaxAge = 26500 * time.Millisecond
@@ -45,23 +44,34 @@ type Hooks struct {
 	Lost func(prefix.Host)
 }
 
-// View is a fixed number of slots.
+// View has as many slots as its users need.
 type View struct {
 	x      *exchange.Exchange
 	memory *memory.Memory
 	gate   *reach.Gate
 	hooks  Hooks
 
-	slots []slot
+	// slots has the standing ones first, and then those of extra.go.
+	slots []*slot
 	// These repeat what every step or round looks at in each slot: when it next
-	// needs attention, until when its holder may be dealt, and its number of seatings.
+	// needs attention, until when its holder may be dealt, and its seat's number.
 	alarms, until []time.Duration
-	seatings      []uint16
-	// seated gives a slot that a prefix holds.
+	numbers       []uint32
+	lastNumber    uint32
+	// No seat begins or ends before nextChange.
+	nextChange time.Duration
+	// held are the slots that have a seat, and unused those whose seat no user has taken.
+	held, unused slotSet
+	// seated gives the latest slot that a prefix holds.
 	seated map[prefix.Key]uint16
 
-	draws  int
-	tenure time.Duration
+	// leastDraws a second are made whatever the demand.
+	leastDraws int
+	demand
+	extra extra
+	// round is the one being dealt.
+	round round
+
 	// tries bounds the prefixes tried, so that silence can't make a node work harder.
 	tries float64
 	// advanced is the last step, and until partial the node draws for a client of partial rounds.
@@ -74,8 +84,6 @@ type View struct {
 	guests []guest
 	// spares are the winners that were passed over, the oldest first.
 	spares []spare
-	// understudies has an entry for each prefix that has lately been passed over.
-	understudies map[prefix.Key]*understudy
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
 	next int
 	due  float64
@@ -86,8 +94,6 @@ type View struct {
 	// soundings are those with hosts still to ask, and calledOff is when all were last given up.
 	soundings []*sounding
 	calledOff time.Duration
-	// shared is the client of callers that have none.
-	shared Client
 }
 
 type slot struct {
@@ -95,6 +101,9 @@ type slot struct {
 	contact exchange.Contact
 	// flags are those of the holder's answer.
 	flags wire.Flags
+	// sibling is the next slot that its prefix holds, and user the one that has taken its seat, if any.
+	sibling uint16
+	user    *user
 	// ranking is that of the present search, or else of the holder.
 	ranking Ranking
 	// drawn is when it last tried a prefix, ends when the tenure is over, and term the length of the next.
@@ -111,16 +120,16 @@ func (s *slot) answer() *exchange.Reply {
 	return &exchange.Reply{Peer: s.holder, Contact: s.contact, Flags: s.flags}
 }
 
-// New returns a view of empty slots, which draws so many a second.
-func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws int, hooks Hooks) *View {
-	tenure := min(max(usualSlots*time.Second/time.Duration(draws), shortestTenure), longestTenure)
-	n := int(math.Round(tenure.Seconds() * float64(draws)))
+// New returns a view of empty slots, which draws at least so many a second.
+func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDraws int, hooks Hooks) *View {
 	v := &View{
-		x: x, memory: memory, gate: gate, hooks: hooks, draws: draws, tenure: tenure, advanced: x.Now(),
-		slots: make([]slot, n), alarms: make([]time.Duration, n), until: make([]time.Duration, n), seatings: make([]uint16, n),
-		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, tries: float64(n), partial: x.Now(), calledOff: x.Now() - notice,
+		x: x, memory: memory, gate: gate, hooks: hooks, leastDraws: max(leastDraws, standingDraws), advanced: x.Now(),
+		seated: map[prefix.Key]uint16{}, tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
+		demand: demand{peakBegan: x.Now(), mostOwned: mostSeats}, nextChange: never,
 	}
-	for i := range n {
+	standing := make([]slot, standingSlots)
+	for i := range standing {
+		v.addSlot(&standing[i])
 		v.vacate(i, x.Now())
 	}
 	return v
@@ -129,15 +138,12 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, draws in
 // Slots returns their number.
 func (v *View) Slots() int { return len(v.slots) }
 
-// DrawsPerSecond returns how many seats are drawn each second.
-func (v *View) DrawsPerSecond() int { return v.draws }
-
-// Holders yields the peers that may be dealt now, from a random slot on.
+// Holders yields those of the standing slots, from a random one on.
 func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
 	return func(yield func(*Peer, exchange.Contact) bool) {
-		start := v.x.Random.IntN(len(v.slots))
-		for n := range v.slots {
-			i := (start + n) % len(v.slots)
+		start := v.x.Random.IntN(standingSlots)
+		for n := range standingSlots {
+			i := (start + n) % standingSlots
 			if v.x.Now() >= v.until[i] {
 				continue
 			}
@@ -150,27 +156,8 @@ func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
 
 // RandomHolder returns one of the holders, if there are any, each as likely as the next.
 func (v *View) RandomHolder() (exchange.Contact, bool) {
-	held := make([]uint16, 0, mostSlots)
-	for i, until := range v.until {
-		if v.x.Now() < until {
-			held = append(held, uint16(i))
-		}
-	}
-	if len(held) == 0 {
+	if v.catchUp(v.x.Now()); v.held.len() == 0 {
 		return exchange.Contact{}, false
 	}
-	return v.slots[held[v.x.Random.IntN(len(held))]].contact, true
-}
-
-// put makes a verified peer the holder of a slot, until the tenure ends.
-func (v *View) put(i int, r *exchange.Reply) {
-	s, peer := &v.slots[i], &r.Peer
-	if at, held := v.seated[s.holder.Prefix]; held && int(at) == i {
-		delete(v.seated, s.holder.Prefix)
-	}
-	s.holder, s.contact, s.flags, v.until[i] = *peer, r.Contact, r.Flags, math.MinInt64
-	if peer.Prefix != 0 {
-		s.holder.Until = min(s.ends, peer.Challenged+MaxAge)
-		v.until[i], v.seated[peer.Prefix] = s.holder.Until, uint16(i)
-	}
+	return v.slots[v.held.pick(v.x.Random)].contact, true
 }

@@ -1,0 +1,337 @@
+package core
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/view"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// The gaps between rounds at 4, 20 and 50 a second.
+	usualGap, fastGap, fastestGap = 250 * time.Millisecond, 50 * time.Millisecond, 20 * time.Millisecond
+	// jumpTime is how long the draws may take to follow a jump in demand.
+	jumpTime = 20 * time.Second
+)
+
+// habit is a way of asking.
+type habit struct {
+	// gap lies between two rounds, and idle after every 20.
+	gap, idle time.Duration
+	// sizes are taken in turn; none means 20.
+	sizes []int
+	// uneven gaps are exponential.
+	uneven, unstated bool
+	// It misses one round in missOneIn, and says so lateBy rounds later.
+	missOneIn, lateBy int
+}
+
+// caller asks by a habit, and keeps what it has seen.
+type caller struct {
+	habit
+	client         Client
+	next           Instant
+	calls, tooSoon int
+	missed         []int
+	seen           history
+}
+
+func (c *caller) ask(s *siege) {
+	request := Request{Count: 20, Client: &c.client}
+	if c.sizes != nil {
+		request.Count = c.sizes[c.calls%len(c.sizes)]
+	}
+	if c.unstated {
+		request.Client = nil
+	}
+	round, err := s.victim.Sample(c.next, request, nil)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	if c.missOneIn > 0 && s.random.IntN(c.missOneIn) == 0 {
+		c.missed = append(c.missed, round.Distinct)
+	} else {
+		c.missed, c.tooSoon = append(c.missed, 0), c.tooSoon+round.TooSoon
+		c.seen.add(round)
+	}
+	if len(c.missed) > c.lateBy {
+		s.victim.Discount(request.Client, c.missed[0])
+		c.missed = c.missed[1:]
+	}
+	gap := c.gap
+	if c.uneven {
+		gap = time.Duration(s.random.ExpFloat64() * float64(gap))
+	}
+	if c.calls++; c.calls%streakRounds == 0 {
+		gap += c.idle
+	}
+	c.next += gap
+}
+
+// serve runs for a time, in which the callers ask between the steps. They forget what they had seen before.
+// It returns the challenges sent each second.
+func (s *siege) serve(span time.Duration, callers ...*caller) float64 {
+	for _, c := range callers {
+		c.seen, c.tooSoon, c.next = nil, 0, max(c.next, s.now)
+	}
+	before := s.victim.x.Counters.Challenges
+	for end := s.now + span; s.now < end; s.step() {
+		for len(callers) > 0 {
+			c := slices.MinFunc(callers, func(a, b *caller) int { return cmp.Compare(a.next, b.next) })
+			if c.next >= s.now+Step {
+				break
+			}
+			c.ask(s)
+		}
+	}
+	return float64(s.victim.x.Counters.Challenges-before) / span.Seconds()
+}
+
+// idleSiege returns one whose victim serves, and has had no caller.
+func idleSiege(t *testing.T, prefixes int) *siege {
+	t.Helper()
+	s := newSiege(t, prefixes, 1)
+	s.settle(Config{})
+	return s
+}
+
+// haunt keeps dead prefixes in the victim's memory, so many for each live one.
+func (s *siege) haunt(ghosts float64) {
+	s.each = func() {
+		for dead := int(ghosts * float64(s.prefixes)); s.victim.memory.Len() < s.prefixes+dead; {
+			ghost := public(s.prefixes + s.random.IntN(2*dead))
+			s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
+		}
+	}
+}
+
+func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
+	t.Parallel()
+	forty, everySize := []int{40}, []int{24, 100, 400, 3000}
+	for name, c := range map[string]struct {
+		habit
+		users    int
+		networks []int
+		trouble  func(*siege)
+		// Among 3,000 prefixes it takes no more than mostChallenges a second. Only pastCap may over one seat in 2,000 come too soon.
+		mostChallenges float64
+		pastCap        bool
+	}{
+		"one a minute":              {habit: habit{gap: time.Minute}, mostChallenges: 20},
+		"one a second":              {habit: habit{gap: time.Second}, mostChallenges: 20},
+		"4 a second":                {habit: habit{gap: usualGap}, networks: everySize, mostChallenges: 20},
+		"4.4 a second":              {habit: habit{gap: 229 * time.Millisecond}, mostChallenges: 20},
+		"5 a second":                {habit: habit{gap: 200 * time.Millisecond}, mostChallenges: 25},
+		"4 a second, unevenly":      {habit: habit{gap: usualGap, uneven: true}, mostChallenges: 31},
+		"20 a second":               {habit: habit{gap: fastGap}, networks: everySize, mostChallenges: 31},
+		"50 a second":               {habit: habit{gap: fastestGap}, mostChallenges: 31},
+		"rounds of 40":              {habit: habit{gap: usualGap, sizes: forty}, mostChallenges: 40},
+		"rounds of 40, fast":        {habit: habit{gap: fastGap, sizes: forty}, networks: everySize, mostChallenges: 62},
+		"mixed sizes":               {habit: habit{gap: fastGap, sizes: []int{1, 8, 20, 40}}, networks: everySize, mostChallenges: 62},
+		"bursts 2 s apart":          {habit: habit{idle: 2 * time.Second}, mostChallenges: 31},
+		"bursts 6 s apart":          {habit: habit{idle: 6 * time.Second}, mostChallenges: 31},
+		"bursts 12 s apart":         {habit: habit{idle: 12 * time.Second}, mostChallenges: 31},
+		"bursts 100 s apart":        {habit: habit{idle: 100 * time.Second}, mostChallenges: 31},
+		"four users":                {habit: habit{gap: usualGap}, users: 4, mostChallenges: 81},
+		"four fast users":           {habit: habit{gap: fastGap}, users: 4, networks: everySize, mostChallenges: 123},
+		"four fast users of 40":     {habit: habit{gap: fastGap, sizes: forty}, users: 4, mostChallenges: 260},
+		"half missed":               {habit: habit{gap: fastGap, missOneIn: 2}, mostChallenges: 70},
+		"a tenth missed":            {habit: habit{gap: usualGap, missOneIn: 10}, mostChallenges: 26},
+		"a third missed, told late": {habit: habit{gap: fastGap, missOneIn: 3, lateBy: 4}, mostChallenges: 52},
+		"unstated":                  {habit: habit{gap: usualGap, unstated: true}, networks: everySize, mostChallenges: 90},
+		"unstated, slow":            {habit: habit{gap: time.Second, unstated: true}, mostChallenges: 33},
+		"unstated, fast":            {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
+		"30 users":                  {habit: habit{gap: usualGap}, users: 30, mostChallenges: view.MostDraws, pastCap: true},
+		"a tenth dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30},
+		"a third dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 65},
+		"a third dead, fast":        {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 100},
+		"a tenth dead, bursts":      {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
+		"a slow link, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.lag, s.loss = 2*time.Second, 0.05 }, mostChallenges: 100},
+		"a fifth on standby, fast": {habit: habit{gap: fastGap}, mostChallenges: 40, trouble: func(s *siege) {
+			s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
+				if reply.Kind == wire.Answer && s.random.IntN(5) == 0 {
+					reply.Flags |= wire.Standby
+				}
+				return 0
+			}
+		}},
+	} {
+		if c.networks == nil {
+			c.networks = []int{3000}
+		}
+		for _, prefixes := range c.networks {
+			t.Run(fmt.Sprint(name, " among ", prefixes), func(t *testing.T) {
+				t.Parallel()
+				s, callers := idleSiege(t, prefixes), make([]*caller, max(c.users, 1))
+				for i := range callers {
+					callers[i] = &caller{habit: c.habit}
+				}
+				if c.trouble != nil {
+					c.trouble(s)
+				}
+				s.serve(jumpTime, callers...)
+				const rounds = 4000
+				span := min((c.gap+c.idle/streakRounds)*rounds/time.Duration(len(callers)), time.Hour)
+				s.serve(span, callers...)
+				tooSoon := 0
+				var seen spells
+				for _, caller := range callers {
+					seen, tooSoon = append(seen, caller.seen), tooSoon+caller.tooSoon
+				}
+				challenges := s.serve(time.Minute, callers...)
+				t.Logf("%s, %.1f challenges a second, %d seats too soon", seen.wantIndependent(t, prefixes), challenges, tooSoon)
+				if prefixes == 3000 && (challenges > 1.01*c.mostChallenges || tooSoon > rounds/100 != c.pastCap) {
+					t.Errorf("want at most %v challenges, and seats too soon only past the cap", c.mostChallenges)
+				}
+			})
+		}
+	}
+}
+
+// Each caller is new, and comes once the draws have fallen back.
+func TestFirstRoundsAfterIdlenessAreIndependent(t *testing.T) {
+	t.Parallel()
+	for name, h := range map[string]habit{
+		"a burst": {idle: time.Hour}, "an unstated burst": {idle: time.Hour, unstated: true},
+		"4 a second": {gap: usualGap}, "4 a second, unstated": {gap: usualGap, unstated: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, tooSoon := idleSiege(t, 3000), 0
+			var seen spells
+			for range 30 {
+				c := &caller{habit: h}
+				s.serve(10*time.Second, c)
+				seen, tooSoon = append(seen, c.seen), tooSoon+c.tooSoon
+				s.serve(2*time.Minute + Step)
+			}
+			t.Logf("%s, %d seats too soon", seen.wantIndependent(t, s.prefixes), tooSoon)
+			if slots, rate := s.victim.view.Slots(), s.victim.status().DrawsPerSecond; slots != 420 || rate != DefaultDraws {
+				t.Errorf("two minutes later it has %d slots, and draws %d a second", slots, rate)
+			}
+		})
+	}
+}
+
+func TestSecondUsersRoundsAreApartFromItsFirstOn(t *testing.T) {
+	t.Parallel()
+	s, first := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}}
+	var seen spells
+	for range 20 {
+		s.serve(2*time.Minute+Step, first)
+		second := &caller{habit: first.habit}
+		s.serve(30*time.Second, first, second)
+		if seen = append(seen, second.seen); first.tooSoon > 0 || second.tooSoon == 0 {
+			t.Fatalf("%d of the first's seats came too soon, and %d of the second's", first.tooSoon, second.tooSoon)
+		}
+	}
+	t.Log(seen.wantIndependent(t, s.prefixes))
+}
+
+func TestUsualUserNeedsNoExtraDraw(t *testing.T) {
+	t.Parallel()
+	for _, prefixes := range []int{1000, 12_000} {
+		s, c := idleSiege(t, prefixes), &caller{habit: habit{gap: usualGap}}
+		s.loss = 0.02
+		s.haunt(0.05)
+		for range 20 * time.Minute / Step {
+			// A real timer is a little late, by varying amounts.
+			c.next = s.now + time.Duration(s.random.Int64N(int64(Step/2)))
+			if s.serve(Step, c); s.victim.view.DrawsPerSecond() != DefaultDraws || c.tooSoon > 0 {
+				t.Fatalf("among %d prefixes it draws %d a second, and %d seats came too soon", prefixes, s.victim.view.DrawsPerSecond(), c.tooSoon)
+			}
+		}
+	}
+}
+
+func TestGreedyCallerUsesUpNobodyElsesDraws(t *testing.T) {
+	t.Parallel()
+	for _, unstated := range []bool{false, true} {
+		s, greedy := idleSiege(t, 3000), &caller{habit: habit{gap: fastGap, sizes: []int{MaxCount}, unstated: unstated}}
+		before, after, rare := &caller{habit: habit{gap: usualGap}}, &caller{habit: habit{gap: fastGap}}, &caller{habit: habit{gap: time.Minute}}
+		s.serve(jumpTime, before)
+		if s.serve(time.Minute, greedy, before); before.tooSoon > 0 {
+			t.Errorf("as it begins, %d of another's seats come too soon", before.tooSoon)
+		}
+		s.serve(jumpTime, greedy, before, after)
+		challenges := s.serve(2*time.Minute, greedy, before, after, rare)
+		spells{before.seen, after.seen}.wantIndependent(t, s.prefixes)
+		if others := before.tooSoon + after.tooSoon + rare.tooSoon; others > 0 || greedy.tooSoon == 0 || challenges > view.MostDraws+1 {
+			t.Errorf("%d of its seats and %d of the others' come too soon, at %.0f challenges a second", greedy.tooSoon, others, challenges)
+		}
+	}
+}
+
+// Of callers that take turns, each gets every so-manieth round.
+func TestCallersThatShareAUserFallIntoNoRhythm(t *testing.T) {
+	t.Parallel()
+	for _, h := range []habit{{gap: usualGap / 20}, {gap: usualGap / 20, unstated: true}, {gap: fastGap}} {
+		s, all, most := idleSiege(t, 3000), &caller{habit: h}, 0.0
+		s.serve(jumpTime, all)
+		s.serve(3000*h.gap, all)
+		for callers := 1; callers <= 64; callers++ {
+			most = max(most, all.seen.shared(callers))
+		}
+		if t.Logf("%+v: a caller's successive rounds share up to %.1f peers", h, most); most > 2 {
+			t.Error("that is over two")
+		}
+	}
+}
+
+// Seats that were drawn in haste after the cut would all be the attackers'.
+func TestJumpInDemandGivesACutNoMoreSeats(t *testing.T) {
+	t.Parallel()
+	var got share
+	for seed := range uint64(20) {
+		s := newSiege(t, 3000, seed)
+		s.settle(Config{})
+		s.serve(time.Duration(seed) * Step)
+		s.blocked = s.prefixes
+		for cut := s.now; s.serving(); s.step() {
+			round, _ := s.victim.Sample(s.now, Request{Count: 200}, nil)
+			got.add(round.Peers, s.isHostile)
+			if slices.ContainsFunc(round.Peers, func(p *Peer) bool { return p.Challenged > cut }) {
+				t.Fatalf("siege %d: it deals a seat that was drawn in the cut", seed)
+			}
+		}
+	}
+	got.wantAtMost(t, 11.5)
+}
+
+var longStreaks = flag.Bool("long-streaks", false, "measure the odds of streaks of over 20 rounds")
+
+// Seats come again after 20 rounds, so longer streaks are commoner than with independent draws. More draws must make them rarer.
+func TestOddsOfLongStreaks(t *testing.T) {
+	if !*longStreaks {
+		t.Skip("it takes a minute; pass -long-streaks")
+	}
+	const prefixes, no, trials = 12_000, 0.2, 200_000
+	for _, h := range []habit{{gap: usualGap}, {gap: fastGap}, {gap: usualGap, unstated: true}} {
+		t.Run(fmt.Sprintf("%d a second, unstated %v", time.Second/h.gap, h.unstated), func(t *testing.T) {
+			t.Parallel()
+			var longest []float64
+			for _, least := range []int{DefaultDraws, 40, MaxDraws} {
+				s, c := newSiege(t, prefixes, 1), &caller{habit: h}
+				s.settle(Config{DrawsPerSecond: least})
+				s.serve(time.Minute, c)
+				line := fmt.Sprintf("%.0f draws:", s.serve(10_000*h.gap, c))
+				seen, chance := spells{c.seen}, 0.0
+				ideal := seen.independent(prefixes, s.random)
+				for _, length := range []int{20, 30, 40, 60} {
+					chance = seen.streakChance(length, no, trials, s.random)
+					line += fmt.Sprintf("  %d rounds %.1e (%.2f times)", length, chance, chance/ideal.streakChance(length, no, trials, s.random))
+				}
+				t.Log(line)
+				longest = append(longest, chance)
+			}
+			if !h.unstated && longest[2] > longest[0]/2 {
+				t.Error("more draws do not make them rarer")
+			}
+		})
+	}
+}

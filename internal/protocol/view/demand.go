@@ -1,0 +1,126 @@
+package view
+
+import (
+	"slices"
+	"time"
+)
+
+// Each user claims the seats that its pace needs, and the node draws the sum of the claims in every tenure.
+//
+// Seats come seconds after they are claimed, and past the cap not at all. So each user also has a share of the
+// seats that are there, which nobody else may take. A share grows only from seats that are in no other, so one user's
+// jump in demand costs the others nothing. Past the cap, the largest claims are cut to one level.
+
+const (
+	// MostDraws a second are the cap. That is enough for four fast users of rounds of 40.
+	MostDraws = 320
+	mostSeats = MostDraws * tenureSeconds
+	// The claims' peak holds for one to two peakTimes, so that users who ask in bursts find their seats.
+	peakTime = 30 * time.Second
+)
+
+// demand is what all users ask of the view.
+type demand struct {
+	// users have asked within a tenure, and unstated stands for all callers that state none.
+	users    []*user
+	unstated Client
+	// peaks are the highest sums of the claims since peakBegan, and in the peakTime before.
+	peaks     [2]int
+	peakBegan time.Duration
+	// mostOwned is the level to which claims are cut, and promised the seats in shares that their users have yet to take.
+	mostOwned, promised int
+	// amounts is scratch space for level.
+	amounts []int
+}
+
+// DrawsPerSecond returns how many seats a node that serves draws each second. Nothing else decides that.
+func (v *View) DrawsPerSecond() int {
+	return min(max(v.leastDraws, v.claimed()/tenureSeconds), MostDraws)
+}
+
+func (d *demand) claimed() int { return max(d.peaks[0], d.peaks[1]) }
+
+// withSurplus adds to a claim its part of the seats that are drawn beyond all claims. Samples that rest on more draws vary less.
+func (v *View) withSurplus(claim int) int {
+	return max(claim, claim*v.DrawsPerSecond()*tenureSeconds/max(v.claimed(), 1))
+}
+
+// weighDemand renews the claims and the shares, and forgets the users that have stopped asking.
+func (v *View) weighDemand() {
+	now, sum := v.x.Now(), 0
+	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
+		u.pace.moveTo(now)
+		u.claim, _ = u.pace.claim()
+		if sum += u.claim; u.claim == 0 && u.owned == 0 {
+			u.client.user = nil
+		}
+		return u.client.user == nil
+	})
+	// A standing slot is empty while it replaces a silent prefix. A hand can spare a round's worth.
+	if empty := standingSlots - v.standingSeats(); empty > usualRound && now > v.firstDrawn+notice && v.gate.Open() {
+		sum += empty
+	}
+	if now-v.peakBegan >= peakTime {
+		v.peaks, v.peakBegan = [2]int{0, v.peaks[0]}, now
+	}
+	v.peaks[0] = max(v.peaks[0], sum)
+	v.shareOut(v.held.len())
+}
+
+func (v *View) standingSeats() (seats int) {
+	for _, until := range v.until[:standingSlots] {
+		if until != vacant {
+			seats++
+		}
+	}
+	return seats
+}
+
+// shareOut divides so many seats among the users.
+func (d *demand) shareOut(seats int) {
+	// Even at the cap, a usual view is left for whoever asks next.
+	d.mostOwned = d.level(mostSeats-standingSlots, func(u *user) int { return u.claim })
+	due := func(u *user) int { return min(u.claim, d.mostOwned) }
+	kept := d.level(seats, func(u *user) int { return min(u.share, due(u)) })
+	for _, u := range d.users {
+		u.share = min(u.share, due(u), kept)
+		seats -= u.share
+	}
+	gain := d.level(seats, func(u *user) int { return due(u) - u.share })
+	d.promised = 0
+	for _, u := range d.users {
+		u.share = min(u.share+gain, due(u))
+		d.promised += u.untaken()
+	}
+}
+
+// level returns the most that any user may have of a total, if those that want less get all that they want.
+func (d *demand) level(total int, wants func(*user) int) int {
+	d.amounts = d.amounts[:0]
+	for _, u := range d.users {
+		d.amounts = append(d.amounts, wants(u))
+	}
+	slices.Sort(d.amounts)
+	left := total
+	for k, amount := range d.amounts {
+		if each := left / (len(d.amounts) - k); amount > each {
+			return each
+		}
+		left -= amount
+	}
+	return total
+}
+
+func (u *user) untaken() int { return max(u.share-u.owned, 0) }
+
+func (d *demand) changeOwned(u *user, by int) {
+	d.promised -= u.untaken()
+	u.owned += by
+	d.promised += u.untaken()
+}
+
+// openTo returns how many unused seats a user may take: those of its share, and those that are in nobody's.
+func (v *View) openTo(u *user) int {
+	unused := v.unused.len()
+	return max(min(u.untaken()+max(unused-v.promised, 0), unused, v.mostOwned-u.owned), 0)
+}

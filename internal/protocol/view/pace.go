@@ -1,0 +1,86 @@
+package view
+
+import "time"
+
+const (
+	// A user's demand is kept for a tenure, in beats. Its pace is what it takes in a window of a quarter of that.
+	beats       = 20
+	beat        = tenure / beats
+	windows     = 4
+	windowBeats = beats / windows
+
+	// A hand has the seats of the rounds of a window, so that each gives about four samples. But it has
+	// at least leastHand full rounds, which leaves a choice beside those that rest, and at most fastHand.
+	// A larger fastHand makes streaks of over 20 rounds rarer, and costs a draw a second for each round: see journal/dealing-by-demand.md.
+	leastHand = restRounds + 2
+	fastHand  = 32
+	// An even pace may have unevenRounds more in one window than in the next.
+	unevenRounds = 2
+	// A hand grows by the share of its picks that give no sample, beyond chancePicks.
+	chancePicks = 4
+
+	// Seats that are picked at random must be more than are used, or the last would end before their turn.
+	// So each pick beyond a round's claims reservePerPick more, up to mostReserve. That also has the draws rise early.
+	reservePerPick = 8
+	mostReserve    = standingSlots / 2
+)
+
+// pace is what a user has lately asked for.
+type pace struct {
+	// tallies has the present beat first, and began is when that began.
+	tallies [beats]tally
+	began   time.Duration
+}
+
+// tally has the seats that were picked, the samples that count as rest, and the largest round.
+type tally struct{ picks, samples, largest int32 }
+
+func (p *pace) moveTo(now time.Duration) {
+	if passed := (now - p.began) / beat; passed > 0 {
+		gone := min(passed, beats)
+		copy(p.tallies[gone:], p.tallies[:])
+		clear(p.tallies[:gone])
+		p.began = now - (now-p.began)%beat
+	}
+}
+
+func (p *pace) note(count, picks, samples int) {
+	t := &p.tallies[0]
+	*t = tally{t.picks + int32(picks), t.samples + int32(samples), max(t.largest, int32(count))}
+}
+
+// discount takes missed samples off the latest ones.
+func (p *pace) discount(samples int) {
+	for i := range p.tallies {
+		part := min(samples, int(p.tallies[i].samples))
+		p.tallies[i].samples -= int32(part)
+		samples -= part
+	}
+}
+
+// claim returns how many seats the user needs in the view, and the size of its full round. It needs a
+// hand, or else an unused seat for every pick of a tenure, if those are fewer or its seats get no rest.
+func (p *pace) claim() (seats, full int) {
+	var picks, samples, windowPicks, windowSamples, latestPicks, mostSamples int64
+	full = usualRound
+	for i, t := range &p.tallies {
+		picks, samples, full = picks+int64(t.picks), samples+int64(t.samples), max(full, int(t.largest))
+		windowPicks, windowSamples = windowPicks+int64(t.picks), windowSamples+int64(t.samples)
+		if i >= windowBeats {
+			left := p.tallies[i-windowBeats]
+			windowPicks, windowSamples = windowPicks-int64(left.picks), windowSamples-int64(left.samples)
+		}
+		// The present beat has only begun, so the window before it counts as the latest too.
+		if i <= windowBeats {
+			latestPicks = max(latestPicks, windowPicks)
+		}
+		mostSamples = max(mostSamples, windowSamples)
+	}
+	round := int64(full)
+	needed := max(picks, windows*latestPicks) + min(reservePerPick*max(picks-round, 0), mostReserve)
+	if samples > 0 {
+		hand := min(max(mostSamples-unevenRounds*round, leastHand*round), fastHand*round)
+		needed = min(needed, hand*max(picks-chancePicks, samples)/samples)
+	}
+	return int(min(needed, mostSeats)), full
+}

@@ -1,0 +1,177 @@
+package view
+
+import (
+	"iter"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// This file begins and ends seats, and keeps the indexes by which a round finds them without a search.
+
+const (
+	// vacant is the until of a slot that has no seat.
+	vacant = time.Duration(math.MinInt64)
+	// noSlot ends the list of a prefix's seats.
+	noSlot = math.MaxUint16
+)
+
+// seat names one tenure of a slot. Its holder may change by a contest, but its prefix can't.
+type seat struct {
+	number uint32
+	slot   uint16
+}
+
+func (v *View) seatAt(i uint16) seat { return seat{v.numbers[i], i} }
+
+// lasts reports whether a seat has yet to end.
+func (v *View) lasts(s seat) bool {
+	return int(s.slot) < len(v.numbers) && v.numbers[s.slot] == s.number && v.until[s.slot] != vacant
+}
+
+// catchUp begins and ends the seats whose time has come, which may be between two steps.
+func (v *View) catchUp(now time.Duration) {
+	if now < v.nextChange {
+		return
+	}
+	next := never
+	for i := range v.until {
+		// The alarm of a slot with a successor is that seat's start.
+		if at := v.alarms[i]; at < next && v.slots[i].successor() != nil {
+			if at <= now {
+				v.seat(i)
+			} else {
+				next = at
+			}
+		}
+		if until := v.until[i]; until > now {
+			next = min(next, until)
+		} else if until != vacant {
+			v.endSeat(i)
+		}
+	}
+	v.nextChange = next
+}
+
+// seat gives a slot to its successor.
+func (v *View) seat(i int) {
+	s := v.slots[i]
+	v.endSeat(i)
+	s.ends, s.term = s.ends+s.term, tenure
+	v.put(i, s.search.successor)
+	s.search, s.contest = nil, contest{}
+	v.x.Counters.Seatings++
+	v.awaitContest(i)
+}
+
+// put makes a verified peer the holder of a slot, until the tenure ends. If the slot has a seat, the peer must be of its prefix.
+func (v *View) put(i int, r *exchange.Reply) {
+	s := v.slots[i]
+	s.holder, s.contact, s.flags = r.Peer, r.Contact, r.Flags
+	s.holder.Until = min(s.ends, r.Peer.Challenged+MaxAge)
+	if v.until[i] == vacant {
+		v.lastNumber++
+		v.numbers[i] = v.lastNumber
+		v.held.add(uint16(i))
+		v.unused.add(uint16(i))
+		v.link(uint16(i))
+	}
+	v.until[i], v.nextChange = s.holder.Until, min(v.nextChange, s.holder.Until)
+}
+
+// endSeat ends a slot's seat, if it has one.
+func (v *View) endSeat(i int) {
+	if v.until[i] == vacant {
+		return
+	}
+	s := v.slots[i]
+	if s.user == nil {
+		v.unused.remove(uint16(i))
+	} else {
+		v.changeOwned(s.user, -1)
+	}
+	v.held.remove(uint16(i))
+	v.unlink(uint16(i))
+	s.user, v.until[i] = nil, vacant
+}
+
+// link enters a slot in the list of its prefix's seats.
+func (v *View) link(i uint16) {
+	s := v.slots[i]
+	s.sibling, v.seated[s.holder.Prefix] = v.latestOf(s.holder.Prefix), i
+}
+
+func (v *View) unlink(i uint16) {
+	key, after := v.slots[i].holder.Prefix, v.slots[i].sibling
+	switch at := v.seated[key]; {
+	case at != i:
+		for v.slots[at].sibling != i {
+			at = v.slots[at].sibling
+		}
+		v.slots[at].sibling = after
+	case after == noSlot:
+		delete(v.seated, key)
+	default:
+		v.seated[key] = after
+	}
+}
+
+func (v *View) latestOf(key prefix.Key) uint16 {
+	if i, seated := v.seated[key]; seated {
+		return i
+	}
+	return noSlot
+}
+
+// seatsOf yields the slots that a prefix holds, the latest first.
+func (v *View) seatsOf(key prefix.Key) iter.Seq2[uint16, *slot] {
+	return func(yield func(uint16, *slot) bool) {
+		for i := v.latestOf(key); i != noSlot && yield(i, v.slots[i]); {
+			i = v.slots[i].sibling
+		}
+	}
+}
+
+// slotSet is a set of slots, from which a random one can be had at once.
+type slotSet struct {
+	members []uint16
+	// places has each member's place among them, by its slot.
+	places []uint16
+}
+
+func (s *slotSet) len() int { return len(s.members) }
+
+func (s *slotSet) add(i uint16) {
+	for len(s.places) <= int(i) {
+		s.places = append(s.places, 0)
+	}
+	s.places[i], s.members = uint16(len(s.members)), append(s.members, i)
+}
+
+func (s *slotSet) remove(i uint16) {
+	last := len(s.members) - 1
+	s.swap(int(s.places[i]), last)
+	s.members = s.members[:last]
+}
+
+func (s *slotSet) swap(a, b int) {
+	i, j := s.members[a], s.members[b]
+	s.members[a], s.members[b], s.places[i], s.places[j] = j, i, uint16(b), uint16(a)
+}
+
+// pick returns a random member. There must be one.
+func (s *slotSet) pick(random *rand.Rand) uint16 { return s.members[random.IntN(len(s.members))] }
+
+// shuffled yields the members in a random order. The set must not change meanwhile.
+func (s *slotSet) shuffled(random *rand.Rand) iter.Seq2[int, uint16] {
+	return func(yield func(int, uint16) bool) {
+		for k := range s.members {
+			if s.swap(k, k+random.IntN(len(s.members)-k)); !yield(k, s.members[k]) {
+				return
+			}
+		}
+	}
+}

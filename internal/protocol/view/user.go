@@ -1,0 +1,125 @@
+package view
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A seat rests while its user is dealt restRounds full rounds. A full round is the user's largest of late, and at least usualRound.
+	restRounds = 19
+	usualRound = 20
+	// Beyond mostUsers that have asked within a tenure, a caller counts as unstated.
+	mostUsers = 1024
+	// In a view of over metPlaces seats, a user may take a seat for one that it has met. It then borrows another.
+	metPlaces = 2048
+)
+
+// Client stands for one stated user of one view. The zero value is ready for use.
+type Client struct {
+	// user is nil unless it has asked within a tenure. After that none of its seats is left.
+	user *user
+}
+
+// user is what the view knows of a Client, or of all unstated callers together.
+type user struct {
+	client *Client
+	stated bool
+	pace   pace
+	// owned counts the seats that it was the first to take, until they end. For claim and share, see demand.go.
+	owned, claim, share int
+	hand
+}
+
+// hand has the seats that a user may be dealt again. Some may have ended.
+type hand struct {
+	// dealt counts the user's samples, less those that it has missed. Seats of the present round will have rested when that is due.
+	dealt, due int64
+	round      uint8
+	// resting is a queue, of which the first woken have left.
+	resting, rested []turn
+	woken           int
+	// met has the low bits of each seat's due, by its number, for borrowed seats too.
+	met [metPlaces]uint16
+}
+
+// turn is a seat, and the count of its user's samples from which it may be dealt again.
+type turn struct {
+	seat
+	due int64
+	// round tells its last round from the others of late.
+	round uint8
+}
+
+// userOf returns a client's user, and enters it among those whose demand counts.
+func (v *View) userOf(now time.Duration, c *Client) *user {
+	if c == nil || c.user == nil && len(v.users) >= mostUsers {
+		c = &v.unstated
+	}
+	if c.user == nil {
+		c.user = &user{client: c, stated: c != &v.unstated, pace: pace{began: now}}
+		v.users = append(v.users, c.user)
+	}
+	return c.user
+}
+
+// beginRound wakes the seats that have rested, for a round of count samples.
+func (v *View) beginRound(h *hand, count, full int) {
+	h.round++
+	h.due = h.dealt + int64(count+restRounds*full)
+	for ; h.woken < len(h.resting); h.woken++ {
+		if t := h.resting[h.woken]; v.lasts(t.seat) {
+			if t.due > h.dealt {
+				break
+			}
+			h.rested = append(h.rested, t)
+		}
+	}
+	if h.woken > len(h.resting)/8 {
+		h.resting, h.woken = slices.Delete(h.resting, 0, h.woken), 0
+	}
+}
+
+// spend has one of the user's own seats rest.
+func (u *user) spend(s seat) {
+	if u.meet(s); u.stated {
+		u.resting = append(u.resting, turn{s, u.due, u.round})
+	}
+}
+
+func (h *hand) meet(s seat) { h.met[s.number%metPlaces] = uint16(h.due) }
+
+// hasMet reports whether the user has picked a seat too lately for it to have rested.
+func (h *hand) hasMet(s seat) bool {
+	left := int64(h.met[s.number%metPlaces] - uint16(h.dealt))
+	return left > 0 && left <= h.due-h.dealt
+}
+
+// endRound counts a round of count samples, for which so many seats were picked.
+func (u *user) endRound(count, picks int) {
+	u.dealt += int64(count)
+	if u.stated {
+		u.pace.note(count, picks, count)
+	} else {
+		u.pace.note(count, picks, 0)
+	}
+}
+
+// Discount says that a client has missed so many of its samples, which so give its seats no rest.
+// No seat comes sooner for it, so a peer gains nothing by making a round late.
+func (v *View) Discount(c *Client, samples int) {
+	if c == nil || c.user == nil {
+		return
+	}
+	u := c.user
+	u.dealt -= int64(samples)
+	u.pace.discount(samples)
+	var early []turn
+	u.rested = slices.DeleteFunc(u.rested, func(t turn) bool {
+		if t.due > u.dealt {
+			early = append(early, t)
+		}
+		return t.due > u.dealt
+	})
+	u.resting = slices.Insert(u.resting, u.woken, early...)
+}

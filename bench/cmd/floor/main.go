@@ -38,6 +38,9 @@ type node struct {
 	prefixes int
 	// gather is how long the packets of polls wait to be read. With zero the node does not vote.
 	gather time.Duration
+	// It makes so many draws a second, and a round so often.
+	draws float64
+	every time.Duration
 
 	network *wire.Network
 	signer  sign.Signer
@@ -60,7 +63,11 @@ func main() {
 	flag.IntVar(&n.prefixes, "prefixes", 12000, "live prefixes")
 	flag.BoolVar(&n.Public, "public", false, "the other nodes have public addresses")
 	flag.DurationVar(&n.gather, "gather", 0, "vote, and read the socket so often")
+	flag.Float64Var(&n.draws, "draws", 20, "draws a second")
+	flag.DurationVar(&n.every, "every", 250*time.Millisecond, "the time between rounds, at least 10ms")
 	flag.Parse()
+	n.every = max(n.every, 10*time.Millisecond)
+	n.polls = make([]poll, time.Second/n.every+1)
 	n.Port = uint16(*port)
 	runtime.GOMAXPROCS(1)
 	log.Fatal(n.run(listen))

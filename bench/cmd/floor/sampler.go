@@ -14,7 +14,7 @@ import (
 )
 
 // What a steady node does in a second.
-const draws, pulls, pings, samples = 20, 1, 4, 80
+const pulls, pings = 1, 4
 
 type peer struct {
 	host prefix.Host
@@ -68,7 +68,7 @@ func (n *node) receive(from prefix.Host, p *wire.Packet) {
 
 func (n *node) step() {
 	n.answers.verify()
-	for range inStep(draws) {
+	for range inStep(n.draws) {
 		to := n.anyHost()
 		n.send(to, &wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Host: to})
 	}
@@ -80,7 +80,7 @@ func (n *node) step() {
 	}
 	if n.gather == 0 {
 		n.scratch = n.scratch[:0]
-		for range inStep(samples) {
+		for range inStep(pollSize / n.every.Seconds()) {
 			n.scratch = n.deal().appendTo(n.scratch)
 		}
 		transfer(unix.SYS_WRITE, unix.Stdout, n.scratch)

@@ -11,16 +11,13 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-const (
-	pollSize  = 20
-	pollEvery = 250 * time.Millisecond
-)
+const pollSize = 20
 
 // repeatsAt says when in a poll its silent peers are asked again. It ends at the last.
 var repeatsAt = [...]time.Duration{300 * time.Millisecond, 600 * time.Millisecond, 700 * time.Millisecond}
 
 type voter struct {
-	polls    [4]poll
+	polls    []poll
 	begun    int
 	nextPoll time.Duration
 	query    [40]byte
@@ -50,10 +47,13 @@ func (n *node) advancePolls(now time.Duration) {
 			n.askSilent(number)
 		}
 	}
-	if now < n.nextPoll || n.seated < pollSize {
-		return
+	for now >= n.nextPoll && n.seated >= pollSize {
+		n.nextPoll = max(n.nextPoll, now-n.gather) + n.every
+		n.beginPoll(now)
 	}
-	n.nextPoll = max(n.nextPoll, now-n.gather) + pollEvery
+}
+
+func (n *node) beginPoll(now time.Duration) {
 	transfer(unix.SYS_READ, unix.Stdin, n.reply[:])
 	number := n.begun % len(n.polls)
 	n.begun++

@@ -39,6 +39,7 @@ type options struct {
 	name, use, application string
 	floor                  bool
 	daemons                int
+	rounds, floorDraws     float64
 	hold, warmUp, duration time.Duration
 }
 
@@ -63,6 +64,8 @@ func (o *options) flags() *flag.FlagSet {
 	o.AddFlags(flags)
 	flags.BoolVar(&o.Public, "public", true, "use real /16s, in a network namespace; with false, /22s of loopback")
 	flags.StringVar(&o.use, "use", "stream", "what the client does: stream (a second ahead), call (for each round), vote or idle")
+	flags.Float64Var(&o.rounds, "rounds", 4, "rounds a second, for the daemon and its peers alike, who also draw as often as it does")
+	flags.Float64Var(&o.floorDraws, "floor-draws", usualDraws, "draws a second of cmd/floor, which has no rule for them")
 	flags.StringVar(&o.application, "app", "", "a voter's `program` that answers each query, such as cmd/answer; without one it sets a reply after each poll")
 	flags.BoolVar(&o.floor, "floor", false, "the program is cmd/floor")
 	flags.DurationVar(&o.hold, "hold", 0, "how long the other voters let queries gather; the floor does the same, or as the daemon does")
@@ -72,6 +75,8 @@ func (o *options) flags() *flag.FlagSet {
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "how long they are measured")
 	return flags
 }
+
+func (o *options) roundEvery() time.Duration { return time.Duration(float64(time.Second) / o.rounds) }
 
 func parse(args []string) (builds []*build, err error) {
 	common := new(options).flags()
@@ -91,8 +96,8 @@ func parse(args []string) (builds []*build, err error) {
 			return nil, err
 		}
 		b.name, b.Program, _ = strings.Cut(parts[0], "=")
-		if b.Program == "" || uses[b.use] == nil || b.daemons < 1 || b.duration < time.Second {
-			return nil, fmt.Errorf("%s: want NAME=PROGRAM, a known use, a daemon, and a second to measure", arg)
+		if b.Program == "" || uses[b.use] == nil || b.daemons < 1 || b.duration < time.Second || !(b.rounds >= 0.1 && b.rounds <= 100) {
+			return nil, fmt.Errorf("%s: want NAME=PROGRAM, a known use, a daemon, 0.1 to 100 rounds, and a second to measure", arg)
 		}
 		builds = append(builds, b)
 	}

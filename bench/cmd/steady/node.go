@@ -17,7 +17,7 @@ import (
 
 const (
 	roundSize  = 20
-	roundEvery = 250 * time.Millisecond
+	usualDraws = 20
 	ahead      = time.Second
 )
 
@@ -46,10 +46,13 @@ type node struct {
 }
 
 func (b *build) start(ctx context.Context, index int, dir string) (n *node, err error) {
-	n = &node{options: &b.options, voters: &voters{hold: b.hold}, began: time.Now()}
+	n = &node{options: &b.options, voters: &voters{hold: b.hold, roundEvery: b.roundEvery()}, began: time.Now()}
 	o := b.Options
 	if b.use == "vote" {
 		o.Seated, o.Votes = n.voters.seated, true
+	}
+	if b.floor {
+		o.Args = append([]string{"-every", b.roundEvery().String(), "-draws", fmt.Sprint(b.floorDraws)}, o.Args...)
 	}
 	switch {
 	case !b.floor:
@@ -71,9 +74,11 @@ func (n *node) live(ctx context.Context, joined func()) error {
 		go n.voters.run(n.PollsEnd())
 	}
 	if n.floor {
+		n.setDraws(n.floorDraws)
 		joined()
 		return n.idle(ctx)
 	}
+	n.setDraws(usualDraws)
 	joining, cancel := context.WithTimeout(ctx, joinTime)
 	err := n.WaitReady(joining)
 	cancel()
@@ -81,7 +86,25 @@ func (n *node) live(ctx context.Context, joined func()) error {
 	if joined(); err != nil {
 		return err
 	}
+	go n.followDraws(ctx)
 	return uses[n.use](n, ctx)
+}
+
+// followDraws has the peers draw as often as the daemon does. It ends when the measuring
+// begins, so that its calls cost nothing. An older daemon states no rate.
+func (n *node) followDraws(ctx context.Context) {
+	for ; ctx.Err() == nil && !n.Counting.Load(); sleep(ctx, time.Second) {
+		if status, err := n.Status(ctx); err == nil { // the client reports a failure
+			n.setDraws(cmp.Or(float64(status.GetDrawsPerSecond()), usualDraws))
+		}
+	}
+}
+
+func (n *node) setDraws(perSecond float64) {
+	n.ScaleChallenges(perSecond / usualDraws)
+	n.voters.mu.Lock()
+	defer n.voters.mu.Unlock()
+	n.voters.pollsPerSeat = n.rounds * roundSize / perSecond
 }
 
 func (n *node) note(wait time.Duration, votes []peersample.Vote) {
@@ -104,7 +127,7 @@ func (*node) idle(ctx context.Context) error {
 }
 
 func (n *node) call(ctx context.Context) error {
-	for tick := time.Tick(roundEvery); ; <-tick {
+	for tick := time.Tick(n.roundEvery()); ; <-tick {
 		began := time.Now()
 		if _, err := n.SampleContext(ctx, peersample.Request{Count: roundSize}); err != nil {
 			return err
@@ -115,7 +138,7 @@ func (n *node) call(ctx context.Context) error {
 
 // stream reads rounds ahead, as a consensus client should. Its wait is how much of that lead a round has lost.
 func (n *node) stream(ctx context.Context) error {
-	request := peersample.StreamRequest{Request: peersample.Request{Count: roundSize}, Interval: roundEvery, Ahead: ahead}
+	request := peersample.StreamRequest{Request: peersample.Request{Count: roundSize}, Interval: n.roundEvery(), Ahead: ahead}
 	for event, err := range n.Stream(ctx, request) {
 		if err := cmp.Or(err, event.Refusal); err != nil {
 			return err
@@ -139,7 +162,7 @@ func (n *node) vote(ctx context.Context) error {
 		go func() { fail(fmt.Errorf("the application has ended: %w", cmd.Wait())) }()
 	}
 	var schedule peersample.PollSchedule
-	schedule.Count, schedule.Query = roundSize, query
+	schedule.Count, schedule.Query, schedule.Interval = roundSize, query, n.roundEvery()
 	began := time.Now()
 	for event, err := range n.Polls(ctx, schedule) {
 		if err == nil && n.application == "" {
@@ -148,7 +171,7 @@ func (n *node) vote(ctx context.Context) error {
 		if err := cmp.Or(context.Cause(ctx), err, event.Refusal); err != nil {
 			return err
 		}
-		n.note(time.Since(began)-time.Duration(event.Number-1)*roundEvery, event.Votes)
+		n.note(time.Since(began)-time.Duration(event.Number-1)*n.roundEvery(), event.Votes)
 	}
 	return errors.New("the polls have ended")
 }

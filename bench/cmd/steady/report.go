@@ -12,8 +12,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-const samplesPerSecond = roundSize * float64(time.Second/roundEvery)
-
 // build is one program's daemons.
 type build struct {
 	options
@@ -75,7 +73,7 @@ func report(builds []*build, out io.Writer) error {
 	var errs []error
 	for _, b := range builds {
 		fmt.Fprintf(out, "%-10s x%.3f %6.1f us a sample, %.3f%% of a core (application %.3f%%); %.1f switches, %.0f packets in, %.0f out, %.1f KB out\n",
-			b.name, b.cpu()/builds[0].cpu(), b.cpu()/1e3/samplesPerSecond, b.cpu()/1e7, b.rates[applicationCPU]/1e7,
+			b.name, b.cpu()/builds[0].cpu(), b.cpu()/1e3/(roundSize*b.rounds), b.cpu()/1e7, b.rates[applicationCPU]/1e7,
 			b.rates[switches], b.rates[packetsIn], b.rates[packetsOut], b.rates[bytesOut]/1e3)
 	}
 	for _, b := range builds {

@@ -16,7 +16,7 @@ func TestEveryUseIsServed(t *testing.T) {
 	// A small flood overflows no socket, so no answer is lost on a slow machine.
 	builds, err := parse(append(strings.Fields("-public=false -daemons 1 -nodes 800 -prefixes 200 -flood 2 -warmup 3s -duration 4s"),
 		"stream="+daemon, "call="+daemon+",use=call,kind=ping", "floor="+floor+",floor,kind=challenge",
-		"vote="+daemon+",use=vote", "answer="+daemon+",use=vote,app="+answer, "floor-vote="+floor+",floor,use=vote"))
+		"vote="+daemon+",use=vote,rounds=20", "answer="+daemon+",use=vote,app="+answer, "floor-vote="+floor+",floor,use=vote,rounds=20"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -24,7 +24,7 @@ func TestEveryUseIsServed(t *testing.T) {
 	if err := run(builds, &out); err != nil {
 		t.Error(err)
 	}
-	for pattern, want := range map[string]int{`answered [1-9]`: 6, `; [1-9]\d* rounds`: 4, `got [1-9]`: 2, `gave [1-9]`: 3, `application 0\.000%`: 5} {
+	for pattern, want := range map[string]int{`answered [1-9]`: 6, `; [1-9]\d* rounds`: 4, `; [4-9]\d rounds`: 1, `got [1-9]`: 2, `gave [1-9]`: 3, `application 0\.000%`: 5} {
 		if got := len(regexp.MustCompile(pattern).FindAllString(out.String(), -1)); got != want {
 			t.Errorf("%d builds match %q, not %d:\n%s", got, pattern, want, &out)
 		}
@@ -39,7 +39,7 @@ func TestABuildsFlagsAreItsOwn(t *testing.T) {
 	if a, b := builds[0], builds[1]; a.FloodRatio != 3 || a.FloodKind != world.Pings || b.FloodRatio != 7 || b.FloodKind != "" || b.Program != "y" {
 		t.Errorf("got %+v and %+v", a.options, b.options)
 	}
-	for _, bad := range []string{"a", "a=x,use=dance", "a=x,daemons=0"} {
+	for _, bad := range []string{"a", "a=x,use=dance", "a=x,daemons=0", "a=x,rounds=0"} {
 		if _, err := parse([]string{bad}); err == nil {
 			t.Errorf("%s is accepted", bad)
 		}

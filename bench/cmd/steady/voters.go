@@ -15,9 +15,7 @@ import (
 )
 
 const (
-	// A node polls a peer so often while it has it in its view.
-	pollsPerSeat = 4
-	seatTime     = 21 * time.Second
+	seatTime = 21 * time.Second
 	// Honest peers are so far away, and lose such a share each way. Attackers are the fastest, and lose nothing.
 	fastest, slowest = 20 * time.Millisecond, 300 * time.Millisecond
 	loss             = 0.01
@@ -26,12 +24,14 @@ const (
 // voters plays the other nodes' end of polls. Each packet leaves on a timer of its own.
 type voters struct {
 	// hold is the longest that an honest peer lets a query gather.
-	hold time.Duration
+	hold, roundEvery time.Duration
 
 	// mu guards what follows, and writes to the queue. That is nil until run begins.
 	mu sync.Mutex
 	world.Polls
 	counting bool
+	// A node polls a peer so often, on average, while it has it in its view.
+	pollsPerSeat float64
 	// asked has the counted queries to the daemon that have had no reply, and holds says how long the others took.
 	asked map[wire.Nonce]time.Time
 	holds []time.Duration
@@ -99,10 +99,10 @@ func (v *voters) seated(caller prefix.Host, cookie uint64) {
 	if v.Queue == nil {
 		return
 	}
-	for range pollsPerSeat {
+	for range int(v.pollsPerSeat + rand.Float64()) {
 		// The question changes with each round, and callers are up to three rounds behind.
 		wait := rand.N(seatTime)
-		round := time.Now().Add(wait).UnixNano()/int64(roundEvery) - rand.Int64N(4)
+		round := time.Now().Add(wait).UnixNano()/int64(v.roundEvery) - rand.Int64N(4)
 		p := wire.PollPacket{Kind: wire.Query, Cookie: cookie, Target: v.Daemon, Data: make([]byte, len(query))}
 		binary.LittleEndian.PutUint64(p.Data, uint64(round))
 		binary.LittleEndian.PutUint64(p.Nonce[:], rand.Uint64())

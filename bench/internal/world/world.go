@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"flag"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"sync/atomic"
@@ -79,6 +80,8 @@ type world struct {
 
 	// Counting marks the honest requests whose answers are checked off.
 	Counting atomic.Bool
+	// extraChallenges is a share of Challenges, as the bits of a float64.
+	extraChallenges atomic.Uint64
 	// Cut silences half of the honest prefixes.
 	Cut             atomic.Bool
 	Asked, Answered atomic.Int64
@@ -140,7 +143,7 @@ func (w *world) run(ctx context.Context) {
 		}
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
-		for range w.times(w.Challenges * elapsed.Seconds()) {
+		for range w.times(w.Challenges * (1 + math.Float64frombits(w.extraChallenges.Load())) * elapsed.Seconds()) {
 			w.ask(challenging)
 		}
 		// Each pull buys hundreds of hostile packets, so a random number of them would blur any comparison.
@@ -152,6 +155,9 @@ func (w *world) run(ctx context.Context) {
 		w.out = w.out[:0]
 	}
 }
+
+// ScaleChallenges has the honest nodes send a multiple of Challenges from now on.
+func (w *world) ScaleChallenges(times float64) { w.extraChallenges.Store(math.Float64bits(times - 1)) }
 
 // times rounds at random, so that small rates come out right.
 func (w *world) times(mean float64) int { return int(mean + w.random.Float64()) }

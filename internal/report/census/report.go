@@ -23,7 +23,7 @@ const (
 
 // Report is one node's census of its network. Each error is that of a 95% interval.
 type Report struct {
-	// Advice says what a publisher of the network's file should do, in a sentence.
+	// Advice says what a publisher of the network's file should do, in a sentence or two.
 	Advice string `json:"advice"`
 	// Network and Node say whose census it is, TakenAt when, in RFC 3339 form, and
 	// Grouping what that node counts as a prefix.
@@ -91,6 +91,8 @@ type Subject struct {
 	Edition wire.Edition
 	// Published is the floor of that file, or zero if it has no publishers.
 	Published int
+	// MapUnchosen says that the network is public, and that the node neither has an AS map nor is told to have none.
+	MapUnchosen bool
 	// OneFamily is that of the Report.
 	OneFamily bool
 }
@@ -142,6 +144,9 @@ func (s *Snapshot) Report() Report {
 		r.SuggestedMinPrefixes = r.MinPrefixes
 	}
 	r.Advice = r.advise(node, verdict)
+	if node.MapUnchosen && r.Serving {
+		r.Advice += " " + r.mapAdvice()
+	}
 	return r
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -168,16 +169,22 @@ func public(i int) netip.AddrPort {
 // The proxy hides only those to whom the node has not just written, as a container's published port does.
 func TestProxyThatHidesCallersIsNamed(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		m.setMeddler(func(from, to *netip.AddrPort, data []byte) bool {
-			if kind := wire.Kind(data[1]); *to == public(12) && (kind == wire.Ping || kind == wire.Challenge) {
+		var called sync.Map
+		m.setMeddler(func(from, to *netip.AddrPort, _ []byte) bool {
+			if *from == public(12) {
+				called.Store(*to, true)
+			}
+			if _, known := called.Load(*from); *to == public(12) && !known {
 				*from = netip.MustParseAddrPort("172.17.0.1:40000")
 			}
 			return true
 		})
-		var n *testNode
-		for i := range 13 {
-			n = m.start(public(i), Config{MinPrefixes: 8, Seeds: []string{public(0).String()}})
+		for i := range 12 {
+			m.start(public(i), Config{MinPrefixes: 8, Seeds: []string{public(0).String()}})
 		}
+		// Those whom it has called challenge it far more often than the one stranger tries.
+		n := m.start(public(12), Config{MinPrefixes: 8, Seeds: []string{public(0).String()}})
+		m.start(public(13), Config{MinPrefixes: 8, Seeds: []string{public(12).String()}})
 		await(t, 2*time.Minute, "the advice names a proxy", func() bool { return strings.Contains(n.Status().Advice, "a proxy seems") })
 		time.Sleep(10 * time.Second)
 		if wantText(t, &n.logs, "proxy"); strings.Contains(n.logs.String(), "--private") {

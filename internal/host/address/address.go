@@ -3,6 +3,7 @@
 package address
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -19,7 +20,7 @@ import (
 // Proposals are what the operator and the router say is the node's outside address.
 // Only functions that the driver's Do runs may use them.
 type Proposals struct {
-	// Advertised is zero while the core is left to learn it.
+	// Advertised is zero while the core is left to learn it. Of a name with both families, it is the IPv4 address.
 	Advertised prefix.Host
 	// NameErr is why the advertised name last gave no address.
 	NameErr error
@@ -37,10 +38,11 @@ type Keeper struct {
 // After a failed look-up the last address stays.
 func (k *Keeper) FollowName(ctx context.Context, resolver names.Resolver, name names.Target, rules *prefix.Rules) {
 	always := func() bool { return true }
+	var ipv4, ipv6 prefix.Host
 	names.Follow(ctx, resolver, name, always, func(hosts []prefix.Host, err error) {
-		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !rules.Admits(h) })
+		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !rules.Admits(h) || !rules.Counts(h) })
 		if err == nil && len(hosts) == 0 {
-			err = errors.New("it gives only private or reserved addresses")
+			err = errors.New("it gives only private or reserved addresses, or those of a family that the network does not count")
 		}
 		var lastErr error
 		k.Driver.Do(func(c *core.Core, now core.Instant) {
@@ -48,11 +50,10 @@ func (k *Keeper) FollowName(ctx context.Context, resolver names.Resolver, name n
 			if err != nil {
 				return
 			}
-			status := c.Status(now)
-			if host := chooseOwn(hosts, k.Advertised, status.Observed, status.Families); host != k.Advertised {
-				k.Advertised = host
-				c.SetAdvertise(now, host)
-			}
+			observed := c.Status(now).Observed
+			ipv4, ipv6 = chooseOwn(hosts, prefix.IPv4, ipv4, observed), chooseOwn(hosts, prefix.IPv6, ipv6, observed)
+			k.Advertised = cmp.Or(ipv4, ipv6)
+			c.SetAdvertise(now, ipv4, ipv6)
 		})
 		if err != nil && lastErr == nil {
 			k.Log.Warn("cannot resolve the advertised name; will keep trying", "advertise", name.Text, "error", err)
@@ -60,27 +61,18 @@ func (k *Keeper) FollowName(ctx context.Context, resolver names.Resolver, name n
 	})
 }
 
-// chooseOwn picks one of a name's addresses, and stays with it while it fits. Best is IPv4 if that
-// works, since a node is sampled at its IPv6 address without being told it. Then comes the one that peers see.
-func chooseOwn(hosts []prefix.Host, current, observed prefix.Host, families prefix.Family) prefix.Host {
-	// Each merit outweighs all that come after it.
-	const works, is4, isSeen, isCurrent = 8, 4, 2, 1
-	rank := func(h prefix.Host) (r int) {
-		if h.Family()&families != 0 {
-			r += works
+// chooseOwn picks one of a name's addresses in a family, or zero: the one that peers see, or else the current one, or else the first.
+func chooseOwn(hosts []prefix.Host, family prefix.Family, current, observed prefix.Host) (chosen prefix.Host) {
+	for _, h := range hosts {
+		switch {
+		case h.Family() != family:
+		case h.Addr() == observed.Addr():
+			return h
+		case h == current || chosen.IsZero():
+			chosen = h
 		}
-		if h.Is4() {
-			r += is4
-		}
-		if h.Addr() == observed.Addr() {
-			r += isSeen
-		}
-		if h == current {
-			r += isCurrent
-		}
-		return r
 	}
-	return slices.MaxFunc(hosts, func(a, b prefix.Host) int { return rank(a) - rank(b) })
+	return chosen
 }
 
 // MapPorts keeps the router's ports open, under a name that tells the nodes of one home apart.

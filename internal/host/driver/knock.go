@@ -32,12 +32,13 @@ func (k knocks) add(to prefix.Host) {
 }
 
 func (d *Driver) knockWhenAsked() {
-	ping := wire.NewNetwork(d.network).AppendMarshal(nil, &wire.Packet{Kind: wire.Ping})
+	network := wire.NewNetwork(d.network)
 	for {
 		select {
 		case <-d.done.Done():
 			return
 		case to := <-d.knocks:
+			ping := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Ping, Host: to})
 			err := knock(d.LocalAddr().Addr(), to.AddrPort(), ping)
 			if err != nil {
 				d.TransportErrors.Add(1)

@@ -79,7 +79,7 @@ func (h *homes) add(i int, open bool, cfg Config) *node {
 			from = at
 		}
 		from.Port = 50_000 + uint16(h.random.IntN(10_000))
-		h.inject(from, to, &wire.Packet{Kind: wire.Ping})
+		h.inject(from, to, &wire.Packet{Kind: wire.Ping, Host: to})
 	}
 	if cfg.Seeds == nil {
 		cfg.Seeds = []prefix.Host{public(0)}

@@ -211,18 +211,19 @@ func TestCallBackIsNeverTakenForAStranger(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	n := w.start(public(0), Config{})
+	ping := &wire.Packet{Kind: wire.Ping, Host: n.host}
 	for range 5000 {
 		w.now += time.Duration(w.random.Int64N(int64(30 * time.Minute)))
 		peer := public(1 + w.random.IntN(5000))
 		n.x.Begin(w.now, discard{})
 		n.x.Call(peer, &wire.Packet{Kind: wire.Ping})
 		w.now += 4 * time.Minute
-		n.cookie(peer)
+		n.tell(peer, ping)
 		if n.status().Reachability == presence.Reachable {
 			t.Fatalf("at %v it believes that it is reachable", w.now)
 		}
 	}
-	n.cookie(public(6000))
+	n.tell(public(6000), ping)
 	if n.status().Reachability != presence.Reachable {
 		t.Error("a stranger's call shows it nothing")
 	}

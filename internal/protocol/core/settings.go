@@ -28,10 +28,10 @@ func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
 // becomes the opposite, or never if that is zero.
 func (c *Core) SetServing(serving bool, until Instant) { c.self.SetOffered(serving, until) }
 
-// SetAdvertise replaces the outside address. Zero means that it is learned.
-func (c *Core) SetAdvertise(now Instant, host prefix.Host) {
+// SetAdvertise replaces the outside addresses, at most one in each family. With none, the address is learned.
+func (c *Core) SetAdvertise(now Instant, hosts ...prefix.Host) {
 	c.x.Begin(now, nil)
-	c.self.SetAdvertised(host)
+	c.self.SetAdvertised(hosts...)
 }
 
 // SetMapped tells the node where its router says that it forwards the node's port from.

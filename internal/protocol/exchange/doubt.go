@@ -79,7 +79,7 @@ func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) Fate {
 }
 
 func (x *Exchange) askCookie(r *request) {
-	x.Call(r.To, &wire.Packet{Kind: wire.Ping, Flags: wire.Seat, Nonce: r.token})
+	x.Call(r.To, &wire.Packet{Kind: wire.Ping, Flags: wire.Seat, Nonce: r.token, Host: r.To})
 }
 
 // onCookie takes the host's reply to the Ping.

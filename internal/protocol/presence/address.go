@@ -10,13 +10,10 @@ import (
 
 // address holds the proposals for the node's outside address, and what peers see.
 type address struct {
-	// advertised is the operator's proposal, mapped the router's, and port the socket's own.
-	advertised, mapped prefix.Host
-	port               uint16
-	// bound is, for each family, the last local address at which a peer has seen the node.
-	bound [families]prefix.Host
-	// boundAt is when.
-	boundAt [families]time.Duration
+	// advertised is the operator's proposal in each family, mapped the router's, and port the socket's own.
+	advertised [families]prefix.Host
+	mapped     prefix.Host
+	port       uint16
 
 	// voted is where most slot holders see the node. If they agree only on the
 	// IP address, it has the socket's port, which is the one that people forward.
@@ -48,17 +45,38 @@ func familyOf(h prefix.Host) int {
 func sameIP(a, b prefix.Host) bool { return a.Hi == b.Hi && a.Lo == b.Lo }
 
 func newAddress(now time.Duration, config Config) address {
-	return address{advertised: config.Advertise, port: config.Port, disputed: longAgo, fairSince: never, nextVote: now}
+	return address{advertised: byFamily(config.Advertise), port: config.Port, disputed: longAgo, fairSince: never, nextVote: now}
 }
 
-// candidate returns the one outside address that the node stands for, or zero.
+// byFamily places each host by its family.
+func byFamily(hosts ...prefix.Host) (placed [families]prefix.Host) {
+	for _, h := range hosts {
+		if !h.IsZero() {
+			placed[familyOf(h)] = h
+		}
+	}
+	return placed
+}
+
+// isTold reports whether the operator has proposed an address. The node then learns no other behind a NAT.
+func (a *address) isTold() bool { return a.advertised != [families]prefix.Host{} }
+
+// candidate returns the node's first outside address, or zero.
+func (a *address) candidate() prefix.Host { return cmp.Or(a.candidateIn(ipv4), a.candidateIn(ipv6)) }
+
+// isCandidate reports whether the node stands for an outside address.
+func (a *address) isCandidate(h prefix.Host) bool {
+	return !h.IsZero() && h == a.candidateIn(familyOf(h))
+}
+
+// candidateIn returns the one outside address that the node stands for in a family, or zero.
 //
 // A router knows which port it forwards, but not whether a modem or a VPN lies beyond
 // it. So its word on the IP address counts only until the peers have voted.
-func (a *address) candidate() prefix.Host {
+func (a *address) candidateIn(family int) prefix.Host {
 	switch {
-	case !a.advertised.IsZero():
-		return a.advertised
+	case a.isTold() || family == ipv6:
+		return a.advertised[family]
 	case a.voted.IsZero():
 		return a.mapped
 	case a.forwarded && !a.guess().IsZero():
@@ -76,21 +94,21 @@ func (p *Presence) claim(peer exchange.Contact) prefix.Host {
 	if p.waitsForVote() && peer.Observed.Is4() && p.port != 0 {
 		return withPort(peer.Observed, cmp.Or(p.mapped.Port, p.port))
 	}
-	return p.candidate()
+	return p.candidateIn(familyOf(peer.Host))
 }
 
 // hasVoted reports whether a vote has been counted, with or without a winner.
 func (a *address) hasVoted() bool { return !a.voted.IsZero() || !a.scattered.IsZero() }
 
 // isVouched reports whether the kernel, the operator or the router says that h leads to the node.
-func (a *address) isVouched(h prefix.Host) bool {
-	return h == a.bound[familyOf(h)] || h == a.advertised || h == a.mapped
+func (p *Presence) isVouched(h prefix.Host) bool {
+	return p.local(h) != nil || h == p.advertised[familyOf(h)] || h == p.mapped
 }
 
-// SetAdvertised replaces the operator's proposal. Zero means that there is none.
-func (p *Presence) SetAdvertised(h prefix.Host) {
-	if h != p.advertised {
-		p.advertised = h
+// SetAdvertised replaces the operator's proposals, of which there is at most one in each family.
+func (p *Presence) SetAdvertised(hosts ...prefix.Host) {
+	if advertised := byFamily(hosts...); advertised != p.advertised {
+		p.advertised = advertised
 		p.Renew()
 	}
 }
@@ -105,7 +123,7 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || h == p.candidate() || h == p.voted && p.x.Now() < p.leaving)
+	return !h.IsZero() && (h == local || p.isCandidate(h) || h == p.voted && p.x.Now() < p.leaving)
 }
 
 // VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess,
@@ -119,53 +137,47 @@ func (p *Presence) VotesAt(h, local prefix.Host) bool {
 // count, since another node behind the same router may have that port.
 func (p *Presence) Is(h prefix.Host) bool {
 	elected := h == p.voted && p.scattered.IsZero()
-	return elected || h == p.bound[familyOf(h)] || h == p.advertised || h == p.visited.host
+	return elected || p.local(h) != nil || h == p.advertised[familyOf(h)] || h == p.visited[familyOf(h)].host
 }
 
 // Address returns the outside address that the node signs for, whether or not
 // it works, or zero while that is still to be learned.
 func (p *Presence) Address() prefix.Host {
-	if p.advertised.IsZero() && p.voted.IsZero() {
-		return cmp.Or(p.bound[ipv4], p.bound[ipv6])
+	if !p.isTold() && p.voted.IsZero() {
+		return cmp.Or(p.bound(ipv4), p.bound(ipv6))
 	}
 	return p.candidate()
 }
 
 // Observed returns where peers see the node's packets come from, or zero.
 func (p *Presence) Observed() prefix.Host {
-	return cmp.Or(p.scattered, p.voted, p.bound[ipv4], p.bound[ipv6])
+	return cmp.Or(p.scattered, p.voted, p.bound(ipv4), p.bound(ipv6))
 }
 
 // Rewritten reports whether the vote shows that the node's packets do not leave by its candidate.
 func (p *Presence) Rewritten() bool {
 	candidate := p.candidate()
-	outvoted := candidate.Is4() && !p.voted.IsZero() && p.voted != candidate
+	outvoted := candidate.Is4() && !p.voted.IsZero() && p.voted != candidate && p.local(candidate) == nil
 	return outvoted || !p.scattered.IsZero()
 }
 
 func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
-	return peer.Direct || !peer.Observed.IsZero() && (peer.Observed == p.candidate() || peer.Observed == p.claim(peer))
+	return peer.Direct || p.isCandidate(peer.Observed) || !peer.Observed.IsZero() && peer.Observed == p.claim(peer)
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
 	p.latest = peer
 	// Anyone can guess a home's inside address, but no peer of the network can have seen it.
 	if peer.Direct && p.x.Rules.Admits(peer.Observed) {
-		family := familyOf(peer.Observed)
-		p.bound[family], p.boundAt[family] = peer.Observed, p.x.Now()
+		p.noteLocal(peer.Observed)
 	} else if peer.Observed.Is4() {
 		if !sameIP(peer.Observed, p.voted) || p.scattered.IsZero() && peer.Observed != p.voted {
 			p.disputed = p.x.Now()
 		}
 		p.noteWitness(peer)
 	}
-	if !peer.Observed.IsZero() && peer.Observed == p.candidate() {
-		p.echoed = sighting{peer.Observed, p.x.Now()}
+	if p.isCandidate(peer.Observed) {
+		p.echoed[familyOf(peer.Observed)] = sighting{peer.Observed, p.x.Now()}
 	}
-	// Peers still reply, so an address at which none has for so long is gone.
-	for family, at := range p.boundAt {
-		if !p.stands(at) {
-			p.bound[family] = prefix.Host{}
-		}
-	}
+	p.forgetLocals()
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// A router may give the node's packets one outside port, and forward another. A packet does not say at
-// which it came in, and anybody can name either. So the node has peers of its own choice ping its
+// A router may give the node's packets one outside port, and forward another. Anybody who comes in
+// at one can name the other. So the node has peers of its own choice ping its
 // guess, one at a time, and counts who comes. Until then it neither announces the guess nor signs for it.
 
 const (
@@ -40,7 +40,7 @@ type guessing struct {
 
 // guess returns where a router may forward the socket's port, if it gives the node's own packets another.
 func (a *address) guess() prefix.Host {
-	if a.voted.IsZero() || a.port == 0 || a.voted.Port == a.port || !a.advertised.IsZero() || !a.mapped.IsZero() {
+	if a.voted.IsZero() || a.port == 0 || a.voted.Port == a.port || a.isTold() || !a.mapped.IsZero() {
 		return prefix.Host{}
 	}
 	return withPort(a.voted, a.port)
@@ -83,8 +83,8 @@ func (p *Presence) NotePing(from prefix.Host, flags wire.Flags) {
 func (p *Presence) scoreGuess(points int) {
 	p.awaited, p.lead = prefix.Host{}, min(max(p.lead+points, 0), sureLead)
 	if forwarded := p.lead == sureLead || p.forwarded && p.lead > 0; forwarded != p.forwarded {
-		// Strangers and claims so far may have been for the other port.
-		p.forwarded, p.doors[ipv4], p.claimed = forwarded, door{entered: longAgo}, p.x.Now()
+		// Claims so far may have been for the other port.
+		p.forwarded, p.claimed = forwarded, p.x.Now()
 		p.leaving = p.x.Now() + leaveTime
 		p.Renew()
 	}

@@ -152,6 +152,7 @@ func (l *line) visit(peer, subject prefix.Host) {
 	if !l.passes(peer, subject) {
 		return
 	}
+	l.NoteArrival(peer, subject, l.localAddress())
 	l.NoteCaller(peer)
 	l.NotePing(peer, 0)
 	if l.PingFlags()&wire.Announce != 0 {
@@ -180,12 +181,17 @@ func (l *line) obey(p push) {
 	}
 }
 
-func (l *line) challenge(peer, target prefix.Host) {
-	var local prefix.Host
+// localAddress returns that at which packets arrive, or zero for one behind a NAT.
+func (l *line) localAddress() prefix.Host {
 	if l.direct {
-		local = l.outside
+		return l.outside
 	}
-	if l.passes(peer, target) && l.Owns(target, local) {
+	return none
+}
+
+func (l *line) challenge(peer, target prefix.Host) {
+	if l.passes(peer, target) && l.Owns(target, l.localAddress()) {
+		l.NoteArrival(peer, target, l.localAddress())
 		l.NoteCaller(peer)
 		l.NoteChallenge(target)
 		l.sampled[target] = l.now

@@ -66,6 +66,7 @@ type Presence struct {
 	standing
 	address
 	trial
+	doors
 	canvass    canvass
 	contacts   contacts
 	introducer introducer
@@ -86,6 +87,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		seated:     never,
 		address:    newAddress(now, config),
 		trial:      newTrial(now),
+		doors:      newDoors(),
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config.Knock),
 	}

@@ -43,25 +43,14 @@ const (
 type trial struct {
 	// remembered is the number of prefixes in the memory.
 	remembered int
-	// doors are the addresses that packets leave by, one for each family.
-	doors [families]door
-	// echoed is the last reply to say that a packet came from the candidate,
+	// echoed is, for each family, the last reply to say that a packet came from the candidate,
 	// and visited the last challenge to name it.
-	echoed, visited sighting
+	echoed, visited [families]sighting
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration
 	// asking paces the node's requests for help.
 	asking limit.Bucket
-}
-
-// door records the strangers that have come in by an address that packets leave by.
-// It outlasts a change of that address, as a router's forwarded ports do.
-type door struct {
-	// entered is when the last one came, or longAgo.
-	entered time.Duration
-	// knocked says that peers knock, so that silence means something in a small network too.
-	knocked bool
 }
 
 // sighting is a time at which a peer has named an address of the node.
@@ -81,7 +70,6 @@ func (s sighting) of(h prefix.Host) time.Duration {
 func newTrial(now time.Duration) trial {
 	return trial{
 		began:  now,
-		doors:  [families]door{{entered: longAgo}, {entered: longAgo}},
 		asking: limit.NewBucket(now, eagerRate, eagerBurst),
 	}
 }
@@ -91,18 +79,18 @@ func (p *Presence) stands(confirmed time.Duration) bool {
 	return p.x.Now() < confirmed+restTime+trialTime
 }
 
-// trialEnds returns the time by which an address must be confirmed again.
-func (p *Presence) trialEnds(confirmed time.Duration) time.Duration {
-	return max(p.renewed, confirmed+restTime) + trialTime
+// trialEnds returns the time by which an address must be confirmed, given when its trial is due.
+func (p *Presence) trialEnds(due time.Duration) time.Duration {
+	return max(p.renewed, due) + trialTime
 }
 
 // mayAsk reports whether to ask one more peer for a confirmation, and counts that.
-func (p *Presence) mayAsk(confirmed time.Duration) bool {
+func (p *Presence) mayAsk(due time.Duration) bool {
 	now := p.x.Now()
-	if now < confirmed+restTime {
+	if now < due {
 		return false
 	}
-	if now >= p.trialEnds(confirmed) && p.x.Random.IntN(idleOdds) > 0 {
+	if now >= p.trialEnds(due) && p.x.Random.IntN(idleOdds) > 0 {
 		return false
 	}
 	return p.asking.Take(now)
@@ -111,7 +99,7 @@ func (p *Presence) mayAsk(confirmed time.Duration) bool {
 // isExempt reports whether an address that packets leave by stays open without strangers:
 // the network is too small to have any, and there is other reason to trust it.
 func (p *Presence) isExempt(h prefix.Host) bool {
-	door := &p.doors[familyOf(h)]
+	door := p.door(h)
 	// Where peers knock, an old visit is no reason: they would have come again.
 	provedOnce := door.entered != longAgo && !door.knocked
 	return p.remembered < smallNetwork && (p.isVouched(h) || provedOnce)
@@ -125,46 +113,46 @@ func (p *Presence) isEarly(came time.Duration) bool {
 
 // hasHadStranger reports whether one has surely come in by an address that packets leave by.
 func (p *Presence) hasHadStranger(h prefix.Host) bool {
-	entered := p.doors[familyOf(h)].entered
+	entered := p.door(h).entered
 	return entered != longAgo && !p.isEarly(entered)
 }
 
 // isOpen reports whether to announce an address that packets leave by. Only one that is
 // vouched for, or has worked before, has the benefit of the doubt during a trial.
 func (p *Presence) isOpen(h prefix.Host) bool {
-	entered := p.doors[familyOf(h)].entered
-	trusted := entered != longAgo || p.isVouched(h)
-	return trusted && p.x.Now() < p.trialEnds(entered) || p.isExempt(h)
+	door := p.door(h)
+	trusted := door.entered != longAgo || p.isVouched(h)
+	return trusted && p.x.Now() < p.trialEnds(door.due) || p.isExempt(h)
 }
 
-// leavesElsewhere reports whether the node's packets do not leave by its candidate.
-func (p *Presence) leavesElsewhere() bool {
-	candidate := p.candidate()
-	return p.Rewritten() || !candidate.IsZero() && !p.stands(p.echoed.of(candidate))
+// leavesElsewhere reports whether the node's packets of a family do not leave by its candidate.
+func (p *Presence) leavesElsewhere(family int) bool {
+	candidate := p.candidateIn(family)
+	return family == ipv4 && p.Rewritten() || !candidate.IsZero() && !p.stands(p.echoed[family].of(candidate))
 }
 
 // wantsStranger reports whether to ask a peer to have the node pinged where it sees it.
 func (p *Presence) wantsStranger(peer exchange.Contact) bool {
-	undecided := p.advertised.IsZero() && !p.hasVoted()
-	entered := p.doors[familyOf(peer.Observed)].entered
-	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) && entered != longAgo {
+	undecided := !p.isTold() && !p.hasVoted()
+	door := p.door(peer.Observed)
+	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) && door.entered != longAgo {
 		return false
 	}
-	// A ping does not say at which outside port it came in, so none is sent for while another port is claimed.
-	if claim := p.claim(peer); claim != p.candidate() && claim != peer.Observed {
+	// While another port is claimed, the reply to any ping announces the node, so none is sent for.
+	if claim := p.claim(peer); !claim.IsZero() && !p.isCandidate(claim) && claim != peer.Observed {
 		return false
 	}
 	// To a node without a NAT they mostly come unasked, so it waits for half of the trial.
-	if peer.Direct && p.x.Now() < p.trialEnds(entered)-trialTime/2 {
+	if peer.Direct && p.x.Now() < p.trialEnds(door.due)-trialTime/2 {
 		return false
 	}
-	return p.mayAsk(entered)
+	return p.mayAsk(door.due)
 }
 
 // SparesStrangers reports whether the node should call nobody but its seeds for now. The peers of a node that
 // can't knock seldom can. In a tiny network it has soon called them all, and none is left to be its stranger.
 func (p *Presence) SparesStrangers(required float64) bool {
-	needsOne := p.advertised.IsZero() && p.bound == [families]prefix.Host{} && p.doors[ipv4].entered == longAgo
+	needsOne := !p.isTold() && len(p.locals) == 0 && p.enteredRouter() == longAgo
 	return needsOne && p.introducer.knock == nil && required < tinyNetwork && p.x.Now() < p.began+spareTime
 }
 
@@ -173,13 +161,13 @@ func (p *Presence) SparesStrangers(required float64) bool {
 func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 	candidate := p.claim(peer)
 	switch {
-	case candidate.IsZero() || candidate == peer.Observed || candidate.Family() != peer.Host.Family():
+	case candidate.IsZero() || candidate == peer.Observed:
 		return false
-	case p.advertised.IsZero() && !sameIP(candidate, peer.Observed):
+	case !p.isTold() && !sameIP(candidate, peer.Observed):
 		// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
 		return false
-	case p.leavesElsewhere() || candidate != p.candidate():
-		return wanted || p.mayAsk(p.visited.of(candidate))
+	case p.leavesElsewhere(familyOf(candidate)) || !p.isCandidate(candidate):
+		return wanted || p.mayAsk(p.visitDue(candidate))
 	}
 	return wanted && p.isOpen(candidate)
 }
@@ -193,45 +181,45 @@ func (p *Presence) NoteCall(h prefix.Host) {
 	}
 }
 
-// NoteCaller notes the source of a request that the node replies to.
-func (p *Presence) NoteCaller(from prefix.Host) {
+// classify reports whether a caller is a stranger, or a contact that knocks.
+func (p *Presence) classify(from prefix.Host) (stranger, knock bool) {
 	now := p.x.Now()
-	stranger := !p.contacts.has(now, from.AnyPort())
-	knock := !stranger && p.remembered < tinyNetwork && !p.contacts.has(now, from)
-	contact := !stranger && !knock
-	if contact || p.isEarly(now) {
-		// The reply keeps the hole open. Other strangers are not recorded, or a flood would fill the filters.
+	stranger = !p.contacts.has(now, from.AnyPort())
+	return stranger, !stranger && p.remembered < tinyNetwork && !p.contacts.has(now, from)
+}
+
+// NoteCaller notes the source of a request that the node replies to, since the reply keeps a
+// contact's hole open. Strangers are not recorded, or a flood would fill the filters.
+func (p *Presence) NoteCaller(from prefix.Host) {
+	if stranger, knock := p.classify(from); !stranger && !knock || p.isEarly(p.x.Now()) {
 		p.NoteCall(from)
 	}
-	if contact {
-		return
-	}
-	door := &p.doors[familyOf(from)]
-	if source := p.source(from.Family()); !source.IsZero() && !p.isOpen(source) {
-		p.Renew()
-	}
-	door.entered = now
-	door.knocked = door.knocked || knock
 }
 
 // NoteChallenge notes the address that a challenge names.
 func (p *Presence) NoteChallenge(target prefix.Host) {
-	if target != p.candidate() {
+	if !p.isCandidate(target) {
 		return
 	}
-	if p.x.Now() >= p.trialEnds(p.visited.of(target)) && p.leavesElsewhere() {
+	family := familyOf(target)
+	if p.x.Now() >= p.trialEnds(p.visitDue(target)) && p.leavesElsewhere(family) {
 		p.Renew()
 	}
-	p.visited = sighting{target, p.x.Now()}
+	p.visited[family] = sighting{target, p.x.Now()}
+}
+
+// visitDue returns when a candidate that packets do not leave by next goes on trial.
+func (p *Presence) visitDue(h prefix.Host) time.Duration {
+	return p.visited[familyOf(h)].of(h) + restTime
 }
 
 // source returns the address by which the node's packets of a family leave, or zero.
-func (p *Presence) source(family prefix.Family) prefix.Host {
-	if family == prefix.IPv6 {
-		return p.bound[ipv6]
+func (p *Presence) source(family int) prefix.Host {
+	if family == ipv6 {
+		return p.bound(ipv6)
 	}
 	if p.Rewritten() {
 		return prefix.Host{}
 	}
-	return cmp.Or(p.voted, p.bound[ipv4])
+	return cmp.Or(p.voted, p.bound(ipv4))
 }

@@ -71,7 +71,7 @@ func TestKnockProvesNothingInALargeNetwork(t *testing.T) {
 	l := newLine(t, tinyNetwork, none)
 	l.run(5 * time.Minute)
 	holder, _ := l.RandomHolder()
-	l.NoteCaller(withPort(holder.Host, 1))
+	l.NoteArrival(withPort(holder.Host, 1), home, none)
 	l.wantVerdict(home, Unreachable)
 }
 
@@ -247,7 +247,7 @@ func TestStrangerOfOneFamilyDoesNotOpenTheOther(t *testing.T) {
 	l := newLine(t, 12_000, none)
 	l.run(promised)
 	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
-	l.NoteCaller(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port})
+	l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, own6, own6)
 	l.run(trialTime)
 	l.wantUnannounced()
 	l.wantVerdict(own6, Reachable)

@@ -26,43 +26,52 @@ func (r Reachability) String() string { return [...]string{"unknown", "reachable
 // and what its trial has shown. An advertised address is the one that is judged,
 // even if the node is sampled at another.
 func (p *Presence) Verdict() (prefix.Host, Reachability) {
-	address, verdict := p.judgeCandidate()
-	if verdict == Reachable || !p.advertised.IsZero() {
+	address, verdict := p.judgeCandidate(ipv4)
+	if verdict == Reachable {
 		return address, verdict
 	}
-	for _, bound := range p.bound {
-		if !bound.IsZero() && (address.IsZero() || p.judgeSource(bound) == Reachable) {
-			return bound, p.judgeSource(bound)
+	if p.isTold() {
+		if second, itsVerdict := p.judgeCandidate(ipv6); address.IsZero() || itsVerdict == Reachable {
+			return second, itsVerdict
 		}
+		return address, verdict
+	}
+	for _, l := range p.locals {
+		if p.judgeSource(l.host) == Reachable {
+			return l.host, Reachable
+		}
+	}
+	if bound := cmp.Or(p.bound(ipv4), p.bound(ipv6)); address.IsZero() && !bound.IsZero() {
+		return bound, p.judgeSource(bound)
 	}
 	return address, verdict
 }
 
-// Unreached reports whether the candidate has failed its trial.
+// Unreached reports whether the IPv4 candidate has failed its trial.
 func (p *Presence) Unreached() bool {
-	_, verdict := p.judgeCandidate()
+	_, verdict := p.judgeCandidate(ipv4)
 	return verdict == Unreachable
 }
 
-func (p *Presence) judgeCandidate() (prefix.Host, Reachability) {
-	candidate := p.candidate()
+func (p *Presence) judgeCandidate(family int) (prefix.Host, Reachability) {
+	candidate := p.candidateIn(family)
 	switch {
-	case !p.leavesElsewhere():
+	case !p.leavesElsewhere(family):
 		return candidate, p.judgeSource(candidate)
-	case p.stands(p.visited.of(candidate)):
+	case p.stands(p.visited[family].of(candidate)):
 		return candidate, Reachable
 	}
 	// Neither a router's word nor a guessed port is shown as the node's address.
-	return p.advertised, p.judgeUnconfirmed()
+	return p.advertised[family], p.judgeUnconfirmed()
 }
 
-// judgeSource judges an address that the node's packets leave by. Zero stands for
-// one that the vote has yet to find, which is IPv4.
+// judgeSource judges an address that the node's packets leave by, which is zero until the vote has found it.
 func (p *Presence) judgeSource(h prefix.Host) Reachability {
-	h = cmp.Or(h, prefix.V4(0, 0))
 	verdict := p.judgeUnconfirmed()
 	switch {
-	case !p.isOpen(h):
+	case h.IsZero() && p.stands(p.enteredRouter()):
+		return Unknown
+	case h.IsZero() || !p.isOpen(h):
 		return verdict
 	case p.hasHadStranger(h) || verdict != Unknown && h == p.mapped:
 		return Reachable

@@ -63,7 +63,7 @@ func (p *Presence) count(ballots []prefix.Host, holders int) {
 
 // adopt renews the node, unless the first vote only repeats what it has been announcing.
 func (p *Presence) adopt(winner prefix.Host) {
-	announced := p.isVouched(winner) || !p.advertised.IsZero()
+	announced := p.isVouched(winner) || p.isTold()
 	if !p.voted.IsZero() || !announced {
 		p.Renew()
 	}
@@ -77,7 +77,7 @@ func (p *Presence) collectBallots(ballots []prefix.Host) (_ []prefix.Host, holde
 			continue
 		}
 		if peer.Host.Is4() {
-			ballots = append(ballots, contact.Observed)
+			ballots = append(ballots, p.ballot(contact.Observed))
 		}
 		holders++
 		if holders == mostHolders {
@@ -85,6 +85,14 @@ func (p *Presence) collectBallots(ballots []prefix.Host) (_ []prefix.Host, holde
 		}
 	}
 	return ballots, holders
+}
+
+// ballot counts all the host's own addresses as one, or two uplinks would look like a NAT that scatters its packets.
+func (p *Presence) ballot(observed prefix.Host) prefix.Host {
+	if p.local(observed) != nil {
+		return p.bound(ipv4)
+	}
+	return observed
 }
 
 // elect finds the only address that can have a majority, and reports whether it has enough of the ballots.

@@ -41,13 +41,10 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		return appendHost(b, p.Host)
 	}
 	b = append(b, p.Nonce[:]...)
-	padded := 0
 	switch p.Kind {
-	case Ping:
-		padded = PingSize
 	case Pull:
-		padded = PullSize
-	case Cookie:
+		return append(b, zeros[:start+PullSize-len(b)]...)
+	case Ping, Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
 		b = append(appendHost(b, p.Host), p.Token[:]...)
@@ -67,7 +64,6 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	default:
 		return b
 	}
-	return append(b, zeros[:start+padded-len(b)]...)
 }
 
 // Parse decodes b into p, setting only the fields of the packet's kind. It
@@ -90,7 +86,7 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 	}
 	p.Nonce, body = Nonce(body), body[nonceSize:]
 	switch p.Kind {
-	case Cookie:
+	case Ping, Cookie:
 		p.Host = readHost(body)
 	case Challenge:
 		p.Host, p.Token, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])

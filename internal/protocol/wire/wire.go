@@ -7,7 +7,7 @@
 //
 // and goes on by kind:
 //
-//	Ping       nonce(16) zeros(18)
+//	Ping       nonce(16) target(18)
 //	Cookie     nonce(16) observed(18)
 //	Challenge  nonce(16) target(18) token(16) zeros edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
@@ -137,7 +137,7 @@ type Packet struct {
 	Cookie uint64
 	Nonce  Nonce
 	// Host is the caller's address as observed (Cookie, Answer), the address
-	// being challenged (Challenge), or the subject (Push).
+	// being called (Challenge; Ping, where it may be zero), or the subject (Push).
 	Host prefix.Host
 
 	// Token is a Challenge's second secret, or zero; see ReturnToken.

@@ -54,15 +54,24 @@ func (s *Facts) whyUnreachable() string {
 	port, mapped := s.Port, prefix.From(s.Proposals.Mapping.Outside)
 	switch {
 	case !s.Proposals.Advertised.IsZero():
-		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.Proposals.Advertised, s.seenAt(), port)
+		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.Proposals.Advertised, s.seenAt(), port) + s.neighbour()
 	case !mapped.IsZero() && mapped.Addr() != s.Observed.Addr():
 		return fmt.Sprintf("Others cannot reach this node although the router forwards its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
 	case !mapped.IsZero():
 		return fmt.Sprintf("Others cannot reach this node although the router forwards its port: open UDP port %d in this host's firewall.", port)
 	case s.PortRewritten || !s.Observed.IsZero() && s.Observed.Port != port:
-		return "Others cannot reach this node because a NAT rewrites its port: " + forwardTo(port)
+		return "Others cannot reach this node because a NAT rewrites its port: " + forwardTo(port) + s.neighbour()
 	}
 	return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
+}
+
+// neighbour is a sentence for a node whose packets leave by another port. A router gives
+// an outside port to the first host that sends from it, even if it forwards that port to another.
+func (s *Facts) neighbour() string {
+	if s.Observed.IsZero() || s.Observed.Port == s.Port {
+		return ""
+	}
+	return fmt.Sprintf(" If another node behind the same router listens on port %d too, it takes this one's callers: give it another port.", s.Port)
 }
 
 func forwardTo(port uint16) string {

@@ -9,12 +9,13 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
-func TestAProxyIsBlamedOnlyIfItHidesMostCallers(t *testing.T) {
-	for answered, blamed := range map[uint64]bool{0: true, 50: true, 300: false, 2000: false} {
+func TestAProxyIsBlamedUnlessAStrangerGetsThrough(t *testing.T) {
+	for reachability, blamed := range map[presence.Reachability]bool{presence.Unknown: true, presence.Unreachable: true, presence.Reachable: false} {
 		s := Facts{Rules: new(prefix.Rules)}
-		s.Offered, s.Verified, s.Counters.PrivateCallers, s.Counters.Signatures = true, 20, 100, answered
+		s.Offered, s.Verified, s.Counters.PrivateCallers, s.Counters.Signatures = true, 20, 100, 2000
+		s.Reachability = reachability
 		if got := s.whyUnsampled(); strings.Contains(got, "proxy") != blamed {
-			t.Errorf("with %d public callers answered: %q", answered, got)
+			t.Errorf("%v: %q", reachability, got)
 		}
 	}
 }

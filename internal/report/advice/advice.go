@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/learn"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -72,11 +73,10 @@ func (s *Facts) lacksPrivate() bool {
 	return privateSeed || founder && s.recent().privateCallers > 0
 }
 
-// behindProxy reports whether a node of a public network is called mostly from private addresses. A router
-// with NAT loopback gives its own address to a neighbour's calls, but others then get through too.
+// behindProxy reports whether a node of a public network is called from private addresses, and by no stranger from another.
+// A router with NAT loopback gives its own address to a neighbour's calls, but strangers then get through too.
 func (s *Facts) behindProxy() bool {
-	r := s.recent()
-	return !s.Rules.Private && s.Verified > 0 && r.privateCallers >= max(tellingCount, r.answered)
+	return !s.Rules.Private && s.Verified > 0 && s.Reachability != presence.Reachable && s.recent().privateCallers >= tellingCount
 }
 
 // Pings are small, and pulls and their replies as large as a packet may be.

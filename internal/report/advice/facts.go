@@ -44,14 +44,13 @@ type Counts struct {
 
 // recent counts the events since Earlier, so that advice ends once its cause has.
 type recent struct {
-	privateCallers, answered, duplicateKey, pingsAnswered, pullsAnswered, pullsLost uint64
+	privateCallers, duplicateKey, pingsAnswered, pullsAnswered, pullsLost uint64
 }
 
 func (s *Facts) recent() recent {
 	c, old := &s.Counters, &s.Earlier
 	return recent{
 		privateCallers: c.PrivateCallers - old.PrivateCallers,
-		answered:       c.Signatures - old.Signatures,
 		duplicateKey:   c.DuplicateKey - old.DuplicateKey,
 		pingsAnswered:  c.PingsAnswered - old.PingsAnswered,
 		pullsAnswered:  c.PullsAnswered - old.PullsAnswered,

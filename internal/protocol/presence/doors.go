@@ -1,0 +1,134 @@
+package presence
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// A node can have several addresses, of which only some are open: a router may forward one port and send from
+// another, and a host may have two uplinks, or a temporary IPv6 address. A packet does not show at which it
+// came in, so every ping and challenge names its target, and a stranger counts only for that.
+
+const (
+	// mostLocals is more addresses than a host sends from.
+	mostLocals = 8
+	// A local address has been replaced once peers have seen only others of its family for replacedAfter.
+	replacedAfter = 20 * time.Second
+)
+
+// door records the strangers that have come in by an address.
+type door struct {
+	// entered is when the last one came, or longAgo.
+	entered time.Duration
+	// due is when the address next goes on trial, or longAgo if it waits for a renewal.
+	due time.Duration
+	// knocked says that peers knock, so that silence means something in a small network too.
+	knocked bool
+}
+
+// local is an address of the host itself at which peers see the node, with no NAT between.
+type local struct {
+	sighting
+	door
+}
+
+// doors holds a door for each of the node's addresses.
+type doors struct {
+	// locals has the oldest first.
+	locals []local
+	// A router's doors outlast a change of its IP address, as its forwarded ports do.
+	// So each family has one for the socket's port, and one for any other.
+	ownPort, otherPort [families]door
+}
+
+func newDoors() doors {
+	shut := [families]door{{entered: longAgo, due: longAgo}, {entered: longAgo, due: longAgo}}
+	return doors{ownPort: shut, otherPort: shut}
+}
+
+func (p *Presence) door(h prefix.Host) *door {
+	switch l := p.local(h); {
+	case l != nil:
+		return &l.door
+	case h.Port == p.port:
+		return &p.ownPort[familyOf(h)]
+	}
+	return &p.otherPort[familyOf(h)]
+}
+
+// enteredRouter returns when a stranger last came in through an IPv4 router, or longAgo.
+func (d *doors) enteredRouter() time.Duration {
+	return max(d.ownPort[ipv4].entered, d.otherPort[ipv4].entered)
+}
+
+func (d *doors) local(h prefix.Host) *local {
+	for i := range d.locals {
+		if d.locals[i].host == h {
+			return &d.locals[i]
+		}
+	}
+	return nil
+}
+
+// bound returns a family's oldest local address, so that a host with two does not waver between them, or zero.
+func (d *doors) bound(family int) prefix.Host {
+	for _, l := range d.locals {
+		if familyOf(l.host) == family {
+			return l.host
+		}
+	}
+	return prefix.Host{}
+}
+
+// noteLocal notes that a peer has named the local address at which its packet arrived.
+func (p *Presence) noteLocal(h prefix.Host) {
+	now := p.x.Now()
+	p.locals = slices.DeleteFunc(p.locals, func(l local) bool {
+		return l.host != h && l.host.Family() == h.Family() && now-l.at >= replacedAfter
+	})
+	if l := p.local(h); l != nil {
+		l.at = now
+	} else if len(p.locals) < mostLocals {
+		// The address of the first reply has been on trial since the start. A later one gets a trial of its own.
+		due := longAgo
+		if p.answered {
+			due = now
+		}
+		p.locals = append(p.locals, local{sighting{h, now}, door{entered: longAgo, due: due}})
+	}
+}
+
+// forgetLocals is for when a peer has replied. An address at which none has for long is then gone.
+func (p *Presence) forgetLocals() {
+	p.locals = slices.DeleteFunc(p.locals, func(l local) bool { return !p.stands(l.at) })
+}
+
+// NoteArrival notes a ping or a challenge, before the node replies. It names a target, and arrived at a local address.
+func (p *Presence) NoteArrival(from, target, local prefix.Host) {
+	if target == local && p.x.Rules.Admits(local) && p.x.Rules.Counts(local) {
+		p.noteLocal(local)
+	}
+	stranger, knock := p.classify(from)
+	switch {
+	case !stranger && !knock:
+	case !target.IsZero():
+		p.enter(target, knock)
+	case p.local(local) != nil:
+		p.enter(local, knock)
+	default:
+		// The ping of an earlier release names nothing, and may have come by either of the router's doors.
+		p.enter(withPort(from, p.port), knock)
+		p.enter(withPort(from, p.port+1), knock)
+	}
+}
+
+// enter lets a stranger in. If that opens the address that packets leave by, the node announces itself anew.
+func (p *Presence) enter(target prefix.Host, knock bool) {
+	now, d := p.x.Now(), p.door(target)
+	if source := p.source(familyOf(target)); !source.IsZero() && p.door(source) == d && !p.isOpen(source) {
+		p.Renew()
+	}
+	*d = door{entered: now, due: now + restTime, knocked: d.knocked || knock}
+}

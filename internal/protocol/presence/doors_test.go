@@ -1,0 +1,38 @@
+package presence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+func TestStrangerAtOneLocalAddressDoesNotOpenAnother(t *testing.T) {
+	l, temporary := newLine(t, 12_000, none), exchange.Contact{Host: peer6, Observed: own6, Direct: true}
+	temporary.Observed.Lo++
+	l.run(10 * time.Minute)
+	for age := time.Duration(0); age < 5*time.Minute; age += time.Second {
+		l.Greet(temporary, false)
+		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
+		l.wantVerdict(own6, Reachable)
+		if announced := l.PullFlags(temporary) == wire.Announce; announced != (age < trialTime) {
+			t.Fatalf("%v after the closed address came, it is announced: %v", age, announced)
+		}
+		l.run(time.Second)
+	}
+}
+
+func TestPingOfAnEarlierReleaseOpensTheAddressThatPacketsLeaveBy(t *testing.T) {
+	for _, direct := range []bool{false, true} {
+		for _, outside := range []prefix.Host{home, withPort(home, 41_000)} {
+			l := newLine(t, 12_000, none)
+			l.outside, l.direct = outside, direct
+			l.run(promised)
+			l.wantVerdict(outside, Unreachable)
+			l.NoteArrival(other, none, l.localAddress())
+			l.wantVerdict(outside, Reachable)
+		}
+	}
+}

@@ -26,6 +26,8 @@ const hungAfter = 5 * time.Second
 // round is also dropped if one of its peers has expired, or if the reader comes
 // so late that the next is due. The source is told of each round that is dropped, also of
 // those still held when the loop ends, so the rounds that a slow reader does get are independent too.
+// A reader's first stall in a minute also spoils the rounds that were drawn before it: they say
+// TooSoon, and are dropped if it has missed over three.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -34,7 +36,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
+		h := &held{count: request.Count, interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -70,6 +72,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 // held keeps the events of a stream that have not been yielded.
 type held struct {
+	count    int
 	interval time.Duration
 	changed  chan struct{}
 	dropped  missed.Rounds
@@ -77,7 +80,10 @@ type held struct {
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
 	refusal Event
-	rounds  []Event
+	rounds  []heldRound
+	// missedAt is when the reader last missed a round, and owed the part of a miss that has yet to be reported.
+	missedAt time.Time
+	owed     float64
 	// busySince is when the loop was given its last event, or zero while it waits.
 	busySince time.Time
 	// back, unless it is nil, is closed when it next does. The stream has not been read since restingSince.
@@ -93,8 +99,10 @@ func (h *held) add(event Event) {
 			h.dropWhile(func() bool { return true })
 			return
 		}
-		h.rounds = append(h.rounds, event)
-		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld || h.missed(time.Now()) })
+		now := time.Now()
+		h.rounds = append(h.rounds, heldRound{Event: event, wary: h.wary(now)})
+		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
+		h.dropMissed(now)
 	})
 }
 
@@ -113,7 +121,7 @@ func (h *held) missed(now time.Time) bool {
 	}
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(now) || !now.Before(oldest.DueAt.Add(h.interval))
-	return overtaken || len(oldest.Peers) == 0 || oldest.Expired(now)
+	return overtaken || h.tooEarly(oldest) || len(oldest.Peers) == 0 || oldest.Expired(now)
 }
 
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
@@ -184,12 +192,13 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 		event, h.refusal, h.busySince = h.refusal, Event{}, now
 		return event, 0, nil
 	}
-	if h.dropWhile(func() bool { return h.missed(now) }); len(h.rounds) == 0 {
+	if h.dropMissed(now); len(h.rounds) == 0 {
 		return Event{}, MaxInterval, nil
 	}
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now
+	event, h.rounds, h.busySince = h.rounds[0].Event, h.rounds[1:], now
+	h.prolongRests(now)
 	return event, 0, nil
 }

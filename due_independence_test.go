@@ -9,8 +9,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // slowReader is busy for so long after one round in every.
@@ -21,6 +19,7 @@ type slowReader struct {
 
 // read returns the peers of so many rounds.
 func (r slowReader) read(t *testing.T, p *puppets, count int) (rounds [][]netip.AddrPort) {
+	began := time.Now()
 	for event, err := range WhenDue(t.Context(), p, StreamRequest{Request: Request{Count: 20}, Ahead: r.ahead}, nil) {
 		if err != nil || event.Refusal != nil {
 			t.Fatal(err, event.Refusal)
@@ -36,6 +35,7 @@ func (r slowReader) read(t *testing.T, p *puppets, count int) (rounds [][]netip.
 			time.Sleep(r.busy)
 		}
 	}
+	t.Logf("it gets %.2f rounds a second, for %d draws", float64(count)/time.Since(began).Seconds(), p.Status().DrawsPerSecond)
 	return rounds
 }
 
@@ -78,10 +78,11 @@ func TestSteadilySlowReaderOfWhenDueSharesNoMorePeersThanIndependentRoundsDo(t *
 	}
 }
 
-func TestReaderOfWhenDueThatOftenStallsForASecondSharesTooManyPeers(t *testing.T) {
+func TestReaderOfWhenDueThatOftenStallsForASecondSharesNoMorePeersThanIndependentRoundsDo(t *testing.T) {
 	amongPuppets(t, 200, func(t *testing.T, p *puppets) {
-		excess := slowReader{2 * time.Second, 1100 * time.Millisecond, 8}.excess(t, p, 6000)
-		knownbug.Shows(t, "whendue-slow-reader", excess > 0.02, "its rounds share %+.1f%%", 100*excess)
+		if (slowReader{2 * time.Second, 1100 * time.Millisecond, 8}).excess(t, p, 6000) > 0.02 {
+			t.Error("that is over 2% more")
+		}
 	})
 }
 
@@ -90,6 +91,7 @@ func TestSlowReaderOfWhenDueMeetsAsManyPeersAsIndependentRoundsDo(t *testing.T) 
 		1000: {
 			{0, 510 * time.Millisecond, 1}, {time.Second, 350 * time.Millisecond, 1}, {MaxAhead, 510 * time.Millisecond, 1},
 			{time.Second, 2 * time.Second, 10}, {2 * time.Second, 2 * time.Second, 10}, {MaxAhead, 2 * time.Second, 20}, {MaxAhead, 6 * time.Second, 15},
+			{MaxAhead, 1100 * time.Millisecond, 250}, // too seldom for WhenDue to stay wary
 		},
 		750: {{2 * time.Second, 2 * time.Second, 10}, {MaxAhead, 2 * time.Second, 20}},
 		400: {{MaxAhead, 510 * time.Millisecond, 1}},

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -125,7 +124,7 @@ func TestPeersWhoMakeACallerGiveUpAreAskedAsOftenAsOthers(t *testing.T) {
 	}
 }
 
-func TestACallerThatGivesUpHalfOfItsPollsMeetsTooFewPeersInTheRest(t *testing.T) {
+func TestACallerThatGivesUpHalfOfItsPollsHasIndependentResults(t *testing.T) {
 	const peers = 1000
 	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
 		var rounds [][]netip.AddrPort
@@ -144,6 +143,8 @@ func TestACallerThatGivesUpHalfOfItsPollsMeetsTooFewPeersInTheRest(t *testing.T)
 			rounds = append(rounds, round)
 		}
 		share := shareMet(rounds, peers)
-		knownbug.Shows(t, "given-up-polls-count", share < 0.98, "its results meet %.3f of the peers of independent ones", share)
+		if t.Logf("its results meet %.3f of the peers of independent ones", share); share < 0.98 {
+			t.Error("that is over 2% fewer")
+		}
 	})
 }

@@ -11,6 +11,8 @@ import socket
 import struct
 import sys
 import time
+import urllib.parse
+import uuid
 from dataclasses import dataclass
 from typing import Any
 
@@ -39,9 +41,13 @@ class Peer:
 class Sampler(http.client.HTTPConnection):
     """A connection to the daemon. Keep it for many rounds; it outlives restarts."""
 
-    def __init__(self, path: str) -> None:
+    def __init__(self, path: str, name: str | None = None) -> None:
         super().__init__("localhost")
         self.path = path
+        # A name of its own saves the daemon three draws in four. An empty one is none.
+        self.name = uuid.uuid4().hex if name is None else urllib.parse.quote(name)
+        # Later rounds are independent only if the daemon hears of those that went unused.
+        self.missed = 0
 
     def connect(self) -> None:
         self.sock = socket.socket(socket.AF_UNIX)
@@ -57,7 +63,7 @@ class Sampler(http.client.HTTPConnection):
                 "POST",
                 f"/peersample.v1.SamplerService/{method}",
                 json.dumps(request).encode(),
-                {"content-type": "application/json"},
+                {"content-type": "application/json", "Peersample-Client": self.name},
             )
             response = self.getresponse()
             reply = json.load(response)
@@ -72,12 +78,14 @@ class Sampler(http.client.HTTPConnection):
     def sample(self, count: int) -> list[Peer]:
         """Return a round, or raise SampleError. Either way, go on calling."""
         asked = now()
+        request = {"count": count, "missed": self.missed}
+        self.missed += 1  # unless this call ends well
         try:
             try:
-                reply = self.call("Sample", {"count": count})
+                reply = self.call("Sample", request)
             except ConnectionError:
                 # The daemon has restarted, or has closed an idle connection.
-                reply = self.call("Sample", {"count": count})
+                reply = self.call("Sample", request)
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise SampleError(f"{self.path}: {error}") from error
         peers = [
@@ -93,6 +101,7 @@ class Sampler(http.client.HTTPConnection):
         # Drop the whole round: what is left of one is not a fair sample.
         if any(peer.deadline <= now() for peer in peers):
             raise SampleError("the round expired before it was read")
+        self.missed = 0
         return peers
 
 
@@ -100,9 +109,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("socket", help="the daemon's --api address, unix:PATH")
     parser.add_argument("count", type=int, nargs="?", default=20)
+    parser.add_argument("--client", default="", help="a name for a script that calls often")
     args = parser.parse_args()
     try:
-        peers = Sampler(args.socket.removeprefix("unix:")).sample(args.count)
+        peers = Sampler(args.socket.removeprefix("unix:"), args.client).sample(args.count)
     except SampleError as error:
         sys.exit(str(error))
     for peer in peers:

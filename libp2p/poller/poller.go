@@ -134,6 +134,8 @@ type Round struct {
 	Number uint64
 	DueAt  time.Time
 	Peers  []Peer
+	// TooSoon is as in a peersample.Round.
+	TooSoon int
 	// Partial marks a round from a node that is cut off; see peersample.Request.
 	Partial bool
 	// Refusal is the sampler's refusal, or why the daemon could not be asked.
@@ -169,7 +171,7 @@ func (p *Poller) Rounds(ctx context.Context) iter.Seq2[Round, error] {
 					yield(Round{}, cmp.Or(context.Cause(ctx), err))
 					return
 				}
-				round := Round{Number: event.Number, DueAt: event.DueAt, Partial: event.Partial, Refusal: cmp.Or(err, event.Refusal)}
+				round := Round{Number: event.Number, DueAt: event.DueAt, TooSoon: event.TooSoon, Partial: event.Partial, Refusal: cmp.Or(err, event.Refusal)}
 				round.Peers = p.pool.lookUp(event.Peers)
 				if !yield(round, nil) {
 					return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -93,7 +94,7 @@ type steady struct{ refusal uint64 }
 func (s steady) Stream(ctx context.Context, request StreamRequest) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		for number := uint64(1); ctx.Err() == nil; number++ {
-			event := Event{Number: number, Round: Round{DueAt: time.Now().Add(request.Ahead), Peers: []Peer{{ExpiresAt: time.Now().Add(time.Minute)}}}}
+			event := Event{Number: number, Round: Round{DueAt: time.Now().Add(request.Ahead), Distinct: 1, Peers: []Peer{{ExpiresAt: time.Now().Add(time.Minute)}}}}
 			if number == s.refusal {
 				event.Peers, event.Refusal = nil, ErrCutOff
 			}
@@ -142,6 +143,28 @@ func TestWhatAStallOrARefusalCostsAReaderOfWhenDue(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRoundsDrawnBeforeAReadersFirstStallSayTooSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tooSoon []uint64
+		for event, err := range WhenDue(t.Context(), steady{}, StreamRequest{Request: Request{Count: 20}, Ahead: 1499 * time.Millisecond}, nil) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if event.TooSoon > 0 {
+				tooSoon = append(tooSoon, event.Number)
+			}
+			if event.Number == 10 || event.Number == 40 {
+				time.Sleep(1100 * time.Millisecond)
+			} else if event.Number > 60 {
+				break
+			}
+		}
+		if want := []uint64{14, 15, 16, 17, 18}; !slices.Equal(tooSoon, want) {
+			t.Errorf("rounds %v say so, want %v", tooSoon, want)
+		}
+	})
 }
 
 func TestReaderOfWhenDueThatKeepsUpOnAverageLosesOnlyTheRoundsThatItMisses(t *testing.T) {

@@ -82,14 +82,14 @@ func TestALoopOverSingleVotesThatEndsAtAResultHasIndependentResults(t *testing.T
 	}
 }
 
-// If the polls behind a result were simply taken back, these would meet 0.77.
+// The first votes come from the nearest peers, so even a loop that never ends meets only 0.97.
 func TestVotersBehindTheResultThatEndsALoopDoNotComeAgainAtOnce(t *testing.T) {
 	const peers = 1000
 	amongPuppets(t, peers, func(t *testing.T, p *puppets) {
 		p.locked(func() { oneInTwentyIsSilent(p) })
 		_, quorums := loopsOverVotes(p, 2, 400, false)
 		share := shareMet(quorums, peers)
-		if t.Logf("its early quorums meet %.3f of the peers of independent ones", share); share < 0.83 {
+		if t.Logf("its early quorums meet %.3f of the peers of independent ones", share); share < 0.95 {
 			t.Fail()
 		}
 	})

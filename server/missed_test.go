@@ -8,7 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
@@ -21,7 +25,7 @@ func (l *ledger) counted(t *testing.T) int {
 	return int(l.given.Load() - l.missed.Load())
 }
 
-// heeding is a user that hears of misses when a node does: with each event, and at the end.
+// heeding is a user that hears of misses when a node does: with each call or event, and at a stream's end.
 type heeding struct {
 	user
 	*ledger
@@ -52,12 +56,51 @@ func heed[Event any](ctx context.Context, l *ledger, events iter.Seq2[Event, err
 	}
 }
 
+func (h heeding) SampleInto(buffer []peersample.Peer, request peersample.Request) (peersample.Round, error) {
+	h.missed.Add(int64(request.Missed))
+	return h.user.SampleInto(buffer, request)
+}
+
+func (h heeding) Poll(ctx context.Context, request peersample.PollRequest) (peersample.PollResult, error) {
+	h.missed.Add(int64(request.Missed))
+	return h.user.Poll(ctx, request)
+}
+
 func (h heeding) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return heed(ctx, h.ledger, h.user.StreamInto(ctx, buffer, request), func(e peersample.Event) bool { return e.Peers != nil })
 }
 
 func (h heeding) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return heed(ctx, h.ledger, h.user.Polls(ctx, schedule), func(e peersample.PollEvent) bool { return e.Votes != nil })
+}
+
+func TestTheMissesThatACallReportsReachTheNodeOnce(t *testing.T) {
+	r, told := newHeedingRig(t)
+	for _, missed := range []int{3, 0} {
+		request := peersample.Request{Count: 20, Missed: missed}
+		_, err := r.client.SampleRound(request)
+		check(t, err)
+		_, err = r.client.Poll(t.Context(), peersample.PollRequest{Request: request})
+		check(t, err)
+	}
+	if got := told.missed.Load(); got != 6 {
+		t.Errorf("the node has heard of %d", got)
+	}
+}
+
+func TestAResultThatExpiresInTheServerIsReportedWithTheNextPoll(t *testing.T) {
+	r, told := newHeedingRig(t)
+	api := r.grpc(t)
+	for _, query := range []string{"be old", ""} {
+		ctx, call := connect.NewClientContext(t.Context())
+		call.RequestHeader().Set(endpoint.ClientHeader, "script")
+		if _, err := api.Poll(ctx, apiconv.EncodePollRequest(asking(20, query))); (err == nil) != (query == "") {
+			t.Fatalf("the query %q gave the error %v", query, err)
+		}
+	}
+	if got := told.missed.Load(); got != 1 {
+		t.Errorf("the node has heard of %d misses", got)
+	}
 }
 
 func TestTheDaemonsNodeHearsOfRoundsThatWhenDueDropsWhileItRuns(t *testing.T) {

@@ -40,6 +40,15 @@ func TestDaemonsVote(t *testing.T) {
 		c.command(asker, "status", "--json").expect(t, 0, `"polls": "2"`, "poll_shed_queries")
 	})
 
+	t.Run("with a name only if the command is given one", func(t *testing.T) {
+		caller := c.nodes[2]
+		for _, command := range []string{"sample", "poll"} {
+			c.command(caller, command, "-n", "5", "--client", "script").expect(t, 0)
+			c.command(caller, command, "-n", "3").expect(t, 0)
+		}
+		c.command(caller, "status").expect(t, 0, ", 6 went to calls without a name")
+	})
+
 	t.Run("by answering each query", func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var answering sync.WaitGroup

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"sync"
 	"time"
 )
@@ -27,7 +28,7 @@ const (
 // without TLS, as gRPC needs. Strangers get one call of HTTP/1.1 on a connection, so the door bounds their calls.
 func serveHTTP(ctx context.Context, handler http.Handler, listener *door, trusted bool, log *slog.Logger, failed chan<- error) (shutDown func()) {
 	server := &http.Server{
-		Handler:   handler,
+		Handler:   logPanics(log, handler),
 		Protocols: new(http.Protocols),
 		// The buffers are the smallest that HTTP/2 allows.
 		HTTP2: &http.HTTP2Config{
@@ -69,4 +70,19 @@ func serveHTTP(ctx context.Context, handler http.Handler, listener *door, truste
 		}
 		serving.Wait()
 	}
+}
+
+// logPanics reports a handler's panic, which net/http would log among the clients' mistakes. It then cuts the call off.
+func logPanics(log *slog.Logger, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				if err, _ := cause.(error); !errors.Is(err, http.ErrAbortHandler) {
+					log.Error("a call has panicked, which is a bug: please report it", "path", r.URL.Path, "panic", cause, "stack", string(debug.Stack()))
+				}
+				panic(http.ErrAbortHandler)
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
 }

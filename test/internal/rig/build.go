@@ -16,7 +16,7 @@ import (
 )
 
 // Releases are the commits whose daemons and disks this one must work with, the latest first.
-var Releases = []string{"b4fec10", "b3da1c1", "db8106c", "a150881"}
+var Releases = []string{"dc743fb", "b4fec10", "b3da1c1", "db8106c", "a150881"}
 
 // root is the repository, seen from the tests' directory.
 const root = ".."
@@ -55,17 +55,34 @@ func Current(t *testing.T) string {
 // Release returns the path of the daemon of one of the Releases.
 func Release(t *testing.T, commit string) string {
 	t.Helper()
+	tree := Source(t, commit)
+	return makeOnce(t, tree+".daemon", func() error { return build(tree, tree+".daemon") })
+}
+
+// Source returns a directory that holds the files of one of the Releases.
+func Source(t *testing.T, commit string) string {
+	t.Helper()
 	if err := command(root, "git", "cat-file", "-e", commit); err != nil {
 		Lacks(t, "a release is built from a full git clone: %v", err)
 	}
-	once, _ := releaseBuilds.LoadOrStore(commit, sync.OnceValues(func() (string, error) { return buildRelease(commit) }))
-	program, err := once.(func() (string, error))()
-	Must(t, err)
-	return program
+	tree := filepath.Join(scratch, commit)
+	return makeOnce(t, tree, func() error {
+		if err := command(root, "git", "archive", "--prefix", commit+"/", "--output", tree+".tar", commit); err != nil {
+			return err
+		}
+		return command(scratch, "tar", "-xf", tree+".tar")
+	})
 }
 
-// releaseBuilds holds, by commit, a function that builds it once.
-var releaseBuilds sync.Map
+// makers holds, by path, a function that makes it once.
+var makers sync.Map
+
+func makeOnce(t *testing.T, path string, maker func() error) string {
+	t.Helper()
+	once, _ := makers.LoadOrStore(path, sync.OnceValue(maker))
+	Must(t, once.(func() error)())
+	return path
+}
 
 var buildCurrent = sync.OnceValues(func() (string, error) {
 	// go test reuses a result until something that the test itself opened changes.
@@ -78,17 +95,6 @@ var buildCurrent = sync.OnceValues(func() (string, error) {
 	program := filepath.Join(scratch, "current")
 	return program, errors.Join(err, build(root, program))
 })
-
-func buildRelease(commit string) (string, error) {
-	tree := filepath.Join(scratch, commit)
-	if err := command(root, "git", "archive", "--prefix", commit+"/", "--output", tree+".tar", commit); err != nil {
-		return "", err
-	}
-	if err := command(scratch, "tar", "-xf", tree+".tar"); err != nil {
-		return "", err
-	}
-	return tree + ".daemon", build(tree, tree+".daemon")
-}
 
 func build(tree, program string) error {
 	return command(tree, "env", "CGO_ENABLED=0", "go", "build", "-trimpath", "-buildvcs=false", "-o", program, "./cmd/peersample")

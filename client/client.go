@@ -63,6 +63,9 @@ type Client struct {
 	// These count the rounds and the results that no caller has had, until the next call reports them.
 	lostRounds, lostResults missed.Rounds
 
+	// The daemon orders the changes of each of these apart.
+	reply, switches, settings revision
+
 	// open ends with Close.
 	open  context.Context
 	close context.CancelFunc
@@ -82,6 +85,7 @@ func New(address string) (*Client, error) {
 	}
 	c := &Client{WallClock: time.Now, at: at, Name: rand.Text()}
 	c.open, c.close = context.WithCancel(context.Background())
+	c.reply, c.switches, c.settings = newRevision(), newRevision(), newRevision()
 	c.connect()
 	return c, nil
 }
@@ -182,13 +186,15 @@ func (c *Client) Census(ctx context.Context) (peersample.Census, error) {
 // clients. After an expiry other than zero the setting becomes the opposite.
 // For an application's lease use SetStandby.
 func (c *Client) SetServing(ctx context.Context, serving bool, expiry time.Duration) error {
-	_, err := call(ctx, c, c.api.SetServing, &pb.SetServingRequest{Serving: &serving, ExpiresIn: optional(expiry)})
+	request := &pb.SetServingRequest{Serving: &serving, ExpiresIn: optional(expiry)}
+	_, err := change(ctx, c, c.switches, c.api.SetServing, request, &request.IfRevision)
 	return err
 }
 
 // SetStandby does what [peersample.Node.SetStandby] does, until the daemon restarts.
 func (c *Client) SetStandby(ctx context.Context, standby bool, expiry time.Duration) error {
-	_, err := call(ctx, c, c.api.SetStandby, &pb.SetStandbyRequest{Standby: &standby, ExpiresIn: optional(expiry)})
+	request := &pb.SetStandbyRequest{Standby: &standby, ExpiresIn: optional(expiry)}
+	_, err := change(ctx, c, c.switches, c.api.SetStandby, request, &request.IfRevision)
 	return err
 }
 
@@ -237,14 +243,15 @@ func (c *Client) untilClosed(ctx context.Context) (context.Context, context.Canc
 func (c *Client) SetMinPrefixes(ctx context.Context, floors peersample.Floors) error {
 	request, err := apiconv.EncodeFloors(floors)
 	if err == nil {
-		_, err = call(ctx, c, c.api.SetMinPrefixes, request)
+		_, err = change(ctx, c, c.settings, c.api.SetMinPrefixes, request, &request.IfRevision)
 	}
 	return err
 }
 
 // ResetReach does what [peersample.Node.ResetReach] does.
 func (c *Client) ResetReach(ctx context.Context) error {
-	_, err := call(ctx, c, c.api.ResetReach, &pb.ResetReachRequest{})
+	request := &pb.ResetReachRequest{}
+	_, err := change(ctx, c, c.settings, c.api.ResetReach, request, &request.IfRevision)
 	return err
 }
 

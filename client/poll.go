@@ -63,7 +63,8 @@ func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duratio
 	if err := (peersample.Answer{Reply: reply}).Validate(); err != nil {
 		return err
 	}
-	_, err := call(ctx, c, c.setReply, &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry)})
+	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry)}
+	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
 	return err
 }
 

@@ -19,6 +19,7 @@ func (c *Client) Publish(ctx context.Context, signed []byte, options peersample.
 	if tidied != nil {
 		signed = tidied
 	}
-	_, err = call(ctx, c, c.api.Publish, &pb.PublishRequest{File: signed, Force: options.Force, DryRun: options.DryRun})
+	request := &pb.PublishRequest{File: signed, Force: options.Force, DryRun: options.DryRun}
+	_, err = change(ctx, c, c.settings, c.api.Publish, request, &request.IfRevision)
 	return err
 }

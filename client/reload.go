@@ -10,6 +10,7 @@ import (
 // changed settings that only a restart applies. If the daemon refuses the files, the
 // error says why, and nothing has changed.
 func (c *Client) Reload(ctx context.Context) (needRestart []string, _ error) {
-	reply, err := call(ctx, c, c.api.Reload, &pb.ReloadRequest{})
+	request := &pb.ReloadRequest{}
+	reply, err := change(ctx, c, c.settings, c.api.Reload, request, &request.IfRevision)
 	return reply.GetNeedRestart(), err
 }

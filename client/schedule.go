@@ -93,7 +93,7 @@ func (s *pollStream) run(ctx context.Context) error {
 	if s.schedule.NextQuery != nil {
 		request.Name, request.Poll.Query = rand.Text(), s.nextQuery()
 	}
-	known := request.GetPoll().GetQuery()
+	known, queryRevision := request.GetPoll().GetQuery(), newRevision()
 	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
 	s.putOff, s.timely = map[uint64]time.Duration{}, false
 	ctx, cancel := c.untilClosed(ctx)
@@ -110,14 +110,11 @@ func (s *pollStream) run(ctx context.Context) error {
 			return nil
 		}
 		// The daemon may not have opened the stream yet. If it has closed it, receive says why.
-		err := c.persist(ctx, func() (_ bool, err error) {
-			_, err = c.setQuery(ctx, &pb.SetQueryRequest{Name: request.GetName(), Query: query})
-			return false, err
-		})
-		if err == nil {
+		set := &pb.SetQueryRequest{Name: request.GetName(), Query: query}
+		if _, err := change(ctx, c, queryRevision, c.setQuery, set, &set.IfRevision); err == nil {
 			known = query
 		} else if connect.CodeOf(err) != connect.CodeNotFound {
-			return c.explain(err)
+			return err
 		}
 		return nil
 	}

@@ -2,62 +2,73 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
-// longestTrip bounds the wait for a hang-up that may be on its way.
-const longestTrip = time.Second
-
-// subject is something that calls change. They do so one at a time, and each only if its caller still waits when
-// its turn has come. So a call that was given up takes effect before whatever its caller does next, or never.
+// subject is something that calls change, one at a time. A call that was given up must take effect before
+// whatever its caller does next, or never.
+//
+// Each change raises the subject's revision. A call that names one is refused unless that is still the
+// present one, so no delay can carry it past a later change. A call that names none is served only if its caller
+// still waits when its turn has come. The kernel knows that at once for a caller on this host, and for no other.
 type subject struct {
-	turn    chan struct{}
-	changes atomic.Uint64
-	// changedBy is the number of the connection that made the last change, or zero. The turn guards it.
-	changedBy uint64
-	// hangUpTime says how long after a call the hang-up of one that was given up may come.
-	hangUpTime func(*conn) time.Duration
+	turn     chan struct{}
+	revision atomic.Uint64
 }
 
-func newSubject(hangUpTime func(*conn) time.Duration) *subject {
-	return &subject{turn: make(chan struct{}, 1), hangUpTime: hangUpTime}
+// newSubject starts at a random revision, so that a call for an earlier run or stream does not fit.
+// That is never zero, and is exact as a number in any language's JSON.
+func newSubject() *subject {
+	s := &subject{turn: make(chan struct{}, 1)}
+	s.revision.Store(1 + rand.Uint64N(1<<52))
+	return s
 }
 
-// roundTrip is for a call that the network may have lost. Its sender's kernel
-// resends that even after a close, and sends the hang-up only once it is acknowledged.
-func roundTrip(c *conn) time.Duration { return min(c.Acknowledge(), longestTrip) }
-
-// subjects are apart, so that a slow disk holds up no vote.
+// subjects are apart, so that a slow disk holds up no vote. Each named stream's query is one too.
 type subjects struct {
-	reply, queries, switches, settings *subject
+	reply, streamNames, switches, settings *subject
 }
 
 func newSubjects() subjects {
-	return subjects{
-		reply: newSubject(roundTrip), switches: newSubject(roundTrip), settings: newSubject(roundTrip),
-		// A query that waited would miss its poll, whose result says what was asked.
-		queries: newSubject(func(*conn) time.Duration { return 0 }),
-	}
+	return subjects{reply: newSubject(), streamNames: newSubject(), switches: newSubject(), settings: newSubject()}
 }
 
-// change runs apply in the call's turn.
-func (s *subject) change(ctx context.Context, apply func() error) error {
-	if err := s.begin(ctx); err != nil {
-		return err
+// change runs apply in the call's turn. It returns the new revision to a call that has named one.
+func (s *subject) change(ctx context.Context, ifRevision *uint64, apply func() error) (*uint64, error) {
+	next, err := s.begin(ctx, ifRevision)
+	if err != nil {
+		return nil, err
 	}
 	defer s.end()
-	return apply()
+	return next, apply()
 }
 
-// begin returns nil once it is the call's turn, which lasts until end.
-func (s *subject) begin(ctx context.Context) error {
-	c := callOf(ctx)
-	heardOut := time.Now().Add(s.hangUpTime(c.conn))
-	for {
+// begin is change for a call that applies the change itself, and then calls end.
+func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, _ error) {
+	if ifRevision == nil && callOf(ctx).conn.remote {
+		return nil, invalid("a change from another host needs ifRevision, or one that was given up could undo a later one: " +
+			"upgrade the Go client, or send 0 and call again with the revision that the refusal names")
+	}
+	if err := s.awaitTurn(ctx); err != nil || ifRevision == nil {
+		return nil, err
+	}
+	if present := s.revision.Load(); present != *ifRevision {
+		<-s.turn
+		return nil, apiconv.EncodeStale(present)
+	}
+	return new(*ifRevision + 1), nil
+}
+
+// awaitTurn returns nil once it is the call's turn, which lasts until end.
+func (s *subject) awaitTurn(ctx context.Context) error {
+	for c := callOf(ctx); ; {
 		// The wait for a client's frames is outside the turn, or that client could hold up the others.
-		before := s.changes.Load()
+		before := s.revision.Load()
 		if err := c.awaitFrames(ctx); err != nil {
 			return err
 		}
@@ -66,14 +77,9 @@ func (s *subject) begin(ctx context.Context) error {
 		case <-ctx.Done():
 			return whyEnded(ctx)
 		}
-		// This call may be older than another connection's change. The wait is inside the turn, or a later call could pass it.
-		if s.changedBy != 0 && s.changedBy != c.conn.number {
-			sleep(ctx, time.Until(heardOut))
-		}
-		unsure := s.changes.Load() != before && c.multiplexed && c.conn.handled.Load() < c.conn.Arrived()
+		unsure := s.revision.Load() != before && c.multiplexed && c.conn.handled.Load() < c.conn.Arrived()
 		err := c.givenUp(ctx)
 		if err == nil && !unsure {
-			s.changedBy = c.conn.number
 			return nil
 		}
 		<-s.turn
@@ -84,7 +90,7 @@ func (s *subject) begin(ctx context.Context) error {
 }
 
 func (s *subject) end() {
-	s.changes.Add(1)
+	s.revision.Add(1)
 	<-s.turn
 }
 

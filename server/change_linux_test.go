@@ -1,13 +1,10 @@
 package server
 
 import (
-	"bufio"
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"net"
-	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +13,6 @@ import (
 	"golang.org/x/net/http2"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // serveAfter is a daemon that was paused while a client made its calls.
@@ -95,111 +91,6 @@ func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 			}
 		}
 	}
-}
-
-// A farCaller's changes wait for its hang-up for as long as a test may take. Another client is near.
-type farCaller struct {
-	*rig
-	t         *testing.T
-	far, near net.Conn
-}
-
-func newFarCaller(t *testing.T) *farCaller {
-	f := &farCaller{t: t}
-	f.rig = serveAfter(t, "tcp", func(dial func() net.Conn) { f.far, f.near = dial(), dial() }, func(s *service) {
-		s.subjects.switches.hangUpTime = func(c *conn) time.Duration {
-			if c.RemoteAddr().String() == f.far.LocalAddr().String() {
-				return time.Hour
-			}
-			return 0
-		}
-	})
-	return f
-}
-
-func (f *farCaller) send(conn net.Conn, serving bool) {
-	write(f.t, conn, rawCall("SetServing", "application/json", fmt.Sprintf(`{"serving":%v}`, serving)))
-}
-
-func (f *farCaller) awaitReply(conn net.Conn, patience time.Duration) error {
-	check(f.t, conn.SetReadDeadline(time.Now().Add(patience)))
-	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	if err != nil {
-		return err
-	}
-	return reply.Body.Close()
-}
-
-func (f *farCaller) set(conn net.Conn, serving bool) {
-	f.send(conn, serving)
-	check(f.t, f.awaitReply(conn, time.Minute))
-}
-
-// startWaiting has the far caller offer the node, after the near one has withdrawn it.
-func (f *farCaller) startWaiting() {
-	f.set(f.near, false)
-	f.send(f.far, true)
-	await(f.t, "the call waits", func() bool { return len(f.subjects.switches.turn) > 0 })
-}
-
-func (f *farCaller) wantWithdrawn() {
-	f.far.Close()
-	f.near.Close()
-	await(f.t, "all calls have ended", func() bool { open, _ := f.rooms.connections.usage(); return open == 0 })
-	if told := f.fake.told(); told.offered {
-		f.t.Errorf("the node was told %+v", told)
-	}
-}
-
-// The first call's packet is lost, and its sender's kernel repeats it after the close. The close itself follows a round trip later.
-func TestACallThatIsResentAheadOfItsHangUpOverTCPUndoesNothing(t *testing.T) {
-	for _, earlierCalls := range []int{0, 2} {
-		f := newFarCaller(t)
-		for range earlierCalls {
-			f.set(f.far, true) // no other connection has made a change, so these do not wait
-		}
-		f.startWaiting()
-		f.wantWithdrawn()
-	}
-}
-
-// As HTTP/2 does, the daemon writes on the connection between the later call and the one that was resent.
-func TestAResentCallWaitsThoughItsConnectionWasWrittenTo(t *testing.T) {
-	f := newFarCaller(t)
-	f.set(f.near, false)
-	write(t, f.far, rawCall("Status", "application/json", "{}"))
-	check(t, f.awaitReply(f.far, time.Minute))
-	f.send(f.far, true)
-	if f.awaitReply(f.far, 50*time.Millisecond) == nil {
-		t.Error("the call has not waited")
-	}
-	f.wantWithdrawn()
-}
-
-// Were it confirmed first, a hang-up that is lost would let the earlier call undo it.
-func TestNoChangePassesOneThatWaitsForItsHangUp(t *testing.T) {
-	f := newFarCaller(t)
-	f.startWaiting()
-	f.send(f.near, false)
-	if f.awaitReply(f.near, 50*time.Millisecond) == nil {
-		t.Fatal("the later call is confirmed first")
-	}
-	f.far.Close()
-	check(t, f.awaitReply(f.near, time.Minute))
-	f.wantWithdrawn()
-}
-
-// Here the hang-up is held up for longer than a round trip.
-func TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne(t *testing.T) {
-	var lost, later net.Conn
-	r := serveAfter(t, "tcp", func(dial func() net.Conn) { lost, later = dial(), dial() })
-	for _, conn := range []net.Conn{later, lost} {
-		write(t, conn, rawCall("SetServing", "application/json", fmt.Sprintf(`{"serving":%v}`, conn == lost), "Connection: close"))
-		_, err := io.Copy(io.Discard, conn)
-		check(t, err)
-	}
-	told := r.fake.told()
-	knownbug.Shows(t, "resent-call-wins", told.offered, "the node was told %+v", told)
 }
 
 // TCP does not tell such a caller from one that has left.

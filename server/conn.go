@@ -17,8 +17,9 @@ type conn struct {
 	room    *room
 	arrived time.Time
 	opened  time.Time
-	number  uint64
-	closed  atomic.Bool
+	// remote says that the client is on another host.
+	remote bool
+	closed atomic.Bool
 	// late says that the connection waited long at the door, until its first call has seen that.
 	late atomic.Bool
 	// asked says that a request has come whole, up to its body.
@@ -39,8 +40,6 @@ type conn struct {
 }
 
 type connKey struct{}
-
-var connections atomic.Uint64
 
 // Read takes no more from a client until the work that it has caused has begun. HTTP/2 would otherwise pile up
 // calls that no room has yet seen. It would also pile up answers for a client that takes none, so only a few
@@ -105,6 +104,11 @@ func (c *conn) mark(busy int, waitingSince int64) {
 		waitingSince = 0
 	}
 	c.waitingSince.Store(waitingSince)
+}
+
+func isRemote(socket net.Conn) bool {
+	client, overTCP := socket.RemoteAddr().(*net.TCPAddr)
+	return overTCP && !client.IP.IsLoopback() && !client.IP.Equal(socket.LocalAddr().(*net.TCPAddr).IP)
 }
 
 func hostOf(socket net.Conn) string {

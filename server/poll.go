@@ -92,7 +92,7 @@ func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, str
 
 func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
 	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
-	name, query := m.GetName(), new(atomic.Pointer[[]byte])
+	name, query := m.GetName(), &streamQuery{subject: newSubject()}
 	query.Store(new(schedule.Query))
 	if name != "" {
 		schedule.Query = nil // one that is too long is refused at each poll, until SetQuery mends it
@@ -102,9 +102,11 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	}
 	defer s.rooms.streams.leave(&c.guest)
 	if name != "" {
-		if err := s.subjects.queries.change(ctx, func() error { s.queries.Store(name, query); return nil }); err != nil {
+		if err := s.subjects.streamNames.awaitTurn(ctx); err != nil {
 			return err
 		}
+		s.queries.Store(name, query)
+		s.subjects.streamNames.end()
 		defer s.queries.CompareAndDelete(name, query)
 	}
 
@@ -121,21 +123,30 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	return stream.run(s.reserves.with(ctx, c), s.users.of(c.name))
 }
 
+// streamQuery is what a stream's next poll asks.
+type streamQuery struct {
+	atomic.Pointer[[]byte]
+	*subject
+}
+
 func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-	return &pb.SetQueryResponse{}, s.subjects.queries.change(ctx, func() error {
-		query, open := s.queries.Load(m.GetName())
-		if !open {
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
-		}
-		query.(*atomic.Pointer[[]byte]).Store(new(m.GetQuery()))
+	named, _ := s.queries.Load(m.GetName())
+	query, open := named.(*streamQuery)
+	if !open {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
+	}
+	revision, err := query.change(ctx, m.IfRevision, func() error {
+		query.Store(new(m.GetQuery()))
 		return nil
 	})
+	return &pb.SetQueryResponse{Revision: revision}, err
 }
 
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
-	return &pb.SetReplyResponse{}, s.subjects.reply.change(ctx, func() error {
+	revision, err := s.subjects.reply.change(ctx, m.IfRevision, func() error {
 		return failure(ctx, s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()))
 	})
+	return &pb.SetReplyResponse{Revision: revision}, err
 }
 
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {

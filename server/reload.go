@@ -69,13 +69,14 @@ func (r *reloader) addTo(status *pb.StatusResponse) {
 	}
 }
 
-func (s *service) Reload(ctx context.Context, _ *pb.ReloadRequest) (*pb.ReloadResponse, error) {
+func (s *service) Reload(ctx context.Context, request *pb.ReloadRequest) (*pb.ReloadResponse, error) {
 	if s.reloader.calls == nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this node reads no settings files"))
 	}
 	reply := make(chan verdict, 1)
 	// The turn lasts as long as the reload, even if its caller gives up meanwhile.
-	if err := s.subjects.settings.begin(ctx); err != nil {
+	revision, err := s.subjects.settings.begin(ctx, request.IfRevision)
+	if err != nil {
 		return nil, err
 	}
 	select {
@@ -89,7 +90,7 @@ func (s *service) Reload(ctx context.Context, _ *pb.ReloadRequest) (*pb.ReloadRe
 		if v.refusal != "" {
 			return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("not reloaded, so the old settings stay: "+v.refusal))
 		}
-		return &pb.ReloadResponse{NeedRestart: v.needRestart}, nil
+		return &pb.ReloadResponse{NeedRestart: v.needRestart, Revision: revision}, nil
 	case <-ctx.Done():
 		return nil, whyEnded(ctx)
 	}

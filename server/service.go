@@ -43,7 +43,7 @@ type service struct {
 	subjects subjects
 	// idleTimeout is for pipes.
 	idleTimeout time.Duration
-	// queries has an *atomic.Pointer[[]byte] under the name of each named stream of polls.
+	// queries has a *streamQuery under the name of each named stream of polls.
 	queries                     sync.Map
 	droppedRounds, refusedPolls atomic.Uint64
 }
@@ -92,22 +92,24 @@ func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (*pb.Ce
 }
 
 func (s *service) SetServing(ctx context.Context, request *pb.SetServingRequest) (*pb.SetServingResponse, error) {
-	return &pb.SetServingResponse{}, s.flip(ctx, "serving", request.Serving, request.GetExpiresIn(), s.node.SetServing)
+	revision, err := s.flip(ctx, request.IfRevision, "serving", request.Serving, request.GetExpiresIn(), s.node.SetServing)
+	return &pb.SetServingResponse{Revision: revision}, err
 }
 
 func (s *service) SetStandby(ctx context.Context, request *pb.SetStandbyRequest) (*pb.SetStandbyResponse, error) {
-	return &pb.SetStandbyResponse{}, s.flip(ctx, "standby", request.Standby, request.GetExpiresIn(), s.node.SetStandby)
+	revision, err := s.flip(ctx, request.IfRevision, "standby", request.Standby, request.GetExpiresIn(), s.node.SetStandby)
+	return &pb.SetStandbyResponse{Revision: revision}, err
 }
 
 // flip sets a switch of the node, for a time or for good.
-func (s *service) flip(ctx context.Context, name string, on *bool, expiry *durationpb.Duration, set func(bool, time.Duration)) error {
+func (s *service) flip(ctx context.Context, ifRevision *uint64, name string, on *bool, expiry *durationpb.Duration, set func(bool, time.Duration)) (*uint64, error) {
 	switch {
 	case on == nil:
-		return invalid(name + " is required, and must be true or false")
+		return nil, invalid(name + " is required, and must be true or false")
 	case expiry != nil && expiry.AsDuration() <= 0:
-		return invalid("the expiry must be positive; leave it out for none")
+		return nil, invalid("the expiry must be positive; leave it out for none")
 	}
-	return s.subjects.switches.change(ctx, func() error {
+	return s.subjects.switches.change(ctx, ifRevision, func() error {
 		set(*on, expiry.AsDuration())
 		return nil
 	})
@@ -118,22 +120,25 @@ func (s *service) SetMinPrefixes(ctx context.Context, request *pb.SetMinPrefixes
 	if request.GetMinPrefixes() == 0 {
 		return nil, invalid("minPrefixes is required, and must be positive")
 	}
-	return &pb.SetMinPrefixesResponse{}, s.subjects.settings.change(ctx, func() error {
+	revision, err := s.subjects.settings.change(ctx, request.IfRevision, func() error {
 		return failure(ctx, s.node.SetMinPrefixes(apiconv.DecodeFloors(request)))
 	})
+	return &pb.SetMinPrefixesResponse{Revision: revision}, err
 }
 
 func (s *service) Publish(ctx context.Context, request *pb.PublishRequest) (*pb.PublishResponse, error) {
 	options := peersample.PublishOptions{Force: request.GetForce(), DryRun: request.GetDryRun()}
-	return &pb.PublishResponse{}, s.subjects.settings.change(ctx, func() error {
+	revision, err := s.subjects.settings.change(ctx, request.IfRevision, func() error {
 		return failure(ctx, s.node.PublishContext(ctx, request.GetFile(), options))
 	})
+	return &pb.PublishResponse{Revision: revision}, err
 }
 
-func (s *service) ResetReach(ctx context.Context, _ *pb.ResetReachRequest) (*pb.ResetReachResponse, error) {
-	return &pb.ResetReachResponse{}, s.subjects.settings.change(ctx, func() error {
+func (s *service) ResetReach(ctx context.Context, request *pb.ResetReachRequest) (*pb.ResetReachResponse, error) {
+	revision, err := s.subjects.settings.change(ctx, request.IfRevision, func() error {
 		return failure(ctx, s.node.ResetReachContext(ctx))
 	})
+	return &pb.ResetReachResponse{Revision: revision}, err
 }
 
 func invalid(problem string) error {

@@ -1050,7 +1050,9 @@ type SetQueryRequest struct {
 	// That of a StreamPollsRequest.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Up to 1,024 bytes. While it is longer, each poll is refused.
-	Query         []byte `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	Query []byte `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1099,8 +1101,17 @@ func (x *SetQueryRequest) GetQuery() []byte {
 	return nil
 }
 
+func (x *SetQueryRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type SetQueryResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1144,13 @@ func (x *SetQueryResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetQueryResponse.ProtoReflect.Descriptor instead.
 func (*SetQueryResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetQueryResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 // How a call fails in a pipe.
@@ -1202,7 +1220,9 @@ type SetReplyRequest struct {
 	// Up to 1,024 bytes.
 	Reply []byte `protobuf:"bytes,1,opt,name=reply,proto3" json:"reply,omitempty"`
 	// How long it stands. The default is 10 s.
-	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	ExpiresIn *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,8 +1271,17 @@ func (x *SetReplyRequest) GetExpiresIn() *durationpb.Duration {
 	return nil
 }
 
+func (x *SetReplyRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type SetReplyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1285,6 +1314,13 @@ func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetReplyResponse.ProtoReflect.Descriptor instead.
 func (*SetReplyResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetReplyResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 type TakeQueriesRequest struct {
@@ -1920,7 +1956,7 @@ type Polling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An application has set a reply, or takes queries.
 	Answering bool `protobuf:"varint,1,opt,name=answering,proto3" json:"answering,omitempty"`
-	// Most of the peers that the node draws are answering.
+	// The local settings say that the network votes.
 	NetworkVotes bool `protobuf:"varint,2,opt,name=network_votes,json=networkVotes,proto3" json:"network_votes,omitempty"`
 	// As it was set, or since the node is not answering in a network that votes.
 	Standby bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`
@@ -2894,7 +2930,9 @@ type SetServingRequest struct {
 	Serving *bool `protobuf:"varint,1,opt,name=serving,proto3,oneof" json:"serving,omitempty"`
 	// After this long the setting becomes the opposite. Absent means never. For an application's
 	// lease use SetStandby, since a network halts when this one lapses at a fifth of its nodes.
-	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	ExpiresIn *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2943,8 +2981,17 @@ func (x *SetServingRequest) GetExpiresIn() *durationpb.Duration {
 	return nil
 }
 
+func (x *SetServingRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type SetServingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2979,13 +3026,22 @@ func (*SetServingResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
+func (x *SetServingResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
 type SetStandbyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required.
 	Standby *bool `protobuf:"varint,1,opt,name=standby,proto3,oneof" json:"standby,omitempty"`
 	// After this long the setting becomes the opposite. Absent means never. With
 	// standby false it is a lease, which the application renews while it can vote.
-	ExpiresIn     *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	ExpiresIn *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3034,8 +3090,17 @@ func (x *SetStandbyRequest) GetExpiresIn() *durationpb.Duration {
 	return nil
 }
 
+func (x *SetStandbyRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type SetStandbyResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3070,8 +3135,17 @@ func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
+func (x *SetStandbyResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
 type ReloadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,1,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3106,10 +3180,19 @@ func (*ReloadRequest) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
+func (x *ReloadRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type ReloadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The changed settings that only a restart applies.
-	NeedRestart   []string `protobuf:"bytes,1,rep,name=need_restart,json=needRestart,proto3" json:"need_restart,omitempty"`
+	NeedRestart []string `protobuf:"bytes,1,rep,name=need_restart,json=needRestart,proto3" json:"need_restart,omitempty"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3151,6 +3234,13 @@ func (x *ReloadResponse) GetNeedRestart() []string {
 	return nil
 }
 
+func (x *ReloadResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
 // The fewest live prefixes with which the node serves. The usual size stays: see ResetReach.
 type SetMinPrefixesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3159,8 +3249,10 @@ type SetMinPrefixesRequest struct {
 	// These two have no effect.
 	MinPrefixesIpv4 int32 `protobuf:"varint,2,opt,name=min_prefixes_ipv4,json=minPrefixesIpv4,proto3" json:"min_prefixes_ipv4,omitempty"`
 	MinPrefixesIpv6 int32 `protobuf:"varint,3,opt,name=min_prefixes_ipv6,json=minPrefixesIpv6,proto3" json:"min_prefixes_ipv6,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,4,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetMinPrefixesRequest) Reset() {
@@ -3214,8 +3306,17 @@ func (x *SetMinPrefixesRequest) GetMinPrefixesIpv6() int32 {
 	return 0
 }
 
+func (x *SetMinPrefixesRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type SetMinPrefixesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3248,6 +3349,13 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *SetMinPrefixesResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 // The network's file in force.
@@ -3383,7 +3491,9 @@ type PublishRequest struct {
 	// Publish it in spite of a likely mistake.
 	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// Only look for mistakes, and do not count the signatures.
-	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,4,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3439,8 +3549,17 @@ func (x *PublishRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *PublishRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type PublishResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3475,8 +3594,17 @@ func (*PublishResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
+func (x *PublishResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
 type ResetReachRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Orders changes: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,1,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3511,8 +3639,17 @@ func (*ResetReachRequest) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
+func (x *ResetReachRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
 type ResetReachResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change, if the request had one.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3545,6 +3682,13 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
 	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *ResetReachResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
 }
 
 var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
@@ -3627,20 +3771,30 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06result\x18\x02 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06result\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x12/\n" +
 	"\aarrived\x18\x04 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrivedB\a\n" +
-	"\x05event\";\n" +
+	"\x05event\"q\n" +
 	"\x0fSetQueryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05query\x18\x02 \x01(\fR\x05query\"\x12\n" +
-	"\x10SetQueryResponse\"i\n" +
+	"\x05query\x18\x02 \x01(\fR\x05query\x12$\n" +
+	"\vif_revision\x18\x03 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"@\n" +
+	"\x10SetQueryResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"i\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
-	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"a\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"\x97\x01\n" +
 	"\x0fSetReplyRequest\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x128\n" +
 	"\n" +
-	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\"\x12\n" +
-	"\x10SetReplyResponse\"E\n" +
+	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x12$\n" +
+	"\vif_revision\x18\x03 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"@\n" +
+	"\x10SetReplyResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"E\n" +
 	"\x12TakeQueriesRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\"E\n" +
 	"\x13TakeQueriesResponse\x12.\n" +
@@ -3792,29 +3946,49 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05draws\x18\x02 \x01(\x05R\x05draws\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x01(\x01R\bprefixes\x12\x1a\n" +
-	"\bappeared\x18\x04 \x01(\x01R\bappeared\"x\n" +
+	"\bappeared\x18\x04 \x01(\x01R\bappeared\"\xae\x01\n" +
 	"\x11SetServingRequest\x12\x1d\n" +
 	"\aserving\x18\x01 \x01(\bH\x00R\aserving\x88\x01\x01\x128\n" +
 	"\n" +
-	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\n" +
+	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x12$\n" +
+	"\vif_revision\x18\x03 \x01(\x04H\x01R\n" +
+	"ifRevision\x88\x01\x01B\n" +
 	"\n" +
-	"\b_serving\"\x14\n" +
-	"\x12SetServingResponse\"x\n" +
+	"\b_servingB\x0e\n" +
+	"\f_if_revision\"B\n" +
+	"\x12SetServingResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"\xae\x01\n" +
 	"\x11SetStandbyRequest\x12\x1d\n" +
 	"\astandby\x18\x01 \x01(\bH\x00R\astandby\x88\x01\x01\x128\n" +
 	"\n" +
-	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresInB\n" +
+	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x12$\n" +
+	"\vif_revision\x18\x03 \x01(\x04H\x01R\n" +
+	"ifRevision\x88\x01\x01B\n" +
 	"\n" +
-	"\b_standby\"\x14\n" +
-	"\x12SetStandbyResponse\"\x0f\n" +
-	"\rReloadRequest\"3\n" +
+	"\b_standbyB\x0e\n" +
+	"\f_if_revision\"B\n" +
+	"\x12SetStandbyResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"E\n" +
+	"\rReloadRequest\x12$\n" +
+	"\vif_revision\x18\x01 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"a\n" +
 	"\x0eReloadResponse\x12!\n" +
-	"\fneed_restart\x18\x01 \x03(\tR\vneedRestart\"\x92\x01\n" +
+	"\fneed_restart\x18\x01 \x03(\tR\vneedRestart\x12\x1f\n" +
+	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"\xc8\x01\n" +
 	"\x15SetMinPrefixesRequest\x12!\n" +
 	"\fmin_prefixes\x18\x01 \x01(\x05R\vminPrefixes\x12*\n" +
 	"\x11min_prefixes_ipv4\x18\x02 \x01(\x05R\x0fminPrefixesIpv4\x12*\n" +
-	"\x11min_prefixes_ipv6\x18\x03 \x01(\x05R\x0fminPrefixesIpv6\"\x18\n" +
-	"\x16SetMinPrefixesResponse\"\x92\x02\n" +
+	"\x11min_prefixes_ipv6\x18\x03 \x01(\x05R\x0fminPrefixesIpv6\x12$\n" +
+	"\vif_revision\x18\x04 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"F\n" +
+	"\x16SetMinPrefixesResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"\x92\x02\n" +
 	"\vNetworkFile\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\tR\x06digest\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x12\n" +
@@ -3828,14 +4002,24 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x04text\x18\b \x01(\tR\x04text\x12\x1a\n" +
 	"\brotation\x18\t \x01(\rR\brotation\x12\x16\n" +
 	"\x06timers\x18\n" +
-	" \x03(\tR\x06timers\"S\n" +
+	" \x03(\tR\x06timers\"\x89\x01\n" +
 	"\x0ePublishRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\fR\x04file\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x17\n" +
-	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"\x11\n" +
-	"\x0fPublishResponse\"\x13\n" +
-	"\x11ResetReachRequest\"\x14\n" +
-	"\x12ResetReachResponse*\x8d\x01\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12$\n" +
+	"\vif_revision\x18\x04 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"?\n" +
+	"\x0fPublishResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"I\n" +
+	"\x11ResetReachRequest\x12$\n" +
+	"\vif_revision\x18\x01 \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"B\n" +
+	"\x12ResetReachResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision*\x8d\x01\n" +
 	"\rRefusalReason\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
@@ -4026,9 +4210,23 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamPollsResponse_Refusal)(nil),
 		(*StreamPollsResponse_Arrived)(nil),
 	}
+	file_peersample_v1_sampler_proto_msgTypes[11].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[14].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[15].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[28].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[32].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[33].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[34].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[35].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[36].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[37].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[41].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[42].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

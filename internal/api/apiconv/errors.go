@@ -3,6 +3,7 @@ package apiconv
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -81,6 +82,22 @@ func refusalIn(err *connect.Error) *pb.Refusal {
 		}
 	}
 	return nil
+}
+
+// EncodeStale returns the error for a change that names another revision than the present one.
+func EncodeStale(present uint64) error {
+	return connect.NewError(connect.CodeAborted, fmt.Errorf("stale_revision: the change was not made; call again with ifRevision %d", present))
+}
+
+// DecodeStale is the inverse of EncodeStale.
+func DecodeStale(err error) (present uint64, stale bool) {
+	encoded, ok := errors.AsType[*connect.Error](err)
+	if !ok || encoded.Code() != connect.CodeAborted {
+		return 0, false
+	}
+	text := encoded.Message()
+	present, err = strconv.ParseUint(text[strings.LastIndexByte(text, ' ')+1:], 10, 64)
+	return present, err == nil
 }
 
 // EncodeFailure returns the message with which a pipe carries an API error.

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -116,21 +115,6 @@ func (c *Conn) HungUp() bool {
 		}
 	})
 	return err != nil || state.Revents != 0
-}
-
-// Acknowledge has TCP acknowledge what has come at once, and returns how long the other end's kernel may take to answer that.
-func (c *Conn) Acknowledge() (roundTrip time.Duration) {
-	if c.isLocal() {
-		return 0
-	}
-	// The next read or write will find a broken socket.
-	_ = c.raw.Control(func(fd uintptr) {
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1)
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			roundTrip = 2*time.Duration(info.Min_rtt)*time.Microsecond + time.Millisecond // the mean includes delayed acknowledgements
-		}
-	})
-	return roundTrip
 }
 
 // StillReads reports whether the other end is known to be there, even if it has finished sending.

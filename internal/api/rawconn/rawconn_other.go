@@ -4,7 +4,6 @@ package rawconn
 
 import (
 	"net"
-	"time"
 )
 
 // Conn is an ordinary socket here.
@@ -24,9 +23,6 @@ func (*Conn) Queued() int { return 0 }
 
 // HungUp leaves it to the next read to tell.
 func (*Conn) HungUp() bool { return false }
-
-// Acknowledge is of no use where HungUp cannot tell.
-func (*Conn) Acknowledge() time.Duration { return 0 }
 
 // StillReads cannot tell here.
 func (*Conn) StillReads() bool { return false }

@@ -1,0 +1,202 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+)
+
+// elsewhere makes its clients seem to be on another host.
+type elsewhere struct{ net.Listener }
+
+type fromElsewhere struct{ *net.TCPConn }
+
+func (fromElsewhere) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
+
+func (l elsewhere) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return fromElsewhere{conn.(*net.TCPConn)}, nil
+}
+
+func newRemoteRig(t *testing.T) (fake *fakeNode, address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	r := newRig(t)
+	t.Cleanup(r.serve(t.Context(), elsewhere{listener}, slog.New(slog.DiscardHandler), make(chan error, 1)))
+	return r.fake, listener.Addr().String()
+}
+
+// badLink can hold a request up for any time, and loses every hang-up.
+type badLink struct {
+	holdsNext atomic.Bool
+	// held gives a function that delivers the request, and returns once the daemon has replied.
+	held chan func()
+}
+
+func (l *badLink) to(t *testing.T, daemon string) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", daemon); err == nil {
+				context.AfterFunc(t.Context(), func() { near.Close(); far.Close() })
+				go l.carry(near, far)
+			}
+		}
+	}()
+	return "tcp:" + listener.Addr().String()
+}
+
+func (l *badLink) carry(near, far net.Conn) {
+	var delivered atomic.Bool
+	replied := make(chan struct{})
+	go eachPart(far, func(part []byte) {
+		if delivered.Swap(false) {
+			close(replied)
+		}
+		_, _ = near.Write(part) // the client may have left
+	})
+	eachPart(near, func(part []byte) {
+		if l.holdsNext.Swap(false) {
+			released := make(chan struct{})
+			l.held <- func() { delivered.Store(true); close(released); <-replied }
+			<-released
+		}
+		_, _ = far.Write(part) // the caller sees any failure
+	})
+}
+
+func eachPart(from net.Conn, use func([]byte)) {
+	buffer := make([]byte, 64<<10)
+	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+		use(buffer[:n])
+	}
+}
+
+func TestACallThatOutlivesItsHangUpUndoesNoLaterOne(t *testing.T) {
+	for name, set := range map[string]func(context.Context, *client.Client, int) error{
+		"SetReply":   func(ctx context.Context, c *client.Client, n int) error { return c.SetReply(ctx, []byte{byte(n)}, 0) },
+		"SetServing": func(ctx context.Context, c *client.Client, n int) error { return c.SetServing(ctx, n == 2, 0) },
+		"SetStandby": func(ctx context.Context, c *client.Client, n int) error { return c.SetStandby(ctx, n == 2, 0) },
+		"ResetReach": func(ctx context.Context, c *client.Client, _ int) error { return c.ResetReach(ctx) },
+		"SetMinPrefixes": func(ctx context.Context, c *client.Client, n int) error {
+			return c.SetMinPrefixes(ctx, peersample.Floors{All: n})
+		},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, caller restarts: %t", name, restarts), func(t *testing.T) {
+				fake, daemon := newRemoteRig(t)
+				link := &badLink{held: make(chan func())}
+				address := link.to(t, daemon)
+				c := newClient(t, address)
+				check(t, set(t.Context(), c, 1))
+
+				link.holdsNext.Store(true)
+				ctx, giveUp := context.WithCancel(t.Context())
+				ended := make(chan error)
+				go func() { ended <- set(ctx, c, 2) }()
+				deliver := <-link.held
+				if giveUp(); <-ended == nil {
+					t.Fatal("the call that was held up has succeeded")
+				}
+				if restarts {
+					c = newClient(t, address)
+				}
+				check(t, set(t.Context(), c, 3))
+				told, replies := fake.told(), fake.replies.Load()
+				if deliver(); fake.told() != told || fake.replies.Load() != replies {
+					t.Errorf("the node is told %+v after %+v, and %d more replies", fake.told(), told, fake.replies.Load()-replies)
+				}
+			})
+		}
+	}
+}
+
+func TestAChangeFromAnotherHostNeedsTheRevisionAndIsToldIt(t *testing.T) {
+	fake, daemon := newRemoteRig(t)
+	post := func(body, pattern string) string {
+		t.Helper()
+		conn, err := net.Dial("tcp", daemon)
+		check(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, rawCall("ResetReach", "application/json", body, "Connection: close"))
+		check(t, err)
+		reply, err := io.ReadAll(conn)
+		match := regexp.MustCompile("(?s)" + pattern).FindSubmatch(reply)
+		if match == nil {
+			t.Fatalf("%s gets %s, %v", body, reply, err)
+		}
+		return string(match[1])
+	}
+	post(`{}`, ` 400 .*(needs ifRevision)`)
+	first := post(`{"ifRevision":0}`, ` 409 .*"aborted".* (\d+)"`)
+	second := post(`{"ifRevision":`+first+`}`, ` 200 .*"revision": *"(\d+)"`)
+	post(`{"ifRevision":`+first+`}`, ` 409 .* (`+second+`)"`)
+	if resets := fake.told().resets; resets != 1 {
+		t.Errorf("%d changes were made", resets)
+	}
+}
+
+func TestRivalGoClientsEachMakeEveryChangeOnce(t *testing.T) {
+	const clients, callers, calls = 4, 4, 50
+	fake, daemon := newRemoteRig(t)
+	var all sync.WaitGroup
+	for range clients {
+		c := newClient(t, "tcp:"+daemon)
+		for range callers {
+			all.Go(func() {
+				for range calls {
+					if err := c.SetReply(t.Context(), nil, 0); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+	}
+	if all.Wait(); fake.replies.Load() != clients*callers*calls {
+		t.Errorf("%d replies were set", fake.replies.Load())
+	}
+}
+
+func TestEachStreamsQueryHasARevisionOfItsOwn(t *testing.T) {
+	r := newRig(t)
+	api := r.grpc(t)
+	set := func(name string, revision uint64) error {
+		_, err := api.SetQuery(t.Context(), &pb.SetQueryRequest{Name: name, IfRevision: &revision})
+		return err
+	}
+	open := func(name string) (revision uint64) {
+		_, receive := r.openPipe(t, "StreamPolls", strings.ReplaceAll(`{"poll":{"count":1},"name":"?"}`, "?", name))
+		receive()
+		revision, _ = apiconv.DecodeStale(set(name, 0))
+		return revision
+	}
+	blocks, tips := open("blocks"), open("tips")
+	check(t, set("tips", tips))
+	check(t, set("blocks", blocks))
+	if err := set("blocks", blocks); connect.CodeOf(err) != connect.CodeAborted {
+		t.Errorf("a late call gets %v", err)
+	}
+	open("tips")
+	if err := set("tips", tips+1); connect.CodeOf(err) != connect.CodeAborted {
+		t.Errorf("a call for an earlier stream of that name gets %v", err)
+	}
+}

@@ -11,6 +11,7 @@ import (
 // client is the application beside a node. It asks for a round every period.
 type client struct {
 	period, next time.Duration
+	user         core.Client
 }
 
 // serveOnTime answers the requests due up to a time, each as soon as the process
@@ -44,7 +45,7 @@ func (w *worker) serveWaiting(at time.Duration) {
 func (w *worker) serve(at, waited time.Duration) {
 	st := w.station
 	st.reportTraffic()
-	round, err := st.node.Sample(st.boot+at, core.Request{Count: scenario.RoundSize}, w.peers)
+	round, err := st.node.Sample(st.boot+at, core.Request{Count: scenario.RoundSize, Client: &st.client.user}, w.peers)
 	if err != nil {
 		if reason := errors.Unwrap(err); reason != nil {
 			err = reason

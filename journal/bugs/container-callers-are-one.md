@@ -1,6 +1,6 @@
 # In a container the daemon takes two scripts that use curl for one
 
-Open for scripts that use neither the commands nor a name, and mended for the rest. Found by a tester of the clients.
+Fixed by [stated users](../stated-users.md). The sections before "The fix" describe dc743fb. Found by a tester of the clients.
 
 ## How it showed
 
@@ -14,12 +14,16 @@ The kernel gives the number 0 for a process that the daemon can't see, so all of
 
 From Linux 6.9 the daemon tells such processes apart by `SO_PEERPIDFD`, so each has its own share of streams and connections. And the Go client, which the commands use, names its process and what started it in the header `Peersample-Lineage`. The daemon goes by that where it can't see for itself: in a container, over TCP and outside Linux.
 
-## What is left
+## What was left
 
 Two scripts that run `curl` for each round, without `Peersample-Client`, still share a history. The kernel gives no ancestors across namespaces, so they look like one script that calls twice as often. That is the case of [two unnamed pollers](k9-unnamed-pollers.md), with the same failed attempt. Before Linux 6.9 a user's processes still have one share.
 
 A second reader tried the one other source of a parent or a control group, `PIDFD_GET_INFO` on the peer's pidfd. From inside a PID namespace, on Linux 7.3, it fails with `EREMOTE`.
 
-## Test
+## The fix
 
-`TestProcessesOutsideTheDaemonsNamespaceHaveSharesOfTheirOwn`, `TestScriptsThatTheServerCannotSeeAreToldApartByWhatTheySay`, `TestPipesSayWhatStartedTheProcess`. `TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn` shows what is left.
+The daemon no longer asks what started a caller, and `Peersample-Lineage` is gone. Calls without a name [get unused seats](k9-unnamed-pollers.md#the-fix), wherever they come from. Processes are still told apart for their shares of streams and connections, and before Linux 6.9 a user's processes outside the namespace still have one share.
+
+## Tests
+
+`TestCallersThatShareAnAnonymousClientEachHaveIndependentRounds` and `TestProcessesOutsideTheDaemonsNamespaceHaveSharesOfTheirOwn`.

@@ -1,6 +1,6 @@
 # A reader of EachVote that stalls behind the Go client can meet too few peers
 
-Open, and mostly mended. Found by a tester of the clients. It is what [each-vote-stalls-repeat](each-vote-stalls-repeat.md) left behind a daemon.
+Fixed by [stated users](../stated-users.md). The sections before "The fix" describe dc743fb. Found by a tester of the clients. It is what [each-vote-stalls-repeat](each-vote-stalls-repeat.md) left behind a daemon.
 
 ## How it shows
 
@@ -16,14 +16,18 @@ A daemon joins 1,000 nodes, and a reader stalls at the first vote of some polls.
 
 Single votes are not paced, so the daemon hands the result over while the reader stalls. The client drops it as stale and opens a new stream, but the node has counted it as seen. The polls behind it counted too.
 
-## What is mended
+## What was mended
 
 Those behind it are now [taken back](given-up-polls-count.md), since the stream ends at a result.
 
-## What is left
+## What was left
 
 The dropped result still counts. The client could name it in its last frame, as it does for [rounds](whendue-reopened.md), if a schedule remembered the polls that it has shown. That was not built.
 
-## Test
+## The fix
 
-`TestAResultCountsThoughTheGoClientDropsItAfterAStallAtAVote` shows the cause. No test measures the peers behind a daemon.
+The Go client counts every result that it has asked for and not yielded, and reports the count in its next frame or its last. The node needs no memory of which they were.
+
+## Tests
+
+`TestAResultThatTheGoClientDropsAfterAStallAtAVoteDoesNotCount`.

@@ -1,6 +1,6 @@
 # A caller that gives up many polls meets too few peers in the rest
 
-Open for a caller that gives up while it waits, and fixed for one that leaves at a result. It is the cost of the fix of [late-peers-dealt-again](late-peers-dealt-again.md), and was measured with it. A tester of that fix found the case of `EachVote`.
+Fixed by [stated users](../stated-users.md). The sections before "The fix" describe dc743fb. It is the cost of the fix of [late-peers-dealt-again](late-peers-dealt-again.md), and was measured with it. A tester of that fix found the case of `EachVote`.
 
 ## How it shows
 
@@ -20,14 +20,14 @@ The readers of `StreamPolls` used a real daemon, and the rest the simulated cloc
 
 The round that was given up counts as dealt, so the caller goes through the view in fewer of the rounds that it sees.
 
-## What is mended
+## What was mended
 
 Results keep their order. So if a reader leaves at a result, no reply could have made it see those behind, and all of them can be taken back.
 
 - The daemon asked its schedule for the next result before a reader without a pace could hang up. It now gives that reader 10 ms, if another poll is under way and the interval is 80 ms or more.
 - With `EachVote` those polls counted, since their votes may have been used. They are now taken back, however many votes were shown, and their seats rest for a quarter of the view. A late tenth gets 9.6 to 10.5% of such a loop's queries.
 
-## Why the rest stays open
+## Why the rest stayed open
 
 A caller that gives up while it waits would have seen the round if its peers had been quicker. The node can't tell whether it would have left anyway. It has three choices:
 
@@ -44,12 +44,18 @@ So within the node's draws, no rule gives such a caller both independence and re
 - Taking them back only if they are young, or have shown few votes, was not built. An attacker in the poll ahead could then have the rounds that are poor in attackers used up, by replying late.
 - Ending a poll at its context's deadline with the votes so far was not built. It does nothing for a cancellation, and `Timeout` does it already.
 
-## Tests
-
-`TestACallerThatGivesUpHalfOfItsPollsMeetsTooFewPeersInTheRest` shows what is left. For the rest: `TestALoopOverSingleVotesThatEndsAtAResultHasIndependentResults`, `TestVotersBehindTheResultThatEndsALoopDoNotComeAgainAtOnce`, `TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult` and `TestPeersWhoMakeACallerGiveUpAreAskedAsOftenAsOthers`.
-
 ## Cost
 
 A reader without a pace can get an event 10 ms later, and a poll can start that much later. Polls that are missed in a stall of the daemon which begins in those 10 ms are not made up for.
 
 A loop that breaks at a result but also acts on the early quorums of later polls meets their voters again sooner. With a twentieth of the peers silent, and a break at the first or second result, its quorums of 15 meet 0.82 and 0.88. They met 0.86 and 0.90, and 0.97 with no break. With no silent peers they rose from 0.85 to 0.96.
+
+## The fix
+
+The three choices above assumed a fixed number of draws. Now a round that is given up prolongs all of its caller's rests alike, and the node draws the seats that are then lacking. Nothing is taken back, so no seat comes sooner for a late reply.
+
+The caller that cancels every other poll meets 1.001. The loops with `EachVote` meet 0.998 to 1.000, and their early quorums 0.97, as with no break. Giving up half of its polls doubles a caller's draws.
+
+## Tests
+
+`TestACallerThatGivesUpHalfOfItsPollsHasIndependentResults`, `TestALoopOverSingleVotesThatEndsAtAResultHasIndependentResults`, `TestVotersBehindTheResultThatEndsALoopDoNotComeAgainAtOnce`, `TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult` and `TestPeersWhoMakeACallerGiveUpAreAskedAsOftenAsOthers`.

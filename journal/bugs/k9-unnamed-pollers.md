@@ -1,6 +1,6 @@
 # Two unnamed pollers of one process share a dealing history
 
-Open. It was a caveat in the manual.
+Fixed by [stated users](../stated-users.md). The sections before "The fix" describe dc743fb. It was a caveat in the manual.
 
 ## How it shows
 
@@ -41,6 +41,10 @@ A second reader tried to refute that. It holds for a chance order, but two calle
 
 These are of a throwaway form that acted at any rate. The one that was committed gave 0.99 in the first row, and did nothing under 840 prefixes. It was taken out again: beside a caller that takes rounds of 400, successive rounds of 20 shared 14.8 peers, where `TestAnotherClientDoesNotMakeRoundsRepeat` allows 2.
 
-## Test
+## The fix
 
-`TestUnnamedCallersThatLookAlikeHaveUsersOfTheirOwn` shows what is left.
+Calls without a name share no history. Each gets seats that nobody has been dealt, and the draws follow. Two callers in a chance order meet 1.000 and 0.997 of the peers of independent draws, where they met 0.83. That takes 172 draws a second; with a name each they need 40.
+
+## Tests
+
+`TestCallersThatShareAnAnonymousClientEachHaveIndependentRounds`. `TestDaemonsVote` shows that a daemon deals calls without a name so.

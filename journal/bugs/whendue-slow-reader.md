@@ -1,6 +1,6 @@
 # A reader of WhenDue that keeps missing rounds shares too many peers
 
-Open for a reader that often stalls for about a second, and mended for one that is steadily slow. Found by a tester who checked a record of clients' rounds. It is what [slow-whendue-repeats](slow-whendue-repeats.md) left.
+Fixed by [stated users](../stated-users.md). The sections before "The fix" describe dc743fb. Found by a tester who checked a record of clients' rounds. It is what [slow-whendue-repeats](slow-whendue-repeats.md) left.
 
 ## How it shows
 
@@ -22,13 +22,13 @@ These are on a simulated clock among 200 nodes. Chance moves each excess by abou
 
 A round may be 60 samples ahead of its place (`due_places.go`), so that a short stall costs only the rounds that it misses. A reader that keeps missing three rounds in each look-ahead stays at that limit, and meets its peers again after 17 rounds.
 
-## What is mended
+## What was mended
 
 The limit is 40 samples while the reader's last 20 rounds took it over 9/8 of an interval on average. A stall counts as two intervals at most. So a reader that keeps up over any 20 rounds gets the same rounds as before.
 
 Among the daemons, the reader of 400 ms went from 3.9% to -0.6%. The worst of seven readers from 300 to 600 ms now has 1.4%. The worst of 24 simulated slow readers has 2.1%.
 
-## What is left, and what failed
+## What was left, and what failed
 
 A reader that keeps up on average, but often misses three rounds at once, still has the limit of 60.
 
@@ -38,6 +38,10 @@ A limit of 40 for everybody brought the stalling reader with a look-ahead of 1.5
 
 A reader that can't keep up gets up to two fifths fewer rounds, also in some cases that were within the promise. With a daemon of an earlier release it pays that for no gain.
 
+## The fix
+
+For a minute after a miss, `WhenDue` has its peers rest long enough that every round which it holds could be missed (`due_misses.go`). The reader that stalls for 1.1 s at every eighth round, 2 s ahead, shares 0.2% more than chance, not 3.7%, and still gets 2.9 rounds a second. The one that takes 600 ms gets 1.66, not 0.71. They cost 41 and 84 draws a second.
+
 ## Tests
 
-`TestSteadilySlowReaderOfWhenDueSharesNoMorePeersThanIndependentRoundsDo` fails without the lower limit. `TestReaderOfWhenDueThatKeepsUpOnAverageLosesOnlyTheRoundsThatItMisses` fails if everybody has it. `TestReaderOfWhenDueThatOftenStallsForASecondSharesTooManyPeers` shows what is left.
+`TestReaderOfWhenDueThatOftenStallsForASecondSharesNoMorePeersThanIndependentRoundsDo`, `TestSteadilySlowReaderOfWhenDueSharesNoMorePeersThanIndependentRoundsDo` and `TestReaderOfWhenDueThatKeepsUpOnAverageLosesOnlyTheRoundsThatItMisses`.

@@ -115,8 +115,8 @@ type Config struct {
 	// MinReach is the share of its usual live prefixes under which the node
 	// refuses with ErrCutOff. The default is DefaultMinReach.
 	MinReach float64
-	// DrawsPerSecond is how many peers are drawn and verified each second, from
-	// 20 to 40. More draws make rounds more independent, and cost CPU, traffic and
+	// DrawsPerSecond is the fewest peers that are drawn and verified each second, from
+	// 20 to 40. Demand raises the draws by itself, up to 320. They cost CPU, traffic and
 	// router flows in proportion. Values from 5 count as 20, and those up to 80
 	// as 40. The default is DefaultDrawsPerSecond.
 	DrawsPerSecond int

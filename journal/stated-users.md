@@ -1,0 +1,67 @@
+# A user is stated, and a miss is only counted
+
+This is about everything above the core. It supersedes the callers in [api-callers.md](api-callers.md), and all of [unseen-rounds.md](unseen-rounds.md).
+
+## Problem
+
+A verified peer is dealt about four times, so the node must know who has had it, and how many rounds that caller has used since. At dc743fb 1,044 lines inferred both. The daemon went by connections, processes, their parents and their groups. The library guessed which schedule replaced which, and copied histories when it had guessed wrong. Readers named each round that they dropped, so that its peers could be dealt again.
+
+Each rule had come from a bug, and five were still open. *Met* is the peers in 20 rounds in a row, as a share of independent draws, among 1,000 nodes. The promise is 0.98.
+
+| Bug | At dc743fb | Now |
+|---|---|---|
+| [Two unnamed pollers](bugs/k9-unnamed-pollers.md), and [two scripts outside a container](bugs/container-callers-are-one.md) | Met 0.77 to 0.84 | 0.997 to 1.000 |
+| [Half of the polls given up](bugs/given-up-polls-count.md) | Met 0.85 | 1.001 |
+| [`WhenDue`, with a stall at every eighth round](bugs/whendue-slow-reader.md) | 3.7% more shared than by chance | 0.2% |
+| [`EachVote` behind the Go client, with stalls](bugs/each-vote-client-repeats.md) | Met 0.979 | Every dropped result is reported |
+
+The first three could not be mended within 20 draws a second. Once draws follow demand, a doubt can be paid for with draws, and needs no guess.
+
+## Who may have a seat again
+
+These are from a model with 11,000 prefixes. Draws a second are in brackets.
+
+| Caller | Random from 21 s of draws | Any draw rests 5 s | Reuse only within a stream |
+|---|---|---|---|
+| One stream | 0.91 (80) | 1.00 (19) | 1.00 (20) |
+| Calls, half given up | 0.91 (80) | 0.82 (19) | 1.00 (80) |
+| Slow calls beside a stream | 0.93 (80) | 0.87 (24) | 1.00 (40) |
+
+Dealing every draw once needs no users at all. But at 80 draws a second a sample cost a real daemon 94 µs, not 43, and it sent 32 KB a second, not 9.4. Reuse only within a stream would charge that to every loop over `Sample` or `Poll`, which is how most consensus engines ask.
+
+So a seat is reused for any user that is *stated*: a stream, a schedule, or the calls of one method by a `Client`, a `Node` or a name. Anyone else gets unused seats. A mistake now errs toward cost: a name that the daemon has forgotten, or a script that gives none, is still independent.
+
+The commands have no name unless they are given one. With the Go client's random name, each run would be a new user.
+
+## Misses
+
+A round that is known to be lost is reported as a number, and prolongs all of its user's rests alike. No seat comes sooner for it, so a peer [gains nothing by being late](bugs/late-peers-dealt-again.md). To report one too many costs only draws, so every doubtful case is reported: a call that fails on its way, or a round that was asked for when a stream ended.
+
+A paced pipe keeps its frames of 32 bytes for each round, whose content is no longer read. So clients and daemons of the two releases work together.
+
+A poll is a miss if its caller gets no outcome. How many votes were in by then plays no part.
+
+## WhenDue
+
+The first guess was that counting would be enough here too. But `WhenDue` holds up to 12 rounds, which were dealt before the miss was known. These ran on the real node in virtual time, among 1,000 peers.
+
+| Reader: look-ahead, stall | Only counting (c5731559, with the view of 73dbb2b6) | Wary (7ac68cf9) | Its draws a second |
+|---|---|---|---|
+| 1 s, 2 s at every tenth round | 0.987 | 1.001 | 42 |
+| 2 s, 2 s at every tenth | **0.976 to 0.977** | 0.994 to 1.000 | 50 |
+| 3 s, 2 s at every 20th | 0.984 to 0.990 | 1.002 | 44 |
+| 3 s, 1.1 s at every 250th | | 0.993 | 42 |
+
+A range also covers 750 peers. Two exact rules were not built:
+
+- Drop all that is held at each miss. Every short stall would cost a look-ahead, which had taken a stalling reader from 2.9 rounds a second to 2.0 when it was tried in a milder form.
+- Never count a held round as rest. By arithmetic every reader that looks 1.5 s ahead would need 27 draws a second, not 20, and the libp2p adapter would dial as many more.
+
+`due_misses.go` applies the second only for a minute after a miss, by reporting more misses than there are, so the core knows nothing of it. For the first stall in a minute the old rule stays: held rounds are used if at most three were missed, and now say `TooSoon`. The last row is the worst case for that. The reader that takes 600 ms a round gets 1.66 rounds a second, where dc743fb gave it 0.71.
+
+    go test . -v -run 'OfWhenDue|Anonymous|GivesUpHalf'
+
+## What is left
+
+- A caller with a name that drops rounds and does not say so meets too few peers: 0.89 in the model, at 20 rounds a second with half dropped. A stream over gRPC can report misses only as it opens.
+- Callers that share a name, or a `Node`'s own methods, are one user.

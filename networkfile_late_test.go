@@ -1,7 +1,6 @@
 package peersample
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -11,7 +10,7 @@ import (
 
 var forced = PublishOptions{Force: true}
 
-// The node is off while a thief tells of a loss, in a file that peers need to check the publishers' next.
+// The node is off while a thief confirms a floor, in a file that peers need to check the publishers' next.
 func TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile(t *testing.T) {
 	const highestLeap = netfile.MaxSerial - 1<<24
 	alice, mallory, bob := newPublisher(t, 1), newPublisher(t, 2), newPublisher(t, 3)
@@ -19,11 +18,9 @@ func TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile(t *testing.T) {
 	for name, c := range map[string]struct {
 		stolen string
 		serial int
-		undone bool
 	}{
-		"it adds a key":      {both.Replace(string(alice.change(2, 8, 0))) + "min-signatures = 1\n", 2, true},
-		"it leaps":           {string(alice.file(highestLeap, 8, 0)), highestLeap, true},
-		"the word is honest": {both.Replace(string(alice.change(2, 8, 0))) + "min-signatures = 1\n", 2, false},
+		"it adds a key": {both.Replace(string(alice.change(2, 8, 0))) + "min-signatures = 1\n", 2},
+		"it leaps":      {string(alice.file(highestLeap, 8, 0)), highestLeap},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
@@ -32,18 +29,16 @@ func TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile(t *testing.T) {
 				late := m.start(testAddress(10), config)
 				await(t, 5*time.Minute, "it knows the usual size", func() bool { return late.Status().UsualPrefixes > 0 })
 				closeNode(t, late.Node)
-				wantNoError(t, nodes[0].Publish(alice.sign(t, fmt.Appendf(nil, "%sshrunk-at = %d\n", c.stolen, c.serial)), forced))
-				if c.undone {
-					c.serial++
-					wantNoError(t, nodes[0].Publish(alice.sign(t, bob.change(c.serial, 8, 0)), forced))
-				}
+				wantNoError(t, nodes[0].Publish(alice.sign(t, []byte(c.stolen+confirmedAgo(0))), forced))
+				c.serial++
+				wantNoError(t, nodes[0].Publish(alice.sign(t, bob.change(c.serial, 8, 0)), forced))
 				awaitSerial(t, nodes, uint32(c.serial))
 
 				late = m.start(testAddress(10), config)
 				await(t, 20*time.Second, "it has caught up", func() bool { return late.Status().NetworkFile.Serial == uint32(c.serial) })
 				// A node that has dropped its size takes far longer to learn one.
 				time.Sleep(15 * time.Second)
-				if usual := late.Status().UsualPrefixes; usual > 0 != c.undone {
+				if usual := late.Status().UsualPrefixes; usual == 0 {
 					t.Errorf("its usual size is %d", usual)
 				}
 			})

@@ -121,8 +121,8 @@ func TestTheResetOfAYoungNodeIsSavedAsSuch(t *testing.T) {
 		wantSaved := func(dir string) {
 			disk, err := store.Open(dir, slog.New(slog.DiscardHandler))
 			wantNoError(t, err)
-			if saved, _ := disk.LoadMemory("test"); !saved.Accepted || saved.Served > 10*time.Second {
-				t.Errorf("it has served for %v, and was reset: %v", saved.Served, saved.Accepted)
+			if saved, _ := disk.LoadMemory("test"); !saved.Usual.Accepted || saved.Usual.Served > 10*time.Second {
+				t.Errorf("it has served for %v, and was reset: %v", saved.Usual.Served, saved.Usual.Accepted)
 			}
 			wantNoError(t, disk.Close())
 		}

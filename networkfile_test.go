@@ -153,39 +153,6 @@ func TestPublishStopsMistakes(t *testing.T) {
 	})
 }
 
-func TestOnlyWordOfALossStartsTheUsualSizeAfresh(t *testing.T) {
-	inBubble(t, func(t *testing.T, m *memNet) {
-		alice := newPublisher(t, 1)
-		nodes := m.following(alice.file(1, 8, 0), 12)
-		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
-		n := m.start(testAddress(12), config)
-		time.Sleep(2 * time.Minute)
-		wantNoError(t, n.SetMinPrefixes(Floors{All: 10}))
-		for i, c := range []struct {
-			floor int
-			more  string
-		}{{8, ""}, {9, ""}, {8, ""}, {8, "shrunk-at = 3\n"}} {
-			closeNode(t, n.Node)
-			config.NetworkFile = append(alice.file(1+i, c.floor, 0), c.more...)
-			n = m.start(testAddress(12), config)
-			if usual := n.Status().UsualPrefixes; (usual > 0) != (c.more == "") {
-				t.Errorf("restarted with serial %d and %+v, its usual size is %d", 1+i, c, usual)
-			}
-		}
-
-		awaitAll(t, nodes, "all know the usual size", func(s Status) bool { return s.UsualPrefixes > 0 })
-		wantNoError(t, nodes[0].Publish(alice.sign(t, alice.file(4, 9, 1)), PublishOptions{}))
-		awaitAll(t, nodes, "all take new seeds and a higher floor", func(s Status) bool {
-			if s.UsualPrefixes == 0 {
-				t.Fatal("a file that tells of no loss made a node forget its usual size")
-			}
-			return s.NetworkFile.Serial == 4
-		})
-		wantNoError(t, nodes[0].Publish(alice.sign(t, append(alice.file(5, 9, 1), "shrunk-at = 5\n"...)), PublishOptions{}))
-		awaitAll(t, nodes, "all forget it", func(s Status) bool { return s.UsualPrefixes == 0 && s.Serving })
-	})
-}
-
 // Meanwhile the network has shrunk, changed its keys twice, and moved to new addresses but for one node.
 func TestANodeReturnsAMonthLater(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {

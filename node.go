@@ -158,17 +158,18 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer,
 		Rules: p.Rules, Families: families, Advertise: advertise.Host,
 		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
-		MinPrefixes: p.Floors.All, ShrunkAt: p.Floors.ShrunkAt,
+		MinPrefixes: p.Floors.All, Confirmed: p.Floors.Confirmed, WallClock: c.WallClock(),
 		MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
 		Seeds:    n.seeds.First(),
 		Observer: n.census,
 		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
-		Saved:    restored(p, &saved),
+		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: saved.Usual, Met: saved.Met},
 		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})
 	d.Do(func(machine *core.Core, now core.Instant) {
 		machine.SetStandby(c.Standby, 0)
+		machine.SetNetworkVotes(c.Votes)
 		if c.NotServing {
 			machine.SetServing(false, 0)
 		}
@@ -205,6 +206,7 @@ func (n *Node) stepped(c *core.Core, now core.Instant) {
 		return
 	}
 	n.nextReview = now + reviewEvery
+	c.SetWallClock(n.config.WallClock())
 	status := c.Status(now)
 	polling, _ := n.driver.PollStatus()
 	n.history.Note(now, advice.Counts{Counters: status.Counters, Polling: polling})

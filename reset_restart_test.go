@@ -10,8 +10,8 @@ import (
 )
 
 // unsignedFile has a floor that 10 nodes meet.
-func unsignedFile(serial, shrunkAt int) []byte {
-	return fmt.Appendf(nil, "network = 'test'\nprivate = true\nserial = %d\nshrunk-at = %d\nseeds = [%q]\nmin-prefixes = 8\n", serial, shrunkAt, testAddress(0))
+func unsignedFile(serial int, more string) []byte {
+	return fmt.Appendf(nil, "network = 'test'\nprivate = true\nserial = %d\n%sseeds = [%q]\nmin-prefixes = 8\n", serial, more, testAddress(0))
 }
 
 // halted starts 17 nodes from a file, and stops 6 once all know that size. The rest refuse, and warn.
@@ -40,7 +40,7 @@ func (m *memNet) restartWith(n *testNode, file []byte, dir string, off time.Dura
 
 func TestANewcomersWordOutlastsARestart(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		file, cure := unsignedFile(1, 0), unsignedFile(2, 2)
+		file, cure := unsignedFile(1, ""), unsignedFile(2, confirmedAgo(0))
 		m.halted(t, file)
 		newcomer := func(i int) *testNode {
 			return m.start(testAddress(i), Config{NetworkFile: file, StateDir: t.TempDir()})
@@ -70,18 +70,18 @@ func TestANewcomersWordOutlastsARestart(t *testing.T) {
 
 func TestAnInstalledCureMeansTheSameAfterARestartAsAfterAReload(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
-		file, cure := unsignedFile(2, 2), unsignedFile(3, 3)
-		left := m.halted(t, file)
+		old := confirmedAgo(49 * time.Hour)
+		left := m.halted(t, unsignedFile(2, old))
+		cure := unsignedFile(3, confirmedAgo(0))
 		restart := func(i int, file []byte, off time.Duration) *testNode {
 			return m.restartWith(left[i], file, left[i].config.StateDir, off)
 		}
 		wantNoError(t, left[1].SetNetworkFile(cure, Floors{}))
-		told := []*testNode{left[1], restart(2, cure, 0), restart(3, cure, 20*time.Hour)}
-		// To these the word is old, or may be.
+		newcomer := m.start(testAddress(20), Config{NetworkFile: cure, StateDir: t.TempDir()})
+		told := []*testNode{left[1], restart(2, cure, 0), restart(3, cure, 47*time.Hour), newcomer}
 		untold := map[string]*testNode{
-			"a later file with the same word": restart(4, unsignedFile(3, 2), 0),
-			"a long time off":                 restart(5, cure, 30*time.Hour),
-			"a newcomer":                      m.start(testAddress(20), Config{NetworkFile: cure, StateDir: t.TempDir()}),
+			"a later file with the old date": restart(4, unsignedFile(3, old), 0),
+			"a long time off":                restart(5, cure, 49*time.Hour),
 		}
 		awaitAll(t, told, "those that were told serve", func(s Status) bool { return s.Serving })
 		during(time.Minute, func() {
@@ -107,7 +107,7 @@ func TestAResetAndARestartDoNotBlockTheCureOfAPrivateNetwork(t *testing.T) {
 		if census := n.Census(); census.OneFamily {
 			t.Error(census.Advice)
 		}
-		wantNoError(t, n.Publish(alice.sign(t, append(alice.file(2, 8, 0), "shrunk-at = 2\n"...)), PublishOptions{}))
+		wantNoError(t, n.Publish(alice.sign(t, append(alice.file(2, 8, 0), "shrunk-at = 2\n"+confirmedAgo(0)...)), PublishOptions{}))
 		left[1] = n
 		awaitAll(t, left, "all serve", func(s Status) bool { return s.Serving })
 	})

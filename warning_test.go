@@ -8,14 +8,14 @@ import (
 )
 
 // The newcomer's link comes up late, in a split under a stale floor, and its file is from before some past loss.
-func TestWordThatANewcomerFetchesMutesNoWarningButACureEndsThem(t *testing.T) {
+func TestAnOldConfirmationThatANewcomerFetchesMutesNoWarningButACureEndsThem(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 25 nodes for 6 minutes of virtual time")
 	}
 	inBubble(t, func(t *testing.T, m *memNet) {
 		alice := newPublisher(t, 1)
 		word := func(serial int, line string) []byte { return alice.sign(t, append(alice.file(serial, 8, 0), line...)) }
-		nodes := m.following(word(2, "shrunk-at = 2\n"), 24)
+		nodes := m.following(word(2, confirmedAgo(49*time.Hour)), 24)
 		time.Sleep(firstLook)
 		for _, gone := range nodes[12:] {
 			closeNode(t, gone.Node)
@@ -32,7 +32,7 @@ func TestWordThatANewcomerFetchesMutesNoWarningButACureEndsThem(t *testing.T) {
 		if _, err := n.Sample(20); !errors.Is(err, ErrCutOff) || n.Status().NetworkFile.Serial != 2 {
 			t.Fatalf("it says %v, with %+v", err, n.Status().NetworkFile)
 		}
-		wantNoError(t, nodes[0].Publish(word(3, "shrunk-at = 3\n"), PublishOptions{}))
+		wantNoError(t, nodes[0].Publish(word(3, confirmedAgo(0)), PublishOptions{Force: true}))
 		waitReady(t, n.Node, time.Minute)
 	})
 }

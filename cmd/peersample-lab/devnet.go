@@ -78,6 +78,6 @@ func printDevnet(w io.Writer, d *devnet.Devnet) {
 		fmt.Fprintln(w, "api", api)
 	}
 	fmt.Fprintf(w, "\nAsk a node:\n  peersample sample --api %s\n", d.APIs[0])
-	fmt.Fprintf(w, "Join with your own:\n  peersample run --private --network %s --min-prefixes %d --votes=%t --listen 127.251.0.1:7946 --seed %s --state my-node --api unix:my-node.sock\n",
-		devnet.Name, d.MinPrefixes, d.Votes, strings.Join(d.Seeds, " --seed "))
+	fmt.Fprintf(w, "Join with your own:\n  peersample run --private --network %s --min-prefixes %d --confirmed %s --votes=%t --listen 127.251.0.1:7946 --seed %s --state my-node --api unix:my-node.sock\n",
+		devnet.Name, d.MinPrefixes, d.Confirmed, d.Votes, strings.Join(d.Seeds, " --seed "))
 }

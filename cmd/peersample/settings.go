@@ -78,7 +78,8 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	retire(f, "min-prefixes-ipv4", &s.MinPrefixesIPv4)
 	retire(f, "min-prefixes-ipv6", &s.MinPrefixesIPv6)
 	f.Int64Var(&s.PublishersAt, "publishers-at", 0, "the `SERIAL` at which the publishers last changed; a file with other publishers needs a higher one")
-	f.Int64Var(&s.ShrunkAt, "shrunk-at", 0, "the `SERIAL` at which the publishers last accepted a lasting loss; a higher one starts the usual size afresh")
+	f.StringVar((*string)(&s.Confirmed), "confirmed", "", "the `TIME` at which the floor was found right; for two days it alone counts")
+	f.Int64Var(&s.ShrunkAt, "shrunk-at", 0, "the `SERIAL` at which the publishers last accepted a loss; only earlier releases go by it")
 	f.Int64Var(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")
 	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
@@ -98,6 +99,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.IntVar(&s.ServicePort, "service-port", 0, "`PORT` at which the application listens, on this node's IP")
 	f.StringVar(&s.ServiceKey, "service-key", "", "the application's key in `HEX`, up to 64 bytes")
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
+	f.BoolVar(&s.Votes, "votes", false, "the network votes by polls, so go on standby while no application answers them")
 	f.BoolVar(&s.Standby, "standby", false, "start on standby, until the application says that it has synced")
 	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 20 to 40")
 	f.Float64Var(&s.MinReach, "min-reach", peersample.DefaultMinReach, "refuse below this `SHARE` of the usual prefixes")
@@ -174,6 +176,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		ServiceKey:       key,
 		NotServing:       s.NotServing,
 		Standby:          s.Standby,
+		Votes:            s.Votes,
 		MinPrefixes:      s.MinPrefixes,
 		MinReach:         s.MinReach,
 		DrawsPerSecond:   s.DrawsPerSecond,

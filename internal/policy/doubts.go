@@ -4,18 +4,23 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // Sight is what the publisher's own node knows, by which a likely mistake is told.
 type Sight struct {
-	// Floor and ShrunkAt are those of the file in force.
-	Floor    int
-	ShrunkAt int64
+	// Floor, Confirmed and ShrunkAt are those of the file in force.
+	Floor     int
+	Confirmed netfile.Date
+	ShrunkAt  int64
+	// Now is by the node's wall clock.
+	Now time.Time
 	// Live are the prefixes that answer, as they would count under the new file.
 	// Stale is how many of them may have gone in the last half minute.
 	Live, Stale int
@@ -64,19 +69,37 @@ func Doubts(f *netfile.File, s Sight) error {
 	if floorDoubt != nil && s.NewCap {
 		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
 	}
-	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFamilies(f), floorDoubt, doubtLoss(f, s), doubtUnit(f, s))
+	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFamilies(f), floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s))
 }
 
 // doubtLoss looks at a file that accepts a smaller network, or should.
 func doubtLoss(f *netfile.File, s Sight) error {
-	lowers, accepts := f.MinPrefixes < s.Floor, f.ShrunkAt > s.ShrunkAt
+	lowers, confirms := f.MinPrefixes < s.Floor || f.ShrunkAt > s.ShrunkAt, f.Confirmed.Time().After(s.Confirmed.Time())
 	switch {
 	case f.ShrunkAt < s.ShrunkAt:
-		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes that have missed that file would go on refusing", s.ShrunkAt)
-	case s.OneFamily && (lowers || accepts):
+		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes of earlier releases that have missed that file would go on refusing", s.ShrunkAt)
+	case s.OneFamily && (lowers || s.UnderUsual && confirms):
 		return errors.New("it accepts a smaller network, and this node can count only one address family: publish it where both IPv4 and IPv6 work, unless the network has only one")
-	case s.UnderUsual && lowers && !accepts:
-		return fmt.Errorf("nodes would go on refusing, since no floor changes their usual size: if the network has shrunk for good, add shrunk-at = %d", f.Serial)
+	case s.UnderUsual && lowers && !confirms:
+		return errors.New("nodes would go on refusing for their usual size, since it does not confirm its floor: if the network has shrunk for good, see peersample network update --help")
+	}
+	return nil
+}
+
+// clocksDiffer is how far a signer's clock may be ahead of the node's.
+const clocksDiffer = time.Hour
+
+// doubtDate looks at the confirmation. While that is fresh, no usual size makes up for a floor that is too low.
+func doubtDate(f *netfile.File, s Sight) error {
+	latest, date := s.Now.Add(clocksDiffer), f.Confirmed.Time()
+	isNews, live := f.Confirmed != s.Confirmed, s.Live-s.Stale
+	switch v := floor.Judge(f.MinPrefixes, live, live); {
+	case isNews && date.After(latest):
+		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
+	case date.Before(s.Confirmed.Time()) && s.Confirmed.Time().Before(latest):
+		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
+	case v.TooLow && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
+		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
 	}
 	return nil
 }

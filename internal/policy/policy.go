@@ -62,7 +62,7 @@ type InForce struct {
 // Decide returns what is in force when newest is the last file of the chain. It reads the whole of an AS map.
 func Decide(local *Local, newest *netfile.File) InForce {
 	f := InForce{
-		File: newest, Floors: core.Floors{All: local.Floor, ShrunkAt: uint32(newest.ShrunkAt)}, Rules: local.Rules,
+		File: newest, Floors: core.Floors{All: local.Floor}, Rules: local.Rules,
 		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
 	}
 	switch {
@@ -71,6 +71,10 @@ func Decide(local *Local, newest *netfile.File) InForce {
 	case newest.Signed != nil && !local.IgnorePublishers:
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
 		f.Floors.All = newest.FloorFor(local.Rules.Family)
+	}
+	// The publishers have confirmed no lower floor than theirs, and none that counts other prefixes.
+	if f.Floors.All >= newest.MinPrefixes && newest.Counted == local.Rules.Family {
+		f.Floors.Confirmed = newest.Confirmed.Time()
 	}
 	if f.ASMap != nil {
 		f.Rules = f.ASMap.Cap(local.Rules, f.Floors.All)

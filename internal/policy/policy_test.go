@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/policy/netfile"
@@ -37,6 +38,9 @@ func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
 }
 
 func TestDoubts(t *testing.T) {
+	const confirmed = "confirmed = '2027-01-04T03:00:00Z'\n"
+	now := time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC)
+	today := netfile.DateOf(now)
 	for _, c := range []struct {
 		floor int
 		more  string
@@ -60,8 +64,17 @@ func TestDoubts(t *testing.T) {
 		{480, "", Sight{Floor: 800, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "", Sight{Floor: 400, Live: 600, OneFamily: true}, ""},
-		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "add shrunk-at = 2"},
-		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, ""},
+		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "does not confirm"},
+		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, UnderUsual: true}, "does not confirm"},
+		{480, confirmed, Sight{Floor: 800, Live: 600, UnderUsual: true, Now: now}, ""},
+		{480, confirmed, Sight{Floor: 480, Live: 600, UnderUsual: true, OneFamily: true, Now: now}, "only one address family"},
+		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now.Add(-2 * time.Hour)}, "in the future"},
+		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now, Confirmed: "2027-01-04T03:00:01Z"}, "takes back"},
+		{480, "", Sight{Floor: 480, Live: 600, Now: now, Confirmed: today}, "takes back"},
+		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now, Confirmed: "2072-01-04T03:00:00Z"}, ""},
+		{600, confirmed, Sight{Floor: 600, Live: 1000, Now: now}, "floor alone"},
+		{600, confirmed, Sight{Floor: 800, Live: 1000, Now: now, Confirmed: today}, "floor alone"},
+		{600, confirmed, Sight{Floor: 590, Live: 1000, Now: now, Confirmed: today}, ""},
 		{480, "serial = 3\n", Sight{Floor: 480, ShrunkAt: 2, Live: 600}, "lacks shrunk-at = 2"},
 		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
 		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},

@@ -124,7 +124,9 @@ func (s *side) findStretches() {
 			usual = 0 // with a lower floor the lab accepts the network as it is
 		}
 		usual = min(max(usual, now.reach), p.Size) // visitors do not count
-		now.usual = usual
+		if !p.Fresh(from) {
+			now.usual = usual
+		}
 		s.stretches = append(s.stretches, now)
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/lab/machine"
 )
@@ -38,8 +39,9 @@ const (
 type Devnet struct {
 	// Seeds are the addresses to join through, and APIs the nodes' local APIs.
 	Seeds, APIs []string
-	// MinPrefixes is the network's floor.
+	// MinPrefixes is the network's floor, which is confirmed at the start.
 	MinPrefixes int
+	Confirmed   netfile.Date
 	// Votes says that its voters answer polls.
 	Votes bool
 
@@ -61,6 +63,7 @@ func Start(ctx context.Context, nodes int, stateDir string, command []string, po
 		return nil, err
 	}
 	d := &Devnet{workspace: w, MinPrefixes: core.RightFloor(min(nodes, prefixes)), Votes: polls || len(command) == 0}
+	d.Confirmed = netfile.DateOf(time.Now())
 	for i := range nodes {
 		if err := d.addNode(ctx, i, command, polls); err != nil {
 			d.Close()
@@ -76,6 +79,7 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls
 		Listen:  netip.AddrPortFrom(ip, port).String(),
 		Network: Name, StateDir: string(disk), API: "unix:" + filepath.Join(d.workspace.Dir, disk.SocketName()),
 		Seeds: d.Seeds, MinPrefixes: d.MinPrefixes, Votes: d.Votes,
+		NetworkFile: fmt.Sprintf("confirmed = %q\n", d.Confirmed),
 	}
 	var v voter
 	start := func() (*programVoter, error) {

@@ -47,13 +47,13 @@ func (p *Plan) Files(network string) (Files, error) {
 	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
 	entropy := rand.NewChaCha8([32]byte{})
 	board := newBoard(entropy)
-	files := Files{Local: board.file(network, localSerial, p.Floors.At(0), 0)}
+	files := Files{Local: board.file(network, localSerial, p.Floors.At(0), p.Confirmed(0))}
 	for i, f := range faults {
 		at, serial, next := f.At.Duration, localSerial+1+i, board
 		if f.NewKeys {
 			next = newBoard(entropy)
 		}
-		signed, err := board.sign(next.file(network, serial, p.Floors.At(at), p.ShrunkAt(at)))
+		signed, err := board.sign(next.file(network, serial, p.Floors.At(at), p.Confirmed(at)))
 		if err != nil {
 			return Files{}, err
 		}
@@ -93,10 +93,10 @@ func newBoard(entropy *rand.ChaCha8) (b board) {
 	return b
 }
 
-func (b board) file(network string, serial, floor int, shrunkAt uint32) []byte {
+func (b board) file(network string, serial, floor int, confirmed netfile.Date) []byte {
 	comment := strings.Repeat("# This line stands for a seed, or for a remark.\n", commentLines)
-	return fmt.Appendf(nil, "%snetwork = %q\nserial = %d\npublishers = [\"%s\"]\nmin-signatures = %d\nshrunk-at = %d\nmin-prefixes = %d\n",
-		comment, network, serial, strings.Join(b.keys, `", "`), signers, shrunkAt, floor)
+	return fmt.Appendf(nil, "%snetwork = %q\nserial = %d\npublishers = [\"%s\"]\nmin-signatures = %d\nconfirmed = %q\nmin-prefixes = %d\n",
+		comment, network, serial, strings.Join(b.keys, `", "`), signers, confirmed, floor)
 }
 
 func (b board) sign(text []byte) (_ []byte, err error) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/reach"
@@ -71,13 +72,22 @@ func WithSecret(rules prefix.Rules, seed uint64) prefix.Rules {
 	return rules
 }
 
-// ShrunkAt returns how often the floor has been lowered up to a time. A scenario lowers
-// it to accept a loss, so this stands for the key of that name in a network's file.
-func (p *Plan) ShrunkAt(at time.Duration) (shrunkAt uint32) {
+// Epoch is the date at which every run begins, so that all hosts write the same files. The clocks of
+// real processes are behind it, so those tell the age of a confirmation by the time since they took it.
+var Epoch = time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Confirmed returns when the floor of a time was confirmed. One that is right at
+// the launch is confirmed then. A scenario lowers one to accept a loss, and so confirms that too.
+func (p *Plan) Confirmed(at time.Duration) (date netfile.Date) {
 	for i, floor := range p.Floors[:len(p.Floors)-len(p.Floors.After(at))] {
-		if i > 0 && floor.Prefixes < p.Floors[i-1].Prefixes {
-			shrunkAt++
+		if i == 0 && p.Scenario.Node.Floor >= 1 || i > 0 && floor.Prefixes < p.Floors[i-1].Prefixes {
+			date = netfile.DateOf(Epoch.Add(floor.From))
 		}
 	}
-	return shrunkAt
+	return date
+}
+
+// Fresh reports whether the floor counts alone at a time.
+func (p *Plan) Fresh(at time.Duration) bool {
+	return Epoch.Add(at).Sub(p.Confirmed(at).Time()) < reach.FreshFor
 }

@@ -36,7 +36,7 @@ func (w *worker) openFiles(config *core.Config) *netfile.Chain {
 	}
 	chain := w.files.local.Chain(w.station.disk.files)
 	floors := policy.Decide(w.files.local, chain.Newest()).Floors
-	config.Files.Chain, config.MinPrefixes, config.ShrunkAt = chain, floors.All, floors.ShrunkAt
+	config.Files.Chain, config.MinPrefixes, config.Confirmed = chain, floors.All, floors.Confirmed
 	return chain
 }
 

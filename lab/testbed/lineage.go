@@ -186,8 +186,8 @@ func (l *lineage) specFor(steps []step) childSpec {
 	}
 	if l.files.Local != nil {
 		spec.Node.NetworkFile, spec.Node.MinPrefixes = string(l.files.Local), 0
-	} else if shrunkAt := l.plan.ShrunkAt(s.At); shrunkAt > 0 {
-		spec.Node.NetworkFile = fmt.Sprintf("serial = %[1]d\nshrunk-at = %[1]d\n", shrunkAt)
+	} else if date := l.plan.Confirmed(s.At); date != "" {
+		spec.Node.NetworkFile = fmt.Sprintf("confirmed = %q\n", date)
 	}
 	for _, seed := range n.Seeds {
 		spec.Node.Seeds = append(spec.Node.Seeds, seed.String())

@@ -131,7 +131,7 @@ func TestKeySurvivesACrashAtEveryStep(t *testing.T) {
 
 func TestMemoryIsOldOrNewAfterACrashAtEveryStep(t *testing.T) {
 	newer := sampleMemory
-	newer.Usual, newer.Hosts = 7, newer.Hosts[:host4Size]
+	newer.Met, newer.Hosts = 7, newer.Hosts[:host4Size]
 	for steps, saved := 0, false; !saved; steps++ {
 		d := newFrailDisk(files{memoryFile: encodeMemory(sampleMemory)}, steps)
 		saved = storeOn(d).SaveMemory(newer) == nil

@@ -3,6 +3,8 @@ package store
 import (
 	"log/slog"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // A caller can learn that the node serves in the middle of a step, before Watch has.
@@ -14,9 +16,9 @@ func TestAChangeInTheFirstStepThatServesIsSaved(t *testing.T) {
 			return State{Memory: Memory{Network: "test", Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}}
 		})
 		check(t, err)
-		check(t, k.ConfirmMemory(t.Context(), func(m *Memory) { m.Accepted = true }, func() error { return nil }))
-		if m, saved := k.store.LoadMemory("test"); !saved || !m.Accepted || len(m.Hosts) > 0 != serves {
-			t.Errorf("serving %v: saved %v, with the change %v and the hosts %v", serves, saved, m.Accepted, m.Hosts)
+		check(t, k.ConfirmMemory(t.Context(), func(m *Memory) { m.Usual.Accepted = true }, func() error { return nil }))
+		if m, saved := k.store.LoadMemory("test"); !saved || !m.Usual.Accepted || len(m.Hosts) > 0 != serves {
+			t.Errorf("serving %v: saved %v, with the change %v and the hosts %v", serves, saved, m.Usual.Accepted, m.Hosts)
 		}
 		check(t, k.Close())
 	}
@@ -26,10 +28,10 @@ func TestAWordWithoutHostsLetsNoLaterRunSaveHalfACrawl(t *testing.T) {
 	dir := t.TempDir()
 	for run := range 3 {
 		k, err := Keep(dir, slog.New(slog.DiscardHandler), func(bool) State {
-			return State{Memory: Memory{Network: "test", Accepted: true, Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}}
+			return State{Memory: Memory{Network: "test", Usual: reach.Usual{Accepted: true}, Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}}
 		})
 		check(t, err)
-		if m, _ := k.Recall("test"); len(m.Hosts) > 0 || m.Accepted != (run > 0) {
+		if m, _ := k.Recall("test"); len(m.Hosts) > 0 || m.Usual.Accepted != (run > 0) {
 			t.Errorf("run %d recalls %+v", run, m)
 		}
 		k.Save(t.Context())

@@ -83,9 +83,6 @@ func (k *Keeper) Recall(network string) (Memory, NetworkFiles) {
 	if !ok {
 		return Memory{}, k.files
 	}
-	if memory.Floor > 0 {
-		memory.Serial = k.files.InForce.Serial
-	}
 	k.worthy.Store(len(memory.Hosts) > 0)
 	return memory, k.files
 }
@@ -148,8 +145,8 @@ func (k *Keeper) memoryToSave() (m Memory, worth bool) {
 	if k.worthy.Load() {
 		return m, len(m.Hosts) > 0
 	}
-	m.Hosts, m.Weight, m.Live = nil, 0, 0
-	return m, m.Accepted
+	m.Hosts = nil
+	return m, m.Usual.Accepted
 }
 
 func (k *Keeper) writeFiles() error {

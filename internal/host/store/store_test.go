@@ -13,12 +13,14 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 var sampleMemory = Memory{
 	Network: "fixture",
 	SavedAt: time.Unix(1_800_000_000, 0),
-	Usual:   11000.5,
+	Usual:   reach.Usual{Sizes: []reach.Seen{{Prefixes: 11000.5}}},
+	Met:     11000,
 	Hosts:   Hosts{}.Append(prefix.V4(0x7f090001, 7946)).Append(prefix.Host{Hi: 0xfd00 << 48, Lo: 1, Port: 9651}).Append(prefix.V4(0x7f010203, 1)),
 }
 
@@ -187,7 +189,7 @@ func FuzzSavedState(f *testing.F) {
 		framed := func(magic string, format byte) []byte {
 			return endFrame(append(startFrame(magic, format, len(data)), data...))
 		}
-		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4), framed(memoryMagic, 5)} {
+		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4), framed(memoryMagic, 5), framed(memoryMagic, 6)} {
 			if key, err := decodeKey(file); err == nil && !bytes.Equal(encodeKey(key), file) {
 				t.Fatalf("key %x is not what its file holds", key)
 			}
@@ -195,8 +197,7 @@ func FuzzSavedState(f *testing.F) {
 			if err != nil {
 				continue
 			}
-			m.Floor = 0 // only format 2 has it
-			if again, err := decodeMemory(encodeMemory(m), "fixture"); err != nil || m.Usual < 0 || !reflect.DeepEqual(again, m) {
+			if again, err := decodeMemory(encodeMemory(m), "fixture"); err != nil || m.Usual.Largest() < 0 || !reflect.DeepEqual(again, m) {
 				t.Fatalf("%+v came back as %+v, error %v", m, again, err)
 			}
 		}
@@ -217,57 +218,61 @@ func BenchmarkSaveMemory(b *testing.B) {
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
 
-func TestFormat5KeepsTheUnitAndLeavesTheKeyAsItWas(t *testing.T) {
+func TestFormat6KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
-	want.Served, want.Weight, want.ShrunkAt, want.Live, want.Accepted, want.Met = 3*time.Hour, 2.5, 7, 1.5, true, 9000
+	want.Met, want.Usual = 9000, reach.Usual{
+		Sizes:  []reach.Seen{{Prefixes: 11000.5, Ago: 50 * time.Hour}, {Prefixes: 7000, Ago: time.Minute}},
+		Served: 3 * time.Hour, Accepted: true,
+		Confirmation: reach.Confirmation{Date: time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC), Held: 20 * time.Hour},
+	}
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format5/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format6/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
 		}
 	}
 }
 
-func TestFormat4OpensWhole(t *testing.T) {
-	want := sampleMemory
-	want.Served, want.Weight, want.ShrunkAt, want.Live, want.Accepted = 3*time.Hour, 2.5, 7, 1.5, true
-	if m, err := decodeMemory(must(os.ReadFile("testdata/format4/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
-		t.Errorf("memory %+v, error %v", m, err)
+func TestFormats2To5OpenWhole(t *testing.T) {
+	for format, accepted := range map[string]bool{"format2": false, "format3": false, "format4": true, "format5": true} {
+		want := sampleMemory
+		want.Usual.Served, want.Usual.Accepted = 3*time.Hour, accepted
+		if m, err := decodeMemory(must(os.ReadFile(filepath.Join("testdata", format, "memory"))), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
+			t.Errorf("%s: memory %+v, error %v", format, m, err)
+		}
 	}
 }
 
-func TestFormat3OpensWhole(t *testing.T) {
-	want := sampleMemory
-	want.Served, want.Weight, want.ShrunkAt, want.Live = 3*time.Hour, 2.5, 7, 1.5
-	if m, err := decodeMemory(must(os.ReadFile("testdata/format3/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
-		t.Errorf("memory %+v, error %v", m, err)
+// afterReset opens a memory of formats 3 to 5, as if it had no usual size and so many seconds served.
+func afterReset(t *testing.T, format string, served uint32) Memory {
+	const usualAt, servedAt = 40, 68
+	file := must(os.ReadFile(filepath.Join("testdata", format, "memory")))
+	body := file[len(memoryMagic)+1:]
+	order.PutUint64(body[usualAt:], 0)
+	order.PutUint32(body[servedAt:], served)
+	m, err := decodeMemory(endFrame(file[:len(file)-4]), "fixture")
+	check(t, err)
+	return m
+}
+
+func TestFormat5KeepsTheFloorMetThroughAReset(t *testing.T) {
+	if m := afterReset(t, "format5", 0); m.Met != 9000 {
+		t.Errorf("memory %+v", m)
 	}
 }
 
 // Format 3 told of a reset by 49.5 s served, of which it saved 49.
 func TestFormat3TellsOfAResetByTheTimeServed(t *testing.T) {
 	for served, accepted := range map[uint32]bool{0: false, 48: false, 49: true, 3000: true} {
-		file := must(os.ReadFile("testdata/format3/memory"))
-		body := file[len(memoryMagic)+1:]
-		clear(body[head1-8 : head1])
-		order.PutUint32(body[head3-4:], served)
-		if m, err := decodeMemory(endFrame(file[:len(file)-4]), "fixture"); err != nil || m.Accepted != accepted {
-			t.Errorf("after %d s: memory %+v, error %v", served, m, err)
+		if m := afterReset(t, "format3", served); m.Usual.Accepted != accepted {
+			t.Errorf("after %d s: memory %+v", served, m)
 		}
-	}
-}
-
-func TestFormat2OpensWhole(t *testing.T) {
-	want := sampleMemory
-	want.Served, want.Floor = 3*time.Hour, 7000
-	if m, err := decodeMemory(must(os.ReadFile("testdata/format2/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
-		t.Errorf("memory %+v, error %v", m, err)
 	}
 }
 

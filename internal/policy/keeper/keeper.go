@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
-	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -28,9 +27,6 @@ const (
 	Disk      = "disk"
 )
 
-// catchUpTime is enough for a node to fetch the next file, from another peer if the first fails.
-const catchUpTime = 10 * time.Second
-
 // Keeper owns a node's settings. Its exported fields, and Lookup, Kept and Watch,
 // are for functions that the driver's Do runs. The other methods are safe for concurrent use.
 type Keeper struct {
@@ -41,14 +37,10 @@ type Keeper struct {
 	Giver  prefix.Host
 	// Chain can be a step ahead of the file in force, since the core adds to it.
 	Chain *netfile.Chain
-	// Disowned says that the local file has undone, at this start, a kept one that told of a later loss.
-	Disowned bool
 	// shelved is the last file that the disk had at the start, if the node ignores publishers.
 	shelved wire.Edition
 	// behind wakes Run.
 	behind clock.Signal
-	// caughtUp is when word of a loss from peers no longer waits. See heard.
-	caughtUp core.Instant
 
 	// mu guards local, and orders changes, which take too long for the driver's Do.
 	mu    sync.Mutex
@@ -70,18 +62,12 @@ func New(local policy.Local, kept [][]byte) *Keeper {
 	k := &Keeper{local: local, Chain: local.Chain(kept), behind: clock.NewSignal()}
 	k.InForce = policy.Decide(&local, k.Chain.Newest())
 	k.Source = k.sourceOf(k.File, Disk)
-	if len(kept) == 0 || len(local.File.Publishers) == 0 {
+	if len(kept) == 0 || len(local.File.Publishers) == 0 || !local.IgnorePublishers {
 		return k
 	}
-	last, err := netfile.Parse(kept[len(kept)-1])
-	if err != nil {
-		return k
+	if last, err := netfile.Parse(kept[len(kept)-1]); err == nil {
+		k.shelved = last.Edition
 	}
-	vouched := k.File
-	if local.IgnorePublishers {
-		k.shelved, vouched = last.Edition, netfile.NewChain(local.File, local.Rules.Private, kept).Newest()
-	}
-	k.Disowned = last.ShrunkAt > vouched.ShrunkAt
 	return k
 }
 
@@ -135,8 +121,7 @@ func (k *Keeper) Install(file *netfile.File, floor int) (err error) {
 
 // Watch is called at each step of the driver's loop.
 func (k *Keeper) Watch() {
-	wordIsDue := int64(k.Floors.ShrunkAt) != k.File.ShrunkAt && k.Driver.LastStep() >= k.caughtUp
-	if k.Chain.Newest() != k.File || wordIsDue {
+	if k.Chain.Newest() != k.File {
 		k.behind.Raise()
 	}
 }
@@ -166,7 +151,6 @@ func (k *Keeper) update(source string) {
 		if newest.Edition != before.File.Edition || k.Source == Local {
 			k.Source, k.Giver = source, giver
 		}
-		next.Floors.ShrunkAt = k.heard(&next, !giver.IsZero(), now)
 		k.InForce, k.Source = next, k.sourceOf(newest, k.Source)
 		next.Apply(c, now, &before)
 		k.Seeder.Set(c, now, next.Seeds)
@@ -176,21 +160,6 @@ func (k *Keeper) update(source string) {
 	})
 	k.Disk.SaveSoon()
 	k.logChanges(&before)
-}
-
-// heard returns the loss to put in force with the next file. Peers must pass on some files that later ones have replaced, even
-// a thief's. Word of a loss drops the usual size for good, so after such a file it waits for one that may take it back.
-func (k *Keeper) heard(next *policy.InForce, fromPeer bool, now core.Instant) uint32 {
-	if next.File.IsStepFrom(k.File) {
-		k.caughtUp = now + catchUpTime
-	}
-	if !fromPeer {
-		k.caughtUp = 0
-	}
-	if now < k.caughtUp {
-		return min(next.Floors.ShrunkAt, k.Floors.ShrunkAt)
-	}
-	return next.Floors.ShrunkAt
 }
 
 func (k *Keeper) sourceOf(f *netfile.File, otherwise string) string {
@@ -205,7 +174,7 @@ func (k *Keeper) logChanges(before *policy.InForce) {
 		k.Log.Info("network file changed", "serial", k.File.Serial, "source", k.Source, "publishers", len(k.File.Publishers))
 	}
 	if k.Floors != before.Floors {
-		k.Log.Info("floors changed", "min_prefixes", k.Floors.All, "shrunk_at", k.Floors.ShrunkAt)
+		k.Log.Info("floors changed", "min_prefixes", k.Floors.All, "confirmed", k.File.Confirmed)
 	}
 	if k.ASMap != before.ASMap {
 		k.Log.Info("AS map changed")

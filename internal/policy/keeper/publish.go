@@ -105,7 +105,7 @@ func (k *Keeper) refusal(f *netfile.File, dryRun bool) error {
 func (k *Keeper) sight(f *netfile.File) policy.Sight {
 	next := policy.Decide(&k.local, f)
 	s := policy.Sight{
-		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, NewCap: !next.SameUnit(&k.InForce),
+		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, Confirmed: k.File.Confirmed, NewCap: !next.SameUnit(&k.InForce),
 		Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
@@ -117,6 +117,7 @@ func (k *Keeper) sight(f *netfile.File) policy.Sight {
 	var hosts []prefix.Host
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
+		s.Now = c.WallClock()
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), status.Refusal != nil && float64(recent) < c.Backstop()
 		if s.NewCap {

@@ -40,7 +40,9 @@ type Settings struct {
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
 	// FormerMinPrefixes is the floor of nodes whose local file names another Family than this one.
 	FormerMinPrefixes int `toml:"former-min-prefixes" reload:"yes"`
-	// ShrunkAt is the serial at which the publishers last accepted a lasting loss.
+	// Confirmed is when the publishers last found MinPrefixes right.
+	Confirmed Date `toml:"confirmed" reload:"yes"`
+	// ShrunkAt is the serial at which they last accepted a loss. Only releases that know no Confirmed go by it.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// PublishersAt is the serial at which they last changed the list of publishers, or how many must sign.
 	PublishersAt int64 `toml:"publishers-at" reload:"yes"`
@@ -56,6 +58,9 @@ type Settings struct {
 	IPv6Prefix int    `toml:"ipv6-prefix"`
 	// Family is the address family that counts: ipv4, ipv6 or both, which is the default.
 	Family string `toml:"family"`
+
+	// Votes says that the network votes by polls. A node takes it only from its local file.
+	Votes bool `toml:"votes" reload:"yes"`
 	// ASMapSHA256 is the hash of the only AS map that a node may have, or NoMap. If it is empty, any will do.
 	ASMapSHA256 string `toml:"asmap-sha256"`
 }
@@ -110,7 +115,7 @@ func parse(body, signed []byte) (*File, error) {
 	var keysErr error
 	f.signers, keysErr = newQuorum(f.Publishers, f.MinSignatures)
 	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
-	faults = append(faults, f.readFamily())
+	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"))
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {
 		f.Text = string(signed)

@@ -72,8 +72,8 @@ type Config struct {
 	ServiceKey  []byte
 	// MinPrefixes is the floor: the fewest live prefixes with which the node serves.
 	MinPrefixes int
-	// ShrunkAt is that of Floors.
-	ShrunkAt uint32
+	// Confirmed is that of Floors, and WallClock is the date now.
+	Confirmed, WallClock time.Time
 	// Observer, if set, is told what the node finds.
 	Observer Observer
 	// MinReach is the least share of its usual prefixes with which the node
@@ -95,16 +95,8 @@ type Config struct {
 type Snapshot struct {
 	// Hosts holds the remembered hosts. They are only ways back into the network.
 	Hosts []prefix.Host
-	// Usual is the usual number of live prefixes, or zero if it is unknown.
-	Usual float64
-	// ShrunkAt is that of the Floors under which Usual was seen.
-	ShrunkAt uint32
-	// Served is for how long it was seen.
-	Served time.Duration
-	// Accepted says that an operator's word that the network in reach will do still outranks warnings.
-	Accepted bool
-	// Live is how many of the hosts' prefixes last answered.
-	Live float64
+	// Usual holds the sizes that the node has seen.
+	Usual reach.Usual
 	// Met is the highest floor that the node is known to have met.
 	Met uint32
 }

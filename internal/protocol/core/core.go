@@ -36,8 +36,6 @@ type Core struct {
 	changed Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
-	// savedLive is the Live of the snapshot that it was made with.
-	savedLive float64
 	// relearnAt is the soonest that the memory may be set aside.
 	relearnAt Instant
 	// warmed only takes the result of memory.Warm.
@@ -58,15 +56,15 @@ func New(cfg Config, now Instant) *Core {
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
-	floors := Floors{All: cfg.MinPrefixes, ShrunkAt: cfg.ShrunkAt}
-	usual := reach.Usual{All: cfg.Saved.Usual, ShrunkAt: cfg.Saved.ShrunkAt, Served: cfg.Saved.Served, Accepted: cfg.Saved.Accepted}
-	c.savedLive, c.past.met = cfg.Saved.Live, float64(cfg.Saved.Met)
-	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), usual, cfg.Downtime))
+	floors := Floors{All: cfg.MinPrefixes, Confirmed: cfg.Confirmed}
+	c.past.met = float64(cfg.Saved.Met)
+	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
+	c.SetWallClock(cfg.WallClock)
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
 		Drawn:  c.drawn,
 		Missed: c.missed,
-		Lost:   c.noteLost,
+		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
@@ -100,7 +98,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	if serving := c.Serving(now); serving != c.serving {
 		c.serving, c.changed = serving, now
 	}
-	c.notePast(now)
+	c.notePast()
 	c.shedDead(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()

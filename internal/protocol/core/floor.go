@@ -1,6 +1,10 @@
 package core
 
-import "github.com/tessellate/peersample/internal/protocol/reach"
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
 
 // FloorShare is the part of a network's live prefixes that its floor should be.
 const FloorShare = reach.FloorShare
@@ -8,3 +12,9 @@ const FloorShare = reach.FloorShare
 // RightFloor returns the floor for a network of so many live prefixes. It is at
 // least MinPeers, under which no node serves.
 func RightFloor(live int) int { return max(MinPeers, reach.RightFloor(live)) }
+
+// SetWallClock corrects the date, which only tells how old the floor's confirmation is.
+func (c *Core) SetWallClock(now time.Time) { c.gate.Size.SetWallClock(now) }
+
+// WallClock returns the date that the node goes by.
+func (c *Core) WallClock() time.Time { return c.gate.Size.WallClock() }

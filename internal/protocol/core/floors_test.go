@@ -7,14 +7,23 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
-// acceptLoss gives the victim a floor and word of a loss, as a signed file does.
-func (s *siege) acceptLoss(floor int) { s.victim.SetFloors(s.now, Floors{All: floor, ShrunkAt: 1}) }
+var today = time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC)
 
-// restartAfterLoss is restart with a file that tells of a loss.
+func usualOf(prefixes float64, served time.Duration) reach.Usual {
+	return reach.Usual{Sizes: []reach.Seen{{Prefixes: prefixes}}, Served: served}
+}
+
+// acceptLoss gives the victim a confirmed floor, as a signed file does.
+func (s *siege) acceptLoss(floor int) {
+	s.victim.SetFloors(s.now, Floors{All: floor, Confirmed: today})
+}
+
+// restartAfterLoss is restart with a file whose floor is confirmed.
 func (s *siege) restartAfterLoss(floor int) {
-	s.victim.cfg.ShrunkAt = 1
+	s.victim.cfg.Confirmed = today
 	s.restart(time.Second, floor)
 }
 
@@ -164,16 +173,6 @@ func TestVisitStopsNobody(t *testing.T) {
 			s.passWhile(true, 3*time.Minute)
 		})
 	}
-}
-
-func TestNewRulesConvertTheUsualSize(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t, 300, 1)
-	s.settle(Config{MinPrefixes: 50})
-	s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
-	s.passWhile(true, 80*time.Second)
-	s.prefixes = 150
-	s.passUntil(false, notice)
 }
 
 // Nearly all of the memory is then dead, and so is the seed.

@@ -23,7 +23,7 @@ func (s *siege) randomStart() {
 	for i := range pick(s, 0, 0, s.prefixes, 3*s.prefixes) {
 		cfg.Saved.Hosts = append(cfg.Saved.Hosts, public(s.prefixes+i))
 	}
-	cfg.Saved.Usual *= pick(s, 0, 0.1, 1, -1, math.NaN())
+	cfg.Saved.Usual.Sizes[0].Prefixes *= pick(s, 0, 0.1, 1, -1, math.NaN())
 	if s.victim != nil && s.random.IntN(2) == 0 {
 		cfg.Saved = s.victim.Snapshot()
 	}

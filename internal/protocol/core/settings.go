@@ -4,16 +4,10 @@ import (
 	"cmp"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
-// SetFloors replaces the floors. The usual size stays, unless they tell of a later loss.
-// Only its own operator's word makes a newcomer ignore warnings. Word from a peer may be old, and if it is news it ends them.
-func (c *Core) SetFloors(_ Instant, floors Floors) {
-	if c.gate.Size.SetFloors(floors) && c.spread.Giver().IsZero() {
-		c.gate.Size.Accept()
-	}
-}
+// SetFloors replaces the floor and its confirmation.
+func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
 
 // ResetReach forgets the usual size, so that only the floor is required.
 func (c *Core) ResetReach(Instant) { c.gate.Size.Reset() }
@@ -50,20 +44,11 @@ func (c *Core) SetFamilies(families prefix.Family) {
 // as under a higher floor. One that refuses must not take draws in the old unit for a proof.
 func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.x.Begin(now, nil)
-	// The usual size is of these hosts, which the memory lacks after a start and in a cut.
-	kept, old := c.Keep(), c.x.Rules
-	before := old.Weigh(kept.Hosts)
-	usual := kept.Usual.Convert(reach.Regrouping{
-		Live: kept.Live(before), Before: before, After: rules.Weigh(kept.Hosts),
-		// A step of the cap comes to all nodes at once, and must not make them all young.
-		Step: old.AS != nil && rules.AS != nil && old.Buckets < rules.Buckets && rules.Buckets <= 2*old.Buckets,
-	})
 	c.x.Rules = rules
 	c.regroup()
 	if !c.gate.Open() {
 		c.gate.Restart(now)
 	}
-	c.gate.Size.Begin(usual)
 }
 
 // Overflowed tells the node that its socket was found full.

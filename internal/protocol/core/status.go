@@ -41,4 +41,4 @@ func (c *Core) Status(now Instant) Status {
 }
 
 // Usual returns the size that the node has lastingly seen, or zero.
-func (c *Core) Usual() float64 { return c.gate.Size.Lasting().All }
+func (c *Core) Usual() float64 { return c.gate.Size.Usual() }

@@ -70,7 +70,7 @@ func TestAllowPartialLiftsEveryRefusalForACutAndNoOther(t *testing.T) {
 	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
 	cfg := Config{Seeds: newcomer.cfg.Seeds}
 	returning := cfg
-	returning.Saved, returning.Downtime = Snapshot{Usual: 45, Served: time.Hour}, time.Minute
+	returning.Saved, returning.Downtime = Snapshot{Usual: usualOf(45, time.Hour)}, time.Minute
 	nodes := map[string]*node{
 		"a newcomer that meets its floor": newcomer,
 		"a newcomer under its floor":      w.start(public(101), cfg),
@@ -96,7 +96,7 @@ func TestAllowPartialLiftsEveryRefusalForACutAndNoOther(t *testing.T) {
 	w.run(time.Minute, nil)
 	w.run(time.Minute, compare)
 	for _, n := range nodes {
-		n.SetFloors(w.now, Floors{All: 30, ShrunkAt: 1})
+		n.SetFloors(w.now, Floors{All: 30, Confirmed: today})
 	}
 	w.run(time.Minute, compare)
 	for name := range nodes {
@@ -117,7 +117,7 @@ func TestAnOperatorsWordOutranksWarnings(t *testing.T) {
 		return w.start(n.host, n.cfg)
 	}
 	reset.ResetReach(w.now)
-	shrunk.SetFloors(w.now, Floors{All: 36, ShrunkAt: 1})
+	shrunk.SetFloors(w.now, Floors{All: 36, Confirmed: today})
 	crashed.ResetReach(w.now)
 	crashed, untold = restart(crashed), restart(untold)
 	w.await("those that were told serve", 30*time.Second, func() bool { return allServe([]*node{reset, shrunk, crashed}) })
@@ -147,17 +147,19 @@ func TestAttackersWarningsStopNoNewcomer(t *testing.T) {
 	}
 }
 
-// One saved its size when the network had 45 prefixes, as its floor tells, and the other when it had all 100.
+// One saved its size when the network had 45 prefixes, as its floor tells, and the others when it had all 100.
+// One of those last saw that size before a confirmation, which has lapsed.
 func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
 	t.Parallel()
 	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
-	back := func(i int, usual float64, shrunkAt uint32) *node {
-		saved := Snapshot{Usual: usual, Served: time.Hour}
-		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: time.Minute, ShrunkAt: shrunkAt})
+	back := func(i int, usual float64, ago time.Duration) *node {
+		saved := Snapshot{Usual: usualOf(usual, time.Hour)}
+		saved.Usual.Sizes[0].Ago = ago
+		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: time.Minute, Confirmed: today.AddDate(0, 0, -3), WallClock: today})
 	}
-	stale, withOldWord, informed := back(101, 45, 0), back(102, 100, 1), back(103, 100, 0)
+	stale, outdated, informed := back(101, 45, 0), back(102, 100, 100*time.Hour), back(103, 100, 0)
 	w.run(3*time.Minute, func() {
-		for _, n := range []*node{stale, withOldWord, informed} {
+		for _, n := range []*node{stale, outdated, informed} {
 			if n.Serving(w.now) {
 				t.Fatalf("%v serves", n.host)
 			}

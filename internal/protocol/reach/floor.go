@@ -1,6 +1,9 @@
 package reach
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // FloorShare is the part of a network's live prefixes that its floor should be.
 //
@@ -17,6 +20,44 @@ type Floors struct {
 	// All is the fewest live prefixes with which a node serves. It counts both address families, whichever
 	// of them work: attackers can put all their prefixes in one, so a lower floor for that would not be fair.
 	All int
-	// ShrunkAt rises each time that the network's publishers accept a lasting loss.
-	ShrunkAt uint32
+	// Confirmed is when the network's publishers found that floor right, or zero.
+	Confirmed time.Time
+}
+
+// FreshFor is how long a confirmed floor counts alone. It lets a daily timer be a day late.
+const FreshFor = 48 * time.Hour
+
+// Confirmation is the latest one that a node has taken.
+type Confirmation struct {
+	Date time.Time
+	// Held is the time since the node took it. That bounds its age from below, whatever the wall clock says.
+	Held time.Duration
+}
+
+// SetFloors replaces the floors. It changes nothing that the node has seen, so the next file undoes all that this one does.
+func (s *Size) SetFloors(f Floors) {
+	s.floors = f
+	if !f.Confirmed.IsZero() && !f.Confirmed.Equal(s.confirmation.Date) {
+		s.confirmation = Confirmation{Date: f.Confirmed}
+	}
+}
+
+// SetWallClock gives the date as of the last step. It runs on by itself between calls.
+func (s *Size) SetWallClock(now time.Time) { s.wall = now }
+
+// WallClock returns the date as of the last step.
+func (s *Size) WallClock() time.Time { return s.wall }
+
+// Floor returns the floor in force.
+func (s *Size) Floor() int { return s.floors.All }
+
+// Fresh reports whether the floor was confirmed so lately that it counts alone.
+func (s *Size) Fresh() bool { return s.age() < FreshFor }
+
+// age returns how long ago the floor was confirmed, which is for ever if it was not.
+func (s *Size) age() time.Duration {
+	if s.floors.Confirmed.IsZero() {
+		return math.MaxInt64
+	}
+	return max(s.confirmation.Held, s.wall.Sub(s.floors.Confirmed))
 }

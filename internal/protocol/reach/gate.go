@@ -85,6 +85,7 @@ func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock Stock) (begins bool, proofFrom time.Duration) {
 	elapsed := now - g.advanced
 	g.advanced = now
+	g.Size.pass(elapsed)
 	if elapsed > longestStall {
 		g.Restart(now)
 		g.Size.rest(elapsed)

@@ -28,153 +28,154 @@ const (
 	wordLasts = 24 * time.Hour
 	// Nor does it once the node has served for calmTime unwarned. Peers that warn can be away for a while.
 	calmTime = 30 * time.Minute
-	// muchFiner is more than a newer map of the same providers adds to a count.
-	muchFiner = 1.03
+	// A span with sameSize of an earlier size has seen that size again. The rest is the noise of a count.
+	sameSize = 0.95
+	// MostSizes bounds those that a node keeps. Each is about a twentieth or more under the one before.
+	MostSizes = 32
 )
 
-// Usual is the size that a node has lastingly seen.
+// Seen is a number of live prefixes that has lasted, and how long ago the node last counted as many.
+type Seen struct {
+	Prefixes float64
+	Ago      time.Duration
+}
+
+// Usual is what a Size keeps across a restart.
 type Usual struct {
-	// All is a number of live prefixes, or zero.
-	All float64
-	// ShrunkAt is that of the Floors under which it was seen.
-	ShrunkAt uint32
-	// Served is for how long it was seen.
+	// Sizes has the largest first. Each of the others was seen later than the one before.
+	Sizes []Seen
+	// Served is for how long the node has watched.
 	Served time.Duration
 	// Accepted says that an operator's word still outranks warnings.
-	Accepted bool
+	Accepted     bool
+	Confirmation Confirmation
 }
 
-// Regrouping is a change of the unit in which prefixes are counted.
-type Regrouping struct {
-	// Before and After are what the remembered hosts weigh in each unit. Live is how many of Before answer.
-	Live, Before, After float64
-	// Step says that each prefix is split so little that the memory has hosts of all its parts.
-	Step bool
-}
-
-// Convert returns a usual size in another unit.
-//
-// What is live beyond the size, as a crowd that has just come, may be all that a coarser unit merges. So that must not lower it.
-// A finer unit may have many more prefixes than the few hosts that the memory holds of each. Those are learnt at a newcomer's pace.
-func (u Usual) Convert(r Regrouping) Usual {
-	if r.Before == 0 {
-		return u
+// Largest returns the usual size of a node whose floor is not confirmed.
+func (u Usual) Largest() float64 {
+	if len(u.Sizes) == 0 {
+		return 0
 	}
-	u.All = max(u.All*r.After/r.Before, min(u.All, min(r.Live, r.Before)*r.After/r.Before))
-	if !r.Step && r.After > muchFiner*r.Before {
-		u.Served = 0
-	}
-	return u
+	return u.Sizes[0].Prefixes
 }
 
-// Size says how many live prefixes are required: the floor, or a share of the usual
-// size if that is more. That covers a floor which the network has outgrown.
+// Size says how many live prefixes are required. For two days after the publishers have confirmed the
+// floor, that alone counts. Otherwise a share of the usual size is required too, since the network
+// may have outgrown its floor. The usual size is the largest that the node has seen since the confirmation.
 //
-// Attackers want to raise the usual size by visiting, so that the node refuses when they
-// leave, or to wear it down by a cut. So it rises only to what has held for half of the node's
-// run, or for a day. It fades over days, and not at all while the node refuses. Nothing else
-// lowers it but an operator's word that the network has shrunk: no floor does, and no restart.
+// Attackers want to raise it by visiting, so that the node refuses when they leave, or to wear
+// it down by a cut. So a size must have held for half of the node's run, or for a day.
+// It fades over days, and not at all while the node refuses.
 type Size struct {
-	floors Floors
-	share  float64
-	usual  float64
-	// shrunkAt is the latest loss that the node has heard of. A file that is lost and fetched again tells of no new one.
-	shrunkAt uint32
-	// undone is the highest word that a later file has taken back in this run. It is no news if it comes again.
-	undone uint32
+	floors       Floors
+	confirmation Confirmation
+	wall         time.Time
+	share        float64
+	// sizes are as in Usual.
+	sizes []Seen
 	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again
 	// and its peers' warnings have ended. It has served for calm since the word, or since they last warned.
 	accepted bool
 	calm     time.Duration
 	// means holds the mean live prefixes of each finished span, the latest first.
 	means [spans]float64
-	// present sums live prefixes times seconds, since the node had served for began.
-	present       float64
-	served, began time.Duration
+	// present sums live prefixes times seconds, since the node had served for began. That was beganAgo, halts included.
+	present                 float64
+	served, began, beganAgo time.Duration
 	// lately is the part of served that is of this run.
 	lately time.Duration
 }
 
-// NewSize returns the requirement of a node that saw a size some time ago.
+// NewSize returns the requirement of a node that saved its sizes some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{floors: Floors{ShrunkAt: min(floors.ShrunkAt, saved.ShrunkAt)}, share: share, shrunkAt: saved.ShrunkAt, accepted: saved.Accepted}
+	s := Size{share: share, accepted: saved.Accepted, confirmation: saved.Confirmation}
 	s.served = min(max(saved.Served, 0), mostCarried)
 	s.began = s.served
-	if saved.All > 0 && saved.All <= math.MaxInt32 {
-		s.usual = saved.All
+	for _, seen := range saved.Sizes {
+		if seen.Prefixes > 0 && seen.Prefixes <= math.MaxInt32 {
+			s.add(seen)
+		}
 	}
 	s.rest(max(ago, 0))
-	// A size from before a loss is of no more use than none.
-	if s.SetFloors(floors) {
-		s.served, s.began = 0, 0
-	}
+	s.pass(max(ago, 0))
+	s.beganAgo = 0
+	s.SetFloors(floors)
 	return s
 }
 
-// SetFloors replaces the floors. Only word of a later loss is news, and starts the usual size afresh.
-func (s *Size) SetFloors(f Floors) (news bool) {
-	if f.ShrunkAt < s.floors.ShrunkAt {
-		s.undone = max(s.undone, s.shrunkAt)
-		s.shrunkAt, s.accepted = f.ShrunkAt, false // a later file has undone a thief's
-	}
-	if f.ShrunkAt == s.undone {
-		s.shrunkAt = max(s.shrunkAt, s.undone)
-	}
-	s.floors = f
-	if news = f.ShrunkAt > s.shrunkAt; news {
-		// To a newcomer the word may be old, and says nothing of what it now reaches.
-		wasNew := s.isNew()
-		s.Reset()
-		s.accepted = !wasNew
-	}
-	return news
-}
-
-// Floor returns the floor in force.
-func (s *Size) Floor() int { return s.floors.All }
-
-// Reset forgets the usual size. The floor stays, and so does the time served: all nodes hear of a loss
-// at about the same time, and if all then judged by their first minute, a short visit would halt the network.
+// Reset is an operator's word that the network in reach will do, whatever its peers warn of. It forgets
+// every size. The time served stays, or a short visit just afterwards would become the usual size.
 func (s *Size) Reset() {
-	s.shrunkAt = s.floors.ShrunkAt
-	s.Accept()
-	s.Begin(Usual{Served: s.served})
+	s.sizes, s.accepted, s.calm = nil, true, 0
+	s.served = min(s.served, mostCarried)
+	s.means, s.present, s.began, s.beganAgo = [spans]float64{}, 0, s.served, 0
 }
 
-// Accept notes an operator's word that the network in reach will do, whatever its peers warn of.
-func (s *Size) Accept() { s.accepted, s.calm = true, 0 }
-
-// Begin starts the spans afresh from a size and its time served, as when prefixes are regrouped.
-func (s *Size) Begin(u Usual) {
-	s.usual, s.served = u.All, min(u.Served, mostCarried)
-	s.means, s.present, s.began = [spans]float64{}, 0, s.served
+// Usual returns the usual number of live prefixes, or zero. The publishers knew better than
+// any size from before their confirmation, which is how that ends a halt for good.
+func (s *Size) Usual() float64 {
+	age := s.age()
+	for _, seen := range s.sizes {
+		if seen.Ago <= age {
+			return seen.Prefixes
+		}
+	}
+	return 0
 }
 
-// Usual returns the usual number of live prefixes.
-func (s *Size) Usual() float64 { return s.usual }
+// counted returns the usual size, or zero while the floor counts alone.
+func (s *Size) counted() float64 {
+	if s.Fresh() {
+		return 0
+	}
+	return s.Usual()
+}
 
 // Required returns the fewest live prefixes that are enough.
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }
 
 // Backstop returns what the usual size alone requires.
-func (s *Size) Backstop() float64 { return s.share * math.Round(s.usual) }
+func (s *Size) Backstop() float64 { return s.share * math.Round(s.counted()) }
 
 // Whole returns the size that reach is stated against.
-func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.usual) }
+func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.counted()) }
 
 // Lasting returns what to keep across a restart.
-func (s *Size) Lasting() Usual { return Usual{s.usual, s.shrunkAt, s.served, s.accepted} }
+func (s *Size) Lasting() Usual {
+	return Usual{slices.Clone(s.sizes), s.served, s.accepted, s.confirmation}
+}
 
 // left returns the share of something that outlasts a time.
 func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elapsed) / float64(half)) }
+
+// pass notes that time has gone by, whether the node served, refused or was off.
+func (s *Size) pass(elapsed time.Duration) {
+	// A wrong clock can make a downtime of centuries, which must not wrap a sum around.
+	older := func(age *time.Duration) { *age += min(elapsed, math.MaxInt64-*age) }
+	older(&s.confirmation.Held)
+	older(&s.beganAgo)
+	for i := range s.sizes {
+		older(&s.sizes[i].Ago)
+	}
+	s.wall = s.wall.Add(elapsed)
+}
 
 // rest notes that the node has not run for a time.
 func (s *Size) rest(elapsed time.Duration) {
 	length := s.served - s.began
 	s.served = time.Duration(float64(min(s.served, spanParts*longestSpan)) * left(elapsed, servedHalfLife))
 	s.began, s.lately = s.served-length, min(s.lately, s.served)
-	s.usual *= left(elapsed, halfLife)
+	s.fade(elapsed, 0)
 	s.accepted = s.accepted && elapsed < wordLasts
+}
+
+// fade lowers each size that is over least, and no further than to that.
+func (s *Size) fade(elapsed time.Duration, least float64) {
+	for i := range s.sizes {
+		if size := &s.sizes[i].Prefixes; *size > least {
+			*size = max(least, *size*left(elapsed, halfLife))
+		}
+	}
 }
 
 // see notes that the node has served for a time, among so many live prefixes.
@@ -188,14 +189,35 @@ func (s *Size) see(elapsed time.Duration, live float64) {
 		return
 	}
 	mean := s.present / length.Seconds()
-	if s.usual > mean {
-		s.usual = max(mean, s.usual*left(elapsed, halfLife))
-	}
+	s.fade(elapsed, mean)
 	if length < min(max(s.served/spanParts, shortestSpan), longestSpan) {
 		return
 	}
 	copy(s.means[1:], s.means[:])
-	s.means[0], s.present, s.began = mean, 0, s.served
-	s.usual = max(s.usual, slices.Min(s.means[:]))
-	s.accepted = s.accepted && (s.usual == 0 || s.calm < calmTime)
+	s.means[0] = mean
+	s.noteSpan()
+	s.present, s.began, s.beganAgo = 0, s.served, 0
+	s.accepted = s.accepted && (len(s.sizes) == 0 || s.calm < calmTime)
+}
+
+// noteSpan enters the span that has just ended. It is dated by its start, since a halt and its cure may lie inside it.
+func (s *Size) noteSpan() {
+	lasting := slices.Min(s.means[:])
+	if again := slices.IndexFunc(s.sizes, func(seen Seen) bool { return sameSize*seen.Prefixes <= s.means[0] }); again >= 0 {
+		lasting, s.sizes = max(lasting, s.sizes[again].Prefixes), s.sizes[:again]
+	} else if len(s.sizes) > 0 {
+		lasting = s.means[0] // more than this has lasted already
+	}
+	if lasting > 0 {
+		s.add(Seen{lasting, s.beganAgo})
+	}
+}
+
+// add makes room by taking the second size for a sight of the first, which can only raise what is required.
+func (s *Size) add(latest Seen) {
+	if len(s.sizes) == MostSizes {
+		s.sizes[0].Ago = s.sizes[1].Ago
+		s.sizes = slices.Delete(s.sizes, 1, 2)
+	}
+	s.sizes = append(s.sizes, latest)
 }

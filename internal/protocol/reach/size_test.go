@@ -13,6 +13,7 @@ const usualShare = 2.0 / 3
 // watch has a node serve among so many prefixes.
 func (s *Size) watch(duration time.Duration, live float64) {
 	for range duration / time.Second {
+		s.pass(time.Second)
 		s.see(time.Second, live)
 	}
 }
@@ -76,30 +77,10 @@ func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
 	}
 }
 
-func TestOnlyWordOfALaterLossStartsTheUsualSizeAfresh(t *testing.T) {
-	before := Floors{All: 100, ShrunkAt: 4}
-	for floors, want := range map[Floors]float64{
-		before: 800, {101, 4}: 800, {99, 4}: 800, {8, 4}: 800, {900, 4}: 900, {100, 0}: 800,
-		{100, 5}: 100, {101, 9}: 101, {99, 5}: 99,
-	} {
-		running := settled(before)
-		restarted := NewSize(floors, usualShare, running.Lasting(), 0)
-		running.SetFloors(floors)
-		for _, s := range []*Size{running, &restarted} {
-			wantRequired(t, s, fmt.Sprint("with ", floors), 0.98*want, want)
-			// The word counts once.
-			s.watch(3*time.Hour, 1500)
-			again := NewSize(floors, usualShare, s.Lasting(), 0)
-			again.SetFloors(floors)
-			wantRequired(t, &again, "after the next restart", 800, 1000)
-		}
-	}
-}
-
 func TestAFadedSizeIsWonBackAtANewcomersPace(t *testing.T) {
 	floors := Floors{All: 100}
 	for _, off := range []time.Duration{4 * time.Hour, 3 * 24 * time.Hour, 30 * 24 * time.Hour} {
-		restarted, paused := NewSize(floors, usualShare, Usual{All: 1200, Served: 30 * 24 * time.Hour}, off), settled(floors)
+		restarted, paused := NewSize(floors, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}, Served: 30 * 24 * time.Hour}, off), settled(floors)
 		paused.rest(off)
 		for _, s := range []*Size{&restarted, paused} {
 			s.watch(time.Minute, 1200)
@@ -110,7 +91,7 @@ func TestAFadedSizeIsWonBackAtANewcomersPace(t *testing.T) {
 
 func TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing(t *testing.T) {
 	floors := Floors{All: 100}
-	s := NewSize(floors, usualShare, Usual{All: 1200, Served: 30 * 24 * time.Hour}, time.Second)
+	s := NewSize(floors, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}, Served: 30 * 24 * time.Hour}, time.Second)
 	for range 24 {
 		s.watch(time.Hour, 2400)
 		wantRequired(t, &s, "during the day", 800, 1600)
@@ -128,10 +109,11 @@ func TestTheBusyHoursOfADayAreNotLasting(t *testing.T) {
 	}
 }
 
-func TestVisitJustAfterALossIsNotLasting(t *testing.T) {
+func TestVisitJustAfterAResetIsNotLasting(t *testing.T) {
 	running := settled(Floors{All: 900})
-	running.SetFloors(Floors{All: 960, ShrunkAt: 1})
-	restarted := NewSize(Floors{All: 960, ShrunkAt: 1}, usualShare, running.Lasting(), 0)
+	running.SetFloors(Floors{All: 960})
+	running.Reset()
+	restarted := NewSize(Floors{All: 960}, usualShare, running.Lasting(), 0)
 	for _, s := range []*Size{running, &restarted} {
 		s.watch(20*time.Minute, 2400)
 		s.watch(time.Hour, 1200)
@@ -143,7 +125,7 @@ func TestVisitJustAfterALossIsNotLasting(t *testing.T) {
 }
 
 func TestSizeSavedWithoutItsFloorsIsKept(t *testing.T) {
-	s := NewSize(Floors{All: 100}, usualShare, Usual{All: 1200}, 0)
+	s := NewSize(Floors{All: 100}, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}}, 0)
 	wantRequired(t, &s, "after an upgrade", 799, 801)
 }
 
@@ -157,7 +139,7 @@ func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
 
 func TestNoSavedSizeUndoesTheFloor(t *testing.T) {
 	for _, all := range []float64{math.NaN(), math.Inf(1), math.Inf(-1), -5, 0, 500} {
-		if s := NewSize(Floors{All: 100}, usualShare, Usual{All: all}, time.Hour); !(s.Required() >= 100 && s.Required() < 1e9) {
+		if s := NewSize(Floors{All: 100}, usualShare, Usual{Sizes: []Seen{{Prefixes: all}}}, time.Hour); !(s.Required() >= 100 && s.Required() < 1e9) {
 			t.Fatalf("with %v saved it requires %v", all, s.Required())
 		}
 	}
@@ -171,15 +153,30 @@ func TestALongCutWearsNothingDown(t *testing.T) {
 	wantRequired(t, &g.Size, "after a day of refusing", 800, 800)
 }
 
-func TestAWordThatIsTakenBackMutesNoWarning(t *testing.T) {
-	for _, c := range []struct {
-		next     uint32
-		accepted bool
-	}{{0, false}, {1, false}, {5, true}} {
-		s := NewSize(Floors{All: 8, ShrunkAt: 1}, FloorShare, Usual{All: 100, ShrunkAt: 1, Accepted: true}, 0)
-		s.SetFloors(Floors{All: 8, ShrunkAt: 5})
-		if s.SetFloors(Floors{All: 8, ShrunkAt: c.next}); s.Lasting().Accepted != c.accepted {
-			t.Errorf("after shrunk-at 5 and then %d, it goes by the word: %t", c.next, !c.accepted)
+func TestAResetIsKeptAsSuchUntilThereIsAUsualSize(t *testing.T) {
+	floors := Floors{All: 8}
+	s := NewSize(floors, 0.8, Usual{}, 0)
+	s.watch(10*time.Second, 100)
+	if s.Reset(); s.Usual() != 0 || s.Lasting().Served != 10*time.Second || !s.Lasting().Accepted {
+		t.Errorf("it keeps %+v", s.Lasting())
+	}
+	for off, isNew := range map[time.Duration]bool{23 * time.Hour: false, 25 * time.Hour: true} {
+		if back := NewSize(floors, 0.8, s.Lasting(), off); back.isNew() != isNew {
+			t.Errorf("after a reset and %v off it is new: %v", off, !isNew)
+		}
+	}
+	s.watch(time.Hour, 100)
+	restarted, paused, napped := NewSize(floors, 0.8, s.Lasting(), time.Second), s, s
+	paused.rest(3 * time.Hour)
+	if napped.rest(time.Minute); napped.isNew() {
+		t.Error("a short pause has made it new")
+	}
+	for name, back := range map[string]*Size{"restart": &restarted, "long pause": &paused} {
+		if back.watch(10*time.Second, 100); !back.isNew() {
+			t.Errorf("after a %s it heeds no warning", name)
+		}
+		if back.watch(firstSize, 100); back.isNew() {
+			t.Errorf("after a %s it stays new", name)
 		}
 	}
 }

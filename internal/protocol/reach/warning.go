@@ -29,14 +29,16 @@ func (g *Gate) heedWarnings() {
 		return
 	}
 	m.barred = m.newest
-	if g.warned = g.Size.usual == 0 || m.Live() >= g.Needed(); g.warned || g.Open() {
+	if g.warned = g.Size.Usual() == 0 || m.Live() >= g.Needed(); g.warned || g.Open() {
 		m.verdict = undecided
 	}
 }
 
 // isNew reports whether the node has no size to go by, or one from before a restart or a long pause, which may be as stale as its floor.
-// Nor has anybody told it that what it reaches will do.
-func (s *Size) isNew() bool { return !s.accepted && (s.usual == 0 || s.lately < firstSize) }
+// Nor has anybody told it that its floor is right, or that what it reaches will do.
+func (s *Size) isNew() bool {
+	return !s.accepted && !s.Fresh() && (s.Usual() == 0 || s.lately < firstSize)
+}
 
 // Warned records that a try's answer held a warning.
 func (m *Meter) Warned(try Try) {

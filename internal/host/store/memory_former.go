@@ -1,0 +1,31 @@
+package store
+
+import (
+	"io"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
+
+// Before format 4, a reset was saved as no usual size after so many seconds served.
+const resetSeconds = 49
+
+// readFormerHead reads formats 1 to 5. They have one size and do not say when it was last seen.
+// The cautious reading is that it was seen at the save, so that only a later confirmation sets it aside.
+func (m *Memory) readFormerHead(body io.Reader, format byte) error {
+	var (
+		usual   float64
+		unused  [20]byte
+		seconds uint32
+	)
+	fields := []any{&usual, &unused, &seconds, &m.Usual.Accepted, &m.Met}
+	err := readFields(body, fields[:[...]int{1: 1, 2: 3, 3: 3, 4: 4, 5: 5}[format]]...)
+	m.Usual.Served = time.Duration(seconds) * time.Second
+	if format < 4 {
+		m.Usual.Accepted = usual == 0 && seconds >= resetSeconds
+	}
+	if usual != 0 {
+		m.Usual.Sizes, m.Met = []reach.Seen{{Prefixes: usual}}, max(m.Met, uint32(usual))
+	}
+	return err
+}

@@ -17,3 +17,5 @@ Each reply is stamped before the wait, and judged at that time. Handshakes are r
 ## Test
 
 `lab/testbed/observer_test.go` holds the lock while later handshakes arrive.
+
+The same run now says "verified held", with the oldest handshake at 28.5 s. The core was as full: 98%, with waits of 21 s.

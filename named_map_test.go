@@ -25,6 +25,7 @@ func TestANodeHasOnlyTheMapThatItsLocalFileNames(t *testing.T) {
 		wantNoError(t, n.SetNetworkFile(choosing(sum), Floors{}))
 		wantText(t, n.SetNetworkFile(choosing("none"), Floors{}), "needs a restart")
 		wantNoError(t, n.SetASMap(upperLoopback))
+		wantText(t, n.SetASMap(""), "asmap-sha256")
 	})
 }
 

@@ -259,8 +259,7 @@ func TestADamagedSavedFileLeavesTheLocalOne(t *testing.T) {
 	})
 }
 
-// Under a floor of 59 the cap is one prefix, and under 60 it is two.
-func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
+func TestANewFloorHaltsNoNodeThatHasAMap(t *testing.T) {
 	if testing.Short() {
 		t.Skip("needs many nodes")
 	}
@@ -271,7 +270,6 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 		}
 		nodes := m.following(mapped(1, 59), 72)
 		time.Sleep(30 * time.Second)
-		const changed = `cap on an AS changed" prefixes=2`
 		signed := alice.sign(t, mapped(2, 60))
 		wantNoError(t, nodes[0].Publish(signed, PublishOptions{}))
 		during(time.Minute, func() {
@@ -282,12 +280,10 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 			}
 		})
 		for _, n := range nodes {
-			wantText(t, &n.logs, changed)
+			if floor := n.Status().Floor; floor != 60 {
+				t.Errorf("a node has the floor %d", floor)
+			}
 		}
-
-		joining := m.start(testAddress(80), Config{NetworkFile: mapped(1, 59)})
-		wantNoError(t, joining.Publish(signed, PublishOptions{Force: true}))
-		await(t, time.Second, "a node that refuses has it at once", func() bool { return strings.Contains(joining.logs.String(), changed) })
 	})
 }
 
@@ -295,7 +291,7 @@ func TestTheCapFollowsTheFloorWithoutHaltingTheNetwork(t *testing.T) {
 func TestPublishCountsUnderTheCapThatItsFloorBrings(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		m.crowd(0, 10)
-		m.crowd(130, 64) // in one AS, and enough to leave none of its five buckets empty by chance
+		m.crowd(130, 64) // in one AS
 		alice := newPublisher(t, 1)
 		n := m.start(testAddress(10), Config{NetworkFile: alice.file(1, 200, 0), ASMap: upperLoopback})
 		await(t, 2*time.Minute, "it counts 15", func() bool { return n.Status().LivePrefixes == 15 })

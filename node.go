@@ -33,6 +33,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/keeper"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -112,12 +113,12 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 // openFiles reads the AS maps, opens the state directory, and returns what that holds.
 func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
-	local.ASMap, err = loadASMap(n.config.ASMap)
+	local.ASMap, err = asmap.LoadIfSet(n.config.ASMap)
 	if err == nil {
 		err = netfile.CheckMap(n.config.ASMapSHA256, local.ASMap)
 	}
 	if err == nil {
-		local.CensusMap, err = loadASMap(n.config.CensusASMap)
+		local.CensusMap, err = asmap.LoadIfSet(n.config.CensusASMap)
 	}
 	if err == nil {
 		n.disk, err = store.Keep(n.config.StateDir, n.log, n.state)
@@ -146,7 +147,6 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
-	local.Rules.Secret = newSecret()
 	p := keeper.New(local, kept)
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())

@@ -59,9 +59,8 @@ func ParseID(text string) (ID, error) {
 type Prefix struct {
 	// Range is the peer's /16 or /28, unless the Config gives other lengths.
 	Range netip.Prefix
-	// AS is set if an AS map caps the range's autonomous system. Several of
-	// that system's ranges may then have counted as one. It is 4294967295 for
-	// all large systems where they have the lesser part of a range.
+	// AS is the peer's autonomous system, or zero if the node has no AS map that knows it.
+	// One Range can hold several, so compare only that to tell whether two peers share a prefix.
 	AS uint32
 }
 

@@ -165,7 +165,7 @@ func (n *Node) describe(p *core.Peer, wall time.Time, now core.Instant, ahead ti
 	return Peer{
 		ID:          ID(p.Key),
 		Addr:        p.Host.AddrPort(),
-		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.Prefix.AS()},
+		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.AS},
 		Age:         now - p.Challenged,
 		ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
 		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + votingTime),

@@ -61,21 +61,25 @@ func (n *Node) SetSeeds(seeds []string) error {
 	return nil
 }
 
-// SetASMap reads an AS map, as Config.ASMap does, and regroups the node's memory.
-// An empty path removes the map. After an error nothing has changed.
+// SetASMap reads an AS map, as Config.ASMap does. The usual size stays, so if the map lowers the count
+// by a fifth, call ResetReach too. An empty path removes the map. It refuses what
+// Config.ASMapSHA256 does not allow. After an error nothing has changed.
 func (n *Node) SetASMap(path string) error {
-	return n.setMap(path, func(l *policy.Local) **asmap.Map { return &l.ASMap })
+	return n.setMap(path, n.config.ASMapSHA256, func(l *policy.Local) **asmap.Map { return &l.ASMap })
 }
 
 // SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the
 // map. After an error nothing has changed.
 func (n *Node) SetCensusASMap(path string) error {
-	return n.setMap(path, func(l *policy.Local) **asmap.Map { return &l.CensusMap })
+	return n.setMap(path, "", func(l *policy.Local) **asmap.Map { return &l.CensusMap })
 }
 
-// setMap keeps a map that is read again unchanged, since regrouping starts the census afresh.
-func (n *Node) setMap(path string, field func(*policy.Local) **asmap.Map) error {
-	m, err := loadASMap(path)
+// setMap keeps a map that is read again unchanged, since a new one starts the census afresh.
+func (n *Node) setMap(path, sha256 string, field func(*policy.Local) **asmap.Map) error {
+	m, err := asmap.LoadIfSet(path)
+	if err == nil {
+		err = netfile.CheckMap(sha256, m)
+	}
 	if err != nil {
 		return err
 	}
@@ -85,13 +89,6 @@ func (n *Node) setMap(path string, field func(*policy.Local) **asmap.Map) error 
 		}
 	})
 	return nil
-}
-
-func loadASMap(path string) (*asmap.Map, error) {
-	if path == "" {
-		return nil, nil
-	}
-	return asmap.Load(path)
 }
 
 // SetServing says whether other nodes may return this one to their clients, which

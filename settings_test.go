@@ -57,7 +57,7 @@ func TestCensusNamesALargeHolderWithAMapThatOnlyObserves(t *testing.T) {
 			t.Errorf("%d live prefixes, and holders %+v", c.LivePrefixes, c.TopAS)
 		}
 		if i := slices.IndexFunc(sample(t, n.Node), func(p Peer) bool { return p.Prefix.AS != 0 }); i >= 0 {
-			t.Error("the map regrouped a peer")
+			t.Error("a peer has an AS")
 		}
 	})
 }
@@ -90,6 +90,8 @@ func TestASMapCapsAHolderFromWhenItIsSet(t *testing.T) {
 		if err := n.SetASMap(upperLoopback); err != nil {
 			t.Fatal(err)
 		}
+		await(t, time.Minute, "it refuses, since only an operator's word lowers the usual size", func() bool { return !n.Status().Serving })
+		wantNoError(t, n.ResetReach())
 		if err := n.SetASMap("testdata/missing"); err == nil {
 			t.Error("a missing map was accepted")
 		}
@@ -177,30 +179,6 @@ func TestAdvertisedNameIsFollowed(t *testing.T) {
 		answer.Store(nil)
 		if time.Sleep(time.Minute); n.Status().Address != n.addr {
 			t.Errorf("a failed look-up left %v", n.Status().Address)
-		}
-	})
-}
-
-func TestARestartConvertsTheUsualSizeToTheUnitOfAMap(t *testing.T) {
-	inBubble(t, func(t *testing.T, m *memNet) {
-		m.crowd(0, 12)
-		m.crowd(130, 12) // in one AS
-		config := member()
-		config.StateDir = t.TempDir()
-		for _, step := range []struct {
-			asmap string
-			usual int
-		}{{"", 24}, {upperLoopback, 13}, {upperLoopback, 13}} {
-			config.ASMap = step.asmap
-			n := m.start(testAddress(12), config)
-			if step.asmap == "" {
-				time.Sleep(firstLook)
-			}
-			if usual := n.Status().UsualPrefixes; usual != step.usual {
-				t.Errorf("with the map %q the usual size is %d", step.asmap, usual)
-			}
-			waitReady(t, n.Node, time.Minute)
-			closeNode(t, n.Node)
 		}
 	})
 }

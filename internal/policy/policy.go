@@ -52,14 +52,14 @@ type InForce struct {
 	File   *netfile.File
 	Floors core.Floors
 	Seeds  []names.Target
-	// Rules cap each AS of ASMap, if that is not nil, by the floor.
+	// Rules have the lookup of ASMap, if that is not nil.
 	Rules prefix.Rules
 	ASMap *asmap.Map
 	// Holders is the map by which the census names holders, or nil.
 	Holders *asmap.Map
 }
 
-// Decide returns what is in force when newest is the last file of the chain. It reads the whole of an AS map.
+// Decide returns what is in force when newest is the last file of the chain.
 func Decide(local *Local, newest *netfile.File) InForce {
 	f := InForce{
 		File: newest, Floors: core.Floors{All: local.Floor}, Rules: local.Rules,
@@ -77,7 +77,7 @@ func Decide(local *Local, newest *netfile.File) InForce {
 		f.Floors.Confirmed = newest.Confirmed.Time()
 	}
 	if f.ASMap != nil {
-		f.Rules = f.ASMap.Cap(local.Rules, f.Floors.All)
+		f.Rules.AS = f.ASMap.Lookup
 	}
 	// The local file's seeds stay. They are how a node that remembers nobody gets the
 	// next file, if the newest has mistyped ones.
@@ -106,15 +106,10 @@ func (f *InForce) Published() int {
 	return f.File.FloorFor(f.Rules.Family)
 }
 
-// SameUnit reports whether both count prefixes alike.
-func (f *InForce) SameUnit(other *InForce) bool {
-	return f.ASMap == other.ASMap && f.Rules.Buckets == other.Rules.Buckets
-}
-
 // Apply moves a core from what was in force before. Seeds may be names, and are left to the host.
 func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
-	if !f.SameUnit(before) {
-		c.SetRules(now, f.Rules)
+	if f.ASMap != before.ASMap {
+		c.SetMap(now, f.Rules.AS)
 	}
 	c.SetFloors(now, f.Floors)
 }

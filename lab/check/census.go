@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/lab/check/internal/mix"
-	"github.com/tessellate/peersample/lab/plan"
 )
 
 // panelSize bounds the nodes whose counts a host reports in a run on many hosts.
@@ -39,8 +37,6 @@ type census struct {
 	// members are the nodes, and then the fakes in their prefixes.
 	members            []member
 	subnets, addresses int
-	// others group the same nodes under other secrets, if there is an AS map.
-	others []*census
 }
 
 type steadyPrefix struct {
@@ -52,21 +48,7 @@ type steadyPrefix struct {
 
 type member struct{ prefix, subnet, address int32 }
 
-// secrets is over how many nodes' groupings a due is averaged under an AS map.
-const secrets = 16
-
 func newCensus(w *World, d *directory) *census {
-	c := group(w, d)
-	c.findSteady()
-	for seed := uint64(1); w.Rules.AS != nil && seed < secrets; seed++ {
-		other := *w
-		other.Rules = plan.WithSecret(w.Rules, mix.Fold(seed, 0))
-		c.others = append(c.others, group(&other, newDirectory(&other)))
-	}
-	return c
-}
-
-func group(w *World, d *directory) *census {
 	c := &census{world: w, directory: d, beside: make([]bool, len(d.prefixes))}
 	subnets, addresses := map[uint64]int32{}, map[prefix.Host]int32{}
 	join := func(index int32, h prefix.Host) {
@@ -87,6 +69,7 @@ func group(w *World, d *directory) *census {
 		}
 	}
 	c.elsewhere, c.subnets, c.addresses = len(elsewhere), len(subnets), len(addresses)
+	c.findSteady()
 	return c
 }
 
@@ -115,7 +98,7 @@ func (c *census) findSteady() {
 	}
 	for i := range c.world.Nodes {
 		n, p := &c.world.Nodes[i], &all[c.members[i].prefix]
-		if n.Unreachable || len(n.Up) == 0 || c.world.Rules.Of(n.Host).AS() != 0 {
+		if n.Unreachable || len(n.Up) == 0 || n.Skipped > 0 {
 			continue
 		}
 		p.slow, p.fast = p.slow && n.Slow, p.fast && !n.Slow
@@ -164,17 +147,6 @@ const (
 // shares returns each node's part of its prefix at t, or zero if it is not live.
 // It also counts the live prefixes.
 func (c *census) shares(t time.Duration, way sharing) (shares []float64, live int) {
-	shares, live = c.ownShares(t, way)
-	for k, other := range c.others {
-		more, _ := other.ownShares(t, way)
-		for i := range shares {
-			shares[i] += (more[i] - shares[i]) / float64(k+2)
-		}
-	}
-	return shares, live
-}
-
-func (c *census) ownShares(t time.Duration, way sharing) (shares []float64, live int) {
 	nodes := c.world.Nodes
 	isLive := func(i int) bool { return i >= len(nodes) || !nodes[i].Unreachable && anyHolds(nodes[i].Up, t) }
 	// These count the live hosts and /24s of each prefix, the addresses of each /24, and the ports of each address.
@@ -204,7 +176,7 @@ func (c *census) ownShares(t time.Duration, way sharing) (shares []float64, live
 		}
 		nested := 1 / (float64(subnets[m.prefix]) * float64(addresses[m.subnet]) * float64(ports[m.address]))
 		even := 1 / float64(hosts[m.prefix])
-		shares[i] = [...]float64{bySubnet: nested, byHost: even, bothWays: (nested + even) / 2}[way]
+		shares[i] = [...]float64{bySubnet: nested, byHost: even, bothWays: (nested + even) / 2}[way] * (1 - nodes[i].Skipped)
 	}
 	return shares, live
 }

@@ -33,7 +33,8 @@ func FromPlan(p *plan.Plan) *World {
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
 		w.Nodes[i] = Node{
-			Host: n.Addr, Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable() || n.NoClient, NoClient: n.NoClient, Slow: n.Link.Poor(),
+			Host: n.Addr, Skipped: 1 - p.Weight(n.Addr),
+			Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable() || n.NoClient, NoClient: n.NoClient, Slow: n.Link.Poor(),
 			Rate: n.RoundsPerSecond * scenario.RoundSize, Seed: i < p.Founders, Greedy: n.RoundsPerSecond > p.Scenario.Clients.RoundsPerSecond,
 		}
 	}

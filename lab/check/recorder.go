@@ -179,7 +179,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 	tags, prefixes := tally.tags[:0], tally.prefixes[:0]
 	for _, p := range peers {
 		tags = append(tags, tagOf(p.Host, hashKey(&p.Key)))
-		prefixes = append(prefixes, j.world.rangeOf(p.Host))
+		prefixes = append(prefixes, uint64(j.world.Rules.Of(p.Host)))
 	}
 	tally.tags, tally.prefixes = tags, prefixes
 	r.verified.file(t, tags)

@@ -17,8 +17,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/lab/check/internal/mix"
-	"github.com/tessellate/peersample/lab/plan"
 )
 
 // The promises' figures.
@@ -100,7 +98,9 @@ type World struct {
 
 // Node is an honest node as planned.
 type Node struct {
-	Host prefix.Host
+	// Skipped is the share of its draws that the quota of its AS takes.
+	Skipped float64
+	Host    prefix.Host
 	// Up lists, in order, when its process exists.
 	Up []Span
 	// Unreachable nodes need not be sampled: they are behind a NAT, or have NoClient.
@@ -158,16 +158,6 @@ func (w *World) limit() float64 {
 		return min(1, w.StartShare*FairLimit/promisedShare)
 	}
 	return FairLimit
-}
-
-// rangeOf tells apart the addresses that any node might. Under an AS map, that is
-// all that can be known of a node's prefixes without its secret.
-func (w *World) rangeOf(h prefix.Host) uint64 {
-	key := w.Rules.Of(h)
-	if key.AS() == 0 {
-		return uint64(key)
-	}
-	return mix.Fold(uint64(key.AS()), uint64(plan.PrefixOf(h)))
 }
 
 func (w *World) seconds() int { return second(w.Duration) + 1 }

@@ -2,17 +2,15 @@ package plan
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
-	"maps"
-	"math/rand/v2"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -21,21 +19,18 @@ import (
 // then has, and the floors.
 func (b *builder) setFloors() error {
 	floor := func(share float64) int { return max(1, int(share*float64(reach.RightFloor(b.Size)))) }
-	b.countPrefixes()
 	if b.s.ASMap != "" {
 		m, err := asmap.Load(b.s.ASMap)
 		if err != nil {
 			return fmt.Errorf("asmap: %w", err)
 		}
-		// The cap follows the floor, which follows the capped count. It only falls, so this ends.
-		for capped := floor(b.s.Node.Floor); ; {
-			b.Rules = WithSecret(m.Cap(prefix.Rules{}, capped), b.s.Seed)
-			b.countPrefixes()
-			if capped = min(capped, floor(b.s.Node.Floor)); asmap.Buckets(capped) == b.Rules.Buckets {
-				b.Floors.set(0, capped)
-				return nil
-			}
-		}
+		b.Rules.AS = m.Lookup
+	}
+	b.tallyStart()
+	// The cap on an AS follows the floor, which follows the capped count. That only falls, so this ends.
+	for b.asCap = math.Inf(1); b.startTally.Count(b.asCap) != b.Size; {
+		b.Size = b.startTally.Count(b.asCap)
+		b.asCap = quota.Cap(float64(floor(b.s.Node.Floor)))
 	}
 	b.Floors.set(0, floor(b.s.Node.Floor))
 	byTime := func(x, y scenario.Fault) int { return cmp.Compare(x.At.Duration, y.At.Duration) }
@@ -47,30 +42,24 @@ func (b *builder) setFloors() error {
 	return nil
 }
 
-func (b *builder) countPrefixes() {
-	b.hostileGroups = map[prefix.Key]int{}
+func (b *builder) tallyStart() {
+	b.fakeTally = NewTally(b.Rules)
 	for _, fake := range b.Fakes {
-		b.hostileGroups[b.Rules.Of(fake.Addr)]++
+		b.fakeTally.Add(fake.Addr)
 	}
-	live := maps.Clone(b.hostileGroups)
+	b.startTally = b.fakeTally.clone()
 	for _, l := range b.lineages {
 		if l.nat.Reachable() {
-			live[b.Rules.Of(l.first)]++
+			b.startTally.Add(l.first)
 		}
 	}
-	b.Size = len(live)
 }
+
+// Weight returns the share of a host's draws that the quota of its AS leaves it at the start.
+func (p *Plan) Weight(h prefix.Host) float64 { return p.startTally.Weight(p.Rules.ASOf(h), p.asCap) }
 
 // AttackedPrefixes returns how many prefixes hold an attacker under Rules.
-func (p *Plan) AttackedPrefixes() int { return len(p.hostileGroups) }
-
-// WithSecret returns the rules as one node has them. The secret matters only under an AS map.
-func WithSecret(rules prefix.Rules, seed uint64) prefix.Rules {
-	var entropy [32]byte
-	binary.LittleEndian.PutUint64(entropy[:], seed)
-	rules.Secret = keyed.New(rand.NewChaCha8(entropy))
-	return rules
-}
+func (p *Plan) AttackedPrefixes() int { return p.fakeTally.Count(p.asCap) }
 
 // Epoch is the date at which every run begins, so that all hosts write the same files. The clocks of
 // real processes are behind it, so those tell the age of a confirmation by the time since they took it.

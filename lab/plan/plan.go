@@ -30,7 +30,7 @@ type Plan struct {
 	Fakes []Fake
 	// HostilePrefixes are the prefixes that hold Fakes.
 	HostilePrefixes []HostilePrefix
-	// Rules group the addresses as a typical node does. Under an AS map each has its own secret.
+	// Rules group the addresses as every node does.
 	Rules prefix.Rules
 	// Size is the live prefixes that are planned for the start, and Floors the
 	// min-prefixes of every node.
@@ -41,10 +41,12 @@ type Plan struct {
 	// Directory finds the owner of an address.
 	Directory Directory
 
-	owned         sieve
-	hostile       map[prefix.Key]int32 // index in HostilePrefixes
-	hostileGroups map[prefix.Key]int   // the fakes in each prefix under Rules
-	live          Counts
+	owned      sieve
+	hostile    map[prefix.Key]int32 // index in HostilePrefixes
+	fakeTally  Tally
+	startTally Tally   // the fakes, and the first reachable nodes
+	asCap      float64 // the most prefixes that an AS counts for
+	live       Counts
 }
 
 // Node is an honest node at one address.

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -70,19 +69,18 @@ func (p *Plan) turns() (turns []turn) {
 // Reach returns how many prefixes answer a node with that link: the attackers',
 // and those with a reachable honest node that runs, and that no fault parts from it.
 func (p *Plan) Reach(link network.Link) Counts {
-	answering := maps.Clone(p.hostileGroups)
-	reach := Counts{{0, len(answering)}}
+	answering := p.fakeTally.clone()
+	reach := Counts{{0, answering.Count(p.asCap)}}
 	runs, counted := make([]bool, len(p.Nodes)), make([]bool, len(p.Nodes))
 	recount := func(at time.Duration, i int) {
 		n := &p.Nodes[i]
 		if counted[i] == (runs[i] && p.Network.Connected(at, link, n.Link)) {
 			return
 		}
-		key := p.Rules.Of(n.Addr)
 		if counted[i] = !counted[i]; counted[i] {
-			answering[key]++
-		} else if answering[key]--; answering[key] == 0 {
-			delete(answering, key)
+			answering.Add(n.Addr)
+		} else {
+			answering.remove(n.Addr)
 		}
 	}
 	for _, t := range p.turns() {
@@ -97,18 +95,18 @@ func (p *Plan) Reach(link network.Link) Counts {
 				recount(t.at, i)
 			}
 		}
-		reach.set(t.at, len(answering))
+		reach.set(t.at, answering.Count(p.asCap))
 	}
 	return reach
 }
 
 // LastingPrefixes returns the live prefixes once all that leave for good have left.
 func (p *Plan) LastingPrefixes() int {
-	staying := maps.Clone(p.hostileGroups)
+	staying := p.fakeTally.clone()
 	for i := range p.Nodes {
 		if n := &p.Nodes[i]; n.Leave == Never && n.NAT.Reachable() {
-			staying[p.Rules.Of(n.Addr)]++
+			staying.Add(n.Addr)
 		}
 	}
-	return len(staying)
+	return staying.Count(p.asCap)
 }

@@ -166,7 +166,7 @@ func (s *Scenario) Validate() error {
 		errs = append(errs, errors.New("a layout fixes the addresses, so population.prefixes, ipv6, crowd and neighbours cannot be set with it"))
 	}
 	if s.ASMap != "" && slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == Floor || f.Kind == Publish }) {
-		errs = append(errs, errors.New(`under an AS map a new floor regroups the prefixes, which the judge cannot follow; drop asmap or the "floor" fault`))
+		errs = append(errs, errors.New(`under an AS map a new floor changes the cap on an AS, which the judge cannot follow; drop asmap or the "floor" fault`))
 	}
 	has := func(kind Kind) bool {
 		return slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind == kind })

@@ -401,7 +401,7 @@ func TestAMapCapsAnAttackerInACloud(t *testing.T) {
 		t.Fatal(err)
 	}
 	p := planOf(t, s)
-	// 2.5% of a floor of 98 is 2 prefixes, in place of 128.
+	// 2.5% of a floor of 98 is about 2 prefixes, in place of 128.
 	if p.Size != 122 || p.Floors.At(0) != 98 {
 		t.Fatalf("%d prefixes, and a floor of %d", p.Size, p.Floors.At(0))
 	}

@@ -8,10 +8,13 @@ import (
 	"sort"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
+	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 const honestPort, hostilePort = 7946, 7945
+
+var errTooFew = errors.New("the map has too few /16s for this layout")
 
 // A subnet is the top 24 bits of an IPv4 address.
 type subnet uint32
@@ -90,7 +93,7 @@ func (net *internet) populate(nodes, prefixes int, tenantShare float64, rng *ran
 		}
 		for placed := false; !placed; {
 			if len(*from) == 0 {
-				return nil, errors.New("the map has too few /16s for this layout")
+				return nil, errTooFew
 			}
 			b := (*from)[0]
 			*from = (*from)[1:]
@@ -159,14 +162,42 @@ func (net *internet) brokered(k int) []prefix.Host {
 }
 
 // scattered takes one address in each of so many /16s without an honest node that they are a tenth of all.
-// It avoids capped ASes, where an address is worth less.
-func (net *internet) scattered(honest []prefix.Host, capped prefix.Rules, rng *rand.Rand) (hosts []prefix.Host) {
-	used := count(prefix.Rules{}, honest)
+// Each has an AS to itself, so that no cap touches it.
+func (net *internet) scattered(honest []prefix.Host, rng *rand.Rand) (hosts []prefix.Host) {
+	used, ases := count(prefix.Rules{}, 0, honest), map[uint32]bool{}
+	for _, h := range honest {
+		ases[net.lookup(h.Addr())] = true
+	}
 	for _, i := range rng.Perm(len(net.routed)) {
-		b := net.routed[i]
-		if h := b[rng.IntN(len(b))].host(hostilePort); len(hosts) < used.groups()/9 && used.hosts[used.rules.Of(h)] == nil && capped.AS(h.Addr()) == 0 {
-			hosts = append(hosts, h)
+		s := net.routed[i][rng.IntN(len(net.routed[i]))]
+		if h := s.host(hostilePort); len(hosts) < len(used.hosts)/9 && used.hosts[used.rules.Of(h)] == nil && !ases[net.as(s)] {
+			hosts, ases[net.as(s)] = append(hosts, h), true
 		}
 	}
 	return hosts
+}
+
+// sprinkle places honest nodes in random ones of some subnets, one to a /16.
+func sprinkle(nodes int, among block, rng *rand.Rand) (hosts []prefix.Host, _ error) {
+	used := map[subnet]bool{}
+	shuffle(among, rng)
+	for _, s := range among {
+		if !used[s>>8] {
+			hosts, used[s>>8] = append(hosts, s.tenant(1)), true
+		}
+		if len(hosts) == nodes {
+			return hosts, nil
+		}
+	}
+	return nil, errTooFew
+}
+
+// routeStarts returns the first subnet of each of a map's public IPv4 routes.
+func routeStarts(m *asmap.Map) (starts block) {
+	for route := range m.Routes() {
+		if h := prefix.From(netip.AddrPortFrom(route.Addr(), honestPort)); h.Is4() && h.Scope() == prefix.Public {
+			starts = append(starts, subnet(uint32(h.Lo)>>8))
+		}
+	}
+	return starts
 }

@@ -51,7 +51,7 @@ func compareLengths(out io.Writer, m *asmap.Map, seed uint64) {
 		}
 		fmt.Fprintf(out, "| /%d | %d | %.1f%% | %d | %d | %.0f%% |", bits, 1<<max(0, bits-29), 100*shareOf(1<<(bits-20)), tenth, fortieth, 100*shareOf(most))
 		for _, n := range []int{300, 1000, 3000, len(everyAS)} {
-			fmt.Fprintf(out, " %d |", count(rules, everyAS[:min(n, len(everyAS))]).groups())
+			fmt.Fprintf(out, " %d |", len(count(rules, 0, everyAS[:min(n, len(everyAS))]).hosts))
 		}
 		fmt.Fprintln(out)
 	}

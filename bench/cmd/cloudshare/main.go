@@ -1,7 +1,7 @@
 // Command cloudshare works out, on a real AS map, what attackers earn from a cloud and from many
 // small ASes, with and without a cap on each AS, and what the cap costs honest nodes.
 //
-// By default it computes the expected shares of an ideal sampler, which draws a group, then a
+// By default it computes the expected shares of an ideal sampler, which draws a prefix, then a
 // /24 in it, then a host, each evenly. With -sim it runs the real protocol in the simulator.
 // It sends no packet.
 package main
@@ -19,6 +19,7 @@ import (
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
 	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func main() {
@@ -34,6 +35,7 @@ func run() error {
 	nodes := flag.Int("nodes", 50000, "honest nodes")
 	prefixes := flag.Int("prefixes", 0, "their /16s (default: as many as a real network of that size has)")
 	tenants := flag.Float64("tenants", 0, "`share` of the nodes that are in the cloud (default: as they fall)")
+	place := flag.String("place", "crowds", "`where` the nodes are: crowds, as in a real network, or one to a /16 at random addresses or routes")
 	seed := flag.Uint64("seed", 1, "seed of the layout")
 	ipv6 := flag.Bool("ipv6", false, "compare IPv6 prefix lengths instead")
 	attackName := flag.String("sim", "", "simulate this `attack`: "+strings.Join(attackNames, ", "))
@@ -43,14 +45,20 @@ func run() error {
 	switch {
 	case *path == "":
 		return errors.New("-asmap is required")
-	case *nodes < 100 || *nodes > 50000:
-		return errors.New("-nodes must be from 100 to 50000, the range of the layout rule")
+	case *nodes < 10 || *nodes > 50000:
+		return errors.New("-nodes must be from 10 to 50000")
 	case *prefixes < 0 || *prefixes > *nodes:
 		return errors.New("-prefixes must be from 1 to -nodes")
 	case *attackName != "" && !slices.Contains(attackNames, *attackName):
 		return errors.New("-sim must be one of " + strings.Join(attackNames, ", "))
 	case *duration <= seenWithin:
 		return errors.New("-duration must be over 2 minutes")
+	case !slices.Contains([]string{"crowds", "addresses", "routes"}, *place):
+		return errors.New("-place must be crowds, addresses or routes")
+	case *place != "crowds" && (*prefixes != 0 || *tenants != 0):
+		return errors.New("-prefixes and -tenants need -place crowds")
+	case *place != "crowds":
+		*prefixes = *nodes
 	case *prefixes == 0:
 		*prefixes = crowd.Prefixes(*nodes)
 	}
@@ -76,11 +84,19 @@ func run() error {
 		return errors.New("the map gives the cloud no IPv4 address")
 	}
 	rng := rand.New(rand.NewPCG(*seed, 0))
-	honest, err := net.populate(*nodes, *prefixes, *tenants, rng)
+	var honest []prefix.Host
+	switch *place {
+	case "addresses":
+		honest, err = sprinkle(*nodes, slices.Concat(net.routed...), rng)
+	case "routes":
+		honest, err = sprinkle(*nodes, routeStarts(m), rng)
+	default:
+		honest, err = net.populate(*nodes, *prefixes, *tenants, rng)
+	}
 	if err != nil {
 		return err
 	}
-	w := newWorld(m, net, honest, rng)
+	w := newWorld(net, honest, rng)
 	fmt.Printf("routed: %d /16s, %d ASes; the cloud: %d /16s; %d honest nodes in %d /16s, %d in the cloud, %d of them alone in a /24; seed %d\n",
 		len(net.routed), len(net.bySize), len(net.cloud), *nodes, *prefixes, len(w.tenants), len(w.loners), *seed)
 	if *attackName == "" {

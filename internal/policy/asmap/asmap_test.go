@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // The encoder below works on strings of '0' and '1' and shares nothing with the decoder.
@@ -193,5 +195,33 @@ func BenchmarkLookup(b *testing.B) {
 func BenchmarkLoad(b *testing.B) {
 	for b.Loop() {
 		realMap(b)
+	}
+}
+
+func TestRoutesAgreeWithLookupOnTheRealMap(t *testing.T) {
+	m, rng := realMap(t), rand.New(rand.NewPCG(1, 2))
+	var last netip.Prefix
+	covered := 0
+	for route, as := range m.Routes() {
+		if m.Lookup(route.Addr()) != as || route.Overlaps(last) {
+			t.Fatalf("%v is listed under AS%d, after %v", route, as, last)
+		}
+		if last = route; route.Addr().Is4() {
+			covered += 1 << (32 - route.Bits())
+		}
+	}
+	const tries = 100_000
+	known := 0
+	for range tries {
+		addr := prefix.V4(rng.Uint32(), 1).Addr()
+		if m.Lookup(addr) != 0 {
+			known++
+		}
+		if m.Lookup(addr) != m.Lookup(netip.AddrFrom16(addr.As16())) {
+			t.Fatalf("the shortcut for %v leads astray", addr)
+		}
+	}
+	if off := float64(covered)/(1<<32) - float64(known)/tries; off < -0.01 || off > 0.01 {
+		t.Errorf("routes cover %d addresses, yet %d of %d random ones are known", covered, known, tries)
 	}
 }

@@ -53,7 +53,7 @@ type Host struct {
 	Disk   *store.Keeper
 	Seeder *seeds.Keeper
 	Log    *slog.Logger
-	// Regrouped is called, as Do would, when the rules or the holders' map have changed.
+	// Regrouped is called, as Do would, when either AS map has changed.
 	Regrouped func()
 }
 
@@ -154,7 +154,7 @@ func (k *Keeper) update(source string) {
 		k.InForce, k.Source = next, k.sourceOf(newest, k.Source)
 		next.Apply(c, now, &before)
 		k.Seeder.Set(c, now, next.Seeds)
-		if !next.SameUnit(&before) || next.Holders != before.Holders {
+		if next.ASMap != before.ASMap || next.Holders != before.Holders {
 			k.Regrouped()
 		}
 	})
@@ -178,7 +178,5 @@ func (k *Keeper) logChanges(before *policy.InForce) {
 	}
 	if k.ASMap != before.ASMap {
 		k.Log.Info("AS map changed")
-	} else if !k.SameUnit(before) {
-		k.Log.Info("the cap on an AS changed", "prefixes", k.Rules.Buckets)
 	}
 }

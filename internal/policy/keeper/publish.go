@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // The errors of Publish. The root package documents them.
@@ -101,11 +99,10 @@ func (k *Keeper) refusal(f *netfile.File, dryRun bool) error {
 	return refused(k.Chain.CheckPublish(f))
 }
 
-// sight returns what the node knows, in the unit that a file would bring. The caller holds mu.
+// sight returns what the node knows, under the cap on an AS that a file would bring. The caller holds mu.
 func (k *Keeper) sight(f *netfile.File) policy.Sight {
-	next := policy.Decide(&k.local, f)
 	s := policy.Sight{
-		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, Confirmed: k.File.Confirmed, NewCap: !next.SameUnit(&k.InForce),
+		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, Confirmed: k.File.Confirmed,
 		Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
@@ -114,20 +111,15 @@ func (k *Keeper) sight(f *netfile.File) policy.Sight {
 		lostUnder = s.Floor
 	}
 	var live, recent int
-	var hosts []prefix.Host
+	var factor float64
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
 		s.Now = c.WallClock()
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), status.Refusal != nil && float64(recent) < c.Backstop()
-		if s.NewCap {
-			hosts = c.Known()
-		}
+		factor = c.CountFactor(f.MinPrefixes)
 	})
-	factor := 1.0
-	if len(hosts) > 0 {
-		factor = next.Rules.Weigh(slices.Values(hosts)) / k.Rules.Weigh(slices.Values(hosts))
-	}
+	s.NewCap = factor != 1
 	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))
 	return s
 }

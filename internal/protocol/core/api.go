@@ -131,7 +131,8 @@ type Floors = reach.Floors
 type Observer interface {
 	// Drawn reports the verified winner of a draw among so many remembered prefixes, whether or not
 	// the node serves. Draws are uniform over those, and samples are dealt evenly from the winners.
-	Drawn(began Instant, host prefix.Host, population float64)
+	// Capped says that the winner's AS is over its cap, and so counts for fewer prefixes than it has.
+	Drawn(began Instant, host prefix.Host, population float64, capped bool)
 	// Missed reports a draw of this host's prefix that nobody answered. That takes seconds to know.
 	Missed(began Instant, host prefix.Host)
 	// Appeared reports a prefix that has entered the memory of a node that had

@@ -60,6 +60,7 @@ func New(cfg Config, now Instant) *Core {
 	c.past.met = float64(cfg.Saved.Met)
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
 	c.SetWallClock(cfg.WallClock)
+	c.useMap()
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
 		Drawn:  c.drawn,
@@ -87,6 +88,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Advance(!c.gate.Open())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 
+	c.memory.SetRequired(c.gate.Size.Required())
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
 		c.view.Begin(proofFrom)
@@ -119,7 +121,7 @@ func (c *Core) drawn(began Instant, r *exchange.Reply) {
 	c.learn.NoteDraw(r)
 	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
 	if c.observer != nil {
-		c.observer.Drawn(began, r.Host, c.memory.Population())
+		c.observer.Drawn(began, r.Host, c.memory.Population(), c.memory.CappedAS(r.Host) != 0)
 	}
 }
 

@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -130,22 +129,6 @@ func TestResetReachAcceptsASmallerNetworkButNotOneUnderTheFloor(t *testing.T) {
 	}
 }
 
-// The two /16s of each /15 are one prefix under the new rules.
-func TestNewRulesRegroupTheMemoryAndTheProof(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		s := newSiege(t, 300, seed)
-		s.settle(Config{})
-		s.pass(time.Duration(seed) * Step)
-		s.victim.SetRules(s.now, prefix.Rules{Bits4: 15})
-		s.passUntil(false, notice)
-		s.passWhile(false, time.Minute)
-		if known := s.victim.status().Remembered; known != 150 {
-			t.Errorf("it remembers %d prefixes of 150", known)
-		}
-	}
-}
-
 // One that lasts for over half of a node's life so far can't be told from growth.
 func TestVisitStopsNobody(t *testing.T) {
 	t.Parallel()
@@ -213,9 +196,8 @@ func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
 func TestVisitJustAfterTheUsualSizeIsForgottenStopsNobody(t *testing.T) {
 	t.Parallel()
 	for name, forget := range map[string]func(*siege){
-		"a loss":    func(s *siege) { s.acceptLoss(s.floor - 1) },
-		"a reset":   func(s *siege) { s.victim.ResetReach(s.now) },
-		"new rules": func(s *siege) { s.victim.SetRules(s.now, prefix.Rules{Bits4: 17}) },
+		"a loss":  func(s *siege) { s.acceptLoss(s.floor - 1) },
+		"a reset": func(s *siege) { s.victim.ResetReach(s.now) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiege(t, 60, 1)
@@ -241,28 +223,4 @@ func TestTheLargestExitThatTheDefaultsBearIsNotACutOnALossyLink(t *testing.T) {
 			s.passWhile(true, 3*time.Minute)
 		}
 	})
-}
-
-func TestAStepOfTheCapKeepsTheTimeServed(t *testing.T) {
-	t.Parallel()
-	for _, buckets := range []int{1, 2, 3} {
-		// Ten providers have half of the network.
-		rules := prefix.Rules{Buckets: buckets, AS: func(a netip.Addr) uint32 {
-			if n := uint32(a.As4()[1]); n%2 == 0 {
-				return 1 + n/2%10
-			}
-			return 0
-		}}
-		s := newSiege(t, 200, 1)
-		s.settle(Config{Rules: rules, MinPrefixes: 80})
-		s.pass(5 * time.Minute)
-		rules.Buckets++
-		s.victim.SetRules(s.now, rules)
-		s.pass(10 * time.Second)
-		s.prefixes = 400
-		s.pass(90 * time.Second)
-		s.prefixes = 200
-		s.pass(time.Minute)
-		s.passWhile(true, 30*time.Second)
-	}
 }

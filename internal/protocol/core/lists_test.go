@@ -180,9 +180,9 @@ func TestLostHostIsSentOnlyPings(t *testing.T) {
 
 type observer struct{ drawn, appeared []prefix.Host }
 
-func (o *observer) Drawn(_ Instant, h prefix.Host, _ float64) { o.drawn = append(o.drawn, h) }
-func (o *observer) Missed(Instant, prefix.Host)               {}
-func (o *observer) Appeared(_ Instant, h prefix.Host)         { o.appeared = append(o.appeared, h) }
+func (o *observer) Drawn(_ Instant, h prefix.Host, _ float64, _ bool) { o.drawn = append(o.drawn, h) }
+func (o *observer) Missed(Instant, prefix.Host)                       {}
+func (o *observer) Appeared(_ Instant, h prefix.Host)                 { o.appeared = append(o.appeared, h) }
 
 func TestObserverHearsOfFairDrawsAndOfPrefixesThatAreReallyNew(t *testing.T) {
 	t.Parallel()

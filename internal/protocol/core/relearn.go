@@ -35,6 +35,7 @@ func (c *Core) shedDead(now Instant) {
 	}
 	c.startLearning(slices.Collect(c.hosts), seeds)
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
+	c.useMap()
 	for nth := range c.winners.Len() {
 		if host := c.winners.Latest(nth); c.x.Admits(host) {
 			c.memory.Vouch(c.x.Rules.Of(host), host)

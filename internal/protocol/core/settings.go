@@ -40,17 +40,6 @@ func (c *Core) SetFamilies(families prefix.Family) {
 	c.x.Routed = cmp.Or(families, bothFamilies) & cmp.Or(c.x.Rules.Family, bothFamilies)
 }
 
-// SetRules regroups the memory and the view. A node that serves goes on until its draws show too few prefixes,
-// as under a higher floor. One that refuses must not take draws in the old unit for a proof.
-func (c *Core) SetRules(now Instant, rules prefix.Rules) {
-	c.x.Begin(now, nil)
-	c.x.Rules = rules
-	c.regroup()
-	if !c.gate.Open() {
-		c.gate.Restart(now)
-	}
-}
-
 // Overflowed tells the node that its socket was found full.
 func (c *Core) Overflowed(now Instant) {
 	c.x.Begin(now, nil)

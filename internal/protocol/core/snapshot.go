@@ -62,14 +62,3 @@ func (c *Core) hosts(yield func(prefix.Host) bool) {
 		}
 	}
 }
-
-// regroup sorts the memory's hosts into the prefixes of the rules that are now in force.
-func (c *Core) regroup() {
-	hosts := slices.Collect(c.hosts)
-	*c.memory = *memory.New(memory.Capacity, c.x.Random)
-	for _, host := range hosts {
-		if c.x.Admits(host) {
-			c.memory.Hear(c.x.Rules.Of(host), host)
-		}
-	}
-}

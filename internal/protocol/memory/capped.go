@@ -51,16 +51,8 @@ func (p *Memory) PerRound() int {
 	return int(p.quota.Cap() * p.standsFor())
 }
 
-// Capped returns the ASes that are over their cap, in order.
-func (p *Memory) Capped() []uint32 {
-	if p.quota == nil {
-		return nil
-	}
-	return p.quota.Capped()
-}
-
-// cappedAS returns a host's AS if that is over its cap, or else zero.
-func (p *Memory) cappedAS(h prefix.Host) uint32 {
+// CappedAS returns a host's AS if that is over its cap, or else zero.
+func (p *Memory) CappedAS(h prefix.Host) uint32 {
 	if p.quota == nil {
 		return 0
 	}

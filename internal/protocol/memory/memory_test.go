@@ -2,7 +2,6 @@ package memory
 
 import (
 	"math/rand/v2"
-	"net/netip"
 	"slices"
 	"testing"
 
@@ -43,14 +42,6 @@ func TestPoolMatchesAMap(t *testing.T) {
 	for name, rules := range map[string]prefix.Rules{
 		"by /16": {},
 		"by /17": {Bits4: 17},
-		// Each system has one of the places of an IPv6 range, and three of IPv4 ones.
-		"by AS": {AS: func(a netip.Addr) uint32 {
-			h := prefix.From(netip.AddrPortFrom(a, 1))
-			if h.Is4() {
-				return 1 + (uint32(h.Lo)>>17+uint32(h.Subnet()&0xff))%350
-			}
-			return 1 + uint32(h.Hi>>37)%350
-		}},
 	} {
 		t.Run(name, func(t *testing.T) { matchAMap(t, rules) })
 	}
@@ -81,9 +72,6 @@ func matchAMap(t *testing.T, rules prefix.Rules) {
 	p, twin, random := newPool(Capacity), map[prefix.Host]bool{}, rand.New(rand.NewPCG(3, 4))
 	for range 200_000 {
 		group, subnet := random.IntN(700), random.IntN(Places)
-		if rules.AS != nil && (group%2 == 1) != (subnet == 0) {
-			continue
-		}
 		h := host(group, subnet)
 		h.Port += uint16(group/2>>(2*subnet)) % 4 // every mix of four ports
 		key := rules.Of(h)

@@ -1,11 +1,7 @@
 package prefix
 
 import (
-	"cmp"
-	"math"
 	"net/netip"
-
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 )
 
 // The prefix lengths of a public network. An ordinary first IPv6 allocation is
@@ -27,11 +23,7 @@ const (
 	kindShift = KeyBits - 2
 	kind4     = 1 << kindShift
 	kind6     = 2 << kindShift
-	kindAS    = 3 << kindShift
 )
-
-// Guests stands for all large ASes where they have the lesser part of a range. No real AS has this number.
-const Guests = math.MaxUint32
 
 // Rules say which addresses a network admits and how it groups them. The zero
 // value suits a public network.
@@ -42,31 +34,13 @@ type Rules struct {
 	Bits4, Bits6 int
 	// Family is the only one that is sampled and counted; zero means both.
 	Family Family
-	// AS, if set, returns an address's autonomous system if that is capped, or else zero.
-	// A capped AS's ranges are hashed into Buckets prefixes; zero means one.
-	AS      func(netip.Addr) uint32
-	Buckets int
-	// Fewer has the buckets of each AS that does not get that many.
-	Fewer map[uint32]int
-	// Secret keys that hash, and is each node's own. Whoever knew it could fill
-	// every bucket with one address each, or crowd a chosen tenant's.
-	Secret keyed.Hash
+	// AS, if set, returns an address's autonomous system, or zero if the map does not know it.
+	// It changes no prefix: see package quota.
+	AS func(netip.Addr) uint32
 }
 
 // Of returns the prefix that h belongs to.
 func (r *Rules) Of(h Host) Key {
-	if r.AS != nil {
-		if as := r.AS(h.Addr()); as != 0 {
-			bucket := keyed.Below(r.Secret.Sum(uint64(r.byLength(h)), uint64(as), 0), r.buckets(as))
-			return kindAS | Key(bucket)<<32 | Key(as)
-		}
-	}
-	return r.byLength(h)
-}
-
-func (r *Rules) buckets(as uint32) int { return cmp.Or(r.Fewer[as], r.Buckets, 1) }
-
-func (r *Rules) byLength(h Host) Key {
 	bits := r.bits(h)
 	switch {
 	case h.Is4():
@@ -84,16 +58,7 @@ func (r *Rules) byLength(h Host) Key {
 // Slash16 returns the key that the default rules give the IPv4 addresses with this upper half.
 func Slash16(high uint16) Key { return kind4 | Key(high) }
 
-// AS returns the autonomous system that k is a bucket of, or zero if it is a range.
-func (k Key) AS() uint32 {
-	if k&kindAS != kindAS {
-		return 0
-	}
-	return uint32(k)
-}
-
-// Range returns the addresses that h is grouped with unless its AS is capped.
-// Unlike Of, it is the same on all nodes of a network.
+// Range returns the addresses of the prefix that h belongs to.
 func (r *Rules) Range(h Host) netip.Prefix {
 	return netip.PrefixFrom(h.Addr(), r.bits(h)).Masked()
 }

@@ -1,11 +1,8 @@
 package prefix
 
 import (
-	"math/rand/v2"
 	"net/netip"
 	"testing"
-
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 )
 
 func parse(t *testing.T, text string) Host {
@@ -116,30 +113,6 @@ func TestIPv6AllocationsAreNotCheap(t *testing.T) {
 	}
 	if share := float64(prefixes(20)) / 12000; share > 0.025 {
 		t.Errorf("a /20 gets %.1f%% of 12,000 prefixes", 100*share)
-	}
-}
-
-func TestACappedASFillsItsBucketsAndNoMore(t *testing.T) {
-	cloud := func(netip.Addr) uint32 { return 33_000_000 }
-	ours := Rules{AS: cloud, Buckets: 220, Secret: keyed.New(rand.NewPCG(1, 1))}
-	theirs := Rules{AS: cloud, Buckets: 220, Secret: keyed.New(rand.NewPCG(2, 2))}
-	keys, alike := map[Key]bool{}, 0
-	for high := range uint32(3000) {
-		for _, h := range []Host{V4(high<<16, 1), {Hi: 0x2a<<56 | uint64(high)<<36, Port: 1}} {
-			key := ours.Of(h)
-			if keys[key] = true; key.AS() != 33_000_000 || key>>KeyBits != 0 {
-				t.Fatalf("%v has the key %x", h, key)
-			}
-			if key == theirs.Of(h) {
-				alike++
-			}
-		}
-		if ours.Of(V4(high<<16, 1)) != ours.Of(V4(high<<16|0xfffe, 2)) {
-			t.Fatalf("the /16 of %v lies in two buckets", V4(high<<16, 1))
-		}
-	}
-	if len(keys) != 220 || alike > 60 {
-		t.Errorf("%d buckets are used, and two secrets agree on %d of 6,000 ranges; want 220, and about 27", len(keys), alike)
 	}
 }
 

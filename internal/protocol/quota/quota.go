@@ -81,17 +81,6 @@ func (q *Quota) SetCap(limit float64) {
 // Cap returns what SetCap has set.
 func (q *Quota) Cap() float64 { return q.limit }
 
-// Capped returns the ASes that are over the cap, in order.
-func (q *Quota) Capped() (numbers []uint32) {
-	for number, s := range q.systems {
-		if s.over(q.limit) {
-			numbers = append(numbers, number)
-		}
-	}
-	slices.Sort(numbers)
-	return numbers
-}
-
 // CappedAS returns a host's AS if that is over the cap, or else zero.
 func (q *Quota) CappedAS(host prefix.Host) uint32 {
 	if s := q.systems[q.lookup(host.Addr())]; s != nil && s.over(q.limit) {

@@ -64,7 +64,7 @@ func (w *ideal) draw() {
 	population := len(w.live) + len(w.dead)
 	i := w.random.IntN(population)
 	if i < len(w.live) {
-		w.Drawn(w.now, w.live[i], float64(population))
+		w.Drawn(w.now, w.live[i], float64(population), w.rules.AS != nil)
 	} else {
 		w.Missed(w.now, w.dead[i-len(w.live)])
 	}
@@ -133,7 +133,7 @@ func TestABlockHoldsNoMoreThanFitsUnderTheRules(t *testing.T) {
 	for name, c := range map[string]struct {
 		rules prefix.Rules
 		want  int
-	}{"/16": {prefix.Rules{}, 1}, "/18": {prefix.Rules{Bits4: 18}, 4}, "capped": {prefix.Rules{AS: eachItsOwnAS}, 16}} {
+	}{"/16": {prefix.Rules{}, 1}, "/18": {prefix.Rules{Bits4: 18}, 4}, "capped": {prefix.Rules{AS: eachItsOwnAS}, 1}} {
 		// The node believes in 16 live prefixes, whatever the rules.
 		w := newIdeal(1, nil, hosts)
 		w.Regroup(c.rules, nil)
@@ -263,7 +263,7 @@ func BenchmarkDrawn(b *testing.B) {
 	w := newIdeal(1, nil, scattered(0, 12000))
 	w.run(Lately, func() { w.join(ipv6(len(w.live), 3)) })
 	for i := 0; b.Loop(); i++ {
-		w.Drawn(w.now, w.live[i%len(w.live)], 12000)
+		w.Drawn(w.now, w.live[i%len(w.live)], 12000, false)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -78,10 +77,9 @@ func TestCompareSeesInsideCappedASes(t *testing.T) {
 		all := scattered(0, size)
 		slices.SortFunc(all, func(a, b prefix.Host) int { return a.Addr().Compare(b.Addr()) })
 		byFirstByte := func(addr netip.Addr) uint32 { return uint32(addr.As4()[0]) }
-		// censusOf is that of a node whose secret puts each host in a bucket of its own.
 		censusOf := func(seed uint64, lookup Lookup, reached []prefix.Host) Named {
 			w := newIdeal(seed, nil, reached)
-			w.Regroup(prefix.Rules{AS: lookup, Buckets: 1 << 22, Secret: keyed.New(w.random)}, nil)
+			w.Regroup(prefix.Rules{AS: lookup}, nil)
 			w.halt()
 			w.run(Window, nil)
 			r := w.report()

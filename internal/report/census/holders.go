@@ -68,9 +68,6 @@ func (r *Report) byBlock(rules *prefix.Rules) []Holder {
 	for _, s := range r.Sightings {
 		id, host := block(s.Addr), hostAt(s.Addr)
 		fit := math.Ldexp(1, max(rules.Range(host).Bits()-id.describe().Block.Bits(), 0))
-		if rules.Of(host).AS() != 0 {
-			fit = math.Inf(1) // capped ASes can split a range
-		}
 		room[id] = max(room[id], fit)
 	}
 	return r.top(block, room)
@@ -120,7 +117,7 @@ func (r *Report) estimate(t tally, room float64) (prefixes, margin int) {
 		return 0, 0
 	}
 	part, drawing := t.prefixes/float64(r.LivePrefixes), 0.0
-	if !canCount(r.LivePrefixes, r.Draws) {
+	if !canCount(r.LivePrefixes, r.Draws) || len(r.DrawnASes) > 0 {
 		drawing = z95 * standardError(part, r.Draws) * float64(r.LivePrefixes)
 	}
 	likeliest := min(max(t.prefixes, 1), room)

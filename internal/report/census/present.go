@@ -51,7 +51,8 @@ func presentOf(draws []draw, now core.Instant) present {
 		live:      round(all.mean()),
 		liveError: round(math.Hypot(z95*math.Sqrt(all.variance()/all.n), driftShare*all.mean())),
 	}
-	if canCount(p.live, len(p.winners)) {
+	// A capped AS counts for fewer prefixes than are drawn.
+	if canCount(p.live, len(p.winners)) && !slices.ContainsFunc(p.winners, func(d draw) bool { return d.capped }) {
 		live := stillAnswering(draws)
 		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] })
 		p.live, p.liveError, p.counted = len(live), 0, true

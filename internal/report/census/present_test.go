@@ -93,7 +93,7 @@ func TestLateMissesDoNotSwellTheCount(t *testing.T) {
 	for second := range 12 {
 		w.now += time.Second
 		for i := range 10 {
-			w.Drawn(w.now, hosts[10*second+i], 2000)
+			w.Drawn(w.now, hosts[10*second+i], 2000, false)
 		}
 		for i := 0; i < 10 && time.Duration(second)*time.Second >= delay; i++ {
 			w.Missed(w.now-delay, hosts[1000+10*second+i])
@@ -116,7 +116,7 @@ func TestASmallNetworkDropsAPrefixAtItsFirstMiss(t *testing.T) {
 		t.Errorf("%d ± %d are live, and %d IPv6, in %d s", r.LivePrefixes, r.LiveError, r.LiveIPv6, r.WindowSeconds)
 	}
 	w.live, w.dead = append(w.live, gone), nil
-	w.Drawn(w.now, gone, 200)
+	w.Drawn(w.now, gone, 200, false)
 	w.run(settleTime+time.Second, nil)
 	if r := w.report(); r.LivePrefixes != 200 || !slices.Contains(r.DrawnPrefixes, new(prefix.Rules).Range(gone)) {
 		t.Errorf("once it has answered again, %d are live", r.LivePrefixes)

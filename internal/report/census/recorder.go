@@ -64,6 +64,8 @@ type draw struct {
 	population float32
 	// fresh is zero for an old prefix, or else how many new prefixes this one stands for.
 	fresh uint16
+	// capped says that its AS was over the cap, so that its prefix is drawn more seldom than others.
+	capped bool
 }
 
 // A prefixID is a secret hash of a prefix, so nobody can choose two that collide.
@@ -78,8 +80,8 @@ func New(rules prefix.Rules, lookup Lookup, secret keyed.Hash) *Recorder {
 func (r *Recorder) Regroup(rules prefix.Rules, lookup Lookup) { *r = *New(rules, lookup, r.secret) }
 
 // Drawn implements core.Observer.
-func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float64) {
-	d := draw{host: host, prefix: r.identify(host), began: began, population: float32(population)}
+func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float64, capped bool) {
+	d := draw{host: host, prefix: r.identify(host), began: began, population: float32(population), capped: capped}
 	if r.lookup != nil {
 		d.as = r.lookup(host.Addr())
 	}

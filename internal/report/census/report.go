@@ -163,16 +163,16 @@ func (s *Snapshot) history() []Reading {
 	return list
 }
 
-// drawn names a capped AS's prefixes only by that AS, since each node has its own secret way of dividing it.
+// drawn names a capped AS's prefixes only by that AS, since two nodes seldom draw the same ones.
 func (s *Snapshot) drawn(winners []draw) (ranges []netip.Prefix, ases []uint32) {
 	ranges, ases = make([]netip.Prefix, 0, len(winners)), []uint32{}
-	buckets := map[prefix.Key]bool{}
+	listed := map[prefix.Key]bool{}
 	for _, d := range winners {
 		switch key := s.rules.Of(d.host); {
-		case key.AS() == 0:
+		case !d.capped:
 			ranges = append(ranges, s.rules.Range(d.host))
-		case !buckets[key]:
-			buckets[key], ases = true, append(ases, key.AS())
+		case !listed[key]:
+			listed[key], ases = true, append(ases, s.rules.ASOf(d.host))
 		}
 	}
 	slices.SortFunc(ranges, netip.Prefix.Compare)
@@ -180,7 +180,7 @@ func (s *Snapshot) drawn(winners []draw) (ranges []netip.Prefix, ases []uint32) 
 	return slices.Compact(ranges), ases
 }
 
-// withMap is in the grouping of a node that has an AS map. A release that lists no capped ASes gives no cap after it.
+// withMap is in the grouping of a node that has an AS map. A release that lists no capped ASes has nothing after it.
 const withMap = " with an AS map"
 
 func grouping(rules *prefix.Rules) string {
@@ -189,7 +189,7 @@ func grouping(rules *prefix.Rules) string {
 		text += fmt.Sprintf(", only %v", rules.Family)
 	}
 	if rules.AS != nil {
-		text += fmt.Sprintf("%s and a cap of %d", withMap, rules.Buckets)
+		text += withMap + " and a quota for each AS"
 	}
 	return text
 }

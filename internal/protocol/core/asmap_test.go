@@ -1,0 +1,117 @@
+package core
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// oneCloud returns the lookup of a map that knows one AS, which has these hosts.
+func oneCloud(has func(prefix.Host) bool) func(netip.Addr) uint32 {
+	return func(a netip.Addr) uint32 {
+		if has(prefix.From(netip.AddrPortFrom(a, 1))) {
+			return 64500
+		}
+		return 0
+	}
+}
+
+// besideACloud returns a siege whose attacker is in as many /16s as Amazon.
+func besideACloud(t *testing.T, honest int) *siege {
+	const cloud = 2875
+	s := newSiege(t, cloud+honest, 1)
+	s.hostile, s.floor = cloud, RightFloor(honest)
+	// Honest lists name holders, few of which are the cloud's.
+	s.hidden = cloud - honest/30
+	return s
+}
+
+// take has a client ask for a round of a size at every step.
+func (s *siege) take(size int, duration time.Duration, isHostile func(prefix.Host) bool) (got share) {
+	s.t.Helper()
+	client := new(Client)
+	for end := s.now + duration; s.now < end; s.step() {
+		round, err := s.victim.Sample(s.now, Request{Count: size, Client: client}, nil)
+		if err != nil {
+			s.t.Fatalf("%v: %s", err, s.describe())
+		}
+		got.add(round.Peers, isHostile)
+	}
+	return got
+}
+
+func TestACloudGetsUnder4PercentOfRoundsOfAnySizeFromTheFirstOn(t *testing.T) {
+	t.Parallel()
+	for _, honest := range []int{40, 200, 1000} {
+		for _, size := range []int{5, 20, 50, 200} {
+			t.Run(fmt.Sprint(honest, size), func(t *testing.T) {
+				t.Parallel()
+				s := besideACloud(t, honest)
+				s.join(Config{Rules: prefix.Rules{AS: oneCloud(s.isHostile)}})
+				s.passUntil(true, time.Minute)
+				got := s.take(size, 5*time.Minute, s.isHostile)
+				if got.wantAtMost(t, 4); got.percent() < 1 {
+					t.Errorf("its tenants get only %.1f%%", got.percent())
+				}
+				if live := s.victim.status().Live; live < honest || live > honest*105/100 {
+					t.Errorf("it counts %d", live)
+				}
+			})
+		}
+	}
+}
+
+func TestACloudThatFallsSilentStopsNobody(t *testing.T) {
+	t.Parallel()
+	s := besideACloud(t, 40)
+	s.settle(Config{Rules: prefix.Rules{AS: oneCloud(s.isHostile)}})
+	s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return never }
+	s.passWhile(true, 5*time.Minute)
+	s.restart(time.Second, 0)
+	s.passUntil(true, time.Minute)
+}
+
+func TestACloudDoesNotMakeUpForACut(t *testing.T) {
+	t.Parallel()
+	s := besideACloud(t, 200)
+	s.settle(Config{Rules: prefix.Rules{AS: oneCloud(s.isHostile)}})
+	s.blocked = 100
+	s.passUntil(false, notice)
+	s.passWhile(false, 3*time.Minute)
+	s.blocked = 0
+	s.passUntil(true, time.Minute)
+}
+
+// The cloud has every subnet but one of half of the prefixes, and calls from all of them.
+func TestContestsDoNotTakeACloudPastItsCap(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 40, 1)
+	s.hostile = 20
+	inCloud := func(h prefix.Host) bool { return h.Subnet() != public(indexOf(h)).Subnet() }
+	s.settle(Config{Rules: prefix.Rules{AS: oneCloud(inCloud)}})
+	s.each = func() {
+		for n := range 100 {
+			caller := public(n % s.hostile)
+			caller.Lo ^= uint64(1+s.random.IntN(255)) << 8
+			s.victim.push(caller, wire.Announce, caller)
+		}
+	}
+	got := s.take(20, 5*time.Minute, inCloud)
+	if got.wantAtMost(t, 4); got.percent() == 0 {
+		t.Error("the cloud was never drawn")
+	}
+}
+
+func TestANewMapActsWithinATenureAndStopsNoSamples(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 300, 1)
+	s.settle(Config{})
+	s.victim.SetMap(s.now, oneCloud(s.isHostile))
+	s.take(20, MaxAge, s.isHostile)
+	got := s.take(20, 2*time.Minute, s.isHostile)
+	got.wantAtMost(t, 4)
+}

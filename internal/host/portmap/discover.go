@@ -2,6 +2,7 @@ package portmap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -32,18 +33,30 @@ func (system) lan(listen netip.Addr) (lan, error) {
 	if !listen.IsUnspecified() && (!listen.Is4() || listen.IsLoopback()) {
 		return lan{}, fmt.Errorf("a router cannot forward to %v: listen on a wildcard, or on this host's IPv4 address in the LAN", listen)
 	}
-	ip, err := gateway.DiscoverGateway()
+	hops, err := gateway.DiscoverGateways()
 	if err != nil {
 		return lan{}, fmt.Errorf("this host has no default IPv4 gateway: %w", err)
 	}
 	found := lan{local: listen}
-	found.gateway, _ = netip.AddrFromSlice(ip.To4())
+	if found.gateway, err = firstRouter(hops); err != nil {
+		return lan{}, err
+	}
 	if listen.IsUnspecified() {
 		if found.local, err = facing(found.gateway); err != nil {
 			return lan{}, fmt.Errorf("this host has no address that faces its gateway %v: %w", found.gateway, err)
 		}
 	}
 	return found, nil
+}
+
+// firstRouter takes the next hops of the default routes. That of PPPoE or a tunnel has none, which shows as 0.0.0.0.
+func firstRouter(hops []net.IP) (netip.Addr, error) {
+	for _, hop := range hops {
+		if router, ok := netip.AddrFromSlice(hop.To4()); ok && !router.IsUnspecified() {
+			return router, nil
+		}
+	}
+	return netip.Addr{}, errors.New("this host's default route is a direct link or a tunnel, so it has no router to ask")
 }
 
 // facing returns the source address that the system chooses toward a neighbour. It sends nothing.

@@ -5,12 +5,18 @@ package store
 import (
 	"errors"
 	"os"
+	"syscall"
 )
 
+// syncDir succeeds on a file system that can't sync a directory, such as a virtual
+// machine's shared folder. Files are still synced there, and nothing more can be done.
 func syncDir(path string) error {
 	dir, err := os.Open(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(dir.Sync(), dir.Close())
+	if err = dir.Sync(); errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, dir.Close())
 }

@@ -161,6 +161,11 @@ func (p *Presence) Rewritten() bool {
 	return outvoted || !p.scattered.IsZero()
 }
 
+// BehindNAT reports whether peers see the node over IPv4, but at no address of its own host.
+func (p *Presence) BehindNAT() bool {
+	return p.bound(ipv4).IsZero() && (p.hasVoted() || p.disputed != longAgo)
+}
+
 func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 	return peer.Direct || p.isCandidate(peer.Observed) || !peer.Observed.IsZero() && peer.Observed == p.claim(peer)
 }

@@ -26,7 +26,7 @@ func (s *Facts) Advice() string {
 	case s.Closed:
 		return "The node is closed: start a new one."
 	case s.Refusal != nil:
-		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused())}, s.threats()...), " ")
+		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused()+s.fullRouter())}, s.threats()...), " ")
 	}
 	advice := append(s.hostFaults(), cmp.Or(s.whyUnsampled(), s.whyOnStandby()), s.pollFault(), cmp.Or(s.tooManyOnStandby(), s.votesMissing()), s.floorFault())
 	advice = append(advice, s.threats()...)

@@ -14,10 +14,10 @@ func TestNoNewFloorHaltsIPv4OrIsUnderFourFifths(t *testing.T) {
 				v := Judge(inForce, live, live).AmongFamilies(ipv4, ipv6)
 				switch {
 				case v.Action == Choose:
-					if v.Suggested != inForce || 10*ipv6 < live && live > 20 {
+					if v.Suggested != inForce || 20*ipv6 < live && live > 20 {
 						t.Fatalf("%+v", v)
 					}
-				case v.Suggested > ipv4 || 5*v.Suggested < 4*live, v.Action == Keep && inForce > ipv4:
+				case v.Suggested > max(ipv4*9/10, core.MinPeers) || 5*v.Suggested < 4*live, v.Action == Keep && inForce > ipv4:
 					t.Fatalf("%+v", v)
 				}
 			}

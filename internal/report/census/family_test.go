@@ -11,10 +11,10 @@ func TestCensusAsksForOneFamilyBeforeIPv6ShutsOutIPv4(t *testing.T) {
 		ipv4, ipv6, floor, suggested int
 		begins, settings             string
 	}{
-		{180, 20, 160, 160, "There is nothing to publish", ""},
-		{174, 26, 160, 160, "There is nothing to publish", `family = "ipv4", min-prefixes = 140 and former-min-prefixes = 160`},
-		{174, 26, 120, 160, "Publish min-prefixes = 160", `family = "ipv4", min-prefixes = 140`},
-		{180, 20, 178, 160, "Publish min-prefixes = 160", ""},
+		{190, 10, 160, 160, "There is nothing to publish", ""},
+		{180, 20, 160, 160, "There is nothing to publish", `family = "ipv4", min-prefixes = 144 and former-min-prefixes = 160`},
+		{180, 20, 120, 160, "Publish min-prefixes = 160", `family = "ipv4", min-prefixes = 144`},
+		{190, 10, 178, 160, "Publish min-prefixes = 160", ""},
 		{160, 40, 145, 145, "Count only one", `family = "ipv4", min-prefixes = 128 and former-min-prefixes = 145`},
 		{140, 60, 100, 100, "Count only one", `family = "ipv4", min-prefixes = 112 and former-min-prefixes = 112`},
 		{140, 60, 160, 160, "Count only one", `family = "ipv4", min-prefixes = 112 and former-min-prefixes = 160`},

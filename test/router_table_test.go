@@ -38,6 +38,7 @@ func TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt(t *testing.T) {
 	t.Logf("named after %v, with %d entries", time.Since(d.Started).Round(time.Second), h.flows(t))
 
 	h.Firewall("%s", manualsRouterRule(t))
+	h.Shell(`conntrack -F`)
 	d.AwaitStatus(time.Since(d.Started)+rig.Recovery, "it serves", func(s rig.Status) bool { return s.Serving && h.flows(t) < table/2 })
 	refused := len(d.Refusals())
 	time.Sleep(rig.Recovery)

@@ -1,6 +1,6 @@
 # After a short loss of IPv4, an advertised name stays on IPv6
 
-Fixed. Found by a tester of hosts and routers.
+Fixed. Found by a tester of hosts and routers. The choice below is gone, since [both families are now tried](privacy-address.md).
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Two sound nodes behind one router are told that a proxy hides their callers
 
-Fixed. Found by a tester of hosts and routers.
+Fixed. Found by a tester of hosts and routers. The rule below has since given way to that of [proxy-not-named](proxy-not-named.md).
 
 ## How it showed
 
@@ -16,7 +16,7 @@ A proxy is blamed only if private callers are at least as many as the challenges
 
 ## Test
 
-`TestAProxyIsBlamedOnlyIfItHidesMostCallers`.
+`TestAProxyIsBlamedUnlessAStrangerGetsThrough`.
 
 ## Cost
 

@@ -1,0 +1,35 @@
+# A stranger counts only for the address that it names
+
+## Problem
+
+A node learns that its address is open when a stranger gets through. It took any stranger for proof of the address that its own packets leave by, and kept one such address for each family. On real routers, dc743fb so made four false statements:
+
+| Case | dc743fb | Now |
+|---|---|---|
+| [Two nodes behind a router use one port](bugs/neighbour-takes-port.md) | Calls a closed port reachable | Calls it unreachable, and says to give the other node another port |
+| [Temporary IPv6 addresses, and a name with both records](bugs/privacy-address.md) | The open address is in no sample after 150 s | Sampled after 0.5 s |
+| [Two uplinks](bugs/two-uplinks-flap.md) | The address changes back and forth | No change in 90 readings |
+| [A proxy hides all strangers](bugs/proxy-not-named.md) | Not named in 120 s | Named after 9 s |
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Count only a knock from the peer that was just asked | The neighbour asks the same peers four times a second, so in a small network theirs pass for ours. Not built. |
+| Trust no stranger while the router changes the port | A home whose changed port is open would never be sampled. Not built. |
+| Remember only the last address that a stranger named | Anybody could then close an open address, by naming another. Not built. |
+| **A ping names its target, and each address has its own record** | Chosen. |
+
+A ping was padded with 18 zeros, which is just the size of an address, and no release reads them. So the wire's version stays. A challenge already named its target.
+
+The host's own addresses, up to eight, each have a record. Behind a router there are two for each family, for the socket's port and for any other. So a record outlasts a new outside address, and nobody can fill a table by naming ports.
+The node shows its oldest address that is open. In the vote all its own addresses count as one, since two uplinks had looked like a NAT that scatters packets.
+
+Three guesses went: that IPv6 needs no advertising, that a move to the forwarded port must forget every stranger, and that a proxy shows in how many callers it hides.
+
+## What stays
+
+- A ping of an earlier release names nothing, and counts as it did. Until the peers have upgraded, the first case can still show.
+- A stranger who gets in at one port can still name another, and so have it called reachable.
+- A Pull or a Query no longer counts as a stranger. Its sender has pinged or challenged first.
+- A host's address that has been replaced is shown for 20 s more.

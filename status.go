@@ -234,6 +234,7 @@ func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
 		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules,
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
+		FileFamily: n.policy.AwaitedFamily(), BehindNAT: c.BehindNAT(),
 	}
 }
 

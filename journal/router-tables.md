@@ -33,7 +33,7 @@ The hostile share stayed under 11%. But 13 to 96% of the household's new flows f
 The sign of a full table is that polls get their votes, 99.9% here, while new draws fail. Naming the router only then would leave out every node that does not poll, or has refused for so long that it has no recent poll. A shallow split gives the same sign anyway.
 So `status` names the table beside the split at any node that is behind a NAT, has a floor of 256 or more, and is cut off or has refused for 30 s. Nothing else follows from it.
 
-`TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt` has a node that does not vote and is seated 83 times a second, among 4,000 played prefixes, behind 1,024 entries. The table was named 20 s after its start. The test then loads the rule from the volunteers' page: RULEFIG
+`TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt` has a node that does not vote and is seated 83 times a second, among 4,000 played prefixes, behind 1,024 entries. The table was named 20 s after its start. The test then loads the rule from the volunteers' page: the node takes 300 entries, and refuses no round in a minute. The rule alone left over 512 after a minute, since open flows keep their timeouts, so the page also says to flush the table.
 `TestOpenIPv6IsAWayInBehindAProvidersNAT` covers the other promise of that page.
 
 Routers that evict old flows were not tried, nor any but Linux.

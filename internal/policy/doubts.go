@@ -26,6 +26,8 @@ type Sight struct {
 	Live, Stale int
 	// NewCap says that the new floor changes the cap on an AS, and so that count.
 	NewCap bool
+	// ByFamily is empty while the node has made no draws.
+	ByFamily ByFamily
 	// OneFamily says that the node can't count one of the address families.
 	OneFamily bool
 	// UnderUsual says that the usual size makes the node refuse, whatever its floor.
@@ -65,11 +67,13 @@ func Needs(minPrefixes int) string {
 
 // Doubts returns the likely mistakes in a file, as a node sees them.
 func Doubts(f *netfile.File, s Sight) error {
-	floorDoubt := doubtFloor(f, s)
+	moveDoubt := doubtMove(f, s)
+	f = asTakenBy(f, s.Rules.Family)
+	floorDoubt := cmp.Or(doubtFloor(f, s), doubtIPv4(f, s))
 	if floorDoubt != nil && s.NewCap {
 		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
 	}
-	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFamilies(f), floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s))
+	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFamilies(f), floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
 }
 
 // doubtLoss looks at a file that accepts a smaller network, or should.
@@ -98,7 +102,7 @@ func doubtDate(f *netfile.File, s Sight) error {
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
 	case date.Before(s.Confirmed.Time()) && s.Confirmed.Time().Before(latest):
 		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
-	case v.TooLow && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
+	case v.TooLow && f.Counted == s.Rules.Family && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
 		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
 	}
 	return nil

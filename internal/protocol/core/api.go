@@ -194,9 +194,7 @@ type Status struct {
 	// PortRewritten says that peers do not see the node's packets come from
 	// one address of its own, as behind a symmetric NAT.
 	PortRewritten bool
-	// BehindNAT says that its IPv4 packets pass one.
-	BehindNAT    bool
-	Reachability Reachability
+	Reachability  Reachability
 	// LastSeated is when a peer last challenged the node to seat it, if Seated.
 	Seated     bool
 	LastSeated Instant

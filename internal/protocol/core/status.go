@@ -20,7 +20,6 @@ func (c *Core) Status(now Instant) Status {
 		Families:       c.x.Replying(),
 		Seeds:          c.learn.Seeds(),
 		Observed:       c.self.Observed(),
-		BehindNAT:      c.self.BehindNAT(),
 		PortRewritten:  c.self.Rewritten(),
 		Strained:       c.x.Overflowing(),
 		Counters:       c.x.Counters,

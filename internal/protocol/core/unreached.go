@@ -5,3 +5,6 @@ func (c *Core) Unreached(now Instant) bool {
 	c.x.Begin(now, nil)
 	return c.self.Unreached()
 }
+
+// BehindNAT reports whether the node's IPv4 packets pass one.
+func (c *Core) BehindNAT() bool { return c.self.BehindNAT() }

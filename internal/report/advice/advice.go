@@ -132,6 +132,9 @@ func (s *Facts) threats() (advice []string) {
 	if s.FileApart {
 		advice = append(advice, fileApartAdvice)
 	}
+	if s.FileFamily != "" {
+		advice = append(advice, fmt.Sprintf("The network has moved to family = %q, which this node takes only from its local file: install the newest file, and restart.", s.FileFamily))
+	}
 	if s.Signals.Flood {
 		advice = append(advice, fmt.Sprintf("The node is being flooded, with %.0f unasked packets a second: that does not bias its samples, but watch its processor time and tell the network's operators.", s.Signals.UnaskedPerSecond))
 	}

@@ -28,6 +28,9 @@ type Facts struct {
 	Bottleneck  poll.Bottleneck
 	// FileApart says that most peers have lastingly had another network file.
 	FileApart bool
+	// FileFamily is the family that the signed file in force counts, if the node counts another.
+	FileFamily string
+	BehindNAT  bool
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
 	// Polling counts the node's polls, as Counters does the rest.

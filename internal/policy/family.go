@@ -1,0 +1,56 @@
+package policy
+
+import (
+	"fmt"
+
+	"github.com/tessellate/peersample/internal/policy/floor"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// ByFamily holds the live prefixes of each address family, as a node's census has them.
+type ByFamily map[prefix.Family]int
+
+// doubtIPv4 finds a new floor that halts every host which has only IPv4.
+func doubtIPv4(f *netfile.File, s Sight) error {
+	next, ipv4 := f.MinPrefixes, s.ByFamily[prefix.IPv4]
+	// A lower floor helps if such hosts can just meet it, or if it comes with a move to one family.
+	helps := next < s.Floor && (next <= ipv4 || f.Counted != 0)
+	if next == s.Floor || helps || s.ByFamily[prefix.IPv6] == 0 || !floor.ShutsOutIPv4(next, ipv4) {
+		return nil
+	}
+	return fmt.Errorf("a floor of %d halts hosts that have only IPv4, which reach %d prefixes: peersample census says how to count only one family", next, ipv4)
+}
+
+// asTakenBy returns the file with the floor that it gives to a node which counts a family.
+func asTakenBy(f *netfile.File, counted prefix.Family) *netfile.File {
+	taken := *f
+	taken.MinPrefixes = f.FloorFor(counted)
+	return &taken
+}
+
+// doubtMove looks at a file that counts another family than the node does.
+func doubtMove(f *netfile.File, s Sight) error {
+	if f.Counted == s.Rules.Family {
+		return nil
+	}
+	if f.FormerMinPrefixes == 0 {
+		return fmt.Errorf("it changes family from %q to %q, which nodes take only from their local files: if that is meant, give their floor until then as former-min-prefixes", s.Rules.Family, f.Counted)
+	}
+	if s.Rules.Family != 0 {
+		return nil // the node does not count what the file will
+	}
+	live := s.ByFamily[f.Counted]
+	if v := floor.Judge(f.MinPrefixes, live, live); v.TooLow || v.Action == floor.Lower || v.Floor > live {
+		return fmt.Errorf("with family = %q, as this node sees it, %s", f.Counted, v.Finding())
+	}
+	return nil
+}
+
+// AwaitedFamily returns the family of the signed file in force, if the node has yet to move to that.
+func (f *InForce) AwaitedFamily() string {
+	if f.File.Signed == nil || f.File.Counted == f.Rules.Family {
+		return ""
+	}
+	return f.File.Counted.String()
+}

@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -9,43 +10,28 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// MaxChain bounds the files that a node keeps for changes of publishers.
+// MaxChain bounds the files that a node keeps.
 const MaxChain = wire.MaxChain
 
 // Chain is the newest file for which the publishers of a node's local file vouch, directly
-// or through their successors, and the changes of publishers that lead to it. It is not
+// or through their successors, and the changes of keys that lead to it. It is not
 // safe for concurrent use.
-//
-// It has one rule, whether a file comes from a peer, a publisher or the disk: it is taken if its edition
-// is higher than the newest's, enough of the publishers whom the newest names have signed it, and it is
-// none of the accidents that admit lists, of which a kept file is spared some. So replaced keys have no power left.
-// Nor can they settle rival changes of publishers: a rival by a thief of those keys would
-// look just like an honest one. Keys that stay can, and so does a later file that both lists have signed.
 type Chain struct {
-	// files is in order of edition. Besides the newest, it needs only those that change the
-	// publishers, and those without which a node could not judge a later one.
+	// files is in order of rank. It has the first file of each list of keys, and the newest.
 	files []*File
 	// private says that the node admits private addresses.
 	private bool
-	// replaced has the serial of the file that each change has displaced in this run. Its list is still in files.
-	replaced []int64
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
 // that the node has kept. It drops those that do not follow from the local file, whatever
-// their serials. So installing a file with other publishers undoes all that a thief has signed.
+// their ranks. So installing a file with other publishers undoes all that a thief has signed.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	var earlier, later []*File
-	// followed says that the node has had the local file's publishers in force, and took the later files from there.
-	var followed bool
 	for _, signed := range kept {
-		f, err := Parse(signed)
-		if err != nil || f.Signed == nil || f.Network != local.Network {
-			continue
-		}
-		followed = followed || len(later) == 0 && f.PublishersAt == local.PublishersAt && f.signers.equal(local.signers)
-		switch {
-		case local.Edition.After(f.Edition):
+		switch f, err := Parse(signed); {
+		case err != nil || f.Signed == nil || f.Network != local.Network:
+		case local.Rank().After(f.Rank()):
 			earlier = append(earlier, f)
 		case f.copies(local), f.Edition == local.Edition && len(f.Signed) > len(local.Signed):
 			// Only a copy with enough signatures can be passed on.
@@ -55,22 +41,15 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		}
 	}
 	c := &Chain{private: private || local.Private}
-	if len(earlier) == 1 && local.disowns(earlier[0]) {
-		earlier = nil // push would keep it, for want of the file before
-	}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
-		for _, f := range earlier[max(0, n-MaxChain/2):] {
+		for _, f := range earlier {
 			c.push(f)
 		}
 	}
 	c.push(local)
 	for _, f := range later {
-		// The node has taken it once, perhaps by an earlier release's rules, and must not fall back to keys that it
-		// has seen replaced. So only a file that follows the local one is judged for its publishers.
-		newest := c.Newest()
-		follows := f.Edition.After(newest.Edition) && newest.signers.approve(f.Signed) == nil && c.admitKept(f) == nil
-		if follows && (newest != local || c.admitList(f, followed) == nil) {
+		if c.admit(f, true) == nil {
 			c.push(f)
 		}
 	}
@@ -82,104 +61,101 @@ func (f *File) copies(plain *File) bool {
 	return plain.Signed == nil && reflect.DeepEqual(f.Settings, plain.Settings)
 }
 
-// disowns reports whether f takes back an earlier file's word of a loss, and nobody needs that file's list:
-// it declares no change of publishers, and f refuses old drafts without it.
-func (f *File) disowns(earlier *File) bool {
-	listIsSpare := earlier.PublishersAt != earlier.Serial && (f.PublishersAt > earlier.Serial || f.signers.equal(earlier.signers))
-	return f.ShrunkAt < earlier.ShrunkAt && listIsSpare
-}
-
 func (f *File) leadsTo(next *File) bool {
-	return f.signers.equal(next.signers) || f.signers.approve(next.Signed) == nil
+	return f.signers.equal(next.signers) || f.approveSettings(next) == nil
 }
 
-// IsStepFrom reports whether a node with an earlier file may need f to check a later one, so that peers keep f.
-func (f *File) IsStepFrom(earlier *File) bool {
-	return !f.signers.equal(earlier.signers) || f.Serial >= highestLeap && f.Serial > earlier.Serial
+// admit decides whether a file from a peer, a publisher or the disk may follow the newest.
+//
+// A kept file needs only the signatures that every release has demanded. The node may have taken it
+// by an earlier release's rules, and must not fall back to keys that it has seen replaced.
+func (c *Chain) admit(f *File, kept bool) error {
+	newest := c.Newest()
+	switch {
+	case f.Network != newest.Network:
+		return f.CheckNetwork(newest.Network)
+	case f.Private && !c.private:
+		return errors.New("it says private = true, and this node's network is public")
+	case !f.Rank().After(newest.Rank()):
+		return fmt.Errorf("it has rotation %d and serial %d, and rotation %d with serial %d is in force", f.Rotation, f.Serial, newest.Rotation, newest.Serial)
+	case f.IsDraft():
+		return errDraft
+	case kept:
+		return newest.approveSettings(f)
+	}
+	return cmp.Or(f.checkKeys(newest), newest.Approve(f))
 }
 
-// push adds a file. A signed one takes the place of the last, unless a node may need that to take it or a later one.
+// push adds a file. A signed one takes the place of the last, unless that brought new keys.
 func (c *Chain) push(f *File) {
-	n := len(c.files)
-	if f.Signed != nil && c.newestKeptPublishers() && (!f.guards(c.Newest()) && c.followsWithoutNewest(f) || n >= MaxChain) {
-		if !f.signers.equal(c.Newest().signers) {
-			c.replaced = append(c.replaced, c.Newest().Serial)
-		}
+	if n := len(c.files); f.Signed != nil && n > 1 && c.files[n-1].sameKeys(c.files[n-2]) {
 		c.files = c.files[:n-1]
 	}
-	c.files = append(c.files, f)
-}
-
-// guards reports whether f has publishers-at, and replaces the list of the very file before, and nothing else. From then
-// on a node needs that file to know that it has missed no list, after a restart too. A file with other settings is not
-// worth that: it may be a thief's, and each late node would put it in force on its way.
-func (f *File) guards(before *File) bool {
-	rest := before.Settings
-	rest.Serial, rest.Publishers, rest.MinSignatures, rest.PublishersAt = f.Serial, f.Publishers, f.MinSignatures, f.PublishersAt
-	return f.PublishersAt == before.Serial+1 && !f.signers.equal(before.signers) && reflect.DeepEqual(rest, f.Settings)
-}
-
-// followsWithoutNewest reports whether a node that has missed the newest file would take f, even if it knows no earlier list.
-func (c *Chain) followsWithoutNewest(f *File) bool {
-	shorter := Chain{c.files[:len(c.files)-1], c.private, c.replaced}
-	return f.checkStep(shorter.Newest()) == nil && shorter.admitList(f, false) == nil && shorter.checkMeant(f, 0) == nil
-}
-
-// newestKeptPublishers is false if the chain does not know the file before.
-func (c *Chain) newestKeptPublishers() bool {
-	n := len(c.files)
-	return n > 1 && c.files[n-1].signers.equal(c.files[n-2].signers)
+	c.files = append(c.files[max(0, len(c.files)-MaxChain):], f)
 }
 
 // Clone returns a chain that can be added to without changing this one.
-func (c *Chain) Clone() *Chain {
-	return &Chain{slices.Clone(c.files), c.private, slices.Clone(c.replaced)}
-}
+func (c *Chain) Clone() *Chain { return &Chain{slices.Clone(c.files), c.private} }
 
 // Newest returns the file in force.
 func (c *Chain) Newest() *File { return c.files[len(c.files)-1] }
 
-// Edition returns that of the newest file, or zero if it names no publishers.
-func (c *Chain) Edition() wire.Edition {
+// Rank returns that of the newest file, or zero if it names no publishers.
+func (c *Chain) Rank() wire.Rank {
 	if len(c.Newest().Publishers) == 0 {
-		return wire.Edition{}
+		return wire.Rank{}
 	}
-	return c.Newest().Edition
+	return c.Newest().Rank()
 }
 
-// Take adds a signed file from a peer, or says why not. The signatures come
-// first, so that the TOML parser reads only what publishers wrote.
+// Take adds a signed file from a peer, or says why not. Some signatures come
+// first, so that the TOML parser reads only what the keys in force have written.
 func (c *Chain) Take(text []byte) error {
 	_, signed, err := Split(text)
 	if err != nil {
 		return err
 	}
-	newest := c.Newest()
-	if err := newest.signers.approve(signed); err != nil {
-		return err
+	if newest := c.Newest(); newest.timers.approve(signed, "the timers") != nil {
+		if err := newest.signers.approve(signed, "the publishers in force"); err != nil {
+			return err
+		}
 	}
 	f, err := Parse(signed)
 	if err != nil {
 		return err
 	}
-	if !f.Edition.After(newest.Edition) {
-		return fmt.Errorf("it has serial %d, and serial %d is in force", f.Serial, newest.Serial)
-	}
-	if err := c.admit(f); err != nil {
+	if err := c.admit(f, false); err != nil {
 		return err
 	}
 	c.push(f)
 	return nil
 }
 
+// Trial returns a function that takes files into a copy of the chain, and returns the copy's rank.
+func (c *Chain) Trial() func(text []byte) (wire.Rank, error) {
+	trial := c.Clone()
+	return func(text []byte) (wire.Rank, error) {
+		err := trial.Take(text)
+		return trial.Rank(), err
+	}
+}
+
 // CheckPublish returns what Publish would, and changes nothing.
 func (c *Chain) CheckPublish(f *File) error {
 	last := len(c.files) - 1
-	if f.Edition == c.files[last].Edition {
+	if f.Edition == c.files[last].Edition && !f.IsDraft() {
 		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
-		return c.files[max(last-1, 0)].signers.approve(f.Signed)
+		return c.files[max(last-1, 0)].Approve(f)
 	}
-	return cmp.Or(f.CheckFollows(c.files[last]), c.files[last].signers.approve(f.Signed), c.admit(f))
+	return cmp.Or(f.CheckFollows(c.files[last]), c.admit(f, false))
+}
+
+// DoubtList finds fault with a change of keys that has no number, since an old draft looks the same.
+func (c *Chain) DoubtList(f *File) error {
+	if f.Rotation == 0 && !f.sameKeys(c.Newest()) {
+		return errors.New("its publishers may be those of an old draft: " + useRotate)
+	}
+	return nil
 }
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,
@@ -196,10 +172,11 @@ func (c *Chain) Publish(f *File) error {
 	return err
 }
 
-// Next returns the signed file that a node with that edition needs first, or nil.
-func (c *Chain) Next(held wire.Edition) []byte {
+// Next returns the signed file that a node of that rank needs first, or nil.
+func (c *Chain) Next(held wire.Rank) []byte {
 	for _, f := range c.files {
-		if f.Signed != nil && f.Edition.After(held) {
+		hasItsKeys := f.Rotation > 0 && f.Rotation == held.Rotation
+		if f.Signed != nil && f.Rank().After(held) && (!hasItsKeys || f == c.Newest()) {
 			return f.Signed
 		}
 	}

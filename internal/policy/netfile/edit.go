@@ -14,9 +14,34 @@ import (
 
 // Next returns the file's next version, not signed: its own text, with a higher serial and some keys set.
 func (f *File) Next(values map[string]any) ([]byte, error) {
-	all := map[string]any{"serial": f.Serial + 1}
+	if f.Serial == MaxSerial {
+		return nil, errors.New("the file in force has the last serial; `peersample network rotate` starts them afresh")
+	}
+	all := map[string]any{"serial": f.Serial + 1, "proposal": nil}
 	maps.Copy(all, values)
 	return Edit([]byte(f.Text), all)
+}
+
+// Keys says who may sign.
+type Keys struct {
+	Publishers, Timers []string
+	MinSignatures      int
+}
+
+// Rotate returns the values that make a text the change from f's keys to others. Proposal is the public half of the key that is to sign last.
+func (f *File) Rotate(to Keys, proposal string) map[string]any {
+	values := map[string]any{
+		"rotation": f.Rotation + 1, "proposal": proposal, "serial": f.Serial + 1, "publishers-at": nil,
+		"publishers": to.Publishers, "min-signatures": to.MinSignatures, "timers": to.Timers,
+	}
+	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
+	const spareSerials = 1 << 24
+	if f.Serial >= MaxSerial-spareSerials {
+		values["serial"], values["shrunk-at"] = 1, nil
+	} else if f.PublishersAt != 0 {
+		values["publishers-at"] = f.Serial + 1 // those nodes demand it once a file has had it
+	}
+	return values
 }
 
 // Edit sets keys of a file, and takes its signatures off. A nil value removes its key.

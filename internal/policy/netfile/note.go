@@ -14,6 +14,8 @@ import (
 	"golang.org/x/mod/sumdb/note"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // Heading is the first line of every signed file. It comes first so that a file which has
@@ -130,6 +132,12 @@ func seal(body []byte) []byte {
 	return fmt.Appendf(nil, "%s# checksum %x\n%s", Heading, sum[:sha256.Size/2], body)
 }
 
+func digestOf(text []byte) (digest [len(wire.Edition{}.Digest)]byte) {
+	sum := sha256.Sum256(text)
+	copy(digest[:], sum[:])
+	return digest
+}
+
 // Sign returns the signed file. To one that is signed already it adds a signature.
 func Sign(text []byte, secret string) ([]byte, error) {
 	signer, err := note.NewSigner(strings.TrimSpace(secret))
@@ -140,14 +148,17 @@ func Sign(text []byte, secret string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := parse(body, signed); err != nil {
+	f, err := parse(body, signed)
+	if err != nil {
 		return nil, err
 	}
 	n := &note.Note{Text: string(seal(tidy(body)))}
 	if signed != nil {
 		n, _ = openNote(signed) // as Split has done
 	}
-	signed, err = note.Sign(n, signer)
+	rank := f.Rank()
+	rank.Digest = digestOf([]byte(n.Text))
+	signed, err = note.Sign(n, offerSigner{signer, offerText(f.Network, rank)}, signer)
 	if err != nil {
 		return nil, err
 	}

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"golang.org/x/mod/sumdb/note"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // MaxPublishers bounds the signatures that one file can make a node check.
@@ -22,23 +25,42 @@ type quorum struct {
 	needed int
 }
 
-func newQuorum(publishers []string, needed int) (quorum, error) {
+// readKeys reads the three kinds of key that a file names.
+func (f *File) readKeys() error {
+	var signersErr, timersErr, proposerErr, numberErr error
+	f.signers, signersErr = newQuorum("publishers", f.Publishers, f.MinSignatures)
+	f.timers, timersErr = newQuorum("timers", f.Timers, 0)
+	f.proposer, proposerErr = newQuorum("proposal", strings.Fields(f.Proposal), 0)
+	for key := range f.timers.keys {
+		if f.signers.keys[key] != nil {
+			timersErr = errors.New("timers: a timer's key must not be a publisher's too, since it could then change keys")
+		}
+	}
+	if f.Rotation < 0 || f.Rotation > wire.MaxRotation {
+		numberErr = fmt.Errorf("rotation %d: must be from 1 to %d", f.Rotation, wire.MaxRotation)
+	} else if f.Rotation == 0 && (len(f.Timers) > 0 || f.Proposal != "") {
+		numberErr = errors.New("timers and proposal need a rotation: " + useRotate)
+	}
+	return errors.Join(signersErr, timersErr, proposerErr, numberErr)
+}
+
+func newQuorum(setting string, publishers []string, needed int) (quorum, error) {
 	q := quorum{keys: map[string]note.Verifier{}, needed: cmp.Or(needed, 1)}
 	if len(publishers) > MaxPublishers {
-		return q, fmt.Errorf("publishers: there are %d, and the limit is %d", len(publishers), MaxPublishers)
+		return q, fmt.Errorf("%s: there are %d, and the limit is %d", setting, len(publishers), MaxPublishers)
 	}
 	for i, text := range publishers {
 		key, verifier, ok := readKey(strings.TrimSpace(text))
 		if !ok {
-			return q, fmt.Errorf("publishers: entry %d is not a public key as `peersample keygen` prints it", i+1)
+			return q, fmt.Errorf("%s: entry %d is not a public key as `peersample keygen` prints it", setting, i+1)
 		}
 		if q.keys[key] != nil {
-			return q, fmt.Errorf("publishers: entry %d repeats an earlier key", i+1)
+			return q, fmt.Errorf("%s: entry %d repeats an earlier key", setting, i+1)
 		}
 		// A signature names its key only by these two, so neither key could ever sign.
 		for _, earlier := range q.keys {
 			if earlier.Name() == verifier.Name() && earlier.KeyHash() == verifier.KeyHash() {
-				return q, fmt.Errorf("publishers: entry %d has the name and hash of an earlier key; make another", i+1)
+				return q, fmt.Errorf("%s: entry %d has the name and hash of an earlier key; make another", setting, i+1)
 			}
 		}
 		q.keys[key] = verifier
@@ -65,23 +87,20 @@ func (q quorum) equal(other quorum) bool {
 	return q.needed == other.needed && maps.EqualFunc(q.keys, other.keys, sameName)
 }
 
-// without returns the keys that another quorum lacks.
-func (q quorum) without(other quorum) quorum {
-	q.keys = maps.Clone(q.keys)
-	maps.DeleteFunc(q.keys, func(key string, _ note.Verifier) bool { return other.keys[key] != nil })
+// majority returns a quorum that also needs over half of the keys.
+func (q quorum) majority() quorum {
+	q.needed = max(q.needed, len(q.keys)/2+1)
 	return q
 }
+
+func (q quorum) verifiers() []note.Verifier { return slices.Collect(maps.Values(q.keys)) }
 
 // errEdited is the verdict on a file that bears a publisher's signature of another text.
 var errEdited = errors.New("a signature does not fit the text: the file was changed or cut after it was signed")
 
 // count returns how many of the keys have signed. It stops at the first false signature.
 func (q quorum) count(signed []byte) (int, error) {
-	var verifiers []note.Verifier
-	for _, verifier := range q.keys {
-		verifiers = append(verifiers, verifier)
-	}
-	n, err := note.Open(signed, note.VerifierList(verifiers...))
+	n, err := note.Open(signed, note.VerifierList(q.verifiers()...))
 	if _, none := errors.AsType[*note.UnverifiedNoteError](err); none {
 		return 0, nil
 	}
@@ -94,14 +113,14 @@ func (q quorum) count(signed []byte) (int, error) {
 	return len(n.Sigs), nil
 }
 
-// approve returns nil if enough of the keys have signed.
-func (q quorum) approve(signed []byte) error {
+// approve returns nil if enough of the keys have signed. Whose names them in an error.
+func (q quorum) approve(signed []byte, whose string) error {
 	if signed == nil {
 		return errors.New("the file is not signed")
 	}
 	count, err := q.count(signed)
 	if err == nil && count < q.needed {
-		return fmt.Errorf("it is signed by %d of the publishers in force, and needs %d", count, q.needed)
+		return fmt.Errorf("it is signed by %d of %s, and needs %d", count, whose, q.needed)
 	}
 	return err
 }

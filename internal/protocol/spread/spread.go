@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -23,32 +22,25 @@ import (
 const (
 	// One draw in drawOdds is looked at. That is five a second, which spread a file in seconds.
 	drawOdds = 4
-	// A node starts fetchRate fetches a second from drawn peers, and as many from callers.
+	// A node starts fetchRate fetches a second from drawn peers.
 	fetchRate, fetchBurst = 1, 4
-	// A prefix may offer a file once in offerTime, or until the node takes one. So attackers
-	// in a thousand prefixes have under two offers a second, however loud they are.
-	offerTime = 10 * time.Minute
-	// offerBytes leaves a thousand prefixes 6% of the bits.
-	offerBytes = 2 << 10
-	// A prefix whose offer brought nothing has its next ones by lot, for up to lotTime. See winsLot.
-	lotTime  = 24 * time.Hour
-	lotSteps = 5
-	// Among manyPeers even a first offer goes by lot. All of them turn an honest one away once in ten million times.
-	manyPeers = 33
-	// See pick.
-	skipOdds = 3
 	// apartTime is three times as long as a file takes to reach every node.
 	apartTime = time.Minute
 )
 
-// Chain is a node's files, in order of edition. It alone knows who may sign one.
+// Chain is a node's files, in order of rank. It alone knows who may sign one.
 type Chain interface {
-	// Edition is that of the newest file, or zero if that names no publishers. The Spreader then does nothing.
-	Edition() wire.Edition
-	// Next returns the first signed file after an edition, or nil.
-	Next(after wire.Edition) []byte
+	// Rank is that of the newest file, or zero if that names no publishers. The Spreader then does nothing.
+	Rank() wire.Rank
+	// Next returns the signed file that a node of that rank needs first, or nil.
+	Next(held wire.Rank) []byte
 	// Take adds a signed file, or says why not.
 	Take(text []byte) error
+	// Trial returns a function that takes files into a copy of the chain, and returns the copy's rank.
+	Trial() func(text []byte) (wire.Rank, error)
+	// Proof returns the signers' word for the newest file's rank, and Proves checks a peer's.
+	Proof() []byte
+	Proves(r wire.Rank, proof []byte) bool
 }
 
 // Holding is what a drawn peer has.
@@ -80,24 +72,18 @@ type Config struct {
 	Ignore bool
 	// Read, if set, hears of each reading. It must not call back into the core.
 	Read func(now time.Duration, r Reading)
-	// Live, if set, returns how many prefixes answer the node.
-	Live func() float64
 }
 
 // Spreader keeps a node's chain of files up with its peers'.
 type Spreader struct {
 	Config
 	x *exchange.Exchange
-	// edition is that of the newest file, or zero, and giver the peer from which it came, or zero.
-	edition wire.Edition
-	giver   prefix.Host
-	// refused says that the chain has refused a file since it took that one.
-	refused bool
+	// rank is that of the newest file, or zero, and giver the peer from which it came, or zero.
+	rank  wire.Rank
+	giver prefix.Host
 
-	fromDrawn, fromCallers limit.Bucket
-	// offered has the prefixes that have spent their offer, and tried those that have done so within lotTime.
-	offered, tried limit.Recent
-	lots           keyed.Hash
+	fromDrawn limit.Bucket
+	offers    offers
 
 	// lead is by how many the draws with another file have outnumbered the rest, in the
 	// span that ends at tallyEnds. Apart is the outcome of the last span.
@@ -108,8 +94,7 @@ type Spreader struct {
 
 // New returns a Spreader that asks through an exchange.
 func New(x *exchange.Exchange, cfg Config) *Spreader {
-	bucket := limit.NewBucket(x.Now(), fetchRate, fetchBurst)
-	s := &Spreader{Config: cfg, x: x, fromDrawn: bucket, fromCallers: bucket}
+	s := &Spreader{Config: cfg, x: x, fromDrawn: limit.NewBucket(x.Now(), fetchRate, fetchBurst)}
 	if s.Read == nil {
 		s.Read = func(time.Duration, Reading) {}
 	}
@@ -120,25 +105,22 @@ func New(x *exchange.Exchange, cfg Config) *Spreader {
 // SetChain is called when the chain has been replaced or added to.
 func (s *Spreader) SetChain(chain Chain) {
 	s.Chain = chain
-	var edition wire.Edition
+	var rank wire.Rank
 	if chain != nil {
-		edition = chain.Edition()
+		rank = chain.Rank()
 	}
-	if edition != s.edition {
-		s.hold(edition, prefix.Host{})
+	if rank != s.rank {
+		s.hold(rank, prefix.Host{})
 	}
 }
 
-func (s *Spreader) hold(edition wire.Edition, giver prefix.Host) {
-	s.edition, s.giver, s.refused = edition, giver, false
+func (s *Spreader) hold(rank wire.Rank, giver prefix.Host) {
+	s.rank, s.giver, s.offers = rank, giver, newOffers()
 	s.lead, s.tallyEnds, s.apart = 0, s.x.Now()+apartTime, false
-	s.x.NameEdition(edition)
-	s.lots = keyed.New(s.x.Random)
-	s.offered = limit.NewRecent(s.x.Now(), offerBytes, offerTime, s.lots)
-	s.tried = limit.NewRecent(s.x.Now(), offerBytes, lotTime, s.lots)
+	s.x.NameEdition(rank.Edition)
 }
 
-func (s *Spreader) idle() bool { return s.edition == wire.Edition{} }
+func (s *Spreader) idle() bool { return s.rank == wire.Rank{} }
 
 // Giver returns the peer that gave the newest file, or zero.
 func (s *Spreader) Giver() prefix.Host { return s.giver }
@@ -152,7 +134,7 @@ func (s *Spreader) AnswerFlags(named wire.Edition) wire.Flags {
 	switch {
 	case s.idle() || named == wire.Edition{}:
 		return 0
-	case named == s.edition:
+	case named == s.rank.Edition:
 		return wire.HasFile | wire.SameFile
 	}
 	return wire.HasFile
@@ -172,7 +154,7 @@ func (s *Spreader) Drawn(r *exchange.Reply) {
 	case r.Flags&wire.HasFile == 0:
 		s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: NoFile})
 	case r.Flags&wire.SameFile != 0:
-		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.edition})
+		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.rank.Edition})
 	default:
 		s.compare(peer)
 	}
@@ -189,24 +171,18 @@ func (s *Spreader) tally(differs bool) {
 	}
 }
 
-// compare learns a drawn peer's edition, and tells it the node's own.
+// compare learns a drawn peer's rank, and offers it the node's own.
 func (s *Spreader) compare(peer exchange.Contact) {
-	held := s.edition
-	s.ask(peer, wire.FetchBody{Edition: held}, func(piece *wire.PieceBody) {
+	held := s.rank
+	s.ask(peer, wire.FetchBody{Rank: held, Proof: s.Chain.Proof()}, func(piece *wire.PieceBody) {
 		if piece == nil {
 			s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
 			return
 		}
-		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Edition})
-		t := transfer{peer, held, held, piece.Size}
-		if !s.wants(t) || !s.fromDrawn.Take(s.x.Now()) {
-			return
+		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank.Edition})
+		if s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
+			s.newTransfer(peer).fetch(held, piece.Size)
 		}
-		if after := s.pick(piece.Edition); after != held {
-			s.start(peer, after)
-			return
-		}
-		s.fetch(t)
 	})
 }
 
@@ -215,38 +191,14 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 	if s.idle() {
 		return
 	}
-	asked := wire.ReadFetch(p.Body)
-	file := s.Chain.Next(asked.Edition)
+	asked := wire.ReadFetch(p.Flags, p.Body)
+	file := s.Chain.Next(asked.Rank)
 	rest := file[min(asked.Offset, len(file)):]
-	piece := wire.PieceBody{Edition: s.edition, Size: len(file), Bytes: rest[:min(asked.Room, len(rest))]}
-	s.x.Send(local, from, &wire.Packet{Kind: wire.Piece, Nonce: p.Nonce, Body: piece.Marshal()})
+	piece := wire.PieceBody{Rank: s.rank, Size: len(file), Bytes: rest[:min(asked.Room, len(rest))]}
+	s.x.Send(local, from, &wire.Packet{Kind: wire.Piece, Flags: s.rank.Flags(), Nonce: p.Nonce, Body: piece.Marshal()})
 
 	// A caller that is ahead may be one that nobody draws, such as a publisher's node behind a NAT.
-	if asked.Edition.After(s.edition) && !s.Ignore && s.x.Proves(p.Cookie, from) {
-		s.onOffer(from, asked.Edition)
+	if asked.Rank.After(s.rank) && !s.Ignore && s.x.Proves(p.Cookie, from) {
+		s.onOffer(from, asked.Rank, asked.Proof)
 	}
-}
-
-// onOffer spends a prefix's offer even if the budget then refuses it, so that repeating gains nothing.
-func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Edition) {
-	now, key := s.x.Now(), uint64(s.x.Rules.Of(caller))
-	byLot := !s.tried.Add(now, key, 1) || s.Live != nil && s.Live() >= manyPeers
-	if byLot && !s.winsLot(key, caller) {
-		return
-	}
-	if s.offered.Add(now, key, 0) && s.fromCallers.Take(now) {
-		s.start(exchange.Contact{Host: caller}, s.pick(theirs))
-	}
-}
-
-// winsLot reports whether an address may spend its prefix's offer at present. Otherwise a publisher's neighbour could be first
-// at every node, for ever. All addresses may, or a secret half of them, a quarter and so on, so that some node hears
-// the publisher and none of the neighbour's few. One site has any number of IPv6 addresses, and gets one lot.
-func (s *Spreader) winsLot(key uint64, caller prefix.Host) bool {
-	period, who := uint64(s.x.Now()/offerTime), caller.Subnet()
-	if caller.Is4() {
-		who = caller.Lo
-	}
-	halvings := keyed.Below(s.lots.Sum(key, period, 1), lotSteps)
-	return s.lots.Sum(who, period, 2)%(1<<halvings) == 0
 }

@@ -1,90 +1,106 @@
 package spread
 
 import (
+	"math"
+
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// transfer is the fetching of one file from one peer. Each ends with its requests, and
-// none waits for another. So the budgets bound how many are open, and a slow liar delays no file.
+// transfer fetches from one peer the files that the node lacks. The node takes them together,
+// so that the settings in those which it needs only for their keys never come into force.
+//
+// Each transfer ends with its requests, and none waits for another. So the budgets bound
+// how many are open, and a slow liar delays no file.
 type transfer struct {
+	*Spreader
 	peer exchange.Contact
-	// held is the node's edition when it began. The file is the peer's first after the edition after.
-	held, after wire.Edition
-	// size is what the peer has promised.
-	size int
+	// held is the node's rank when it began.
+	held wire.Rank
+	// files have passed try.
+	files [][]byte
+	try   func(text []byte) (wire.Rank, error)
+}
+
+// unnumberedEnd is the rank after which a peer's first numbered change of keys comes.
+var unnumberedEnd = wire.Rank{Edition: wire.Edition{Serial: math.MaxUint32}}
+
+func (s *Spreader) newTransfer(peer exchange.Contact) *transfer {
+	return &transfer{Spreader: s, peer: peer, held: s.rank, try: s.Chain.Trial()}
 }
 
 // ask calls done with the reply, which is good until it returns, or with nil.
 func (s *Spreader) ask(peer exchange.Contact, body wire.FetchBody, done func(*wire.PieceBody)) {
 	s.x.Ask(exchange.Request{
-		Kind: wire.Fetch, To: peer.Host, Cookie: peer.Cookie, Body: body.Marshal(),
+		Kind: wire.Fetch, To: peer.Host, Cookie: peer.Cookie, Flags: body.Rank.Flags(), Body: body.Marshal(),
 		Done: func(r *exchange.Reply) {
 			if r == nil {
 				done(nil)
 				return
 			}
-			done(new(wire.ReadPiece(r.Body)))
+			done(new(wire.ReadPiece(r.Flags, r.Body)))
 		},
 	})
 }
 
-// pick returns the edition after which to ask a peer for a file. The peer's next one may be a
-// rival change of publishers, and its newest the one that both sides have signed. So a node that
-// has refused a file sometimes skips to the newest. That costs no more than any other fetch,
-// and rests on nothing in the refused text, so liars gain nothing by it.
-func (s *Spreader) pick(theirs wire.Edition) wire.Edition {
-	if s.refused && theirs.Serial > s.edition.Serial && s.x.Random.IntN(skipOdds) == 0 {
-		return wire.Edition{Serial: theirs.Serial}
-	}
-	return s.edition
-}
-
-// start asks a peer for the size of its first file after an edition, and fetches that.
-func (s *Spreader) start(peer exchange.Contact, after wire.Edition) {
-	held := s.edition
-	s.ask(peer, wire.FetchBody{Edition: after}, func(piece *wire.PieceBody) {
-		if piece == nil {
-			return
-		}
-		t := transfer{peer, held, after, piece.Size}
-		if s.wants(t) {
-			s.fetch(t)
+// askAfter asks for the size of the peer's first file after a rank, and fetches that.
+func (t *transfer) askAfter(after wire.Rank) {
+	t.ask(t.peer, wire.FetchBody{Rank: after}, func(piece *wire.PieceBody) {
+		switch {
+		case piece == nil:
+		case t.wants(t.held, piece.Size):
+			t.fetch(after, piece.Size)
+		default:
+			t.finish()
 		}
 	})
 }
 
 // wants is false once another transfer has brought a file.
-func (s *Spreader) wants(t transfer) bool {
-	return !s.Ignore && t.held == s.edition && t.size > 0 && t.size <= wire.MaxFile
+func (s *Spreader) wants(held wire.Rank, size int) bool {
+	return !s.Ignore && held == s.rank && size > 0 && size <= wire.MaxFile
 }
 
 // fetch asks for all the pieces at once, so that a long file spreads as fast as a short one.
-func (s *Spreader) fetch(t transfer) {
-	text, missing := make([]byte, t.size), t.size
-	for offset := 0; offset < t.size; offset += wire.PieceRoom {
-		room := min(t.size-offset, wire.PieceRoom)
-		s.ask(t.peer, wire.FetchBody{Edition: t.after, Offset: offset, Room: room}, func(piece *wire.PieceBody) {
+func (t *transfer) fetch(after wire.Rank, size int) {
+	text, missing := make([]byte, size), size
+	for offset := 0; offset < size; offset += wire.PieceRoom {
+		room := min(size-offset, wire.PieceRoom)
+		t.ask(t.peer, wire.FetchBody{Rank: after, Offset: offset, Room: room}, func(piece *wire.PieceBody) {
 			if piece == nil {
 				return
 			}
 			missing -= copy(text[offset:offset+room], piece.Bytes)
-			if missing == 0 && s.wants(t) {
-				s.finish(text, t.peer, piece.Edition)
+			if missing == 0 && t.wants(t.held, size) {
+				t.onFile(text, after, piece.Rank)
 			}
 		})
 	}
 }
 
-func (s *Spreader) finish(text []byte, giver exchange.Contact, theirs wire.Edition) {
-	if err := s.Chain.Take(text); err != nil {
-		s.refused = true
-		s.x.Counters.RefusedFiles++
-		return
+func (t *transfer) onFile(text []byte, after, theirs wire.Rank) {
+	reached, err := t.try(text)
+	if err == nil {
+		t.files = append(t.files, text)
+	} else {
+		t.x.Counters.RefusedFiles++
 	}
-	s.hold(s.Chain.Edition(), giver.Host)
-	// That was a change of publishers which the node had missed.
-	if theirs.After(s.edition) {
-		s.start(giver, s.edition)
+	switch {
+	case err == nil && theirs.After(reached):
+		t.askAfter(reached)
+	case reached.Rotation == 0 && theirs.Rotation > 0 && after != unnumberedEnd && t.fromDrawn.Take(t.x.Now()):
+		// Nodes can disagree on changes of keys that have no numbers. The first numbered one settles that.
+		t.askAfter(unnumberedEnd)
+	default:
+		t.finish()
+	}
+}
+
+func (t *transfer) finish() {
+	for _, text := range t.files {
+		_ = t.Chain.Take(text) // it refuses only what another file has overtaken
+	}
+	if rank := t.Chain.Rank(); rank != t.rank {
+		t.hold(rank, t.peer.Host)
 	}
 }

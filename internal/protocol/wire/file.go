@@ -7,11 +7,13 @@ import (
 
 // The kinds that pass on a network's signed file. After the nonce they hold:
 //
-//	Fetch   edition(20) offset(2) zeros
+//	Fetch   edition(20) offset(2) padding
 //	Piece   edition(20) size(2) bytes of the file, from the offset
 //
 // The edition is that of the sender's newest file. The size and the bytes are of the file
-// that the asker needs next. A Piece is no longer than its Fetch, whose zeros make the room.
+// that the asker needs next. A Piece is no longer than its Fetch, whose padding makes the room.
+// The padding is zeros, or a proof of the edition. In both kinds the flags byte holds the
+// edition's rotation plus one, and earlier releases leave it zero.
 //
 // A Challenge ends with its sender's edition, where a node without a file leaves zeros.
 const (
@@ -48,39 +50,67 @@ func readEdition(b []byte) Edition {
 	return Edition{order.Uint32(b), [digestSize]byte(b[serialSize:])}
 }
 
-// FetchBody asks for Room bytes, at Offset, of the first file after Edition.
+const (
+	// MaxRotation is the highest that the flags byte can hold.
+	MaxRotation = 254
+	// UnknownRotation is that of a peer whose release names none.
+	UnknownRotation = -1
+)
+
+// Rank orders a network's files: by the number of their list of keys, and then by edition.
+type Rank struct {
+	Rotation int
+	Edition
+}
+
+// After reports whether r is the newer. A peer that names no rotation goes by editions alone.
+func (r Rank) After(other Rank) bool {
+	if r.Rotation == other.Rotation || min(r.Rotation, other.Rotation) == UnknownRotation {
+		return r.Edition.After(other.Edition)
+	}
+	return r.Rotation > other.Rotation
+}
+
+// Flags returns those of a Fetch or a Piece that names the rank.
+func (r Rank) Flags() Flags { return Flags(r.Rotation + 1) }
+
+func readRank(flags Flags, body []byte) Rank { return Rank{int(flags) - 1, readEdition(body)} }
+
+// FetchBody asks for Room bytes, at Offset, of the first file after Rank.
 type FetchBody struct {
-	Edition      Edition
+	Rank         Rank
 	Offset, Room int
+	// Proof is the start of the padding, and makes room too.
+	Proof []byte
 }
 
-// Marshal returns the Body of a Fetch. Room must not exceed PieceRoom.
+// Marshal returns the Body of a Fetch. Neither Room nor the proof may exceed PieceRoom.
 func (f FetchBody) Marshal() []byte {
-	b := appendEdition(make([]byte, 0, fileHeadSize+f.Room), f.Edition)
-	b = order.AppendUint16(b, uint16(f.Offset))
-	return append(b, zeros[:f.Room]...)
+	b := appendEdition(make([]byte, 0, fileHeadSize+f.Room), f.Rank.Edition)
+	b = append(order.AppendUint16(b, uint16(f.Offset)), f.Proof...)
+	return append(b, zeros[:max(0, f.Room-len(f.Proof))]...)
 }
 
-// ReadFetch reads the Body of a Fetch that Parse has accepted.
-func ReadFetch(body []byte) FetchBody {
-	return FetchBody{readEdition(body), int(order.Uint16(body[editionSize:])), len(body) - fileHeadSize}
+// ReadFetch reads a Fetch that Parse has accepted. Proof points into its body.
+func ReadFetch(flags Flags, body []byte) FetchBody {
+	return FetchBody{readRank(flags, body), int(order.Uint16(body[editionSize:])), len(body) - fileHeadSize, body[fileHeadSize:]}
 }
 
 // PieceBody is the reply to a FetchBody. Size is zero if the sender has no later file to give.
 type PieceBody struct {
-	Edition Edition
-	Size    int
-	Bytes   []byte
+	Rank  Rank
+	Size  int
+	Bytes []byte
 }
 
 // Marshal returns the Body of a Piece.
 func (p PieceBody) Marshal() []byte {
-	b := appendEdition(make([]byte, 0, fileHeadSize+len(p.Bytes)), p.Edition)
+	b := appendEdition(make([]byte, 0, fileHeadSize+len(p.Bytes)), p.Rank.Edition)
 	b = order.AppendUint16(b, uint16(p.Size))
 	return append(b, p.Bytes...)
 }
 
-// ReadPiece reads the Body of a Piece that Parse has accepted. Bytes points into it.
-func ReadPiece(body []byte) PieceBody {
-	return PieceBody{readEdition(body), int(order.Uint16(body[editionSize:])), body[fileHeadSize:]}
+// ReadPiece reads a Piece that Parse has accepted. Bytes points into its body.
+func ReadPiece(flags Flags, body []byte) PieceBody {
+	return PieceBody{readRank(flags, body), int(order.Uint16(body[editionSize:])), body[fileHeadSize:]}
 }

@@ -1,0 +1,96 @@
+package netfile
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Which file may follow which. The rule for keys is that of The Update Framework's root:
+// lists of keys are numbered, and list N+1 needs the signatures of both list N and itself.
+// A higher number outranks every serial, so whatever a replaced key has signed dies with it.
+
+// Approve returns nil if next has the signatures that it needs to follow f.
+func (f *File) Approve(next *File) error {
+	if next.Rotation > f.Rotation {
+		// Any two majorities share a key, whose holder won't sign for two rivals.
+		return errors.Join(
+			f.signers.majority().approve(next.Signed, "the publishers in force"),
+			next.signers.majority().approve(next.Signed, "the publishers that it names"))
+	}
+	return f.approveSettings(next)
+}
+
+func (f *File) approveSettings(next *File) error {
+	if f.sameKeys(next) && f.timers.approve(next.Signed, "the timers") == nil {
+		return nil
+	}
+	return f.signers.approve(next.Signed, "the publishers in force")
+}
+
+func (f *File) sameKeys(other *File) bool {
+	return f.Rotation == other.Rotation && f.signers.equal(other.signers) && f.timers.equal(other.timers)
+}
+
+// checkKeys refuses a file whose keys are neither those in force nor their direct successors.
+func (f *File) checkKeys(inForce *File) error {
+	switch {
+	case f.sameKeys(inForce), f.Rotation == inForce.Rotation+1 && f.Proposal != "", f.changesUnnumbered(inForce):
+		return nil
+	case f.Rotation > inForce.Rotation:
+		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d", f.Rotation, inForce.Rotation)
+	}
+	return errors.New("its keys are not those in force, as in an old draft: " + useRotate)
+}
+
+const useRotate = "to change keys, use `peersample network rotate`"
+
+// changesUnnumbered reports whether f changes the keys as releases without rotations did.
+// Newcomers must follow such files to reach a network's first numbered list.
+func (f *File) changesUnnumbered(inForce *File) bool {
+	return f.Rotation == 0 && (f.PublishersAt > inForce.PublishersAt || inForce.PublishersAt == 0 && f.Serial > inForce.Serial)
+}
+
+// CheckFollows refuses to publish a file that can't be the next one, whoever signs it. Nodes
+// would settle a repeated serial by its digest, which is a toss of a coin.
+func (f *File) CheckFollows(inForce *File) error {
+	switch {
+	case f.Network != inForce.Network:
+		return f.CheckNetwork(inForce.Network)
+	case f.Edition == inForce.Edition, f.copies(inForce):
+		return nil
+	case f.Rotation < inForce.Rotation, f.Rotation == inForce.Rotation && f.Proposal != "":
+		return fmt.Errorf("it is an old draft, from before the keys changed to rotation %d", inForce.Rotation)
+	case f.Rotation == inForce.Rotation && f.Serial <= inForce.Serial:
+		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", f.Serial, inForce.Serial)
+	}
+	return f.checkKeys(inForce)
+}
+
+// IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key
+// signs last, and only once, so no node takes a draft that was abandoned, whoever else has signed it.
+func (f *File) IsDraft() bool {
+	return f.Proposal != "" && f.proposer.approve(f.Signed, "the proposal's keys") != nil
+}
+
+var errDraft = errors.New("it is a draft of a change of keys: publish it from the folder in which `peersample network rotate` made it")
+
+// CheckInstall refuses a signed local file unless something shows that it is as it was signed: its checksum,
+// or the signature of a key which it names, or which one of the signed files that the node has kept names.
+func (f *File) CheckInstall(kept [][]byte) error {
+	if f.IsDraft() {
+		return errDraft
+	}
+	if f.Signed == nil || f.sealed || f.Signatures() > 0 {
+		return nil
+	}
+	for _, signed := range kept {
+		known, err := Parse(signed)
+		if err != nil {
+			continue
+		}
+		if count, err := known.signers.count(f.Signed); err != nil || count > 0 || known.Edition == f.Edition {
+			return err
+		}
+	}
+	return errors.New("no key that the file names or this node knows has signed it, so it may have been edited: get a copy that one of its own publishers has signed too")
+}

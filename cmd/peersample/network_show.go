@@ -1,0 +1,40 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+)
+
+func newNetworkShow() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "show [FILE]",
+		Short:   "Print the file in force, or a draft, and say who has signed it",
+		Long:    "Print the network's file that is in force at a node, ready to ship, or else FILE.\nWhich of its keys have signed goes to standard error.",
+		Example: "  peersample network show > newest.signed",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) (err error) {
+		var f *netfile.File
+		if len(args) > 0 {
+			f, err = readNetworkFile(args[0])
+		} else {
+			f, err = fileInForce(ctx, c)
+		}
+		if err != nil {
+			return err
+		}
+		_, err = fmt.Fprint(cmd.OutOrStdout(), f.Text)
+		for _, key := range f.SignedBy() {
+			cmd.PrintErrln("peersample: signed by", key)
+		}
+		if f.IsDraft() {
+			cmd.PrintErrln("peersample: this is a draft of a change of keys, which no node takes until its maker publishes it")
+		}
+		return err
+	})
+}

@@ -31,7 +31,7 @@ const (
 )
 
 var (
-	highest = wire.Edition{Serial: netfile.MaxSerial}
+	highest = wire.Rank{Rotation: wire.MaxRotation, Edition: wire.Edition{Serial: netfile.MaxSerial}}
 	junk    = bytes.Repeat([]byte("#\n"), netfile.MaxSize/2)
 )
 
@@ -63,11 +63,11 @@ func (g *Agent) givePiece(now time.Duration, fake, victim prefix.Host, fetch *wi
 	if !g.liesOfSerials(now) {
 		return
 	}
-	asked := wire.ReadFetch(fetch.Body)
-	edition, file, delay := highest, junk, time.Duration(0)
+	asked := wire.ReadFetch(fetch.Flags, fetch.Body)
+	rank, file, delay := highest, junk, time.Duration(0)
 	switch (fake.Lo + uint64(fake.Port)) % fileLies {
 	case holdBack:
-		edition, file = asked.Edition, nil
+		rank, file = asked.Rank, nil
 	case fallSilent:
 		return
 	case forge:
@@ -76,8 +76,8 @@ func (g *Agent) givePiece(now time.Duration, fake, victim prefix.Host, fetch *wi
 		delay = stallTime
 	}
 	rest := file[min(asked.Offset, len(file)):]
-	piece := wire.PieceBody{Edition: edition, Size: len(file), Bytes: rest[:min(asked.Room, len(rest))]}
-	out.Send(fake, victim, g.encode(&wire.Packet{Kind: wire.Piece, Nonce: fetch.Nonce, Body: piece.Marshal()}), delay)
+	piece := wire.PieceBody{Rank: rank, Size: len(file), Bytes: rest[:min(asked.Room, len(rest))]}
+	out.Send(fake, victim, g.encode(&wire.Packet{Kind: wire.Piece, Flags: rank.Flags(), Nonce: fetch.Nonce, Body: piece.Marshal()}), delay)
 }
 
 // offerFiles has callers, with their cookies, claim the highest serial.
@@ -85,7 +85,7 @@ func (g *Agent) offerFiles(now time.Duration, seconds float64, out Outbox) {
 	if !g.liesOfSerials(now) {
 		return
 	}
-	packet := g.encode(&wire.Packet{Kind: wire.Fetch, Nonce: g.nonce(purposeNoise), Body: wire.FetchBody{Edition: highest}.Marshal()})
+	packet := g.encode(&wire.Packet{Kind: wire.Fetch, Flags: highest.Flags(), Nonce: g.nonce(purposeNoise), Body: wire.FetchBody{Rank: highest}.Marshal()})
 	for range g.random.round(offersPerSecond * seconds) {
 		from, to, cookie := g.nextCaller()
 		stampCookie(packet, cookie)

@@ -43,7 +43,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	c := &Chain{private: private || local.Private}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
-		for _, f := range earlier {
+		for _, f := range earlier[max(0, n-MaxChain/2):] {
 			c.push(f)
 		}
 	}
@@ -80,6 +80,8 @@ func (c *Chain) admit(f *File, kept bool) error {
 		return fmt.Errorf("it has rotation %d and serial %d, and rotation %d with serial %d is in force", f.Rotation, f.Serial, newest.Rotation, newest.Serial)
 	case f.IsDraft():
 		return errDraft
+	case len(c.files) >= MaxChain && !f.sameKeys(newest):
+		return fmt.Errorf("changes of keys have taken %d files; install a newer local file", MaxChain)
 	case kept:
 		return newest.approveSettings(f)
 	}
@@ -91,7 +93,7 @@ func (c *Chain) push(f *File) {
 	if n := len(c.files); f.Signed != nil && n > 1 && c.files[n-1].sameKeys(c.files[n-2]) {
 		c.files = c.files[:n-1]
 	}
-	c.files = append(c.files[max(0, len(c.files)-MaxChain):], f)
+	c.files = append(c.files, f)
 }
 
 // Clone returns a chain that can be added to without changing this one.

@@ -98,7 +98,7 @@ func testLocalFiles(t *testing.T, sign signing, newer string) {
 }
 
 func TestALocalFileUndoesAThiefsHighestSerial(t *testing.T) {
-	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(highestLeap, 1, 1, mallory), alice))
+	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(MaxSerial, 1, 1, mallory), alice))
 	cured := NewChain(parsed(t, plain(2, 100, 1, bob)), false, taken.Signed())
 	if err := cured.Take([]byte(signedBy(t, plain(3, 100, 1, bob), bob))); err != nil {
 		t.Error(err)
@@ -150,37 +150,6 @@ func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 		differs := func(c *Chain) bool { return c.Newest().Edition != winner.Edition }
 		if i := slices.IndexFunc([]*Chain{chain, restarted, behind}, differs); i >= 0 {
 			rt.Fatalf("chain %d does not end with the floor %d", i, winner.MinPrefixes)
-		}
-	})
-}
-
-// A change never gives way to an everyday file, so with one among the rivals the order counts until the next serial.
-func TestAChangeAmongFilesOfOneSerialStaysAndTheNextSerialUnitesAll(t *testing.T) {
-	local := plain(1, 100, 1, alice, bob)
-	var rivals []string
-	for i := range 8 {
-		text := plain(2, 200+i, 1, [][]key{{alice, bob}, {alice, bob, carol}}[i%2]...)
-		rivals = append(rivals, signedBy(t, text, alice), signedBy(t, text, bob))
-	}
-	next := signedBy(t, plain(3, 300, 1, alice, bob, carol), bob)
-	rapid.Check(t, func(rt *rapid.T) {
-		some := rapid.SliceOfN(rapid.SampledFrom(rivals), 2, 5).Draw(rt, "files")
-		winner, chain := parsed(t, local), chainOf(t, local)
-		for _, text := range some {
-			if f := parsed(t, text); f.Edition.After(winner.Edition) && len(f.Publishers) >= len(winner.Publishers) {
-				winner = f
-			}
-			_ = chain.Take([]byte(text)) // a loser is refused
-		}
-		restarted, behind := NewChain(parsed(t, local), false, chain.Signed()), chainOf(t, local)
-		catchUp(behind, chain)
-		for i, c := range []*Chain{chain, restarted, behind} {
-			if c.Newest().Edition != winner.Edition {
-				rt.Fatalf("chain %d does not end with the floor %d", i, winner.MinPrefixes)
-			}
-			if err := c.Take([]byte(next)); err != nil {
-				rt.Fatalf("chain %d refuses the next serial: %v", i, err)
-			}
 		}
 	})
 }

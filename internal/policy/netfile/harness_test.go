@@ -3,6 +3,7 @@ package netfile
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -29,7 +30,7 @@ func plain(serial, floor, needed int, publishers ...key) string {
 		serial, strings.Join(quoted, ", "), needed, floor)
 }
 
-// meant returns a file that says that it changes the publishers.
+// meant returns a file that changes the publishers as the sixth release did.
 func meant(serial, floor, needed int, publishers ...key) string {
 	return fmt.Sprintf("publishers-at = %d\n", serial) + plain(serial, floor, needed, publishers...)
 }
@@ -79,7 +80,7 @@ func chainOf(t testing.TB, local string, later ...string) *Chain {
 // catchUp gives one chain what another has, as nodes do, and returns how many files that took.
 func catchUp(behind, ahead *Chain) (files int) {
 	for {
-		next := ahead.Next(behind.Newest().Edition)
+		next := ahead.Next(behind.Rank())
 		if next == nil || behind.Take(next) != nil {
 			return files
 		}
@@ -99,4 +100,58 @@ func wantSerial(t testing.TB, c *Chain, serial int) {
 	if got := c.Newest().Serial; got != int64(serial) {
 		t.Errorf("serial %d is in force, not %d", got, serial)
 	}
+}
+
+// restarted returns the chain with which a node starts again, which must have the same file in force.
+func restarted(t testing.TB, local string, ran *Chain) *Chain {
+	t.Helper()
+	c := NewChain(parsed(t, local), false, ran.Signed())
+	if c.Rank() != ran.Rank() {
+		t.Fatalf("a restart takes it from %v to %v", ran.Rank(), c.Rank())
+	}
+	return c
+}
+
+// board is a numbered list of keys. Its timer may be zero.
+type board struct {
+	rotation, needed int
+	publishers       []key
+	timer            key
+}
+
+var (
+	trio     = board{1, 2, []key{alice, bob, carol}, keyOf(7)}
+	proposer = keyOf(8)
+)
+
+func boardOf(rotation int, publishers ...key) board {
+	return board{rotation: rotation, needed: 1, publishers: publishers}
+}
+
+func (b board) text(serial, floor int) string {
+	text := fmt.Sprintf("rotation = %d\n", b.rotation)
+	if b.timer != (key{}) {
+		text += fmt.Sprintf("timers = [%q]\n", b.timer.public)
+	}
+	return text + plain(serial, floor, b.needed, b.publishers...)
+}
+
+// file returns an everyday file with just enough signatures.
+func (b board) file(t testing.TB, serial, floor int) string {
+	return signedBy(t, b.text(serial, floor), b.publishers[:b.needed]...)
+}
+
+func (b board) proposal(serial int) string {
+	return fmt.Sprintf("proposal = %q\n", proposer.public) + b.text(serial, 100)
+}
+
+func (b board) majority() []key { return b.publishers[:len(b.publishers)/2+1] }
+
+// draft returns a change of keys that lacks only its proposal's signature.
+func (b board) draft(t testing.TB, to board, serial int) string {
+	return signedBy(t, to.proposal(serial), slices.Concat(b.majority(), to.majority())...)
+}
+
+func (b board) change(t testing.TB, to board, serial int) string {
+	return signedBy(t, b.draft(t, to, serial), proposer)
 }

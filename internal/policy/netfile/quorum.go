@@ -134,6 +134,14 @@ func (f *File) checkUnedited() error {
 	return err
 }
 
+// SignedBy returns those of the file's own publishers and timers that have signed it.
+func (f *File) SignedBy() []string {
+	return slices.DeleteFunc(slices.Concat(f.Publishers, f.Timers), func(key string) bool {
+		one, _ := newQuorum("", []string{key}, 0) // as readKeys has done
+		return one.approve(f.Signed, "") != nil
+	})
+}
+
 // Signatures returns how many of the publishers that the file itself names have signed it.
 func (f *File) Signatures() int {
 	count, _ := f.signers.count(f.Signed)

@@ -28,8 +28,8 @@ func TestTheManualsVectors(t *testing.T) {
 	vectors := strings.NewReplacer(" ", "", "...", strings.Repeat("00", 143)).Replace(string(page))
 	for name, p := range map[string]wire.Packet{
 		"Challenge": {Kind: wire.Challenge, Host: prefix.V4(0xc0000201, 7946), Edition: file.Edition},
-		"Fetch":     {Kind: wire.Fetch, Body: wire.FetchBody{Edition: local.Edition, Offset: 2, Room: 10}.Marshal()},
-		"Piece":     {Kind: wire.Piece, Body: wire.PieceBody{Edition: file.Edition, Size: len(signed), Bytes: signed[2:12]}.Marshal()},
+		"Fetch":     {Kind: wire.Fetch, Flags: local.Rank().Flags(), Body: wire.FetchBody{Rank: local.Rank(), Offset: 2, Room: 10}.Marshal()},
+		"Piece":     {Kind: wire.Piece, Flags: file.Rank().Flags(), Body: wire.PieceBody{Rank: file.Rank(), Size: len(signed), Bytes: signed[2:12]}.Marshal()},
 	} {
 		p.Nonce = wire.Nonce{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 		if want := name + hex.EncodeToString(network.AppendMarshal(nil, &p)) + "\n"; !strings.Contains(vectors, want) {

@@ -20,7 +20,7 @@ const step = 250 * time.Millisecond
 var (
 	network           = wire.NewNetwork("test")
 	secret, public, _ = netfile.NewKey(rand.NewChaCha8([32]byte{}))
-	highest           = wire.Edition{Serial: netfile.MaxSerial}
+	highest           = wire.Rank{Edition: wire.Edition{Serial: netfile.MaxSerial}}
 )
 
 // fileText is three pieces long.
@@ -99,7 +99,7 @@ func (n *node) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 func (n *node) draw(host prefix.Host) {
 	reply := exchange.Reply{Flags: wire.HasFile, Contact: exchange.Contact{Host: host}}
 	if peer := n.world.nodes[host]; peer != nil {
-		reply.Flags, reply.Cookie = peer.AnswerFlags(n.edition), peer.x.CookieFor(n.host)
+		reply.Flags, reply.Cookie = peer.AnswerFlags(n.rank.Edition), peer.x.CookieFor(n.host)
 	}
 	n.Drawn(&reply)
 }
@@ -137,7 +137,7 @@ func (w *world) giveJunk(size int) {
 		if p.Kind != wire.Fetch {
 			return
 		}
-		piece := wire.PieceBody{Edition: highest, Size: size, Bytes: make([]byte, wire.ReadFetch(p.Body).Room)}
+		piece := wire.PieceBody{Rank: highest, Size: size, Bytes: make([]byte, wire.ReadFetch(p.Body).Room)}
 		for range 3 {
 			w.send(l.to, l.from, wire.Packet{Kind: wire.Piece, Nonce: p.Nonce, Body: piece.Marshal()})
 		}
@@ -145,7 +145,7 @@ func (w *world) giveJunk(size int) {
 }
 
 func (w *world) offer(from prefix.Host, to *node, cookie uint64) {
-	w.send(from, to.host, wire.Packet{Kind: wire.Fetch, Cookie: cookie, Body: wire.FetchBody{Edition: highest}.Marshal()})
+	w.send(from, to.host, wire.Packet{Kind: wire.Fetch, Cookie: cookie, Body: wire.FetchBody{Rank: highest}.Marshal()})
 }
 
 func TestNodesThatAgreeSendNothing(t *testing.T) {
@@ -158,7 +158,7 @@ func TestNodesThatAgreeSendNothing(t *testing.T) {
 	challenge := func(e wire.Edition) int {
 		return len(network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Edition: e}))
 	}
-	if challenge(a.edition) != wire.ChallengeSize || challenge(wire.Edition{}) != wire.ChallengeSize {
+	if challenge(a.rank.Edition) != wire.ChallengeSize || challenge(wire.Edition{}) != wire.ChallengeSize {
 		t.Error("an edition changes the size of a challenge")
 	}
 }
@@ -168,8 +168,8 @@ func TestEitherEndOfADrawCatchesUp(t *testing.T) {
 		w := newWorld()
 		a, b := w.add(t, hostIn(1, 0), serials[0]), w.add(t, hostIn(2, 0), serials[1])
 		w.run(10*time.Second, func() { a.draw(b.host) })
-		if a.edition != b.edition || a.edition.Serial != 2 {
-			t.Errorf("from serials %v: %v and %v", serials, a.edition, b.edition)
+		if a.rank != b.rank || a.rank.Serial != 2 {
+			t.Errorf("from serials %v: %v and %v", serials, a.rank, b.rank)
 		}
 	}
 }
@@ -187,8 +187,8 @@ func TestOneMeetingBringsEveryMissedFile(t *testing.T) {
 	}
 	behind.compare(exchange.Contact{Host: ahead.host})
 	w.run(5*time.Second, func() {})
-	if giver := behind.Giver(); behind.edition.Serial != 3 || giver != ahead.host {
-		t.Errorf("it holds %v, from %v", behind.edition, giver)
+	if giver := behind.Giver(); behind.rank.Serial != 3 || giver != ahead.host {
+		t.Errorf("it holds %v, from %v", behind.rank, giver)
 	}
 }
 
@@ -210,7 +210,7 @@ func TestLoudOffersDoNotShutOutAQuietOne(t *testing.T) {
 		t.Errorf("it followed %d offers", refused)
 	}
 	w.run(10*time.Second, func() { shout(); publisher.draw(victim.host) })
-	if victim.edition != publisher.edition {
+	if victim.rank != publisher.rank {
 		t.Error("the file did not get through")
 	}
 }
@@ -226,8 +226,8 @@ func TestLiarsBuyABoundedAmountOfWork(t *testing.T) {
 				n.draw(hostIn(100+i, 0))
 			}
 		})
-		if got := n.x.Counters.RefusedFiles; got > want || got < want/2 || n.edition.Serial != 2 {
-			t.Errorf("with junk of %d bytes it fetched %d files, and holds %v", size, got, n.edition)
+		if got := n.x.Counters.RefusedFiles; got > want || got < want/2 || n.rank.Serial != 2 {
+			t.Errorf("with junk of %d bytes it fetched %d files, and holds %v", size, got, n.rank)
 		}
 	}
 }
@@ -248,7 +248,7 @@ func TestReadingsFollowTheDraws(t *testing.T) {
 		}
 	}
 	want := []Reading{
-		{same.host, HoldsFile, same.edition}, {older.host, HoldsFile, older.edition}, {loud, HoldsFile, highest},
+		{same.host, HoldsFile, same.rank.Edition}, {older.host, HoldsFile, older.rank.Edition}, {loud, HoldsFile, highest.Edition},
 		{Host: bare.host, Holding: NoFile}, {Host: silent, Holding: Silent},
 	}
 	const draws = 4000
@@ -272,7 +272,7 @@ func TestReadingsFollowTheDraws(t *testing.T) {
 
 // No packet makes a node fail, change its file, or send more than it has received.
 func FuzzReceive(f *testing.F) {
-	for _, body := range []wire.FetchBody{{}, {Room: wire.PieceRoom}, {Offset: math.MaxUint16, Room: 1}, {Edition: highest, Room: 9}} {
+	for _, body := range []wire.FetchBody{{}, {Room: wire.PieceRoom}, {Offset: math.MaxUint16, Room: 1}, {Rank: highest, Room: 9}} {
 		for _, kind := range []wire.Kind{wire.Fetch, wire.Piece} {
 			f.Add(network.AppendMarshal(nil, &wire.Packet{Kind: kind, Body: body.Marshal()}))
 		}
@@ -282,7 +282,7 @@ func FuzzReceive(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		w.flying = nil
 		n.receive(letter{hostIn(2, 0), n.host, data})
-		if len(w.flying) > 1 || len(w.flying) == 1 && len(w.flying[0].data) > len(data) || n.edition.Serial != 2 {
+		if len(w.flying) > 1 || len(w.flying) == 1 && len(w.flying[0].data) > len(data) || n.rank.Serial != 2 {
 			t.Fatalf("%x brought %v", data, w.flying)
 		}
 	})

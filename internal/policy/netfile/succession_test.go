@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -36,46 +37,89 @@ func wantArrival(t *testing.T, want bool, local string, taken []string, text str
 	}
 }
 
-func TestNoFileWithTheOldListUndoesAChange(t *testing.T) {
-	old := []key{alice, bob, carol}
-	local := plain(1, 100, 1, old...)
-	for name, list := range map[string][]key{"replaced": {alice, bob, dave}, "removed": {alice, bob}, "added": {alice, bob, carol, dave}} {
-		t.Run(name, func(t *testing.T) {
-			change := signedBy(t, plain(2, 100, 1, list...), alice)
-			rival := string(outranking(t, change, plain(2, 100, 1, old...), alice))
-			wantArrival(t, false, local, []string{change}, rival)
-			wantTaken(t, false, change, nil, rival)
-			later, said := signedBy(t, plain(4, 100, 1, old...), alice, bob), signedBy(t, meant(4, 100, 1, old...), alice)
-			for _, taken := range [][]string{{change}, {change, signedBy(t, plain(3, 100, 1, list...), bob)}, {unsealed(t, plain(2, 100, 1, list...), alice)}} {
-				wantError(t, chainOf(t, local, taken...).DoubtList(parsed(t, later)), "old draft")
-				// Taking a key out must always work, since it may be stolen.
-				wantTaken(t, true, local, taken, said)
-			}
-		})
+func TestAChangeNeedsMostOfBothListsAndItsProposal(t *testing.T) {
+	local, to := boardOf(1, alice, bob, carol).text(1, 100), boardOf(2, alice, dave, erin)
+	all := []key{alice, bob, dave, proposer}
+	wantTaken(t, true, local, nil, signedBy(t, to.proposal(2), all...))
+	for i := range all {
+		wantArrival(t, false, local, nil, signedBy(t, to.proposal(2), slices.Delete(slices.Clone(all), i, i+1)...))
+	}
+	wantArrival(t, false, local, nil, signedBy(t, to.text(2, 100), all...))
+	for _, to.rotation = range []int{1, 3} {
+		wantArrival(t, false, local, nil, signedBy(t, to.proposal(2), all...))
 	}
 }
 
-func TestAChangeOfPublishersCanWinATieWithAnEverydayFile(t *testing.T) {
-	everyday := signedBy(t, plain(2, 100, 1, alice, bob), alice)
-	change := outranking(t, everyday, plain(2, 100, 1, alice, carol), alice)
-	if err := chainOf(t, plain(1, 100, 1, alice, bob), everyday).Take(change); err != nil {
-		t.Error(err)
+func TestNoRoadTakesAnAbandonedDraftAndItPreventsNoChange(t *testing.T) {
+	local, draft := trio.text(1, 100), trio.draft(t, boardOf(2, dave), 2)
+	wantTaken(t, false, local, nil, draft)
+	wantError(t, parsed(t, draft).CheckInstall(nil), "draft of a change")
+	for road, chain := range routes(t, local, nil, draft) {
+		if err := chain.Take([]byte(trio.change(t, boardOf(2, erin), 2))); err != nil {
+			t.Errorf("after the draft came from %s: %v", road, err)
+		}
 	}
 }
 
-func TestNoRouteTakesALeapToTheLastSerials(t *testing.T) {
-	local := plain(1, 100, 1, alice)
-	at := func(serial int) string { return signedBy(t, plain(serial, 100, 1, alice), alice) }
-	wantTaken(t, true, local, nil, at(highestLeap))
-	wantTaken(t, false, local, nil, at(highestLeap+1))
-	wantTaken(t, false, local, nil, at(MaxSerial))
-	wantTaken(t, false, local, []string{at(highestLeap)}, at(MaxSerial))
+func TestAChangeOutranksEverySerial(t *testing.T) {
+	local, stolen, change := trio.text(1, 100), trio.file(t, MaxSerial, 8), trio.change(t, boardOf(2, alice, bob), 1)
+	wantTaken(t, true, local, []string{stolen}, change)
+	wantTaken(t, false, local, []string{change}, stolen)
+	wantTaken(t, false, change, nil, stolen)
+	if kept := chainOf(t, local, stolen, change).Signed(); len(kept) != 1 {
+		t.Errorf("it passes on %q", kept)
+	}
+}
 
-	ahead := chainOf(t, local, at(5), at(highestLeap), at(highestLeap+1), at(highestLeap+2), at(highestLeap+3))
-	behind := chainOf(t, local)
-	catchUp(behind, ahead)
-	wantSerial(t, behind, highestLeap+3)
-	wantSerial(t, NewChain(parsed(t, local), false, ahead.Signed()), highestLeap+3)
+func TestATimerSignsSettingsAndNeverKeys(t *testing.T) {
+	local := trio.text(1, 100)
+	wantTaken(t, true, local, nil, signedBy(t, trio.text(2, 200), trio.timer))
+	for _, edit := range []func(*board){
+		func(b *board) { b.publishers = []key{alice, mallory} },
+		func(b *board) { b.publishers, b.needed = []key{mallory}, 1 },
+		func(b *board) { b.needed = 1 },
+		func(b *board) { b.timer = mallory },
+	} {
+		other := trio
+		edit(&other)
+		wantTaken(t, false, local, nil, signedBy(t, other.text(2, 100), trio.timer, mallory))
+		other.rotation++
+		wantTaken(t, false, local, nil, signedBy(t, other.proposal(2), trio.timer, mallory, proposer))
+	}
+}
+
+func TestKeysThatCouldNotWorkAreRefused(t *testing.T) {
+	for want, b := range map[string]board{
+		"must not be a publisher's": {1, 1, []key{alice}, alice},
+		"need a rotation":           {0, 1, []key{alice}, bob},
+		"must be from 1 to 254":     boardOf(255, alice),
+		"timers: entry 1":           {1, 1, []key{alice}, key{public: "x"}},
+	} {
+		_, err := Parse([]byte(b.text(1, 100)))
+		wantError(t, err, want)
+	}
+}
+
+// This is a limit. To that node the stolen keys are those in force.
+func TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile(t *testing.T) {
+	local, honest, thiefs := trio.text(1, 100), trio.change(t, boardOf(2, dave), 2), boardOf(2, mallory)
+	wantTaken(t, false, local, nil, signedBy(t, thiefs.proposal(9), carol, trio.timer, mallory, proposer))
+	theft := trio.change(t, thiefs, 9)
+	wantTaken(t, false, local, []string{honest}, theft)
+
+	late := chainOf(t, local, theft)
+	wantError(t, late.Take([]byte(honest)), "signed by 0")
+	wantSerial(t, NewChain(parsed(t, honest), false, late.Signed()), 2)
+}
+
+func TestAChangeThatMostOfBothSignUnitesRivals(t *testing.T) {
+	local := trio.text(1, 100)
+	east, west := chainOf(t, local, trio.change(t, boardOf(2, dave), 3)), chainOf(t, local, trio.change(t, boardOf(2, erin), 2))
+	if err := east.Publish(parsed(t, boardOf(2, dave, erin).change(t, boardOf(3, dave), 4))); err != nil {
+		t.Fatal(err)
+	}
+	catchUp(west, east)
+	wantSerial(t, restarted(t, local, west), 4)
 }
 
 func TestAPublicNodeTakesNoFileOfARehearsal(t *testing.T) {

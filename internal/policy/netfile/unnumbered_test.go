@@ -1,0 +1,91 @@
+package netfile
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// histories were each taken whole by releases up to b4fec10. A key comes back in them, and then carol's is replaced.
+func histories(t *testing.T) (local string, all map[string][][]byte) {
+	removed := unsealed(t, plain(2, 100, 1, alice, carol), alice)
+	last := []byte(unsealed(t, plain(4, 100, 1, alice, bob, dave), bob))
+	return plain(1, 100, 1, alice, bob, carol), map[string][][]byte{
+		"put back":          {[]byte(removed), []byte(unsealed(t, plain(3, 100, 1, alice, bob, carol), alice)), last},
+		"undone by a rival": {[]byte(removed), outranking(t, removed, plain(2, 100, 1, alice, bob, carol), alice), last},
+	}
+}
+
+func TestAnUpgradeKeepsEveryFileThatWasTaken(t *testing.T) {
+	local, all := histories(t)
+	for name, kept := range all {
+		for _, installed := range []string{local, string(kept[1])} {
+			chain := NewChain(parsed(t, installed), false, kept)
+			if got := chain.Newest().Serial; got != 4 || chain.Take([]byte(signedBy(t, plain(5, 8, 1, carol), carol))) == nil {
+				t.Errorf("%s: it starts at serial %d, or obeys the replaced key", name, got)
+			}
+		}
+	}
+}
+
+func TestANewcomerFollowsAHistoryInWhichAKeyCameBack(t *testing.T) {
+	local, all := histories(t)
+	newcomer := chainOf(t, local)
+	catchUp(newcomer, NewChain(parsed(t, local), false, all["put back"]))
+	wantSerial(t, newcomer, 4)
+}
+
+func TestAChangeByTheSixthReleaseStaysUntilTheFirstRotation(t *testing.T) {
+	first, change := plain(1, 100, 1, alice, bob), signedBy(t, meant(2, 100, 1, alice, carol), alice)
+	wantTaken(t, true, first, nil, change)
+	wantTaken(t, true, first, []string{change}, signedBy(t, meant(3, 100, 1, alice, bob), alice))
+	for _, draft := range []string{plain(9, 100, 1, alice, bob), "publishers-at = 2\n" + plain(9, 100, 1, alice, bob)} {
+		wantArrival(t, false, first, []string{change}, signedBy(t, draft, alice))
+		wantArrival(t, false, change, nil, signedBy(t, draft, alice))
+	}
+}
+
+func TestNoFileOfTheSameSerialUndoesAnUnnumberedChange(t *testing.T) {
+	first, change := plain(1, 100, 1, alice, bob), signedBy(t, plain(2, 100, 1, alice, carol), alice)
+	wantArrival(t, false, first, []string{change}, string(outranking(t, change, plain(2, 100, 1, alice, bob), alice)))
+}
+
+func TestAPublishersNodeDoubtsAnUnnumberedChange(t *testing.T) {
+	chain := chainOf(t, plain(1, 100, 1, alice))
+	wantError(t, chain.DoubtList(parsed(t, meant(2, 100, 1, bob))), "network rotate")
+	if err := errors.Join(chain.DoubtList(parsed(t, plain(2, 9, 1, alice))), chain.DoubtList(parsed(t, trio.proposal(2)))); err != nil {
+		t.Error(err)
+	}
+}
+
+// Bob's key was replaced by carol's and then by dave's, with both earlier releases. Then an old draft got out.
+func TestTheFirstRotationUnitesNodesWhateverUnnumberedFilesTheyTook(t *testing.T) {
+	first, second := plain(1, 100, 1, alice, erin, bob), signedBy(t, meant(2, 100, 1, alice, erin, carol), alice)
+	third, draft := unsealed(t, plain(4, 100, 1, alice, erin, dave), alice), signedBy(t, plain(1000, 100, 1, alice, erin, bob), alice)
+	rotation := boardOf(0, alice, erin, dave).change(t, boardOf(1, alice, erin, dave), 5)
+	for _, taken := range [][]string{nil, {second}, {third}, {draft}, {third, draft}} {
+		wantTaken(t, true, first, taken, rotation)
+		for _, unnumbered := range []string{draft, signedBy(t, meant(1001, 100, 1, bob), alice, erin, bob)} {
+			wantTaken(t, false, first, append(taken, rotation), unnumbered)
+		}
+	}
+}
+
+// An earlier release keeps no change that leaves the publishers as they are.
+func TestAnUpgradeKeepsTheNewestKeysThoughARotationIsMissing(t *testing.T) {
+	second, third := boardOf(2, trio.publishers...), boardOf(3, dave)
+	kept := [][]byte{[]byte(second.change(t, third, 3)), []byte(third.file(t, 4, 100))}
+	wantSerial(t, NewChain(parsed(t, plain(1, 100, 2, trio.publishers...)), false, kept), 4)
+}
+
+func TestAPeerThatNamesNoRotationIsGivenFilesBySerial(t *testing.T) {
+	second := boardOf(2, dave)
+	files := []string{trio.file(t, 1, 100), trio.change(t, second, 2), second.file(t, 3, 100), ""}
+	chain := chainOf(t, files[0], files[1:3]...)
+	for i, held := range files[:3] {
+		if next := chain.Next(wire.Rank{Rotation: wire.UnknownRotation, Edition: parsed(t, held).Edition}); string(next) != files[i+1] {
+			t.Errorf("after serial %d comes:\n%s", i+1, next)
+		}
+	}
+}

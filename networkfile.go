@@ -70,6 +70,7 @@ func (n *Node) fileStatus() NetworkFileStatus {
 	}
 	if len(f.File.Publishers) > 0 {
 		s.Text, s.Publishers = f.File.Text, slices.Clone(f.File.Publishers)
+		s.Rotation, s.Timers = uint32(f.File.Rotation), slices.Clone(f.File.Timers)
 		s.MinSignatures, s.Follows = f.File.Needed(), !n.config.IgnorePublishers
 	}
 	return s

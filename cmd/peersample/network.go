@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +18,7 @@ func newNetwork() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newNetworkSet())
+	cmd.AddCommand(newNetworkInit(), newNetworkShow(), newNetworkSet(), newNetworkRotate())
 	for _, command := range cmd.Commands() {
 		readDecimal(command.Flags())
 	}
@@ -29,9 +28,14 @@ func newNetwork() *cobra.Command {
 // fileInForce returns the network's file by which a node goes.
 func fileInForce(ctx context.Context, c *client.Client) (*netfile.File, error) {
 	status, err := c.Status(ctx)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	return fileIn(&status)
+}
+
+func fileIn(status *peersample.Status) (*netfile.File, error) {
+	switch {
 	case len(status.NetworkFile.Publishers) == 0:
 		return nil, errors.New("the node's network file names no publishers")
 	case status.NetworkFile.Text == "":
@@ -42,12 +46,13 @@ func fileInForce(ctx context.Context, c *client.Client) (*netfile.File, error) {
 
 // release is how the commands that make a file's next version end.
 type release struct {
+	*signer
 	keyFiles []string
 	force    bool
 }
 
 func newRelease(cmd *cobra.Command) *release {
-	r := new(release)
+	r := &release{signer: newSigner(cmd)}
 	cmd.Flags().StringArrayVar(&r.keyFiles, "key", nil, "sign with this `KEYFILE` from keygen (repeatable)")
 	_ = cmd.MarkFlagRequired("key") // it fails only for a flag that does not exist
 	cmd.Flags().BoolVar(&r.force, "force", false, forceHelp)
@@ -55,28 +60,27 @@ func newRelease(cmd *cobra.Command) *release {
 }
 
 // finish signs a draft and publishes it. If that takes more keys, it prints the draft for their holders.
-func (r *release) finish(ctx context.Context, cmd *cobra.Command, c *client.Client, inForce *netfile.File, draft []byte) error {
+func (r *release) finish(ctx context.Context, cmd *cobra.Command, c *client.Client, inForce *netfile.File, draft []byte) (err error) {
 	for _, keyFile := range r.keyFiles {
-		secret, err := readText(keyFile)
-		if err == nil {
-			draft, err = netfile.Sign(draft, string(secret))
-		}
-		if err != nil {
-			return fmt.Errorf("key %s: %w", keyFile, err)
+		if draft, err = r.sign(draft, keyFile); err != nil {
+			return err
 		}
 	}
 	f, err := netfile.Parse(draft)
 	if err != nil {
 		return err
 	}
-	options := peersample.PublishOptions{Force: r.force, DryRun: f.Signatures() < inForce.Needed()}
-	if err := awaitVerdict(ctx, cmd, c, func(ctx context.Context) error { return c.Publish(ctx, draft, options) }); err != nil {
+	lacking := inForce.Approve(f)
+	if lacking == nil {
+		return publish(ctx, cmd, c, f, r.force)
+	}
+	if !f.IsDraft() && f.Signatures() == 0 {
+		return lacking // or a timer whose key has been replaced would seem to work
+	}
+	if err := rehearse(ctx, c, draft, r.force); err != nil {
 		return suggestForce(err)
 	}
-	if options.DryRun {
-		_, err = cmd.OutOrStdout().Write(draft)
-		return err
-	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "Serial %d is in force at this node, which passes it on.\n", f.Serial)
+	cmd.PrintErrf("peersample: this draft is not published, since %v; pass it on for sign, and then publish it\n", lacking)
+	_, err = cmd.OutOrStdout().Write(draft)
 	return err
 }

@@ -67,11 +67,11 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any) (_ []byte
 	if err != nil {
 		return nil, err
 	}
-	proposal, err := findOrMakeKeys(proposalFile)
+	proposal, err := proposalKey()
 	if err != nil {
 		return nil, err
 	}
-	all := inForce.Rotate(keys, proposal[0])
+	all := inForce.Rotate(keys, proposal)
 	maps.Copy(all, values)
 	return netfile.Edit([]byte(base.Text), all)
 }

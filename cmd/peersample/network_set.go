@@ -3,25 +3,32 @@ package main
 import (
 	"context"
 	"fmt"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 const valuesHelp = "A list is written with commas, and KEY= removes a key."
+
+// keySettings say who may sign.
+var keySettings = []string{"rotation", "publishers", "min-signatures", "timers", "proposal", "publishers-at"}
 
 func newNetworkSet() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "set --key KEYFILE... [KEY=VALUE]...",
 		Short: "Publish the next version of the network's file",
 		Long: "Take the file in force at a node, set some keys, raise its serial, sign it and publish it.\n" +
-			"If more keys must sign, print it for sign and publish instead.\n" + valuesHelp,
+			"If more keys must sign, print it for sign and publish instead. Giving min-prefixes also confirms that floor.\n" + valuesHelp,
 		Example: "  peersample network set --key alice.key --key bob.key min-prefixes=800",
 		Args:    cobra.ArbitraryArgs,
 	}
@@ -34,6 +41,9 @@ func newNetworkSet() *cobra.Command {
 		inForce, err := fileInForce(ctx, c)
 		if err != nil {
 			return err
+		}
+		if _, given := values["confirmed"]; !given && values["min-prefixes"] != nil {
+			values["confirmed"] = netfile.DateOf(time.Now())
 		}
 		draft, err := inForce.Next(values)
 		if err != nil {
@@ -48,12 +58,12 @@ func readValues(args []string) (map[string]any, error) {
 	var given settings
 	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
 	given.bind(flags)
-	values, known := map[string]any{}, networkSettings()
+	values, known := map[string]any{}, slices.DeleteFunc(networkSettings(), func(k setting) bool { return slices.Contains(keySettings, k.key) })
 	for _, arg := range args {
 		key, text, ok := strings.Cut(arg, "=")
 		i := slices.IndexFunc(known, func(k setting) bool { return k.key == key })
 		if !ok || i < 0 {
-			return nil, fmt.Errorf("%q: want KEY=VALUE, where the keys are %s", arg, listKeys(known))
+			return nil, fmt.Errorf("%q: want KEY=VALUE, where the keys are %s; network rotate changes who may sign", arg, listKeys(known))
 		}
 		values[key] = nil
 		if text == "" {
@@ -70,5 +80,21 @@ func readValues(args []string) (map[string]any, error) {
 		}
 		values[key] = known[i].in(&given).Interface()
 	}
-	return values, nil
+	return values, nameMap(values)
+}
+
+// nameMap turns asmap=FILE into the map's name and hash, and asmap=none into that choice.
+func nameMap(values map[string]any) error {
+	switch path, _ := values["asmap"].(string); path {
+	case "":
+	case netfile.NoMap:
+		values["asmap"], values["asmap-sha256"] = nil, netfile.NoMap
+	default:
+		m, err := asmap.Load(path)
+		if err != nil {
+			return err
+		}
+		values["asmap"], values["asmap-sha256"] = filepath.Base(path), m.SHA256()
+	}
+	return nil
 }

@@ -20,6 +20,15 @@ import (
 // proposalFile holds the key of the drafts that were made in this folder, until one is published.
 const proposalFile = "proposal.key"
 
+// proposalKey returns the public half of this folder's proposal, which it makes if need be.
+func proposalKey() (string, error) {
+	public, err := publicKeyIn(proposalFile)
+	if errors.Is(err, os.ErrNotExist) {
+		return makeKey(proposalFile)
+	}
+	return public, err
+}
+
 // signer signs with key files.
 type signer struct{ abandon bool }
 
@@ -55,11 +64,11 @@ func (s *signer) pledge(draft *netfile.File, keyFile string) error {
 	pledged, err := readText(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
-		return writeSecret(path, draft.Proposal)
+		return writeNew(path, draft.Proposal, ownerOnly)
 	case err != nil || string(pledged) == draft.Proposal:
 		return err
 	case s.abandon:
-		return errors.Join(os.Remove(path), writeSecret(path, draft.Proposal))
+		return errors.Join(os.Remove(path), writeNew(path, draft.Proposal, ownerOnly))
 	}
 	return fmt.Errorf("%s has signed a draft of rotation %d that was made elsewhere, and two such changes would split the network: "+
 		"have its maker publish it or draft the new one, or give --abandon if its %s is gone for good", keyFile, draft.Rotation, proposalFile)

@@ -37,7 +37,7 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
 	const spareSerials = 1 << 24
 	if f.Serial >= MaxSerial-spareSerials {
-		values["serial"], values["shrunk-at"] = 1, nil
+		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network
 	} else if f.PublishersAt != 0 {
 		values["publishers-at"] = f.Serial + 1 // those nodes demand it once a file has had it
 	}

@@ -71,6 +71,12 @@ func newQuorum(setting string, publishers []string, needed int) (quorum, error) 
 	return q, nil
 }
 
+// IsPublicKey reports whether a text is the public half of a key.
+func IsPublicKey(text string) bool {
+	_, _, ok := readKey(text)
+	return ok
+}
+
 // readKey reads NAME+HASH+KEY. It takes only Ed25519, which every build can check.
 func readKey(text string) (key string, verifier note.Verifier, ok bool) {
 	verifier, err := note.NewVerifier(text)

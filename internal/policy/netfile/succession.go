@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 )
@@ -13,7 +14,7 @@ import (
 func (f *File) Approve(next *File) error {
 	if next.Rotation > f.Rotation {
 		// Any two majorities share a key, whose holder won't sign for two rivals.
-		return errors.Join(
+		return cmp.Or(
 			f.signers.majority().approve(next.Signed, "the publishers in force"),
 			next.signers.majority().approve(next.Signed, "the publishers that it names"))
 	}

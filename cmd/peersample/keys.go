@@ -1,0 +1,133 @@
+package main
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/internal/policy/netfile"
+)
+
+const keyHelp = "A KEY is a public key, or a file with either half of one. A new NAME.key is made if it does not exist, with its NAME.pub."
+
+const (
+	ownerOnly     = 0o600
+	readableByAll = 0o644
+)
+
+func newKeygen() *cobra.Command {
+	return &cobra.Command{
+		Use:     "keygen KEYFILE",
+		Short:   "Make a publisher's key",
+		Long:    "Write a new secret key to KEYFILE, which must not exist, and print its public half for the list of publishers.",
+		Example: "  peersample keygen alice.key",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			public, err := makeKey(args[0])
+			if errors.Is(err, os.ErrExist) {
+				// The shell has just emptied the file that had the old key's public half.
+				return errors.Join(err, printPublic(cmd, args))
+			}
+			if err != nil {
+				return err
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), public)
+			return err
+		},
+	}
+}
+
+func newPubkey() *cobra.Command {
+	return &cobra.Command{
+		Use:     "pubkey KEYFILE",
+		Short:   "Print the public half of a publisher's key",
+		Example: "  peersample pubkey alice.key > alice.pub",
+		Args:    cobra.ExactArgs(1),
+		RunE:    printPublic,
+	}
+}
+
+func printPublic(cmd *cobra.Command, args []string) error {
+	public, err := publicKeyIn(args[0])
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), public)
+	return err
+}
+
+// publicKeyIn returns the public half of the secret key in a file.
+func publicKeyIn(keyFile string) (public string, err error) {
+	secret, err := readText(keyFile)
+	if err == nil {
+		public, err = netfile.PublicHalf(string(secret))
+	}
+	if err != nil {
+		return "", fmt.Errorf("key %s: %w", keyFile, err)
+	}
+	return public, nil
+}
+
+// findKey returns the public key that a name stands for: itself, or a file with either half.
+func findKey(name string) (string, error) {
+	text, _ := readText(name) // publicKeyIn reports the error
+	for _, public := range []string{strings.TrimSpace(name), strings.TrimSpace(string(text))} {
+		if netfile.IsPublicKey(public) {
+			return public, nil
+		}
+	}
+	return publicKeyIn(name)
+}
+
+// findOrMakeKeys does what keyHelp says.
+func findOrMakeKeys(names ...string) (keys []string, _ error) {
+	for _, name := range names {
+		public, err := findKey(name)
+		if stem, isKeyFile := strings.CutSuffix(name, ".key"); isKeyFile && errors.Is(err, os.ErrNotExist) {
+			public, err = makeKeyPair(name, stem+".pub")
+		}
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, public)
+	}
+	return keys, nil
+}
+
+func makeKeyPair(keyFile, publicFile string) (string, error) {
+	public, err := makeKey(keyFile)
+	if err != nil {
+		return "", err
+	}
+	if err := writeNew(publicFile, public+"\n", readableByAll); err != nil {
+		return "", errors.Join(err, os.Remove(keyFile))
+	}
+	return public, nil
+}
+
+func makeKey(keyFile string) (public string, err error) {
+	secret, public, err := netfile.NewKey(rand.Reader)
+	if err != nil {
+		return "", err
+	}
+	return public, writeNew(keyFile, secret+"\n", ownerOnly)
+}
+
+// writeNew makes a file. It never replaces one.
+func writeNew(path, text string, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(text)
+	err = errors.Join(err, file.Sync(), file.Close())
+	if err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+

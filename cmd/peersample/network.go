@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
@@ -31,17 +31,17 @@ func fileInForce(ctx context.Context, c *client.Client) (*netfile.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return fileIn(&status)
+	return fileIn(status)
 }
 
-func fileIn(status *peersample.Status) (*netfile.File, error) {
+func fileIn(status *pb.StatusResponse) (*netfile.File, error) {
 	switch {
-	case len(status.NetworkFile.Publishers) == 0:
+	case len(status.GetNetworkFile().GetPublishers()) == 0:
 		return nil, errors.New("the node's network file names no publishers")
-	case status.NetworkFile.Text == "":
+	case status.GetNetworkFile().GetText() == "":
 		return nil, errors.New("the node runs an earlier release, which does not hand out its network file")
 	}
-	return netfile.Parse([]byte(status.NetworkFile.Text))
+	return netfile.Parse([]byte(status.GetNetworkFile().GetText()))
 }
 
 // release is how the commands that make a file's next version end.

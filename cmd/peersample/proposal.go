@@ -103,14 +103,14 @@ func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, forc
 	if err != nil {
 		return err
 	}
-	inForce, err := fileIn(&status)
+	inForce, err := fileIn(status)
 	if err != nil {
 		return err
 	}
 	if err := rehearse(ctx, c, []byte(draft.Text), force); err != nil {
 		return err
 	}
-	if err := inForce.Approve(draft); err != nil || status.Serving || force {
+	if err := inForce.Approve(draft); err != nil || status.GetServing() || force {
 		return err
 	}
 	return fmt.Errorf("%w: this node does not serve, so it may have missed another change of keys", peersample.ErrFileDoubtful)

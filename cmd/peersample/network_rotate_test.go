@@ -1,0 +1,85 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// apart gives each publisher a folder, and a node that never hears from the others'.
+func apart(t *testing.T) (at func(folder int, commands string) result) {
+	first := found(t, 1)
+	desks := []desk{first, newDesk(t), newDesk(t)}
+	for _, d := range desks[1:] {
+		d.grow(1, "--network-file", filepath.Join(first.dir, "tessellate.signed"))
+	}
+	return func(folder int, commands string) result {
+		key := first.key([]string{"alice", "bob", "carol"}[folder])
+		return desks[folder].sh(fmt.Sprintf("key=%q; mail=%q\n%s", key, first.dir, commands))
+	}
+}
+
+// Each publisher drafts, signs and publishes at random. Only --force lets a node that is cut off publish at all.
+func TestSignersWhoAreCutOffFromEachOtherCompleteOnlyOneChange(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		at, random := apart(t), rand.New(rand.NewPCG(seed, 0))
+		var drafts []string
+		published := map[string]bool{}
+		for step := range 60 {
+			folder := random.IntN(3)
+			var r result
+			switch {
+			case step < 3 || random.IntN(10) == 0:
+				r = at(folder, fmt.Sprintf("peersample network rotate --key $key --timer new%d.key", step))
+			case random.IntN(2) == 0:
+				r = at(folder, "peersample sign --key $key "+drafts[random.IntN(len(drafts))])
+			case at(folder, "peersample publish --force "+drafts[random.IntN(len(drafts))]).code == 0:
+				text, _, _ := strings.Cut(at(folder, "peersample network show").out, "\n\n")
+				published[text] = true
+			}
+			if r.out != "" {
+				drafts = append(drafts, tempFile(t, r.out))
+			}
+		}
+		if len(published) > 1 {
+			t.Errorf("seed %d: these rivals were published: %v", seed, published)
+		}
+		if len(published) == 0 {
+			at(0, "peersample network rotate --abandon --key $key > $mail/last").expect(t, 0)
+			at(1, "peersample sign --abandon --key $key $mail/last > $mail/last.signed").expect(t, 0)
+			at(0, "peersample publish --force $mail/last.signed").expect(t, 0, "is in force")
+		}
+	}
+}
+
+// Alice and bob have signed her draft when she goes missing.
+func TestAnAbandonedDraftPreventsNoChange(t *testing.T) {
+	t.Parallel()
+	at := apart(t)
+	at(0, "peersample network rotate --key $key --timer a.key > typo; peersample network rotate --key $key --timer b.key > $mail/first").expect(t, 0)
+	at(1, "peersample sign --key $key $mail/first > $mail/first.signed").expect(t, 0)
+	at(1, "peersample publish --force $mail/first.signed").expect(t, exitFailed, "proposal.key is not here")
+	at(1, "peersample check --state . --network-file $mail/first.signed").expect(t, exitFailed, "draft of a change")
+
+	at(2, "peersample network rotate --key $key --remove $mail/alice.pub > $mail/second").expect(t, 0)
+	at(1, "peersample sign --key $key $mail/second").expect(t, exitFailed, "would split the network", "--abandon")
+	at(1, "peersample sign --abandon --key $key $mail/second > $mail/second.signed").expect(t, 0)
+	at(2, "peersample publish --force $mail/second.signed").expect(t, 0, "is in force")
+
+	at(0, "peersample publish $mail/first.signed").expect(t, exitFailed, "may have missed another change")
+}
+
+// To its maker, a change that the node did not confirm may or may not have got out.
+func TestACompleteChangeIsPublishedAndNeverRedrafted(t *testing.T) {
+	t.Parallel()
+	at := apart(t)
+	const rotate = "peersample network rotate --force --abandon --key $key --key $mail/alice.key "
+	at(1, rotate+"--api unix:$mail/1.sock --timer a.key").expect(t, 0, "is in force")
+	at(1, rotate+"--timer b.key").expect(t, exitFailed, "rotation-2.signed is complete")
+	at(1, "peersample publish rotation-2.signed; "+rotate+"--timer b.key").expect(t, 0, "Serial 3 is in force")
+}

@@ -168,6 +168,9 @@ func describeFile(s *pb.StatusResponse) string {
 		peersample.FileDisk:      "kept in the state directory",
 	}[peersample.FileSource(file.GetSource())]
 	next := fmt.Sprintf("the next needs %d of %d publishers", file.GetMinSignatures(), len(file.GetPublishers()))
+	if file.GetRotation() > 0 {
+		next += fmt.Sprintf(" (rotation %d)", file.GetRotation())
+	}
 	switch {
 	case len(file.GetPublishers()) == 0:
 		next = "it names no publishers"

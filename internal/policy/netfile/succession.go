@@ -78,7 +78,7 @@ var errDraft = errors.New("it is a draft of a change of keys: publish it from th
 // CheckInstall refuses a signed local file unless something shows that it is as it was signed: its checksum,
 // or the signature of a key which it names, or which one of the signed files that the node has kept names.
 func (f *File) CheckInstall(kept [][]byte) error {
-	if f.IsDraft() {
+	if f.Signed != nil && f.IsDraft() {
 		return errDraft
 	}
 	if f.Signed == nil || f.sealed || f.Signatures() > 0 {

@@ -137,7 +137,7 @@ func (w *world) giveJunk(size int) {
 		if p.Kind != wire.Fetch {
 			return
 		}
-		piece := wire.PieceBody{Rank: highest, Size: size, Bytes: make([]byte, wire.ReadFetch(p.Body).Room)}
+		piece := wire.PieceBody{Rank: highest, Size: size, Bytes: make([]byte, wire.ReadFetch(p.Flags, p.Body).Room)}
 		for range 3 {
 			w.send(l.to, l.from, wire.Packet{Kind: wire.Piece, Nonce: p.Nonce, Body: piece.Marshal()})
 		}

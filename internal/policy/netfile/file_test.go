@@ -213,7 +213,7 @@ func FuzzSign(f *testing.F) {
 		if before.MinPrefixes != after.MinPrefixes || before.Serial != after.Serial {
 			t.Fatalf("signing changed %+v to %+v", before.Settings, after.Settings)
 		}
-		if err := parsed(t, plain(0, 1, 1, carol)).signers.approve(signed); err != nil {
+		if err := parsed(t, plain(0, 1, 1, carol)).signers.approve(signed, ""); err != nil {
 			t.Fatal(err)
 		}
 	})

@@ -14,6 +14,8 @@ import (
 type offers struct {
 	// checks admits a proof to be checked. The others admit an offer to be followed.
 	checks, proven, unproven lottery
+	// exists is the rank that was last proven. An offer of it needs no check, so repeats can't crowd one out twice.
+	exists wire.Rank
 }
 
 func newOffers() offers {
@@ -21,7 +23,7 @@ func newOffers() offers {
 	return offers{
 		checks: lottery{period: time.Second, free: freeChecks},
 		// Anyone who has seen a proof can repeat it, and then withhold the file.
-		proven: lottery{period: time.Second, free: 1},
+		proven: lottery{period: time.Second, free: 2},
 		// Earlier releases make no proofs.
 		unproven: lottery{period: 10 * time.Second, free: 1},
 	}
@@ -29,8 +31,8 @@ func newOffers() offers {
 
 func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Rank, proof []byte) {
 	now, lots := s.x.Now(), &s.offers.unproven
-	if len(proof) > 0 && s.offers.checks.admits(now, s.x.Random) && s.Chain.Proves(theirs, proof) {
-		lots = &s.offers.proven
+	if theirs == s.offers.exists || len(proof) > 0 && s.offers.checks.admits(now, s.x.Random) && s.Chain.Proves(theirs, proof) {
+		s.offers.exists, lots = theirs, &s.offers.proven
 	}
 	if lots.admits(now, s.x.Random) {
 		s.newTransfer(exchange.Contact{Host: caller}).askAfter(s.rank)

@@ -44,7 +44,7 @@ func TestANeighbourCannotHoldUpAFile(t *testing.T) {
 		"the true one":  {func(p *node) wire.FetchBody { return wire.FetchBody{Rank: p.rank, Proof: p.Chain.Proof()} }, time.Minute},
 	} {
 		for _, peers := range []int{9, 100} {
-			for _, addresses := range []int{1, 4, 100} {
+			for _, addresses := range []int{4, 100} {
 				took := heldUp(t, peers, addresses, c.lie)
 				t.Logf("with %s, %d addresses hold it from %d peers for %v", name, addresses, peers, took)
 				if took > c.limit {

@@ -145,7 +145,7 @@ func (b board) proposal(serial int) string {
 	return fmt.Sprintf("proposal = %q\n", proposer.public) + b.text(serial, 100)
 }
 
-func (b board) majority() []key { return b.publishers[:len(b.publishers)/2+1] }
+func (b board) majority() []key { return b.publishers[:max(b.needed, len(b.publishers)/2+1)] }
 
 // draft returns a change of keys that lacks only its proposal's signature.
 func (b board) draft(t testing.TB, to board, serial int) string {

@@ -1,6 +1,6 @@
 # A thief of replaced keys captures a node that missed the change
 
-Open. Known from the design of signed files.
+A limit, which [the threat model](../../docs/threat-model.md#publishers) states. Known from the design of signed files.
 
 ## How it showed
 
@@ -20,6 +20,10 @@ Take a node that holds change X, and is shown change Y. The same old keys have s
 
 So a rule that frees a captured node breaks the promise that a replaced key has no power over a node that took the change. Only something that the thief lacks can decide, which is a new local file. A recovery key in the first file would be another, but no file in use has one. A captured node does warn that most peers have another file. None of these rules was built.
 
-## Test
+## What narrows it
 
-`TestAThiefOfAReplacedKeyCapturesANodeThatMissedTheChange`.
+With [numbered lists](../key-succession.md) the thief needs over half of the publishers' keys, which can stay offline. A timer's key captures nobody. TUF has the same limit for its root keys.
+
+## Tests
+
+`TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile`.

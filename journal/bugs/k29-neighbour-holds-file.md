@@ -1,6 +1,6 @@
 # An attacker in the publisher's /16 can hold up a file
 
-Open against a neighbour with many addresses, and for up to 10 minutes in a network of under 33 prefixes. Known from the design of signed files.
+Fixed by [offers that carry proof](../key-succession.md#offers). Known from the design of signed files. The sections before "The redesign" describe dc743fb.
 
 ## How it showed
 
@@ -22,6 +22,10 @@ It costs 2 KiB at a node that gets offers. An honest offer that failed can be re
 
 In a smaller network a prefix's first offer is always followed, so a neighbour who knows when a file is coming can spend it. A lot there could delay a file with no attacker. A neighbour with a hundred addresses, or behind the same one, is in nearly every lot. An offer for each address would let attackers with many use up the node's one fetch a second. Publishing at a node that others can reach avoids all of this.
 
+## The redesign
+
+An offer holds a publisher's signature of the file's rank, and nothing is rationed by prefix.
+
 ## Tests
 
-`TestANeighbourWithAFewAddressesCannotHoldAFileForGood` and `TestAmongManyPeersANeighbourWithAFewAddressesHoldsNoFile`. `TestANeighbourSpendsTheOfferOfAPublisherThatNobodyDraws` shows what is left.
+`TestANeighbourCannotHoldUpAFile` and `TestAFileWithoutAProofGetsPastANeighbourWithAFewAddresses`.

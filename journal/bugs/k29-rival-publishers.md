@@ -1,6 +1,6 @@
 # Rival changes of publishers split a network until both lists sign
 
-Open where the keys that stay can't sign for a rival, or where the winner would bring back a dropped key. Known from the design of signed files.
+Fixed by [numbered lists of keys](../key-succession.md). Known from the design of signed files. The sections before "The redesign" describe dc743fb.
 
 ## How it showed
 
@@ -22,6 +22,10 @@ To reunite, one side must leave a change that it has taken, for a rival that onl
 
 A change loses neither to [an everyday file](rival-undoes-key-change.md) nor to [an old draft](old-draft-revives-key.md). Both sides go on sampling each other, as long as their floors allow.
 
+## The redesign
+
+Nodes still can't settle rivals, but signers now prevent them. A change needs a majority, and each key signs for one proposal at each rotation. Rivals that are made on purpose are united by a change that most of both lists sign.
+
 ## Tests
 
-`TestRivalChangesOfPublishersStayApart` shows what is open, and `TestAFileThatBothSidesSignReachesBothSides` holds its cure. `TestKeysThatStaySettleRivalChanges`, `TestNoRivalTakesBackWhatAChangeHasDropped` and `TestWhatTheWinningRivalDropsStaysDropped` hold what is mended.
+`TestSignersWhoAreCutOffFromEachOtherCompleteOnlyOneChange`, `TestAnAbandonedDraftPreventsNoChange` and `TestAChangeThatMostOfBothSignUnitesRivals`.

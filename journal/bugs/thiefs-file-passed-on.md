@@ -1,6 +1,6 @@
 # Nodes pass a thief's last file on after its key was replaced
 
-Open where the thief's file also changes the keys, or takes a very high serial, and the next file is over 10 s late. Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it.
+Fixed by [numbered lists of keys](../key-succession.md). Found by a tester of the fix of [upgrade-undoes-key-change](upgrade-undoes-key-change.md), which caused it. The sections before "The redesign" describe dc743fb.
 
 ## How it showed
 
@@ -32,6 +32,10 @@ After a change that also moves the floor, `shrunk-at` or the seeds, a new or res
 
 An honest cure takes 10 s longer at a node that gets it together with a change of keys.
 
-## Test
+## The redesign
 
-`TestAThiefsSettingsAreNotPassedOnAfterItsKeyWasReplaced`, `TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile` and `TestAWordThatIsTakenBackMutesNoWarning`. `TestANodeThatInstallsTheRecoveryPassesOnNoThiefsWord` has the unsigned first file. `TestAThiefsFileThatAddsAKeyIsPassedOn` shows what is left.
+A node takes all the files of one peer together, so only the last one's settings come into force. A thief's file that changes no keys is dropped at the next change, whatever its serial.
+
+## Tests
+
+`TestOnlyTheNewestSettingsComeIntoForce` and `TestAChangeOutranksEverySerial`.

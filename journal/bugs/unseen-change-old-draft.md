@@ -1,6 +1,6 @@
 # A node that never saw a change of keys takes an old draft
 
-Open. It is what remains of [old-draft-revives-key](old-draft-revives-key.md) and [draft-passes-gap](draft-passes-gap.md), and was found while mending those. b4fec10 takes such a draft at every node.
+Fixed by [numbered lists of keys](../key-succession.md), from a network's first numbered list on. It was what remained of [old-draft-revives-key](old-draft-revives-key.md) and [draft-passes-gap](draft-passes-gap.md). The sections before "The redesign" describe dc743fb.
 
 ## How it showed
 
@@ -30,6 +30,10 @@ Among 12 daemons, the late one then had the change 63 s after it came back, kept
 
 But anyone can replay a change that was signed and then given up. Without the wait for most peers, three simulated nodes with such a file began to take ten others back to it. With the wait they took none, but an attacker could still aim the file at a node that is apart, or whose draws it mostly answers. That breaks the promise that a node takes no older file, and trades a publishers' mistake for an attack. Nor did it help where half of the nodes had the draft.
 
+## The redesign
+
+An old draft has a lower rotation than the change, which outranks its serial. A change that was signed and given up can't be replayed, since it lacks its proposal's signature.
+
 ## Tests
 
-`TestANodeThatNeverSawAChangeTakesAnOldDraft` and `TestANodeThatMissedAKeyAltogetherTakesADraftWithIt`.
+`TestNoNodeObeysAReplacedKeyOnceItHasMetAPeerThatKnowsBetter` and `TestAChangeOutranksEverySerial`.

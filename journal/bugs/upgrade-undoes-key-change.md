@@ -1,6 +1,6 @@
 # A change of keys that the fifth release signed is lost after one with `publishers-at`
 
-Open for a node whose history has a gap, as one that starts from a later file than serial 1. Mended for nodes that have the whole history, whether new, upgraded or restarted. Found by a tester of the signed files. It is what remains of [restart-undoes-key-change](restart-undoes-key-change.md), and needs publishers who sign with both releases.
+Fixed by [numbered lists of keys](../key-succession.md), from a network's first numbered list on. Found by a tester of the signed files. It was what remained of [restart-undoes-key-change](restart-undoes-key-change.md). The sections before "The redesign" describe dc743fb.
 
 ## How it showed
 
@@ -26,6 +26,10 @@ The same goes for every node if publishers have skipped the serial before a chan
 
 A first fix asked less, and [let an older draft in](older-draft-passes-publishers-at.md).
 
+## The redesign
+
+The first numbered change reaches every node of whose list most keys have signed it, whichever unnumbered files that node took or refused. After it no earlier release can change keys.
+
 ## Tests
 
-`TestANewcomerWithoutHistoryMissesAChangeThatTheFifthReleaseSigned`, `TestAChangeThatTheFifthReleaseSignedIsMissedAfterASkippedSerial` and `TestAChangeThatTheFifthReleaseSignedIsMissedAfterOneThatAlsoMovedTheFloor` show what is left. `TestAChangeThatTheFifthReleaseSignedReachesNodesThatRestartedOrAreNew`, `TestAChangeThatTheFifthReleaseSignedFollowsOneWithPublishersAt` and `TestAChainKeepsTheFileThatAPeerWithLessHistoryNeeds` hold the rest.
+`TestTheFirstRotationUnitesNodesWhateverUnnumberedFilesTheyTook` and `TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne`.

@@ -145,9 +145,9 @@ func TestAKeyOfALaterReleaseDoesNotStopAFile(t *testing.T) {
 	wantSerial(t, chainOf(t, plain(1, 9000, 1, alice), text), 2)
 }
 
-func TestASerialAlwaysLeavesRoomForTheNext(t *testing.T) {
+func TestAPublisherMustRaiseTheSerial(t *testing.T) {
 	inForce := parsed(t, plain(7, 8000, 1, alice))
-	for serial, want := range map[int]string{6: "higher one", 7: "higher one", MaxSerial: "too few", MaxSerial - 1: "too few"} {
+	for serial, want := range map[int]string{6: "higher one", 7: "higher one"} {
 		wantError(t, parsed(t, signedBy(t, plain(serial, 7000, 1, alice), alice)).CheckFollows(inForce), want)
 	}
 	for _, text := range []string{plain(8, 7000, 1, alice), plain(2027010501, 7000, 1, alice), plain(7, 8000, 1, alice)} {

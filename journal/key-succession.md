@@ -1,0 +1,69 @@
+# Numbered lists of keys
+
+It supersedes what [signed-file.md](signed-file.md) and [one-decision.md](one-decision.md) say of changes of keys, of the limit on serials, and of offers.
+
+## The problem
+
+A file did not say which list of keys it followed, so a node guessed that from the files that it had happened to see. The guess had grown to five refusals, two exceptions and a wait, and five bugs were still open: [1](bugs/unseen-change-old-draft.md), [2](bugs/upgrade-undoes-key-change.md), [3](bugs/thiefs-file-passed-on.md), [4](bugs/k29-rival-publishers.md), [5](bugs/k29-neighbour-holds-file.md). In 1,000 random histories that were rich in old drafts, a late node ended with other keys than its peer 194 times. A prototype of 68 lines, with the rule below, never did.
+
+## Which file follows which
+
+| Option | Outcome |
+|---|---|
+| A hash-linked log of all files | Not built. Any two files published at once fork it, and a late node fetches every daily floor. |
+| go-tuf | Not used. It needs a later Go, brings in sigstore, and enforces expiry, while nodes trust no clock. |
+| Each file names the hash of the last change | The prototype. But nodes that earlier releases had left with different lists could never meet again, nor could rivals. |
+| **Each list has a number, and list N+1 is signed by list N and by itself** | Chosen. It is TUF's rule for a root, which has no hash either. A change that most of two lists sign reaches both. |
+
+`go test ./internal/policy/netfile -run NoNodeObeys -v -histories 1000` offers a late node old drafts, abandoned changes and thieves' files, from peers and publishers and among restarts. Then it meets one peer. RESULT
+
+Three things stay for earlier releases:
+
+- Until its first numbered list a node follows unnumbered changes, by signatures, serial and a rising `publishers-at`. Otherwise a newcomer could not get from an old first file to the present keys.
+- A file from the node's own disk needs only the signatures that every release demanded. dc743fb keeps no change that leaves the publishers as they are, so its disk can skip a number. With the strict rule an upgrade would fall back to replaced keys.
+- Serials go on rising, and `rotate` raises `publishers-at` where a file has it.
+
+The number travels in the flags byte of Fetch and Piece, which earlier releases send as zero and ignore. A new kind of packet was planned, and would have needed a probe for who speaks it. The price is a last rotation of 254, near the 256 files that a node could already keep.
+
+## Only the newest settings
+
+The prototype ignored the settings in a change. Then a thief's floor stays in force until a second file, for which the signers must meet again. And a flag for "keys only" would let a liar leave a node with the newest edition and older settings. So a change is a whole file, and a transfer collects all that a peer has, checks it on a copy of the chain, and takes it at once. A transfer that breaks off brings nothing.
+
+## Rivals, and abandoned drafts
+
+Nodes can't settle rivals, since a thief's looks like an honest one. Signers must prevent them.
+
+| Option | Why it fails |
+|---|---|
+| A majority signs, and each key signs one successor | One typo uses up a key. With one key of three lost, no change is ever possible again. |
+| A higher ballot wins at the nodes | Replaced keys can sign a higher ballot. |
+| The later proposer first completes the earlier draft, as in Paxos | That draft may name keys that nobody has. |
+| Drafts expire | The cure for a theft then waits for a clock. |
+| Whoever signs last asks a node | No key could stay offline. |
+
+These were reasoned through, and none was built. What won: a draft names a key made for the occasion, which signs last, at the moment of publication, and is then destroyed. So an abandoned draft is inert, whoever has signed it. Each publisher's key is pledged to one such key for each number, not to one text, so its maker can redraft freely. Two majorities share a key, so only one maker can finish.
+
+If the maker vanishes, nobody can tell whether she published in a cut. So a signer states it, with `--abandon`. Even then a rival needs her to publish at a node that has not heard of the other change, and `publish` doubts a node that does not serve.
+
+It costs a network with one of two keys its ability to replace a lost one. And nodes of dc743fb know of no last signature, so they take a draft that leaks.
+
+## Offers
+
+A file leaves a node that nobody draws only as an offer. Each prefix had one offer in 10 minutes, so a neighbour with 100 addresses held a file for good. Now each signer also signs the file's rank, and that signature rides in the Fetch's padding.
+
+A wrong guess was that a proof is enough. Whoever has seen one can repeat it and withhold the file, and checking false ones costs work too. Any token bucket goes to whoever comes first. So the nth offer of a period is admitted with a chance of c in n: the work is logarithmic in the flood, and nobody is shut out. Addresses play no part.
+
+In `TestANeighbourCannotHoldUpAFile` each address offers to every peer four times a second, always just ahead of the publisher. One seed; seconds until a peer has the file, among 9 and 100 peers:
+
+| The neighbour sends | 4 addresses | 100 addresses |
+|---|---|---|
+| No proof, or a false one | 1.25; 1.25 | 1.25; 1.25 |
+| The true proof. First try: each repeat is checked, and c is 1 | 1.75; 1.25 | over 115; 34 |
+| The true proof. It is checked once, and c is 2 | 1.5; 1.25 | 8.5; 5.25 |
+| No proof, and the file has none either | 7.25; 6.25 | not run |
+
+The delay under repeats still grows with the flood, which must reach every node.
+
+## What is left
+
+A thief of most of a list [captures a node that missed the change](bugs/k29-late-node-captured.md). A network that never makes a numbered change is less guarded against old drafts than under dc743fb, unless its last change has `publishers-at`.

@@ -17,7 +17,8 @@ type layer struct {
 
 // numbered reports whether the settings are part of a series of network files.
 func (s *settings) numbered() bool {
-	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0 || s.Confirmed != "" || s.ShrunkAt != 0 || s.PublishersAt != 0
+	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0 || s.Confirmed != "" || s.ShrunkAt != 0 || s.PublishersAt != 0 ||
+		s.Rotation != 0 || len(s.Timers) > 0 || s.Proposal != ""
 }
 
 // readLayer sets the keys that a file gives, which must be among those allowed. The file may be signed.
@@ -62,11 +63,13 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	}
 	return toml.Marshal(netfile.Settings{
 		Network: s.Network, Serial: s.Serial, Publishers: s.Publishers, MinSignatures: s.MinSignatures,
+		Rotation: s.Rotation, Timers: s.Timers, Proposal: s.Proposal,
 		Confirmed: s.Confirmed, ShrunkAt: s.ShrunkAt, PublishersAt: s.PublishersAt, Seeds: shipped.given.Seeds, Family: s.Family,
 	})
 }
 
 func (s *settings) agreesWith(f *netfile.File) bool {
 	return f.Network == s.Network && f.Serial == s.Serial && f.Confirmed == s.Confirmed && f.ShrunkAt == s.ShrunkAt && f.PublishersAt == s.PublishersAt &&
-		f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers)
+		f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers) &&
+		f.Rotation == s.Rotation && slices.Equal(f.Timers, s.Timers) && f.Proposal == s.Proposal
 }

@@ -177,8 +177,8 @@ func TestASignedFileRestartsAHaltedNetwork(t *testing.T) {
 	d.command(d.nodes[0], "status").expect(t, 0, "serial 2", "from the peer 127.")
 	d.command(d.nodes[0], "status", "--json").expect(t, 0, `"networkSerial": 2`)
 
-	d.command(office, "publish", d.sign(d.file(3, 9, "bob"), "alice", "bob")).expect(t, 0)
-	d.command(office, "publish", d.sign(d.file(4, 9, "carol"), "bob")).expect(t, 0)
+	d.command(office, "publish", "--force", d.sign(d.file(3, 9, "bob"), "alice", "bob")).expect(t, 0)
+	d.command(office, "publish", "--force", d.sign(d.file(4, 9, "carol"), "bob")).expect(t, 0)
 	d.command(office, "publish", d.sign(d.file(5, 9, "bob"), "alice", "bob")).expect(t, exitFailed, "signed by 0")
 	d.command(office, "publish", d.sign(d.file(5, 8, "carol"), "carol")).expect(t, 0)
 	d.kill(office)

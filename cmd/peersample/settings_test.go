@@ -114,6 +114,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
 		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "shrunk-at": "3", "publishers-at": "3",
 		"asmap-sha256": "none", "api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
+		"timers": publicKey, "proposal": publicKey, "rotation": "2", "confirmed": "2027-01-04T03:00:00Z",
 	}
 	byKind := map[reflect.Kind]string{reflect.String: "x", reflect.Int: "10", reflect.Bool: "true"}
 	for _, k := range allSettings {
@@ -132,7 +133,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		t.Run(k.key, func(t *testing.T) {
 			value, base := cmp.Or(values[k.key], byKind[k.kind]), base
 			// These are valid only beside another.
-			if needs, ok := map[string]string{"min-signatures": "publishers", "shrunk-at": "serial", "publishers-at": "serial"}[k.key]; ok {
+			if needs, ok := map[string]string{"min-signatures": "publishers", "shrunk-at": "serial", "publishers-at": "serial", "timers": "rotation", "proposal": "rotation"}[k.key]; ok {
 				t.Setenv(variable(needs), values[needs])
 				base, _ = load(t, []string{networkFile})
 			}

@@ -46,14 +46,14 @@ func (p *Plan) Files(network string) (Files, error) {
 	}
 	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
 	entropy := rand.NewChaCha8([32]byte{})
-	board := newBoard(entropy)
+	board := newBoard(entropy, 1)
 	files := Files{Local: board.file(network, localSerial, p.Floors.At(0), p.Confirmed(0))}
 	for i, f := range faults {
 		at, serial, next := f.At.Duration, localSerial+1+i, board
 		if f.NewKeys {
-			next = newBoard(entropy)
+			next = newBoard(entropy, board.rotation+1)
 		}
-		signed, err := board.sign(next.file(network, serial, p.Floors.At(at), p.Confirmed(at)))
+		signed, err := board.sign(next, next.file(network, serial, p.Floors.At(at), p.Confirmed(at)))
 		if err != nil {
 			return Files{}, err
 		}
@@ -83,9 +83,13 @@ func (p *Plan) publisherAt(at time.Duration) (int, error) {
 }
 
 // board is a set of publishers.
-type board struct{ secrets, keys []string }
+type board struct {
+	rotation      int
+	secrets, keys []string
+}
 
-func newBoard(entropy *rand.ChaCha8) (b board) {
+func newBoard(entropy *rand.ChaCha8, rotation int) board {
+	b := board{rotation: rotation}
 	for range publishers {
 		secret, public, _ := netfile.NewKey(entropy) // ChaCha8 never fails
 		b.secrets, b.keys = append(b.secrets, secret), append(b.keys, public)
@@ -95,12 +99,17 @@ func newBoard(entropy *rand.ChaCha8) (b board) {
 
 func (b board) file(network string, serial, floor int, confirmed netfile.Date) []byte {
 	comment := strings.Repeat("# This line stands for a seed, or for a remark.\n", commentLines)
-	return fmt.Appendf(nil, "%snetwork = %q\nserial = %d\npublishers = [\"%s\"]\nmin-signatures = %d\nconfirmed = %q\nmin-prefixes = %d\n",
-		comment, network, serial, strings.Join(b.keys, `", "`), signers, confirmed, floor)
+	return fmt.Appendf(nil, "%snetwork = %q\nserial = %d\nrotation = %d\npublishers = [\"%s\"]\nmin-signatures = %d\nconfirmed = %q\nmin-prefixes = %d\n",
+		comment, network, serial, b.rotation, strings.Join(b.keys, `", "`), signers, confirmed, floor)
 }
 
-func (b board) sign(text []byte) (_ []byte, err error) {
-	for _, secret := range b.secrets[:signers] {
+// sign signs a file that names a board, which may be the next one.
+func (b board) sign(named board, text []byte) (_ []byte, err error) {
+	secrets := b.secrets[:signers]
+	if named.rotation != b.rotation {
+		text, secrets = fmt.Appendf(text, "proposal = %q\n", named.keys[0]), slices.Concat(secrets, named.secrets[:signers])
+	}
+	for _, secret := range secrets {
 		text, err = netfile.Sign(text, secret)
 		if err != nil {
 			return nil, err

@@ -22,6 +22,17 @@ func (f *File) Next(values map[string]any) ([]byte, error) {
 	return Edit([]byte(f.Text), all)
 }
 
+// highestLeap is the highest serial to which nodes of the sixth release leap.
+const highestLeap = MaxSerial - 1<<24
+
+// CheckLeap finds fault with a serial that is so high that it is surely a slip.
+func (f *File) CheckLeap() error {
+	if f.Serial > highestLeap {
+		return fmt.Errorf("serial %d would leave too few for later files; keep it under %d", f.Serial, int64(highestLeap))
+	}
+	return nil
+}
+
 // Keys says who may sign.
 type Keys struct {
 	Publishers, Timers []string
@@ -35,8 +46,7 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 		"publishers": to.Publishers, "min-signatures": to.MinSignatures, "timers": to.Timers,
 	}
 	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
-	const spareSerials = 1 << 24
-	if f.Serial >= MaxSerial-spareSerials {
+	if f.Serial >= highestLeap {
 		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network
 	} else if f.PublishersAt != 0 {
 		values["publishers-at"] = f.Serial + 1 // those nodes demand it once a file has had it

@@ -6,7 +6,6 @@ package netfile
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math"
@@ -44,7 +43,13 @@ type Settings struct {
 	Confirmed Date `toml:"confirmed" reload:"yes"`
 	// ShrunkAt is the serial at which they last accepted a loss. Only releases that know no Confirmed go by it.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
-	// PublishersAt is the serial at which they last changed the list of publishers, or how many must sign.
+	// Rotation numbers the list of keys. It is zero in a network that has yet to make its first numbered change.
+	Rotation int `toml:"rotation" reload:"yes"`
+	// Each of the Timers can sign a file by itself, but not a change of keys.
+	Timers []string `toml:"timers" reload:"yes"`
+	// Proposal is the key that signs a change of keys last. Other files lack it.
+	Proposal string `toml:"proposal" reload:"yes"`
+	// PublishersAt marks a change of keys for the sixth release. It has no effect in a file with a Rotation.
 	PublishersAt int64 `toml:"publishers-at" reload:"yes"`
 
 	// These have no effect. Signed files that hold them can't be edited, and must still open.
@@ -68,7 +73,7 @@ type Settings struct {
 // File is a network's file that has been found well formed. It never changes.
 type File struct {
 	Settings
-	// Edition orders files. Its digest covers the text but not the signatures, so nobody
+	// Edition orders the files of one rotation. Its digest covers the text but not the signatures, so nobody
 	// makes a newer file by adding or dropping one.
 	Edition wire.Edition
 	// Signed is the whole signed file, or nil if it is not signed.
@@ -80,7 +85,9 @@ type File struct {
 	// Counted is Family, parsed.
 	Counted prefix.Family
 
-	signers quorum
+	signers, timers, proposer quorum
+	// proof holds the signatures of its rank.
+	proof []byte
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
 	sealed bool
 }
@@ -112,15 +119,11 @@ func parse(body, signed []byte) (*File, error) {
 	if err := decoder.Decode(&f.Settings); err != nil {
 		return nil, explain(err)
 	}
-	var keysErr error
-	f.signers, keysErr = newQuorum(f.Publishers, f.MinSignatures)
-	faults := []error{keysErr, f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
+	faults := []error{f.readKeys(), f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
 	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"))
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {
-		f.Text = string(signed)
-		sum := sha256.Sum256(body)
-		copy(f.Edition.Digest[:], sum[:])
+		f.Text, f.Edition.Digest, f.proof = string(signed), digestOf(body), proofIn(signed)
 		f.sealed = bytes.Equal(body, seal(bytes.TrimPrefix(body, []byte(Heading))))
 		faults = append(faults, f.checkComplete())
 	} else if len(f.Publishers) > 1 && f.MinSignatures == 0 {
@@ -213,6 +216,9 @@ func (f *File) CheckNetwork(network string) error {
 	}
 	return nil
 }
+
+// Rank orders files.
+func (f *File) Rank() wire.Rank { return wire.Rank{Rotation: f.Rotation, Edition: f.Edition} }
 
 // Needed returns how many of the file's publishers must sign the next.
 func (f *File) Needed() int { return f.signers.needed }

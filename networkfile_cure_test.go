@@ -36,18 +36,18 @@ func awaitFileInForce(t *testing.T, n *testNode) {
 
 // Publishers give any node files with any floor, mistyped seeds, new keys and leaping serials,
 // among restarts, empty disks and splits. Then they sign one right file with the keys in force.
-// In the first half of the histories every file has publishers-at, and in the second only some.
-func TestTheNextSerialCuresAnyHistory(t *testing.T) {
+// In the first half of the histories every change is numbered, and in the second none is but the last.
+func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 	for seed := range uint64(2 * *histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
 				const count, nowhere = 10, 200
 				random := rand.New(rand.NewPCG(seed, 0))
 				keys := []publisher{newPublisher(t, 1), newPublisher(t, 2), newPublisher(t, 3), newPublisher(t, 4)}
-				inForceAt := func(n *testNode) (publisher, int) {
+				inForceAt := func(n *testNode) (_ publisher, rotation, serial int) {
 					awaitFileInForce(t, n)
 					file := n.Status().NetworkFile
-					return keys[slices.IndexFunc(keys, func(k publisher) bool { return k.public == file.Publishers[0] })], int(file.Serial)
+					return keys[slices.IndexFunc(keys, func(k publisher) bool { return k.public == file.Publishers[0] })], int(file.Rotation), int(file.Serial)
 				}
 				nodes, dirs := make([]*testNode, count), make([]string, count)
 				start := func(i int, emptyDisk bool) {
@@ -71,11 +71,13 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 						closeNode(t, nodes[i].Node)
 						start(i, random.IntN(3) == 0)
 					default:
-						signer, serial := inForceAt(nodes[i])
+						signer, rotation, serial := inForceAt(nodes[i])
 						serial += []int{1, 1, 2, 1 << 24}[random.IntN(4)]
 						named, floor := keys[random.IntN(len(keys))], []int{1, 8, 9000, math.MaxInt32}[random.IntN(4)]
 						publish := func(file []byte) error { return nodes[i].Publish(signer.sign(t, file), PublishOptions{Force: true}) }
-						if seed < uint64(*histories) || random.IntN(3) == 0 {
+						if seed < uint64(*histories) {
+							wantNoError(t, publish(named.sign(t, named.rotation(rotation+1, serial, floor, nowhere))))
+						} else if random.IntN(3) == 0 {
 							wantNoError(t, publish(named.change(serial, floor, nowhere)))
 						} else if err := publish(named.file(serial, floor, nowhere)); err != nil {
 							// Only other publishers may be taken for an old draft's.
@@ -88,18 +90,19 @@ func TestTheNextSerialCuresAnyHistory(t *testing.T) {
 
 				m.setMeddler(nil)
 				time.Sleep(time.Minute)
-				var signers []publisher
-				highest := 0
+				signers, ahead, highest := keys[:1:1], nodes[0], 0
 				for _, n := range nodes {
-					signer, serial := inForceAt(n)
-					signers, highest = append(signers, signer), max(highest, serial)
+					signer, rotation, _ := inForceAt(n)
+					if signers = append(signers, signer); rotation > highest {
+						ahead, highest = n, rotation
+					}
 				}
-				cure := keys[0].change(highest+1, 8, 0)
+				cure := keys[0].rotation(highest+1, 2, 8, 0)
 				for _, signer := range signers {
 					cure = signer.sign(t, cure)
 				}
-				wantNoError(t, nodes[random.IntN(count)].Publish(cure, PublishOptions{Force: true}))
-				awaitAll(t, nodes, "all serve under the cure", func(s Status) bool { return s.Serving && int(s.NetworkFile.Serial) == highest+1 })
+				wantNoError(t, ahead.Publish(cure, PublishOptions{Force: true}))
+				awaitAll(t, nodes, "all serve under the cure", func(s Status) bool { return s.Serving && int(s.NetworkFile.Rotation) == highest+1 })
 			})
 		})
 	}
@@ -112,13 +115,13 @@ func TestAFileThatBothSidesSignReachesBothSides(t *testing.T) {
 				alice, bob, carol := newPublisher(t, 1), newPublisher(t, 2), newPublisher(t, 3)
 				nodes := m.following(alice.file(1, 8, 0), 10)
 				m.split(5)
-				wantNoError(t, nodes[0].Publish(alice.sign(t, bob.file(serials[0], 8, 0)), PublishOptions{}))
-				wantNoError(t, nodes[9].Publish(alice.sign(t, carol.file(serials[1], 8, 0)), PublishOptions{}))
+				wantNoError(t, nodes[0].Publish(alice.sign(t, bob.file(serials[0], 8, 0)), forced))
+				wantNoError(t, nodes[9].Publish(alice.sign(t, carol.file(serials[1], 8, 0)), forced))
 				time.Sleep(time.Minute)
 				m.setMeddler(nil)
 				awaitAll(t, nodes, "all serve again", func(s Status) bool { return s.Serving })
 
-				wantNoError(t, nodes[0].Publish(carol.sign(t, bob.sign(t, bob.file(4, 8, 0))), PublishOptions{}))
+				wantNoError(t, nodes[0].Publish(carol.sign(t, bob.sign(t, bob.rotation(1, 4, 8, 0))), PublishOptions{}))
 				awaitSerial(t, nodes, 4)
 			})
 		})

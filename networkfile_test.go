@@ -43,6 +43,11 @@ func (p publisher) change(serial, floor, seed int) []byte {
 	return fmt.Appendf(p.file(serial, floor, seed), "publishers-at = %d\n", serial)
 }
 
+// rotation is a numbered change to this publisher, whose key is also the proposal's.
+func (p publisher) rotation(rotation, serial, floor, seed int) []byte {
+	return fmt.Appendf(p.file(serial, floor, seed), "rotation = %d\nproposal = %q\n", rotation, p.public)
+}
+
 func (p publisher) sign(t *testing.T, text []byte) []byte {
 	signed, err := netfile.Sign(text, p.secret)
 	wantNoError(t, err)
@@ -128,7 +133,7 @@ func TestPublishStopsMistakes(t *testing.T) {
 			{mallory.sign(t, alice.file(4, 9000, 0)), ErrFileRefused},
 			{alice.sign(t, alice.file(2, 9, 0)), ErrFileRefused},
 			{alice.sign(t, alice.file(3, 9, 0)), ErrFileRefused},
-			{alice.sign(t, alice.file(netfile.MaxSerial, 9, 0)), ErrFileRefused},
+			{alice.sign(t, mallory.file(4, 9, 0)), ErrFileDoubtful},
 			{alice.sign(t, alice.file(4, 90, 0)), ErrFileDoubtful},
 			{alice.sign(t, alice.file(4, 2, 0)), ErrFileDoubtful},
 		} {

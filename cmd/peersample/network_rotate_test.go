@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // apart gives each publisher a folder, and a node that never hears from the others'.
@@ -29,7 +31,7 @@ func TestSignersWhoAreCutOffFromEachOtherCompleteOnlyOneChange(t *testing.T) {
 	for seed := range uint64(6) {
 		at, random := apart(t), rand.New(rand.NewPCG(seed, 0))
 		var drafts []string
-		published := map[string]bool{}
+		published := map[int]wire.Edition{}
 		for step := range 60 {
 			folder := random.IntN(3)
 			var r result
@@ -39,16 +41,18 @@ func TestSignersWhoAreCutOffFromEachOtherCompleteOnlyOneChange(t *testing.T) {
 			case random.IntN(2) == 0:
 				r = at(folder, "peersample sign --key $key "+drafts[random.IntN(len(drafts))])
 			case at(folder, "peersample publish --force "+drafts[random.IntN(len(drafts))]).code == 0:
-				text, _, _ := strings.Cut(at(folder, "peersample network show").out, "\n\n")
-				published[text] = true
+				f, err := netfile.Parse([]byte(at(folder, "peersample network show").out))
+				check(t, err)
+				if other, ok := published[f.Rotation]; ok && other != f.Edition {
+					t.Fatalf("seed %d: this rival was published:\n%s", seed, f.Text)
+				}
+				published[f.Rotation] = f.Edition
 			}
 			if r.out != "" {
 				drafts = append(drafts, tempFile(t, r.out))
 			}
 		}
-		if len(published) > 1 {
-			t.Errorf("seed %d: these rivals were published: %v", seed, published)
-		}
+		t.Logf("seed %d: %d changes", seed, len(published))
 		if len(published) == 0 {
 			at(0, "peersample network rotate --abandon --key $key > $mail/last").expect(t, 0)
 			at(1, "peersample sign --abandon --key $key $mail/last > $mail/last.signed").expect(t, 0)

@@ -38,7 +38,7 @@ type Keeper struct {
 	// Chain can be a step ahead of the file in force, since the core adds to it.
 	Chain *netfile.Chain
 	// shelved is the last file that the disk had at the start, if the node ignores publishers.
-	shelved wire.Edition
+	shelved wire.Rank
 	// behind wakes Run.
 	behind clock.Signal
 
@@ -66,7 +66,7 @@ func New(local policy.Local, kept [][]byte) *Keeper {
 		return k
 	}
 	if last, err := netfile.Parse(kept[len(kept)-1]); err == nil {
-		k.shelved = last.Edition
+		k.shelved = last.Rank()
 	}
 	return k
 }
@@ -82,7 +82,7 @@ func (k *Keeper) Lookup() func(netip.Addr) uint32 {
 // Kept returns what the disk is to have, or nil for a node that has no publishers. One that ignores
 // them leaves their later files there too, for when it follows them again. It needs the driver's Do.
 func (k *Keeper) Kept() *store.NetworkFiles {
-	if len(k.File.Publishers) == 0 || k.shelved.After(k.File.Edition) {
+	if len(k.File.Publishers) == 0 || k.shelved.After(k.File.Rank()) {
 		return nil
 	}
 	return new(keptOf(k.Chain))

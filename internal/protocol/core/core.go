@@ -71,7 +71,6 @@ func New(cfg Config, now Instant) *Core {
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
-	cfg.Files.Live = c.gate.Meter.Live
 	c.spread = spread.New(c.x, cfg.Files)
 	return c
 }

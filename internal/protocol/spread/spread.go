@@ -72,8 +72,6 @@ type Config struct {
 	Ignore bool
 	// Read, if set, hears of each reading. It must not call back into the core.
 	Read func(now time.Duration, r Reading)
-	// Live is unused.
-	Live func() float64
 }
 
 // Spreader keeps a node's chain of files up with its peers'.

@@ -90,18 +90,27 @@ func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 
 				m.setMeddler(nil)
 				time.Sleep(time.Minute)
-				signers, ahead, highest := keys[:1:1], nodes[0], 0
+				highest := 0
 				for _, n := range nodes {
-					signer, rotation, _ := inForceAt(n)
-					if signers = append(signers, signer); rotation > highest {
-						ahead, highest = n, rotation
+					_, rotation, _ := inForceAt(n)
+					highest = max(highest, rotation)
+				}
+				// These publishers make rivals freely, so each side must first count up to the same rotation.
+				for _, n := range nodes {
+					for signer, rotation, _ := inForceAt(n); rotation < highest; rotation++ {
+						wantNoError(t, n.Publish(signer.sign(t, signer.rotation(rotation+1, 2, 9000, nowhere)), forced))
 					}
+				}
+				signers := keys[:1:1]
+				for _, n := range nodes {
+					signer, _, _ := inForceAt(n)
+					signers = append(signers, signer)
 				}
 				cure := keys[0].rotation(highest+1, 2, 8, 0)
 				for _, signer := range signers {
 					cure = signer.sign(t, cure)
 				}
-				wantNoError(t, ahead.Publish(cure, PublishOptions{Force: true}))
+				wantNoError(t, nodes[random.IntN(count)].Publish(cure, PublishOptions{Force: true}))
 				awaitAll(t, nodes, "all serve under the cure", func(s Status) bool { return s.Serving && int(s.NetworkFile.Rotation) == highest+1 })
 			})
 		})

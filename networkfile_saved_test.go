@@ -39,7 +39,7 @@ func TestPublishConfirmsOnlyWhatItHasSaved(t *testing.T) {
 		alice, bob := newPublisher(t, 1), newPublisher(t, 2)
 		peers := m.following(alice.file(1, 8, 0), 10)
 		config := Config{NetworkFile: alice.file(1, 8, 0), StateDir: t.TempDir()}
-		n, change := m.start(testAddress(10), config), alice.sign(t, bob.file(2, 8, 0))
+		n, change := m.start(testAddress(10), config), alice.sign(t, bob.sign(t, bob.rotation(1, 2, 8, 0)))
 		waitReady(t, n.Node, time.Minute)
 
 		repair := obstruct(t, config.StateDir, "network")

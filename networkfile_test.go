@@ -133,6 +133,7 @@ func TestPublishStopsMistakes(t *testing.T) {
 			{mallory.sign(t, alice.file(4, 9000, 0)), ErrFileRefused},
 			{alice.sign(t, alice.file(2, 9, 0)), ErrFileRefused},
 			{alice.sign(t, alice.file(3, 9, 0)), ErrFileRefused},
+			{alice.sign(t, alice.file(netfile.MaxSerial, 9, 0)), ErrFileDoubtful},
 			{alice.sign(t, mallory.file(4, 9, 0)), ErrFileDoubtful},
 			{alice.sign(t, alice.file(4, 90, 0)), ErrFileDoubtful},
 			{alice.sign(t, alice.file(4, 2, 0)), ErrFileDoubtful},

@@ -73,7 +73,7 @@ func Doubts(f *netfile.File, s Sight) error {
 	if floorDoubt != nil && s.NewCap {
 		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
 	}
-	return errors.Join(DoubtLeast(f.MinPrefixes), doubtFamilies(f), floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
+	return errors.Join(OwnDoubts(f), floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
 }
 
 // doubtLoss looks at a file that accepts a smaller network, or should.

@@ -32,19 +32,17 @@ func Cap(required float64) float64 { return max(leastCap, capShare*required) }
 type system struct {
 	number           uint32
 	prefixes, proven int32
+	// These are the chances that a draw stands, in a prefix of each kind.
+	ofProven, ofOthers float64
 }
 
-// weight returns the chance that a draw of one of its prefixes stands.
-func (s *system) weight(limit float64, proven bool) float64 {
-	all, first := float64(s.prefixes), float64(s.proven)
-	if !s.over(limit) {
-		return 1
+// weigh must follow every change of the counts or of the cap.
+func (s *system) weigh(limit float64) {
+	s.ofProven, s.ofOthers = 1, 1
+	if all, first := float64(s.prefixes), float64(s.proven); s.over(limit) {
+		s.ofProven = min(1, max(limit/all, provenShare*limit/first))
+		s.ofOthers = (limit - first*s.ofProven) / max(all-first, 1)
 	}
-	ofProven := min(1, max(limit/all, provenShare*limit/first))
-	if proven {
-		return ofProven
-	}
-	return (limit - first*ofProven) / (all - first)
 }
 
 // over is never true of AS 0. It stands for all addresses that the map does not know, which have no common owner.
@@ -54,6 +52,13 @@ func (s *system) over(limit float64) bool { return s.number != 0 && float64(s.pr
 type part struct {
 	*system
 	isProven bool
+}
+
+func (p part) weight() float64 {
+	if p.isProven {
+		return p.ofProven
+	}
+	return p.ofOthers
 }
 
 // Quota follows a memory, whose size bounds its tables. It is not safe for concurrent use.
@@ -75,7 +80,13 @@ func New(lookup func(netip.Addr) uint32) *Quota {
 
 // SetCap sets how many prefixes an AS counts for at most.
 func (q *Quota) SetCap(limit float64) {
-	q.limit, q.stale = limit, q.stale || limit != q.limit
+	if limit == q.limit {
+		return
+	}
+	q.limit, q.stale = limit, true
+	for _, s := range q.systems {
+		s.weigh(limit)
+	}
 }
 
 // Cap returns what SetCap has set.
@@ -128,6 +139,7 @@ func (q *Quota) count(p part, change int32) {
 	if p.isProven {
 		p.proven += change
 	}
+	p.weigh(q.limit)
 	q.stale = q.stale || wasOver || p.over(q.limit)
 	if p.prefixes == 0 {
 		delete(q.systems, p.number)
@@ -137,7 +149,7 @@ func (q *Quota) count(p part, change int32) {
 // Weight returns the chance that a draw of a cell stands for any of its hosts. It is 0 for an empty cell.
 func (q *Quota) Weight(cell int) (most float64) {
 	for _, p := range q.cells[cell] {
-		most = max(most, p.weight(q.limit, p.isProven))
+		most = max(most, p.weight())
 	}
 	return most
 }
@@ -147,7 +159,7 @@ func (q *Quota) Weight(cell int) (most float64) {
 func (q *Quota) Allows(cell int, host prefix.Host, lot float64) bool {
 	number := q.lookup(host.Addr())
 	return slices.ContainsFunc(q.cells[cell], func(p part) bool {
-		return p.number == number && lot < p.weight(q.limit, p.isProven)
+		return p.number == number && lot < p.weight()
 	})
 }
 

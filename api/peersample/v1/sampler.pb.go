@@ -248,7 +248,7 @@ type Peer struct {
 	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The IP:PORT that answered.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// The group that it was drawn from: a range of addresses, or an AS.
+	// The range of addresses that it was drawn from, after its AS if a map knows that.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The time from the challenge to the drawing of this round.
 	AgeMs uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`

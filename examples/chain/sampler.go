@@ -68,7 +68,7 @@ func (v *validator) watch(ctx context.Context) error {
 }
 
 func daemonAdvice(port uint16, key []byte) string {
-	return fmt.Sprintf("start the daemon with --service-port %d --service-key %x", port, key)
+	return fmt.Sprintf("start the daemon with --service-port %d --service-key %x --votes", port, key)
 }
 
 // startSampler publishes the port for blocks as the service port, and the validator's key as the service key.
@@ -88,6 +88,7 @@ func startSampler(ctx context.Context, o options, key []byte, log *slog.Logger) 
 		StateDir:    filepath.Join(o.state, "sampler"),
 		ServicePort: o.listen.Port(),
 		ServiceKey:  key,
+		Votes:       true,
 		Logger:      log,
 	})
 	if err != nil {

@@ -92,7 +92,7 @@ func newCluster(t *testing.T, voters, bare int) *cluster {
 		c.add("peersample", "run", "--api", fmt.Sprintf("unix:%s/%d.sock", c.dir, i))
 	}
 	seed := func(i int) netip.AddrPort { return c.voters[i*voters/3].addr }
-	text := fmt.Appendf(nil, "network = %q\nprivate = true\nmin-prefixes = %d\nseeds = [%q, %q, %q]\n",
+	text := fmt.Appendf(nil, "network = %q\nprivate = true\nvotes = true\nmin-prefixes = %d\nseeds = [%q, %q, %q]\n",
 		"test-"+rand.Text()[:8], 4*(len(c.all)/2)/5, seed(0), seed(1), seed(2))
 	must(t, os.WriteFile(c.networkFile, text, 0o600))
 	t.Cleanup(func() { c.kill(c.all...) })

@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -51,7 +52,7 @@ func Serve(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, s
 		return err
 	}
 	mux := http.NewServeMux()
-	mux.Handle("GET /blocks/{height}/{id}", handler{source})
+	mux.Handle("GET /blocks/{height}/{id}", handler{source, log})
 	server := &http.Server{
 		Handler:     mux,
 		ReadTimeout: requestTime, WriteTimeout: finality.MaxFetchTime, MaxHeaderBytes: maxHeaderBytes,
@@ -66,9 +67,18 @@ func Serve(ctx context.Context, listener net.Listener, key ed25519.PrivateKey, s
 	}))
 }
 
-type handler struct{ source Source }
+type handler struct {
+	source Source
+	log    *slog.Logger
+}
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// The server's own log is kept quiet, since any stranger's failed handshake goes there.
+	defer func() {
+		if how := recover(); how != nil {
+			h.log.Error("cannot serve a block", "panic", how, "stack", string(debug.Stack()))
+		}
+	}()
 	height, heightErr := strconv.ParseUint(r.PathValue("height"), 10, 64)
 	id, idErr := hex.DecodeString(r.PathValue("id"))
 	if heightErr != nil || idErr != nil || len(id) != len(block.ID{}) {

@@ -8,7 +8,9 @@ import (
 	"iter"
 	"log/slog"
 	"net"
+	"net/http/httptest"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -119,5 +121,16 @@ func TestFetchReturnsTheBlockAskedForOrAnError(t *testing.T) {
 		if _, err := NewClient(addr.Addr(), peer).Fetch(t.Context(), finality.Want{Ref: block.Ref{Height: c.height, ID: c.id}}); (err == nil) != c.ok {
 			t.Errorf("%s: %v", c.name, err)
 		}
+	}
+}
+
+func TestAPanicInServingABlockIsLoggedAsAnError(t *testing.T) {
+	var logged strings.Builder
+	request := httptest.NewRequestWithContext(t.Context(), "GET", "/", nil)
+	request.SetPathValue("height", "1")
+	request.SetPathValue("id", block.Genesis.String())
+	handler{source: nil, log: slog.New(slog.NewTextHandler(&logged, nil))}.ServeHTTP(httptest.NewRecorder(), request)
+	if !strings.Contains(logged.String(), "level=ERROR") {
+		t.Errorf("the log has %q", &logged)
 	}
 }

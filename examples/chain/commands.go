@@ -85,7 +85,7 @@ func printSignature(out io.Writer, dir, genesisPath, handoverPath string) error 
 	}
 	line, err := readFile(handoverPath, ledger.SignHandover)
 	if err == nil {
-		_, err = fmt.Fprintln(out, line)
+		_, err = fmt.Fprintf(out, "\n%s\n", line) // the file that this is added to may lack its last newline
 	}
 	return err
 }

@@ -130,7 +130,7 @@ func TestAStoreFromBeforeCertificatesKeepsItsKeyAndAllItsFinalBlocks(t *testing.
 
 func TestSignersHandOverByTheCommands(t *testing.T) {
 	old, heirs := fourDirs(t), fourDirs(t)
-	genesis, handover := fileOf(t, output(t, "key", old...)), "serial 1\n"+output(t, "key", heirs...)
+	genesis, handover := fileOf(t, output(t, "key", old...)), output(t, "key", heirs...)+"serial 1"
 	for _, dir := range old[1:] {
 		handover += output(t, "sign", dir, genesis, fileOf(t, handover))
 	}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"flag"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -31,6 +32,8 @@ func TestChain(t *testing.T) {
 	if status, err := c.status(c.voters[0]); err != nil {
 		t.Errorf("the status of an embedded node: %v: %s", err, status)
 	}
+	// The twins are faulty already, so old disks add no faulty signer.
+	restore := c.backUp(c.voters[signers-twins : voters/2])
 	if *full {
 		c.measure(*quiet)
 		c.splitEveryPrefix()
@@ -48,6 +51,8 @@ func TestChain(t *testing.T) {
 	c.record.forget(killed[0])
 	c.start(killed...)
 	c.awaitProgress("their return, a signer with an empty disk")
+	restore()
+	c.awaitProgress("a return from old disks, with two signers")
 
 	if *full {
 		c.fallUnderTheFloor()
@@ -62,6 +67,27 @@ func TestChain(t *testing.T) {
 	c.kill(c.all...)
 	c.record.report(t)
 	c.compareDisks()
+}
+
+// backUp copies the stores of some voters. It returns what kills them, and starts them from those copies.
+func (c *cluster) backUp(voters []*node) (restore func()) {
+	copies := map[*node][]byte{}
+	c.kill(voters...)
+	for _, n := range voters {
+		var err error
+		copies[n], err = os.ReadFile(filepath.Join(n.state, "chain.db"))
+		must(c.t, err)
+	}
+	c.start(voters...)
+	c.awaitProgress("a stop for a backup")
+	return func() {
+		c.kill(voters...)
+		for n, old := range copies {
+			must(c.t, os.WriteFile(filepath.Join(n.state, "chain.db"), old, 0o600))
+			c.record.forget(n)
+		}
+		c.start(voters...)
+	}
 }
 
 // splitEveryPrefix leaves each side all the prefixes, so no sampler notices. The twins vote on both

@@ -112,7 +112,7 @@ func (r *record) lastMissed(n *node) time.Time {
 	return locked(r, func() time.Time { return r.missed[n.addr] })
 }
 
-// forget is for a voter that has lost its disk. Each height is timed only the first time.
+// forget is for a voter that has lost its disk, or gone back to an old one. Each height is timed only the first time.
 func (r *record) forget(n *node) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -79,7 +79,7 @@ type network struct {
 	bias float64
 
 	final map[uint64]block.ID
-	// streaks has the blocks that a chain without certificates would have finalised.
+	// streaks has the blocks that would be final if a streak of 20 polls were as good as a certificate.
 	streaks               map[uint64]block.ID
 	forked, streaksForked bool
 }
@@ -116,7 +116,10 @@ func (n *network) start(hosts ...*host) {
 	for _, h := range hosts {
 		var err error
 		h.up, h.polls, h.fetches, h.transfers, h.disk.sync = true, [delay]openPoll{}, new(Fetches), nil, nil
-		h.Ledger, err = Open(n.genesis, h.key, h.disk, func(b *block.Block, _ uint32) { n.forked = differs(n.final, b.Ref) || n.forked })
+		h.Ledger, err = Open(n.genesis, h.key, h.disk, func(b *block.Block, _ uint32) {
+			n.forked = differs(n.final, b.Ref) || n.forked
+			n.streaksForked = differs(n.streaks, b.Ref) || n.streaksForked
+		})
 		must(n.t, err)
 	}
 }

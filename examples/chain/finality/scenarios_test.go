@@ -316,29 +316,36 @@ func TestThreeSignersWithEmptyDisksHaltTheChainAndForkNothing(t *testing.T) {
 	}
 }
 
-// These show that the simulation can find a fork, and that the assumption is no wider than it must be.
+// These show that the simulation can find a fork, that the assumption is no wider than it must be,
+// and that the first three scenarios do fork a chain that finalises on streaks.
 func TestTheControlsFork(t *testing.T) {
 	simulation(t)
-	forked := func(n *network) bool { return n.forked }
-	for name, c := range map[string]struct {
+	type control struct {
+		scenario
 		lyingSigners int
-		play         func(*network)
-		forked       func(*network) bool
-	}{
-		"three lying signers":     {3, scenarios[0].play, forked},
-		"three old disks":         {0, oldDisks(3), forked},
-		"streaks without signers": {2, func(n *network) { n.replace(n.hosts[:honestSigners]); n.split(minute) }, func(n *network) bool { return n.streaksForked }},
-	} {
-		runs, forks := max(*seeds, 4), 0
-		for seed := range runs {
-			n := newNetwork(t, seed, 24, 48, c.lyingSigners, twoFaced)
-			if c.play(n); c.forked(n) {
-				forks++
+		byStreaks    bool
+	}
+	controls := map[string]control{
+		"three lying signers": {scenarios[0], 3, false},
+		"three old disks":     {scenario{"", 24, 48, oldDisks(3)}, 0, false},
+	}
+	for _, s := range scenarios[:3] {
+		controls["streaks in "+s.name] = control{s, 2, true}
+	}
+	for name, c := range controls {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runs, forks := max(*seeds, 4), 0
+			for seed := range runs {
+				n := newNetwork(t, seed, c.prefixes, c.hosts, c.lyingSigners, twoFaced)
+				if c.play(n); c.byStreaks && n.streaksForked || !c.byStreaks && n.forked {
+					forks++
+				}
 			}
-		}
-		if t.Logf("%s: %d of %d runs fork", name, forks, runs); forks == 0 {
-			t.Fail()
-		}
+			if t.Logf("%s: %d of %d runs fork", name, forks, runs); forks == 0 {
+				t.Fail()
+			}
+		})
 	}
 }
 

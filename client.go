@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
 // Client is one user of a node. Its rounds are independent of each other, whatever others ask: those
@@ -18,8 +17,6 @@ type Client struct {
 	// The methods are kept apart, since rounds of one would otherwise count as rest for the peers of another.
 	samples, polls     driver.User
 	streams, schedules succession
-	// reserve keeps other users' hasty polls from shutting out this one's. The driver guards it.
-	reserve poll.Reserve
 }
 
 var _ Streamer = (*Client)(nil)

@@ -166,8 +166,7 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 	asked := poll.Request{
 		Query:   bytes.Clone(request.Query),
 		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
-		Reserve: &c.reserve,
-		Process: process.Reserve(ctx),
+		Owner:   poll.Owner{Process: process.Name(ctx), Client: c},
 		Eager:   eager,
 		Changed: changed.Raise,
 	}

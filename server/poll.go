@@ -15,6 +15,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/host/process"
 )
 
 const (
@@ -40,7 +41,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	if c.placePoll(wait) {
 		if s.rooms.polled.take(&c.guest, request.Count) {
 			request.Missed = caller.dropped.Take()
-			event.PollResult, err = caller.Poll(s.reserves.with(ctx, c), request)
+			event.PollResult, err = caller.Poll(process.WithName(ctx, c.conn.process), request)
 			s.rooms.polled.leave(&c.guest)
 		}
 		s.rooms.polls.leave(&c.guest)
@@ -120,7 +121,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		stream.share.await(ctx)
 		return *query.Load()
 	}
-	return stream.run(s.reserves.with(ctx, c), s.users.of(c.name))
+	return stream.run(process.WithName(ctx, c.conn.process), s.users.of(c.name))
 }
 
 // streamQuery is what a stream's next poll asks.

@@ -37,7 +37,6 @@ type service struct {
 	// now is the clock by which the node counts a stream's intervals.
 	now      func() time.Duration
 	users    *users
-	reserves reserves
 	rooms    rooms
 	reloader reloader
 	subjects subjects

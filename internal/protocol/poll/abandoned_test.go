@@ -1,92 +1,100 @@
 package poll
 
 import (
+	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestPatientClientsThatTurnHastyAreBoundedToo(t *testing.T) {
+// hurry has polls given up as soon as they start.
+type hurry struct {
+	*internet
+	peers []Peer
+}
+
+func newHurry(t *testing.T) hurry {
 	w := newInternet(t, 300*time.Millisecond, 0)
-	request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: time.Millisecond, Changed: func() {}}
-	sent := w.capture()
-	for range 1000 {
-		request.Reserve = &Reserve{patient: true}
-		if p, err := w.caller.Start(w.now, request); err == nil {
-			w.caller.Cancel(p)
-		}
-	}
-	if want := mostAbandoned + 2*mostReserves*reserveBurst; len(*sent) < want || len(*sent) > want+3*request.Places {
-		t.Errorf("%d queries were sent at once, want about %d", len(*sent), want)
-	}
+	w.carry = func(datagram) {}
+	return hurry{w, w.caller.sampled(w.peers[:20]...)}
 }
 
-func TestEverNewProcessesAreBoundedToo(t *testing.T) {
-	w := newInternet(t, 300*time.Millisecond, 0)
-	request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: time.Millisecond, Changed: func() {}}
-	sent := w.capture()
-	for range 1000 {
-		request.Reserve, request.Process = new(Reserve), new(Reserve)
-		if p, err := w.caller.Start(w.now, request); err == nil {
-			w.caller.Cancel(p)
-		}
+// poll reports whether one could start.
+func (h hurry) poll(owner Owner, timeout time.Duration) bool {
+	p, err := h.caller.Start(h.now, Request{Peers: h.peers, Places: len(h.peers), Timeout: timeout, Owner: owner, Changed: func() {}})
+	if err == nil {
+		h.caller.Cancel(p)
 	}
-	if want := mostAbandoned + 2*mostReserves*reserveBurst; len(*sent) < want || len(*sent) > want+3*request.Places {
-		t.Errorf("%d queries were sent at once, want about %d", len(*sent), want)
-	}
+	return err == nil
 }
 
-func askHastily(all *reserves, now time.Duration, r *Reserve, places int) (granted bool) {
-	r.hasty = true
-	if granted = all.has(now, r, places); granted {
-		all.spend(now, r, places)
-	}
-	(&Request{Reserve: r, Places: places}).noteDemand(now)
-	return granted
-}
-
-// Each of 300 hasty clients asks twice a second, and so for less than the voter.
-func TestHundredsOfSlowHastyClientsShutOutAVoterThatLooksHasty(t *testing.T) {
-	const crowd, places = 300, 20
-	var all reserves
-	var voter Reserve
-	clients, refused := make([]Reserve, crowd), 0
-	for n := range 2 * crowd * 20 {
-		now := time.Duration(n) * time.Second / (2 * crowd)
-		askHastily(&all, now, &clients[n%crowd], places)
-		if n%(crowd/2) == 0 && !askHastily(&all, now, &voter, places) {
-			refused++
-		}
-	}
-	knownbug.Shows(t, "many-hasty-processes", refused > 0, "%d of its 80 polls are refused", refused)
-}
-
-// Forty hasty clients ask in turn, and a voter that looks hasty too asks four times a second.
-func TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst(t *testing.T) {
-	const ms, seconds, rate = time.Millisecond, 60, mostReserves * reserveRate
-	for places, gaps := range map[int][]time.Duration{5: {ms}, 20: {ms, 2 * ms, 4 * ms}, 100: {ms, 25 * ms}, 101: {ms}, 400: {ms, 50 * ms}, 1000: {ms, 125 * ms}} {
-		for _, gap := range gaps {
-			var all reserves
-			clients, granted, refused := make([]Reserve, 41), 0, 0
-			ask := func(now time.Duration, r *Reserve, places int) bool {
-				has := askHastily(&all, now, r, places)
-				if has {
-					granted += places
-				}
-				return has
-			}
-			for now := time.Duration(0); now < seconds*time.Second; now += ms {
-				if now%gap == 0 {
-					ask(now, &clients[now/gap%40], places)
-				}
-				if now%(250*ms) == 0 && !ask(now, &clients[40], 20) && now > 2*time.Second {
-					refused++
-				}
-			}
-			if granted > rate*seconds+2*places+keptForNew || granted < rate*seconds*4/5 || refused > 0 {
-				t.Errorf("%d every %v: %d places a second, and %d polls of the voter refused", places, gap, granted/seconds, refused)
+func TestQueriesThatAreGivenUpAreBoundedHoweverManyAsk(t *testing.T) {
+	for name, c := range map[string]struct {
+		owner func(n int) Owner
+		most  int
+	}{
+		"one client":                 {func(int) Owner { return Owner{} }, mostAbandoned + 20},
+		"ever new clients":           {func(n int) Owner { return Owner{Client: n} }, sharedPlaces},
+		"ever new processes":         {func(n int) Owner { return Owner{Process: fmt.Sprint(n)} }, sharedPlaces},
+		"each takes all that it can": {func(n int) Owner { return Owner{Process: fmt.Sprint(n / 110)} }, mostHeld},
+	} {
+		h, sent := newHurry(t), 0
+		for n := range 10_000 {
+			if h.poll(c.owner(n), time.Millisecond) {
+				sent += len(h.peers)
 			}
 		}
+		if sent > c.most || sent < c.most-20 {
+			t.Errorf("%s: %d queries were sent at once, want about %d", name, sent, c.most)
+		}
+		held := &h.caller.held
+		if held.expire(h.now + longestPatience); held.abandoned+len(held.byProcess)+len(held.lapses) > 0 {
+			t.Errorf("%s: a round trip later the node keeps %+v", name, held)
+		}
 	}
+}
+
+// The voter gives up every query too, which is the worst that ending a poll at its quorum can do.
+func TestACrowdThatGivesUpItsPollsLeavesAVoterItsShare(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		crowd                        int
+		crowdsGap, gap, voterTimeout time.Duration
+	}{
+		{0, ms, 4 * ms, 250 * ms},
+		{15, ms, 20 * ms, 250 * ms},
+		{150, 10 * ms, 250 * ms, 250 * ms},
+		{300, 10 * ms, 20 * ms, testTimeout},
+		{300, 500 * ms, 20 * ms, testTimeout},
+	} {
+		if refused, _ := voteBesideCrowd(t, c.crowd, c.crowdsGap, c.gap, c.voterTimeout); refused > 0 {
+			t.Errorf("%+v: %d polls are refused", c, refused)
+		}
+	}
+}
+
+// Each share is then under two polls, and the voter's last still holds its places when the next is due.
+func TestHundredsOfSuchProcessesLeaveShortPollsOneInARoundTrip(t *testing.T) {
+	const ms = time.Millisecond
+	if refused, polls := voteBesideCrowd(t, 300, 500*ms, 250*ms, 250*ms); refused != polls/2 {
+		t.Errorf("%d of %d polls are refused", refused, polls)
+	}
+}
+
+// voteBesideCrowd counts 20 s of a voter's polls, from a second after it and a crowd of processes have begun.
+func voteBesideCrowd(t *testing.T, crowd int, crowdsGap, gap, timeout time.Duration) (refused, polls int) {
+	h, asked := newHurry(t), 0
+	for elapsed := time.Duration(0); elapsed < 21*time.Second; elapsed, h.now = elapsed+time.Millisecond, h.now+time.Millisecond {
+		for ; asked < int(elapsed*time.Duration(crowd)/crowdsGap); asked++ {
+			h.poll(Owner{Process: fmt.Sprint(asked % crowd)}, time.Millisecond)
+		}
+		if elapsed%gap != 0 {
+			continue
+		}
+		if started := h.poll(Owner{}, timeout); elapsed >= time.Second {
+			if polls++; !started {
+				refused++
+			}
+		}
+	}
+	return refused, polls
 }

@@ -50,8 +50,7 @@ type Request struct {
 	// Query has up to wire.MaxPollData bytes, and must not change.
 	Query   []byte
 	Timeout time.Duration
-	// Reserve is that of the client who asks, and Process that of its process. Either may be nil.
-	Reserve, Process *Reserve
+	Owner   Owner
 	// Eager has each reply checked when it comes. Otherwise replies wait to be checked
 	// together, which takes little over half the work.
 	Eager bool
@@ -77,8 +76,6 @@ type Poll struct {
 	unchecked []*Ballot
 	// reported is the length of Settled at the last call of Changed.
 	reported int
-	// trust pays for the queries that it gives up, if it draws on a patient reserve.
-	trust *allowance
 }
 
 // Done reports whether every ballot is settled.
@@ -108,10 +105,7 @@ type caller struct {
 	asked map[wire.Nonce]*Ballot
 	// places counts those of the open polls.
 	places int
-	// abandoned has the queries that were given up before their replies could come.
-	abandoned abandoned
-	// clients and processes bound the reserves of those.
-	clients, processes reserves
+	held   holdings
 	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
 	trustedUntil time.Duration
 
@@ -121,9 +115,8 @@ type caller struct {
 
 // HasRoom returns ErrBusy unless the poll could start. It need not have its peers yet.
 func (c *Core) HasRoom(now time.Duration, r Request) error {
-	if c.places+r.Places > maxPlaces || !c.hasReserve(now, &r) && c.crowded(now, &r) {
+	if !c.fits(now, &r) {
 		c.strain.openPolls = now + bottleneckTime
-		r.noteDemand(now)
 		return ErrBusy
 	}
 	return nil
@@ -135,9 +128,6 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 		return nil, err
 	}
 	p := &Poll{Ballots: make([]Ballot, len(request.Peers)), request: request, began: now, due: now + request.patience()}
-	if c.crowded(now, &request) {
-		p.trust = c.spendReserve(now, &request)
-	}
 	p.Settled, p.unchecked = make([]int, 0, len(p.Ballots)), make([]*Ballot, 0, len(p.Ballots))
 	for i, peer := range request.Peers {
 		b := &p.Ballots[i]
@@ -149,6 +139,7 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	}
 	c.open = append(c.open, p)
 	c.places += request.Places
+	c.held.add(request.Owner, request.Places)
 	c.Counters.Polls++
 	return p, nil
 }

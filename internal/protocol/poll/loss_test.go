@@ -278,18 +278,3 @@ func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
 		}
 	}
 }
-
-func TestReservesAreBoundedHoweverManyClientsThereAre(t *testing.T) {
-	w := newInternet(t, 300*time.Millisecond, 0)
-	request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: time.Millisecond, Changed: func() {}}
-	sent := w.capture()
-	for range 1000 {
-		request.Reserve = new(Reserve)
-		if p, err := w.caller.Start(w.now, request); err == nil {
-			w.caller.Cancel(p)
-		}
-	}
-	if want := mostAbandoned + mostReserves*reserveBurst; len(*sent) < want || len(*sent) > want+2*request.Places {
-		t.Errorf("%d queries were sent at once, want about %d", len(*sent), want)
-	}
-}

@@ -2,14 +2,16 @@ package peersample
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/process"
-	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
 func pollIn(ctx context.Context, c *Client, timeout time.Duration) error {
@@ -22,10 +24,10 @@ func pollAs(t *testing.T, c *Client, timeout time.Duration) error {
 }
 
 func newProcess(t *testing.T) context.Context {
-	return process.WithReserve(t.Context(), new(poll.Reserve))
+	return process.WithName(t.Context(), rand.Text())
 }
 
-func TestManyHastyClientsLeaveANewOneItsReserve(t *testing.T) {
+func TestManyHastyClientsLeaveANewOneItsShare(t *testing.T) {
 	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
 		var polls sync.WaitGroup
 		startHasty := func() {
@@ -38,7 +40,7 @@ func TestManyHastyClientsLeaveANewOneItsReserve(t *testing.T) {
 		}
 		startHasty() // these are given up, and leave no room
 		polls.Wait()
-		startHasty() // these draw on the reserves
+		startHasty() // these take their shares
 		defer polls.Wait()
 		synctest.Wait()
 		if err := pollAs(t, p.NewClient(), 250*time.Millisecond); err != nil {
@@ -47,7 +49,7 @@ func TestManyHastyClientsLeaveANewOneItsReserve(t *testing.T) {
 	})
 }
 
-func TestCrowdOfKnownHastyClientsLeavesANewOneItsReserve(t *testing.T) {
+func TestCrowdOfKnownHastyClientsLeavesANewOneItsShare(t *testing.T) {
 	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
 		var polls sync.WaitGroup
 		var crowd [250]*Client
@@ -68,9 +70,10 @@ func TestCrowdOfKnownHastyClientsLeavesANewOneItsReserve(t *testing.T) {
 	})
 }
 
-func TestEverNewHastyClientsLeaveAVoterItsReserve(t *testing.T) {
+// Its short polls would be refused with theirs, since the process's share is divided among so many.
+func TestEverNewHastyClientsLeaveTheirOwnProcessThePollsThatWait(t *testing.T) {
 	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
-		const timeout = 300 * time.Millisecond
+		const timeout = DefaultPollTimeout
 		voter := p.NewClient()
 		if err := pollAs(t, voter, timeout); err != nil {
 			t.Fatal(err)
@@ -140,6 +143,100 @@ func TestEverNewHastyClientsOfOneProcessLeaveAnotherItsPolls(t *testing.T) {
 						synctest.Wait()
 					}
 					time.Sleep(10 * time.Millisecond)
+				}
+			})
+		})
+	}
+}
+
+func TestShortPollsOfOneClientLeaveRoomForAnother(t *testing.T) {
+	for name, c := range map[string]struct {
+		// Each 10 ms the hasty client starts so many polls, and waits so long for them.
+		polls             int
+		timeout, patience time.Duration
+		othersTimeout     time.Duration
+	}{
+		"they time out":      {120, MinPollTimeout, time.Second, 300 * time.Millisecond},
+		"they are cancelled": {30, DefaultPollTimeout, time.Millisecond, DefaultPollTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			amongPuppets(t, 100, func(t *testing.T, p *puppets) {
+				ask := func(ctx context.Context, c *Client, timeout time.Duration) error {
+					_, err := c.Poll(ctx, PollRequest{Request: Request{Count: 20}, Timeout: timeout})
+					return err
+				}
+				hasty, other := p.NewClient(), p.NewClient()
+				var refused atomic.Int64
+				var others sync.WaitGroup
+				for beat := range 100 {
+					ctx, cancel := context.WithTimeout(t.Context(), c.patience)
+					var polls sync.WaitGroup
+					for range c.polls {
+						polls.Go(func() {
+							if errors.Is(ask(ctx, hasty, c.timeout), ErrTooManyPolls) {
+								refused.Add(1)
+							}
+						})
+					}
+					polls.Wait()
+					cancel()
+					if beat%10 == 0 {
+						others.Go(func() {
+							if err := ask(t.Context(), other, c.othersTimeout); err != nil {
+								t.Errorf("the other client's poll at beat %d: %v", beat, err)
+							}
+						})
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				others.Wait()
+				if refused.Load() == 0 {
+					t.Error("nothing holds the hasty client back")
+				}
+			})
+		})
+	}
+}
+
+// hastyCrowd is so many processes. Each starts a poll of count at each gap, through a new client, and gives it up at once.
+type hastyCrowd struct {
+	processes, count int
+	gap              time.Duration
+}
+
+// run polls until ctx ends.
+func (c hastyCrowd) run(ctx context.Context, p *puppets) {
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	processes := make([]context.Context, c.processes)
+	for i := range processes {
+		processes[i] = newProcess(p.t)
+	}
+	for i := 0; ctx.Err() == nil; i++ {
+		polls.Go(func() {
+			request := PollRequest{Request: Request{Count: c.count}, Timeout: MinPollTimeout}
+			_, _ = p.NewClient().Poll(processes[i%c.processes], request)
+		})
+		time.Sleep(c.gap / time.Duration(c.processes))
+	}
+}
+
+func TestManyHastyProcessesLeaveRoomForAVoterWhoseLastPollHadNoReplies(t *testing.T) {
+	const ms, span = time.Millisecond, 3 * time.Second
+	for _, crowd := range []hastyCrowd{{40, 20, 2500 * time.Microsecond}, {10, 20, 10 * ms}, {80, 20, 100 * ms}, {20, 1000, 100 * ms}} {
+		t.Run(fmt.Sprintf("%d that ask %d every %v", crowd.processes, crowd.count, crowd.gap), func(t *testing.T) {
+			amongPuppets(t, 100, func(t *testing.T, p *puppets) {
+				ctx, voter := newProcess(t), p.NewClient()
+				_ = pollIn(ctx, voter, MinPollTimeout) // it gets no reply, now or later
+				p.background(func(ctx context.Context) { crowd.run(ctx, p) })
+				time.Sleep(time.Second + time.Nanosecond) // at first the crowd's processes are newcomers
+				for range span / DefaultInterval {
+					began := time.Now()
+					synctest.Wait()
+					if errors.Is(pollIn(ctx, voter, MinPollTimeout), ErrTooManyPolls) {
+						t.Error("the voter is refused")
+					}
+					time.Sleep(DefaultInterval - time.Since(began))
 				}
 			})
 		})

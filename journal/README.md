@@ -23,6 +23,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [sectors.md](sectors.md) | Learning by sectors, and taking a good disk whole. It supersedes the pacing and the disk in one-learning-rule.md, and the long lists in whole-memories.md |
 | [polls.md](polls.md) | Signed votes over the sampler's own port |
 | [standby.md](standby.md) | One rule for nodes that can't vote. It supersedes leaving the samples in polls.md |
+| [declared-voting.md](declared-voting.md) | The network's file says whether it votes, and hosts on standby yield their places. It supersedes the inference in standby.md |
 | [poll-overload.md](poll-overload.md) | Shedding queries at one door |
 | [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
 | [gathering.md](gathering.md) | One loop for the sampler and its polls. It supersedes "Waking" in polls.md and voting.md |
@@ -58,6 +59,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [plain-api.md](plain-api.md) | A plain API. rooms.md supersedes how its clients are bounded |
 | [pipes.md](pipes.md) | Calls without HTTP around them |
 | [rooms.md](rooms.md) | Bounding trusted clients |
+| [even-shares.md](even-shares.md) | Sharing the places of polls without ranking their callers |
+| [revisions.md](revisions.md) | Ordering changes by revision |
 | [api-callers.md](api-callers.md) | Telling the API's callers apart, so that each one's rounds are independent |
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
 | [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |

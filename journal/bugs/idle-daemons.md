@@ -1,6 +1,6 @@
 # Idle daemons beyond a fifth of the network cost voters their votes
 
-Open. Known from earlier work, and shown on real daemons by a tester of the polls.
+A limit. Known from earlier work, and shown on real daemons by a tester of the polls.
 
 ## How it shows
 
@@ -14,7 +14,7 @@ Peers pass over at most a fifth of the network, and no more than the required pr
 
 They had come to miss 10.6%, and 8.5% in the model. A round takes each prefix once, which favours prefixes with few seats, and so gave the idle more than their seats' share. The odds of a pick on standby now stay the same through a round, where those have the lesser part of the seats.
 
-## Why it is open
+## Why no design removes it
 
 Each honest prefix that is passed over raises the attackers' share, to 12.5% at a fifth. Passing over these nine would give a tenth 13%, and the promise for standby is 12.5%. No rule can do better here: a voter has 30 others, of whom the attackers' 4 get 12.5% only if the idle get 6.25%. A missing vote costs only time, so fairness wins.
 
@@ -24,4 +24,4 @@ A reader who had not written this tried to refute it, and could not. A voter can
 
 ## Test
 
-`TestIdleNodesBeyondAFifthCostNoVotes`.
+`TestIdleNodesBeyondAFifthAreSampledSoThatATenthGetsAnEighth`.

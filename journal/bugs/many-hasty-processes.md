@@ -1,6 +1,6 @@
 # Over eight hasty processes could shut out a voter that had just lost its replies
 
-Open beside hundreds of slow hasty processes, and mended for quick ones; no release had it. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
+A limit beside over 150 hasty processes, and fixed for fewer. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
 
 ## How it showed
 
@@ -10,22 +10,20 @@ On a network of 24 daemons, ten processes polled with a timeout of 1 ms, each th
 
 The node went by a caller's last poll, so that voter looked hasty too. The hasty share the reserves of eight, which went to whoever asked first, and so to whoever asked most.
 
-## Fix
+## First attempt
 
 The hasty who ask for least come first (`poll/abandoned.go`). Each must still leave half of the common allowance to newcomers, and now also as much as it has asked for in about the last second, granted or not. A large poll of theirs pays for 100 peers at once, and for the rest as the allowance fills, so that it can't take what the others have left. The bound on all of them together is the same.
 
 Beside twelve such processes, a daemon refused 5 of 64 polls of a voter that got no replies, and now none.
 
-## What is left
+## What that left
 
 A tester of the fix ran 300 processes that each polled hastily, but less often than the voter. They then come first, and the daemon refused 88 of the voter's 320 polls, where it had refused 13 before the fix. The fix was kept, since nine processes were enough for the old bug. No order can favour the voter: by all that the node sees it is the most demanding of many hasty callers. The voter gets `too_many_polls`, and no wrong answer.
 
+## Now
+
+Nobody is ranked, and each process has [an even share](../even-shares.md). Beside 150 hasty processes, however quick, that voter has no poll refused. Beside 300, a share holds only one poll of 20, so a voter that gets no replies has every second poll refused. Nothing tells it from the others, and their sum has to be bounded. With a timeout of 331 ms or more it has none refused.
+
 ## Tests
 
-`TestManyHastyProcessesLeaveRoomForAVoterWhoseLastPollHadNoReplies` has crowds of 10 to 80 processes, and polls of 20 and 1,000. Each case fails without the fix. `TestHastyClientsGetTheCommonAllowanceAndTheModestComeFirst` also checks the bound. `TestHundredsOfSlowHastyClientsShutOutAVoterThatLooksHasty` shows what is left.
-
-## Cost
-
-The most demanding start a poll only while the allowance is seven eighths full, where half was enough. So they get fewer at once, and as many a second.
-
-The shared 3,200 peers a second remain a limit. Forty hasty processes that each ask as little as a voter use them up, as do 160 new processes a second. Nothing tells the voter from those.
+`TestACrowdThatGivesUpItsPollsLeavesAVoterItsShare`, and `TestHundredsOfSuchProcessesLeaveShortPollsOneInARoundTrip` for the limit.

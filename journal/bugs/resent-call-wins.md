@@ -1,6 +1,6 @@
 # Over TCP from another host, a call that was given up can arrive after a later one
 
-Open where the network holds up a call or its hang-up, and mended for plain loss. Found by a tester of the clients. It is what [abandoned-call-wins](abandoned-call-wins.md) left.
+Fixed in e5ee90b4. Found by a tester of the clients. It is what [abandoned-call-wins](abandoned-call-wins.md) left.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A Go client was 10 ms from its daemon, and the link lost all packets for a secon
 
 After an orderly close, the kernel goes on sending what the network has lost. So red came after blue, and the hang-up followed it a round trip later, when the daemon had already looked for one.
 
-## What is mended
+## First attempt
 
 The Go client resets its TCP connections, which discards what is unsent. The node then signed blue in 6 trials of 6. The manual tells other clients to do the same. The default Unix socket never had the bug.
 
@@ -26,7 +26,7 @@ A Python client that closes in the usual way called `SetMinPrefixes` as above, o
 
 The link was a Python program on a busy machine, which probably held up that one hang-up.
 
-## What is left
+## What that left
 
 A client that closes in the usual way, if its hang-up is lost too or takes longer than that wait. Its `SetQuery` does not wait at all, since it would miss its poll, whose result says what was asked. And any client, if its request is held up on the way for longer than its next call takes, or if its reset is lost while the daemon is paused.
 
@@ -38,10 +38,10 @@ The daemon gets the same bytes from such a caller as from a live one that is slo
 
 A second reader, who ran nothing, agrees for a request that is held up.
 
+## Fix
+
+Each change [names a revision](../revisions.md), and the wait is gone.
+
 ## Tests
 
-`TestACallThatIsGivenUpOverTCPIsReset` for the Go client, and `TestACallThatIsResentAheadOfItsHangUpOverTCPUndoesNothing` for others. `TestACallThatOutlivesItsHangUpOverTCPUndoesALaterOne` shows what is left.
-
-## Cost
-
-Over TCP, a change on another connection than the last one's takes three round trips, not one: 34 ms for 11.5 at a distance of 10 ms. The wait is a second at most. A client that keeps one connection, or uses a Unix socket, waits for nothing.
+`TestACallThatOutlivesItsHangUpUndoesNoLaterOne` holds a call up and loses its hang-up. `TestAChangeFromAnotherHostNeedsTheRevisionAndIsToldIt` is for clients other than ours.

@@ -1,6 +1,6 @@
 # One client's short polls make the node refuse another's
 
-Fixed. Found by a tester of the clients. It came with the fix of [short-polls-halt-node](short-polls-halt-node.md).
+Fixed. [Even shares](../even-shares.md) have since replaced the reserves. Found by a tester of the clients. It came with the fix of [short-polls-halt-node](short-polls-halt-node.md).
 
 ## How it showed
 

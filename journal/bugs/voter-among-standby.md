@@ -1,6 +1,6 @@
 # A voter among hundreds on standby gets a tenth of its share
 
-Open. Found by a second reader of the tests, in a model only. It is what the fix of [standby-starves-neighbours](standby-starves-neighbours.md) left.
+Fixed in 930ef3f2. Found by a second reader of the tests, in a model only. It is what the fix of [standby-starves-neighbours](standby-starves-neighbours.md) left.
 
 ## How it shows
 
@@ -18,6 +18,10 @@ A winner on standby no longer took its prefix's safe place in the memory from an
 
 Entering callers [at all of a prefix's seats](small-network-starves-crowd.md) does not help here. On 20 seeds the three still got 0.1%, and their longest wait was 5 to 18 minutes, against 5 to 13 without it.
 
+## Fix
+
+Hosts on standby [leave the prefix's places to voters](../declared-voting.md). The three now get 0.76% of the samples.
+
 ## Test
 
-`TestAVoterAmongManyOnStandbyWaitsLongToBeSampled`.
+`TestVotersAmongManyOnStandbyGetMostOfTheirPrefixsShare`.

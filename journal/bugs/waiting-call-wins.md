@@ -1,6 +1,6 @@
 # A call that waited for its hang-up could undo a later one
 
-Fixed; no release had it. Found by a tester of the fix of [resent-call-wins](resent-call-wins.md), which caused the first case and missed the second.
+Fixed; no release had it. [Revisions](../revisions.md) have since replaced the wait and its tests. Found by a tester of the fix of [resent-call-wins](resent-call-wins.md), which caused the first case and missed the second.
 
 ## How it showed
 

@@ -161,6 +161,7 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 		c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
 		c.ASMap = cmp.Or(c.ASMap, f.ASMap)
 		c.Private = c.Private || f.Private
+		c.Votes = c.Votes || f.Votes
 		c.IPv4PrefixBits = cmp.Or(c.IPv4PrefixBits, f.IPv4Prefix)
 		c.IPv6PrefixBits = cmp.Or(c.IPv6PrefixBits, f.IPv6Prefix)
 		c.Family = cmp.Or(c.Family, f.Family)

@@ -69,6 +69,7 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 	if err := r.node.SetSeeds(next.daemon.Node.Seeds); err != nil {
 		return nil, err
 	}
+	r.node.SetVotes(s.Votes)
 	r.level.Set(next.level)
 	if needRestart != nil {
 		r.log.Warn("some changes wait for a restart", "settings", strings.Join(needRestart, ", "))

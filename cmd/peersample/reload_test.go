@@ -5,6 +5,7 @@ package main
 import (
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -31,6 +32,22 @@ func TestFloorIsRequired(t *testing.T) {
 		t.Errorf("what check prints reads back as %+v", again)
 	}
 	execute(t, c.binary, "check", "--network=e2e", "--private", "--asmap", c.dir+"/none.map").expect(t, 2, "none.map")
+}
+
+func TestAReloadSaysWhetherTheNetworkVotes(t *testing.T) {
+	t.Parallel()
+	c, network := newCluster(t), tempFile(t, "votes = true")
+	c.grow(1, "--network-file", network)
+	for _, votes := range []bool{true, false, true} {
+		s, err := c.nodes[0].Status(t.Context())
+		check(t, err)
+		if p := s.GetPolling(); p.GetNetworkVotes() != votes || p.GetStandby() != votes {
+			t.Errorf("with votes = %t and no application: %v", votes, p)
+		}
+		writeFile(t, network, "votes = "+strconv.FormatBool(!votes))
+		_, err = c.nodes[0].Reload(t.Context())
+		check(t, err)
+	}
 }
 
 func TestHangupAppliesEverythingOrNothing(t *testing.T) {

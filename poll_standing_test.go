@@ -50,17 +50,17 @@ func TestVotersWhoseFileLacksVotesStillVoteAndAreToldToAddIt(t *testing.T) {
 }
 
 func TestOnlyTheLocalFileSaysWhetherTheNetworkVotes(t *testing.T) {
-	for _, votes := range []bool{false, true} {
-		inBubble(t, func(t *testing.T, m *memNet) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		for i, votes := range []bool{false, true} {
 			alice := newPublisher(t, 1)
-			n := m.start(testAddress(0), Config{NetworkFile: fmt.Appendf(alice.file(1, 10, 1), "votes = %t\n", votes)})
+			n := m.start(testAddress(i), Config{NetworkFile: fmt.Appendf(alice.file(1, 10, 1), "votes = %t\n", votes)})
 			published := alice.sign(t, fmt.Appendf(alice.file(2, 10, 1), "votes = %t\n", !votes))
 			wantNoError(t, n.Publish(published, PublishOptions{Force: true}))
 			if s := n.Status(); s.NetworkFile.Serial != 2 || s.Polling.NetworkVotes != votes || s.Polling.Standby != votes {
 				t.Errorf("with votes = %t it has serial %d and says %+v", votes, s.NetworkFile.Serial, s.Polling)
 			}
-		})
-	}
+		}
+	})
 }
 
 func TestTheAdviceNamesTheWithdrawnThatHaltANetwork(t *testing.T) {

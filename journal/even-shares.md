@@ -1,1 +1,33 @@
-x
+# Even shares of the places of polls
+
+## The problem
+
+A query that is given up keeps its place for 331 ms, or [short polls flood the node's socket](bugs/short-polls-halt-node.md). One client can take all those places. Three fixes in a row gave each client and each process a reserve, and ranked them as new, patient, hasty or modest, in 232 lines. A caller was hasty if its last poll had under half of its replies, which also fits a voter that ends a poll early or has just lost its link. [Hundreds of slower processes](bugs/many-hasty-processes.md) then came before it. And a reserve was 400 peers a second, where 50 polls of 20 need 1,000.
+
+## Options
+
+| Rule | Verdict |
+|---|---|
+| Ranked reserves (dc743fb) | Beside 300 hasty processes a daemon refused 88 of a voter's 320 polls |
+| Hold each place within the server's share for a process | Not built. That share is 7,168 of 8,192, so two hasty processes would shut a voter out. The tests have up to 80 |
+| **An even share for whoever holds places** | Shipped |
+
+While queries that were given up leave no room, a poll starts if its caller then holds at most its share. That is 6,144 places, divided by the processes that hold any and then by that process's clients, and never over 2,048. The node remembers nothing of a caller whose places have lapsed. The server only passes on the name of the process.
+
+## Results
+
+In `poll/abandoned_test.go` the voter gives up every query, which is the worst that ending early can do.
+
+| Hasty processes | The voter's polls a second, and timeout | Refused |
+|---|---|---|
+| 0 | 250, short | None |
+| 15 | 50, short | None |
+| 150 | 4, short | None |
+| 300 | 4, short | Half |
+| 300 | 50, over 331 ms | None |
+
+## Cost
+
+A crowd of hasty callers can give up about 18,000 queries a second, where the reserves allowed about 13,000. One caller gets 6,200.
+
+One case is lost. A process that makes thousands of new hasty clients a second now has the short polls of its own sound client refused too. Only that client's past told it apart. Its polls with a longer timeout, and all those of other processes, are served.

@@ -20,7 +20,7 @@ A file did not say which list of keys it followed, so a node guessed that from t
 Three things stay for earlier releases:
 
 - Until its first numbered list a node follows unnumbered changes, by signatures, serial and a rising `publishers-at`. Otherwise a newcomer could not get from an old first file to the present keys.
-- A file from the node's own disk needs only the signatures that every release demanded. dc743fb keeps no change that leaves the publishers as they are, so its disk can skip a number. With the strict rule an upgrade would fall back to replaced keys.
+- A file from the node's own disk needs only the signatures that every release demanded. dc743fb keeps no change that leaves the publishers as they are, so its disk can skip a number. And anyone who passes it a change can drop the signatures that it does not demand. With the strict rule an upgrade would fall back to replaced keys.
 - Serials go on rising, and `rotate` raises `publishers-at` where a file has it.
 
 The number travels in the flags byte of Fetch and Piece, which earlier releases send as zero and ignore. A new kind of packet was planned, and would have needed a probe for who speaks it. The price is a last rotation of 254, near the 256 files that a node could already keep.
@@ -58,7 +58,7 @@ In `TestANeighbourCannotHoldUpAFile` each address offers to every peer four time
 | The neighbour sends | 4 addresses | 100 addresses |
 |---|---|---|
 | No proof, or a false one | 1.25; 1.25 | 1.25; 1.25 |
-| The true proof. First try: each repeat is checked, and c is 1 | 1.75; 1.25 | over 115; 34 |
+| The true proof. First try (02c636f9): each repeat is checked, and c is 1 | 1.75; 1.25 | over 115; 34 |
 | The true proof. It is checked once, and c is 2 | 1.5; 1.25 | 8.5; 5.25 |
 | No proof, and the file has none either | 7.25; 6.25 | not run |
 

@@ -78,12 +78,12 @@ func (c *Chain) admit(f *File, kept bool) error {
 		return errors.New("it says private = true, and this node's network is public")
 	case !f.Rank().After(newest.Rank()):
 		return fmt.Errorf("it has rotation %d and serial %d, and rotation %d with serial %d is in force", f.Rotation, f.Serial, newest.Rotation, newest.Serial)
-	case f.IsDraft():
-		return errDraft
 	case len(c.files) >= MaxChain && !f.sameKeys(newest):
 		return fmt.Errorf("changes of keys have taken %d files; install a newer local file", MaxChain)
 	case kept:
 		return newest.approveSettings(f)
+	case f.IsDraft():
+		return errDraft
 	}
 	return cmp.Or(f.checkKeys(newest), newest.Approve(f))
 }

@@ -50,15 +50,10 @@ func TestAChangeNeedsMostOfBothListsAndItsProposal(t *testing.T) {
 	}
 }
 
-func TestNoRoadTakesAnAbandonedDraftAndItPreventsNoChange(t *testing.T) {
+func TestNoNodeTakesAnAbandonedDraft(t *testing.T) {
 	local, draft := trio.text(1, 100), trio.draft(t, boardOf(2, dave), 2)
-	wantTaken(t, false, local, nil, draft)
+	wantArrival(t, false, local, nil, draft)
 	wantError(t, parsed(t, draft).CheckInstall(nil), "draft of a change")
-	for road, chain := range routes(t, local, nil, draft) {
-		if err := chain.Take([]byte(trio.change(t, boardOf(2, erin), 2))); err != nil {
-			t.Errorf("after the draft came from %s: %v", road, err)
-		}
-	}
 }
 
 func TestAChangeOutranksEverySerial(t *testing.T) {

@@ -79,6 +79,12 @@ func TestAnUpgradeKeepsTheNewestKeysThoughARotationIsMissing(t *testing.T) {
 	wantSerial(t, NewChain(parsed(t, plain(1, 100, 2, trio.publishers...)), false, kept), 4)
 }
 
+// Whoever passes a change to a node of an earlier release can drop the signatures that it does not demand.
+func TestAnUpgradeKeepsAChangeThatHasLostSignatures(t *testing.T) {
+	stripped := signedBy(t, boardOf(1, dave).proposal(2), alice)
+	wantSerial(t, NewChain(parsed(t, plain(1, 100, 1, alice, bob)), false, [][]byte{[]byte(stripped)}), 2)
+}
+
 func TestAPeerThatNamesNoRotationIsGivenFilesBySerial(t *testing.T) {
 	second := boardOf(2, dave)
 	files := []string{trio.file(t, 1, 100), trio.change(t, second, 2), second.file(t, 3, 100), ""}

@@ -43,6 +43,9 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [one-door.md](one-door.md) | Every packet passes the exchange |
 | [reachability.md](reachability.md) | Learning the address, and telling NAT from a forwarded port. Partly superseded by proposed-addresses.md |
 | [proposed-addresses.md](proposed-addresses.md) | An address is proposed, confirmed by peers, and tested again |
+| [named-targets.md](named-targets.md) | A stranger counts only for the address that it names |
+| [router-tables.md](router-tables.md) | What a home router's full table does, and its cure |
+| [one-family.md](one-family.md) | Counting one address family, so that no floor halts IPv4 |
 | [ipv6-length.md](ipv6-length.md) | Why IPv6 counts by /28 |
 | [as-cap.md](as-cap.md) | Capping an AS instead of counting it once |
 | [census.md](census.md) | What the census counts, and when it signals. Partly superseded by census-in-a-loss.md |

@@ -3,7 +3,9 @@ package peersample
 import (
 	"cmp"
 
+	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/report/census"
 )
 
@@ -40,4 +42,9 @@ func (n *Node) Census() Census {
 		})
 	})
 	return snapshot.Report()
+}
+
+func (n *Node) liveByFamily() policy.ByFamily {
+	c := n.Census()
+	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}
 }

@@ -236,6 +236,7 @@ func (c *Config) listenAddr() (netip.AddrPort, error) {
 
 func (c *Config) advertise() (names.Target, error) {
 	t, err := names.Parse(c.Advertise)
+	counted, _ := prefix.ParseFamily(c.Family) // local reports a bad one
 	switch {
 	case err != nil:
 		return t, fmt.Errorf("advertise %q: %w", c.Advertise, err)
@@ -244,6 +245,8 @@ func (c *Config) advertise() (names.Target, error) {
 		return t, fmt.Errorf("advertise %q: peers never contact a wildcard, multicast or reserved address", c.Advertise)
 	case t.Host.Scope() == prefix.Private && !c.Private:
 		return t, fmt.Errorf("advertise %q: a private address needs the setting private", c.Advertise)
+	case counted != 0 && counted != t.Host.Family():
+		return t, fmt.Errorf("advertise %q: the network samples only %v", c.Advertise, counted)
 	}
 	return t, nil
 }

@@ -1,38 +1,89 @@
 package peersample
 
 import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
-// The nodes are all on IPv4, so they can't see whether the network has IPv6 nodes.
-func TestOneFamilyOfAPrivateNetworkSuggestsALowerFloorOnlyIfItHasMetTheFloor(t *testing.T) {
+func testAddress6(i int) netip.AddrPort {
+	return netip.MustParseAddrPort(fmt.Sprintf("[fd%02x::1]:7946", i))
+}
+
+// startDual starts node 0 on a wildcard, with its address in each family.
+func (m *memNet) startDual(config Config) *testNode {
+	wildcard := netip.MustParseAddrPort("[::]:7946")
+	m.setMeddler(func(from, to *netip.AddrPort, _ []byte) bool {
+		switch {
+		case *to == testAddress(0) || *to == testAddress6(0):
+			*to = wildcard
+		case *from == wildcard && to.Addr().Is4():
+			*from = testAddress(0)
+		case *from == wildcard:
+			*from = testAddress6(0)
+		}
+		return true
+	})
+	config.Advertise = testAddress(0).String()
+	return m.start(wildcard, config)
+}
+
+func TestANetworkMovesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("needs many nodes")
+	}
 	inBubble(t, func(t *testing.T, m *memNet) {
-		alice := newPublisher(t, 1)
-		others := m.following(alice.file(1, 8, 0), 14)
-		never := m.start(testAddress(14), Config{NetworkFile: newPublisher(t, 2).file(1, 20, 0)})
-		once := m.start(testAddress(15), Config{NetworkFile: newPublisher(t, 3).file(1, 13, 0)})
-		awaitAll(t, []*testNode{once}, "it serves", func(s Status) bool { return s.Serving })
-		for _, n := range others[9:] {
+		p := newPublisher(t, 1)
+		first := p.file(1, 8, 0)
+		nodes := []*testNode{m.startDual(Config{NetworkFile: first})}
+		for i := 1; i <= 20; i++ {
+			nodes = append(nodes, m.start(testAddress(i), Config{NetworkFile: first}))
+		}
+		for i := 1; i <= 10; i++ {
+			m.start(testAddress6(i), Config{NetworkFile: first, Seeds: []string{testAddress6(0).String()}})
+		}
+		const move = "family = \"ipv4\"\nformer-min-prefixes = 16\n"
+		await(t, 5*time.Minute, "the census advises the move", func() bool {
+			return strings.Contains(nodes[0].Census().Advice, `family = "ipv4", min-prefixes = 16 and former-min-prefixes = 16`)
+		})
+		if err := nodes[0].Publish(p.sign(t, p.file(2, 24, 0)), PublishOptions{}); !errors.Is(err, ErrFileDoubtful) || !strings.Contains(err.Error(), "only IPv4") {
+			t.Fatalf("four fifths of both families: %v", err)
+		}
+		second := p.sign(t, append(p.file(2, 16, 0), move...))
+		wantNoError(t, nodes[0].Publish(second, PublishOptions{}))
+		awaitAll(t, nodes, "all serve, and are told to move", func(s Status) bool { return s.Serving && strings.Contains(s.Advice, "has moved") })
+		if live := nodes[0].Status().LivePrefixes; live != 30 {
+			t.Errorf("under the published file it counts %d prefixes", live)
+		}
+
+		closeNode(t, nodes[0].Node)
+		nodes[0] = m.startDual(Config{NetworkFile: second})
+		for i := 1; i < len(nodes); i++ {
+			closeNode(t, nodes[i].Node)
+			nodes[i] = m.start(testAddress(i), Config{NetworkFile: second})
+		}
+		awaitAll(t, nodes, "all count only IPv4", func(s Status) bool { return s.Serving && s.LivePrefixes == 20 })
+
+		for _, n := range nodes[13:] {
 			closeNode(t, n.Node)
 		}
-		time.Sleep(5 * time.Minute)
-
-		for _, c := range []struct {
-			n         *testNode
-			by        publisher
-			suggested int
-		}{{never, newPublisher(t, 2), 20}, {once, newPublisher(t, 3), 8}} {
-			census, blind := c.n.Census(), c.n == never
-			if census.SuggestedMinPrefixes != c.suggested || census.OneFamily != blind {
-				t.Errorf("under the floor %d it suggests %d: %s", census.MinPrefixes, census.SuggestedMinPrefixes, census.Advice)
-			}
-			err := c.n.Publish(c.by.sign(t, append(c.by.file(2, 8, 0), "shrunk-at = 2\n"...)), PublishOptions{})
-			if blind {
-				wantText(t, err, "one address family")
-			} else {
-				wantNoError(t, err)
-			}
-		}
+		nodes = nodes[:13]
+		await(t, 5*time.Minute, "the census suggests a lower floor", func() bool { return nodes[0].Census().SuggestedMinPrefixes == 10 })
+		awaitAll(t, nodes, "all halt", func(s Status) bool { return !s.Serving })
+		cure := fmt.Appendf(p.file(3, 10, 0), "family = \"ipv4\"\nconfirmed = %q\n", netfile.DateOf(time.Now()))
+		wantNoError(t, nodes[0].Publish(p.sign(t, cure), PublishOptions{}))
+		awaitAll(t, nodes, "all serve again", func(s Status) bool { return s.Serving })
 	})
+}
+
+func TestAnAdvertisedAddressMustBeOfTheFamilyThatCounts(t *testing.T) {
+	config := Config{Network: "test", Private: true, Family: "ipv4", Advertise: testAddress6(1).String()}
+	if err := config.Validate(); err == nil || !strings.Contains(err.Error(), "only ipv4") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -53,6 +53,8 @@ type Host struct {
 	Disk   *store.Keeper
 	Seeder *seeds.Keeper
 	Log    *slog.Logger
+	// ByFamily takes a census. It uses the driver's Do.
+	ByFamily func() policy.ByFamily
 	// Regrouped is called, as Do would, when either AS map has changed.
 	Regrouped func()
 }

@@ -103,7 +103,7 @@ func (k *Keeper) refusal(f *netfile.File, dryRun bool) error {
 func (k *Keeper) sight(f *netfile.File) policy.Sight {
 	s := policy.Sight{
 		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, Confirmed: k.File.Confirmed,
-		Rules: k.local.Rules, HasASMap: k.ASMap != nil,
+		ByFamily: k.ByFamily(), Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
 	lostUnder := 0

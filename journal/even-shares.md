@@ -26,6 +26,8 @@ In `poll/abandoned_test.go` the voter gives up every query, which is the worst t
 | 300 | 4, short | Half |
 | 300 | 50, over 331 ms | None |
 
+On 24 daemons that shared three cores, twelve processes polled one daemon with a timeout of 10 ms, and a voter four times a second with one of 250 ms. None of its 240 polls was refused, nor any round. In one run all 240 had 15 votes, as at dc743fb. In another, beside a compiler, 236 had, and the socket overflowed once.
+
 ## Cost
 
 A crowd of hasty callers can give up about 18,000 queries a second, where the reserves allowed about 13,000. One caller gets 6,200.

@@ -2,6 +2,7 @@ package peersample
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -81,6 +82,26 @@ func TestALowerFloorOfTheNodesOwnIsNotConfirmed(t *testing.T) {
 			wantNoError(t, n.SetMinPrefixes(Floors{All: floor}))
 			wantRequired(t, n, fmt.Sprint("with a floor of ", floor), required)
 		}
+	})
+}
+
+func TestAMapThatComesDuringAVisitStopsNobodyWhoseFloorIsConfirmed(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 12)
+		m.crowd(130, 8) // in one AS
+		n := m.start(testAddress(12), Config{NetworkFile: unsignedFile(1, confirmedAgo(0)), MinPrefixes: 11})
+		await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 20 })
+		m.crowd(20, 6)
+		await(t, 40*time.Second, "it counts the visitors", func() bool { return n.Status().LivePrefixes == 26 })
+		wantNoError(t, n.SetASMap(upperLoopback))
+		m.setMeddler(func(from, _ *netip.AddrPort, _ []byte) bool {
+			return from.Compare(testAddress(20)) < 0 || from.Compare(testAddress(25)) > 0
+		})
+		during(3*time.Minute, func() {
+			if s := n.Status(); !s.Serving {
+				t.Fatal(s.Advice)
+			}
+		})
 	})
 }
 

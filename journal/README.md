@@ -17,6 +17,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [one-proof.md](one-proof.md) | One proof, whose draws are the first view |
 | [fewer-challenges.md](fewer-challenges.md) | Fewer challenges, and what could not be saved |
 | [floor-verdict.md](floor-verdict.md) | One verdict on whether a floor suits the network |
+| [confirmed-floor.md](confirmed-floor.md) | A dated confirmation of the floor, and sizes with dates. It supersedes `shrunk-at` |
 | [signed-file.md](signed-file.md) | A network's file that reaches every node by itself |
 | [one-decision.md](one-decision.md) | One function decides what is in force. It supersedes the ties and the limit on serials in signed-file.md |
 | [one-learning-rule.md](one-learning-rule.md) | Learning by one rule |

@@ -1,5 +1,5 @@
 #!/bin/sh
-# Checks what the Go tests cannot: the alert rules, the Compose file, the package, its unit and its manual.
+# Checks what the Go tests cannot: the alert rules, the Compose file, the package, its units and its manual.
 # Needs promtool, docker-compose (no engine), lintian, dpkg-deb and systemd-analyze.
 set -eu
 cd "$(dirname "$0")"
@@ -15,8 +15,10 @@ lintian --allow-root --fail-on error,warning "$scratch"/*.deb
 
 # A line that systemd ignores is only a message, so any output is a failure.
 dpkg-deb --extract "$scratch"/*.deb "$scratch/root"
-sed "s|=/usr/bin/|=$scratch/root/usr/bin/|" peersample.service >"$scratch/peersample.service"
-if MANPATH="$scratch/root/usr/share/man" systemd-analyze verify "$scratch/peersample.service" 2>&1 | grep peersample; then
+for unit in *.service *.timer; do
+	sed "s|=/usr/bin/|=$scratch/root/usr/bin/|" "$scratch/root/usr/lib/systemd/system/$unit" >"$scratch/$unit"
+done
+if MANPATH="$scratch/root/usr/share/man" systemd-analyze verify "$scratch"/*.service "$scratch"/*.timer 2>&1 | grep peersample; then
 	exit 1
 fi
 

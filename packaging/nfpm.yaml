@@ -15,6 +15,8 @@ umask: 0o022
 contents:
   - {src: peersample, dst: /usr/bin/peersample, file_info: {mode: 0o755}}
   - {src: packaging/peersample.service, dst: /usr/lib/systemd/system/peersample.service}
+  - {src: packaging/peersample-update.service, dst: /usr/lib/systemd/system/peersample-update.service}
+  - {src: packaging/peersample-update.timer, dst: /usr/lib/systemd/system/peersample-update.timer}
   - {dst: /etc/peersample, type: dir}
   - {src: packaging/*.toml, dst: /usr/share/peersample/}
   - {src: packaging/alerts.yml, dst: /usr/share/peersample/alerts.yml}

@@ -63,7 +63,7 @@ func (t *trial) planFiles(binary string) error {
 
 	t.add(160, stop(syscall.SIGKILL), between(left, all)...)
 	t.restart(190, syscall.SIGKILL, "good", 14)
-	p.shrunkAt = 3
+	p.confirms = true
 	t.add(230, expect(3, 20), followers...)
 	t.add(230, tell(record.Event{Kind: record.Reset}), followers...)
 	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "ac"), ""), 15)
@@ -83,8 +83,8 @@ type press struct {
 	binary string
 	trial  string // names its files, since trials share a directory
 	seeds  []string
-	// shrunkAt goes into each file, unless it is zero.
-	shrunkAt int
+	// confirms says that each file confirms its floor.
+	confirms bool
 	public   map[rune]string
 	err      error
 }
@@ -117,8 +117,8 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 		keys = append(keys, p.public[key])
 	}
 	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n", fileText(network, p.seeds, floor), serial, asJSON(keys))
-	if p.shrunkAt > 0 {
-		file = fmt.Appendf(file, "shrunk-at = %d\n", p.shrunkAt)
+	if p.confirms {
+		file = fmt.Appendf(file, "confirmed = %q\n", time.Now().Format(time.RFC3339))
 	}
 	for _, key := range signers {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))

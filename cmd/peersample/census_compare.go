@@ -15,12 +15,9 @@ func (f *censusFlags) compare(out io.Writer, paths []string) error {
 	if f.asmap != "" || f.html != "" {
 		return errors.New("--asmap and --html are for one node's census, and can't be given with saved files")
 	}
-	reports := make([]census.Named, len(paths))
-	for i, path := range paths {
-		reports[i].Name = path
-		if err := readCensus(path, &reports[i].Report); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
+	reports, err := readCensuses(paths)
+	if err != nil {
+		return err
 	}
 	comparison, err := census.Compare(reports)
 	if err != nil {
@@ -30,6 +27,17 @@ func (f *censusFlags) compare(out io.Writer, paths []string) error {
 		return printIndented(out, comparison)
 	}
 	return display.Comparison(out, &comparison)
+}
+
+func readCensuses(paths []string) ([]census.Named, error) {
+	reports := make([]census.Named, len(paths))
+	for i, path := range paths {
+		reports[i].Name = path
+		if err := readCensus(path, &reports[i].Report); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return reports, nil
 }
 
 func readCensus(path string, report *census.Report) error {

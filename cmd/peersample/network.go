@@ -18,7 +18,7 @@ func newNetwork() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
-	cmd.AddCommand(newNetworkInit(), newNetworkShow(), newNetworkSet(), newNetworkRotate())
+	cmd.AddCommand(newNetworkInit(), newNetworkShow(), newNetworkSet(), newNetworkUpdate(), newNetworkRotate())
 	for _, command := range cmd.Commands() {
 		readDecimal(command.Flags())
 	}

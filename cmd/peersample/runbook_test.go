@@ -8,9 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
-
-	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
 // runbook returns the block of commands in the operator's page that holds these words.
@@ -72,74 +69,8 @@ func TestTheRunbookEditsAKeyHoweverItIsSpaced(t *testing.T) {
 	}
 }
 
-// The network has outgrown its floor, and then shrinks to the size for which that floor was right.
-func TestTheRunbookCuresALossThatLeavesTheFloorAsItIs(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for 16 daemons to learn the usual size, and then for their censuses")
-	}
-	t.Parallel()
-	d := newDesk(t, "alice", "bob")
-	d.launch(16, 8, "alice", "bob")
-	d.awaitServing()
-	time.Sleep(30 * time.Second) // with patience, that covers the 50 s that a size must last
-	for _, p := range d.nodes {
-		d.await(p, "it knows the usual size", func(s *pb.StatusResponse) bool { return s.GetUsualPrefixes() >= 15 })
-	}
-	for _, p := range d.nodes[11:] {
-		d.kill(p)
-	}
-	d.nodes = d.nodes[:11]
-	for _, p := range d.nodes {
-		d.await(p, "it refuses", func(s *pb.StatusResponse) bool { return !s.GetServing() })
-	}
-	var save string
-	for i, name := range []string{"berlin", "lima", "seoul"} {
-		save += fmt.Sprintf("peersample census --json --api unix:%q > %s.json\n", d.nodes[i].socket, name)
-	}
-	const settled = `peersample census --json berlin.json lima.json seoul.json | jq -e '.verdict == "loss" and .suggestedMinPrefixes == 8'`
-	for began := time.Now(); d.shell(d.nodes[0], save+settled).code != 0; time.Sleep(time.Second) {
-		if time.Since(began) > 3*time.Minute {
-			t.Fatal("the censuses show no loss")
-		}
-	}
-	d.shell(d.nodes[0], runbook(t, "comparison=")).expect(t, 0, "Serial 2 is in force")
-	d.awaitServing()
-}
 
-// Nodes of the fifth release forget their usual size only at a new floor.
-func TestTheRunbooksCureMovesTheFloorWhereItCan(t *testing.T) {
-	t.Parallel()
-	d := newDesk(t, "alice")
-	d.launch(1, 8, "alice")
-	const stubs = `peersample() { echo '{"nodes": [{"minPrefixes": %d}]%s}'; }; edit() { echo "$1 is $2."; }; release() { :; }` + "\n"
-	for _, c := range []struct{ inForce, suggested, want int }{{800, 800, 799}, {9, 9, 8}, {8, 8, 8}, {800, 500, 500}, {100, 500, 500}} {
-		script := fmt.Sprintf(stubs, c.inForce, fmt.Sprintf(`, "suggestedMinPrefixes": %d`, c.suggested)) + runbook(t, "comparison=")
-		d.shell(d.nodes[0], script).expect(t, 0, fmt.Sprintf("min-prefixes is %d.", c.want))
-	}
-	split := fmt.Sprintf(stubs, 800, "") + "edit() { exit 3; }\n" + runbook(t, "comparison=")
-	d.shell(d.nodes[0], split).expect(t, 0)
-}
 
-func TestTheTimerStepsOnlyFromThePublishedFloorAndOnAFirmCount(t *testing.T) {
-	if testing.Short() {
-		t.Skip("waits for a firm census")
-	}
-	t.Parallel()
-	d := newDesk(t, "timer")
-	d.launch(16, 10, "timer")
-	own, timer := d.nodes[0], runbook(t, "timer.key")
-	d.command(own, "set-min-prefixes", "8").expect(t, 0)
-	d.awaitServing()
-	// The first file that it publishes is the right one, however early it runs.
-	d.await(own, "the timer publishes", func(s *pb.StatusResponse) bool {
-		if s.GetNetworkSerial() == 1 {
-			d.shell(own, timer).expect(t, 0)
-			time.Sleep(time.Second)
-		}
-		return s.GetNetworkSerial() > 1
-	})
-	d.await(d.nodes[1], "the floor is one higher", func(s *pb.StatusResponse) bool { return s.GetNetworkSerial() == 2 && s.GetFloor() == 11 })
-}
 
 func TestTheRunbookReplacesAKeyForGood(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,6 @@
 # A crowd that stays for a minute stops young nodes
 
-Open. Made rarer for old nodes, and worse for young ones, in 32f5efc. Known from earlier work, and shown on real daemons by a tester of the known bugs.
+Fixed in fd97b401 by [a confirmed floor](../confirmed-floor.md): the publishers state what no node can tell. A node whose floor is not confirmed, or whose confirmation has lapsed, still halts, and that is a limit. Known from earlier work, and shown on real daemons by a tester of the known bugs. What follows is from before the fix.
 
 ## How it showed
 
@@ -37,6 +37,6 @@ A crowd also counts at once if [a map comes during its visit](map-in-a-visit-hal
 
 A second reader could not refute this. A young node gets the same packets whether a quarter of its network has left or is cut off, so a rule can only move the age at which it trusts a size.
 
-## Test
+## Tests
 
-`TestACrowdThatLeavesHaltsAYoungNode` shows it. `TestTheBusyHoursOfADayAreNotLasting` and `TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing` hold the rest.
+`TestACrowdThatLeavesHaltsAYoungNodeOnlyIfItsFloorIsNotConfirmed` and `TestUnderADailyConfirmationNoCrowdHaltsANode`.

@@ -1,6 +1,6 @@
 # A network halts when it loses a fifth of its prefixes
 
-Open. Known from the design.
+A limit. Known from the design.
 
 ## How it showed
 
@@ -14,6 +14,6 @@ To a node, a loss looks like a cut in which the attackers have stayed. With 78% 
 
 It is the price of fairness, so only the cure was mended: see [cure-is-a-no-op](cure-is-a-no-op.md). In the audit's trial `signed`, all nodes served within 7 s of that file.
 
-## Test
+## Tests
 
-`TestTheLossOfAQuarterHaltsTheRest`.
+`TestTheLossOfAQuarterHaltsTheRestUntilALowerFloorIsConfirmed`.

@@ -1,6 +1,6 @@
 # Under a stale floor a newcomer's samples can all be hostile
 
-Open for a newcomer that reaches too few honest nodes which have known the whole network. Mended in 32f5efc for nodes that have served, and since then for newcomers among those. Known from earlier work, and shown on real daemons by a tester of the known bugs.
+A limit, for a newcomer that reaches too few honest nodes which have known the whole network. Mended in 32f5efc for nodes that have served, and since then for newcomers among those. Known from earlier work, and shown on real daemons by a tester of the known bugs. Since fd97b401, [a confirmed floor](../confirmed-floor.md) takes the place of `shrunk-at` below.
 
 ## How it showed
 
@@ -32,6 +32,6 @@ With only hostile seeds it draws 100%, and no rule in the node can mend that. Ta
 
 A cut that deepens over days, slowly enough for the node to go on serving, still wears the usual size down. It looks like a network that shrinks.
 
-## Test
+## Tests
 
-`TestANewcomerWithAStaleFloorServesInACut` shows what is open, among peers that send no warning. `TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor`, `TestPeersWarnANodeThatReturnsWithAStaleSize`, `TestTheResetOfAYoungNodeIsSavedAsSuch`, `TestAttackersWarningsStopNoNewcomer`, `TestAnOperatorsWordOutranksWarnings`, `TestStaleFloorFailsNoNodeInASplit`, `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.
+`TestANewcomerInACutIsProtectedOnlyAsFarAsItsFloorIsRight` states the limit, among peers that send no warning. `TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor`, `TestPeersWarnANodeThatReturnsWithAStaleSize`, `TestTheResetOfAYoungNodeIsSavedAsSuch`, `TestAttackersWarningsStopNoNewcomer`, `TestAnOperatorsWordOutranksWarnings`, `TestStaleFloorFailsNoNodeInASplit`, `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.

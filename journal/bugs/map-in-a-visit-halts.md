@@ -1,6 +1,6 @@
 # A map that is installed during a visit counts the visitors
 
-Open. Found by a tester of the operator's tools.
+Fixed in fd97b401: no size is converted. A map that takes a fifth off the count is a loss like any other, which [a confirmed floor](../confirmed-floor.md) accepts. Found by a tester of the operator's tools. What follows is from before the fix.
 
 ## How it showed
 
@@ -30,6 +30,6 @@ That was built, with the ages in memory only. So was a variant that leaves out w
 
 Visitors are not always the youngest: a home that moves or returns is younger. The size then falls with no operator's word, in one case to the 8 at which [nodes served in a cut](map-after-visit-lowers-size.md). That is worse than a halt which `reset-reach` ends, so neither was kept, and no ages went to the disk.
 
-## Test
+## Tests
 
-`TestAMapThatComesDuringAVisitCountsTheVisitors`.
+`TestAMapThatComesDuringAVisitStopsNobodyWhoseFloorIsConfirmed`.

@@ -1,6 +1,6 @@
 # A word of a loss that one file left out, and the next restored, dropped the usual size
 
-Open if the node restarts between the two files, and otherwise fixed; no release had it. Found by a tester of the publishers' tools.
+Fixed in fd97b401 by [a confirmed floor](../confirmed-floor.md). No file erases a size any more, so no node has to tell whether a word is news. Found by a tester of the publishers' tools. What follows is from before the fix.
 
 ## How it showed
 
@@ -20,8 +20,4 @@ That word is not saved, so a restart between the two files brings the bug back. 
 
 ## Tests
 
-`TestAWordThatAFileLeavesOutIsNoNewsWhenItComesBack`. `TestAWordThatComesBackAfterARestartIsNews` shows what is left.
-
-## Cost
-
-None.
+`TestTheNextFileUndoesAllThatAnyFilesHaveDone` and `TestNeitherAThiefsFileNorALostOneErasesTheUsualSize`.

@@ -1,6 +1,6 @@
 # An upgraded node ignores a cure that kept the floor
 
-Open for a node of the fifth release that took a cure which was written by hand, or under a floor of 8. Mended for the runbook's cure, and for a node that was off. Found by a tester of the signed files. It is what remains of [upgrade-ignores-cure](upgrade-ignores-cure.md).
+Fixed in fd97b401 by [a confirmed floor](../confirmed-floor.md), which counts whatever the saved state says. An old memory does not say when its size was last seen, so after the two days that size counts again, faded, unless the confirmation is later than the last save. The timer's next one is. Found by a tester of the signed files, as what remained of [upgrade-ignores-cure](upgrade-ignores-cure.md). What follows is from before the fix.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ A second reader could not refute this. The two nodes have the same state and hea
 
 ## Tests
 
-`TestAnUpgradeTakesWordOfALossThatKeptTheFloor` shows what is left. `TestAnUpgradeTakesWordOfALossThatCameWhileTheNodeWasOff` and `TestTheRunbooksCureMovesTheFloorWhereItCan` hold the rest.
+`TestAfterAnUpgradeOnlyALaterConfirmationSetsTheSavedSizeAside`, for each earlier format.

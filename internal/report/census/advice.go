@@ -32,9 +32,10 @@ func (r *Report) firm() bool {
 
 // advise tells a publisher the one thing to do next.
 func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
-	newer, own := r.largestFile(Newer), r.largestFile(Own)
+	own := r.largestFile(Own)
 	switch {
-	case newer.Share-newer.ShareError > believedShare:
+	case r.fileIsOld():
+		newer := r.largestFile(Newer)
 		return fmt.Sprintf("Publish nothing from this node, since %.0f%% of the prefixes say that they have a newer file, serial %d: see peersample status for the one in force here.",
 			100*newer.Share, newer.Serial)
 	case r.OneFamily && r.firm() && r.LivePrefixes >= core.MinPeers && (!r.Serving || verdict.Action == floor.Lower):
@@ -47,7 +48,7 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 		return fmt.Sprintf("The floor is right, but only %.0f%% of the prefixes say that they have serial %d: if it is over two minutes old, ask volunteers to upgrade and to install it.",
 			100*own.Share, node.Edition.Serial)
 	case verdict.Action == floor.Keep && node.Required > node.Floor && floor.Judge(node.Required, r.LivePrefixes, r.LivePrefixes).TooHigh:
-		return fmt.Sprintf("The floor is right, but for its usual size this node requires %d of the %d live prefixes, so a small loss would halt it: that fades within a day, or raise shrunk-at if nodes in other places count the same.",
+		return fmt.Sprintf("The floor is right, but for its usual size this node requires %d of the %d live prefixes, so a small loss would halt it: that fades within a day, or confirm the floor with peersample network update if nodes in other places count the same.",
 			node.Required, r.LivePrefixes)
 	}
 	return floorAdvice(verdict)
@@ -66,7 +67,7 @@ func (r *Report) adviseRefusing(node *Subject, verdict floor.Verdict) string {
 	case verdict.Action == floor.Choose:
 		return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, to tell a loss from a split.", r.LivePrefixes, node.Required)
 	}
-	return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, and publish min-prefixes = %d only if that shows a loss and not a split, and then raise shrunk-at too.",
+	return fmt.Sprintf("Only %d prefixes answer and this node requires %d: compare the census of nodes in other places, and publish min-prefixes = %d only if that shows a loss and not a split, as peersample network update does.",
 		r.LivePrefixes, node.Required, r.SuggestedMinPrefixes)
 }
 
@@ -91,7 +92,7 @@ func actionAdvice(v floor.Verdict) string {
 	case floor.Hold:
 		return fmt.Sprintf("Do not raise the floor for this sudden growth until you know who holds the new prefixes, since they could halt the network by leaving; meanwhile %s.", v.Finding())
 	case floor.Lower:
-		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, and then raise shrunk-at too, since %s.", v.Suggested, v.Finding())
+		return fmt.Sprintf("Publish min-prefixes = %d if nodes in other places count the same, as peersample network update does, since %s.", v.Suggested, v.Finding())
 	case floor.Recruit:
 		return fmt.Sprintf("Start nodes in more prefixes, since %s, and there is no lower floor.", v.Finding())
 	}

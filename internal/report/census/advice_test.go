@@ -102,7 +102,7 @@ func TestHistoryCountsWhatAnswersInAHalt(t *testing.T) {
 }
 
 // No floor lowers the usual size, so a lower floor alone gives a network no margin back.
-func TestAdviceAfterASmallLossNamesShrunkAtUntilTheMarginIsBack(t *testing.T) {
+func TestAdviceAfterASmallLossNamesTheCureUntilTheMarginIsBack(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 200))
 	w.run(Window, nil)
 	for _, c := range []struct {
@@ -110,13 +110,13 @@ func TestAdviceAfterASmallLossNamesShrunkAtUntilTheMarginIsBack(t *testing.T) {
 		named           bool
 	}{{184, 184, true}, {160, 184, true}, {160, 181, true}, {160, 180, false}, {160, 160, false}, {100, 160, false}} {
 		w.status.Floor, w.status.Required = c.floor, c.required
-		if advice := w.report().Advice; strings.Contains(advice, "shrunk-at") != c.named {
+		if advice := w.report().Advice; strings.Contains(advice, "network update") != c.named {
 			t.Errorf("%+v: %s", c, advice)
 		}
 	}
 	all := scattered(0, 100)
 	got, err := Compare([]Named{seenBy(1, all, 0, 86, Window), seenBy(2, all, 0, 86, Window)})
-	if err != nil || got.Verdict != Agree || !strings.Contains(got.Advice, "shrunk-at") {
+	if err != nil || got.Verdict != Agree || !strings.Contains(got.Advice, "network update") {
 		t.Errorf("%+v, %v", got, err)
 	}
 }

@@ -185,7 +185,7 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 	c.Verdict, c.Advice, c.SuggestedMinPrefixes = Agree, floorAdvice(verdict), verdict.Suggested
 	if slices.ContainsFunc(c.Nodes, func(n Compared) bool { return !n.Serving }) {
 		c.Verdict = Loss
-		c.Advice = fmt.Sprintf(sameLoss+"publish min-prefixes = %d with a higher shrunk-at.",
+		c.Advice = fmt.Sprintf(sameLoss+"publish min-prefixes = %d by giving these censuses to peersample network update.",
 			live, c.SuggestedMinPrefixes)
 	}
 	switch bothFamilies := slices.ContainsFunc(reports, func(r Named) bool { return !r.OneFamily }); {

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/report/census"
+)
+
+// oldestCensus leaves time to fetch the censuses and the keys, and keeps out those of an earlier halt.
+const oldestCensus = time.Hour
+
+func newNetworkUpdate() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "update --key KEYFILE... [SAVED.json SAVED.json...]",
+		Short: "Bring the floor up to date, and confirm it",
+		Long: "Move the floor by up to 2% towards the one that the node's census suggests, confirm it if that is enough,\n" +
+			"and publish it. This is the daily timer's job. It exits with 1 if the census is no ground for a floor yet,\n" +
+			"and with 2 if the network has outgrown the floor.\n\n" +
+			"Given the saved census --json of several nodes, publish and confirm the floor that those agree on, unless\n" +
+			"they show a split. That follows a growth, and ends a halt after a loss.",
+		Example: "  peersample network update --key timer.key\n" +
+			"  peersample network update --key alice.key --key bob.key berlin.json lima.json seoul.json",
+		Args: cobra.ArbitraryArgs,
+	}
+	r := newRelease(cmd)
+	return calling(cmd, func(ctx context.Context, c *client.Client, paths []string) error {
+		inForce, err := fileInForce(ctx, c)
+		if err != nil {
+			return err
+		}
+		publish := func(values map[string]any) error {
+			draft, err := inForce.Next(values)
+			if err != nil {
+				return err
+			}
+			return r.finish(ctx, cmd, c, inForce, draft)
+		}
+		if len(paths) == 0 {
+			return stepFloor(ctx, cmd, c, publish)
+		}
+		floor, err := agreedFloor(paths, inForce.Network)
+		if err != nil {
+			return err
+		}
+		// Nodes of earlier releases know no confirmation, and accept a loss only by shrunk-at.
+		return publish(map[string]any{"min-prefixes": floor, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
+	})
+}
+
+// stepFloor publishes what the census of one node supports.
+func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publish func(map[string]any) error) error {
+	status, statusErr := c.Status(ctx)
+	report, err := c.Census(ctx)
+	if err = errors.Join(statusErr, err); err != nil {
+		return err
+	}
+	step, err := report.Step(int(status.GetUsualPrefixes()))
+	if err != nil {
+		cmd.PrintErrf("peersample: nothing is published, since %v; see peersample census\n", err)
+		return errNotServing
+	}
+	if step.Confirmed {
+		return publish(map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
+	}
+	if step.Floor != report.MinPrefixes {
+		if err := publish(map[string]any{"min-prefixes": step.Floor}); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the floor of %d is not confirmed, since it is under four fifths of the %d live prefixes: if those are there to stay, run this with the censuses of several nodes",
+		step.Floor, report.LivePrefixes)
+}
+
+// agreedFloor returns the floor that the saved censuses of several nodes suggest.
+func agreedFloor(paths []string, network string) (int, error) {
+	reports, err := readCensuses(paths)
+	if err != nil {
+		return 0, err
+	}
+	comparison, err := census.Compare(reports)
+	if err != nil {
+		return 0, err
+	}
+	first := reports[0]
+	switch {
+	case first.Network != network:
+		return 0, fmt.Errorf("%s is of the network %q, and this is %q", first.Name, first.Network, network)
+	case time.Since(netfile.Date(first.TakenAt).Time()) > oldestCensus:
+		return 0, fmt.Errorf("%s was taken at %s, over an hour ago: take the censuses again", first.Name, first.TakenAt)
+	case comparison.SuggestedMinPrefixes == 0:
+		return 0, errors.New("nothing is published. " + comparison.Advice)
+	}
+	return comparison.SuggestedMinPrefixes, nil
+}

@@ -20,6 +20,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [confirmed-floor.md](confirmed-floor.md) | A dated confirmation of the floor, and sizes with dates. It supersedes `shrunk-at` |
 | [signed-file.md](signed-file.md) | A network's file that reaches every node by itself |
 | [one-decision.md](one-decision.md) | One function decides what is in force. It supersedes the ties and the limit on serials in signed-file.md |
+| [key-succession.md](key-succession.md) | Numbered lists of keys, drafts that can be abandoned, and offers with proof |
 | [one-learning-rule.md](one-learning-rule.md) | Learning by one rule |
 | [sectors.md](sectors.md) | Learning by sectors, and taking a good disk whole. It supersedes the pacing and the disk in one-learning-rule.md, and the long lists in whole-memories.md |
 | [polls.md](polls.md) | Signed votes over the sampler's own port |

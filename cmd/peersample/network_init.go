@@ -3,9 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -61,12 +59,11 @@ func newNetworkInit() *cobra.Command {
 
 // firstSettings returns a first file without keys, so that a mistake in it leaves none behind.
 func firstSettings(network string, args []string) ([]byte, error) {
-	given, err := readValues(args)
+	values, err := readValues(args)
 	if err != nil {
 		return nil, err
 	}
-	values := map[string]any{"network": network, "confirmed": netfile.DateOf(time.Now())}
-	maps.Copy(values, given)
+	values["network"] = network
 	text, err := netfile.Edit([]byte(firstFile), values)
 	if err != nil {
 		return nil, err

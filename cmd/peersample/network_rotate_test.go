@@ -21,7 +21,7 @@ func apart(t *testing.T) (at func(folder int, commands string) result) {
 	}
 	return func(folder int, commands string) result {
 		key := first.key([]string{"alice", "bob", "carol"}[folder])
-		return desks[folder].sh(fmt.Sprintf("key=%q; mail=%q\n%s", key, first.dir, commands))
+		return desks[folder].shell(fmt.Sprintf("key=%q; mail=%q\n%s", key, first.dir, commands))
 	}
 }
 

@@ -18,7 +18,7 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
-const valuesHelp = "A list is written with commas, and KEY= removes a key."
+const valuesHelp = "A list is written with commas, and KEY= removes a key. Giving min-prefixes also confirms that floor."
 
 // keySettings say who may sign.
 var keySettings = []string{"rotation", "publishers", "min-signatures", "timers", "proposal", "publishers-at"}
@@ -28,7 +28,7 @@ func newNetworkSet() *cobra.Command {
 		Use:   "set --key KEYFILE... [KEY=VALUE]...",
 		Short: "Publish the next version of the network's file",
 		Long: "Take the file in force at a node, set some keys, raise its serial, sign it and publish it.\n" +
-			"If more keys must sign, print it for sign and publish instead. Giving min-prefixes also confirms that floor.\n" + valuesHelp,
+			"If more keys must sign, print it for sign and publish instead.\n" + valuesHelp,
 		Example: "  peersample network set --key alice.key --key bob.key min-prefixes=800",
 		Args:    cobra.ArbitraryArgs,
 	}
@@ -41,9 +41,6 @@ func newNetworkSet() *cobra.Command {
 		inForce, err := fileInForce(ctx, c)
 		if err != nil {
 			return err
-		}
-		if _, given := values["confirmed"]; !given && values["min-prefixes"] != nil {
-			values["confirmed"] = netfile.DateOf(time.Now())
 		}
 		draft, err := inForce.Next(values)
 		if err != nil {
@@ -79,6 +76,9 @@ func readValues(args []string) (map[string]any, error) {
 			}
 		}
 		values[key] = known[i].in(&given).Interface()
+	}
+	if _, given := values["confirmed"]; !given && values["min-prefixes"] != nil {
+		values["confirmed"] = netfile.DateOf(time.Now())
 	}
 	return values, nameMap(values)
 }

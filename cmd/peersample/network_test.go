@@ -3,24 +3,16 @@
 package main
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 )
 
-// sh runs commands beside the keys until one fails. They talk to the first node, if there is one.
-func (d desk) sh(commands string) result {
-	d.t.Helper()
-	setting := fmt.Sprintf("cd %q; PATH=%q:$PATH; export PEERSAMPLE_API=unix:%q\n", d.dir, filepath.Dir(d.binary), filepath.Join(d.dir, "1.sock"))
-	return execute(d.t, "sh", "-ec", setting+commands)
-}
-
 // found starts a network that alice, bob and carol publish for.
 func found(t *testing.T, nodes int) desk {
 	d := newDesk(t)
-	d.sh("peersample network init e2e --publishers alice.key,bob.key,carol.key private=true min-prefixes=8; mv e2e.signed tessellate.signed").expect(t, 0)
+	d.shell("peersample network init e2e --publishers alice.key,bob.key,carol.key private=true min-prefixes=8; mv e2e.signed tessellate.signed").expect(t, 0)
 	d.grow(nodes, "--network-file", filepath.Join(d.dir, "tessellate.signed"))
 	return d
 }
@@ -30,10 +22,10 @@ func TestTheRunbookLaunchesWithSafeChoices(t *testing.T) {
 	d := newDesk(t)
 	writeFile(t, filepath.Join(d.dir, "ip_asn.map"), readFile(t, "../../testdata/upper-loopback.asmap"))
 	launch := runbook(t, "init tessellate")
-	d.sh(launch).expect(t, 0, "Wrote tessellate.signed")
-	d.sh("peersample network show tessellate.signed").expect(t, 0, "rotation = 1", "min-signatures = 2", "family = 'ipv4'", "votes = false",
+	d.shell(launch).expect(t, 0, "Wrote tessellate.signed")
+	d.shell("peersample network show tessellate.signed").expect(t, 0, "rotation = 1", "min-signatures = 2", "family = 'ipv4'", "votes = false",
 		"asmap = 'ip_asn.map'", "asmap-sha256 = '", "confirmed = ", "signed by "+readFile(t, filepath.Join(d.dir, "carol.pub")))
-	d.sh(launch).expect(t, exitFailed, "already exists")
+	d.shell(launch).expect(t, exitFailed, "already exists")
 }
 
 func TestInitRefusesMistakesAndLeavesNothingBehind(t *testing.T) {
@@ -48,7 +40,7 @@ func TestInitRefusesMistakesAndLeavesNothingBehind(t *testing.T) {
 		"min-prefixes=600 asmap=none seeds=a:port": "seed",
 		"min-prefixes=600 asmap=none listen=:1":    "want KEY=VALUE",
 	} {
-		d.sh("peersample network init public "+values).expect(t, exitFailed, want)
+		d.shell("peersample network init public "+values).expect(t, exitFailed, want)
 	}
 	if left, err := os.ReadDir(d.dir); err != nil || len(left) > 0 {
 		t.Errorf("it left %v (%v)", left, err)
@@ -59,31 +51,32 @@ func TestInitTakesTheKeysOfPublishersOnOtherMachines(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "bob", "carol")
 	writeFile(t, filepath.Join(d.dir, "bob.pub"), "\ufeff"+d.public["bob"]+"\r\n")
-	d.sh("peersample network init n min-prefixes=600 asmap=none votes=true --publishers alice.key,bob.pub,"+d.public["carol"]).expect(t, 0)
-	d.sh("peersample sign --key bob.key n.signed").expect(t, 0, "2 of the 3 publishers", "votes = true", "asmap-sha256 = 'none'")
+	d.shell("peersample network init n min-prefixes=600 asmap=none votes=true --publishers alice.key,bob.pub,"+d.public["carol"]).expect(t, 0)
+	d.shell("peersample sign --key bob.key n.signed").expect(t, 0, "2 of the 3 publishers", "votes = true", "asmap-sha256 = 'none'")
 }
 
 func TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood(t *testing.T) {
 	t.Parallel()
 	d := found(t, 12)
 	d.awaitServing()
-	d.sh("floor=8\n"+runbook(t, "network show draft")).expect(t, 0, "not published", "Serial 2 is in force")
-	d.sh("peersample network set --key alice.key serial=100 > old").expect(t, 0)
+	d.shell("floor=8\n"+runbook(t, "network show draft")).expect(t, 0, "not published", "Serial 2 is in force")
+	d.shell("peersample network set --key timer.key min-prefixes=160").expect(t, exitFailed, "would halt")
+	d.shell("peersample network set --key alice.key serial=100 > old").expect(t, 0)
 
-	d.sh(runbook(t, "--remove carol.pub")).expect(t, 0, "Serial 3 is in force")
-	d.sh("peersample sign --key bob.key old > old.signed; peersample publish --force old.signed").expect(t, exitFailed, "old draft")
-	d.sh("peersample network set --key carol.key").expect(t, exitFailed, "signed by 0")
-	d.sh("peersample network set --key dave.key --key bob.key").expect(t, 0, "Serial 4 is in force")
+	d.shell(runbook(t, "--remove carol.pub")).expect(t, 0, "Serial 3 is in force")
+	d.shell("peersample sign --key bob.key old > old.signed; peersample publish --force old.signed").expect(t, exitFailed, "old draft")
+	d.shell("peersample network set --key carol.key").expect(t, exitFailed, "signed by 0")
+	d.shell("peersample network set --key dave.key --key bob.key").expect(t, 0, "Serial 4 is in force")
 
 	// A thief of the timer's key uses up the serials, and adds a setting that the publishers must not go on to ship.
-	d.sh("peersample network set --force --key timer.key serial=4294967295 votes=true").expect(t, 0)
+	d.shell("peersample network set --force --key timer.key serial=4294967295 shrunk-at=4294967295 votes=true").expect(t, 0)
 	d.awaitSerial(1<<32-1, d.nodes...)
-	d.sh("peersample network rotate --key timer.key --add thief.key > theft; peersample publish --force theft").expect(t, exitFailed, "signed by 0")
-	d.sh("peersample network set --key alice.key --key bob.key").expect(t, exitFailed, "network rotate")
-	d.sh("floor=8\n"+runbook(t, "--timer timer2.key")).expect(t, 0, "Serial 2 is in force")
+	d.shell("peersample network rotate --key timer.key --add thief.key > theft; peersample publish --force theft").expect(t, exitFailed, "signed by 0")
+	d.shell("peersample network set --key alice.key --key bob.key").expect(t, exitFailed, "network rotate")
+	d.shell("floor=8\n"+runbook(t, "--timer timer2.key")).expect(t, 0, "Serial 2 is in force")
 	d.awaitSerial(2, d.nodes...)
-	d.sh("peersample network set --key timer.key").expect(t, exitFailed, "signed by 0")
-	d.sh("peersample network set --key timer2.key; peersample network show").expect(t, 0, "Serial 3 is in force", "rotation = 3", "votes = false")
+	d.shell("peersample network set --key timer.key").expect(t, exitFailed, "signed by 0")
+	d.shell("peersample network set --key timer2.key; peersample network show").expect(t, 0, "Serial 3 is in force", "rotation = 3", "votes = false")
 }
 
 func TestNoStepOfTheRunbookTakesOverFourCommandsOrEditsAFile(t *testing.T) {

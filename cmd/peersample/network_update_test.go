@@ -22,7 +22,7 @@ func (d desk) awaitCensuses(floor int) {
 		save += fmt.Sprintf("peersample census --json --api unix:%q > %s.json\n", d.nodes[i].socket, name)
 	}
 	save += fmt.Sprintf(`peersample census --json berlin.json lima.json seoul.json | grep '"suggestedMinPrefixes": %d,'`, floor)
-	for began := time.Now(); d.shell(d.nodes[0], save).code != 0; time.Sleep(time.Second) {
+	for began := time.Now(); d.shell(save).code != 0; time.Sleep(time.Second) {
 		if time.Since(began) > 3*time.Minute {
 			d.t.Fatalf("the censuses do not suggest %d", floor)
 		}
@@ -62,8 +62,8 @@ func TestTheRunbookCuresALossThatLeavesTheFloorAsItIs(t *testing.T) {
 		d.await(p, "it refuses", func(s *pb.StatusResponse) bool { return !s.GetServing() })
 	}
 	d.awaitCensuses(8)
-	d.shell(d.nodes[0], "peersample network update --key alice.key --key bob.key").expect(t, exitRefused, "does not serve")
-	d.shell(d.nodes[0], runbook(t, "seoul.json\npeersample status --wait")).expect(t, 0, "Serial 2 is in force")
+	d.shell("peersample network update --key alice.key --key bob.key").expect(t, exitRefused, "does not serve")
+	d.shell(runbook(t, "seoul.json\npeersample status --wait")).expect(t, 0, "Serial 2 is in force")
 	d.awaitRequired(8, 8)
 	d.command(d.nodes[10], "status", "--json").expect(t, 0, "shrunk-at = 2")
 }
@@ -71,7 +71,7 @@ func TestTheRunbookCuresALossThatLeavesTheFloorAsItIs(t *testing.T) {
 func TestTheRunbookFollowsAGrowthAtOnce(t *testing.T) {
 	d := outgrown(t, 8, "alice", "bob")
 	d.awaitCensuses(12)
-	d.shell(d.nodes[0], runbook(t, "peersample census\n")).expect(t, 0, "Serial 2 is in force")
+	d.shell(runbook(t, "peersample census\n")).expect(t, 0, "Serial 2 is in force")
 	d.awaitRequired(12, 12)
 }
 
@@ -81,10 +81,10 @@ func TestThePackagedTimerStepsFromThePublishedFloorAndConfirmsOnlyTheRightOne(t 
 	timer := "CREDENTIALS_DIRECTORY=.; " + regexp.MustCompile(`ExecStart=/usr/bin/(.*) --api`).FindStringSubmatch(unit)[1]
 	d.command(own, "set-min-prefixes", "8").expect(t, 0)
 	d.awaitCensuses(12)
-	d.shell(own, timer).expect(t, exitFailed, "Serial 2 is in force", "not confirmed")
+	d.shell(timer).expect(t, exitFailed, "Serial 2 is in force", "not confirmed")
 	d.awaitRequired(11, 12)
-	d.shell(own, timer).expect(t, 0, "Serial 3 is in force")
-	d.shell(own, runbook(t, "update --key timer.key")).expect(t, 0, "Serial 4 is in force")
+	d.shell(timer).expect(t, 0, "Serial 3 is in force")
+	d.shell(runbook(t, "update --key timer.key")).expect(t, 0, "Serial 4 is in force")
 	d.awaitRequired(12, 12)
 	d.command(d.nodes[15], "status", "--json").expect(t, 0, "confirmed = ")
 }

@@ -46,7 +46,7 @@ func TestANetworkOfTheSixthReleaseChangesKeysWhileItUpgradesNodeByNode(t *testin
 		"rotate --force --key bob.key --key alice.key --remove bob.key --add alice.key",
 		"set --key alice.key",
 	} {
-		d.sh("peersample network "+step).expect(t, 0, "is in force")
+		d.shell("peersample network "+step).expect(t, 0, "is in force")
 		d.awaitSerial(uint32(3+i), running...)
 	}
 	restartAs(old, lateOld, 6)

@@ -80,7 +80,7 @@ func Doubts(f *netfile.File, s Sight) error {
 func doubtLoss(f *netfile.File, s Sight) error {
 	lowers, confirms := f.MinPrefixes < s.Floor || f.ShrunkAt > s.ShrunkAt, f.Confirmed.Time().After(s.Confirmed.Time())
 	switch {
-	case f.ShrunkAt < s.ShrunkAt:
+	case f.ShrunkAt < s.ShrunkAt && f.Serial >= s.ShrunkAt: // a change of keys can start the serials afresh
 		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes of earlier releases that have missed that file would go on refusing", s.ShrunkAt)
 	case s.OneFamily && (lowers || s.UnderUsual && confirms):
 		return errors.New("it accepts a smaller network, and this node can count only one address family: publish it where both IPv4 and IPv6 work, unless the network has only one")

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/view"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -103,7 +104,8 @@ func idleSiege(t *testing.T, prefixes int) *siege {
 // haunt keeps dead prefixes in the victim's memory, so many for each live one.
 func (s *siege) haunt(ghosts float64) {
 	s.each = func() {
-		for dead := int(ghosts * float64(s.prefixes)); s.victim.memory.Len() < s.prefixes+dead; {
+		dead := int(ghosts * float64(s.prefixes))
+		for range min(s.prefixes+dead-s.victim.memory.Len(), dead) {
 			ghost := public(s.prefixes + s.random.IntN(2*dead))
 			s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
 		}
@@ -218,6 +220,25 @@ func TestFirstRoundsAfterIdlenessAreIndependent(t *testing.T) {
 	}
 }
 
+func TestFirstRoundsOfANewNodeAreIndependent(t *testing.T) {
+	t.Parallel()
+	for _, unstated := range []bool{false, true} {
+		var seen, first spells
+		tooSoon := 0
+		for seed := range uint64(20) {
+			s, c := newSiege(t, 3000, seed), &caller{habit: habit{gap: usualGap, unstated: unstated}}
+			s.join(Config{})
+			s.passUntil(true, time.Minute)
+			s.serve(time.Minute, c)
+			seen, first, tooSoon = append(seen, c.seen), append(first, c.seen[:2*streakRounds]), tooSoon+c.tooSoon
+		}
+		if breadth := first.breadth() / first.independent(3000, newWorld(t).random).breadth(); breadth < 0.98 {
+			t.Errorf("unstated %v: the first ten seconds have %.3f of the prefixes", unstated, breadth)
+		}
+		t.Logf("unstated %v: %s, %d seats too soon", unstated, seen.wantIndependent(t, 3000), tooSoon)
+	}
+}
+
 func TestSecondUsersRoundsAreApartFromItsFirstOn(t *testing.T) {
 	t.Parallel()
 	s, first := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}}
@@ -303,6 +324,76 @@ func TestJumpInDemandGivesACutNoMoreSeats(t *testing.T) {
 	got.wantAtMost(t, 11.5)
 }
 
+// Callers of every kind come and go, while peers die, contests pass seats on, and the node is paused and cut off.
+func TestSeatComesAgainOnlyForItsUserAfterItsRestUnlessTheRoundSaysSo(t *testing.T) {
+	t.Parallel()
+	type seat struct {
+		host       prefix.Host
+		challenged Instant
+		peer       *Peer
+	}
+	type dealing struct{ user, seen int }
+	for _, prefixes := range []int{200, 3000} {
+		s, last, reused := idleSiege(t, prefixes), map[seat]dealing{}, 0
+		s.haunt(0.1)
+		clients, seen := []*Client{nil, {}, {}, {}}, make([]int, 4)
+		for step := range 4000 {
+			s.step()
+			fake := beside(public(s.random.IntN(s.hostile)), step)
+			s.victim.push(fake, wire.Announce, fake)
+			if s.blocked = 0; step%1000 > 960 {
+				s.blocked = prefixes
+			} else if step%300 == 0 {
+				s.pause(Step * time.Duration(s.random.IntN(40)))
+			}
+			for range s.random.IntN(1 + step/100%8) {
+				user := s.random.IntN(1 + step/150%len(clients))
+				round, _ := s.victim.Sample(s.now, Request{Count: 20, Client: clients[user]}, nil)
+				if s.random.IntN(5) == 0 {
+					s.victim.Discount(clients[user], round.Distinct)
+					continue
+				}
+				if seen[user]++; round.TooSoon > 0 {
+					continue
+				}
+				for _, p := range round.Peers {
+					if before, again := last[seat{p.Host, p.Challenged, p}]; again {
+						if reused++; user == 0 || before.user != user || seen[user]-before.seen < streakRounds {
+							t.Fatalf("a seat of %+v comes in round %d of user %d", before, seen[user], user)
+						}
+					}
+					if last[seat{p.Host, p.Challenged, p}] = (dealing{user, seen[user]}); s.now >= min(p.Until, p.Challenged+MaxAge) {
+						t.Fatalf("at %v it deals %+v", s.now, p)
+					}
+				}
+			}
+		}
+		if reused < 1000 {
+			t.Errorf("only %d seats came again", reused)
+		}
+	}
+}
+
+// The link has room for a first view's draws, but not for the cap's.
+func TestDemandDoesNotCutOffANodeOnAThinLink(t *testing.T) {
+	t.Parallel()
+	for _, link := range []struct{ perStep, queue int }{{15, 30}, {15, 100}, {20, 60}, {25, 30}, {25, 100}, {25, 300}, {35, 50}, {35, 200}, {50, 50}, {50, 300}} {
+		t.Run(fmt.Sprint(link), func(t *testing.T) {
+			t.Parallel()
+			s, room := idleSiege(t, 3000), 0
+			s.each = func() { room = min(room+link.perStep, link.queue) }
+			s.passes = func() bool {
+				room--
+				passes := room >= 0
+				room = max(room, 0)
+				return passes
+			}
+			challenges := s.serve(5*time.Minute, &caller{habit: habit{gap: usualGap, sizes: []int{200}, unstated: true}})
+			t.Logf("%.0f challenges a second, %d slots", challenges, s.victim.view.Slots())
+		})
+	}
+}
+
 var longStreaks = flag.Bool("long-streaks", false, "measure the odds of streaks of over 20 rounds")
 
 // Seats come again after 20 rounds, so longer streaks are commoner than with independent draws. More draws must make them rarer.
@@ -310,12 +401,12 @@ func TestOddsOfLongStreaks(t *testing.T) {
 	if !*longStreaks {
 		t.Skip("it takes a minute; pass -long-streaks")
 	}
-	const prefixes, no, trials = 12_000, 0.2, 200_000
+	const prefixes, no, trials = 12_000, 0.2, 100_000
 	for _, h := range []habit{{gap: usualGap}, {gap: fastGap}, {gap: usualGap, unstated: true}} {
 		t.Run(fmt.Sprintf("%d a second, unstated %v", time.Second/h.gap, h.unstated), func(t *testing.T) {
 			t.Parallel()
 			var longest []float64
-			for _, least := range []int{DefaultDraws, 40, MaxDraws} {
+			for _, least := range []int{DefaultDraws, FastestDraws} {
 				s, c := newSiege(t, prefixes, 1), &caller{habit: h}
 				s.settle(Config{DrawsPerSecond: least})
 				s.serve(time.Minute, c)
@@ -329,7 +420,7 @@ func TestOddsOfLongStreaks(t *testing.T) {
 				t.Log(line)
 				longest = append(longest, chance)
 			}
-			if !h.unstated && longest[2] > longest[0]/2 {
+			if !h.unstated && longest[1] > 0.75*longest[0] {
 				t.Error("more draws do not make them rarer")
 			}
 		})

@@ -336,7 +336,7 @@ func TestLatePeerStillGetsAWholeTenure(t *testing.T) {
 	s.settle(Config{})
 	s.lag = 3 * time.Second
 	s.pass(time.Minute)
-	tenure := time.Duration(s.victim.view.Slots()) * time.Second / DefaultDraws
+	const tenure = 21 * time.Second
 	for _, p := range s.victim.sample() {
 		if left := p.Until - p.Challenged - s.lag; left < tenure {
 			t.Fatalf("it has %v of %v", left, tenure)

@@ -18,6 +18,9 @@ const (
 	choiceRounds = 4
 	// A round that has one in clumpParts of its peers from one earlier round picks again, up to repicks times, before it takes another.
 	clumpParts, repicks = 3, 3
+	// Unstated callers may be many, and to seek out the last seats that none has met would bring each its own
+	// round again. So they look at unstatedTries seats for each that they borrow, or at mostPicks if they take very much.
+	unstatedTries = 10
 )
 
 // Dealt is a round.
@@ -97,7 +100,7 @@ func (v *View) dealSeats(now time.Duration, u *user, r *round, count int) (tooSo
 	v.addOwn(u, r, hand, own)
 	if r.picks < most {
 		lacked := r.lacks()
-		v.borrow(u, r)
+		v.borrow(u, r, claim)
 		tooSoon = lacked - r.lacks()
 		if v.addOwn(u, r, hand, most); r.picks < most || tooSoon > 0 {
 			tooSoon += r.lacks()
@@ -135,9 +138,9 @@ func (v *View) pick(u *user, r *round, hand int) (s seat, found bool) {
 			passed++
 			continue
 		}
-		if u.rested[k], u.rested = u.rested[last], u.rested[:last]; v.lasts(t.seat) {
+		if u.rested[k], u.rested = u.rested[last], u.rested[:last]; v.lasts(t.seat()) {
 			*clump++
-			return t.seat, true
+			return t.seat(), true
 		}
 	}
 	if open == 0 {
@@ -152,17 +155,22 @@ func (v *View) pick(u *user, r *round, hand int) (s seat, found bool) {
 
 // borrow adds used seats that the user has not lately met, so that its own rounds stay apart while it
 // waits for draws.
-func (v *View) borrow(u *user, r *round) {
+func (v *View) borrow(u *user, r *round, claim int) {
 	if r.lacks() == 0 {
 		return
 	}
+	tries := v.held.len()
+	if !u.stated && claim > mostSeats/2 {
+		tries = mostPicks * r.size
+	} else if !u.stated {
+		tries = unstatedTries * r.size
+	}
 	for tried, i := range v.held.shuffled(v.x.Random) {
-		if s := v.seatAt(i); !u.hasMet(s) && v.slots[i].user != nil {
+		if s, owner := v.seatAt(i), v.slots[i].user; owner != nil && (owner != u || !u.stated) && !u.hasMet(s) {
 			u.meet(s)
 			r.offer(v.slots[i])
 		}
-		// Unstated callers may be many. To seek out the last seats that none has met would bring each its own round again.
-		if r.lacks() == 0 || !u.stated && tried >= mostPicks*r.size {
+		if r.lacks() == 0 || tried >= tries {
 			break
 		}
 	}

@@ -2,6 +2,7 @@ package view
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,16 +55,57 @@ func TestTooFewOrStalePeersAreRefused(t *testing.T) {
 }
 
 func TestDealingAllocatesNothing(t *testing.T) {
-	v, buf := filled(standingSlots), make([]*Peer, 0, 20)
-	if allocations := testing.AllocsPerRun(100, func() { v.Deal(0, nil, 20, 8, buf) }); allocations > 0 {
-		t.Errorf("%v allocations a round", allocations)
+	for _, client := range []*Client{nil, new(Client)} {
+		v, buf := filled(standingSlots), make([]*Peer, 0, 20)
+		rounds := func() {
+			for range 100 {
+				v.Deal(0, client, 20, 8, buf)
+			}
+		}
+		if allocations := testing.AllocsPerRun(5, rounds); allocations > 0 {
+			t.Errorf("%v allocations in 100 rounds", allocations)
+		}
 	}
 }
 
 func BenchmarkDeal(b *testing.B) {
-	v, buf := filled(standingSlots), make([]*Peer, 0, 20)
+	v, client, buf := filled(standingSlots), new(Client), make([]*Peer, 0, 20)
 	for b.Loop() {
-		v.Deal(0, nil, 20, 8, buf)
+		v.Deal(0, client, 20, 8, buf)
+	}
+}
+
+// Three prefixes in four are one cloud's.
+func TestRoundHoldsNoMoreOfAnASThanItsLimit(t *testing.T) {
+	var r round
+	r.begin(20, 3)
+	for group := 1; r.lacks() > 0; group++ {
+		p := peer(group, 0)
+		p.AS = uint32(min(group%4, 1))
+		r.add(p)
+	}
+	if others := slices.DeleteFunc(r.peers, func(p *Peer) bool { return p.AS == 1 }); len(others) != 17 {
+		t.Errorf("the cloud has %d of 20", 20-len(others))
+	}
+}
+
+func TestUsersAreBoundedAndForgotten(t *testing.T) {
+	v := filled(standingSlots)
+	for range 2 * mostUsers {
+		if dealt := v.Deal(0, new(Client), 20, 8, nil); dealt.Distinct != 20 {
+			t.Fatalf("a round has %d prefixes", dealt.Distinct)
+		}
+	}
+	if v.weighDemand(); len(v.users) > mostUsers+1 || v.DrawsPerSecond() != MostDraws {
+		t.Errorf("it has %d users, and draws %d a second", len(v.users), v.DrawsPerSecond())
+	}
+	for _, now := range []time.Duration{peakTime, 2 * peakTime} {
+		v.x.Begin(now, nil)
+		v.catchUp(now)
+		v.weighDemand()
+	}
+	if len(v.users) > 0 || v.DrawsPerSecond() != standingDraws {
+		t.Errorf("a minute later it has %d users, and draws %d a second", len(v.users), v.DrawsPerSecond())
 	}
 }
 

@@ -92,7 +92,7 @@ func (v *View) Advance() {
 	if v.gate.Open() {
 		v.drawExtra(elapsed)
 	} else {
-		v.extra = extra{}
+		v.extra.stop()
 	}
 	v.dropFreeSlots()
 	// A full link drops what comes last.
@@ -205,6 +205,7 @@ func (v *View) tryHost(i int) {
 				v.reserve(r, s.ends, s.ends+s.term)
 			}
 			v.noteAnswer(a, r)
+			v.extra.noteAnswer(r.Took)
 			v.memory.Prove(r.Peer.Prefix, host)
 			v.hooks.Drawn(s.drawn, r)
 		default:

@@ -8,26 +8,43 @@ import (
 // The standing slots give the least rate of draws, each seat following on the last. Every draw beyond that
 // rate gets an extra slot, for one seat. So the rate can rise and fall at once, and the draws stay even.
 
-// mostSlots leave each draw at the cap its notice, its tenure and a second choice.
-const mostSlots = MostDraws * int((MaxAge+notice)/time.Second)
+const (
+	// mostSlots leave each draw at the cap its notice, its tenure and a second choice.
+	mostSlots = MostDraws * int((MaxAge+notice)/time.Second)
+	mostExtra = MostDraws - standingDraws
+
+	// A node must not fill its link for its users' sake, and so cut itself off. So each extra draw spends a credit. It earns
+	// standingDraws of those a second, and creditPerAnswer for each prompt answer, and can save mostCredit.
+	creditPerAnswer, mostCredit = 2, 30
+	promptAnswer                = 1250 * time.Millisecond
+	// While the link seems full the draws are held to leastCeiling a second. That then rises by ceilingRise each second.
+	leastCeiling, ceilingRise = standingDraws, 4
+)
 
 // extra is the state of those draws.
 type extra struct {
 	// rate is how many are made in a second, and owed how many are due.
 	rate int
 	owed float64
+	// spent is the credit that has yet to be earned back, and lowered how far the ceiling is under mostExtra.
+	spent, lowered float64
 }
 
-// drawExtra makes the extra draws that are due. When their rate rises, a whole tenure's rise is due at once.
-func (v *View) drawExtra(seconds float64) {
-	e, rate := &v.extra, v.DrawsPerSecond()-standingDraws
+// due returns how many to make after so many seconds. When the rate rises, a whole tenure's rise is owed at once.
+func (e *extra) due(rate int, seconds float64, linkSeemsFull bool) int {
 	e.owed += float64(max(rate-e.rate, 0)*tenureSeconds) + seconds*float64(rate)
 	e.rate, e.owed = rate, min(e.owed, float64(rate*tenureSeconds))
-	fastest := float64(MostDraws - standingDraws)
-	if v.x.Repeating() {
-		fastest = standingDraws // the link may be full, and the node must not cut itself off for its users' sake
+	e.spent, e.lowered = e.spent-seconds*standingDraws, max(e.lowered-seconds*ceilingRise, 0)
+	if linkSeemsFull {
+		e.lowered = mostExtra - leastCeiling
 	}
-	draws := int(min(e.owed, min(seconds, stepLag.Seconds())*fastest))
+	return int(min(e.owed, mostCredit-e.spent, min(seconds, stepLag.Seconds())*(mostExtra-e.lowered)))
+}
+
+// drawExtra makes the extra draws that are due.
+func (v *View) drawExtra(seconds float64) {
+	e := &v.extra
+	draws := e.due(v.DrawsPerSecond()-standingDraws, seconds, v.x.Repeating())
 	for i := standingSlots; draws > 0 && i < mostSlots; i++ {
 		if i == len(v.slots) {
 			v.addSlot(new(slot))
@@ -35,11 +52,21 @@ func (v *View) drawExtra(seconds float64) {
 		if v.isFree(i) {
 			// With a whole notice, the gate has judged these draws before any is seated, however many they are.
 			v.vacate(i, v.x.Now()+v.slowed(notice))
-			draws, e.owed, v.tries = draws-1, e.owed-1, v.tries+triesPerDraw
+			draws, e.owed, e.spent, v.tries = draws-1, e.owed-1, e.spent+1, v.tries+triesPerDraw
 			v.reseed(i)
 		}
 	}
+	e.spent = max(e.spent, 0)
 }
+
+func (e *extra) noteAnswer(took time.Duration) {
+	if took < promptAnswer {
+		e.spent -= creditPerAnswer
+	}
+}
+
+// stop is for a view that is to be drawn afresh. What is known of the link stays.
+func (e *extra) stop() { e.rate, e.owed, e.spent = 0, 0, 0 }
 
 // Busy reports whether so many draws are due that they should be made in short steps.
 func (v *View) Busy() bool { return float64(v.extra.rate)+v.extra.owed > MostDraws/4 }

@@ -33,8 +33,8 @@ type user struct {
 
 // hand has the seats that a user may be dealt again. Some may have ended.
 type hand struct {
-	// dealt counts the user's samples, less those that it has missed. Seats of the present round will have rested when that is due.
-	dealt, due int64
+	// dealt counts the user's samples, less those that it has missed, and may wrap. Seats of the present round will have rested when that is due.
+	dealt, due uint32
 	round      uint8
 	// resting is a queue, of which the first woken have left.
 	resting, rested []turn
@@ -45,11 +45,15 @@ type hand struct {
 
 // turn is a seat, and the count of its user's samples from which it may be dealt again.
 type turn struct {
-	seat
-	due int64
+	number, due uint32
+	slot        uint16
 	// round tells its last round from the others of late.
 	round uint8
 }
+
+func (t turn) seat() seat { return seat{t.number, t.slot} }
+
+func (h *hand) rests(t turn) bool { return int32(t.due-h.dealt) > 0 }
 
 // userOf returns a client's user, and enters it among those whose demand counts.
 func (v *View) userOf(now time.Duration, c *Client) *user {
@@ -66,10 +70,10 @@ func (v *View) userOf(now time.Duration, c *Client) *user {
 // beginRound wakes the seats that have rested, for a round of count samples.
 func (v *View) beginRound(h *hand, count, full int) {
 	h.round++
-	h.due = h.dealt + int64(count+restRounds*full)
+	h.due = h.dealt + uint32(count+restRounds*full)
 	for ; h.woken < len(h.resting); h.woken++ {
-		if t := h.resting[h.woken]; v.lasts(t.seat) {
-			if t.due > h.dealt {
+		if t := h.resting[h.woken]; v.lasts(t.seat()) {
+			if h.rests(t) {
 				break
 			}
 			h.rested = append(h.rested, t)
@@ -83,7 +87,7 @@ func (v *View) beginRound(h *hand, count, full int) {
 // spend has one of the user's own seats rest.
 func (u *user) spend(s seat) {
 	if u.meet(s); u.stated {
-		u.resting = append(u.resting, turn{s, u.due, u.round})
+		u.resting = append(u.resting, turn{s.number, u.due, s.slot, u.round})
 	}
 }
 
@@ -91,13 +95,14 @@ func (h *hand) meet(s seat) { h.met[s.number%metPlaces] = uint16(h.due) }
 
 // hasMet reports whether the user has picked a seat too lately for it to have rested.
 func (h *hand) hasMet(s seat) bool {
-	left := int64(h.met[s.number%metPlaces] - uint16(h.dealt))
-	return left > 0 && left <= h.due-h.dealt
+	left := uint32(h.met[s.number%metPlaces] - uint16(h.dealt))
+	// Missed rounds lengthen a rest.
+	return left > 0 && left <= 2*(h.due-h.dealt)
 }
 
 // endRound counts a round of count samples, for which so many seats were picked.
 func (u *user) endRound(count, picks int) {
-	u.dealt += int64(count)
+	u.dealt += uint32(count)
 	if u.stated {
 		u.pace.note(count, picks, count)
 	} else {
@@ -112,14 +117,14 @@ func (v *View) Discount(c *Client, samples int) {
 		return
 	}
 	u := c.user
-	u.dealt -= int64(samples)
+	u.dealt -= uint32(samples)
 	u.pace.discount(samples)
 	var early []turn
 	u.rested = slices.DeleteFunc(u.rested, func(t turn) bool {
-		if t.due > u.dealt {
+		if u.rests(t) {
 			early = append(early, t)
 		}
-		return t.due > u.dealt
+		return u.rests(t)
 	})
 	u.resting = slices.Insert(u.resting, u.woken, early...)
 }

@@ -13,7 +13,7 @@ const (
 	// at least leastHand full rounds, which leaves a choice beside those that rest, and at most fastHand.
 	// A larger fastHand makes streaks of over 20 rounds rarer, and costs a draw a second for each round: see journal/dealing-by-demand.md.
 	leastHand = restRounds + 2
-	fastHand  = 84
+	fastHand  = 32
 	// An even pace may have unevenRounds more in one window than in the next.
 	unevenRounds = 2
 	// A hand grows by the share of its picks that give no sample, beyond chancePicks.

@@ -45,6 +45,9 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 		"rotation": f.Rotation + 1, "proposal": proposal, "serial": f.Serial + 1, "publishers-at": nil,
 		"publishers": to.Publishers, "min-signatures": to.MinSignatures, "timers": to.Timers,
 	}
+	if f.ShrunkAt != 0 {
+		values["shrunk-at"] = f.ShrunkAt
+	}
 	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
 	if f.Serial >= highestLeap {
 		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network

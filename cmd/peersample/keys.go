@@ -130,4 +130,3 @@ func writeNew(path, text string, mode os.FileMode) error {
 	}
 	return nil
 }
-

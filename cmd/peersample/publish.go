@@ -86,9 +86,9 @@ func suggestForce(err error) error {
 
 func newPublish() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "publish SIGNED",
-		Short:   "Give a signed network file to a node, which passes it on",
-		Long:    "Give a signed network file to a node, which applies it and passes it on to the whole network.\n" +
+		Use:   "publish SIGNED",
+		Short: "Give a signed network file to a node, which passes it on",
+		Long: "Give a signed network file to a node, which applies it and passes it on to the whole network.\n" +
 			"A draft of a change of keys needs the " + proposalFile + " of the folder in which it was made.\nExits with 2 and the reason if the node does not take it.",
 		Example: "  peersample publish tessellate.signed",
 		Args:    cobra.ExactArgs(1),

@@ -46,7 +46,7 @@ func TestDaemonsVote(t *testing.T) {
 			c.command(caller, command, "-n", "5", "--client", "script").expect(t, 0)
 			c.command(caller, command, "-n", "3").expect(t, 0)
 		}
-		c.command(caller, "status").expect(t, 0, ", 6 went to calls without a name")
+		c.command(caller, "status").expect(t, 0, ", 11 went to calls without a name") // as does a name's first call
 	})
 
 	t.Run("by answering each query", func(t *testing.T) {

@@ -105,7 +105,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.BoolVar(&s.NotServing, "not-serving", false, "gossip and sample, but stay out of other nodes' samples")
 	f.BoolVar(&s.Votes, "votes", false, "the network votes by polls, so go on standby while no application answers them")
 	f.BoolVar(&s.Standby, "standby", false, "start on standby, until the application says that it has synced")
-	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify `N` new peers each second, from 20 to 40")
+	f.IntVar(&s.DrawsPerSecond, "draws-per-second", peersample.DefaultDrawsPerSecond, "verify at least `N` new peers each second, from 20 to 40")
 	f.Float64Var(&s.MinReach, "min-reach", peersample.DefaultMinReach, "refuse below this `SHARE` of the usual prefixes")
 	f.StringVar(&s.CensusASMap, "census-asmap", "", "asmap `FILE` that only names holders, for the census and its warning")
 	f.StringVar(&s.LogLevel, "log-level", "info", "least `LEVEL` to log: debug, info, warn or error")

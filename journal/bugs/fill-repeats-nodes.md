@@ -1,6 +1,6 @@
 # Among few prefixes with several nodes each, rounds repeated nodes
 
-Fixed for a client that keeps to one size of round; [the rest](mixed-sizes-repeat-nodes.md) is open. Found by a tester of the fix for [k9-small-network](k9-small-network.md), which brought it in.
+Fixed for a client that keeps to one size of round; [the rest](mixed-sizes-repeat-nodes.md) was fixed later. Found by a tester of the fix for [k9-small-network](k9-small-network.md), which brought it in.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Rounds of over 20 meet their peers again within 20 rounds
 
-Open. Found by a tester who checked a record against the promises.
+Fixed by [draws that follow demand](../dealing-by-demand.md): rounds of 40 now meet 1.00 of the prefixes. Found by a tester who checked a record against the promises.
 
 ## How it showed
 
@@ -37,4 +37,4 @@ At 80 samples a second each seat must give four on average, and a tenure has roo
 
 ## Test
 
-`TestLargeRoundsMeetTheirPeersAgainSooner`.
+`TestRoundsAreIndependentHoweverTheyAreAsked`.

@@ -1,6 +1,6 @@
 # In a small network, a client that mixes sizes of rounds meets nodes again too soon
 
-Open under 100 prefixes that have four nodes or more each, and mended for the rest. It is what the fix for [picks-tilt-small-rounds](picks-tilt-small-rounds.md) left of [fill-repeats-nodes](fill-repeats-nodes.md).
+Fixed by [one way of dealing](../dealing-by-demand.md): with 20 nodes in each of 24 to 60 prefixes, the excess is now under 1%. The rest of this file is about the earlier dealing. The bug was what the fix for [picks-tilt-small-rounds](picks-tilt-small-rounds.md) left of [fill-repeats-nodes](fill-repeats-nodes.md).
 
 ## How it shows
 
@@ -47,4 +47,4 @@ Among 100 to 300 prefixes, rounds exactly 20 apart share more than picking gave 
 
 ## Tests
 
-`TestRoundsOfMixedSizesShareAsManyNodesAsIndependentOnes` and `TestLostTurnsBringNoSeatBackWithinTwentyRounds`. `TestRoundsOfMixedSizesRepeatTheNodesOfCrowdedPrefixes` shows what is left.
+`TestRoundsOfMixedSizesShareAsManyNodesAsIndependentOnes` and `TestLostTurnsBringNoSeatBackWithinTwentyRounds`.

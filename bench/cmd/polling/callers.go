@@ -16,9 +16,7 @@ import (
 )
 
 // seatTime is how long a node keeps a peer in its view.
-func seatTime(draws int) time.Duration {
-	return min(max(420*time.Second/time.Duration(draws), 8*time.Second), 21*time.Second)
-}
+const seatTime = 21 * time.Second
 
 // pollsPerSeat is how often a node polls a peer meanwhile.
 func (o *options) pollsPerSeat() int { return max(1, meanPolled/o.draws) }
@@ -59,7 +57,7 @@ func (c *callers) call(ctx context.Context, h *farHost, left int, from, until ti
 	}
 	_, application := identity(c.application.Addr())
 	defer func() { _ = made.Network().ClosePeer(application) }()
-	gap := seatTime(c.draws) / time.Duration(left)
+	gap := seatTime / time.Duration(left)
 	for due := time.Now().Add(c.ahead); left > 0 && due.Before(until) && sleepUntil(ctx, due.Add(-c.ahead)); left-- {
 		dialling, cancel := context.WithDeadline(network.WithForceDirectDial(ctx, "poll"), due)
 		made.Peerstore().AddAddr(application, quicAddr(c.application), peerstore.TempAddrTTL)

@@ -86,7 +86,7 @@ func (d *datagrams) seated(caller prefix.Host, cookie uint64) {
 	for i := range count {
 		p := wire.PollPacket{Kind: wire.Query, Cookie: cookie, Target: d.Daemon, Data: query}
 		_, _ = cryptorand.Read(p.Nonce[:]) // documented never to fail
-		d.sendAfter(seatTime(d.draws)*time.Duration(i)/time.Duration(count), caller, &p)
+		d.sendAfter(seatTime*time.Duration(i)/time.Duration(count), caller, &p)
 	}
 }
 

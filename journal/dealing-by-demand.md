@@ -1,0 +1,97 @@
+# One way of dealing, with draws that follow demand
+
+It supersedes the turns of [dealing.md](dealing.md) and the taking back of [unseen-rounds.md](unseen-rounds.md).
+
+## Problem
+
+The view had 420 seats, which is 21 rounds of 20, and every caller was dealt all of them. That kept rounds apart only at 80 samples a second, and only if the node guessed right who had seen what.
+
+- At 20 rounds a second the simulator's clients met 93.3% of the prefixes of independent draws in 20 rounds, and had 1.53 times the lucky streaks.
+- Rounds of 40 met 68%.
+- Of 20 callers that shared a history, each got 14 peers of its last round again.
+- There were two ways of dealing, chosen by the network's size and the caller's habits, and three ways of taking a round back. Seven open bugs came from those.
+
+## The rule (73dbb2b6, 55047e96)
+
+1. A seat belongs to the first user that takes it. Unstated callers take only unused seats.
+2. It rests while that user is dealt 19 full rounds. Missed rounds don't count.
+3. A user picks at random among its rested seats, and the unused ones that its hand has room for.
+4. A seat whose prefix the round already has is spent like any other.
+5. A user claims a hand of 21 to 32 rounds, by its pace, or a seat for each pick if that is less.
+6. The node draws the sum of the claims in every tenure, from 20 to 320 a second. `View.DrawsPerSecond` alone decides that.
+
+## What lost in a model
+
+The model had no silent peers, contests, standby or gate.
+
+| Option | Result |
+|---|---|
+| Deal each draw once | Independent, at 80 draws a second for the usual client. Real daemons set to that took 94 µs a sample for 43, and 32 KB a second for 9.4. It is now what unstated callers get |
+| Pick at random from 21 s of draws | 0.91 of the prefixes, even at 80 draws |
+| Any draw rests for 5 s, whoever asks | 0.82 with half of the calls given up, and 0.67 for rounds of 40 |
+| A user that misses a round starts afresh | One miss in 100 at 20 a second costs 281 draws, against 32 |
+| One handshake serves a host's draws for 3.5 s | Among 24 prefixes, 6 handshakes for 45. But extra hosts raise an attacker's 10% to 10.5% |
+| A random seat stands in for each repeat of a prefix | 20 draws everywhere, but up to 80% more shared nodes in crowded prefixes |
+| Put such a repeat back | Single samples were 23.8% hostile where 18.2% was due |
+
+## How many draws a fast user gets
+
+This is the real core at 20 rounds a second, with `fastHand` changed. A long streak is so many rounds with 15 of 20 while 80% of 12,000 prefixes vote yes, as a multiple of independent draws (`TestOddsOfLongStreaks`). The rhythm is what a caller's successive rounds share when up to 64 take turns at one user, among 3,000 prefixes.
+
+| Rounds in the hand | 21 | 24 | **32** | 42 | 84 (5d520969) |
+|---|---|---|---|---|---|
+| Draws a second | 20 | 22 | **30** | 40 | 80 |
+| Streaks of 20 | 1.00 | 1.00 | **1.00** | 1.00 | 1.00 |
+| Of 30 | 2.5 | 2.0 | **1.5** | 1.3 | 1.1 |
+| Of 40 | 7.0 | 5.2 | **2.9** | 2.1 | 1.4 |
+| Of 60 | 80 | 47 | **17** | 8.4 | 2.9 |
+| Rhythm, in peers of 20 | 7.0 | 4.3 | **1.6** | 0.9 | 0.4 |
+
+32 won. It is the least of these without a rhythm, and at which asking faster does not make long streaks commoner than four rounds a second do (1.9, 4.2 and 25). Four users of rounds of 40 then need 245 draws, and at 42 they would pass the cap. No rate here makes long streaks independent. Whoever needs that can state no user.
+
+Such streaks are too rare to count. The test draws each round's new votes among those that make it lucky, and weighs the trial by that chance. It agrees with the model's counts for 40 rounds: 7.2, 5.2, 2.8, 2.1 and 1.4.
+
+## What the real view needed besides
+
+| Trouble | Cure, and what it gained |
+|---|---|
+| Slots that are added in a burst would be redrawn in a burst for ever | The 420 standing slots stay, and with them the proof and the first view. Every other draw gets a slot for one seat. Staggering new slots was not built |
+| The model takes the oldest unused seat. A slow caller would always get a peer that is about to expire, and the winner of the last contest | A random one. Some then end unused, so unstated callers claim a reserve: 90 draws at four rounds a second, where the model has 80 |
+| Seats of one round wake together. Rounds that share over half with an earlier one were 0.57% with a tenth of the memory dead, and 24% with a third | A round picks again once a third of it is from one earlier round, and empty standing slots beyond 20 are made up for. Together they left none in 4,000. They were not measured apart |
+| A greedy user would take each seat as it comes | Shares, which grow only from seats in no other share. Beside 20,000 samples a second, no seat of three other users came too soon |
+| A second user has no seats for 6 s, and past the cap never enough. The old dealing served both | It borrows others' seats that it has not met, and those count as too soon. That alone left 20% of its rounds in the first 30 s, and 34% of those of 30 users, sharing over half with an earlier one. Keeping a choice of its own seats in hand made that 0.5% and none |
+| Unstated callers of a new node met 0.951 in its first 10 s, when they looked at three seats for each that they borrowed | Ten: 0.997. Looking at all gave 1.004, but two rounds of each start shared over half with an earlier one, against under one |
+| Prefixes on standby hold few seats, and gained by standing in for others' repeats: 5.0% of the samples, where a test allows 4% | They stand in only if they have repeats too |
+| Among 1,000 prefixes, one repeat in a user's first round raised the draws to 21 | Four such picks are put down to chance, and two rounds in a window to uneven timers |
+
+Extra draws always have the whole notice of 5.5 s, also in a first view. So the gate has judged a burst before any of it is seated.
+
+The contest without a seat, for prefixes on standby, is gone: [hosts on standby now yield their places](declared-voting.md).
+
+## Wrong guess: that it is enough to slow down once the link seems full
+
+The first version drew up to the cap at once, and fell back while a third of the replies took a repeat. On modelled links of 60 and 100 packets a second, a greedy caller then made the node refuse as cut off.
+
+| Guard | Links on which the node refused |
+|---|---|
+| Fall back while replies take repeats (73dbb2b6) | 3 of 4 |
+| Each answer earns two extra draws, with 120 saved, and the ceiling rises slowly after a fall | 1 of 4 |
+| With 30 saved | Another 1 of 4 |
+| **Only prompt answers earn** | 0 of 10, on four seeds |
+| The same, without the ceiling | 10 of 10, on three seeds |
+
+The price is that a node whose round trips take over a second makes at most 40 draws a second. That serves one fast user or two usual ones, and rounds say when it does not.
+
+## Results
+
+The real core in virtual time, among 24 to 3,000 prefixes, from 20 s after the callers begin (`TestRoundsAreIndependentHoweverTheyAreAsked`). In every case 20 rounds hold over 0.99 of the prefixes of independent draws, and lucky streaks are at most 1.07 times theirs. Among 3,000, at most 0.3% of the rounds share over half with an earlier one. [The manual](../docs/how-it-works.md#draws-follow-demand) has the draws that each takes.
+
+A round of 20 takes 1.0 µs where it took 4.4 (`BenchmarkDeal`, one run each), since nothing searches the view.
+
+## What is left
+
+- A network of 24 prefixes costs twice the draws, since half of the picks repeat a prefix.
+- Among 120 prefixes, 2.5% of rounds at four a second share over half with one of the 127 before, and 0.8% at 20 a second. Independent ones give 0.2 to 0.4%, and the old dealing gave 40%. Among 400 it is 0.02% at most.
+- A jump takes about 6 s to meet, and until then rounds 20 apart are much alike. In a simulated network of 500 nodes that ask 20 times a second from their start, 3.8% of the first minute's rounds shared over half with an earlier one. Seats that have had their rest do not count as too soon.
+- A round that holds nearly every prefix of the view is completed with random seats after three picks for each peer. More draws would not help, so those do not count as too soon either.
+- The filter of a node's contacts is sized for 20 draws a second. Near the cap, in a large network, it will take more strangers for contacts, which slows the test of a NAT. That was not measured.

@@ -51,3 +51,9 @@ func TestASignedFileChangesNoFamilyAndGivesEachItsFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatHasNotMovedFollowsAFloorThatOutgrowsItsOwn(t *testing.T) {
+	if got := signedFor(prefix.IPv4, 200, 160).FloorFor(0); got != 200 {
+		t.Errorf("its floor is %d", got)
+	}
+}

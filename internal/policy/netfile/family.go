@@ -18,8 +18,12 @@ func (f *File) readFamily() (err error) {
 // FloorFor returns the floor of a node that counts a family. A node takes that only from its local file,
 // so while a network moves to another family, its nodes count in two ways and need two floors.
 func (f *File) FloorFor(counted prefix.Family) int {
-	if counted == f.Counted {
+	switch counted {
+	case f.Counted:
 		return f.MinPrefixes
+	case 0:
+		// Both families have at least the prefixes of one, whose floor may have outgrown the former one.
+		return max(f.FormerMinPrefixes, f.MinPrefixes)
 	}
 	return cmp.Or(f.FormerMinPrefixes, f.MinPrefixes)
 }

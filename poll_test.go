@@ -250,6 +250,7 @@ func TestAnApplicationAnswersEachQueryUntilItHangs(t *testing.T) {
 	inBubble(t, func(t *testing.T, m *memNet) {
 		v := newVoters(m, time.Millisecond)
 		caller, answerer := v.nodes[0], v.nodes[9]
+		answerer.SetVotes(true)
 		ctx, cancel := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() {

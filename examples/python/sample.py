@@ -109,10 +109,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("socket", help="the daemon's --api address, unix:PATH")
     parser.add_argument("count", type=int, nargs="?", default=20)
-    parser.add_argument("--client", default="", help="a name for a script that calls often")
+    parser.add_argument("--client", default="", help="a name for the calling script")
     args = parser.parse_args()
+    sampler = Sampler(args.socket.removeprefix("unix:"), args.client)
     try:
-        peers = Sampler(args.socket.removeprefix("unix:"), args.client).sample(args.count)
+        peers = sampler.sample(args.count)
     except SampleError as error:
         sys.exit(str(error))
     for peer in peers:

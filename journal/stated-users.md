@@ -13,7 +13,7 @@ Each rule had come from a bug, and five were still open. *Met* is the peers in 2
 | [Two unnamed pollers](bugs/k9-unnamed-pollers.md), and [two scripts outside a container](bugs/container-callers-are-one.md) | Met 0.77 to 0.84 | 0.997 to 1.000 |
 | [Half of the polls given up](bugs/given-up-polls-count.md) | Met 0.85 | 1.001 |
 | [`WhenDue`, with a stall at every eighth round](bugs/whendue-slow-reader.md) | 3.7% more shared than by chance | 0.2% |
-| [`EachVote` behind the Go client, with stalls](bugs/each-vote-client-repeats.md) | Met 0.979 | Every dropped result is reported |
+| [`EachVote` behind the Go client, with stalls](bugs/each-vote-client-repeats.md) | Met 0.979 | 0.990 to 1.008 |
 
 The first three could not be mended within 20 draws a second. Once draws follow demand, a doubt can be paid for with draws, and needs no guess.
 
@@ -32,6 +32,10 @@ Dealing every draw once needs no users at all. But at 80 draws a second a sample
 So a seat is reused for any user that is *stated*: a stream, a schedule, or the calls of one method by a `Client`, a `Node` or a name. Anyone else gets unused seats. A mistake now errs toward cost: a name that the daemon has forgotten, or a script that gives none, is still independent.
 
 The commands have no name unless they are given one. With the Go client's random name, each run would be a new user.
+
+**A name is believed from its second call.** The first form (c5731559) made a user of every name at once, on the guess that this could only cost draws. But a client that made up 4,400 names a second filled the core's table of users, each of whom has an equal claim. A steady caller beside it met 0.80, on a machine that was also overloaded. Since 32d6c6e6 a name's first call is dealt as one without a name, and that caller meets 1.00.
+
+**A stream takes over the user of its client's last stream that has ended.** That is the one thing kept of the hands. It is only for cost, and a wrong heir repeats nothing within its stream. A program that opens a stream for each round needs 20 draws a second with it, and 160 without.
 
 ## Misses
 
@@ -64,4 +68,6 @@ A range also covers 750 peers. Two exact rules were not built:
 ## What is left
 
 - A caller with a name that drops rounds and does not say so meets too few peers: 0.89 in the model, at 20 rounds a second with half dropped. A stream over gRPC can report misses only as it opens.
+- Two callers without a name that start together, at four rounds a second each, outrun the draws for 6.5 s. Their first 20 rounds meet 0.80, and say `TooSoon`. dc743fb did better where it told them apart. One such caller meets 0.99 from its first round, and so do three with names, since each borrows seats that it has not met.
+- A node whose replies come late holds back its extra draws. With four networks of 1,000 nodes on four cores, two scripts without a name met 0.86 to 0.89 in their first 30 s, probably for that reason. With one or two networks they met 0.98 to 0.99.
 - Callers that share a name, or a `Node`'s own methods, are one user.

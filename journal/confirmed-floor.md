@@ -52,6 +52,17 @@ Option 4, in fd97b401. A node keeps a staircase of up to 32 sizes, each with how
 - A node's own lower floor is not confirmed, and nor is one for another address family.
 - `shrunk-at` means nothing to a new node. Reading it as a confirmation without a date would give each newcomer two days under a file of any age.
 
+## Results
+
+Each is one run, on a machine that others shared. The simulated networks confirm their floor at the launch.
+
+| Case | Result |
+|---|---|
+| Simulated: 630 prefixes visit 70 for 12 minutes, in a run of 70 | No node stopped serving; the worst drew 11.4% |
+| Simulated: 13 visit 30 for 75 minutes after a rolling restart, in 5 hours | No node stopped; 11.0% |
+| 16 young daemons among 1,000 prefixes, after crowds of 30 to 200% | With `confirmed` none refused. Without it 15 did, also after a restart |
+| 30 daemons, half of them of dc743fb, of which 16 are killed | One `network update`, and the other 14 all served within 10 s |
+
 ## The timer
 
 `peersample network update` confirms only a floor of at least four fifths of the census, within its error. The verdict on a floor allows 70%, but that would give attackers a mean of 14.3% with nothing behind it.

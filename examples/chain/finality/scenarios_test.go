@@ -47,6 +47,7 @@ var scenarios = []scenario{
 		founders := n.running()
 		setUp(false, founders)
 		n.join(120)
+		move(left, n.running()) // so that the liars offer them other blocks than they did the founders
 		n.run(minute)
 		n.start(founders...)
 	}},

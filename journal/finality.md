@@ -50,3 +50,33 @@ The rule is Tendermint, with polls in place of the first round's leader. Votes r
 **A node that is cut off polls on.** The study's sampler never refused. The real one does under its floor, and five connected signers would then have waited for a person. A biased sample can only choose among valid blocks, so the chain asks for partial samples. For the same reason it no longer demands 20 distinct peers, or 21 prefixes.
 
 **Replies have no signature of the validator's own.** The node signs them, and votes sign themselves. That ends the cause of [stale-node-id](bugs/stale-node-id.md). A validator is on standby only while polls show it to be behind, which ends that of [standby-halt](bugs/standby-halt.md).
+
+**Rounds stop growing at 36 s.** In the study each was 6 s longer than the last, without end, and liars who used up rounds all through a split lengthened the wait after its heal. The gain of this cap was not measured by itself.
+
+**Only a polled signer is heard, and a node polls only with eight peers.** Five signers with nobody else therefore halt. Of 24 real validators, 12 went on under a floor of 20, and did so 22 s after a restart. Five did not, and went on 12 s after the rest came back. A way to reach signers by name would be a second network, so the README states the limit.
+
+## What was measured
+
+The design is 54010dec. Real processes ran at about efb351b2, on four cores of a busy shared machine.
+
+| Runs | Result |
+|---|---|
+| Every order of events on the rule itself (`-rounds 3`) | No fork in 851,763 states of seven signers, two lying, in three rounds, nor in 427,427 of four, one and four. Each of four weaker rules forks |
+| 14 scenarios, 7 tactics, 12 seeds (`-seeds 12`) | No fork in 1,176 runs and 19,105 blocks |
+| Their slowest recovery, by tactic | Two-faced 48 s, silent 58, hiding 65, withholding 69, balancing 73, scattering 93, hasty 108. The first and the last followed a split of 30 minutes |
+| Controls, 12 seeds each | Three lying signers fork 6, and three old disks 12. If a streak could finalise, each of the three old forks' scenarios would fork 12 |
+| 50 real validators, two signers of which run twice | No fork in three runs. In the last, the median finality was 1.8 s (22 blocks, all within 2.0 s), and all had a new final block within 20 s of each fault |
+| The same, with three that run twice | It forked in the split, and the test said so |
+| 24 validators of dc743fb, and 24 of b4fec10, killed at heights from 5 to 30, and upgraded | Each store served all its final blocks whole, 674 and 676 in all. A newcomer got the same chain, and all had a new final block after 11 s |
+
+Recovery is the time until every validator has finalised a block that was made after the fault ended.
+
+The first two of the three real runs missed the goal of 4 s, for reasons that users can meet too:
+
+- **5.7 s, with nine daemons that never answered** and were still sampled, since the network's file did not say `votes = true`. Finality is about seven polls in a row, and one silent peer makes a poll wait out its 700 ms. Silent liars can do the same. Taking signed votes as they arrive would be safe and should be quicker, but was not built.
+- **21.6 s, while other programs held each sync of the disk for 1 to 3 s.** A signer saves three times for a block. That run's median over all its blocks was 2.2 s.
+
+## Wrong guesses
+
+- The first control for streaks took the signers away, and so said nothing of the scenarios themselves. Run on those, it showed that joiners-few-founders tested little: the liars offered the joiners the very blocks that the founders had finalised, and it forked in 1 run of 12. They now offer others.
+- The first test of the README paraphrased its commands, and left out the newcomer. It now runs the printed text.

@@ -51,6 +51,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [one-family.md](one-family.md) | Counting one address family, so that no floor halts IPv4 |
 | [ipv6-length.md](ipv6-length.md) | Why IPv6 counts by /28 |
 | [as-cap.md](as-cap.md) | Capping an AS instead of counting it once |
+| [as-quota.md](as-quota.md) | A quota for each AS after a plain draw, in place of its buckets |
 | [census.md](census.md) | What the census counts, and when it signals. Partly superseded by census-in-a-loss.md |
 | [census-in-a-loss.md](census-in-a-loss.md) | A census that stays true in a loss, and tells one from a split |
 

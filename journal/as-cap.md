@@ -1,5 +1,7 @@
 # A map caps an AS
 
+The cap stays, but [a quota](as-quota.md) has replaced the buckets. dc743fb is the last release that has them.
+
 ## Problem
 
 Counting an AS once ([asmap.md](superseded/asmap.md)) stopped a cloud, but 300 small ASes then took 10%, and an attacker in a cloud left 96% of its honest tenants unseated.
@@ -7,7 +9,7 @@ Counting an AS once ([asmap.md](superseded/asmap.md)) stopped a cloud, but 300 s
 ## Candidates
 
 `go -C bench run ./cmd/cloudshare -asmap asmap-2025-12-04.dat -seed S`, seeds 1 to 3: an ideal sampler, 50,000 nodes in 10,961 /16s, about 2,200 of them at Amazon.
-The command still computes all four rows. `a150881` has the last as the product's rule.
+At dc743fb the command computes all four rows. `a150881` has the last as the product's rule.
 
 | Grouping | Honest groups | Amazon's /16s | Its /24s | 300 small ASes | Each AS in the 10 most shared /16s | Tenants unseated, attacker in each /24 |
 |---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # With a map, a cloud counts in full wherever it shares a /16
 
-Open for an AS in at most 16 ranges. It can pass its cap where that is under 16, which is under a floor of 620, though never what it has without a map. Open too under a floor of 60, where a larger AS has two prefixes and its cap is one. Mended otherwise. Found while measuring [map-raises-other-shares](map-raises-other-shares.md) on the real map. It came with the fix of [k6-shared-prefixes](k6-shared-prefixes.md).
+Fixed by [a quota for each AS](../as-quota.md), which has no exception for a small one. What follows is about the buckets that it replaced. Found while measuring [map-raises-other-shares](map-raises-other-shares.md) on the real map. It came with the fix of [k6-shared-prefixes](k6-shared-prefixes.md).
 
 ## How it showed
 
@@ -64,4 +64,4 @@ Giving a shared range to its widest AS, in the third row. Sending a cloud's addr
 
 ## Tests
 
-`TestAProviderInSixteenRangesPassesALowerCap` and `TestACloudHasTwoPrefixesWhereTheCapIsOne` show what is left. `TestAProviderInSeventeenRangesIsAGuest`, `TestACloudInTheRangesOfOtherLargeProvidersHasOneCap`, `TestACloudIsCappedInOtherProvidersRanges` and `TestNoLargeASPassesItsCapAndNoRangesGainMuchOnTheRealMap` hold the rest.
+`TestOnTheRealMapNoASGetsOver4PercentAndATenthOfTheRangesNotOver12`, `TestNoASPassesItsCapAndThePopulationIsWhatIsDrawn` and `TestContestsDoNotTakeACloudPastItsCap`.

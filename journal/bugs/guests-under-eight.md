@@ -1,6 +1,6 @@
 # With a map, a small network at small providers counts under eight prefixes
 
-Open for up to about 16 /16s, and mended in large part. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md), which caused it.
+Fixed by [a quota for each AS](../as-quota.md), which merges no two providers. What follows is about the buckets that it replaced. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md), which caused it.
 
 ## How it showed
 
@@ -41,4 +41,4 @@ None keeps both the cap and 15%.
 
 ## Tests
 
-`TestTwelveNodesAtLargerGuestsCountForUnderEightPrefixes` shows what is left. `TestASmallProvidersAddressesGoWithTheirRanges` holds the rest.
+`TestOnTheRealMapTwelveNodesAtHostingProvidersCanServe`: none of 1,000 such networks counts under eight.

@@ -1,6 +1,6 @@
 # Without an AS map, four cloud ranges get 22%
 
-Open. Known from earlier work, and shown on real daemons by a tester of the known bugs.
+Fixed for a new network, whose first file must [name a map or say "none"](../as-quota.md#a-network-must-choose). A node without a map still gives this attacker 22%, which is a stated limit, and its census says so unless the network has chosen that. Known from earlier work, and shown on real daemons by a tester of the known bugs.
 
 ## How it showed
 
@@ -24,6 +24,6 @@ The Ethereum data has only counts for each /16, and not where they lie. So netwo
 
 So wherever the cap acts, it takes a sixth of the margin of every floor in use, honest /16s no longer have equal chances, and nodes of two releases count differently. An attacker evades it at no cost. It was taken out again. Scattered /16s of one provider look like as many providers, so only a map can help.
 
-## Test
+## Tests
 
-`TestWithoutAMapFourRangesOfOneCloudCountAsManyPrefixes`.
+`TestSignMakesANewPublicNetworkChooseAMap`, `TestANodeStartsOnlyWithTheMapThatItsFileNames`, `TestTheCensusTellsAPublicNetworkThatHasChosenNoMapWhatIsAtStake` and `TestACloudGetsUnder4PercentOfRoundsOfAnySizeFromTheFirstOn`.

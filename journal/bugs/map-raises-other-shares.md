@@ -1,6 +1,6 @@
 # A map can lift a tenth of the /16s over 15%
 
-Open. Found by reasoning, while mending [k6-shared-prefixes](k6-shared-prefixes.md).
+Fixed by [a quota for each AS](../as-quota.md), under which a tenth of the /16s gets 10.0 to 11.5% on the real map. A network that is mostly in one cloud remains a limit, for the reasons below, and the threat model states it. Found by reasoning, while mending [k6-shared-prefixes](k6-shared-prefixes.md).
 
 ## How it showed
 
@@ -30,4 +30,4 @@ On the real map, in [a model](cloud-escapes-cap.md#cost) of 40 to 1,000 honest /
 
 ## Tests
 
-`TestAMapRaisesTheShareOfATenthOfTheRanges`. `TestNoCapIsFairBothToACloudAndAgainstIt` and `TestRaisingTheCapGivesALargeCloudBackToItsRenter` hold the attempts.
+`TestOnTheRealMapNoASGetsOver4PercentAndATenthOfTheRangesNotOver12`.

@@ -1,6 +1,6 @@
 # The upgrade halts a network that has a map and many small providers
 
-Open for a floor that has not been lowered first. Mended for the usual size. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md), whose old bug was worse.
+Fixed by [a quota for each AS](../as-quota.md), under which such a network counts 97 to 100 of 100 /16s again. No usual size is converted any more. What follows is about the buckets that it replaced. Found by a tester of the fix of [cloud-escapes-cap](cloud-escapes-cap.md), whose old bug was worse.
 
 ## How it showed
 
@@ -22,4 +22,4 @@ The floor is the publishers' word, and a new node has no hosts to convert it by.
 
 ## Tests
 
-`TestAnUpgradeKeepsAFloorThatTheSameHostsCanNoLongerMeet` shows what is left. `TestAnUpgradeConvertsTheUsualSizeOfANodeWithAMap` holds the rest.
+`TestOnTheRealMapANetworkAtHostingProvidersMeetsAnyEarlierRightFloor`.

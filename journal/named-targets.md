@@ -27,6 +27,8 @@ The node shows its oldest address that is open. In the vote all its own addresse
 
 Three guesses went: that IPv6 needs no advertising, that a move to the forwarded port must forget every stranger, and that a proxy shows in how many callers it hides.
 
+One new guess was wrong: that a learned address is always IPv4. The lab carries packets between the families, and in `sim nat` 15 of 400 nodes were never sampled. `TestPeersCanVoteForAnIPv6Address` now covers that.
+
 ## What stays
 
 - A ping of an earlier release names nothing, and counts as it did. Until the peers have upgraded, the first case can still show.

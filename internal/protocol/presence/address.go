@@ -61,28 +61,29 @@ func byFamily(hosts ...prefix.Host) (placed [families]prefix.Host) {
 // isTold reports whether the operator has proposed an address. The node then learns no other behind a NAT.
 func (a *address) isTold() bool { return a.advertised != [families]prefix.Host{} }
 
-// candidate returns the node's first outside address, or zero.
-func (a *address) candidate() prefix.Host { return cmp.Or(a.candidateIn(ipv4), a.candidateIn(ipv6)) }
-
-// isCandidate reports whether the node stands for an outside address.
-func (a *address) isCandidate(h prefix.Host) bool {
-	return !h.IsZero() && h == a.candidateIn(familyOf(h))
-}
-
-// candidateIn returns the one outside address that the node stands for in a family, or zero.
+// candidate returns the first outside address that the node stands for, or zero.
 //
 // A router knows which port it forwards, but not whether a modem or a VPN lies beyond
 // it. So its word on the IP address counts only until the peers have voted.
-func (a *address) candidateIn(family int) prefix.Host {
+func (a *address) candidate() prefix.Host {
 	switch {
-	case a.isTold() || family == ipv6:
-		return a.advertised[family]
+	case a.isTold():
+		return cmp.Or(a.advertised[ipv4], a.advertised[ipv6])
 	case a.voted.IsZero():
 		return a.mapped
 	case a.forwarded && !a.guess().IsZero():
 		return a.guess()
 	}
 	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
+}
+
+// candidateIn returns the one that it stands for in a family, or zero. Only the operator can give it one in each.
+func (a *address) candidateIn(family int) prefix.Host {
+	return byFamily(a.candidate(), a.advertised[ipv6])[family]
+}
+
+func (a *address) isCandidate(h prefix.Host) bool {
+	return !h.IsZero() && h == a.candidateIn(familyOf(h))
 }
 
 func withPort(h prefix.Host, port uint16) prefix.Host {

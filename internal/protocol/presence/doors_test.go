@@ -36,3 +36,13 @@ func TestPingOfAnEarlierReleaseOpensTheAddressThatPacketsLeaveBy(t *testing.T) {
 		}
 	}
 }
+
+// A Transport may carry packets between the families, as the lab's does.
+func TestPeersCanVoteForAnIPv6Address(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.outside, l.forwarded = own6, own6
+		l.run(promised)
+		l.wantSampled(own6)
+	}
+}

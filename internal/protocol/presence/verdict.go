@@ -27,13 +27,12 @@ func (r Reachability) String() string { return [...]string{"unknown", "reachable
 // even if the node is sampled at another.
 func (p *Presence) Verdict() (prefix.Host, Reachability) {
 	address, verdict := p.judgeCandidate(ipv4)
-	if verdict == Reachable {
-		return address, verdict
-	}
-	if p.isTold() {
+	if verdict != Reachable && !p.candidateIn(ipv6).IsZero() {
 		if second, itsVerdict := p.judgeCandidate(ipv6); address.IsZero() || itsVerdict == Reachable {
-			return second, itsVerdict
+			address, verdict = second, itsVerdict
 		}
+	}
+	if verdict == Reachable || p.isTold() {
 		return address, verdict
 	}
 	for _, l := range p.locals {

@@ -94,7 +94,7 @@ func (k *Keeper) refusal(f *netfile.File, dryRun bool) error {
 	case k.local.IgnorePublishers:
 		return refused(errors.New("the node has the setting ignore-publishers"))
 	case dryRun:
-		return refused(f.CheckFollows(k.Chain.Newest()))
+		return refused(k.Chain.CheckFollows(f))
 	}
 	return refused(k.Chain.CheckPublish(f))
 }

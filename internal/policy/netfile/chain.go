@@ -28,14 +28,16 @@ type Chain struct {
 // their ranks. So installing a file with other publishers undoes all that a thief has signed.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	var earlier, later []*File
+	// before is the file that the disk has just ahead of a later one.
+	var before *File
 	for _, signed := range kept {
 		switch f, err := Parse(signed); {
 		case err != nil || f.Signed == nil || f.Network != local.Network:
 		case local.Rank().After(f.Rank()):
-			earlier = append(earlier, f)
+			earlier, before = append(earlier, f), f
 		case f.copies(local), f.Edition == local.Edition && len(f.Signed) > len(local.Signed):
 			// Only a copy with enough signatures can be passed on.
-			local = f
+			local, before = f, f
 		default:
 			later = append(later, f)
 		}
@@ -49,9 +51,14 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	}
 	c.push(local)
 	for _, f := range later {
-		if c.admit(f, true) == nil {
+		// A file that the node took under another list may be an old draft, which the local file is to cure.
+		tookHere := f.Rotation > c.Newest().Rotation || before != nil && before.sameList(c.Newest())
+		// Earlier releases kept a file whatever rotation it claimed.
+		takenBack := f.Rotation > later[len(later)-1].Rotation
+		if c.admit(f, tookHere && !takenBack) == nil {
 			c.push(f)
 		}
+		before = f
 	}
 	return c
 }
@@ -85,7 +92,7 @@ func (c *Chain) admit(f *File, kept bool) error {
 	case f.IsDraft():
 		return errDraft
 	}
-	return cmp.Or(f.checkKeys(newest), newest.Approve(f))
+	return cmp.Or(c.checkKeys(f), newest.Approve(f))
 }
 
 // push adds a file. A signed one takes the place of the last, unless that brought new keys.
@@ -133,12 +140,23 @@ func (c *Chain) Take(text []byte) error {
 	return nil
 }
 
-// Trial returns a function that takes files into a copy of the chain, and returns the copy's rank.
-func (c *Chain) Trial() func(text []byte) (wire.Rank, error) {
-	trial := c.Clone()
-	return func(text []byte) (wire.Rank, error) {
+// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
+//
+// Rewind leaves the settings since the last change of keys out of the copy, since they may be an old draft's
+// whose serial hides a later change. Such a copy is kept only if it gets to a higher rotation.
+func (c *Chain) Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func()) {
+	began, trial := c.Newest(), c.Clone()
+	if rewind {
+		trial.files = trial.files[:c.lastChange((*File).sameList)+1]
+	}
+	try = func(text []byte) (wire.Rank, error) {
 		err := trial.Take(text)
 		return trial.Rank(), err
+	}
+	return trial.Rank(), try, func() {
+		if c.Newest() == began && (!rewind || trial.Newest().Rotation > began.Rotation) {
+			c.files = trial.files
+		}
 	}
 }
 
@@ -149,15 +167,7 @@ func (c *Chain) CheckPublish(f *File) error {
 		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
 		return c.files[max(last-1, 0)].Approve(f)
 	}
-	return cmp.Or(f.CheckFollows(c.files[last]), c.admit(f, false))
-}
-
-// DoubtList finds fault with a change of keys that has no number, since an old draft looks the same.
-func (c *Chain) DoubtList(f *File) error {
-	if f.Rotation == 0 && !f.sameKeys(c.Newest()) {
-		return errors.New("its publishers may be those of an old draft: " + useRotate)
-	}
-	return nil
+	return cmp.Or(c.CheckFollows(f), c.admit(f, false))
 }
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,

@@ -28,7 +28,7 @@ const highestLeap = MaxSerial - 1<<24
 // CheckLeap finds fault with a serial that is so high that it is surely a slip.
 func (f *File) CheckLeap() error {
 	if f.Serial > highestLeap {
-		return fmt.Errorf("serial %d would leave too few for later files; keep it under %d", f.Serial, int64(highestLeap))
+		return fmt.Errorf("serial %d would leave too few for later files; keep it under %d, or start the serials afresh with `peersample network rotate`", f.Serial, int64(highestLeap))
 	}
 	return nil
 }

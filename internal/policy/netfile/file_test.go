@@ -146,12 +146,12 @@ func TestAKeyOfALaterReleaseDoesNotStopAFile(t *testing.T) {
 }
 
 func TestAPublisherMustRaiseTheSerial(t *testing.T) {
-	inForce := parsed(t, plain(7, 8000, 1, alice))
+	chain := chainOf(t, plain(7, 8000, 1, alice))
 	for serial, want := range map[int]string{6: "higher one", 7: "higher one"} {
-		wantError(t, parsed(t, signedBy(t, plain(serial, 7000, 1, alice), alice)).CheckFollows(inForce), want)
+		wantError(t, chain.CheckFollows(parsed(t, signedBy(t, plain(serial, 7000, 1, alice), alice))), want)
 	}
 	for _, text := range []string{plain(8, 7000, 1, alice), plain(2027010501, 7000, 1, alice), plain(7, 8000, 1, alice)} {
-		if err := parsed(t, signedBy(t, text, alice)).CheckFollows(inForce); err != nil {
+		if err := chain.CheckFollows(parsed(t, signedBy(t, text, alice))); err != nil {
 			t.Error(err)
 		}
 	}

@@ -33,9 +33,9 @@ func (f *File) sameKeys(other *File) bool {
 }
 
 // checkKeys refuses a file whose keys are neither those in force nor their direct successors.
-func (f *File) checkKeys(inForce *File) error {
-	switch {
-	case f.sameKeys(inForce), f.Rotation == inForce.Rotation+1 && f.Proposal != "", f.changesUnnumbered(inForce):
+func (c *Chain) checkKeys(f *File) error {
+	switch inForce := c.Newest(); {
+	case f.sameKeys(inForce), f.Rotation == inForce.Rotation+1 && f.Proposal != "", c.changesUnnumbered(f):
 		return nil
 	case f.Rotation > inForce.Rotation:
 		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d", f.Rotation, inForce.Rotation)
@@ -45,16 +45,10 @@ func (f *File) checkKeys(inForce *File) error {
 
 const useRotate = "to change keys, use `peersample network rotate`"
 
-// changesUnnumbered reports whether f changes the keys as releases without rotations did.
-// Newcomers must follow such files to reach a network's first numbered list.
-func (f *File) changesUnnumbered(inForce *File) bool {
-	return f.Rotation == 0 && (f.PublishersAt > inForce.PublishersAt || inForce.PublishersAt == 0 && f.Serial > inForce.Serial)
-}
-
 // CheckFollows refuses to publish a file that can't be the next one, whoever signs it. Nodes
 // would settle a repeated serial by its digest, which is a toss of a coin.
-func (f *File) CheckFollows(inForce *File) error {
-	switch {
+func (c *Chain) CheckFollows(f *File) error {
+	switch inForce := c.Newest(); {
 	case f.Network != inForce.Network:
 		return f.CheckNetwork(inForce.Network)
 	case f.Edition == inForce.Edition, f.copies(inForce):
@@ -64,7 +58,7 @@ func (f *File) CheckFollows(inForce *File) error {
 	case f.Rotation == inForce.Rotation && f.Serial <= inForce.Serial:
 		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", f.Serial, inForce.Serial)
 	}
-	return f.checkKeys(inForce)
+	return c.checkKeys(f)
 }
 
 // IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key

@@ -95,3 +95,59 @@ func TestAPeerThatNamesNoRotationIsGivenFilesBySerial(t *testing.T) {
 		}
 	}
 }
+
+// No file here has publishers-at, so only the chain can tell that the draft is old.
+func TestANodeThatSawAnUnnumberedChangeRefusesWhatWouldUndoIt(t *testing.T) {
+	first := plain(1, 100, 1, alice, bob)
+	for _, b := range []board{boardOf(0, alice, carol), boardOf(0, alice), boardOf(0, alice, bob, carol), {0, 2, []key{alice, bob}, key{}}} {
+		change, everyday := signedBy(t, b.text(2, 100), alice), b.file(t, 3, 100)
+		for _, sign := range []signing{signedBy, unsealed} {
+			draft := sign(t, plain(9, 100, 1, alice, bob), alice, bob)
+			wantArrival(t, false, first, []string{change}, draft)
+			wantArrival(t, false, first, []string{change, everyday}, draft)
+		}
+		wantTaken(t, true, first, []string{change}, signedBy(t, meant(3, 100, 1, alice, bob), alice, bob))
+	}
+	dropped := []string{signedBy(t, plain(3, 100, 1, alice, carol), alice)}
+	wantArrival(t, false, first, dropped, signedBy(t, "publishers-at = 2\n"+plain(9, 100, 1, alice, bob, dave), alice))
+	wantTaken(t, true, first, dropped, signedBy(t, plain(4, 100, 1, alice, dave), alice))
+}
+
+func TestAnUnnumberedChangeCanWinATieWithAnEverydayFile(t *testing.T) {
+	everyday := signedBy(t, plain(2, 100, 1, alice, bob), alice)
+	if err := chainOf(t, plain(1, 100, 1, alice, bob), everyday).Take(outranking(t, everyday, plain(2, 100, 1, alice, carol), alice)); err != nil {
+		t.Error(err)
+	}
+}
+
+// Keys that stay have signed the stray file, and it has the higher serial.
+func TestInstallingAChangeDropsAnOldDraftOrARival(t *testing.T) {
+	for installed, stray := range map[string]string{
+		signedBy(t, meant(2, 100, 1, alice, carol), alice): signedBy(t, plain(9, 100, 1, alice, bob), alice),
+		trio.change(t, boardOf(2, alice, bob, dave), 2):    trio.change(t, boardOf(2, alice, bob, carol), 9),
+	} {
+		wantArrival(t, false, installed, nil, stray)
+		wantSerial(t, NewChain(parsed(t, installed), false, [][]byte{[]byte(stray)}), 2)
+	}
+}
+
+// An earlier release does not look at the number, so one stolen key is enough to put it on the disk.
+func TestAnUpgradeBelievesNoRotationThatAThiefMadeUp(t *testing.T) {
+	first, stolen := plain(1, 100, 1, alice, bob, carol), signedBy(t, boardOf(wire.MaxRotation, alice, bob, carol).text(2, 100), carol)
+	for _, cure := range []string{signedBy(t, meant(3, 100, 1, alice, bob), alice), trio.change(t, boardOf(1, alice, bob), 3)} {
+		wantSerial(t, NewChain(parsed(t, first), false, [][]byte{[]byte(stolen), []byte(cure)}), 3)
+	}
+}
+
+// The fifth release signed the third file. To a newcomer it looks like an old draft.
+func TestTheFirstRotationIsDoubtedIfANewcomerCouldNotReachIt(t *testing.T) {
+	first, second, third := plain(1, 100, 1, alice), signedBy(t, meant(2, 100, 1, bob), alice), unsealed(t, plain(3, 100, 1, carol), bob)
+	own := NewChain(parsed(t, first), false, [][]byte{[]byte(second), []byte(third)})
+	rotation := boardOf(0, carol).change(t, boardOf(1, carol), 4)
+	wantError(t, own.DoubtList(parsed(t, rotation)), "stop at serial 2")
+	rotation = signedBy(t, rotation, bob)
+	if err := own.DoubtList(parsed(t, rotation)); err != nil {
+		t.Error(err)
+	}
+	wantTaken(t, true, first, []string{second}, rotation)
+}

@@ -34,10 +34,9 @@ type Chain interface {
 	Rank() wire.Rank
 	// Next returns the signed file that a node of that rank needs first, or nil.
 	Next(held wire.Rank) []byte
-	// Take adds a signed file, or says why not.
-	Take(text []byte) error
-	// Trial returns a function that takes files into a copy of the chain, and returns the copy's rank.
-	Trial() func(text []byte) (wire.Rank, error)
+	// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
+	// With rewind the copy starts at the last change of keys, and is kept only if it gets to a higher rotation.
+	Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func())
 	// Proof returns the signers' word for the newest file's rank, and Proves checks a peer's.
 	Proof() []byte
 	Proves(r wire.Rank, proof []byte) bool
@@ -174,14 +173,14 @@ func (s *Spreader) tally(differs bool) {
 // compare learns a drawn peer's rank, and offers it the node's own.
 func (s *Spreader) compare(peer exchange.Contact) {
 	held := s.rank
-	s.ask(peer, wire.FetchBody{Rank: held, Proof: s.Chain.Proof()}, func(piece *wire.PieceBody) {
+	s.ask(peer, exchange.Twice, wire.FetchBody{Rank: held, Proof: s.Chain.Proof()}, func(piece *wire.PieceBody) {
 		if piece == nil {
 			s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
 			return
 		}
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank.Edition})
 		if s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
-			s.newTransfer(peer).fetch(held, piece.Size)
+			s.catchUp(peer, piece)
 		}
 	})
 }

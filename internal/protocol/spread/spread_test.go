@@ -77,7 +77,9 @@ func (w *world) add(t testing.TB, host prefix.Host, serial int) *node {
 }
 
 func (n *node) publish(signed []byte) error {
-	err := n.Chain.Take(signed)
+	_, try, keep := n.Chain.Trial(false)
+	_, err := try(signed)
+	keep()
 	n.SetChain(n.Chain)
 	return err
 }

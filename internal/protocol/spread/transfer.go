@@ -15,24 +15,46 @@ import (
 type transfer struct {
 	*Spreader
 	peer exchange.Contact
-	// held is the node's rank when it began.
-	held wire.Rank
-	// files have passed try.
-	files [][]byte
-	try   func(text []byte) (wire.Rank, error)
+	// held is the node's rank when it began. The next three are from the chain's Trial.
+	held, from wire.Rank
+	try        func(text []byte) (wire.Rank, error)
+	keep       func()
+	tries      exchange.Tries
 }
 
 // unnumberedEnd is the rank after which a peer's first numbered change of keys comes.
 var unnumberedEnd = wire.Rank{Edition: wire.Edition{Serial: math.MaxUint32}}
 
-func (s *Spreader) newTransfer(peer exchange.Contact) *transfer {
-	return &transfer{Spreader: s, peer: peer, held: s.rank, try: s.Chain.Trial()}
+func (s *Spreader) newTransfer(peer exchange.Contact, rewind bool) *transfer {
+	t := &transfer{Spreader: s, peer: peer, held: s.rank}
+	t.from, t.try, t.keep = s.Chain.Trial(rewind)
+	return t
+}
+
+// catchUp fetches from a drawn peer that has said what it has to give.
+//
+// Nodes can disagree on changes of keys that have no numbers, so there are three ways to the first numbered one.
+// Each transfer takes one at random, since trying all would triple the work that a liar can cause.
+func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
+	const inOrder, pastRefused, behindDraft, ways = 0, 1, 2, 3
+	way := inOrder
+	if s.rank.Rotation == 0 && said.Rank.Rotation > 0 {
+		way = s.x.Random.IntN(ways)
+	}
+	switch t := s.newTransfer(peer, way == behindDraft); way {
+	case inOrder:
+		t.fetch(t.from, said.Size)
+	case pastRefused:
+		t.askAfter(unnumberedEnd)
+	case behindDraft:
+		t.askAfter(t.from)
+	}
 }
 
 // ask calls done with the reply, which is good until it returns, or with nil.
-func (s *Spreader) ask(peer exchange.Contact, body wire.FetchBody, done func(*wire.PieceBody)) {
+func (s *Spreader) ask(peer exchange.Contact, tries exchange.Tries, body wire.FetchBody, done func(*wire.PieceBody)) {
 	s.x.Ask(exchange.Request{
-		Kind: wire.Fetch, To: peer.Host, Cookie: peer.Cookie, Flags: body.Rank.Flags(), Body: body.Marshal(),
+		Kind: wire.Fetch, To: peer.Host, Cookie: peer.Cookie, Flags: body.Rank.Flags(), Body: body.Marshal(), Tries: tries,
 		Done: func(r *exchange.Reply) {
 			if r == nil {
 				done(nil)
@@ -45,7 +67,7 @@ func (s *Spreader) ask(peer exchange.Contact, body wire.FetchBody, done func(*wi
 
 // askAfter asks for the size of the peer's first file after a rank, and fetches that.
 func (t *transfer) askAfter(after wire.Rank) {
-	t.ask(t.peer, wire.FetchBody{Rank: after}, func(piece *wire.PieceBody) {
+	t.ask(t.peer, t.tries, wire.FetchBody{Rank: after}, func(piece *wire.PieceBody) {
 		switch {
 		case piece == nil:
 		case t.wants(t.held, piece.Size):
@@ -66,40 +88,34 @@ func (t *transfer) fetch(after wire.Rank, size int) {
 	text, missing := make([]byte, size), size
 	for offset := 0; offset < size; offset += wire.PieceRoom {
 		room := min(size-offset, wire.PieceRoom)
-		t.ask(t.peer, wire.FetchBody{Rank: after, Offset: offset, Room: room}, func(piece *wire.PieceBody) {
+		t.ask(t.peer, t.tries, wire.FetchBody{Rank: after, Offset: offset, Room: room}, func(piece *wire.PieceBody) {
 			if piece == nil {
 				return
 			}
 			missing -= copy(text[offset:offset+room], piece.Bytes)
 			if missing == 0 && t.wants(t.held, size) {
-				t.onFile(text, after, piece.Rank)
+				t.onFile(text, piece.Rank)
 			}
 		})
 	}
 }
 
-func (t *transfer) onFile(text []byte, after, theirs wire.Rank) {
+func (t *transfer) onFile(text []byte, theirs wire.Rank) {
 	reached, err := t.try(text)
-	if err == nil {
-		t.files = append(t.files, text)
-	} else {
+	if err != nil {
 		t.x.Counters.RefusedFiles++
 	}
-	switch {
-	case err == nil && theirs.After(reached):
-		t.askAfter(reached)
-	case reached.Rotation == 0 && theirs.Rotation > 0 && after != unnumberedEnd && t.fromDrawn.Take(t.x.Now()):
-		// Nodes can disagree on changes of keys that have no numbers. The first numbered one settles that.
-		t.askAfter(unnumberedEnd)
-	default:
+	if err != nil || !theirs.After(reached) {
 		t.finish()
+		return
 	}
+	// From here on, one request that fails would waste every file so far.
+	t.tries = exchange.Insist
+	t.askAfter(reached)
 }
 
 func (t *transfer) finish() {
-	for _, text := range t.files {
-		_ = t.Chain.Take(text) // it refuses only what another file has overtaken
-	}
+	t.keep()
 	if rank := t.Chain.Rank(); rank != t.rank {
 		t.hold(rank, t.peer.Host)
 	}

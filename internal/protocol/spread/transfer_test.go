@@ -3,20 +3,25 @@ package spread
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/exchange"
 )
 
 // publishAs gives a node a file that names the nth key and some more settings. The first three keys sign it.
 func (n *node) publishAs(t *testing.T, serial int, named byte, more string) {
 	t.Helper()
+	n.publishBy(t, serial, named, more, 0, 1, 2)
+}
+
+func (n *node) publishBy(t *testing.T, serial int, named byte, more string, signers ...byte) {
+	t.Helper()
 	_, publisher, err := netfile.NewKey(rand.NewChaCha8([32]byte{named}))
 	text := fmt.Appendf(nil, "network = \"test\"\nserial = %d\npublishers = [%q]\nmin-prefixes = 8\n%s", serial, publisher, more)
-	for i := byte(0); i < 3 && err == nil; i++ {
-		signer, _, _ := netfile.NewKey(rand.NewChaCha8([32]byte{i}))
+	for i := 0; i < len(signers) && err == nil; i++ {
+		signer, _, _ := netfile.NewKey(rand.NewChaCha8([32]byte{signers[i]}))
 		text, err = netfile.Sign(text, signer)
 	}
 	if err == nil {
@@ -31,12 +36,18 @@ func change(rotation int) string {
 	return fmt.Sprintf("rotation = %d\nproposal = %q\n", rotation, public)
 }
 
-// meet has one node draw another once. It must go from its file to the other's, with none in force between them.
+func (n *node) drawOften(peer *node) {
+	for range 5 {
+		n.draw(peer.host)
+	}
+}
+
+// meet has one node draw another 20 times a second. It must go from its file to the other's, with none in force between them.
 func (w *world) meet(t *testing.T, behind, ahead *node) {
 	t.Helper()
 	began := behind.rank
-	behind.compare(exchange.Contact{Host: ahead.host})
-	w.run(10*time.Second, func() {
+	w.run(20*time.Second, func() {
+		behind.drawOften(ahead)
 		if rank := behind.Chain.Rank(); rank != began && rank != ahead.rank {
 			t.Fatalf("on its way it has %v in force", rank)
 		}
@@ -68,6 +79,43 @@ func TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne(t *testing.T)
 	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
 	behind.publishAs(t, 2, 1, "publishers-at = 2\n")
 	ahead.publishAs(t, 3, 2, "")
+	w.run(time.Minute, func() { behind.drawOften(ahead) }) // which uses up its budget
 	ahead.publishAs(t, 4, 2, change(1))
 	w.meet(t, behind, ahead)
+}
+
+// The node missed the change from key 1 to key 2, and took an old draft. Key 1 signs nothing after that.
+func TestTheFirstNumberedChangeReachesANodeThatAnOldDraftHasCarriedPastAnEarlierOne(t *testing.T) {
+	w := newWorld()
+	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
+	behind.publishBy(t, 2, 1, "", 0)
+	behind.publishBy(t, 1000, 1, "", 1)
+	ahead.publishBy(t, 2, 1, "", 0)
+	ahead.publishBy(t, 3, 2, "publishers-at = 3\n", 1)
+
+	// A peer that only claims a rotation must not take it back to a lower serial.
+	ahead.rank.Rotation = 1
+	if w.run(time.Minute, func() { behind.drawOften(ahead) }); behind.Chain.Rank().Serial != 1000 {
+		t.Fatalf("it went back to %v", behind.Chain.Rank())
+	}
+	ahead.publishBy(t, 4, 2, change(1), 2, 0)
+	w.meet(t, behind, ahead)
+}
+
+func TestALongChainCrossesALossyLink(t *testing.T) {
+	const rotations, lossPercent = 100, 10
+	w, random := newWorld(), rand.New(rand.NewPCG(1, 0))
+	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
+	for i := range rotations {
+		ahead.publishBy(t, 2+i, 0, change(1+i), 0)
+	}
+	for behind.rank != ahead.rank && w.now < 3*time.Minute {
+		w.run(step, func() {
+			behind.draw(ahead.host)
+			w.flying = slices.DeleteFunc(w.flying, func(letter) bool { return random.IntN(100) < lossPercent })
+		})
+	}
+	if t.Logf("after %v it has rotation %d", w.now, behind.rank.Rotation); behind.rank != ahead.rank {
+		t.Fail()
+	}
 }

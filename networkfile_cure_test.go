@@ -90,21 +90,10 @@ func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 
 				m.setMeddler(nil)
 				time.Sleep(time.Minute)
-				highest := 0
+				signers, highest := keys[:1:1], 0
 				for _, n := range nodes {
-					_, rotation, _ := inForceAt(n)
-					highest = max(highest, rotation)
-				}
-				// These publishers make rivals freely, so each side must first count up to the same rotation.
-				for _, n := range nodes {
-					for signer, rotation, _ := inForceAt(n); rotation < highest; rotation++ {
-						wantNoError(t, n.Publish(signer.sign(t, signer.rotation(rotation+1, 2, 9000, nowhere)), forced))
-					}
-				}
-				signers := keys[:1:1]
-				for _, n := range nodes {
-					signer, _, _ := inForceAt(n)
-					signers = append(signers, signer)
+					signer, rotation, _ := inForceAt(n)
+					signers, highest = append(signers, signer), max(highest, rotation)
 				}
 				cure := keys[0].rotation(highest+1, 2, 8, 0)
 				for _, signer := range signers {

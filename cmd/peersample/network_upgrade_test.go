@@ -50,7 +50,6 @@ func TestANetworkOfTheSixthReleaseChangesKeysWhileItUpgradesNodeByNode(t *testin
 		d.awaitSerial(uint32(3+i), running...)
 	}
 	restartAs(old, lateOld, 6)
-	restartAs(current, lateNew, 6)
 
 	for _, p := range d.nodes[4:13] {
 		d.kill(p)
@@ -58,6 +57,11 @@ func TestANetworkOfTheSixthReleaseChangesKeysWhileItUpgradesNodeByNode(t *testin
 		d.command(p, "status", "--json", "--wait").expect(t, 0, `"source": "disk"`, `"rotation": 2`)
 		d.command(p, "network", "set", "--key", d.key("bob")).expect(t, exitFailed, "signed by 0")
 	}
+	// The sixth release did not keep the first rotation, which left the publishers as they were.
+	for _, p := range running[:4] {
+		d.kill(p)
+	}
+	restartAs(current, lateNew, 6)
 	d.command(lateNew, "network", "set", "--key", filepath.Join(d.dir, "timer.key")).expect(t, 0)
-	d.awaitSerial(7, d.nodes...)
+	d.awaitSerial(7, d.nodes[4:]...)
 }

@@ -53,9 +53,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	for _, f := range later {
 		// A file that the node took under another list may be an old draft, which the local file is to cure.
 		tookHere := f.Rotation > c.Newest().Rotation || before != nil && before.sameList(c.Newest())
-		// Earlier releases kept a file whatever rotation it claimed.
+		// Earlier releases kept a file whatever rotation it claimed. Against a later file, only a whole change is believed.
 		takenBack := f.Rotation > later[len(later)-1].Rotation
-		if c.admit(f, tookHere && !takenBack) == nil {
+		if (!takenBack || f.Proposal != "") && c.admit(f, tookHere && !takenBack) == nil {
 			c.push(f)
 		}
 		before = f

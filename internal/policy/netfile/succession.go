@@ -12,7 +12,8 @@ import (
 
 // Approve returns nil if next has the signatures that it needs to follow f.
 func (f *File) Approve(next *File) error {
-	if next.Rotation > f.Rotation {
+	// Before the first rotation, min-signatures can bring in any keys, so settings need no more.
+	if next.Rotation > f.Rotation && (f.Rotation > 0 || next.Proposal != "") {
 		// Any two majorities share a key, whose holder won't sign for two rivals.
 		return cmp.Or(
 			f.signers.majority().approve(next.Signed, "the publishers in force"),
@@ -32,13 +33,16 @@ func (f *File) sameKeys(other *File) bool {
 	return f.Rotation == other.Rotation && f.signers.equal(other.signers) && f.timers.equal(other.timers)
 }
 
-// checkKeys refuses a file whose keys are neither those in force nor their direct successors.
+// checkKeys refuses a file whose keys are neither those in force nor their successors.
+//
+// Earlier releases keep no change that leaves the publishers as they are. So a number may be missing, and
+// later settings of the same publishers can stand in for a change.
 func (c *Chain) checkKeys(f *File) error {
 	switch inForce := c.Newest(); {
-	case f.sameKeys(inForce), f.Rotation == inForce.Rotation+1 && f.Proposal != "", c.changesUnnumbered(f):
+	case f.sameKeys(inForce), f.Rotation > inForce.Rotation && (f.Proposal != "" || f.signers.equal(inForce.signers)), c.changesUnnumbered(f):
 		return nil
 	case f.Rotation > inForce.Rotation:
-		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d", f.Rotation, inForce.Rotation)
+		return fmt.Errorf("it has rotation %d, and is not a change of keys that could follow rotation %d", f.Rotation, inForce.Rotation)
 	}
 	return errors.New("its keys are not those in force, as in an old draft: " + useRotate)
 }
@@ -59,6 +63,21 @@ func (c *Chain) CheckFollows(f *File) error {
 		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", f.Serial, inForce.Serial)
 	}
 	return c.checkKeys(f)
+}
+
+// DoubtList finds fault with a change of keys that `network rotate` did not make from the file in force.
+func (c *Chain) DoubtList(f *File) error {
+	switch newest := c.Newest(); {
+	case f.sameKeys(newest):
+		return nil
+	case f.Rotation == 0:
+		return errors.New("its publishers may be those of an old draft: " + useRotate)
+	case f.Rotation != newest.Rotation+1 || f.Proposal == "":
+		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d: %s", f.Rotation, newest.Rotation, useRotate)
+	case newest.Rotation == 0 && newest.Approve(f) == nil:
+		return c.doubtReach(f)
+	}
+	return nil
 }
 
 // IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // routes gives a file to a chain in each way that a node can get one, and returns the chains that result.
@@ -45,8 +47,17 @@ func TestAChangeNeedsMostOfBothListsAndItsProposal(t *testing.T) {
 		wantArrival(t, false, local, nil, signedBy(t, to.proposal(2), slices.Delete(slices.Clone(all), i, i+1)...))
 	}
 	wantArrival(t, false, local, nil, signedBy(t, to.text(2, 100), all...))
-	for _, to.rotation = range []int{1, 3} {
-		wantArrival(t, false, local, nil, signedBy(t, to.proposal(2), all...))
+	to.rotation = 1
+	wantArrival(t, false, local, nil, signedBy(t, to.proposal(2), all...))
+}
+
+func TestOnlyMostKeysAndForceCanSkipRotations(t *testing.T) {
+	few := board{1, 1, trio.publishers, trio.timer}
+	local, last := few.text(1, 100), few
+	last.rotation = wire.MaxRotation
+	for _, text := range []string{last.text(2, 100), last.proposal(2)} {
+		wantArrival(t, false, local, nil, signedBy(t, text, alice, trio.timer, proposer))
+		wantError(t, chainOf(t, local).DoubtList(parsed(t, signedBy(t, text, alice, bob, proposer))), "not the change that follows")
 	}
 }
 

@@ -1,9 +1,6 @@
 package netfile
 
-import (
-	"errors"
-	"fmt"
-)
+import "fmt"
 
 // Earlier releases changed keys without a rotation. Nodes must follow such changes to reach a
 // network's first numbered list, and until then can only guess which are old drafts.
@@ -44,16 +41,8 @@ func (c *Chain) lastChange(same func(a, b *File) bool) int {
 	return i
 }
 
-// DoubtList finds fault with a change of keys that has no number, since an old draft looks the
-// same, and with a first numbered one that would leave some nodes at an earlier list.
-func (c *Chain) DoubtList(f *File) error {
-	newest := c.Newest()
-	if f.Rotation == 0 && !f.sameKeys(newest) {
-		return errors.New("its publishers may be those of an old draft: " + useRotate)
-	}
-	if newest.Rotation > 0 || f.Rotation == 0 || newest.Approve(f) != nil {
-		return nil
-	}
+// doubtReach finds fault with a first numbered change that would leave new nodes at an earlier list.
+func (c *Chain) doubtReach(f *File) error {
 	for i, next := range c.files[1:] {
 		late := Chain{files: c.files[:i+1]}
 		if late.checkKeys(next) == nil {

@@ -79,6 +79,22 @@ func TestAnUpgradeKeepsTheNewestKeysThoughARotationIsMissing(t *testing.T) {
 	wantSerial(t, NewChain(parsed(t, plain(1, 100, 2, trio.publishers...)), false, kept), 4)
 }
 
+// Only the publishers' own node may have been upgraded in time to keep such a change.
+func TestANewcomerFollowsAPeerThatLacksARotation(t *testing.T) {
+	for _, needed := range []int{1, 2} {
+		first, second, third := plain(1, 100, needed, trio.publishers...), trio, boardOf(2, dave)
+		second.needed = needed
+		for _, kept := range [][][]byte{
+			{[]byte(second.file(t, 3, 100)), []byte(signedBy(t, second.text(4, 100), trio.timer))},
+			{[]byte(second.change(t, third, 3)), []byte(third.file(t, 4, 100))},
+		} {
+			newcomer := chainOf(t, first)
+			catchUp(newcomer, NewChain(parsed(t, first), false, kept))
+			wantSerial(t, restarted(t, first, newcomer), 4)
+		}
+	}
+}
+
 // Whoever passes a change to a node of an earlier release can drop the signatures that it does not demand.
 func TestAnUpgradeKeepsAChangeThatHasLostSignatures(t *testing.T) {
 	stripped := signedBy(t, boardOf(1, dave).proposal(2), alice)

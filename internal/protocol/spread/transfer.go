@@ -22,9 +22,6 @@ type transfer struct {
 	tries      exchange.Tries
 }
 
-// unnumberedEnd is the rank after which a peer's first numbered change of keys comes.
-var unnumberedEnd = wire.Rank{Edition: wire.Edition{Serial: math.MaxUint32}}
-
 func (s *Spreader) newTransfer(peer exchange.Contact, rewind bool) *transfer {
 	t := &transfer{Spreader: s, peer: peer, held: s.rank}
 	t.from, t.try, t.keep = s.Chain.Trial(rewind)
@@ -33,21 +30,20 @@ func (s *Spreader) newTransfer(peer exchange.Contact, rewind bool) *transfer {
 
 // catchUp fetches from a drawn peer that has said what it has to give.
 //
-// Nodes can disagree on changes of keys that have no numbers, so there are three ways to the first numbered one.
-// Each transfer takes one at random, since trying all would triple the work that a liar can cause.
+// The node may refuse the peer's next change of keys, and yet take a later one. And before its first rotation, an old
+// draft's serial may hide a change from it. Each transfer tries one way, since trying all would multiply a liar's effect.
 func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
-	const inOrder, pastRefused, behindDraft, ways = 0, 1, 2, 3
-	way := inOrder
-	if s.rank.Rotation == 0 && said.Rank.Rotation > 0 {
-		way = s.x.Random.IntN(ways)
-	}
-	switch t := s.newTransfer(peer, way == behindDraft); way {
-	case inOrder:
-		t.fetch(t.from, said.Size)
-	case pastRefused:
-		t.askAfter(unnumberedEnd)
-	case behindDraft:
+	const skip, rewind, ways = 0, 1, 3
+	own, ahead := s.rank.Rotation, said.Rank.Rotation-s.rank.Rotation
+	switch way := s.x.Random.IntN(ways); {
+	case ahead > 0 && way == skip:
+		after := wire.Rank{Rotation: own + s.x.Random.IntN(ahead), Edition: wire.Edition{Serial: math.MaxUint32}}
+		s.newTransfer(peer, false).askAfter(after)
+	case ahead > 0 && way == rewind && own == 0:
+		t := s.newTransfer(peer, true)
 		t.askAfter(t.from)
+	default:
+		s.newTransfer(peer, false).fetch(s.rank, said.Size)
 	}
 }
 

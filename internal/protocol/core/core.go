@@ -8,6 +8,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/learn"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/reach"
@@ -25,6 +26,8 @@ type Core struct {
 	self   *presence.Presence
 	learn  *learn.Learner
 	spread *spread.Spreader
+	// polls is nil until they are used.
+	polls *poll.Core
 	// winners are the hosts that won the latest draws.
 	winners limit.Ring[prefix.Host]
 	past    past
@@ -66,6 +69,8 @@ func New(cfg Config, now Instant) *Core {
 		Drawn:  c.drawn,
 		Missed: c.missed,
 		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
+
+		LinkStrained: func() bool { return c.polls != nil && c.polls.LinkStrained() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,

@@ -22,7 +22,7 @@ func (c *Core) Discount(client *Client, samples int) { c.view.Discount(client, s
 
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
-	return poll.New(poll.Config{
+	c.polls = poll.New(poll.Config{
 		Network: c.x.Network, Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out,
 		Witnesses: c.pickWinners,
 		Ping: func(now Instant, to prefix.Host, patience time.Duration, answered func(time.Duration)) {
@@ -30,6 +30,7 @@ func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 			c.pingWinner(to, patience, answered)
 		},
 	}, now)
+	return c.polls
 }
 
 // pingWinner times a round trip. The flag keeps the peer from taking it for a ping that it has asked for.

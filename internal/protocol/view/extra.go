@@ -19,6 +19,10 @@ const (
 	promptAnswer                = 1250 * time.Millisecond
 	// While the link seems full the draws are held to leastCeiling a second. That then rises by ceilingRise each second.
 	leastCeiling, ceilingRise = standingDraws, 4
+	// A policer drops the end of a burst, so steps are kept short enough to make extraBurst draws each.
+	// After a longStep, as from a rest or on a busy host, no more are made either.
+	extraBurst = 16
+	longStep   = 500 * time.Millisecond
 )
 
 // extra is the state of those draws.
@@ -38,13 +42,17 @@ func (e *extra) due(rate int, seconds float64, linkSeemsFull bool) int {
 	if linkSeemsFull {
 		e.lowered = mostExtra - leastCeiling
 	}
-	return int(min(e.owed, mostCredit-e.spent, min(seconds, stepLag.Seconds())*(mostExtra-e.lowered)))
+	draws := int(min(e.owed, mostCredit-e.spent, seconds*(mostExtra-e.lowered)))
+	if seconds > longStep.Seconds() {
+		return min(draws, extraBurst)
+	}
+	return draws
 }
 
 // drawExtra makes the extra draws that are due.
 func (v *View) drawExtra(seconds float64) {
 	e := &v.extra
-	draws := e.due(v.DrawsPerSecond()-standingDraws, seconds, v.x.Repeating())
+	draws := e.due(v.DrawsPerSecond()-standingDraws, seconds, v.x.Repeating() || v.hooks.LinkStrained != nil && v.hooks.LinkStrained())
 	for i := standingSlots; draws > 0 && i < mostSlots; i++ {
 		if i == len(v.slots) {
 			v.addSlot(new(slot))
@@ -68,8 +76,11 @@ func (e *extra) noteAnswer(took time.Duration) {
 // stop is for a view that is to be drawn afresh. What is known of the link stays.
 func (e *extra) stop() { e.rate, e.owed, e.spent = 0, 0, 0 }
 
-// Busy reports whether so many draws are due that they should be made in short steps.
-func (v *View) Busy() bool { return float64(v.extra.rate)+v.extra.owed > MostDraws/4 }
+// Pause returns the longest step at which the extra draws come in small bursts.
+func (v *View) Pause() time.Duration {
+	e := &v.extra
+	return time.Duration(extraBurst * float64(time.Second) / max(min(float64(e.rate)+e.owed, mostExtra-e.lowered), 1))
+}
 
 func (v *View) isFree(i int) bool { return v.until[i] == vacant && v.slots[i].search == nil }
 

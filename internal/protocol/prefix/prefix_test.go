@@ -90,7 +90,7 @@ func TestGrouping(t *testing.T) {
 		{Rules{Bits6: 64}, "[fd00:0:0:1::1]:1", "[fd00:0:0:1::2]:1", true},
 		{Rules{Bits6: 64}, "[fd00:0:0:1::1]:1", "[fd00:0:0:2::1]:1", false},
 		{Rules{Bits6: 128}, "[fd00::1]:1", "[fd00::2]:1", false},
-		{Rules{AS: byAS}, "8.8.0.1:1", "9.9.0.1:1", true},
+		{Rules{AS: byAS}, "8.8.0.1:1", "9.9.0.1:1", false},
 		{Rules{AS: byAS}, "11.8.0.1:1", "11.9.0.1:1", false},
 	} {
 		a, b := c.rules.Of(parse(t, c.a)), c.rules.Of(parse(t, c.b))

@@ -37,7 +37,7 @@ func (n *Node) Census() Census {
 		status := c.Status(now)
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
-			Edition: n.policy.File.Edition, Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
+			Rank: n.policy.File.Rank(), Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
 			MapUnchosen: !n.config.Private && n.policy.ASMap == nil && n.config.ASMapSHA256 == "",
 		})
 	})

@@ -49,7 +49,7 @@ type Holding uint8
 const (
 	// NoFile: its file names no publishers, or its release knows of none.
 	NoFile Holding = iota
-	// HoldsFile: it has named an edition, for which there is only its word.
+	// HoldsFile: it has named a rank, for which there is only its word.
 	HoldsFile
 	// Silent: it has another edition than the node, and did not say which.
 	Silent
@@ -60,7 +60,7 @@ const (
 type Reading struct {
 	Host    prefix.Host
 	Holding Holding
-	Edition wire.Edition
+	Rank    wire.Rank
 }
 
 // Config says what a Spreader starts with.
@@ -153,7 +153,7 @@ func (s *Spreader) Drawn(r *exchange.Reply) {
 	case r.Flags&wire.HasFile == 0:
 		s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: NoFile})
 	case r.Flags&wire.SameFile != 0:
-		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.rank.Edition})
+		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.rank})
 	default:
 		s.compare(peer)
 	}
@@ -178,7 +178,7 @@ func (s *Spreader) compare(peer exchange.Contact) {
 			s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
 			return
 		}
-		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank.Edition})
+		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank})
 		if s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
 			s.catchUp(peer, piece)
 		}

@@ -250,7 +250,7 @@ func TestReadingsFollowTheDraws(t *testing.T) {
 		}
 	}
 	want := []Reading{
-		{same.host, HoldsFile, same.rank.Edition}, {older.host, HoldsFile, older.rank.Edition}, {loud, HoldsFile, highest.Edition},
+		{same.host, HoldsFile, same.rank}, {older.host, HoldsFile, older.rank}, {loud, HoldsFile, wire.Rank{Rotation: wire.UnknownRotation, Edition: highest.Edition}},
 		{Host: bare.host, Holding: NoFile}, {Host: silent, Holding: Silent},
 	}
 	const draws = 4000

@@ -46,7 +46,7 @@ func (r *Report) advise(node *Subject, verdict floor.Verdict) string {
 		return waitForDraws
 	case verdict.Action == floor.Keep && len(r.Files) > 0 && own.Share+own.ShareError < spreadShare:
 		return fmt.Sprintf("The floor is right, but only %.0f%% of the prefixes say that they have serial %d: if it is over two minutes old, ask volunteers to upgrade and to install it.",
-			100*own.Share, node.Edition.Serial)
+			100*own.Share, node.Rank.Serial)
 	case verdict.Action == floor.Keep && node.Required > node.Floor && floor.Judge(node.Required, r.LivePrefixes, r.LivePrefixes).TooHigh:
 		return fmt.Sprintf("The floor is right, but for its usual size this node requires %d of the %d live prefixes, so a small loss would halt it: that fades within a day, or confirm the floor with peersample network update if nodes in other places count the same.",
 			node.Required, r.LivePrefixes)

@@ -81,7 +81,7 @@ func (w *ideal) join(hosts []prefix.Host) {
 }
 
 func (w *ideal) report() Report {
-	return w.Snapshot(w.now, &Subject{Status: w.status, Edition: ownEdition}).Report()
+	return w.Snapshot(w.now, &Subject{Status: w.status, Rank: ownRank}).Report()
 }
 
 // cloud holds the addresses from 11.0.0.0 to 22.255.255.255: 15% of what scattered returns.

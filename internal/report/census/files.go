@@ -52,16 +52,16 @@ type FileShare struct {
 type claim struct {
 	at      core.Instant
 	holding spread.Holding
-	edition wire.Edition
+	rank    wire.Rank
 }
 
 // Read is for spread.Config.
 func (r *Recorder) Read(now core.Instant, reading spread.Reading) {
-	r.claims.Add(claim{now, reading.Holding, reading.Edition})
+	r.claims.Add(claim{now, reading.Holding, reading.Rank})
 }
 
 // fileShares sums up the claims from a time on, the largest share first.
-func fileShares(claims []claim, start core.Instant, own wire.Edition) []FileShare {
+func fileShares(claims []claim, start core.Instant, own wire.Rank) []FileShare {
 	counts, total := map[FileShare]int{}, 0
 	for _, c := range claims {
 		if c.at >= start {
@@ -90,21 +90,21 @@ func fileShares(claims []claim, start core.Instant, own wire.Edition) []FileShar
 	return list
 }
 
-func (c *claim) describe(own wire.Edition) FileShare {
+func (c *claim) describe(own wire.Rank) FileShare {
 	if c.holding == spread.NoFile {
 		return FileShare{Kind: None}
 	}
 	if c.holding == spread.Silent {
 		return FileShare{Kind: Silent}
 	}
-	f := FileShare{Kind: Older, Serial: c.edition.Serial, Digest: hex.EncodeToString(c.edition.Digest[:])}
+	f := FileShare{Kind: Older, Serial: c.rank.Serial, Digest: hex.EncodeToString(c.rank.Digest[:])}
 	if strings.TrimLeft(f.Digest, "0") == unsigned {
 		f.Digest = ""
 	}
 	switch {
-	case c.edition == own:
+	case c.rank.Edition == own.Edition:
 		f.Kind = Own
-	case c.edition.After(own):
+	case c.rank.After(own):
 		f.Kind = Newer
 	}
 	return f

@@ -9,14 +9,14 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-var ownEdition = edition(7)
+var ownRank = rank(1, 7)
 
-func edition(serial uint32) wire.Edition {
-	return wire.Edition{Serial: serial, Digest: [16]byte{0xab}}
+func rank(rotation int, serial uint32) wire.Rank {
+	return wire.Rank{Rotation: rotation, Edition: wire.Edition{Serial: serial, Digest: [16]byte{0xab}}}
 }
 
 func holds(serial uint32) spread.Reading {
-	return spread.Reading{Holding: spread.HoldsFile, Edition: edition(serial)}
+	return spread.Reading{Holding: spread.HoldsFile, Rank: rank(1, serial)}
 }
 
 // hear runs for a time, with five claims a second. The function is told which tenth of the network makes each.
@@ -71,6 +71,14 @@ func TestATenthOfLiarsMoveAShareByATenthAndNotTheAdvice(t *testing.T) {
 		}
 		if math.Abs(r.largestFile(Own).Share-0.9) > 0.01 || len(r.Files) > maxFiles+1 || math.Abs(sum-1) > 1e-9 || r.Advice != "There is nothing to publish, since the floor of 800 suits 1000 live prefixes." {
 			t.Errorf("%s: %s %+v", name, r.Advice, r.Files)
+		}
+	}
+}
+
+func TestAChangeOfKeysIsNewerWhateverItsSerial(t *testing.T) {
+	for theirs, want := range map[wire.Rank]string{rank(2, 2): Newer, rank(0, 1000): Older, rank(wire.UnknownRotation, 8): Newer, rank(wire.UnknownRotation, 7): Own} {
+		if got := (&claim{holding: spread.HoldsFile, rank: theirs}).describe(ownRank).Kind; got != want {
+			t.Errorf("%v is %s, not %s", theirs, got, want)
 		}
 	}
 }

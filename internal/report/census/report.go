@@ -87,8 +87,8 @@ type Subject struct {
 	core.Status
 	Network, ID string
 	Time        time.Time
-	// Edition is that of its network's file.
-	Edition wire.Edition
+	// Rank is that of its network's file.
+	Rank wire.Rank
 	// Published is the floor of that file, or zero if it has no publishers.
 	Published int
 	// MapUnchosen says that the network is public, and that the node neither has an AS map nor is told to have none.
@@ -136,7 +136,7 @@ func (s *Snapshot) Report() Report {
 	if s.lookup != nil {
 		r.TopAS = r.ByAS(s.lookup)
 	}
-	r.Files = fileShares(s.claims, max(s.now-ClaimWindow, p.start), node.Edition)
+	r.Files = fileShares(s.claims, max(s.now-ClaimWindow, p.start), node.Rank)
 
 	verdict := r.Verdict()
 	r.SuggestedMinPrefixes = verdict.Suggested

@@ -19,6 +19,11 @@ const (
 	readableByAll = 0o644
 )
 
+// riskyCount is the only number of publishers at which a second key adds a risk and no spare.
+const riskyCount = 2
+
+var errRiskyCount = errors.New("of two publishers both must sign a change of keys, so neither key could be replaced if it were lost: add a third")
+
 func newKeygen() *cobra.Command {
 	return &cobra.Command{
 		Use:     "keygen KEYFILE",

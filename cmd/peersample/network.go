@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/policy/netfile"
@@ -69,6 +71,10 @@ func (r *release) finish(ctx context.Context, cmd *cobra.Command, c *client.Clie
 	f, err := netfile.Parse(draft)
 	if err != nil {
 		return err
+	}
+	if f.Rotation == 0 && !r.force {
+		return suggestForce(fmt.Errorf("%w: the network's keys have no rotation yet, so an old draft could bring a replaced one back: "+
+			"first run peersample network rotate, with over half of the keys", peersample.ErrFileDoubtful))
 	}
 	lacking := inForce.Approve(f)
 	if lacking == nil {

@@ -41,6 +41,9 @@ func newNetworkInit() *cobra.Command {
 		if _, err := os.Lstat(path); err == nil {
 			return fmt.Errorf("%s: %w", path, os.ErrExist)
 		}
+		if len(*publishers) == riskyCount {
+			return errRiskyCount
+		}
 		text, err := firstSettings(args[0], args[1:])
 		if err != nil {
 			return err

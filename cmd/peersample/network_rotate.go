@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
@@ -48,7 +49,7 @@ func newNetworkRotate() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		draft, err := change.draft(inForce, values)
+		draft, err := change.draft(inForce, values, r.force)
 		if err != nil {
 			return err
 		}
@@ -56,7 +57,7 @@ func newNetworkRotate() *cobra.Command {
 	})
 }
 
-func (r *rotation) draft(inForce *netfile.File, values map[string]any) (_ []byte, err error) {
+func (r *rotation) draft(inForce *netfile.File, values map[string]any, force bool) (_ []byte, err error) {
 	base := inForce
 	if r.from != "" {
 		if base, err = readNetworkFile(r.from); err != nil {
@@ -66,6 +67,9 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any) (_ []byte
 	keys, err := r.keys(inForce)
 	if err != nil {
 		return nil, err
+	}
+	if len(keys.Publishers) == riskyCount && !force {
+		return nil, suggestForce(fmt.Errorf("%w: %w", peersample.ErrFileDoubtful, errRiskyCount))
 	}
 	proposal, err := proposalKey()
 	if err != nil {

@@ -70,8 +70,9 @@ func TestAnAbandonedDraftPreventsNoChange(t *testing.T) {
 	at(1, "peersample publish --force $mail/first.signed").expect(t, exitFailed, "proposal.key is not here")
 	at(1, "peersample check --state . --network-file $mail/first.signed").expect(t, exitFailed, "draft of a change")
 
-	at(2, "peersample network rotate --key $key --remove $mail/alice.pub > $mail/second").expect(t, 0)
+	at(2, "peersample network rotate --key $key --remove $mail/alice.pub --add dave.key > $mail/second").expect(t, 0)
 	at(1, "peersample sign --key $key $mail/second").expect(t, exitFailed, "would split the network", "--abandon")
+	at(1, "ln -s $key link; peersample sign --key link $mail/second").expect(t, exitFailed, "would split the network")
 	at(1, "peersample sign --abandon --key $key $mail/second > $mail/second.signed").expect(t, 0)
 	at(2, "peersample publish --force $mail/second.signed").expect(t, 0, "is in force")
 

@@ -35,6 +35,7 @@ func TestInitRefusesMistakesAndLeavesNothingBehind(t *testing.T) {
 		"asmap=none":                               "give min-prefixes",
 		"min-prefixes=600":                         "asmap=none",
 		"min-prefixes=600 asmap=missing.map":       "missing.map",
+		"--publishers a.key,b.key":                 "add a third",
 		"min-prefixes=6 asmap=none":                "acts as 8",
 		"min-prefixes=600 asmap=none family=ipv5":  "ipv5",
 		"min-prefixes=600 asmap=none seeds=a:port": "seed",
@@ -77,6 +78,18 @@ func TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood(t *testing.T) {
 	d.awaitSerial(2, d.nodes...)
 	d.shell("peersample network set --key timer.key").expect(t, exitFailed, "signed by 0")
 	d.shell("peersample network set --key timer2.key; peersample network show").expect(t, 0, "Serial 3 is in force", "rotation = 3", "votes = false")
+}
+
+func TestANetworkOfAnEarlierReleaseIsLedToAFirstRotationThatSurvivesALostKey(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice", "bob")
+	d.grow(10, "--network-file", d.file(1, 8, "alice", "bob"))
+	d.awaitServing()
+	const keys = " --key alice.key --key bob.key"
+	d.shell("peersample network set"+keys).expect(t, exitFailed, "first run peersample network rotate")
+	d.shell("peersample network set --force"+keys).expect(t, 0, "Serial 2 is in force")
+	d.shell("peersample network rotate"+keys).expect(t, exitFailed, "add a third")
+	d.shell("peersample network rotate --add carol.key"+keys+"; peersample network set"+keys).expect(t, 0, "Serial 4 is in force")
 }
 
 func TestNoStepOfTheRunbookTakesOverFourCommandsOrEditsAFile(t *testing.T) {

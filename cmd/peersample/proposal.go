@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -60,12 +62,16 @@ func signWith(text []byte, keyFile string) ([]byte, error) {
 
 // pledge records beside a key for which proposal it signs at a rotation, and refuses a second one.
 func (s *signer) pledge(draft *netfile.File, keyFile string) error {
+	keyFile, err := filepath.EvalSymlinks(keyFile)
+	if err != nil {
+		return fmt.Errorf("a change of keys needs a key in a file, beside which it is recorded: %w", err)
+	}
 	path := fmt.Sprintf("%s.rotation-%d", keyFile, draft.Rotation)
 	pledged, err := readText(path)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		return writeNew(path, draft.Proposal, ownerOnly)
-	case err != nil || string(pledged) == draft.Proposal:
+	case err != nil || strings.TrimSpace(string(pledged)) == draft.Proposal:
 		return err
 	case s.abandon:
 		return errors.Join(os.Remove(path), writeNew(path, draft.Proposal, ownerOnly))

@@ -23,7 +23,7 @@ func runbook(t *testing.T, words string) string {
 
 // launch starts nodes from the file tessellate.signed, which all of its publishers must sign.
 func (d desk) launch(nodes, floor int, signers ...string) {
-	draft := d.file(1, floor, signers...)
+	draft := tempFile(d.t, "rotation = 1\n"+readFile(d.t, d.file(1, floor, signers...)))
 	signed := filepath.Join(d.dir, "tessellate.signed")
 	writeFile(d.t, signed, readFile(d.t, d.sign(draft, signers...)))
 	d.grow(nodes, "--network-file", signed)

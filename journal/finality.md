@@ -64,6 +64,7 @@ The design is 54010dec. Real processes ran at about efb351b2, on four cores of a
 | Every order of events on the rule itself (`-rounds 3`) | No fork in 851,763 states of seven signers, two lying, in three rounds, nor in 427,427 of four, one and four. Each of four weaker rules forks |
 | 14 scenarios, 7 tactics, 12 seeds (`-seeds 12`) | No fork in 1,176 runs and 19,105 blocks |
 | Their slowest recovery, by tactic | Two-faced 48 s, silent 58, hiding 65, withholding 69, balancing 73, scattering 93, hasty 108. The first and the last followed a split of 30 minutes |
+| Two-faced liars alone, 50 seeds | No fork in 700 runs, and the same 48 s |
 | Controls, 12 seeds each | Three lying signers fork 6, and three old disks 12. If a streak could finalise, each of the three old forks' scenarios would fork 12 |
 | 50 real validators, two signers of which run twice | No fork in three runs. In the last, the median finality was 1.8 s (22 blocks, all within 2.0 s), and all had a new final block within 20 s of each fault |
 | The same, with three that run twice | It forked in the split, and the test said so |

@@ -66,7 +66,9 @@ func (t *trial) planFiles(binary string) error {
 	p.confirms = true
 	t.add(230, expect(3, 20), followers...)
 	t.add(230, tell(record.Event{Kind: record.Reset}), followers...)
-	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "ac"), ""), 15)
+	p.more = fmt.Sprintf("rotation = 1\nproposal = %q\n", p.public['p'])
+	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "acdp"), ""), 15)
+	p.more = "rotation = 1\n"
 	t.add(300, expect(4, 21), followers...)
 	t.add(300.2, publish(p.file(networkName, 4, 21, "cde", "de"), ""), 16)
 	t.add(325, publish(tempting, "signed by replaced keys"), 16)
@@ -83,6 +85,7 @@ type press struct {
 	binary string
 	trial  string // names its files, since trials share a directory
 	seeds  []string
+	more   string // lines that each file gets
 	// confirms says that each file confirms its floor.
 	confirms bool
 	public   map[rune]string
@@ -91,7 +94,7 @@ type press struct {
 
 func (t *trial) newPress(binary string) *press {
 	p := &press{binary: binary, trial: t.events[0].Reason, seeds: t.members[0].seeds, public: map[rune]string{}}
-	for _, key := range "abcdexy" {
+	for _, key := range "abcdepxy" {
 		p.public[key] = strings.TrimSpace(string(p.run("keygen", p.keyFile(key))))
 	}
 	return p
@@ -116,7 +119,7 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 	for _, key := range publishers {
 		keys = append(keys, p.public[key])
 	}
-	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n", fileText(network, p.seeds, floor), serial, asJSON(keys))
+	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n%s", fileText(network, p.seeds, floor), serial, asJSON(keys), p.more)
 	if p.confirms {
 		file = fmt.Appendf(file, "confirmed = %q\n", time.Now().Format(time.RFC3339))
 	}

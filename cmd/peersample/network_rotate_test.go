@@ -88,3 +88,10 @@ func TestACompleteChangeIsPublishedAndNeverRedrafted(t *testing.T) {
 	at(1, rotate+"--timer b.key").expect(t, exitFailed, "rotation-2.signed is complete")
 	at(1, "peersample publish rotation-2.signed; "+rotate+"--timer b.key").expect(t, 0, "Serial 3 is in force")
 }
+
+func TestAChangeThatACrashCutShortPreventsNoOther(t *testing.T) {
+	t.Parallel()
+	d := found(t, 1)
+	d.shell("touch rotation-2.signed; peersample network show rotation-2.signed").expect(t, exitFailed, "is empty")
+	d.shell("peersample network rotate --force --key alice.key --key bob.key").expect(t, 0, "is in force")
+}

@@ -94,6 +94,9 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 	if err != nil {
 		return nil, err
 	}
+	if info, err := os.Stat(saved); err == nil && info.Size() == 0 {
+		_ = os.Remove(saved) // a crash has left it; if it stays, writeNew fails
+	}
 	if err := writeNew(saved, string(signed), readableByAll); errors.Is(err, os.ErrExist) {
 		return nil, fmt.Errorf("%s is complete, and nodes may have it: publish that, and then make this change", saved)
 	} else if err != nil {

@@ -120,6 +120,9 @@ func publish(ctx context.Context, cmd *cobra.Command, c *client.Client, f *netfi
 
 func readNetworkFile(path string) (f *netfile.File, err error) {
 	text, err := readText(path)
+	if err == nil && len(text) == 0 {
+		err = errors.New("the file is empty") // as after a command that failed to print a draft
+	}
 	if err == nil {
 		f, err = netfile.Parse(text)
 	}

@@ -12,7 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/check"
@@ -294,7 +293,9 @@ func TestAttackersInAFifthOrMoreStopNodesByGoingSilent(t *testing.T) {
 			})
 		}
 	})
-	knownbug.Shows(t, "k20-loss-halts", stopped.Load() > 0, "nodes refuse or are slow to serve in %d of the four", stopped.Load())
+	if stopped.Load() == 0 {
+		t.Error("nodes served on, though up to half of the prefixes went silent")
+	}
 }
 
 // The usual size protects every node that has seen the whole network, and those warn the rest.

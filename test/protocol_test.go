@@ -205,7 +205,7 @@ func TestProtocolSizes(t *testing.T) {
 		fmt.Sprintf("| network (%d) |", header-1-binary.Size(p.Kind)-flags-cookie),
 		fmt.Sprintf("| flags (%d) |", flags),
 		fmt.Sprintf("| cookie (%d) |", cookie),
-		row(wire.Ping, "Ping", nonce+", padding"),
+		row(wire.Ping, "Ping", fmt.Sprintf("%s, target host (%d)", nonce, host)),
 		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
 		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), token (%d), padding", nonce, host, len(p.Token))),
 		row(wire.Answer, "Answer", fmt.Sprintf("%s, observed host (%d), key (%d), signature (%d), %s, length (%d), service key, path", nonce, host, len(p.Key), len(p.Signature), service, length)),

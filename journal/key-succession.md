@@ -15,7 +15,7 @@ A file did not say which list of keys it followed, so a node guessed that from t
 | Each file names the hash of the last change | The prototype. But nodes that earlier releases had left with different lists could never meet again, nor could rivals. |
 | **Each list has a number, and list N+1 is signed by list N and by itself** | Chosen. It is TUF's rule for a root, which has no hash either. A change that most of two lists sign reaches both. |
 
-`go test ./internal/policy/netfile -run NoNodeObeys -v -histories 1000` offers a late node old drafts, abandoned changes and thieves' files, from peers and publishers and among restarts. Then it meets one peer. 73 of the 1,000 first took a thief's change. The other 927 all ended with the peer's file, 218 of them after holding a stray one.
+`go test ./internal/policy/netfile -run NoNodeObeys -v -histories 1000` offers a late node old drafts, abandoned changes and thieves' files, from peers and publishers and among restarts. Then it meets one peer. 98 of the 1,000 first took a thief's change. The other 902 all ended with the peer's file, 167 of them after holding a stray one.
 
 Three things stay for earlier releases:
 
@@ -66,4 +66,50 @@ The delay under repeats still grows with the flood, which must reach every node.
 
 ## What is left
 
-A thief of most of a list [captures a node that missed the change](bugs/k29-late-node-captured.md). A network that never makes a numbered change is less guarded against old drafts than under dc743fb, unless its last change has `publishers-at`.
+A thief of most of a list [captures a node that missed the change](bugs/k29-late-node-captured.md). A network that never makes a numbered change can still take the old drafts that dc743fb took.
+
+## A second reading
+
+### Before the first rotation
+
+dc743fb's package and this one were given the same 3,000 random histories of unnumbered files, with the same disks. That was a throwaway program, since it needs both releases' code.
+
+| This release has in force what dc743fb refuses | As written | Now |
+|---|---|---|
+| Of 15,000 files from peers | 790 | 0 |
+| After 3,000 new local files | 364 | 0 |
+
+It refuses 186 of the 15,000 that dc743fb takes, since it has none of that release's exceptions. The first rotation settles those.
+
+| Rule | Outcome |
+|---|---|
+| Follow unnumbered changes only on the way to a numbered one | Not built. A stolen key that was replaced by the old runbook would stay in force at upgraded nodes. |
+| Demand `publishers-at` of every change | Not built. Newcomers to a network that b4fec10 signed would obey its first keys. |
+| On the way to a numbered change, follow any unnumbered one | Not built. An old draft and a thief's rotation would capture a node that had seen the change. |
+| **Refuse what undoes a change that the chain holds, and have `set` and `update` demand the first rotation** | Chosen. It is dc743fb's main rule. |
+
+The lenient rule for the disk also kept an old draft, or a rival, when the right change was installed. And it believed any rotation that one stolen key had put on an old node's disk.
+
+### The first rotation did not reach everyone
+
+- **The advised upgrade could strand newcomers.** A first rotation with the same publishers is not kept by dc743fb. So only nodes that were upgraded in time could give it, and that may be one. A node now accepts a gap in the numbers, with the same signatures, and later settings of its own publishers stand in for the change. A thief of most keys can thus leap to 254, but could lock everyone out anyway. In the random histories 98 late nodes took a thief's change instead of 73, since the thief need no longer hand them the honest changes first.
+- **The way past a refused change needed a second token** of the budget for transfers. A node that keeps refusing has none to spare, and the test had let it draw only once. Each transfer now picks its way at random.
+- **A node whose old draft had a higher serial than an unnumbered change** was never given that change. It now goes back for it. This is the idea that [failed before](bugs/unseen-change-old-draft.md#what-did-not-work), because an abandoned change could be replayed. Now the way must end at a rotation.
+
+### Other trials
+
+| Trial | Outcome |
+|---|---|
+| 100 rotations, with 10% loss each way | Nothing in 3 minutes, since one lost request wasted all. After the first good file requests now have four tries: 144 s. With skipping, which that test's one key allows, 30 s. |
+| Signatures stripped, and passed through ten daemons of dc743fb, of which eight were then upgraded | They kept the change, and one was asked and refused the replaced key. A new node waited for a whole copy. All 12 took the next file. |
+| `publish` of a draft, killed at its write, sync and unlink | The first left an empty file that blocked every change from that folder. Mended. |
+| A key used through a link | Its record was missed. Mended. A copy without its record remains [a limit](../docs/threat-model.md#publishers). |
+| Two publishers | They can't replace a lost key. `init` refuses them, and `rotate` doubts them. |
+| A leap to the last serial, on 12 daemons | All take it, and one `rotate` brings all to serial 2. The rule against leaps stays deleted. |
+| Byte order marks and CRLF in keys and drafts | They work. |
+
+The census also called a change of keys older if its serial was lower, and the audit's trial of signed files still edited a list by hand.
+
+### The changed tests
+
+Four cases had been deleted though they still apply, and are back: a draft after a change without `publishers-at`, a draft on the disk, a change that ties with an everyday file, and the cure of any history by one file. The rest showed exceptions and shell functions that are gone, or need `--force` or a rotation to set up the same case. Old unnumbered rivals no longer settle by themselves, only by the first rotation.

@@ -32,8 +32,8 @@ But anyone can replay a change that was signed and then given up. Without the wa
 
 ## The redesign
 
-An old draft has a lower rotation than the change, which outranks its serial. A change that was signed and given up can't be replayed, since it lacks its proposal's signature.
+An old draft has a lower rotation than the change, which outranks its serial. A change that was signed and given up can't be replayed, since it lacks its proposal's signature. A node that a draft has carried past an unnumbered change goes back for that change, but only on the way to a numbered one. `network set` and `update` demand the first rotation.
 
 ## Tests
 
-`TestNoNodeObeysAReplacedKeyOnceItHasMetAPeerThatKnowsBetter` and `TestAChangeOutranksEverySerial`.
+`TestNoNodeObeysAReplacedKeyOnceItHasMetAPeerThatKnowsBetter`, `TestAChangeOutranksEverySerial` and `TestTheFirstNumberedChangeReachesANodeThatAnOldDraftHasCarriedPastAnEarlierOne`.

@@ -28,8 +28,8 @@ A first fix asked less, and [let an older draft in](older-draft-passes-publisher
 
 ## The redesign
 
-The first numbered change reaches every node of whose list most keys have signed it, whichever unnumbered files that node took or refused. After it no earlier release can change keys.
+The first numbered change reaches every node of whose list most keys have signed it, whichever unnumbered files that node took or refused. `publish` doubts it unless most keys have signed of each list at which a new node would stop. After it no earlier release can change keys.
 
 ## Tests
 
-`TestTheFirstRotationUnitesNodesWhateverUnnumberedFilesTheyTook` and `TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne`.
+`TestTheFirstRotationUnitesNodesWhateverUnnumberedFilesTheyTook`, `TestTheFirstRotationIsDoubtedIfANewcomerCouldNotReachIt` and `TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne`.

@@ -8,7 +8,6 @@ import (
 	"iter"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/process"
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -37,6 +36,8 @@ var (
 	ErrDeclined = poll.ErrDeclined
 	// ErrBadReply: only replies with a wrong signature came.
 	ErrBadReply = poll.ErrBadReply
+	// ErrNotAwaited: the poll's quorum was reached, or out of reach, before the vote came.
+	ErrNotAwaited = poll.ErrNotAwaited
 )
 
 // ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
@@ -46,10 +47,14 @@ var (
 // The rest may together give up as many.
 var ErrTooManyPolls = poll.ErrBusy
 
-// PollCounters count the node's own polls (Polls, Votes, MissingVotes, RepeatedQueries,
+// PollCounters count the node's own polls (Polls, Votes, MissingVotes, UnawaitedVotes, RepeatedQueries,
 // BadReplies), others' queries (Replies, ShedQueries, UnprovenQueries), and the packets of
 // both (Dropped, ReceivedBytes, SentBytes).
 type PollCounters = poll.Counters
+
+// PollDurations is a histogram of how long the node's polls were open: their Count, their Sum,
+// and from Buckets() how many took at most so many seconds.
+type PollDurations = poll.Durations
 
 // Voter is what a consensus protocol needs. A *Node is one, and so are its Clients and the client of a daemon.
 type Voter interface {
@@ -74,6 +79,9 @@ type PollRequest struct {
 	Query []byte
 	// Timeout is how long to wait for replies. The default is DefaultPollTimeout.
 	Timeout time.Duration
+	// Quorum, unless zero, ends the poll as soon as so many votes have equal replies, or no longer can. It must be over
+	// half of Count, so ending early never changes whether it is met. A peer that the round repeats counts in each of its places.
+	Quorum int
 }
 
 // Validate reports why no node would serve the request.
@@ -81,7 +89,14 @@ func (r PollRequest) Validate() error {
 	if r.Timeout != 0 && (r.Timeout < MinPollTimeout || r.Timeout > MaxPollTimeout) {
 		return fmt.Errorf("%w: timeout is %v, and must be from %v to %v", ErrInvalidRequest, r.Timeout, MinPollTimeout, MaxPollTimeout)
 	}
-	return cmp.Or(checkPollSize("query", r.Query), r.Request.Validate())
+	return cmp.Or(checkPollSize("query", r.Query), r.Request.Validate(), r.checkQuorum())
+}
+
+func (r PollRequest) checkQuorum() error {
+	if least := r.Count/2 + 1; r.Quorum != 0 && (r.Quorum < least || r.Quorum > r.Count) {
+		return fmt.Errorf("%w: quorum is %d, and must be from %d to %d, which is over half of the count", ErrInvalidRequest, r.Quorum, least, r.Count)
+	}
+	return nil
 }
 
 func checkPollSize(what string, data []byte) error {
@@ -96,14 +111,16 @@ type Vote struct {
 	Peer Peer
 	// Reply is what the peer has signed for this very query, unless Err is set.
 	Reply []byte
-	// Err is ErrNoReply, ErrDeclined or ErrBadReply if the vote is missing.
+	// Err is ErrNoReply, ErrDeclined, ErrBadReply or ErrNotAwaited if the vote is missing.
 	Err error
 }
 
 // PollResult is the answer to a PollRequest.
 type PollResult struct {
-	// Query is what was asked.
-	Query []byte
+	// Query and Quorum are those of the request. With a quorum, the replies are the
+	// quickest and no fair sample: only what Agreed returns is the same as if the poll had waited.
+	Query  []byte
+	Quorum int
 	// Votes has one for each peer of the round, in its order, missing votes included.
 	// A peer that the round repeats is asked once, and its vote stands in each of its places.
 	Votes []Vote
@@ -114,8 +131,34 @@ type PollResult struct {
 	Partial  bool
 }
 
-// Poll draws a round and puts the query to its peers. It returns as soon as all have
-// replied, or at the timeout. It is refused when Sample would be, and with ErrExpired if the process
+// Agreed returns the reply that has reached the poll's quorum, if one has.
+func (r PollResult) Agreed() (reply []byte, ok bool) {
+	if r.Quorum == 0 {
+		return nil, false
+	}
+	var tally poll.Tally
+	for i := range r.Votes {
+		if vote := &r.Votes[i]; vote.Err == nil {
+			tally.Add(vote.Reply, 1)
+		}
+	}
+	if tally.Votes < r.Quorum {
+		return nil, false
+	}
+	return tally.Leader, true
+}
+
+// Round returns the round that was asked.
+func (r PollResult) Round() Round {
+	peers := make([]Peer, len(r.Votes))
+	for i := range r.Votes {
+		peers[i] = r.Votes[i].Peer
+	}
+	return Round{Peers: peers, Distinct: r.Distinct, TooSoon: r.TooSoon, Reach: r.Reach, Partial: r.Partial}
+}
+
+// Poll draws a round and puts the query to its peers. It returns as soon as all have replied or
+// the request's Quorum is decided, or at the timeout. It is refused when Sample would be, and with ErrExpired if the process
 // stands still until a second after the timeout. Its rounds are independent of each other, whatever Sample and Polls
 // are asked. All its callers count as one user of the node: give any other a [Client].
 // To limit the wait, set the request's Timeout: a call that ctx ends gives no votes, and costs the node more draws.
@@ -128,30 +171,7 @@ func (n *Node) Poll(ctx context.Context, request PollRequest) (PollResult, error
 
 // Poll is [Node.Poll] for this client.
 func (c *Client) Poll(ctx context.Context, request PollRequest) (PollResult, error) {
-	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
-		return PollResult{}, err
-	}
-	n, changed := c.node, clock.NewSignal()
-	staleAt := n.driver.Now() + cmp.Or(request.Timeout, DefaultPollTimeout) + staleAfter
-	p, err := c.startPoll(ctx, c.caller(&c.polls), request, false, changed)
-	if err != nil {
-		return PollResult{}, err
-	}
-	select {
-	case <-changed:
-		p.collect(nil)
-		if n.driver.Now() > staleAt || p.result.Expired(n.config.WallClock()) {
-			err = ErrExpired
-		}
-	case <-ctx.Done():
-		err = ctx.Err()
-	case <-n.driver.Done():
-		err = ErrClosed
-	}
-	if p.end(err == nil); err != nil {
-		return PollResult{}, err
-	}
-	return p.result, nil
+	return c.pollNow(ctx, request, nil)
 }
 
 // openPoll is a poll with as much of its result as has been collected.
@@ -161,21 +181,17 @@ type openPoll struct {
 	done    bool
 }
 
-// startPoll signals on changed when the poll is done and, if it is eager, at each vote.
-func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollRequest, eager bool, changed clock.Signal) (*openPoll, error) {
-	asked := poll.Request{
-		Query:   bytes.Clone(request.Query),
-		Timeout: cmp.Or(request.Timeout, DefaultPollTimeout),
-		Owner:   poll.Owner{Process: process.Name(ctx), Client: c},
-		Eager:   eager,
-		Changed: changed.Raise,
-	}
+// startPoll completes asked, which says how the caller is to hear of the poll.
+func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollRequest, asked poll.Request) (*openPoll, error) {
+	asked.Query, asked.Quorum = bytes.Clone(request.Query), request.Quorum
+	asked.Timeout = cmp.Or(request.Timeout, DefaultPollTimeout)
+	asked.Owner = poll.Owner{Process: process.Name(ctx), Client: c}
 	n, p := c.node, new(openPoll)
 	wall := n.config.WallClock()
 	var err error
 	p.running, err = n.driver.StartPoll(request.by(user), asked, func(dealt core.Round, now core.Instant) {
 		p.result = PollResult{
-			Query: asked.Query, Votes: make([]Vote, len(dealt.Peers)),
+			Query: asked.Query, Quorum: asked.Quorum, Votes: make([]Vote, len(dealt.Peers)),
 			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial,
 		}
 		for i, peer := range dealt.Peers {

@@ -32,5 +32,5 @@ func (r PollResult) Expired(now time.Time) bool {
 
 // Expired reports whether any peer of the event has.
 func (e PollEvent) Expired(now time.Time) bool {
-	return e.PollResult.Expired(now) || e.Arrived != nil && e.Arrived.Peer.Expired(now)
+	return e.PollResult.Expired(now) || e.Arrived != nil && e.Arrived.Peer.Expired(now) || e.Asked != nil && e.Asked.Expired(now)
 }

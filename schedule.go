@@ -32,15 +32,18 @@ func (s PollSchedule) Validate() error {
 	return cmp.Or(s.PollRequest.Validate(), StreamRequest{Request: s.Request, Interval: s.Interval}.Validate())
 }
 
-// PollEvent is the result of a scheduled poll, the reason for none, or a vote that has just arrived.
+// PollEvent is the result of a poll, the reason for none, its round, or a vote that has just arrived.
+// Number and Refusal are only for schedules.
 type PollEvent struct {
 	// Number counts intervals from 1. A gap means that the reader was too slow, or the node stood still for long.
 	Number uint64
-	// PollResult is empty if Refusal or Arrived is set.
+	// PollResult is empty if Refusal, Asked or Arrived is set.
 	PollResult
 	// Refusal is the error that Poll would have returned. The schedule goes on.
 	Refusal error
-	// Arrived is set only with PollSchedule.EachVote. The poll's result follows, and has this vote again.
+	// Asked is set only in the first event of Votes.
+	Asked *Round
+	// Arrived is set only by Votes, and with PollSchedule.EachVote. The poll's result follows, and has this vote again.
 	// The quickest votes come first, so only the result is a fair sample. A reader that is far behind
 	// gets it without the last single votes, or ErrExpired as the Refusal if it is too late for that too.
 	Arrived *Vote
@@ -159,11 +162,8 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		if held && !s.behind() {
 			continue // what held the next poll back has just gone stale
 		}
-		select {
-		case <-s.changed:
-		case <-ctx.Done():
-		case <-s.node.driver.Done():
-			return PollEvent{}, ErrClosed
+		if err := s.node.awaitChange(ctx, s.changed); err != nil {
+			return PollEvent{}, err
 		}
 	}
 	return PollEvent{}, ctx.Err()
@@ -213,7 +213,7 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	p := &scheduledPoll{number: number, refusal: request.Validate(), staleAt: s.node.driver.Now() + request.Timeout + staleAfter}
 	if p.refusal == nil {
 		request.Missed = s.dropped.Take()
-		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, s.schedule.EachVote, s.changed)
+		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
 	}
 	return p
 }

@@ -80,6 +80,8 @@ type Status struct {
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string   `json:"diskError"`
 	Counters  Counters `json:"counters"`
+	// PollDurations says how long the node's polls have taken.
+	PollDurations PollDurations `json:"-"`
 }
 
 // Families is a set of address families.
@@ -174,11 +176,12 @@ func (n *Node) Status() Status {
 	var file NetworkFileStatus
 	var lastStep core.Instant
 	var polling PollCounters
+	var durations PollDurations
 	var unnamed uint64
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
 		c, file, lastStep = n.facts(machine, now), n.fileStatus(), n.driver.LastStep()
 		polling, _ = n.driver.PollStatus()
-		unnamed = n.driver.UnnamedSamples()
+		durations, unnamed = n.driver.PollDurations(), n.driver.UnnamedSamples()
 	})
 	verdict, standing := c.JudgeFloor(), c.Standing
 	s := Status{
@@ -215,6 +218,7 @@ func (n *Node) Status() Status {
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
 		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), unnamed, polling},
+		PollDurations:      durations,
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated

@@ -59,6 +59,7 @@ type Client struct {
 	setReply                  func(context.Context, *pb.SetReplyRequest) (*pb.SetReplyResponse, error)
 	takeQueries               func(context.Context, *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error)
 	streamRounds, streamPolls *pipes
+	streamVotes               *pipes
 	openPolls                 atomic.Int32
 	// These count the rounds and the results that no caller has had, until the next call reports them.
 	lostRounds, lostResults missed.Rounds

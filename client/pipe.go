@@ -71,7 +71,7 @@ func piped[Request, Reply any](p *pipes, overHTTP func(context.Context, Request)
 			return nil, broken(ctx, nil)
 		}
 		reply := new(Reply)
-		err := p.call(ctx, request, reply)
+		err := p.exchange(ctx, request, func(end *pipeEnd) (bool, error) { return false, end.receive(reply) })
 		if errors.Is(err, errNoPipes) {
 			return overHTTP(ctx, request)
 		}
@@ -79,13 +79,13 @@ func piped[Request, Reply any](p *pipes, overHTTP func(context.Context, Request)
 	}
 }
 
-// call sends a request again if its kept pipe turns out to be closed, as after a restart
-// of the daemon. Every method is safe to repeat.
-func (p *pipes) call(ctx context.Context, request, reply any) error {
+// exchange sends a request, and has receive read each reply. It sends the request again if its kept
+// pipe turns out to be closed, as after a restart of the daemon. Every method is safe to repeat.
+func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd) (more bool, _ error)) error {
 	for ctx.Err() == nil {
 		end := p.take()
-		kept := end != nil
-		if !kept {
+		doubtful := end != nil
+		if !doubtful {
 			var err error
 			if end, err = p.open(ctx, ""); err != nil {
 				return err
@@ -93,8 +93,10 @@ func (p *pipes) call(ctx context.Context, request, reply any) error {
 		}
 		stop := context.AfterFunc(ctx, end.hangUp)
 		err := end.send(request)
-		if err == nil {
-			err = end.receive(reply)
+		for more := true; more && err == nil; {
+			if more, err = receive(end); more || errors.Is(err, errStopped) {
+				doubtful = false
+			}
 		}
 		answered := err == nil || connect.IsWireError(err)
 		if stop() && answered {
@@ -105,7 +107,7 @@ func (p *pipes) call(ctx context.Context, request, reply any) error {
 		if answered {
 			return err
 		}
-		if !kept {
+		if !doubtful {
 			return broken(ctx, err)
 		}
 	}
@@ -135,19 +137,7 @@ func streamOnce[Request, Reply any](
 	defer cancel()
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
 	if errors.Is(err, errNoPipes) {
-		stream, err := overHTTP(ctx, request)
-		if err != nil {
-			return err
-		}
-		// Close reads the stream to its end, which only cancel brings about.
-		defer stream.Close()
-		defer cancel()
-		for stream.Receive() {
-			if !use(stream.Msg()) {
-				return nil
-			}
-		}
-		return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
+		return streamOverHTTP(ctx, overHTTP, request, use)
 	}
 	if err != nil {
 		return err
@@ -171,6 +161,28 @@ func streamOnce[Request, Reply any](
 		return err
 	}
 	return broken(ctx, err)
+}
+
+// streamOverHTTP is streamed for a daemon that has no pipe for the method.
+func streamOverHTTP[Request, Reply any](
+	ctx context.Context, method func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
+	request Request, use func(*Reply) bool,
+) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := method(ctx, request)
+	if err != nil {
+		return err
+	}
+	// Close reads the stream to its end, which only cancel brings about.
+	defer stream.Close()
+	defer cancel()
+	for stream.Receive() {
+		if !use(stream.Msg()) {
+			return nil
+		}
+	}
+	return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 }
 
 // measure returns the round trip to the daemon, or zero. A stream's own pipe can't tell: replies wait there for the reader.

@@ -29,33 +29,62 @@ func staleAt(request peersample.PollRequest, started time.Duration) time.Duratio
 // arrives over a second after the timeout or a peer has expired, and with peersample.ErrTooManyPolls
 // while 256 calls are under way.
 func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peersample.PollResult, error) {
-	if err := request.Validate(); err != nil {
+	p, err := c.openPoll(ctx, request)
+	if err != nil {
 		return peersample.PollResult{}, err
+	}
+	defer c.openPolls.Add(-1)
+	var event peersample.PollEvent
+	reply, err := call(ctx, c, c.poll, apiconv.EncodePollRequest(p.request))
+	if err != nil {
+		c.lostResults.Add(lostBy(p.request.Request, err))
+		return peersample.PollResult{}, err
+	}
+	if event.PollResult, err = apiconv.DecodePollResult(reply); err != nil {
+		return peersample.PollResult{}, err
+	}
+	if err := p.admit(&event); err != nil {
+		c.lostResults.Add(1)
+		return peersample.PollResult{}, err
+	}
+	return event.PollResult, nil
+}
+
+// askedPoll is a poll on demand, which was asked for at a reading of clock.Now.
+type askedPoll struct {
+	client  *Client
+	request peersample.PollRequest
+	at      time.Duration
+}
+
+// openPoll adds one to openPolls, which the caller must take off again.
+func (c *Client) openPoll(ctx context.Context, request peersample.PollRequest) (*askedPoll, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
 	}
 	c.lostResults.Add(request.Missed)
 	// The daemon would refuse it too, but each such call would take one of its connections.
 	if c.openPolls.Add(1) > endpoint.MaxOpenPolls {
 		c.openPolls.Add(-1)
-		return peersample.PollResult{}, cmp.Or(c.sleep(ctx, endpoint.RefusalDelay), peersample.ErrTooManyPolls)
+		return nil, cmp.Or(c.sleep(ctx, endpoint.RefusalDelay), peersample.ErrTooManyPolls)
 	}
-	defer c.openPolls.Add(-1)
-	asked := clock.Now()
 	request.Missed = c.lostResults.Take()
-	reply, err := call(ctx, c, c.poll, apiconv.EncodePollRequest(request))
-	if err != nil {
-		c.lostResults.Add(lostBy(request.Request, err))
-		return peersample.PollResult{}, err
+	return &askedPoll{c, request, clock.Now()}, nil
+}
+
+// admit returns ErrExpired for an event that is too old. It gives a result what the request knows.
+func (p *askedPoll) admit(event *peersample.PollEvent) error {
+	peers := votersOf(event.Votes, event.Arrived)
+	if event.Asked != nil {
+		peers = peersOf(*event.Asked)
 	}
-	result, err := apiconv.DecodePollResult(reply)
-	if err != nil {
-		return peersample.PollResult{}, err
+	if clock.Now() > staleAt(p.request, p.at) || !p.client.admit(peers, p.at) {
+		return ErrExpired
 	}
-	result.Query = bytes.Clone(request.Query)
-	if clock.Now() > staleAt(request, asked) || !c.admit(votersOf(result.Votes, nil), asked) {
-		c.lostResults.Add(1)
-		return peersample.PollResult{}, ErrExpired
+	if event.Votes != nil {
+		event.Query, event.Quorum = bytes.Clone(p.request.Query), p.request.Quorum
 	}
-	return result, nil
+	return nil
 }
 
 // SetReply does what [peersample.Node.SetReply] does, until the daemon restarts.

@@ -233,8 +233,10 @@ func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) 
 		return false, nil
 	}
 	if event.Arrived == nil {
-		if event.Votes != nil && s.schedule.NextQuery == nil {
-			event.Query = s.schedule.Query
+		if event.Votes != nil {
+			if event.Quorum = s.schedule.Quorum; s.schedule.NextQuery == nil {
+				event.Query = s.schedule.Query
+			}
 		}
 		delete(s.open, number)
 		s.slowQuery = false

@@ -40,6 +40,7 @@ func (c *Client) connect() {
 	c.takeQueries = piped(c.newPipes(api.SamplerServiceTakeQueriesProcedure, maxConnections), c.api.TakeQueries)
 	c.streamRounds = c.newPipes(api.SamplerServiceStreamRoundsProcedure, 0)
 	c.streamPolls = c.newPipes(api.SamplerServiceStreamPollsProcedure, 0)
+	c.streamVotes = c.newPipes(api.SamplerServiceStreamVotesProcedure, 0)
 }
 
 // newAPI returns a generated client with connections of its own.

@@ -86,6 +86,10 @@ func (s *service) collect(out metrics) {
 	out.counter("evicted_connections", "Connections to the API closed to make room for others.", s.rooms.evictions())
 	out.counter("refused_polls", "Calls of Poll refused because too many were open.", s.refusedPolls.Load())
 	out.counters(reflect.ValueOf(status.Counters))
+
+	took := status.PollDurations
+	about := prometheus.NewDesc("peersample_poll_duration_seconds", "How long the node's own polls were open, however they ended.", nil, nil)
+	out <- prometheus.MustNewConstHistogram(about, took.Count, took.Sum.Seconds(), took.Buckets())
 }
 
 // counters publishes each number of a struct under the name and the help that its tags give.

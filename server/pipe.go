@@ -27,6 +27,7 @@ func (s *service) pipedMethods() map[string]pipedMethod {
 		api.SamplerServiceSampleProcedure:       unary(s.Sample),
 		api.SamplerServiceStreamRoundsProcedure: streaming(s.streamRounds),
 		api.SamplerServicePollProcedure:         unary(s.Poll),
+		api.SamplerServiceStreamVotesProcedure:  streaming(s.streamVotes),
 		api.SamplerServiceStreamPollsProcedure:  streaming(s.streamPolls),
 		api.SamplerServiceSetQueryProcedure:     unary(s.SetQuery),
 		api.SamplerServiceSetReplyProcedure:     unary(s.SetReply),
@@ -36,13 +37,21 @@ func (s *service) pipedMethods() map[string]pipedMethod {
 	}
 }
 
-func streaming[Request, Reply any](method func(context.Context, *Request, func(*Reply) error) error) pipedMethod {
+// streamMethod serves a request with any number of replies.
+type streamMethod[Request, Reply any] func(ctx context.Context, request *Request, send func(*Reply) error) error
+
+// call serves a request that has yet to be decoded.
+func (method streamMethod[Request, Reply]) call(ctx context.Context, codec pipe.Codec, data []byte, send func(*Reply) error) error {
+	request := new(Request)
+	if err := codec.Unmarshal(data, request); err != nil {
+		return invalid(strings.ToValidUTF8(err.Error(), "?"))
+	}
+	return method(ctx, request, send)
+}
+
+func streaming[Request, Reply any](method streamMethod[Request, Reply]) pipedMethod {
 	return func(ctx context.Context, p *pipeEnd, data []byte) error {
-		request := new(Request)
-		if err := p.codec.Unmarshal(data, request); err != nil {
-			return invalid(strings.ToValidUTF8(err.Error(), "?"))
-		}
-		return method(ctx, request, func(reply *Reply) error { return p.send(reply, false) })
+		return method.call(ctx, p.codec, data, func(reply *Reply) error { return p.send(reply, false) })
 	}
 }
 

@@ -25,23 +25,38 @@ const (
 	staleAfter = time.Second
 )
 
-// Poll refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
+	caller := s.users.of(callOf(ctx).name)
+	var event peersample.PollEvent
+	err := s.withPollPlace(ctx, caller, m, func(ctx context.Context, request peersample.PollRequest) (err error) {
+		event.PollResult, err = caller.Poll(ctx, request)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.prepareReply(ctx, event, caller); err != nil {
+		return nil, err
+	}
+	return apiconv.EncodePollResult(event.PollResult), nil
+}
+
+// withPollPlace runs a poll within the limits on open ones, and gives any error of the node its code.
+// It refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
+func (s *service) withPollPlace(ctx context.Context, caller *caller, m *pb.PollRequest, poll func(context.Context, peersample.PollRequest) error) error {
 	c := callOf(ctx)
 	request := apiconv.DecodePollRequest(m)
 	if err := request.Validate(); err != nil {
-		return nil, failure(ctx, err)
+		return failure(ctx, err)
 	}
-	caller := s.users.of(c.name)
 	caller.dropped.Add(request.Missed)
-	var event peersample.PollEvent
 	err := peersample.ErrTooManyPolls
 	wait, cancel := context.WithTimeout(ctx, endpoint.RefusalDelay)
 	defer cancel()
 	if c.placePoll(wait) {
 		if s.rooms.polled.take(&c.guest, request.Count) {
 			request.Missed = caller.dropped.Take()
-			event.PollResult, err = caller.Poll(process.WithName(ctx, c.conn.process), request)
+			err = poll(process.WithName(ctx, c.conn.process), request)
 			s.rooms.polled.leave(&c.guest)
 		}
 		s.rooms.polls.leave(&c.guest)
@@ -50,16 +65,19 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 		s.refusedPolls.Add(1)
 		c.turnAway(wait)
 	}
+	return failure(ctx, err)
+}
+
+// prepareReply is prepareVotes for a poll on demand, which fails where a schedule would go on.
+func (s *service) prepareReply(ctx context.Context, event peersample.PollEvent, to *caller) error {
+	err := s.prepareVotes(ctx, &event, new(missed.Rounds))
+	if err == nil && event.Refusal != nil {
+		err = apiconv.EncodeError(event.Refusal)
+	}
 	if err != nil {
-		return nil, failure(ctx, err)
+		to.dropped.Add(1)
 	}
-	if err := s.prepareVotes(ctx, &event, &caller.dropped); err != nil {
-		return nil, err
-	}
-	if event.Refusal != nil {
-		return nil, apiconv.EncodeError(event.Refusal)
-	}
-	return apiconv.EncodePollResult(event.PollResult), nil
+	return err
 }
 
 // placePoll reports whether a poll has got a place before ctx ends. It waits, since a place that

@@ -19,6 +19,7 @@ type user interface {
 	SampleInto([]peersample.Peer, peersample.Request) (peersample.Round, error)
 	StreamInto(context.Context, []peersample.Peer, peersample.StreamRequest) iter.Seq2[peersample.Event, error]
 	Poll(context.Context, peersample.PollRequest) (peersample.PollResult, error)
+	Votes(context.Context, peersample.PollRequest) iter.Seq2[peersample.PollEvent, error]
 	Polls(context.Context, peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error]
 }
 
@@ -68,6 +69,10 @@ func (c *caller) SampleInto(buffer []peersample.Peer, request peersample.Request
 
 func (c *caller) Poll(ctx context.Context, request peersample.PollRequest) (peersample.PollResult, error) {
 	return c.forCall().Poll(ctx, request)
+}
+
+func (c *caller) Votes(ctx context.Context, request peersample.PollRequest) iter.Seq2[peersample.PollEvent, error] {
+	return c.forCall().Votes(ctx, request)
 }
 
 // of returns the caller that has given a name, which may be empty.

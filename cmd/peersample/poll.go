@@ -18,13 +18,15 @@ func newPoll() *cobra.Command {
 		Use:   "poll [QUERY]",
 		Short: "Put a query to a round of peers, and print their votes",
 		Long: "Put a query to a round of peers, and print their votes, one a line: the address, and the reply in quotes or why there is none.\n" +
-			"Exits with 1 and the reason if the node refuses.",
+			"With --quorum, a last line gives the reply that has reached it.\n" +
+			"Exits with 1 and the reason if the node refuses, or if no reply reaches the quorum.",
 		Example:           "  peersample poll 'red or blue?' -n 10",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	addCountFlag(cmd, &request.Count)
 	cmd.Flags().DurationVar(&request.Timeout, "timeout", peersample.DefaultPollTimeout, fmt.Sprintf("wait for replies for this `DURATION`, up to %v", peersample.MaxPollTimeout))
+	cmd.Flags().IntVar(&request.Quorum, "quorum", 0, "end the poll once `N` replies are equal, or no longer can be; N is over half of the count")
 	name := addClientFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
@@ -34,15 +36,25 @@ func newPoll() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), apiconv.EncodePollResult(result))
+			err = printJSON(cmd.OutOrStdout(), apiconv.EncodePollResult(result))
+		} else {
+			_, err = cmd.OutOrStdout().Write(resultLines(result))
 		}
-		var lines []byte
-		for _, vote := range result.Votes {
-			lines = appendVote(lines, vote)
+		if _, agreed := result.Agreed(); err == nil && request.Quorum > 0 && !agreed {
+			return fmt.Errorf("no quorum: no reply has %d of the %d votes", request.Quorum, request.Count)
 		}
-		_, err = cmd.OutOrStdout().Write(lines)
 		return err
 	})
+}
+
+func resultLines(result peersample.PollResult) (lines []byte) {
+	for _, vote := range result.Votes {
+		lines = appendVote(lines, vote)
+	}
+	if reply, ok := result.Agreed(); ok {
+		lines = fmt.Appendf(lines, "%-21s  %q\n", "agreed", reply)
+	}
+	return lines
 }
 
 // appendVote quotes the reply, which a stranger wrote and could otherwise steer the terminal.

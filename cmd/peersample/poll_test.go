@@ -38,6 +38,12 @@ func TestDaemonsVote(t *testing.T) {
 		}
 		c.command(asker, "poll", strings.Repeat("x", 1025)).expect(t, 2, "the limit is 1024")
 		c.command(asker, "status", "--json").expect(t, 0, `"polls": "2"`, "poll_shed_queries")
+		c.command(asker, "poll", "--quorum", "15", "--timeout", "3s").expect(t, 0, `agreed                 "blue\x1b"`)
+		c.command(asker, "poll", "--quorum", "10").expect(t, 2, "must be from 11 to 20")
+		for i, p := range c.nodes {
+			c.command(p, "set-reply", fmt.Sprint(i), "--for", "10m").expect(t, 0)
+		}
+		c.command(asker, "poll", "--quorum", "15").expect(t, 1, "no quorum")
 	})
 
 	t.Run("with a name only if the command is given one", func(t *testing.T) {

@@ -608,8 +608,11 @@ type PollRequest struct {
 	Query []byte `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	// How long to wait for replies, from 1 ms to 3 s. The default is 700 ms.
 	Timeout *durationpb.Duration `protobuf:"bytes,5,opt,name=timeout,proto3" json:"timeout,omitempty"`
-	// As in SampleRequest. The node knows of a poll whose caller hangs up while it is open.
-	Missed        int32 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	// As in SampleRequest. The node knows of a poll whose caller hangs up before it is sent a vote.
+	Missed int32 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
+	// Unless zero, end the poll as soon as this many votes have equal replies, or no longer
+	// can. It must be over half of count. A repeated peer counts in each of its places.
+	Quorum        int32 `protobuf:"varint,7,opt,name=quorum,proto3" json:"quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +689,13 @@ func (x *PollRequest) GetMissed() int32 {
 	return 0
 }
 
+func (x *PollRequest) GetQuorum() int32 {
+	if x != nil {
+		return x.Quorum
+	}
+	return 0
+}
+
 type PollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each peer of the round. A peer that the round repeats is asked once,
@@ -697,7 +707,10 @@ type PollResponse struct {
 	Reach    float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	Partial  *bool   `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	// What was asked. The polls of a stream overlap, so it may not be the latest query.
-	Query         []byte `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	Query []byte `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
+	// The reply that has reached the request's quorum, if one has. With a quorum, the replies
+	// in votes are the quickest and no fair sample: only this is the same as if the poll had waited.
+	Agreed        []byte `protobuf:"bytes,7,opt,name=agreed,proto3,oneof" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +783,13 @@ func (x *PollResponse) GetPartial() bool {
 func (x *PollResponse) GetQuery() []byte {
 	if x != nil {
 		return x.Query
+	}
+	return nil
+}
+
+func (x *PollResponse) GetAgreed() []byte {
+	if x != nil {
+		return x.Agreed
 	}
 	return nil
 }
@@ -858,13 +878,158 @@ type Vote_Reply struct {
 }
 
 type Vote_Error struct {
-	// Why the vote is missing: no_reply, declined or bad_reply.
+	// Why the vote is missing: no_reply, declined, bad_reply or, with a quorum, not_awaited.
 	Error string `protobuf:"bytes,3,opt,name=error,proto3,oneof"`
 }
 
 func (*Vote_Reply) isVote_Outcome() {}
 
 func (*Vote_Error) isVote_Outcome() {}
+
+type StreamVotesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Poll          *PollRequest           `protobuf:"bytes,1,opt,name=poll,proto3" json:"poll,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamVotesRequest) Reset() {
+	*x = StreamVotesRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamVotesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamVotesRequest) ProtoMessage() {}
+
+func (x *StreamVotesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamVotesRequest.ProtoReflect.Descriptor instead.
+func (*StreamVotesRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StreamVotesRequest) GetPoll() *PollRequest {
+	if x != nil {
+		return x.Poll
+	}
+	return nil
+}
+
+type StreamVotesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Event:
+	//
+	//	*StreamVotesResponse_Asked
+	//	*StreamVotesResponse_Arrived
+	//	*StreamVotesResponse_Result
+	Event         isStreamVotesResponse_Event `protobuf_oneof:"event"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamVotesResponse) Reset() {
+	*x = StreamVotesResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamVotesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamVotesResponse) ProtoMessage() {}
+
+func (x *StreamVotesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamVotesResponse.ProtoReflect.Descriptor instead.
+func (*StreamVotesResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StreamVotesResponse) GetEvent() isStreamVotesResponse_Event {
+	if x != nil {
+		return x.Event
+	}
+	return nil
+}
+
+func (x *StreamVotesResponse) GetAsked() *SampleResponse {
+	if x != nil {
+		if x, ok := x.Event.(*StreamVotesResponse_Asked); ok {
+			return x.Asked
+		}
+	}
+	return nil
+}
+
+func (x *StreamVotesResponse) GetArrived() *Vote {
+	if x != nil {
+		if x, ok := x.Event.(*StreamVotesResponse_Arrived); ok {
+			return x.Arrived
+		}
+	}
+	return nil
+}
+
+func (x *StreamVotesResponse) GetResult() *PollResponse {
+	if x != nil {
+		if x, ok := x.Event.(*StreamVotesResponse_Result); ok {
+			return x.Result
+		}
+	}
+	return nil
+}
+
+type isStreamVotesResponse_Event interface {
+	isStreamVotesResponse_Event()
+}
+
+type StreamVotesResponse_Asked struct {
+	// The first message.
+	Asked *SampleResponse `protobuf:"bytes,1,opt,name=asked,proto3,oneof"`
+}
+
+type StreamVotesResponse_Arrived struct {
+	// One for each place of the round, but those that are not_awaited.
+	Arrived *Vote `protobuf:"bytes,2,opt,name=arrived,proto3,oneof"`
+}
+
+type StreamVotesResponse_Result struct {
+	// The last message, which has every vote again.
+	Result *PollResponse `protobuf:"bytes,3,opt,name=result,proto3,oneof"`
+}
+
+func (*StreamVotesResponse_Asked) isStreamVotesResponse_Event() {}
+
+func (*StreamVotesResponse_Arrived) isStreamVotesResponse_Event() {}
+
+func (*StreamVotesResponse_Result) isStreamVotesResponse_Event() {}
 
 type StreamPollsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -881,7 +1046,7 @@ type StreamPollsRequest struct {
 
 func (x *StreamPollsRequest) Reset() {
 	*x = StreamPollsRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1058,7 @@ func (x *StreamPollsRequest) String() string {
 func (*StreamPollsRequest) ProtoMessage() {}
 
 func (x *StreamPollsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[9]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1071,7 @@ func (x *StreamPollsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPollsRequest.ProtoReflect.Descriptor instead.
 func (*StreamPollsRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{9}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamPollsRequest) GetPoll() *PollRequest {
@@ -953,7 +1118,7 @@ type StreamPollsResponse struct {
 
 func (x *StreamPollsResponse) Reset() {
 	*x = StreamPollsResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1130,7 @@ func (x *StreamPollsResponse) String() string {
 func (*StreamPollsResponse) ProtoMessage() {}
 
 func (x *StreamPollsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[10]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1143,7 @@ func (x *StreamPollsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamPollsResponse.ProtoReflect.Descriptor instead.
 func (*StreamPollsResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{10}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StreamPollsResponse) GetNumber() uint64 {
@@ -1059,7 +1224,7 @@ type SetQueryRequest struct {
 
 func (x *SetQueryRequest) Reset() {
 	*x = SetQueryRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1236,7 @@ func (x *SetQueryRequest) String() string {
 func (*SetQueryRequest) ProtoMessage() {}
 
 func (x *SetQueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[11]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1249,7 @@ func (x *SetQueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQueryRequest.ProtoReflect.Descriptor instead.
 func (*SetQueryRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{11}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetQueryRequest) GetName() string {
@@ -1118,7 +1283,7 @@ type SetQueryResponse struct {
 
 func (x *SetQueryResponse) Reset() {
 	*x = SetQueryResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1295,7 @@ func (x *SetQueryResponse) String() string {
 func (*SetQueryResponse) ProtoMessage() {}
 
 func (x *SetQueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[12]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1308,7 @@ func (x *SetQueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQueryResponse.ProtoReflect.Descriptor instead.
 func (*SetQueryResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{12}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetQueryResponse) GetRevision() uint64 {
@@ -1166,7 +1331,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1178,7 +1343,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[13]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1191,7 +1356,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{13}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Failure) GetCode() string {
@@ -1229,7 +1394,7 @@ type SetReplyRequest struct {
 
 func (x *SetReplyRequest) Reset() {
 	*x = SetReplyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1406,7 @@ func (x *SetReplyRequest) String() string {
 func (*SetReplyRequest) ProtoMessage() {}
 
 func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[14]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1419,7 @@ func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplyRequest.ProtoReflect.Descriptor instead.
 func (*SetReplyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{14}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetReplyRequest) GetReply() []byte {
@@ -1288,7 +1453,7 @@ type SetReplyResponse struct {
 
 func (x *SetReplyResponse) Reset() {
 	*x = SetReplyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1465,7 @@ func (x *SetReplyResponse) String() string {
 func (*SetReplyResponse) ProtoMessage() {}
 
 func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[15]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1478,7 @@ func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplyResponse.ProtoReflect.Descriptor instead.
 func (*SetReplyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{15}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetReplyResponse) GetRevision() uint64 {
@@ -1332,7 +1497,7 @@ type TakeQueriesRequest struct {
 
 func (x *TakeQueriesRequest) Reset() {
 	*x = TakeQueriesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1509,7 @@ func (x *TakeQueriesRequest) String() string {
 func (*TakeQueriesRequest) ProtoMessage() {}
 
 func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[16]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1522,7 @@ func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesRequest.ProtoReflect.Descriptor instead.
 func (*TakeQueriesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{16}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TakeQueriesRequest) GetAnswers() []*Answer {
@@ -1377,7 +1542,7 @@ type TakeQueriesResponse struct {
 
 func (x *TakeQueriesResponse) Reset() {
 	*x = TakeQueriesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1554,7 @@ func (x *TakeQueriesResponse) String() string {
 func (*TakeQueriesResponse) ProtoMessage() {}
 
 func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[17]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1567,7 @@ func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesResponse.ProtoReflect.Descriptor instead.
 func (*TakeQueriesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{17}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TakeQueriesResponse) GetQueries() []*Query {
@@ -1425,7 +1590,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1602,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1615,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1488,7 +1653,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1500,7 +1665,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1513,7 +1678,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1545,7 +1710,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1722,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1735,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 type StatusResponse struct {
@@ -1650,7 +1815,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1827,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1840,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StatusResponse) GetServing() bool {
@@ -1972,7 +2137,7 @@ type Polling struct {
 
 func (x *Polling) Reset() {
 	*x = Polling{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2149,7 @@ func (x *Polling) String() string {
 func (*Polling) ProtoMessage() {}
 
 func (x *Polling) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2162,7 @@ func (x *Polling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Polling.ProtoReflect.Descriptor instead.
 func (*Polling) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Polling) GetAnswering() bool {
@@ -2063,7 +2228,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2240,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2253,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -2150,7 +2315,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2327,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2340,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Seed) GetName() string {
@@ -2216,7 +2381,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2393,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2406,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -2301,7 +2466,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2478,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2491,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -2534,7 +2699,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2711,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2724,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FileShare) GetKind() string {
@@ -2617,7 +2782,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2629,7 +2794,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2642,7 +2807,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -2713,7 +2878,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +2890,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +2903,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -2803,7 +2968,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +2980,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +2993,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -2867,7 +3032,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3044,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3057,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -2939,7 +3104,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3116,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3129,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -2998,7 +3163,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3175,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3188,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetServingResponse) GetRevision() uint64 {
@@ -3048,7 +3213,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3060,7 +3225,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3073,7 +3238,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -3107,7 +3272,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3284,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3297,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetStandbyResponse) GetRevision() uint64 {
@@ -3152,7 +3317,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +3329,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +3342,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReloadRequest) GetIfRevision() uint64 {
@@ -3199,7 +3364,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3376,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3389,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -3257,7 +3422,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3434,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3447,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -3323,7 +3488,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3335,7 +3500,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,7 +3513,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetMinPrefixesResponse) GetRevision() uint64 {
@@ -3386,7 +3551,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3398,7 +3563,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3411,7 +3576,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -3500,7 +3665,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3677,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3690,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -3566,7 +3731,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3743,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3756,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PublishResponse) GetRevision() uint64 {
@@ -3611,7 +3776,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3623,7 +3788,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3636,7 +3801,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ResetReachRequest) GetIfRevision() uint64 {
@@ -3656,7 +3821,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3833,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3846,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ResetReachResponse) GetRevision() uint64 {
@@ -3739,28 +3904,38 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
 	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
-	"\x06result\"\xce\x01\n" +
+	"\x06result\"\xe6\x01\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
 	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
-	"\x06missed\x18\x06 \x01(\x05R\x06missed\"\xc7\x01\n" +
+	"\x06missed\x18\x06 \x01(\x05R\x06missed\x12\x16\n" +
+	"\x06quorum\x18\a \x01(\x05R\x06quorum\"\xef\x01\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x19\n" +
 	"\btoo_soon\x18\x06 \x01(\x05R\atooSoon\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
 	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12\x14\n" +
-	"\x05query\x18\x05 \x01(\fR\x05queryB\n" +
+	"\x05query\x18\x05 \x01(\fR\x05query\x12\x1b\n" +
+	"\x06agreed\x18\a \x01(\fH\x01R\x06agreed\x88\x01\x01B\n" +
 	"\n" +
-	"\b_partial\"j\n" +
+	"\b_partialB\t\n" +
+	"\a_agreed\"j\n" +
 	"\x04Vote\x12'\n" +
 	"\x04peer\x18\x01 \x01(\v2\x13.peersample.v1.PeerR\x04peer\x12\x16\n" +
 	"\x05reply\x18\x02 \x01(\fH\x00R\x05reply\x12\x16\n" +
 	"\x05error\x18\x03 \x01(\tH\x00R\x05errorB\t\n" +
-	"\aoutcome\"\xac\x01\n" +
+	"\aoutcome\"D\n" +
+	"\x12StreamVotesRequest\x12.\n" +
+	"\x04poll\x18\x01 \x01(\v2\x1a.peersample.v1.PollRequestR\x04poll\"\xbd\x01\n" +
+	"\x13StreamVotesResponse\x125\n" +
+	"\x05asked\x18\x01 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05asked\x12/\n" +
+	"\aarrived\x18\x02 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrived\x125\n" +
+	"\x06result\x18\x03 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06resultB\a\n" +
+	"\x05event\"\xac\x01\n" +
 	"\x12StreamPollsRequest\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.peersample.v1.PollRequestR\x04poll\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1b\n" +
@@ -4024,7 +4199,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xb2\t\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\x8a\n" +
+	"\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12E\n" +
@@ -4039,6 +4215,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
 	"ResetReach\x12 .peersample.v1.ResetReachRequest\x1a!.peersample.v1.ResetReachResponse\x12?\n" +
 	"\x04Poll\x12\x1a.peersample.v1.PollRequest\x1a\x1b.peersample.v1.PollResponse\x12V\n" +
+	"\vStreamVotes\x12!.peersample.v1.StreamVotesRequest\x1a\".peersample.v1.StreamVotesResponse0\x01\x12V\n" +
 	"\vStreamPolls\x12!.peersample.v1.StreamPollsRequest\x1a\".peersample.v1.StreamPollsResponse0\x01\x12K\n" +
 	"\bSetQuery\x12\x1e.peersample.v1.SetQueryRequest\x1a\x1f.peersample.v1.SetQueryResponse\x12K\n" +
 	"\bSetReply\x12\x1e.peersample.v1.SetReplyRequest\x1a\x1f.peersample.v1.SetReplyResponse\x12T\n" +
@@ -4058,7 +4235,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),             // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),          // 1: peersample.v1.SampleRequest
@@ -4070,123 +4247,131 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*PollRequest)(nil),            // 7: peersample.v1.PollRequest
 	(*PollResponse)(nil),           // 8: peersample.v1.PollResponse
 	(*Vote)(nil),                   // 9: peersample.v1.Vote
-	(*StreamPollsRequest)(nil),     // 10: peersample.v1.StreamPollsRequest
-	(*StreamPollsResponse)(nil),    // 11: peersample.v1.StreamPollsResponse
-	(*SetQueryRequest)(nil),        // 12: peersample.v1.SetQueryRequest
-	(*SetQueryResponse)(nil),       // 13: peersample.v1.SetQueryResponse
-	(*Failure)(nil),                // 14: peersample.v1.Failure
-	(*SetReplyRequest)(nil),        // 15: peersample.v1.SetReplyRequest
-	(*SetReplyResponse)(nil),       // 16: peersample.v1.SetReplyResponse
-	(*TakeQueriesRequest)(nil),     // 17: peersample.v1.TakeQueriesRequest
-	(*TakeQueriesResponse)(nil),    // 18: peersample.v1.TakeQueriesResponse
-	(*Query)(nil),                  // 19: peersample.v1.Query
-	(*Answer)(nil),                 // 20: peersample.v1.Answer
-	(*StatusRequest)(nil),          // 21: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),         // 22: peersample.v1.StatusResponse
-	(*Polling)(nil),                // 23: peersample.v1.Polling
-	(*Warnings)(nil),               // 24: peersample.v1.Warnings
-	(*Seed)(nil),                   // 25: peersample.v1.Seed
-	(*CensusRequest)(nil),          // 26: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),         // 27: peersample.v1.CensusResponse
-	(*FileShare)(nil),              // 28: peersample.v1.FileShare
-	(*Holder)(nil),                 // 29: peersample.v1.Holder
-	(*Signals)(nil),                // 30: peersample.v1.Signals
-	(*Reading)(nil),                // 31: peersample.v1.Reading
-	(*Sighting)(nil),               // 32: peersample.v1.Sighting
-	(*SetServingRequest)(nil),      // 33: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),     // 34: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),      // 35: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),     // 36: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),          // 37: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),         // 38: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),  // 39: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil), // 40: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),            // 41: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),         // 42: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),        // 43: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),      // 44: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),     // 45: peersample.v1.ResetReachResponse
-	nil,                            // 46: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),  // 47: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),    // 48: google.protobuf.Duration
+	(*StreamVotesRequest)(nil),     // 10: peersample.v1.StreamVotesRequest
+	(*StreamVotesResponse)(nil),    // 11: peersample.v1.StreamVotesResponse
+	(*StreamPollsRequest)(nil),     // 12: peersample.v1.StreamPollsRequest
+	(*StreamPollsResponse)(nil),    // 13: peersample.v1.StreamPollsResponse
+	(*SetQueryRequest)(nil),        // 14: peersample.v1.SetQueryRequest
+	(*SetQueryResponse)(nil),       // 15: peersample.v1.SetQueryResponse
+	(*Failure)(nil),                // 16: peersample.v1.Failure
+	(*SetReplyRequest)(nil),        // 17: peersample.v1.SetReplyRequest
+	(*SetReplyResponse)(nil),       // 18: peersample.v1.SetReplyResponse
+	(*TakeQueriesRequest)(nil),     // 19: peersample.v1.TakeQueriesRequest
+	(*TakeQueriesResponse)(nil),    // 20: peersample.v1.TakeQueriesResponse
+	(*Query)(nil),                  // 21: peersample.v1.Query
+	(*Answer)(nil),                 // 22: peersample.v1.Answer
+	(*StatusRequest)(nil),          // 23: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),         // 24: peersample.v1.StatusResponse
+	(*Polling)(nil),                // 25: peersample.v1.Polling
+	(*Warnings)(nil),               // 26: peersample.v1.Warnings
+	(*Seed)(nil),                   // 27: peersample.v1.Seed
+	(*CensusRequest)(nil),          // 28: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),         // 29: peersample.v1.CensusResponse
+	(*FileShare)(nil),              // 30: peersample.v1.FileShare
+	(*Holder)(nil),                 // 31: peersample.v1.Holder
+	(*Signals)(nil),                // 32: peersample.v1.Signals
+	(*Reading)(nil),                // 33: peersample.v1.Reading
+	(*Sighting)(nil),               // 34: peersample.v1.Sighting
+	(*SetServingRequest)(nil),      // 35: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),     // 36: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),      // 37: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),     // 38: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),          // 39: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),         // 40: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),  // 41: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil), // 42: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),            // 43: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),         // 44: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),        // 45: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),      // 46: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),     // 47: peersample.v1.ResetReachResponse
+	nil,                            // 48: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),  // 49: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),    // 50: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	47, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	47, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	49, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	49, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	48, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	48, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	50, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	50, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	47, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	48, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	49, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	50, // 10: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	9,  // 11: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 12: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
-	7,  // 13: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	48, // 14: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
-	8,  // 15: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
-	4,  // 16: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
-	9,  // 17: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	4,  // 18: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	48, // 19: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	20, // 20: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	19, // 21: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	4,  // 22: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	48, // 23: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	41, // 24: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	25, // 25: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	48, // 26: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	23, // 27: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	48, // 28: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	46, // 29: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	24, // 30: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	30, // 31: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	48, // 32: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	29, // 33: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	29, // 34: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	30, // 35: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	31, // 36: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	32, // 37: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	28, // 38: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	48, // 39: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	48, // 40: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 41: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 42: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	21, // 43: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	26, // 44: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	33, // 45: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	35, // 46: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	39, // 47: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	42, // 48: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	44, // 49: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	7,  // 50: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	10, // 51: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	12, // 52: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	15, // 53: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	17, // 54: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	37, // 55: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 56: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 57: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	22, // 58: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	27, // 59: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	34, // 60: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	36, // 61: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	40, // 62: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	43, // 63: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	45, // 64: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	8,  // 65: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	11, // 66: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	13, // 67: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	16, // 68: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	18, // 69: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	38, // 70: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	56, // [56:71] is the sub-list for method output_type
-	41, // [41:56] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	7,  // 13: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
+	2,  // 14: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
+	9,  // 15: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
+	8,  // 16: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
+	7,  // 17: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
+	50, // 18: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	8,  // 19: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
+	4,  // 20: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
+	9,  // 21: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
+	4,  // 22: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
+	50, // 23: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	22, // 24: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	21, // 25: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	4,  // 26: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	50, // 27: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	43, // 28: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	27, // 29: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	50, // 30: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	25, // 31: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	50, // 32: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	48, // 33: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	26, // 34: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	32, // 35: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	50, // 36: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	31, // 37: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	31, // 38: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	32, // 39: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	33, // 40: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	34, // 41: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	30, // 42: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	50, // 43: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	50, // 44: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 45: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 46: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	23, // 47: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	28, // 48: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	35, // 49: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	37, // 50: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	41, // 51: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	44, // 52: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	46, // 53: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	7,  // 54: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	10, // 55: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	12, // 56: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	14, // 57: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	17, // 58: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	19, // 59: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	39, // 60: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 61: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 62: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	24, // 63: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	29, // 64: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	36, // 65: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	38, // 66: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	42, // 67: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	45, // 68: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	47, // 69: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	8,  // 70: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	11, // 71: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	13, // 72: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	15, // 73: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	18, // 74: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	20, // 75: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	40, // 76: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	61, // [61:77] is the sub-list for method output_type
+	45, // [45:61] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -4206,34 +4391,39 @@ func file_peersample_v1_sampler_proto_init() {
 		(*Vote_Error)(nil),
 	}
 	file_peersample_v1_sampler_proto_msgTypes[10].OneofWrappers = []any{
+		(*StreamVotesResponse_Asked)(nil),
+		(*StreamVotesResponse_Arrived)(nil),
+		(*StreamVotesResponse_Result)(nil),
+	}
+	file_peersample_v1_sampler_proto_msgTypes[12].OneofWrappers = []any{
 		(*StreamPollsResponse_Result)(nil),
 		(*StreamPollsResponse_Refusal)(nil),
 		(*StreamPollsResponse_Arrived)(nil),
 	}
-	file_peersample_v1_sampler_proto_msgTypes[11].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[12].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[13].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[14].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[15].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[28].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[32].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[33].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[17].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[30].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[34].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[35].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[36].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[37].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[40].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[41].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[42].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[45].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -16,7 +16,7 @@ import (
 func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 	return &pb.PollRequest{
 		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Missed: encodeMissed(r.Request),
-		Query: r.Query, Timeout: durationpb.New(r.Timeout),
+		Query: r.Query, Timeout: durationpb.New(r.Timeout), Quorum: int32(r.Quorum),
 	}
 }
 
@@ -26,6 +26,7 @@ func DecodePollRequest(m *pb.PollRequest) peersample.PollRequest {
 		Request: peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Missed: int(m.GetMissed())},
 		Query:   m.GetQuery(),
 		Timeout: m.GetTimeout().AsDuration(),
+		Quorum:  int(m.GetQuorum()),
 	}
 }
 
@@ -41,14 +42,13 @@ func DecodeSchedule(m *pb.StreamPollsRequest) peersample.PollSchedule {
 
 // EncodePollResult returns the message for a poll's result.
 func EncodePollResult(result peersample.PollResult) *pb.PollResponse {
-	peers := make([]peersample.Peer, len(result.Votes))
-	for i := range result.Votes {
-		peers[i] = result.Votes[i].Peer
-	}
-	round := EncodeRound(peersample.Round{Peers: peers, Distinct: result.Distinct, Reach: result.Reach, Partial: result.Partial})
+	round := EncodeRound(result.Round())
 	m := &pb.PollResponse{
-		Query: result.Query, Votes: make([]*pb.Vote, len(peers)),
-		Distinct: round.Distinct, TooSoon: int32(result.TooSoon), Reach: round.Reach, Partial: round.Partial,
+		Query: result.Query, Votes: make([]*pb.Vote, len(result.Votes)),
+		Distinct: round.Distinct, TooSoon: round.TooSoon, Reach: round.Reach, Partial: round.Partial,
+	}
+	if reply, ok := result.Agreed(); ok {
+		m.Agreed = append([]byte{}, reply...) // an empty reply is present too
 	}
 	for i := range result.Votes {
 		m.Votes[i] = &pb.Vote{Peer: round.Peers[i]}
@@ -61,7 +61,11 @@ func EncodePollResult(result peersample.PollResult) *pb.PollResponse {
 	return m
 }
 
-// DecodePollResult is the inverse of EncodePollResult.
+func encodeVote(vote peersample.Vote) *pb.Vote {
+	return EncodePollResult(peersample.PollResult{Votes: []peersample.Vote{vote}, Distinct: 1}).Votes[0]
+}
+
+// DecodePollResult is the inverse of EncodePollResult, but for the Quorum, which the caller knows.
 func DecodePollResult(m *pb.PollResponse) (peersample.PollResult, error) {
 	votes := make([]peersample.Vote, len(m.GetVotes()))
 	for i, vote := range m.GetVotes() {
@@ -105,8 +109,7 @@ func EncodePollEvent(event peersample.PollEvent) *pb.StreamPollsResponse {
 	case event.Refusal != nil:
 		m.Event = &pb.StreamPollsResponse_Refusal{Refusal: &pb.Refusal{Message: event.Refusal.Error()}}
 	case event.Arrived != nil:
-		alone := EncodePollResult(peersample.PollResult{Votes: []peersample.Vote{*event.Arrived}, Distinct: 1})
-		m.Event = &pb.StreamPollsResponse_Arrived{Arrived: alone.Votes[0]}
+		m.Event = &pb.StreamPollsResponse_Arrived{Arrived: encodeVote(*event.Arrived)}
 	default:
 		m.Event = &pb.StreamPollsResponse_Result{Result: EncodePollResult(event.PollResult)}
 	}
@@ -126,6 +129,32 @@ func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err
 		event.Refusal = namedError(m.GetRefusal().GetMessage(), peersample.ErrTooManyPolls, peersample.ErrExpired, peersample.ErrInvalidRequest)
 	default:
 		event.Refusal = DecodeRefusal(m.GetRefusal())
+	}
+	return event, err
+}
+
+// EncodeVotesEvent returns the message for an event of a node's Votes.
+func EncodeVotesEvent(event peersample.PollEvent) *pb.StreamVotesResponse {
+	switch {
+	case event.Asked != nil:
+		return &pb.StreamVotesResponse{Event: &pb.StreamVotesResponse_Asked{Asked: EncodeRound(*event.Asked)}}
+	case event.Arrived != nil:
+		return &pb.StreamVotesResponse{Event: &pb.StreamVotesResponse_Arrived{Arrived: encodeVote(*event.Arrived)}}
+	}
+	return &pb.StreamVotesResponse{Event: &pb.StreamVotesResponse_Result{Result: EncodePollResult(event.PollResult)}}
+}
+
+// DecodeVotesEvent is the inverse of EncodeVotesEvent.
+func DecodeVotesEvent(m *pb.StreamVotesResponse) (event peersample.PollEvent, err error) {
+	switch {
+	case m.GetAsked() != nil:
+		event.Asked = new(peersample.Round)
+		*event.Asked, err = DecodeRound(m.GetAsked())
+	case m.GetArrived() != nil:
+		event.Arrived = new(peersample.Vote)
+		err = decodeVote(event.Arrived, m.GetArrived())
+	default:
+		event.PollResult, err = DecodePollResult(m.GetResult())
 	}
 	return event, err
 }

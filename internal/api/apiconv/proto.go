@@ -37,8 +37,8 @@ func (Proto) MarshalAppend(b []byte, message any) ([]byte, error) {
 // are parts of one copy of data, which spares their allocations.
 func (Proto) Unmarshal(data []byte, message any) error {
 	switch message.(type) {
-	case *pb.SampleResponse, *pb.StreamRoundsResponse, *pb.PollResponse, *pb.StreamPollsResponse, *pb.TakeQueriesResponse,
-		*pb.SampleRequest, *pb.PollRequest, *pb.SetReplyRequest, *pb.TakeQueriesRequest:
+	case *pb.SampleResponse, *pb.StreamRoundsResponse, *pb.PollResponse, *pb.StreamPollsResponse, *pb.StreamVotesResponse, *pb.TakeQueriesResponse,
+		*pb.SampleRequest, *pb.PollRequest, *pb.StreamVotesRequest, *pb.SetReplyRequest, *pb.TakeQueriesRequest:
 		return message.(interface{ UnmarshalVTUnsafe([]byte) error }).UnmarshalVTUnsafe(slices.Clone(data))
 	}
 	return proto.Unmarshal(data, message.(proto.Message))

@@ -105,9 +105,7 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 
 // Cancel ends a poll, unless it is done.
 func (p *Poll) Cancel() {
-	p.driver.mu.Lock()
-	defer p.driver.mu.Unlock()
-	p.driver.polls.Cancel(p.poll)
+	p.driver.Do(func(_ *core.Core, now core.Instant) { p.driver.polls.Cancel(now, p.poll) })
 }
 
 // Miss is Driver.Miss for the poll's own round. Call it at most once.
@@ -184,4 +182,12 @@ func (d *Driver) PollStatus() (poll.Counters, poll.Bottleneck) {
 		return poll.Counters{}, ""
 	}
 	return d.polls.Counters, d.polls.Bottleneck(d.now)
+}
+
+// PollDurations is empty until polls are used. Only functions that Do runs may call it.
+func (d *Driver) PollDurations() poll.Durations {
+	if d.polls == nil {
+		return poll.Durations{}
+	}
+	return d.polls.Durations
 }

@@ -92,8 +92,9 @@ func (c *caller) fits(now time.Duration, r *Request) bool {
 	return !crowded || c.held.withinShare(r.Owner, r.Places)
 }
 
-// ended frees the places of a poll, but for its queries that have had no reply.
-func (c *caller) ended(p *Poll) {
+// ended times a poll and frees its places, but for its queries that have had no reply.
+func (c *Core) ended(now time.Duration, p *Poll) {
+	c.Durations.add(now - p.began)
 	h, queries := &c.held, len(p.Ballots)-len(p.Settled)-len(p.unchecked)
 	h.add(p.request.Owner, queries-p.request.Places)
 	if queries == 0 {

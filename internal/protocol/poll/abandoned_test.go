@@ -22,7 +22,7 @@ func newHurry(t *testing.T) hurry {
 func (h hurry) poll(owner Owner, timeout time.Duration) bool {
 	p, err := h.caller.Start(h.now, Request{Peers: h.peers, Places: len(h.peers), Timeout: timeout, Owner: owner, Changed: func() {}})
 	if err == nil {
-		h.caller.Cancel(p)
+		h.caller.Cancel(h.now, p)
 	}
 	return err == nil
 }

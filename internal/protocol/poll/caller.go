@@ -29,9 +29,10 @@ var ErrBusy = errors.New("too_many_polls: the rounds of all open polls may have 
 
 // Why a peer has given no vote.
 var (
-	ErrNoReply  = errors.New("no_reply")
-	ErrDeclined = errors.New("declined")
-	ErrBadReply = errors.New("bad_reply")
+	ErrNoReply    = errors.New("no_reply")
+	ErrDeclined   = errors.New("declined")
+	ErrBadReply   = errors.New("bad_reply")
+	ErrNotAwaited = errors.New("not_awaited")
 )
 
 // Peer is one that the sampler has just dealt.
@@ -51,6 +52,10 @@ type Request struct {
 	Query   []byte
 	Timeout time.Duration
 	Owner   Owner
+	// Quorum ends the poll once so many places have equal replies, or no longer can. It is zero, or over half of Places.
+	Quorum int
+	// Urgent has the node read its packets every UrgentGatherTime while the poll is open.
+	Urgent bool
 	// Eager has each reply checked when it comes. Otherwise replies wait to be checked
 	// together, which takes little over half the work.
 	Eager bool
@@ -76,6 +81,9 @@ type Poll struct {
 	unchecked []*Ballot
 	// reported is the length of Settled at the last call of Changed.
 	reported int
+	// counted is how many places the settled ballots have. With a quorum, tally has their replies.
+	counted int
+	tally   Tally
 }
 
 // Done reports whether every ballot is settled.
@@ -145,14 +153,14 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 }
 
 // Cancel forgets a poll. One that is done has been forgotten already, whether or not anyone has read it.
-func (c *Core) Cancel(p *Poll) {
+func (c *Core) Cancel(now time.Duration, p *Poll) {
 	at := slices.Index(c.open, p)
 	if at < 0 {
 		return
 	}
 	c.open = slices.Delete(c.open, at, at+1)
 	c.places -= p.request.Places
-	c.ended(p)
+	c.endEarly(now, p)
 	for i := range p.Ballots {
 		delete(c.asked, p.Ballots[i].nonce)
 	}
@@ -240,9 +248,10 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 	b.Reply, b.Err, b.settled = reply, err, true
 	b.poll.Settled = append(b.poll.Settled, b.position)
 	delete(c.asked, b.nonce)
+	b.poll.count(b)
 	if err == nil {
 		c.Counters.Votes++
-	} else {
+	} else if !errors.Is(err, ErrNotAwaited) {
 		c.Counters.MissingVotes++
 	}
 }
@@ -257,25 +266,29 @@ func (c *Core) Advance(now time.Duration) (next time.Duration) {
 	next, c.places = min(c.uplink.trial.due(), c.pulses.due()), 0
 	for _, p := range c.open {
 		next, c.places = min(next, p.due), c.places+p.request.Places
+		if p.request.Urgent {
+			next = min(next, now+UrgentGatherTime)
+		}
 	}
 	return next
 }
 
 func (c *Core) advancePoll(now time.Duration, p *Poll) {
 	allReplied := len(p.Settled)+len(p.unchecked) == len(p.Ballots)
-	if len(p.unchecked) > 0 && (p.request.Eager || allReplied || now >= p.due) {
+	if len(p.unchecked) > 0 && (p.request.Eager || allReplied || now >= p.due || p.decidable()) {
 		c.check(p)
 	}
 	switch {
 	case p.Done():
-		c.ended(p)
-		if now <= p.began+longestPatience {
-			c.trustedUntil = Never
-		}
+		c.endEarly(now, p)
+	case p.decidable(): // and no reply is left unchecked
+		c.endEarly(now, p)
+		c.settleRest(p, ErrNotAwaited)
 	case now >= p.deadline()+2*GatherTime && c.quota.behind:
 		// The node has stood still, and has read only the quickest replies yet, which are the attackers'.
 	case now >= p.deadline():
-		c.giveUp(p)
+		c.ended(now, p)
+		c.settleRest(p, ErrNoReply)
 	case now >= p.due:
 		c.repeat(now, p)
 	}
@@ -287,16 +300,25 @@ func (c *Core) advancePoll(now time.Duration, p *Poll) {
 
 func (p *Poll) deadline() time.Duration { return p.began + p.request.Timeout }
 
-func (c *Core) giveUp(p *Poll) {
-	c.ended(p)
+// endEarly follows a poll that has not lasted until its timeout.
+func (c *Core) endEarly(now time.Duration, p *Poll) {
+	c.ended(now, p)
+	c.Counters.UnawaitedVotes += uint64(len(p.Ballots) - len(p.Settled))
+	if now <= p.began+longestPatience && 2*len(p.Settled) > len(p.Ballots) {
+		c.trustedUntil = Never
+	}
+}
+
+// settleRest gives a reason to the ballots that are still open.
+func (c *Core) settleRest(p *Poll, why error) {
 	for i := range p.Ballots {
 		b := &p.Ballots[i]
 		switch {
 		case b.settled:
-		case b.badReplies > 0:
+		case b.badReplies > 0 && errors.Is(why, ErrNoReply):
 			c.settle(b, nil, ErrBadReply)
 		default:
-			c.settle(b, nil, ErrNoReply)
+			c.settle(b, nil, why)
 		}
 	}
 }

@@ -28,6 +28,9 @@ const (
 	// GatherTime is how long the packets of polls may wait to be read. Waking for each would
 	// cost half as much again as all other work together. Eight of them fit in the usual time between polls.
 	GatherTime = 31 * time.Millisecond
+	// UrgentGatherTime takes its place while a caller waits to act on the deciding vote. The node then
+	// also answers sooner, which is when it matters: a network's nodes vote on a block at the same time.
+	UrgentGatherTime = 4 * time.Millisecond
 	// Never is what Advance returns when nothing is due.
 	Never = time.Duration(math.MaxInt64)
 )
@@ -79,6 +82,7 @@ type Counters struct {
 	Polls           uint64 `json:"polls" help:"The node's own polls."`
 	Votes           uint64 `json:"poll_votes" help:"Peers that replied to the node's polls."`
 	MissingVotes    uint64 `json:"poll_missing_votes" help:"Peers that declined the node's polls, or gave no valid reply in time."`
+	UnawaitedVotes  uint64 `json:"poll_unawaited_votes" help:"Votes that were still to come when a poll was decided or given up."`
 	RepeatedQueries uint64 `json:"poll_repeated_queries" help:"Queries sent again, after silence or with a new cookie."`
 	BadReplies      uint64 `json:"poll_bad_replies" help:"Replies with a wrong signature."`
 	Replies         uint64 `json:"poll_replies" help:"Replies signed for other nodes."`
@@ -91,7 +95,8 @@ type Counters struct {
 
 // Core is a node's end of all polls: its own, and those of others.
 type Core struct {
-	Counters Counters
+	Counters  Counters
+	Durations Durations
 
 	config  Config
 	network *wire.Network

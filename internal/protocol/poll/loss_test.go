@@ -157,7 +157,7 @@ func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
 	if _, err := caller.Start(w.now, request); !errors.Is(err, ErrBusy) {
 		t.Errorf("got %v", err)
 	}
-	caller.Cancel(first)
+	caller.Cancel(w.now, first)
 	w.finish()
 	if len(caller.asked)+len(caller.open)+caller.places != 0 || first.Done() || caller.Counters.Dropped != 1 {
 		t.Errorf("once cancelled the poll is held, or has counted a reply: %+v", caller.Counters)
@@ -264,7 +264,7 @@ func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
 			w.now += beat
 			w.caller.Advance(w.now)
 			for _, p := range open {
-				w.caller.Cancel(p)
+				w.caller.Cancel(w.now, p)
 			}
 		}
 		if len(*sent) > c.most {

@@ -58,6 +58,9 @@ const (
 	SamplerServiceResetReachProcedure = "/peersample.v1.SamplerService/ResetReach"
 	// SamplerServicePollProcedure is the fully-qualified name of the SamplerService's Poll RPC.
 	SamplerServicePollProcedure = "/peersample.v1.SamplerService/Poll"
+	// SamplerServiceStreamVotesProcedure is the fully-qualified name of the SamplerService's
+	// StreamVotes RPC.
+	SamplerServiceStreamVotesProcedure = "/peersample.v1.SamplerService/StreamVotes"
 	// SamplerServiceStreamPollsProcedure is the fully-qualified name of the SamplerService's
 	// StreamPolls RPC.
 	SamplerServiceStreamPollsProcedure = "/peersample.v1.SamplerService/StreamPolls"
@@ -99,9 +102,13 @@ type SamplerServiceClient interface {
 	Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error)
 	// ResetReach accepts the network now in reach as the usual one, and returns once that is saved.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
-	// Poll draws a round and asks its peers. It returns as soon as all have
-	// replied, or at the timeout. It is refused when Sample would be.
+	// Poll draws a round and asks its peers. It returns as soon as all have replied
+	// or its quorum is decided, or at the timeout. It is refused when Sample would be.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
+	// StreamVotes is Poll for a caller that counts for itself. It sends the round, each vote
+	// as it comes, and the result. Hang up to stop by a rule of your own: once a vote has been
+	// sent, the round counts as used. With plain JSON each message is a line, and so is a late error.
+	StreamVotes(context.Context, *v1.StreamVotesRequest) (*connect.ServerStreamForClient[v1.StreamVotesResponse], error)
 	// StreamPolls makes a poll at once and then at each interval, and sends their
 	// results in order. No poll is made while the reader is behind.
 	StreamPolls(context.Context, *v1.StreamPollsRequest) (*connect.ServerStreamForClient[v1.StreamPollsResponse], error)
@@ -190,6 +197,12 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("Poll")),
 			connect.WithClientOptions(opts...),
 		),
+		streamVotes: connect.NewClient[v1.StreamVotesRequest, v1.StreamVotesResponse](
+			httpClient,
+			baseURL+SamplerServiceStreamVotesProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("StreamVotes")),
+			connect.WithClientOptions(opts...),
+		),
 		streamPolls: connect.NewClient[v1.StreamPollsRequest, v1.StreamPollsResponse](
 			httpClient,
 			baseURL+SamplerServiceStreamPollsProcedure,
@@ -235,6 +248,7 @@ type samplerServiceClient struct {
 	publish        *connect.Client[v1.PublishRequest, v1.PublishResponse]
 	resetReach     *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
 	poll           *connect.Client[v1.PollRequest, v1.PollResponse]
+	streamVotes    *connect.Client[v1.StreamVotesRequest, v1.StreamVotesResponse]
 	streamPolls    *connect.Client[v1.StreamPollsRequest, v1.StreamPollsResponse]
 	setQuery       *connect.Client[v1.SetQueryRequest, v1.SetQueryResponse]
 	setReply       *connect.Client[v1.SetReplyRequest, v1.SetReplyResponse]
@@ -328,6 +342,11 @@ func (c *samplerServiceClient) Poll(ctx context.Context, req *v1.PollRequest) (*
 	return nil, err
 }
 
+// StreamVotes calls peersample.v1.SamplerService.StreamVotes.
+func (c *samplerServiceClient) StreamVotes(ctx context.Context, req *v1.StreamVotesRequest) (*connect.ServerStreamForClient[v1.StreamVotesResponse], error) {
+	return c.streamVotes.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // StreamPolls calls peersample.v1.SamplerService.StreamPolls.
 func (c *samplerServiceClient) StreamPolls(ctx context.Context, req *v1.StreamPollsRequest) (*connect.ServerStreamForClient[v1.StreamPollsResponse], error) {
 	return c.streamPolls.CallServerStream(ctx, connect.NewRequest(req))
@@ -396,9 +415,13 @@ type SamplerServiceHandler interface {
 	Publish(context.Context, *v1.PublishRequest) (*v1.PublishResponse, error)
 	// ResetReach accepts the network now in reach as the usual one, and returns once that is saved.
 	ResetReach(context.Context, *v1.ResetReachRequest) (*v1.ResetReachResponse, error)
-	// Poll draws a round and asks its peers. It returns as soon as all have
-	// replied, or at the timeout. It is refused when Sample would be.
+	// Poll draws a round and asks its peers. It returns as soon as all have replied
+	// or its quorum is decided, or at the timeout. It is refused when Sample would be.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
+	// StreamVotes is Poll for a caller that counts for itself. It sends the round, each vote
+	// as it comes, and the result. Hang up to stop by a rule of your own: once a vote has been
+	// sent, the round counts as used. With plain JSON each message is a line, and so is a late error.
+	StreamVotes(context.Context, *v1.StreamVotesRequest, *connect.ServerStream[v1.StreamVotesResponse]) error
 	// StreamPolls makes a poll at once and then at each interval, and sends their
 	// results in order. No poll is made while the reader is behind.
 	StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error
@@ -483,6 +506,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("Poll")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServiceStreamVotesHandler := connect.NewServerStreamHandlerSimple(
+		SamplerServiceStreamVotesProcedure,
+		svc.StreamVotes,
+		connect.WithSchema(samplerServiceMethods.ByName("StreamVotes")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceStreamPollsHandler := connect.NewServerStreamHandlerSimple(
 		SamplerServiceStreamPollsProcedure,
 		svc.StreamPolls,
@@ -535,6 +564,8 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceResetReachHandler.ServeHTTP(w, r)
 		case SamplerServicePollProcedure:
 			samplerServicePollHandler.ServeHTTP(w, r)
+		case SamplerServiceStreamVotesProcedure:
+			samplerServiceStreamVotesHandler.ServeHTTP(w, r)
 		case SamplerServiceStreamPollsProcedure:
 			samplerServiceStreamPollsHandler.ServeHTTP(w, r)
 		case SamplerServiceSetQueryProcedure:
@@ -592,6 +623,10 @@ func (UnimplementedSamplerServiceHandler) ResetReach(context.Context, *v1.ResetR
 
 func (UnimplementedSamplerServiceHandler) Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Poll is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) StreamVotes(context.Context, *v1.StreamVotesRequest, *connect.ServerStream[v1.StreamVotesResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.StreamVotes is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error {

@@ -1,0 +1,41 @@
+package server
+
+import (
+	"context"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+)
+
+func (s *service) StreamVotes(ctx context.Context, m *pb.StreamVotesRequest, stream *connect.ServerStream[pb.StreamVotesResponse]) error {
+	return s.streamVotes(ctx, m, stream.Send)
+}
+
+// streamVotes lasts for one poll, so it takes the place of a call of Poll, and not of a stream.
+func (s *service) streamVotes(ctx context.Context, m *pb.StreamVotesRequest, send func(*pb.StreamVotesResponse) error) error {
+	c := callOf(ctx)
+	caller := s.users.of(c.name)
+	var unsent error
+	err := s.withPollPlace(ctx, caller, m.GetPoll(), func(ctx context.Context, request peersample.PollRequest) error {
+		for event, err := range caller.Votes(ctx, request) {
+			if err != nil {
+				return err
+			}
+			if unsent = s.prepareReply(ctx, event, caller); unsent != nil {
+				break
+			}
+			unsent = send(apiconv.EncodeVotesEvent(event))
+			if c.sent(); unsent != nil {
+				break
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return unsent
+}

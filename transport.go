@@ -13,8 +13,8 @@ import (
 type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node reads
-// it every 250 to 750 ms, or every 31 ms while it votes. It reads and
-// writes from one goroutine, so no method may block.
+// it every 250 to 750 ms, every 31 ms while it votes, and every 4 ms while a call of Votes,
+// or of Poll with a quorum, is open. It reads and writes from one goroutine, so no method may block.
 //
 // The node reads sooner under load, assuming room for 192 waiting packets. A
 // transport with more can say so with a method Capacity() int, and save wake-ups.

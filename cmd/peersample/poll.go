@@ -19,7 +19,7 @@ func newPoll() *cobra.Command {
 		Short: "Put a query to a round of peers, and print their votes",
 		Long: "Put a query to a round of peers, and print their votes, one a line: the address, and the reply in quotes or why there is none.\n" +
 			"With --quorum, a last line gives the reply that has reached it.\n" +
-			"Exits with 1 and the reason if the node refuses, or if no reply reaches the quorum.",
+			"Exits with 1 and the reason if the node refuses, and with 2 if no reply reaches the quorum.",
 		Example:           "  peersample poll 'red or blue?' -n 10",
 		Args:              cobra.MaximumNArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,

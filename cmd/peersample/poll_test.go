@@ -43,7 +43,7 @@ func TestDaemonsVote(t *testing.T) {
 		for i, p := range c.nodes {
 			c.command(p, "set-reply", fmt.Sprint(i), "--for", "10m").expect(t, 0)
 		}
-		c.command(asker, "poll", "--quorum", "15").expect(t, 1, "no quorum")
+		c.command(asker, "poll", "--quorum", "15").expect(t, 2, "no quorum")
 	})
 
 	t.Run("with a name only if the command is given one", func(t *testing.T) {

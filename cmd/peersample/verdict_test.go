@@ -23,7 +23,8 @@ func (d desk) behind(p *process, meddle func(*http.Server)) string {
 		Rewrite:   func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", "localhost" },
 		Transport: &http.Transport{DialContext: p.dial, DisableKeepAlives: true},
 		ModifyResponse: func(r *http.Response) error {
-			if !strings.HasSuffix(r.Request.URL.Path, "/Status") {
+			// A call with a stale revision has changed nothing.
+			if !strings.HasSuffix(r.Request.URL.Path, "/Status") && r.StatusCode != http.StatusConflict {
 				meddle(server)
 			}
 			return nil

@@ -32,18 +32,19 @@ func change[Request any, Reply revised](
 	case <-ctx.Done():
 		return none, c.explain(ctx.Err())
 	}
-	for {
-		*ifRevision = new(known)
-		reply, err := call(ctx, c, method, request)
-		present, stale := apiconv.DecodeStale(err)
-		switch {
-		case stale:
+	// The loop is inside the call, whose repeats are bounded: a change whose reply is lost makes its own repeat stale.
+	return call(context.WithValue(ctx, countedTries{}, true), c, func(ctx context.Context, request Request) (Reply, error) {
+		for {
+			*ifRevision = new(known)
+			reply, err := method(ctx, request)
+			if err == nil {
+				known = reply.GetRevision()
+			}
+			present, stale := apiconv.DecodeStale(err)
+			if !stale {
+				return reply, err
+			}
 			known = present
-		case err != nil:
-			return none, err
-		default:
-			known = reply.GetRevision()
-			return reply, nil
 		}
-	}
+	}, request)
 }

@@ -103,7 +103,12 @@ func failedDial(err error) error {
 // be closed, as after a restart of the daemon. Every method is safe to repeat.
 type repeatable struct{ *http.Transport }
 
+// countedTries is the key that marks the context of a call which only persist may repeat.
+type countedTries struct{}
+
 func (r repeatable) Do(request *http.Request) (*http.Response, error) {
-	request.Header["Idempotency-Key"] = nil // marks the request, and is not sent
+	if request.Context().Value(countedTries{}) == nil {
+		request.Header["Idempotency-Key"] = nil // marks the request, and is not sent
+	}
 	return r.RoundTrip(request)
 }

@@ -29,6 +29,10 @@ In a test, a link holds a call up, loses its hang-up, and delivers it after a la
 
 The Go client's first change of each subject takes two round trips, and so does one after another client's. All others take one. A far client can be kept retrying by a near one that changes the same subject in each of its round trips.
 
+## A wrong guess
+
+The client's loop for stale revisions first stood outside its four tries after a hang-up. Behind a proxy that lost each successful reply, every repeat was stale and began four new tries, so `publish` never ended. The loop is now inside a try, and net/http's own uncounted repeats are off for changes.
+
 ## Left
 
 A proxy on the daemon's host makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one can cost votes for 5 s, but each answer names its query, so it gives no wrong one.

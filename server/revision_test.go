@@ -6,11 +6,16 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -152,6 +157,26 @@ func TestAChangeFromAnotherHostNeedsTheRevisionAndIsToldIt(t *testing.T) {
 	post(`{"ifRevision":`+first+`}`, ` 409 .* (`+second+`)"`)
 	if resets := fake.told().resets; resets != 1 {
 		t.Errorf("%d changes were made", resets)
+	}
+}
+
+// Each repeat is stale, since the try before it has made the change.
+func TestAChangeWhoseRepliesAreLostIsMadeOnlyAFewTimes(t *testing.T) {
+	fake, daemon := newRemoteRig(t)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: daemon})
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if r.StatusCode == http.StatusOK {
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	}
+	link := httptest.NewServer(proxy)
+	defer link.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	err := newClient(t, "tcp:"+link.Listener.Addr().String()).ResetReach(ctx)
+	if resets := fake.told().resets; err == nil || resets < 1 || resets > 4 {
+		t.Errorf("it was made %d times, and the call gave %v", resets, err)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // modem is an uplink with a queue.
@@ -128,9 +129,15 @@ func (p *puppets) pollOnSchedule(ctx context.Context) {
 // voteOnAShortLink returns the share that the node gives of the votes that fit, and how many rounds it refuses.
 func (p *puppets) voteOnAShortLink(poll func(context.Context, *puppets)) (used float64, refused int64) {
 	const span, replysBits = time.Minute, 8 * (97 + 200 + 42)
-	bits := 0.0
+	bits, challenges := 0.0, 0
 	p.locked(func() {
 		p.uplink = func(size int) (time.Duration, bool) {
+			if size == wire.ChallengeSize {
+				// Draws beyond the least rate yield to votes, so they are no part of what the voter needs.
+				if challenges++; challenges > DefaultDrawsPerSecond*int(span/time.Second) {
+					return 0, false
+				}
+			}
 			bits += float64(8 * (size + 42))
 			return 0, false
 		}

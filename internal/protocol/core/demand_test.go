@@ -150,8 +150,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"unstated, fast":            {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
 		"30 users":                  {habit: habit{gap: usualGap}, users: 30, mostChallenges: view.MostDraws, pastCap: true},
 		"a tenth dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30},
-		"a third dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 65},
-		"a third dead, fast":        {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 100},
+		"a third dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 75},
+		"a third dead, fast":        {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 110},
 		"a tenth dead, bursts":      {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
 		"a slow link, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.lag, s.loss = 2*time.Second, 0.05 }, mostChallenges: 100},
 		"a fifth on standby, fast": {habit: habit{gap: fastGap}, mostChallenges: 40, trouble: func(s *siege) {
@@ -246,7 +246,7 @@ func TestSecondUsersRoundsAreApartFromItsFirstOn(t *testing.T) {
 	for range 20 {
 		s.serve(2*time.Minute+Step, first)
 		second := &caller{habit: first.habit}
-		s.serve(30*time.Second, first, second)
+		s.serve(time.Minute, first, second)
 		if seen = append(seen, second.seen); first.tooSoon > 0 || second.tooSoon == 0 {
 			t.Fatalf("%d of the first's seats came too soon, and %d of the second's", first.tooSoon, second.tooSoon)
 		}
@@ -374,22 +374,25 @@ func TestSeatComesAgainOnlyForItsUserAfterItsRestUnlessTheRoundSaysSo(t *testing
 	}
 }
 
-// The link has room for a first view's draws, but not for the cap's.
+// The link has room for a first view's draws, but not for the cap's. A refusal fails the caller.
 func TestDemandDoesNotCutOffANodeOnAThinLink(t *testing.T) {
 	t.Parallel()
 	for _, link := range []struct{ perStep, queue int }{{15, 30}, {15, 100}, {20, 60}, {25, 30}, {25, 100}, {25, 300}, {35, 50}, {35, 200}, {50, 50}, {50, 300}} {
 		t.Run(fmt.Sprint(link), func(t *testing.T) {
 			t.Parallel()
-			s, room := idleSiege(t, 3000), 0
-			s.each = func() { room = min(room+link.perStep, link.queue) }
-			s.passes = func() bool {
-				room--
-				passes := room >= 0
-				room = max(room, 0)
-				return passes
+			for seed := range uint64(6) {
+				s, room := newSiege(t, 3000, seed), 0
+				s.settle(Config{})
+				s.serve(time.Duration(seed) * Step)
+				s.each = func() { room = min(room+link.perStep, link.queue) }
+				s.passes = func() bool {
+					room--
+					passes := room >= 0
+					room = max(room, 0)
+					return passes
+				}
+				s.serve(3*time.Minute, &caller{habit: habit{gap: usualGap, sizes: []int{200}, unstated: true}})
 			}
-			challenges := s.serve(5*time.Minute, &caller{habit: habit{gap: usualGap, sizes: []int{200}, unstated: true}})
-			t.Logf("%.0f challenges a second, %d slots", challenges, s.victim.view.Slots())
 		})
 	}
 }

@@ -15,10 +15,10 @@ func (c *Core) Pause() time.Duration {
 	rests := c.gate.Open() || c.gate.CutOff() && !c.learn.Joining()
 	// A rest's worth of hasty draws is more than a thin link's queue holds.
 	cramped := c.x.Now() < c.crampedUntil
-	if rests && !cramped && !c.gate.Wary() && c.view.Pause() >= Rest {
+	if rests && !cramped && !c.gate.Wary() && c.view.Pause(Rest) >= Rest {
 		return Rest
 	}
-	return min(Step, c.view.Pause())
+	return min(Step, c.view.Pause(Rest))
 }
 
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
@@ -38,8 +38,8 @@ func (c *Core) noteRepeats(repeats uint64) {
 	}
 }
 
-// Lossy reports whether many challenges have just had to be repeated, or are due at once. The driver then spaces its packets.
-func (c *Core) Lossy() bool { return c.x.Now() < c.lossyUntil || c.view.Pause() < Rest }
+// Lossy reports whether many challenges have just had to be repeated. The driver then spaces its packets.
+func (c *Core) Lossy() bool { return c.x.Now() < c.lossyUntil }
 
 // Warm changes nothing, but makes the step after a rest cheaper. Call it before that step's packets.
 func (c *Core) Warm() {

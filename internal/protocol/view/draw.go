@@ -244,9 +244,9 @@ func (v *View) challenge(ask exchange.Request, done func(*exchange.Reply)) {
 			return
 		}
 		// While the node lacks prefixes, the fault may be its own link, and it will need these hosts after a heal.
-		// The same goes for a challenge that soundings, or the repeats that they cause, may have crowded out.
+		// The same goes for a challenge that soundings or extra draws, or the repeats that they cause, may have crowded out.
 		silent := r == nil
-		keepProven := silent && (v.gate.Lacks() || sent < v.calledOff+notice)
+		keepProven := silent && (v.gate.Lacks() || sent < v.calledOff+notice || v.crowded())
 		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
 		if wasBest && silent {
 			v.hooks.Lost(host)

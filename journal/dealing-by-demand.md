@@ -82,6 +82,19 @@ The first version drew up to the cap at once, and fell back while a third of the
 
 The price is that a node whose round trips take over a second makes at most 40 draws a second. That serves one fast user or two usual ones, and rounds say when it does not.
 
+That was still not enough for voters on real links, whose tests call without a name. With one burst of up to 75 draws in each step, a voter behind a policer got 54% of its votes and was cut off. On a link of 600 kbit/s it gave 26%, where the old dealing gave 56%.
+
+| Change | Gain |
+|---|---|
+| Space all packets while many draws are due | None: the driver holds back only 64. It also made queries wait, and was removed |
+| Steps short enough for 16 extra draws each, and extra draws yield while the polls find the link strained | 99% behind the policer, and 55% on the thin link |
+| No rest under a low ceiling, since it gathers the repeats into a burst | With the next, no refusal on 10 modelled links and six seeds. Without it, 3 links refused |
+| A step's repeats count against its extra draws | Without it, 4 links refused |
+| Making up for a rise speeds up by 30 draws a second, each second | Where a voter's link shrinks just as a second user begins, 1 run of 12 refused, and before that most |
+| Hosts that are silent in such a moment stay remembered | With that link at 70% of what the voter needs, 3 runs of 24 refused, for 5 of 12 |
+
+Calling off the open extra draws, as soundings are, was not built. An attacker who can strain the link could drop the batches in which it was seldom drawn.
+
 ## Results
 
 The real core in virtual time, among 24 to 3,000 prefixes, from 20 s after the callers begin (`TestRoundsAreIndependentHoweverTheyAreAsked`). In every case 20 rounds hold over 0.99 of the prefixes of independent draws, and lucky streaks are at most 1.07 times theirs. Among 3,000, at most 0.3% of the rounds share over half with an earlier one. [The manual](../docs/how-it-works.md#draws-follow-demand) has the draws that each takes.
@@ -92,6 +105,7 @@ A round of 20 takes 1.0 µs where it took 4.4 (`BenchmarkDeal`, one run each), s
 
 - A network of 24 prefixes costs twice the draws, since half of the picks repeat a prefix.
 - Among 120 prefixes, 2.5% of rounds at four a second share over half with one of the 127 before, and 0.8% at 20 a second. Independent ones give 0.2 to 0.4%, and the old dealing gave 40%. Among 400 it is 0.02% at most.
-- A jump takes about 6 s to meet, and until then rounds 20 apart are much alike. In a simulated network of 500 nodes that ask 20 times a second from their start, 3.8% of the first minute's rounds shared over half with an earlier one. Seats that have had their rest do not count as too soon.
+- A jump takes 6 s or more to meet, and until then rounds 20 apart are much alike. In a simulated network of 500 nodes that ask 20 times a second from their start, 3.8% of the first minute's rounds shared over half with an earlier one. Seats that have had their rest do not count as too soon.
 - A round that holds nearly every prefix of the view is completed with random seats after three picks for each peer. More draws would not help, so those do not count as too soon either.
+- Those 3 runs of 24 refuse for about 7 s (`TestALinkThatIsALittleShortIsNotUsedUp`, seeds 3 and 12). The old dealing refused in none of 8.
 - The filter of a node's contacts is sized for 20 draws a second. Near the cap, in a large network, it will take more strangers for contacts, which slows the test of a NAT. That was not measured.

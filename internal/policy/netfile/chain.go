@@ -92,7 +92,7 @@ func (c *Chain) admit(f *File, kept bool) error {
 	case f.IsDraft():
 		return errDraft
 	}
-	return cmp.Or(c.checkKeys(f), newest.Approve(f))
+	return cmp.Or(newest.Approve(f), c.checkKeys(f))
 }
 
 // push adds a file. A signed one takes the place of the last, unless that brought new keys.
@@ -167,7 +167,7 @@ func (c *Chain) CheckPublish(f *File) error {
 		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
 		return c.files[max(last-1, 0)].Approve(f)
 	}
-	return cmp.Or(c.CheckFollows(f), c.admit(f, false))
+	return cmp.Or(f.checkOrder(c.files[last]), c.admit(f, false))
 }
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,

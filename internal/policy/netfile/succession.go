@@ -49,10 +49,12 @@ func (c *Chain) checkKeys(f *File) error {
 
 const useRotate = "to change keys, use `peersample network rotate`"
 
-// CheckFollows refuses to publish a file that can't be the next one, whoever signs it. Nodes
-// would settle a repeated serial by its digest, which is a toss of a coin.
-func (c *Chain) CheckFollows(f *File) error {
-	switch inForce := c.Newest(); {
+// CheckFollows refuses to publish a file that can't be the next one, whoever signs it.
+func (c *Chain) CheckFollows(f *File) error { return cmp.Or(f.checkOrder(c.Newest()), c.checkKeys(f)) }
+
+// checkOrder also refuses a repeated serial. Nodes would settle that by its digest, which is a toss of a coin.
+func (f *File) checkOrder(inForce *File) error {
+	switch {
 	case f.Network != inForce.Network:
 		return f.CheckNetwork(inForce.Network)
 	case f.Edition == inForce.Edition, f.copies(inForce):
@@ -62,7 +64,7 @@ func (c *Chain) CheckFollows(f *File) error {
 	case f.Rotation == inForce.Rotation && f.Serial <= inForce.Serial:
 		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", f.Serial, inForce.Serial)
 	}
-	return c.checkKeys(f)
+	return nil
 }
 
 // DoubtList finds fault with a change of keys that `network rotate` did not make from the file in force.

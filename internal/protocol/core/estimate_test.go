@@ -90,7 +90,7 @@ func firstCounts(t *testing.T, prefixes, left int) (counts []int) {
 		s := newSiege(t, prefixes, seed)
 		s.join(Config{})
 		s.passUntil(true, time.Minute)
-		s.pass(30 * time.Second)
+		s.serve(30 * time.Second) // with no caller, since the fewest draws give the worst counts
 		s.blocked = prefixes - left
 		s.passUntil(false, notice)
 		counts = append(counts, s.victim.refusal(s.now).Have)

@@ -47,9 +47,9 @@ func TestANetworkMovesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
 		for i := 1; i <= 10; i++ {
 			m.start(testAddress6(i), Config{NetworkFile: first, Seeds: []string{testAddress6(0).String()}})
 		}
-		const move = "family = \"ipv4\"\nformer-min-prefixes = 16\n"
+		const move = "family = \"ipv4\"\nmoved-min-prefixes = 16\n"
 		await(t, 5*time.Minute, "the census advises the move", func() bool {
-			return strings.Contains(nodes[0].Census().Advice, `family = "ipv4", min-prefixes = 16 and former-min-prefixes = 16`)
+			return strings.Contains(nodes[0].Census().Advice, `family = "ipv4", min-prefixes = 16 and moved-min-prefixes = 16`)
 		})
 		if err := nodes[0].Publish(p.sign(t, p.file(2, 24, 0)), PublishOptions{}); !errors.Is(err, ErrFileDoubtful) || !strings.Contains(err.Error(), "only IPv4") {
 			t.Fatalf("four fifths of both families: %v", err)
@@ -75,8 +75,14 @@ func TestANetworkMovesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
 		nodes = nodes[:13]
 		await(t, 5*time.Minute, "the census suggests a lower floor", func() bool { return nodes[0].Census().SuggestedMinPrefixes == 10 })
 		awaitAll(t, nodes, "all halt", func(s Status) bool { return !s.Serving })
-		cure := fmt.Appendf(p.file(3, 10, 0), "family = \"ipv4\"\nconfirmed = %q\n", netfile.DateOf(time.Now()))
-		wantNoError(t, nodes[0].Publish(p.sign(t, cure), PublishOptions{}))
+		cure := func(unmovedFloor int) error {
+			text := fmt.Appendf(p.file(3, unmovedFloor, 0), "family = \"ipv4\"\nmoved-min-prefixes = 10\nconfirmed = %q\n", netfile.DateOf(time.Now()))
+			return nodes[0].Publish(p.sign(t, text), PublishOptions{})
+		}
+		if err := cure(10); !errors.Is(err, ErrFileDoubtful) {
+			t.Fatalf("a cure that gives the floor of IPv4 to nodes which count both families: %v", err)
+		}
+		wantNoError(t, cure(16))
 		awaitAll(t, nodes, "all serve again", func(s Status) bool { return s.Serving })
 	})
 }
@@ -86,4 +92,14 @@ func TestAnAdvertisedAddressMustBeOfTheFamilyThatCounts(t *testing.T) {
 	if err := config.Validate(); err == nil || !strings.Contains(err.Error(), "only ipv4") {
 		t.Errorf("got %v", err)
 	}
+}
+
+func TestARunningNodeTakesNoLocalFileWithTheFloorOfAnotherFamily(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		n := m.start(testAddress(1), Config{NetworkFile: []byte("min-prefixes = 160\n")})
+		err := n.SetNetworkFile([]byte("family = \"ipv4\"\nmin-prefixes = 112\n"), Floors{})
+		if floor := n.Status().Floor; floor != 160 || !errors.Is(err, ErrInvalidRequest) || !strings.Contains(err.Error(), "restart") {
+			t.Errorf("its floor is %d: %v", floor, err)
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // layer is one settings file.
@@ -57,7 +58,8 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	if err == nil && s.agreesWith(f) {
 		if f.Signed != nil && !s.IgnorePublishers {
 			// The node goes by this, so it is what "check" must print.
-			s.MinPrefixes = f.MinPrefixes
+			counted, _ := prefix.ParseFamily(s.Family) // Config.Validate reports a bad one
+			s.MinPrefixes = f.FloorFor(counted)
 		}
 		return shipped.text, nil
 	}

@@ -74,7 +74,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Network, "network", "", "`NAME` of the network to join (required)")
 	f.StringArrayVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable, or with commas; a founder needs none)")
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "serve only while `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
-	f.IntVar(&s.FormerMinPrefixes, "former-min-prefixes", 0, "in a signed file: the floor `N` of nodes that have yet to move to its family")
+	f.IntVar(&s.MovedMinPrefixes, "moved-min-prefixes", 0, "in a signed file: the floor `N` of nodes that have moved to its family")
 	retire(f, "min-prefixes-ipv4", &s.MinPrefixesIPv4)
 	retire(f, "min-prefixes-ipv6", &s.MinPrefixesIPv6)
 	f.Int64Var(&s.PublishersAt, "publishers-at", 0, "")

@@ -19,6 +19,8 @@ type Sight struct {
 	Floor     int
 	Confirmed netfile.Date
 	ShrunkAt  int64
+	// UnmovedFloor is that which it gives to nodes that have not moved to its family, or zero if it has one floor for all.
+	UnmovedFloor int
 	// Now is by the node's wall clock.
 	Now time.Time
 	// Live are the prefixes that answer, as they would count under the new file.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -29,19 +30,22 @@ func asTakenBy(f *netfile.File, counted prefix.Family) *netfile.File {
 	return &taken
 }
 
-// doubtMove looks at a file that counts another family than the node does.
+// doubtMove looks at the floor of the nodes that count another family than this one does.
 func doubtMove(f *netfile.File, s Sight) error {
-	if f.Counted == s.Rules.Family {
+	switch moved := f.Counted == s.Rules.Family; {
+	case f.Counted != 0 && f.MinPrefixes < f.MovedMinPrefixes:
+		return errors.New("min-prefixes is under moved-min-prefixes, though nodes that have not moved count more prefixes")
+	case moved && f.MinPrefixes < s.UnmovedFloor:
+		return errors.New("it lowers min-prefixes, the floor of nodes that have not moved, whose prefixes this node does not count: lower only moved-min-prefixes")
+	case moved:
 		return nil
-	}
-	if f.FormerMinPrefixes == 0 {
-		return fmt.Errorf("it changes family from %q to %q, which nodes take only from their local files: if that is meant, give their floor until then as former-min-prefixes", s.Rules.Family, f.Counted)
-	}
-	if s.Rules.Family != 0 {
+	case f.MovedMinPrefixes == 0:
+		return fmt.Errorf("it changes family from %q to %q, which nodes take only from their local files: if that is meant, keep min-prefixes, and give the new floor as moved-min-prefixes", s.Rules.Family, f.Counted)
+	case s.Rules.Family != 0:
 		return nil // the node does not count what the file will
 	}
 	live := s.ByFamily[f.Counted]
-	if v := floor.Judge(f.MinPrefixes, live, live); v.TooLow || v.Action == floor.Lower || v.Floor > live {
+	if v := floor.Judge(f.MovedMinPrefixes, live, live); v.TooLow || v.Action == floor.Lower || v.Floor > live {
 		return fmt.Errorf("with family = %q, as this node sees it, %s", f.Counted, v.Finding())
 	}
 	return nil

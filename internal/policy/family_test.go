@@ -9,9 +9,9 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-func signedFor(counted prefix.Family, floor, former int) *netfile.File {
+func signedFor(counted prefix.Family, floor, moved int) *netfile.File {
 	f := &netfile.File{Signed: []byte{}, Counted: counted}
-	f.MinPrefixes, f.FormerMinPrefixes = floor, former
+	f.MinPrefixes, f.MovedMinPrefixes = floor, moved
 	return f
 }
 
@@ -29,11 +29,12 @@ func TestAFloorThatHaltsIPv4IsDoubtedAndAMoveToOneFamilyIsNot(t *testing.T) {
 		"too near all of IPv4":       {signedFor(0, 130, 0), both(120), "only IPv4"},
 		"lower, but still too high":  {signedFor(0, 160, 0), both(170), "only IPv4"},
 		"the floor in force":         {signedFor(0, 160, 0), both(160), "<nil>"},
-		"a move":                     {signedFor(prefix.IPv4, 112, 120), both(120), "<nil>"},
-		"a move after a loss":        {signedFor(prefix.IPv4, 112, 160), both(230), "<nil>"},
-		"a move that halts the rest": {signedFor(prefix.IPv4, 112, 160), both(120), "only IPv4"},
-		"a move with one floor":      {signedFor(prefix.IPv4, 112, 0), both(120), "former-min-prefixes"},
+		"a move":                     {signedFor(prefix.IPv4, 120, 112), both(120), "<nil>"},
+		"a move after a loss":        {signedFor(prefix.IPv4, 160, 112), both(230), "<nil>"},
+		"a move that halts the rest": {signedFor(prefix.IPv4, 160, 112), both(120), "only IPv4"},
+		"a move with one floor":      {signedFor(prefix.IPv4, 112, 0), both(120), "moved-min-prefixes"},
 		"a move with the old floor":  {signedFor(prefix.IPv4, 160, 160), both(160), "over the 140"},
+		"the two floors swapped":     {signedFor(prefix.IPv4, 112, 120), both(120), "under moved-min-prefixes"},
 		"a loss after the move":      {signedFor(prefix.IPv4, 80, 0), moved, "<nil>"},
 		"a draft from before it":     {signedFor(0, 80, 0), moved, "changes family"},
 	} {
@@ -45,15 +46,9 @@ func TestAFloorThatHaltsIPv4IsDoubtedAndAMoveToOneFamilyIsNot(t *testing.T) {
 
 func TestASignedFileChangesNoFamilyAndGivesEachItsFloor(t *testing.T) {
 	for counted, floor := range map[prefix.Family]int{0: 160, prefix.IPv4: 112} {
-		f := Decide(&Local{File: new(netfile.File), Floor: 8, Rules: prefix.Rules{Family: counted}}, signedFor(prefix.IPv4, 112, 160))
+		f := Decide(&Local{File: new(netfile.File), Floor: 8, Rules: prefix.Rules{Family: counted}}, signedFor(prefix.IPv4, 160, 112))
 		if f.Rules.Family != counted || f.Floors.All != floor || (f.AwaitedFamily() == "ipv4") != (counted == 0) {
 			t.Errorf("a node that counts %v: %+v", counted, f)
 		}
-	}
-}
-
-func TestANodeThatHasNotMovedFollowsAFloorThatOutgrowsItsOwn(t *testing.T) {
-	if got := signedFor(prefix.IPv4, 200, 160).FloorFor(0); got != 200 {
-		t.Errorf("its floor is %d", got)
 	}
 }

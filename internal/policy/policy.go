@@ -73,7 +73,7 @@ func Decide(local *Local, newest *netfile.File) InForce {
 		f.Floors.All = newest.FloorFor(local.Rules.Family)
 	}
 	// The publishers have confirmed no lower floor than theirs, and none that counts other prefixes.
-	if f.Floors.All >= newest.MinPrefixes && newest.Counted == local.Rules.Family {
+	if f.Floors.All >= newest.FloorFor(newest.Counted) && newest.Counted == local.Rules.Family {
 		f.Floors.Confirmed = newest.Confirmed.Time()
 	}
 	if f.ASMap != nil {

@@ -49,9 +49,9 @@ func (v Verdict) Choice() string {
 		family, counted = "ipv6", v.IPv6
 	}
 	// Nodes count both families until they install the file, and keep their floor if they can meet it.
-	former := max(v.Floor, core.RightFloor(counted))
+	unmoved := max(v.Floor, core.RightFloor(counted))
 	if v.TooHigh {
-		former = core.RightFloor(v.Live)
+		unmoved = core.RightFloor(v.Live)
 	}
-	return fmt.Sprintf("family = %q, min-prefixes = %d and former-min-prefixes = %d", family, core.RightFloor(counted), former)
+	return fmt.Sprintf("family = %q, min-prefixes = %d and moved-min-prefixes = %d", family, unmoved, core.RightFloor(counted))
 }

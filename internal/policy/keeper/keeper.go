@@ -4,6 +4,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -106,6 +107,9 @@ func (k *Keeper) Change(edit func(local *policy.Local, inForce *netfile.File)) {
 func (k *Keeper) Install(file *netfile.File, floor int) (err error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if file.Counted != 0 && file.Counted != k.local.File.Counted && file.Counted != k.local.Rules.Family {
+		return errors.New("family has changed, which needs a restart") // until then its floor would be too low
+	}
 	k.Driver.Do(func(c *core.Core, now core.Instant) {
 		kept := k.Chain.Signed()
 		if err = file.CheckInstall(kept); err != nil {

@@ -105,6 +105,9 @@ func (k *Keeper) sight(f *netfile.File) policy.Sight {
 		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, Confirmed: k.File.Confirmed,
 		ByFamily: k.ByFamily(), Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
+	if k.File.MovedMinPrefixes != 0 && k.File.Counted == s.Rules.Family {
+		s.UnmovedFloor = k.File.MinPrefixes
+	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
 	lostUnder := 0
 	if f.ShrunkAt > s.ShrunkAt {

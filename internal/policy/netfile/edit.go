@@ -65,6 +65,9 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 		return nil, err
 	}
 	body = sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil)
+	if f, err := Parse(body); err == nil { // the values may yet mend a fault
+		values = f.forMoved(values)
+	}
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		if body, err = setKey(body, key, values[key]); err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)

@@ -37,8 +37,8 @@ type Settings struct {
 	MinSignatures int      `toml:"min-signatures" reload:"yes"`
 	Seeds         []string `toml:"seeds" reload:"yes"`
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
-	// FormerMinPrefixes is the floor of nodes whose local file names another Family than this one.
-	FormerMinPrefixes int `toml:"former-min-prefixes" reload:"yes"`
+	// MovedMinPrefixes, if given, replaces MinPrefixes at nodes whose local file names this one's Family.
+	MovedMinPrefixes int `toml:"moved-min-prefixes" reload:"yes"`
 	// Confirmed is when the publishers last found MinPrefixes right.
 	Confirmed Date `toml:"confirmed" reload:"yes"`
 	// ShrunkAt is the serial at which they last accepted a loss. Only releases that know no Confirmed go by it.

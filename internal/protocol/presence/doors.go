@@ -26,6 +26,8 @@ type door struct {
 	due time.Duration
 	// knocked says that peers knock, so that silence means something in a small network too.
 	knocked bool
+	// sure says that one has surely come by this address. Otherwise the node announces it, but does not call it reachable.
+	sure bool
 }
 
 // local is an address of the host itself at which peers see the node, with no NAT between.
@@ -114,21 +116,30 @@ func (p *Presence) NoteArrival(from, target, local prefix.Host) {
 	switch {
 	case !stranger && !knock:
 	case !target.IsZero():
-		p.enter(target, knock)
+		if p.couldLead(target, from, local) {
+			p.enter(target, knock, true)
+		}
 	case p.local(local) != nil:
-		p.enter(local, knock)
+		p.enter(local, knock, true)
 	default:
 		// The ping of an earlier release names nothing, and may have come by either of the router's doors.
-		p.enter(withPort(from, p.port), knock)
-		p.enter(withPort(from, p.port+1), knock)
+		// That of the socket's port is the one that people forward, so only the other is in doubt.
+		p.enter(withPort(from, p.port), knock, true)
+		p.enter(withPort(from, p.port+1), knock, false)
 	}
 }
 
+// couldLead reports whether a packet for the target could have come as this one did. A caller may lie, but
+// no router sends it on to another family, and one for an address of the host itself arrives there.
+func (d *doors) couldLead(target, from, local prefix.Host) bool {
+	return target == local || d.local(target) == nil && target.Family()&(from.Family()|local.Family()) != 0
+}
+
 // enter lets a stranger in. If that opens the address that packets leave by, the node announces itself anew.
-func (p *Presence) enter(target prefix.Host, knock bool) {
+func (p *Presence) enter(target prefix.Host, knock, sure bool) {
 	now, d := p.x.Now(), p.door(target)
 	if source := p.source(familyOf(target)); !source.IsZero() && p.door(source) == d && !p.isOpen(source) {
 		p.Renew()
 	}
-	*d = door{entered: now, due: now + restTime, knocked: d.knocked || knock}
+	*d = door{entered: now, due: now + restTime, knocked: d.knocked || knock, sure: d.sure || sure}
 }

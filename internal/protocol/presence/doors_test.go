@@ -24,7 +24,7 @@ func TestStrangerAtOneLocalAddressDoesNotOpenAnother(t *testing.T) {
 	}
 }
 
-func TestPingOfAnEarlierReleaseOpensTheAddressThatPacketsLeaveBy(t *testing.T) {
+func TestPingOfAnEarlierReleaseHasAChangedPortAnnouncedButNotCalledReachable(t *testing.T) {
 	for _, direct := range []bool{false, true} {
 		for _, outside := range []prefix.Host{home, withPort(home, 41_000)} {
 			l := newLine(t, 12_000, none)
@@ -32,6 +32,13 @@ func TestPingOfAnEarlierReleaseOpensTheAddressThatPacketsLeaveBy(t *testing.T) {
 			l.run(promised)
 			l.wantVerdict(outside, Unreachable)
 			l.NoteArrival(other, none, l.localAddress())
+			if l.PullFlags(exchange.Contact{Host: other, Observed: outside, Direct: direct}) != wire.Announce {
+				t.Errorf("%v is not announced", outside)
+			}
+			if !direct && outside != home {
+				l.wantVerdict(outside, Unknown)
+				l.NoteArrival(other, outside, none)
+			}
 			l.wantVerdict(outside, Reachable)
 		}
 	}
@@ -44,5 +51,18 @@ func TestPeersCanVoteForAnIPv6Address(t *testing.T) {
 		l.outside, l.forwarded = own6, own6
 		l.run(promised)
 		l.wantSampled(own6)
+	}
+}
+
+func TestStrangerCannotOpenAnAddressByWhichItCannotHaveCome(t *testing.T) {
+	l, temporary := newLine(t, 12_000, none), exchange.Contact{Host: peer6, Observed: own6, Direct: true}
+	temporary.Observed.Lo++
+	for range promised / time.Second {
+		l.Greet(temporary, false)
+		l.run(time.Second)
+	}
+	for _, closed := range []prefix.Host{home, temporary.Observed} {
+		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, closed, own6)
+		l.wantVerdict(home, Unreachable)
 	}
 }

@@ -113,8 +113,8 @@ func (p *Presence) isEarly(came time.Duration) bool {
 
 // hasHadStranger reports whether one has surely come in by an address that packets leave by.
 func (p *Presence) hasHadStranger(h prefix.Host) bool {
-	entered := p.door(h).entered
-	return entered != longAgo && !p.isEarly(entered)
+	door := p.door(h)
+	return door.sure && !p.isEarly(door.entered)
 }
 
 // isOpen reports whether to announce an address that packets leave by. Only one that is

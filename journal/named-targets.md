@@ -31,7 +31,7 @@ One new guess was wrong: that a learned address is always IPv4. The lab carries 
 
 ## What stays
 
-- A ping of an earlier release names nothing, and counts as it did. Until the peers have upgraded, the first case can still show.
-- A stranger who gets in at one port can still name another, and so have it called reachable.
+- A ping of an earlier release names nothing, so a node that gets one announces a port that its router has changed, as it did. It does not call that reachable.
+- A stranger who gets in at one of a router's ports can still name another, and so have it called reachable. Nothing in the packet shows by which it came. The port is still the one that peers have voted for.
 - A Pull or a Query no longer counts as a stranger. Its sender has pinged or challenged first.
 - A host's address that has been replaced is shown for 20 s more.

@@ -23,8 +23,14 @@ In a model of those 24 hosts, the 10 then have their 42% of the samples to withi
 
 A node still answers in the other family. Otherwise each node that moved would take a prefix from those that had not, and they would halt.
 
-The file that announces the move reaches every node by itself, but its floor is in the new unit, and too low for a node that still counts both. So it gives those `former-min-prefixes`.
-Keeping their local file's floor would have needed no new key, but that is often the floor of the launch. Nodes of dc743fb ignore both keys and take the lower floor, so a network upgrades before it moves.
+The file that announces the move reaches every node by itself, but its floor is in the new unit, and too low for a node that still counts both. So it has two floors.
+
+| Layout | Verdict |
+|---|---|
+| One floor; a node that has not moved keeps its local file's | That is often the floor of the launch. Not built. |
+| One floor; such a node refuses the file | It would miss every later change of keys. Not built. |
+| `min-prefixes` in the new unit, and `former-min-prefixes` (6fcdf9b1) | Nodes of dc743fb ignore the second key, and count both families under the lower floor. `publish` can't wait for the last of them, since it can't see a few. |
+| **`min-prefixes` stays, and `moved-min-prefixes` is new** | Chosen. The cost is that the file keeps both keys, so the commands take a floor that is given alone for the second. |
 
 ## When the census says so
 

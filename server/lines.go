@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -13,26 +14,32 @@ import (
 // inLines lets a caller with plain JSON, such as curl, read a stream: each message is a line. Connect
 // would want every message framed. Requests of any other type go to framed.
 func inLines[Request, Reply any](method streamMethod[Request, Reply], framed http.Handler) http.Handler {
-	const codec = apiconv.JSON("json")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); kind != "application/json" {
 			framed.ServeHTTP(w, r)
 			return
 		}
-		request, _ := io.ReadAll(r.Body) // wholeMessages has put it in memory
 		lines := &lineWriter{ResponseWriter: w}
-		err := method.call(r.Context(), codec, request, func(reply *Reply) error {
-			line, err := codec.Marshal(reply)
-			if err != nil {
-				return err
-			}
-			return lines.send(line)
-		})
-		if err != nil {
+		if err := method.callInLines(r, lines); err != nil {
 			// The client sees any failure of these.
 			_ = connect.NewErrorWriter().Write(lines, r, err)
 			_, _ = io.WriteString(w, "\n")
 		}
+	})
+}
+
+func (method streamMethod[Request, Reply]) callInLines(r *http.Request, lines *lineWriter) error {
+	const codec = apiconv.JSON("json")
+	request, _ := io.ReadAll(r.Body) // wholeMessages has put it in memory
+	if len(request) > maxRequestBytes {
+		return full(fmt.Sprintf("the request is over %d bytes", maxRequestBytes))
+	}
+	return method.call(r.Context(), codec, request, func(reply *Reply) error {
+		line, err := codec.Marshal(reply)
+		if err != nil {
+			return err
+		}
+		return lines.send(line)
 	})
 }
 

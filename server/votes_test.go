@@ -163,6 +163,15 @@ func TestAPollThatFailsEndsItsVotesWithTheReason(t *testing.T) {
 	}
 }
 
+func TestABadRequestForVotesInPlainJSONGetsItsReason(t *testing.T) {
+	plain := newRig(t).httpClient(t, false)
+	for body, want := range map[string]string{"": "count is 0", `{"count":20}`: "unknown field", strings.Repeat(" ", 3*maxRequestBytes): "over 16384 bytes"} {
+		if status, reply := postJSON(t, plain, "StreamVotes", body); status/100 != 4 || !strings.Contains(reply, want) {
+			t.Errorf("got %d %s, want %q", status, reply, want)
+		}
+	}
+}
+
 func TestTheClientGivesNoVoteThatHasGrownOldInItsSocketAndReportsTheMiss(t *testing.T) {
 	r := newRig(t)
 	way, events := waysToVote(t, r)["Go"], 0

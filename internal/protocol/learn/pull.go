@@ -1,6 +1,8 @@
 package learn
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -80,9 +82,9 @@ func (l *Learner) visit(host prefix.Host, report func(SeedState)) {
 // take audits a list. Its news is audited apart from its other hosts, of which
 // attackers have as many as they like.
 func (l *Learner) take(got list, s sifted, report func(SeedState)) {
-	news, others := s.news, s.others
-	l.audit(others, spotCheck{pings: (len(others) + hostsPerPing - 1) / hostsPerPing}, func(verdict) {})
+	l.auditOthers(s.others)
 
+	news := s.news
 	check := spotCheck{pings: min(1+len(news)/newsPerPing, mostPings)}
 	check.forgiven = check.pings / forgivingPings
 	if got.slow {
@@ -108,4 +110,18 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 			report(SeedCatchingUp)
 		}
 	})
+}
+
+// auditOthers audits each capped AS apart. A cloud has thousands of live prefixes that count for
+// next to nothing, and they must not be bait for dead addresses elsewhere, which count in full.
+func (l *Learner) auditOthers(others []prefix.Host) {
+	groups := map[uint32][]prefix.Host{}
+	for _, host := range others {
+		as := l.memory.CappedAS(host)
+		groups[as] = append(groups[as], host)
+	}
+	for _, as := range slices.Sorted(maps.Keys(groups)) {
+		hosts := groups[as]
+		l.audit(hosts, spotCheck{pings: (len(hosts) + hostsPerPing - 1) / hostsPerPing}, func(verdict) {})
+	}
 }

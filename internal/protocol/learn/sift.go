@@ -57,9 +57,13 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 			if named.add(0, uint64(key)) {
 				l.view.OfferHost(key, host)
 			}
-		case !l.isNews(novelty):
+		case !l.isNews(novelty) || l.memory.CappedAS(host) != 0:
 			if addresses.add(host.Hi, host.Lo) {
 				others = append(others, host)
+			}
+			if novelty == memory.NewPrefix {
+				// One more prefix of a capped AS adds nothing to the count, and may be made up.
+				continue
 			}
 		case named.add(0, uint64(key)):
 			news = append(news, host)
